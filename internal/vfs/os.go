@@ -1,0 +1,123 @@
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS returns the real files under dir, which need not exist yet. What it creates
+// is readable only by its owner.
+func OS(dir string) FS { return osFS(dir) }
+
+type osFS string
+
+func (root osFS) in(name string) string { return filepath.Join(string(root), name) }
+
+func (root osFS) Create(name string) (File, error) {
+	full := root.in(name)
+	// Unlinking, where truncating would do, spares mappings and hard links of the old file.
+	if err := os.Remove(full); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if err := makeDir(filepath.Dir(full)); err != nil {
+		return nil, err
+	}
+	return openFile(full, os.O_RDWR|os.O_CREATE|os.O_EXCL)
+}
+
+// makeDir is os.MkdirAll with each new directory's name made durable.
+func makeDir(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	parent := filepath.Dir(dir)
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func (root osFS) Open(name string) (File, error) { return openFile(root.in(name), os.O_RDWR) }
+
+func openFile(full string, flags int) (File, error) {
+	f, err := os.OpenFile(full, flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (root osFS) Map(name string) (Mapping, error) {
+	f, err := openFile(root.in(name), os.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil || size == 0 {
+		return heapMapping(nil), err
+	}
+	data, err := unix.Mmap(int(f.(osFile).Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", name, err)
+	}
+	return osMapping(data), nil
+}
+
+func (root osFS) Rename(oldName, newName string) error {
+	return os.Rename(root.in(oldName), root.in(newName))
+}
+
+func (root osFS) Remove(name string) error { return os.Remove(root.in(name)) }
+
+func (root osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(root.in(dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	var names []string
+	for _, e := range entries {
+		if !e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+func (root osFS) SyncDir(dir string) error { return syncDir(root.in(dir)) }
+
+func syncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+type osMapping []byte
+
+func (m osMapping) Bytes() []byte { return m }
+func (m osMapping) Close() error  { return unix.Munmap(m) }
+
+type heapMapping []byte
+
+func (m heapMapping) Bytes() []byte { return m }
+func (m heapMapping) Close() error  { return nil }

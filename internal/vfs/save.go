@@ -1,0 +1,46 @@
+package vfs
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	savedMagic = "TWSF"
+	savedHead  = len(savedMagic) + 2
+	savedTail  = 8
+)
+
+// Save publishes a small state file, with the caller's format version and a checksum.
+//
+//	| "TWSF" | format u16 | body | xxh3 of all before, u64 |    (little endian)
+func Save(fs FS, name string, format uint16, body []byte) error {
+	data := make([]byte, 0, savedHead+len(body)+savedTail)
+	data = binary.LittleEndian.AppendUint16(append(data, savedMagic...), format)
+	data = append(data, body...)
+	data = binary.LittleEndian.AppendUint64(data, xxh3.Hash(data))
+	if err := WriteFile(fs, name, data); err != nil {
+		return fmt.Errorf("save %s: %w", name, err)
+	}
+	return nil
+}
+
+// Load returns the body that Save stored. The error matches fs.ErrNotExist for
+// an absent file and ErrCorrupt for a damaged one; another format is neither.
+func Load(fs FS, name string, format uint16) ([]byte, error) {
+	data, err := ReadFile(fs, name)
+	if err != nil {
+		return nil, err
+	}
+	end := len(data) - savedTail
+	if end < savedHead || string(data[:len(savedMagic)]) != savedMagic ||
+		xxh3.Hash(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+		return nil, fmt.Errorf("%s fails its checksum: %w", name, ErrCorrupt)
+	}
+	if got := binary.LittleEndian.Uint16(data[len(savedMagic):]); got != format {
+		return nil, fmt.Errorf("%s has format %d, and this version of Tidewater reads format %d", name, got, format)
+	}
+	return data[savedHead:end:end], nil
+}

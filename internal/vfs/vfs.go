@@ -1,0 +1,98 @@
+// Package vfs is the small filesystem that every stored byte goes through, so
+// that tests can swap the disk for one that crashes, fills up and rots.
+package vfs
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+)
+
+// ErrCorrupt marks stored bytes that are damaged, or missing where they must exist.
+var ErrCorrupt = errors.New("stored data is damaged")
+
+// FS is a tree of files with slash-separated relative names; the root is ".".
+// Errors for absent files match fs.ErrNotExist. It is safe for concurrent use.
+//
+// A file's bytes are durable after File.Sync, and its name (after Create, Rename
+// or Remove) after SyncDir. Until then a crash keeps any part of the change.
+type FS interface {
+	// Create makes an empty file in place of any other, and its directories durably.
+	Create(name string) (File, error)
+	// Open opens an existing file for reading and writing.
+	Open(name string) (File, error)
+	// Map maps a whole file read-only. The mapping outlives the file's removal.
+	Map(name string) (Mapping, error)
+	// Rename atomically replaces newName. Both names are in one directory.
+	Rename(oldName, newName string) error
+	Remove(name string) error
+	// List returns the sorted base names of the files in dir, and none if dir is absent.
+	List(dir string) ([]string, error)
+	SyncDir(dir string) error
+}
+
+// File is an open file. Read and Write share one position, which starts at zero.
+type File interface {
+	io.ReadWriteCloser
+	io.ReaderAt
+	io.WriterAt
+	Size() (int64, error)
+	Truncate(size int64) error
+	// Sync makes the bytes and size durable. If it fails, the unsynced bytes may
+	// still be readable, yet no later Sync saves them unless they are written again.
+	Sync() error
+}
+
+// Mapping is a file's content, valid until Close.
+type Mapping interface {
+	Bytes() []byte
+	Close() error
+}
+
+// ReadFile returns a file's whole content.
+func ReadFile(fs FS, name string) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, size)
+	if _, err := io.ReadFull(f, data); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	return data, nil
+}
+
+// Publish durably replaces name with what fill writes. After a crash or an error
+// the file is wholly old or wholly new. Calls for one name must not overlap.
+func Publish(fs FS, name string, fill func(File) error) error {
+	temp := name + ".tmp"
+	f, err := fs.Create(temp)
+	if err != nil {
+		return err
+	}
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fs.Rename(temp, name)
+	}
+	if err != nil {
+		_ = fs.Remove(temp) // only to give the space back; the next Create replaces it anyway
+		return err
+	}
+	return fs.SyncDir(path.Dir(name))
+}
+
+// WriteFile publishes data as it is.
+func WriteFile(fs FS, name string, data []byte) error {
+	return Publish(fs, name, func(f File) error {
+		_, err := f.Write(data)
+		return err
+	})
+}
