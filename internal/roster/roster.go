@@ -1,0 +1,105 @@
+// Package roster says who belongs to an alliance. A charter names the steward
+// keys and the founding members, and is roster 1. Each later roster is the one
+// before it with one steward-signed step applied, so rosters form one chain.
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+	"strings"
+
+	"tidewater/internal/wire"
+)
+
+// Digest is the SHA-256 of a signed entry.
+type Digest = [sha256.Size]byte
+
+// Member is one archive's node.
+type Member struct {
+	ID      wire.NodeID
+	Archive string
+	Key     ed25519.PublicKey
+	// Addr is the host and port at which other members reach it.
+	Addr string
+	// Admitted is the number of the first roster that holds it: 1 for a founder.
+	Admitted uint64
+	// WitnessReset is the number of the last roster that reset its witnesses, or 0.
+	WitnessReset uint64
+}
+
+// Roster is the membership at one point of the chain. It is immutable.
+type Roster struct {
+	Number uint64
+	// Members are in order of ID.
+	Members []Member
+	// Name is the alliance's name, and Stewards the keys that may sign a step.
+	Name     string
+	Stewards []ed25519.PublicKey
+
+	alliance Digest
+	last     Digest // of the entry that made this roster
+	removed  []ed25519.PublicKey
+
+	// Indexes into Members. They hold no pointers, so the collector skips them.
+	byID      []int32 // -1 for a removed member
+	byArchive []int32 // sorted by name
+	byKey     []int32 // sorted by key
+}
+
+// Alliance identifies the alliance: it is the digest of its charter.
+func (r *Roster) Alliance() Digest { return r.alliance }
+
+// Slots is one more than the highest ID ever given.
+func (r *Roster) Slots() int { return len(r.byID) }
+
+// ByID finds a member by its number.
+func (r *Roster) ByID(id wire.NodeID) (*Member, bool) {
+	if int(id) >= len(r.byID) || r.byID[id] < 0 {
+		return nil, false
+	}
+	return &r.Members[r.byID[id]], true
+}
+
+// ByArchive finds a member by the name of its archive.
+func (r *Roster) ByArchive(archive string) (*Member, bool) {
+	at, ok := slices.BinarySearchFunc(r.byArchive, archive, func(i int32, archive string) int {
+		return strings.Compare(r.Members[i].Archive, archive)
+	})
+	if !ok {
+		return nil, false
+	}
+	return &r.Members[r.byArchive[at]], true
+}
+
+// ByKey finds a member by its public key.
+func (r *Roster) ByKey(key ed25519.PublicKey) (*Member, bool) {
+	at, ok := slices.BinarySearchFunc(r.byKey, key, func(i int32, key ed25519.PublicKey) int {
+		return bytes.Compare(r.Members[i].Key, key)
+	})
+	if !ok {
+		return nil, false
+	}
+	return &r.Members[r.byKey[at]], true
+}
+
+// Removed reports whether key once belonged to a member and no longer does.
+func (r *Roster) Removed(key ed25519.PublicKey) bool { return hasKey(r.removed, key) }
+
+func hasKey(keys []ed25519.PublicKey, key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(k ed25519.PublicKey) bool { return k.Equal(key) })
+}
+
+// index builds the lookup tables of a roster that is not yet shared.
+func (r *Roster) index(slots int) {
+	r.byID = slices.Repeat([]int32{-1}, slots)
+	order := make([]int32, len(r.Members))
+	for i, m := range r.Members {
+		r.byID[m.ID], order[i] = int32(i), int32(i)
+	}
+	r.byArchive, r.byKey = order, slices.Clone(order)
+	slices.SortFunc(r.byArchive, func(a, b int32) int { return cmp.Compare(r.Members[a].Archive, r.Members[b].Archive) })
+	slices.SortFunc(r.byKey, func(a, b int32) int { return bytes.Compare(r.Members[a].Key, r.Members[b].Key) })
+}
