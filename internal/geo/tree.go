@@ -1,0 +1,71 @@
+package geo
+
+import "iter"
+
+type edge struct {
+	segment
+	part int32
+	ring bool // it bounds an area
+}
+
+const fanout = 8
+
+// tree finds edges by box. Edges that follow each other on a path lie close
+// together, so grouping them in order needs no sort and gives tight boxes.
+type tree struct {
+	edges []edge
+	// levels[0] has a box for every fanout edges, and each further level one
+	// for every fanout boxes of the level before.
+	levels [][]Box
+}
+
+func newTree(edges []edge) tree {
+	t := tree{edges: edges}
+	level := group(len(edges), func(i int) Box { return edges[i].box() })
+	for t.levels = append(t.levels, level); len(level) > fanout; t.levels = append(t.levels, level) {
+		below := level
+		level = group(len(below), func(i int) Box { return below[i] })
+	}
+	return t
+}
+
+func group(n int, box func(int) Box) []Box {
+	groups := make([]Box, (n+fanout-1)/fanout)
+	for i := range n {
+		if i%fanout == 0 {
+			groups[i/fanout] = Nowhere
+		}
+		groups[i/fanout] = groups[i/fanout].Union(box(i))
+	}
+	return groups
+}
+
+// near yields, in order, runs of edges that include all that touch b.
+func (t *tree) near(b Box) iter.Seq[[]edge] {
+	return func(yield func([]edge) bool) {
+		for leaf := t.next(b, 0); leaf < len(t.levels[0]); leaf = t.next(b, leaf+1) {
+			if !yield(t.edges[leaf*fanout : min((leaf+1)*fanout, len(t.edges))]) {
+				return
+			}
+		}
+	}
+}
+
+// next returns the first leaf from i on that touches b, or one past the last.
+func (t *tree) next(b Box, i int) int {
+	level, top := 0, len(t.levels)-1
+	for {
+		for i%fanout == 0 && level < top {
+			level, i = level+1, i/fanout
+		}
+		for i < len(t.levels[level]) && t.levels[level][i].Intersects(b) {
+			if level == 0 {
+				return i
+			}
+			level, i = level-1, i*fanout
+		}
+		if i++; i > len(t.levels[level]) {
+			return len(t.levels[0])
+		}
+	}
+}

@@ -1,0 +1,211 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"tidewater/internal/words"
+)
+
+// ParseText reads free text. It returns nil if the text is blank.
+//
+//	or      = and { ("OR" | ",") and }
+//	and     = not { ["AND"] not }
+//	not     = ("NOT" | "-") not | "(" or ")" | quoted | prefix* | word { word }
+//
+// Words that follow each other, or that punctuation joins, are a phrase.
+func ParseText(text string) (*Text, error) { return ParseAny([]string{text}) }
+
+// ParseAny reads several texts, of which any may match. Blank ones are skipped.
+func ParseAny(texts []string) (*Text, error) {
+	var (
+		p    parser
+		kids []*Text
+		size int
+	)
+	for _, text := range texts {
+		if size += len(text); size > MaxTextSize {
+			return nil, fmt.Errorf("longer than %d bytes", MaxTextSize)
+		}
+		if !utf8.ValidString(text) {
+			return nil, errors.New("not valid UTF-8")
+		}
+		if strings.TrimSpace(text) == "" {
+			continue
+		}
+		p.rest = text
+		p.advance()
+		kids = append(kids, p.or(0))
+		if p.token.kind != end {
+			p.fail(errors.New("a closing parenthesis has no opening one"))
+		}
+	}
+	if p.err != nil || len(kids) == 0 {
+		return nil, p.err
+	}
+	return join(Or, kids), nil
+}
+
+type tokenKind uint8
+
+const (
+	end tokenKind = iota
+	bare
+	quoted
+	prefix
+	and
+	or
+	not
+	open
+	shut
+)
+
+type token struct {
+	kind  tokenKind
+	words []string
+}
+
+// parser keeps the first error, after which it sees only the end of the text.
+type parser struct {
+	rest  string
+	token token
+	words int
+	err   error
+}
+
+func (p *parser) fail(err error) {
+	p.rest, p.token, p.err = "", token{}, cmp.Or(p.err, err)
+}
+
+func (p *parser) accept(kind tokenKind) bool {
+	if p.token.kind != kind {
+		return false
+	}
+	p.advance()
+	return true
+}
+
+// advance reads the next token. Punctuation that stands alone is skipped.
+func (p *parser) advance() {
+	for p.scan(); p.token.kind == bare && len(p.token.words) == 0; {
+		p.scan()
+	}
+	if p.words += len(p.token.words); p.words > MaxWords {
+		p.fail(fmt.Errorf("more than %d words", MaxWords))
+	}
+}
+
+func (p *parser) scan() {
+	text := strings.TrimLeftFunc(p.rest, unicode.IsSpace)
+	if text == "" {
+		p.rest, p.token = "", token{}
+		return
+	}
+	p.rest = text[1:]
+	switch next, _ := utf8.DecodeRuneInString(p.rest); {
+	case text[0] == '(':
+		p.token = token{kind: open}
+	case text[0] == ')':
+		p.token = token{kind: shut}
+	case text[0] == ',':
+		p.token = token{kind: or}
+	case text[0] == '-' && (next == '(' || next == '"' || unicode.In(next, unicode.L, unicode.N)):
+		p.token = token{kind: not}
+	case text[0] == '"':
+		inside, rest, closed := strings.Cut(p.rest, `"`)
+		if p.rest, p.token = rest, (token{quoted, split(inside)}); !closed {
+			p.fail(errors.New("a quote is not closed"))
+		}
+	default:
+		n := strings.IndexFunc(text, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`(),"`, r) })
+		if n < 0 {
+			n = len(text)
+		}
+		p.rest = text[n:]
+		p.scanTerm(text[:n])
+	}
+}
+
+func (p *parser) scanTerm(term string) {
+	switch stem, starred := strings.CutSuffix(term, "*"); {
+	case term == "AND":
+		p.token = token{kind: and}
+	case term == "OR":
+		p.token = token{kind: or}
+	case term == "NOT":
+		p.token = token{kind: not}
+	case strings.Contains(stem, "*") || (starred && len(split(stem)) == 0):
+		p.fail(fmt.Errorf("in %.40q, * may only follow the start of a word, as in eros*", term))
+	case starred:
+		p.token = token{prefix, split(stem)}
+	default:
+		p.token = token{bare, split(term)}
+	}
+}
+
+func split(text string) []string { return strings.Fields(string(words.Append(nil, text))) }
+
+func join(op Op, kids []*Text) *Text {
+	if len(kids) == 1 {
+		return kids[0]
+	}
+	return &Text{Op: op, Kids: kids}
+}
+
+func (p *parser) or(depth int) *Text {
+	kids := []*Text{p.and(depth)}
+	for p.accept(or) {
+		kids = append(kids, p.and(depth))
+	}
+	return join(Or, kids)
+}
+
+func (p *parser) and(depth int) *Text {
+	kids := []*Text{p.not(depth)}
+	for p.accept(and) || (p.token.kind != end && p.token.kind != or && p.token.kind != shut) {
+		kids = append(kids, p.not(depth))
+	}
+	return join(And, kids)
+}
+
+func (p *parser) not(depth int) *Text {
+	first := p.token
+	switch {
+	case depth > MaxNesting:
+		p.fail(fmt.Errorf("nested more than %d deep", MaxNesting))
+	case p.accept(not):
+		return &Text{Op: Not, Kids: []*Text{p.not(depth + 1)}}
+	case p.accept(open):
+		inside := p.or(depth + 1)
+		if !p.accept(shut) {
+			p.fail(errors.New("a parenthesis is not closed"))
+		}
+		return inside
+	case len(first.words) == 0:
+		p.fail(errors.New("a word is missing: each side of AND, OR or a comma needs one, as do NOT, quotes and parentheses"))
+	case p.accept(prefix):
+		last := len(first.words) - 1
+		start := &Text{Op: Prefix, Words: first.words[last:]}
+		if last == 0 {
+			return start
+		}
+		return join(And, []*Text{phrase(first.words[:last]), start})
+	default:
+		for p.advance(); first.kind == bare && p.token.kind == bare; p.advance() {
+			first.words = append(first.words, p.token.words...)
+		}
+		return phrase(first.words)
+	}
+	return nil
+}
+
+func phrase(words []string) *Text {
+	if len(words) == 1 {
+		return &Text{Op: Word, Words: words}
+	}
+	return &Text{Op: Phrase, Words: words}
+}

@@ -1,0 +1,51 @@
+package record
+
+import (
+	"bytes"
+	"net/url"
+)
+
+// STACVersion is the version of the Items that AppendItem makes.
+const STACVersion = "1.1.0"
+
+// AppendItem appends a stored body as a STAC Item, without parsing it. The
+// archive's name and baseURL, which has no final slash, must need no escaping
+// in JSON. A body from a peer must have passed ValidBody.
+func AppendItem(dst, body []byte, archive, id, baseURL string) []byte {
+	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`","collection":"`, archive,
+		`","links":[{"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
+		`"},{"rel":"parent","type":"application/json","href":"`, baseURL, "/collections/", archive,
+		`"},{"rel":"collection","type":"application/json","href":"`, baseURL, "/collections/", archive,
+		`"},{"rel":"root","type":"application/json","href":"`, baseURL, `/"}`)
+	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok {
+		if rest[0] != ']' {
+			dst = append(dst, ',')
+		}
+		return append(dst, rest...)
+	}
+	dst = append(dst, `],"assets":{},`...)
+	if rest, ok := bytes.CutPrefix(body, []byte(pointBody)); ok {
+		position, _, _ := bytes.Cut(rest, []byte("]"))
+		dst = append(append(append(dst, `"bbox":[`...), position...), ',')
+		dst = append(append(dst, position...), "],"...)
+	}
+	return append(dst, body[1:]...)
+}
+
+// EscapeID makes an id into one segment of a URL's path.
+func EscapeID(id string) string {
+	switch id { // a path would lose these
+	case ".":
+		return "%2E"
+	case "..":
+		return "%2E%2E"
+	}
+	return url.PathEscape(id)
+}
+
+func appendAll(dst []byte, parts ...string) []byte {
+	for _, part := range parts {
+		dst = append(dst, part...)
+	}
+	return dst
+}

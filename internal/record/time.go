@@ -1,0 +1,70 @@
+package record
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Time is microseconds since 1970, UTC.
+type Time int64
+
+// The first and last moments of the years 1 to 9999.
+const (
+	MinTime Time = -62135596800_000000
+	MaxTime Time = 253402300799_999999
+)
+
+// TimeOf drops what t has beyond microseconds.
+func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
+
+// String gives t in RFC 3339 form.
+func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format(time.RFC3339Nano) }
+
+// Span is an interval whose ends count.
+type Span struct{ Start, End Time }
+
+// AllTime holds every time that a record can have.
+var AllTime = Span{MinTime, MaxTime}
+
+// Overlaps reports whether the spans share a moment.
+func (s Span) Overlaps(o Span) bool { return s.Start <= o.End && o.Start <= s.End }
+
+// Contains reports whether all of o lies in s.
+func (s Span) Contains(o Span) bool { return s.Start <= o.Start && o.End <= s.End }
+
+// Union returns the shortest span around both.
+func (s Span) Union(o Span) Span { return Span{min(s.Start, o.Start), max(s.End, o.End)} }
+
+// ParseTime reads an RFC 3339 date and time. Digits beyond microseconds are
+// dropped, and a leap second is the last microsecond of its minute.
+func ParseTime(text string) (Time, error) {
+	const afterSeconds = len("2006-01-02T15:04:05")
+	// The time package would take a one-digit hour or a comma.
+	if len(text) <= afterSeconds || text[13] != ':' || text[afterSeconds] == ',' {
+		return 0, notATime(text)
+	}
+	s := strings.ToUpper(text)
+	if len(s) != len(text) {
+		return 0, notATime(text)
+	}
+	if s[10] == ' ' {
+		s = s[:10] + "T" + s[11:]
+	}
+	if s[17:afterSeconds] == "60" {
+		s = s[:17] + "59.999999" + strings.TrimLeft(s[afterSeconds:], ".0123456789")
+	}
+	parsed, err := time.Parse(time.RFC3339, s)
+	if offset := s[len(s)-5:]; err != nil || (s[len(s)-1] != 'Z' && (offset[:2] > "23" || offset[3:] > "59")) {
+		return 0, notATime(text)
+	}
+	t := TimeOf(parsed)
+	if t < MinTime || t > MaxTime {
+		return 0, fmt.Errorf("%.50q is outside the years 1 to 9999", text)
+	}
+	return t, nil
+}
+
+func notATime(text string) error {
+	return fmt.Errorf("%.50q is not an RFC 3339 date and time such as 2023-04-02T09:30:00Z", text)
+}
