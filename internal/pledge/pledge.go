@@ -1,0 +1,103 @@
+// Package pledge describes the most that a node will acknowledge on its own, so
+// that a planner can rule it out while it is silent. Package witness makes and
+// checks pledges; this one only holds and encodes them.
+package pledge
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/wire"
+)
+
+// Kind says what a pledge allows.
+type Kind uint8
+
+// The kinds of pledge.
+const (
+	Anything Kind = iota // every write
+	Area                 // writes inside a set of cells, and deletes
+	Sealed               // deletes only
+)
+
+var kindNames = [...]string{Anything: "anything", Area: "area", Sealed: "sealed"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// ParseKind reads the name of a kind.
+func ParseKind(name string) (Kind, error) {
+	i := slices.Index(kindNames[:], name)
+	if i < 0 {
+		return 0, fmt.Errorf("pledge %q is not one of anything, area and sealed", name)
+	}
+	return Kind(i), nil
+}
+
+// MaxWitnesses is the number of witnesses that a pledge names, where the alliance has that many other members.
+const MaxWitnesses = 5
+
+// Pledge is immutable once it is shared.
+type Pledge struct {
+	// Number rises with each pledge of an owner. See First.
+	Number uint64
+	Kind   Kind
+	// Witnesses are in ascending order. A majority of them store the next pledge before it binds.
+	Witnesses []wire.NodeID
+	// Cells cover every record that the owner holds or may acknowledge, if Kind is Area.
+	Cells Cells
+}
+
+// First returns the lowest pledge number after a roster has reset an owner's
+// witnesses. The roster's number leads it, so it is above every earlier
+// number even if those are all forgotten.
+func First(reset uint64) uint64 { return reset << 32 }
+
+// Allows reports whether a record with this footprint is inside the pledge.
+func (p *Pledge) Allows(s geo.Shape) bool {
+	return p.Kind == Anything || p.Kind == Area && p.Cells.Covers(s)
+}
+
+// RulesOut reports whether the pledged area proves that no record matches q.
+func (p *Pledge) RulesOut(q *query.Query) bool {
+	misses := func(r *geo.Region) bool { return r != nil && !p.Cells.Touches(r) }
+	return p.Kind == Area && (misses(q.Intersects) || misses(q.Within))
+}
+
+// Append encodes the pledge, in unsigned varints:
+//
+//	number | kind | witness count | witness... | edge count | gap to each edge...
+func (p *Pledge) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(dst, p.Number)
+	dst = append(dst, byte(p.Kind))
+	dst = AppendWitnesses(dst, p.Witnesses)
+	return p.Cells.append(dst)
+}
+
+// Read decodes what Append wrote. The result does not alias the input.
+func Read(r *wire.Reader) *Pledge {
+	return &Pledge{Number: r.Uvarint(), Kind: Kind(r.Int(int(Sealed))), Witnesses: ReadWitnesses(r), Cells: readCells(r)}
+}
+
+// AppendWitnesses encodes an ascending list of witnesses.
+func AppendWitnesses(dst []byte, ids []wire.NodeID) []byte {
+	dst = append(dst, byte(len(ids)))
+	for _, id := range ids {
+		dst = binary.AppendUvarint(dst, uint64(id))
+	}
+	return dst
+}
+
+// ReadWitnesses decodes what AppendWitnesses wrote. It refuses repeats, which would count twice toward a majority.
+func ReadWitnesses(r *wire.Reader) []wire.NodeID {
+	var ids []wire.NodeID
+	for i := range r.Int(MaxWitnesses) {
+		ids = append(ids, r.NodeID())
+		if i > 0 && ids[i] <= ids[i-1] {
+			r.Fail()
+		}
+	}
+	return ids
+}

@@ -1,0 +1,124 @@
+package pledge
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/wire"
+)
+
+// randomBox has its corners on eighths of a degree, so that many lie on the edges of cells.
+func randomBox(t testing.TB, rng *rand.Rand, lon, lat float64) geo.Shape {
+	west, south := lon+float64(rng.IntN(64))/8, lat+float64(rng.IntN(64))/8
+	if rng.IntN(2) == 0 {
+		return geo.Point(west, south)
+	}
+	s, err := geo.BoxShape(west, south, min(west+float64(1+rng.IntN(8))/8, 180), min(south+float64(1+rng.IntN(8))/8, 90))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func TestAreaNeverRulesOutAMatch(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	ruledOut := 0
+	for round := range 300 {
+		corner := [][2]float64{{-180, -90}, {172.125, 82.125}, {-4, -4}}[round%3]
+		var sketch Sketch
+		var shapes []geo.Shape
+		for range 10 {
+			shapes = append(shapes, randomBox(t, rng, corner[0], corner[1]))
+			sketch.Add(shapes[len(shapes)-1])
+		}
+		p := &Pledge{Kind: Area, Cells: sketch.Cells()}
+		for range 50 {
+			region, err := geo.NewRegion(randomBox(t, rng, corner[0], corner[1]))
+			if err != nil {
+				t.Fatal(err)
+			}
+			out := p.RulesOut(&query.Query{Intersects: region})
+			if out {
+				ruledOut++
+			}
+			for _, s := range shapes {
+				if !p.Allows(s) || out && region.Intersects(s) {
+					t.Fatalf("round %d: allows %v, rules out %v, for %v in %v", round, p.Allows(s), out, s.Bounds(), region.Bounds())
+				}
+			}
+		}
+	}
+	if ruledOut < 300*50/2 {
+		t.Errorf("ruled out only %d searches", ruledOut)
+	}
+}
+
+func TestPadding(t *testing.T) {
+	var sketch Sketch
+	for _, step := range []struct {
+		name string
+		do   func()
+		size uint64
+	}{
+		{"null geometry", func() { sketch.Add(nil) }, 0},
+		{"a stray", func() { sketch.Add(geo.Point(10.1, 10.1)) }, 1},
+		{"a second record there", func() { sketch.Add(geo.Point(10.2, 10.2)) }, 9},
+		{"a far stray", func() { sketch.Advance(sketch.Cells(), geo.Point(50, 50)) }, 9},
+		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(10.6, 10.1)) }, 28},
+	} {
+		if step.do(); sketch.Size() != step.size {
+			t.Errorf("after %s: %d cells, want %d", step.name, sketch.Size(), step.size)
+		}
+	}
+}
+
+func TestManyStraysStaySmall(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	var sketch Sketch
+	var strays []geo.Shape
+	for i := range 5000 {
+		strays = append(strays, geo.Point(rng.Float64()*360-180, rng.Float64()*180-90))
+		sketch.Add(strays[i])
+	}
+	encoded := (&Pledge{Kind: Area, Cells: sketch.Cells()}).Append(nil)
+	r := wire.NewReader(encoded)
+	p := Read(&r)
+	if err := r.Done(); err != nil || len(encoded) > 8<<10 {
+		t.Fatalf("%d bytes, error %v", len(encoded), err)
+	}
+	for _, s := range strays {
+		if !p.Allows(s) {
+			t.Fatalf("%v is outside", s.Bounds())
+		}
+	}
+}
+
+func FuzzReadStanding(f *testing.F) {
+	own := &Pledge{Number: 7, Kind: Area, Witnesses: []wire.NodeID{1, 2, 3}, Cells: Cells{[]uint32{0, 5, 900, 4000}}}
+	f.Add(Standing{Own: own, Held: []Held{{1, 2}, {4, 1}}}.Append(nil))
+	world, err := geo.BoxShape(-180, -90, 180, 90)
+	if err != nil {
+		f.Fatal(err)
+	}
+	region, err := geo.NewRegion(world)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		r := wire.NewReader(b)
+		s := ReadStanding(&r)
+		if r.Done() != nil {
+			return
+		}
+		if s.Own != nil && len(s.Own.Cells.edges) > 0 && s.Own.RulesOut(&query.Query{Within: region}) {
+			t.Error("cells lie outside the world")
+		}
+		r = wire.NewReader(s.Append(nil))
+		if again := ReadStanding(&r); r.Done() != nil || !bytes.Equal(again.Append(nil), s.Append(nil)) {
+			t.Error("encoding does not round-trip")
+		}
+	})
+}
