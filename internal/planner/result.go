@@ -1,0 +1,86 @@
+package planner
+
+import (
+	"time"
+
+	"tidewater/internal/query"
+)
+
+// Result is the outcome of a search. A refused one has coverage and no hits.
+type Result struct {
+	Hits     []Hit
+	More     bool  // there are matches after the last hit
+	Count    int64 // matches at the nodes that answered, if they were counted
+	Weights  query.Weights
+	Coverage Coverage
+	Refusal  string // why the search was refused, if it was
+}
+
+// Hit is one record of the page, with its stored body.
+type Hit struct {
+	query.Position
+	Body []byte
+}
+
+// Status says how far an answer can be relied on.
+type Status string
+
+// The statuses.
+const (
+	Complete Status = "complete" // every eligible node answered
+	Partial  Status = "partial"  // exact over the archives that are not missing
+	Refused  Status = "refused"
+)
+
+// Reason says why an eligible archive did not answer.
+type Reason string
+
+// The reasons.
+const (
+	OverBudget  Reason = "budget"
+	TimedOut    Reason = "timeout"
+	Unreachable Reason = "unreachable"
+	Busy        Reason = "busy"
+	Recovering  Reason = "recovering"
+	Failed      Reason = "error"
+)
+
+// Coverage reports how much of the roster an answer covers.
+type Coverage struct {
+	Status   Status    `json:"status"`
+	Ratio    float64   `json:"ratio"`
+	Members  int       `json:"members"`
+	Eligible int       `json:"eligible"`
+	Asked    int       `json:"asked"`
+	Answered int       `json:"answered"`
+	Missing  []Missing `json:"missing"`
+	// AsOf: no write acknowledged before this moment is hidden by an elimination.
+	AsOf time.Time `json:"as_of"`
+	// RosterInDoubt: too few members confirmed that nobody has joined unseen.
+	RosterInDoubt bool `json:"roster_in_doubt,omitzero"`
+
+	// The rest is filled only under Request.Explain.
+	EligibleArchives []string          `json:"eligible_archives,omitzero"`
+	RuledOut         *RuledOut         `json:"ruled_out,omitzero"`
+	Probes           int               `json:"probes,omitzero"`
+	Verdicts         map[string]string `json:"verdicts,omitzero"`
+}
+
+// Missing is an eligible archive that did not answer.
+type Missing struct {
+	Archive string `json:"archive"`
+	Reason  Reason `json:"reason"`
+	// Stale marks an archive that is eligible only because its manifest is out of date.
+	Stale bool `json:"stale,omitzero"`
+}
+
+// RuledOut counts the members that are not eligible, by the first proof found.
+type RuledOut struct {
+	Collections int `json:"collections"`
+	Empty       int `json:"empty"`
+	Area        int `json:"area"`
+	Time        int `json:"time"`
+	Tags        int `json:"tags"`
+	Words       int `json:"words"`
+	Pledge      int `json:"pledge"`
+}
