@@ -12,7 +12,8 @@ import (
 // Op names a step of I/O for a Mem's hook.
 type Op string
 
-// The steps that a hook sees. A failed OpWrite stores half of its bytes.
+// The steps that a hook sees. A failed OpWrite stores about half of its bytes:
+// like a kernel's short write, it stops at the edge of a sector.
 const (
 	OpCreate   Op = "create"
 	OpWrite    Op = "write"

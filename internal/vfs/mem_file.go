@@ -82,7 +82,7 @@ func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
 	err := m.begin(OpWrite, f.name)
 	defer m.mu.Unlock()
 	if err != nil {
-		p = p[:len(p)/2]
+		p = p[:max((off+int64(len(p)/2))&^(SectorSize-1)-off, 0)]
 	}
 	if m.capacity > 0 {
 		if fits := int64(len(n.data)) + max(m.capacity-m.usedLocked(), 0) - off; fits < int64(len(p)) {

@@ -1,0 +1,71 @@
+package commitlog
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/vfs"
+)
+
+// Extent locates the whole frames of a log, in bytes.
+type Extent struct {
+	Last, End int64 // where the last whole frame starts and ends
+}
+
+// Read yields the payload of each whole frame in a log's content, and drops a
+// torn tail. A payload is valid only during the call. Damage is vfs.ErrCorrupt,
+// with the extent of the frames before it.
+func Read(data []byte, yield func(payload []byte) error) (Extent, error) {
+	var extent Extent
+	var payload []byte
+	for start := 0; ; {
+		var end int
+		var err error
+		if payload, end, err = readFrame(payload[:0], data, start); err != nil {
+			return extent, err
+		}
+		switch {
+		case end == start:
+			return extent, checkTail(data, start)
+		case start > 0:
+			err = yield(payload)
+		case !bytes.Equal(payload, header()):
+			err = fmt.Errorf("header %q is not that of a log of format %d", payload, Format)
+		}
+		if err != nil {
+			return extent, err
+		}
+		extent, start = Extent{Last: int64(start) * sectorSize, End: int64(end) * sectorSize}, end
+	}
+}
+
+// readFrame decodes the frame at sector start. It ends at start if it is absent or torn.
+func readFrame(payload, data []byte, start int) (_ []byte, end int, err error) {
+	length := sectorAt(data, start).length
+	for end = start; end == start || len(payload) < length; end++ {
+		s := sectorAt(data, end)
+		if s.blank {
+			return nil, start, nil
+		}
+		if !s.intact || s.start != start || s.length != length || length == 0 {
+			return nil, start, fmt.Errorf("sector %d fails its checksum: %w", end, vfs.ErrCorrupt)
+		}
+		payload = append(payload, s.payload...)
+	}
+	return slices.Clip(payload[:length]), end, nil
+}
+
+// checkTail makes sure that the unfinished frame at start is the last. A frame is
+// begun only once the one before is durable, so a later one proves a loss.
+func checkTail(data []byte, start int) error {
+	if start == 0 {
+		return fmt.Errorf("the header is missing: %w", vfs.ErrCorrupt)
+	}
+	for n := start; n < len(data)/sectorSize; n++ {
+		if s := sectorAt(data, n); s.intact && s.start != start {
+			return fmt.Errorf("the frame at sector %d is lost, and sector %d holds a later one: %w", start, n, vfs.ErrCorrupt)
+		}
+	}
+	return nil
+}
