@@ -1,0 +1,103 @@
+package config
+
+import (
+	_ "embed" // for the settings file
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+)
+
+// Settings is the content of the settings file, whose comments explain each.
+type Settings struct {
+	Archive    string     `toml:"archive"`
+	Listen     string     `toml:"listen"`
+	PeerListen string     `toml:"peer_listen"`
+	Public     bool       `toml:"public"`
+	TLSCert    string     `toml:"tls_cert"`
+	TLSKey     string     `toml:"tls_key"`
+	Pledge     string     `toml:"pledge"`
+	Places     string     `toml:"places"`
+	KeptMiB    int64      `toml:"kept_mib"`
+	LogLevel   slog.Level `toml:"log_level"`
+}
+
+// Defaults returns the settings of a node that chose none.
+func Defaults() Settings {
+	return Settings{Listen: "127.0.0.1:7700", PeerListen: ":7701", Pledge: pledge.Area.String(), KeptMiB: 16}
+}
+
+// KeptBytes is the budget for keeping other members' word filters.
+func (s *Settings) KeptBytes() int64 { return s.KeptMiB << 20 }
+
+// PledgeKind is the pledge setting, which loading has checked.
+func (s *Settings) PledgeKind() pledge.Kind {
+	kind, _ := pledge.ParseKind(s.Pledge)
+	return kind
+}
+
+// LoadSettings reads the settings of the node in dir.
+func LoadSettings(dir string) (Settings, error) {
+	s, path := Defaults(), filepath.Join(dir, SettingsFile)
+	meta, err := toml.DecodeFile(path, &s)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)
+	}
+	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+		err = fmt.Errorf("unknown setting %q", unknown[0].String())
+	}
+	if err == nil {
+		err = s.check()
+	}
+	if err != nil {
+		return s, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, file := range []*string{&s.TLSCert, &s.TLSKey, &s.Places} {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(dir, *file)
+		}
+	}
+	return s, nil
+}
+
+func (s *Settings) check() error {
+	if (s.TLSCert == "") != (s.TLSKey == "") {
+		return errors.New("tls_cert and tls_key must be set together")
+	}
+	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
+		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
+	}
+	_, err := pledge.ParseKind(s.Pledge)
+	return errors.Join(err, roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+}
+
+func checkListen(setting, addr string) error {
+	_, port, _ := net.SplitHostPort(addr)
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("%s = %q must be HOST:PORT, or :PORT for every address", setting, addr)
+	}
+	return nil
+}
+
+func isLoopback(addr string) bool {
+	host, _, _ := net.SplitHostPort(addr)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+//go:embed settings.toml
+var settingsForm string
+
+// encode fills in the commented settings file.
+func (s *Settings) encode() []byte {
+	return fmt.Appendf(nil, settingsForm, s.Archive, s.Listen, s.Public, s.TLSCert, s.TLSKey, s.PeerListen,
+		s.Pledge, s.Places, s.KeptMiB, strings.ToLower(s.LogLevel.String()))
+}
