@@ -1,0 +1,281 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// maker makes random records and queries that often meet: few words, few
+// places, and many equal times.
+type maker struct {
+	*rand.Rand
+	made int
+}
+
+func newMaker(seed uint64) *maker { return &maker{Rand: rand.New(rand.NewPCG(seed, 1))} }
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (m *maker) word() string {
+	stems := []string{"a", "ab", "tide", "tidewatermark", "tidewaters", "ø", "7"}
+	n := m.IntN(1 << m.IntN(12))
+	word := stems[n%len(stems)]
+	for n /= len(stems); n > 0; n /= 5 {
+		word += string(rune('a' + n%5))
+	}
+	return word
+}
+
+func (m *maker) time() record.Time {
+	if m.IntN(50) == 0 {
+		return []record.Time{record.AllTime.Start, record.AllTime.End}[m.IntN(2)]
+	}
+	return record.Time(m.Int64N(40)<<30 + m.Int64N(1<<(m.IntN(2)*30)))
+}
+
+func (m *maker) span() record.Span {
+	a, b := m.time(), m.time()
+	return record.Span{Start: min(a, b), End: max(a, b)}
+}
+
+func (m *maker) position() (lon, lat float64) {
+	site := [][2]float64{{-76.1, 37.3}, {-75.2, 38.1}, {179, -17}, {-179, -17}, {10, 89}}[m.IntN(5)]
+	return site[0] + float64(m.IntN(201)-100)/100, site[1] + float64(m.IntN(201)-100)/100
+}
+
+func (m *maker) area() geo.Shape {
+	x, y := m.position()
+	x2, y2 := m.position()
+	switch m.IntN(4) {
+	case 0:
+		return must(geo.BoxShape(x, min(y, y2), x2, max(y, y2)))
+	case 1:
+		x3, y3 := m.position()
+		return must(geo.ParseGeoJSON(fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%v,%v],[%v,%v],[%v,%v],[%[1]v,%[2]v]]]}`, x, y, x2, y2, x3, y3)))
+	}
+	size := 1 / float64(int(1)<<m.IntN(6))
+	return must(geo.BoxShape(max(x-size, -180), y-size, x, y))
+}
+
+func (m *maker) record() *record.Record {
+	m.made++
+	r := &record.Record{ID: fmt.Sprintf("%x-%d", m.IntN(4000), m.made), Sort: m.time()}
+	r.Span = record.Span{Start: r.Sort, End: r.Sort}
+	switch m.IntN(300) {
+	case 0:
+		r.Span = m.span()
+	case 1, 2, 3, 4:
+		r.Span = r.Span.Union(m.span())
+	}
+	switch m.IntN(20) {
+	case 0:
+	case 1, 2:
+		r.Shape = m.area()
+	default:
+		r.Shape = geo.Point(m.position())
+	}
+	words := m.IntN(12)
+	if m.IntN(200) == 0 {
+		words = 250 + m.IntN(10)
+	}
+	for range words {
+		r.Text += string(" \n"[m.IntN(5)/4]) + m.word()
+	}
+	r.Text = strings.TrimSpace(r.Text)
+	r.Tags = append(m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)...)
+	r.JSON = fmt.Appendf(nil, `{"type":"Feature","id":%q,"properties":{"n":%d,"title":%q}}`, r.ID, r.Sort, r.Text)
+	return r
+}
+
+func (m *maker) records(n int) (records []*record.Record) {
+	for range n {
+		records = append(records, m.record())
+	}
+	return records
+}
+
+func (m *maker) tags(term func(string) string) (tags []string) {
+	for range m.IntN(3) {
+		tags = append(tags, term(m.word()))
+	}
+	return slices.Compact(tags)
+}
+
+func (m *maker) text(depth int) *query.Text {
+	t := &query.Text{Op: query.Op(m.IntN(3 + 3*min(depth, 1)))}
+	switch t.Op {
+	case query.Word, query.Prefix:
+		t.Words = []string{m.word()}
+	case query.Phrase:
+		for range 2 + m.IntN(4)/3 {
+			t.Words = append(t.Words, m.word())
+		}
+	case query.Not:
+		t.Kids = []*query.Text{m.text(depth - 1)}
+	default:
+		for range 2 + m.IntN(2) {
+			t.Kids = append(t.Kids, m.text(depth-1))
+		}
+	}
+	return t
+}
+
+func (m *maker) query(some []*record.Record) (*query.Query, query.Page) {
+	q := &query.Query{Span: record.AllTime}
+	if m.IntN(4) > 0 {
+		q.Text = m.text(m.IntN(4))
+	}
+	if m.IntN(2) == 0 {
+		q.Span = m.span()
+	}
+	if m.IntN(3) == 0 {
+		q.Intersects = must(geo.NewRegion(m.area()))
+	}
+	if m.IntN(6) == 0 {
+		q.Within = must(geo.NewRegion(m.area()))
+	}
+	if m.IntN(6) == 0 {
+		q.Instruments, q.Keywords = m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)
+	}
+	if m.IntN(12) == 0 {
+		for range 30 {
+			q.IDs = append(q.IDs, some[m.IntN(len(some))].ID, m.word())
+		}
+	}
+	p := query.Page{Order: query.Order(m.IntN(3)), Limit: m.IntN(1 << m.IntN(8)), Count: m.IntN(2) == 0}
+	p.Weights.MeanWords = 6
+	for range q.ScoredWords() {
+		p.Weights.IDF = append(p.Weights.IDF, m.Float32())
+	}
+	if m.IntN(3) == 0 {
+		r := some[m.IntN(len(some))]
+		p.After = &query.Position{Rank: rankOf(r, q, p), Archive: []string{"a", home, home, "z"}[m.IntN(4)], ID: r.ID}
+	}
+	return q, p
+}
+
+const home = "home"
+
+// archive is some parts, and beside each the records that its docs should be.
+type archive struct {
+	parts   []Part
+	records [][]*record.Record
+}
+
+func (a *archive) add(source Source, records []*record.Record) {
+	a.parts, a.records = append(a.parts, Part{Source: source}), append(a.records, records)
+}
+
+func (a *archive) write(records []*record.Record, like *Segment) (file []byte) {
+	var w bytes.Buffer
+	byDoc := make([]*record.Record, len(records))
+	for i, doc := range must(Write(&w, records, like)) {
+		byDoc[doc] = records[i]
+	}
+	a.add(must(Open(w.Bytes())), byDoc)
+	return w.Bytes()
+}
+
+// merge replaces all parts by up to n slices.
+func (a *archive) merge(n int, like *Segment) {
+	old := *a
+	*a = archive{}
+	for _, slice := range must(Slices(old.parts, n)) {
+		var w bytes.Buffer
+		moved := must(Merge(&w, old.parts, slice, like, nil))
+		s := must(Open(w.Bytes()))
+		byDoc := make([]*record.Record, s.Len())
+		for i := range moved {
+			for from, to := range moved[i] {
+				if to != Dropped {
+					byDoc[to] = old.records[i][from]
+				}
+			}
+		}
+		a.add(s, byDoc)
+	}
+}
+
+func (a *archive) deleteSome(m *maker) {
+	for i, records := range a.records {
+		for range len(records) * m.IntN(3) / 4 {
+			a.parts[i].Deleted = a.parts[i].Deleted.With(uint32(m.IntN(len(records))))
+		}
+	}
+}
+
+func (a *archive) live(part int) (live []*record.Record) {
+	for doc, r := range a.records[part] {
+		if !a.parts[part].Deleted.Has(uint32(doc)) {
+			live = append(live, r)
+		}
+	}
+	return live
+}
+
+func (a *archive) liveIDs() (ids []string) {
+	for part := range a.parts {
+		for _, r := range a.live(part) {
+			ids = append(ids, r.ID)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func rankOf(r *record.Record, q *query.Query, p query.Page) int64 {
+	if p.Order != query.Relevance {
+		return p.Order.Rank(r.Sort)
+	}
+	words, scored := strings.Fields(r.Text), q.ScoredWords()
+	tf := make([]uint32, len(scored))
+	for _, word := range words {
+		if i := slices.Index(scored, word); i >= 0 {
+			tf[i]++
+		}
+	}
+	return p.Weights.Rank(tf, uint32(len(words)))
+}
+
+// scan is the plain twin of Search.
+func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
+	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Archive: home, ID: h.ID} }
+	for part, records := range a.records {
+		for doc, r := range records {
+			if a.parts[part].Deleted.Has(uint32(doc)) || !q.Match(r) {
+				continue
+			}
+			if p.Count {
+				result.Count++
+			}
+			if hit := (Hit{rankOf(r, q, p), r.ID, part, uint32(doc)}); p.After == nil || p.After.Compare(position(hit)) < 0 {
+				result.Hits = append(result.Hits, hit)
+			}
+		}
+	}
+	slices.SortFunc(result.Hits, func(a, b Hit) int { return position(a).Compare(position(b)) })
+	if len(result.Hits) > p.Limit {
+		result.Hits, result.More = result.Hits[:p.Limit], true
+	}
+	return result
+}
+
+func (a *archive) check(t *testing.T, q *query.Query, p query.Page, got Result) {
+	t.Helper()
+	if want := a.scan(q, p); !slices.Equal(got.Hits, want.Hits) || got.More != want.More || got.Count != want.Count {
+		t.Fatalf("query %+v, text %+v, page %+v:\n got %+v\nwant %+v", q, q.Text, p, got, want)
+	}
+}

@@ -1,0 +1,107 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater/internal/query"
+)
+
+// candidate is a match that may make the page. Its id is read only to break a tie.
+type candidate struct {
+	rank int64
+	part int32
+	doc  uint32
+}
+
+// collector keeps the best matches: a page, and one more to show that more exist.
+type collector struct {
+	parts   []Part
+	archive string
+	after   *query.Position
+	size    int
+	// No match ranked outside [floor, ceiling] can make the page.
+	floor, ceiling int64
+	best           []candidate // once full, a heap with the worst at its root
+}
+
+func (c *collector) reset(parts []Part, archive string, p query.Page) {
+	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, math.MinInt64, math.MaxInt64, c.best[:0]}
+	if p.After != nil {
+		c.ceiling = p.After.Rank
+	}
+}
+
+// wants reports whether a match ranked from low to high may make the page.
+func (c *collector) wants(low, high int64) bool { return high >= c.floor && low <= c.ceiling }
+
+func (c *collector) id(m candidate) string { return c.parts[m.part].Source.id(m.doc) }
+
+// compare is negative if a comes first.
+func (c *collector) compare(a, b candidate) int {
+	switch {
+	case a.rank > b.rank:
+		return -1
+	case a.rank < b.rank:
+		return 1
+	}
+	return strings.Compare(c.id(a), c.id(b))
+}
+
+func (c *collector) offer(m candidate) {
+	if !c.wants(m.rank, m.rank) {
+		return
+	}
+	if c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(m)}) >= 0 {
+		return
+	}
+	if len(c.best) < c.size {
+		if c.best = append(c.best, m); len(c.best) < c.size {
+			return
+		}
+		for i := c.size/2 - 1; i >= 0; i-- {
+			c.sink(i)
+		}
+	} else if c.compare(m, c.best[0]) < 0 {
+		c.best[0] = m
+		c.sink(0)
+	}
+	c.floor = c.best[0].rank
+}
+
+// sink restores the heap below i. (container/heap would box every candidate.)
+func (c *collector) sink(i int) {
+	for h := c.best; 2*i+1 < len(h); {
+		worse := 2*i + 1
+		if worse+1 < len(h) && c.compare(h[worse+1], h[worse]) > 0 {
+			worse++
+		}
+		if c.compare(h[worse], h[i]) <= 0 {
+			return
+		}
+		h[i], h[worse], i = h[worse], h[i], worse
+	}
+}
+
+// page returns the hits in order, and whether any match comes after them.
+func (c *collector) page() (hits []Hit, more bool) {
+	slices.SortFunc(c.best, c.compare)
+	winners := c.best[:min(len(c.best), c.size-1)]
+	if len(winners) > 0 {
+		hits = make([]Hit, len(winners))
+	}
+	size := 0
+	for i, m := range winners {
+		hits[i] = Hit{m.rank, c.id(m), int(m.part), m.doc}
+		size += len(hits[i].ID)
+	}
+	// The ids must outlive the mapping: they move into one string.
+	var ids strings.Builder
+	ids.Grow(size)
+	for i := range hits {
+		ids.WriteString(hits[i].ID)
+		hits[i].ID = ids.String()[ids.Len()-len(hits[i].ID):]
+	}
+	return hits, len(c.best) == c.size
+}

@@ -1,0 +1,152 @@
+package index
+
+import "sort"
+
+// cursor reads a postings list, forwards only. It touches nothing until the
+// first seek, and then only the blocks in which seeks land.
+type cursor struct {
+	pages *pages
+	list  list
+	skips []byte
+	next  int // the first block not yet passed; negative when there is none
+
+	i, n      int    // the cursor is at docs[i] of docs[:n]
+	positions []byte // of docs[passed:n]
+	passed    int
+	docs      [maxBlockDocs]uint32
+}
+
+func (c *cursor) reset(s *Segment, l list) {
+	c.pages, c.list, c.skips, c.next, c.i, c.n = &s.pages, l, nil, 0, 0, 0
+}
+
+// seek moves to the first doc at or after doc and returns it, or exhausted.
+func (c *cursor) seek(doc uint32) uint32 {
+	if (c.n == 0 || c.docs[c.n-1] < doc) && !c.load(doc) {
+		return exhausted
+	}
+	i := c.i
+	for c.docs[i] < doc {
+		i++
+	}
+	c.i = i
+	return c.docs[i]
+}
+
+// mask returns the list's docs in a leaf, and stays at the first of them.
+func (c *cursor) mask(leaf uint32) (mask uint64) {
+	if c.seek(leaf<<leafBits)>>leafBits != leaf {
+		return 0
+	}
+	for _, doc := range c.docs[c.i:c.n] {
+		if doc>>leafBits != leaf {
+			break
+		}
+		mask |= bitOf(doc)
+	}
+	return mask
+}
+
+// load decodes the block that holds the first doc at or after doc, if any does.
+func (c *cursor) load(doc uint32) bool {
+	c.i, c.n, c.passed = 0, 0, 0
+	switch {
+	case c.next < 0 || c.list.docs == 0:
+		return false
+	case c.list.docs <= shortList:
+		c.decodeShort()
+		c.next = -1
+		return c.docs[c.n-1] >= doc
+	case c.skips == nil:
+		end := c.list.At + c.list.Len - 4
+		size := uint64(c.pages.uint32(end)) * skipBytes
+		c.skips = c.pages.read(end-size, size)
+	}
+	block := c.findBlock(doc)
+	if block == len(c.skips)/skipBytes {
+		c.next = -1
+		return false
+	}
+	var floor, start uint32
+	if block > 0 {
+		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
+	}
+	c.decodeBlock(c.pages.read(c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
+	c.next = block + 1
+	return true
+}
+
+func (c *cursor) lastDoc(block int) uint32 { return le.Uint32(c.skips[block*skipBytes:]) }
+func (c *cursor) end(block int) uint32     { return le.Uint32(c.skips[block*skipBytes+4:]) }
+
+func (c *cursor) findBlock(doc uint32) int {
+	left := len(c.skips)/skipBytes - c.next
+	if left == 0 || c.lastDoc(c.next) >= doc {
+		return c.next
+	}
+	return c.next + sort.Search(left, func(i int) bool { return c.lastDoc(c.next+i) >= doc })
+}
+
+func (c *cursor) decodeShort() {
+	b := c.pages.read(c.list.At, c.list.Len)
+	var gap, floor uint64
+	for i := range c.list.docs {
+		gap, b = uvarint(b)
+		c.docs[i] = uint32(floor + gap)
+		floor += gap + 1
+	}
+	c.n, c.positions = int(c.list.docs), b
+}
+
+func (c *cursor) decodeBlock(block []byte, floor uint32) {
+	n, width := int(block[0]), uint(block[1]%32)
+	size := (uint(n)*width + 7) / 8
+	// A padded copy lets every gap be read with one unconditional load.
+	var packed [512 + 8]byte
+	copy(packed[:], block[2:2+size])
+	doc, at, mask := floor-1, uint(0), uint32(1)<<width-1
+	for i := range c.docs[:n] {
+		doc += uint32(le.Uint64(packed[at/8%512:])>>(at%8))&mask + 1
+		c.docs[i] = doc
+		at += width
+	}
+	c.n, c.positions = n, block[2+size:]
+}
+
+// rawPositions returns the encoded positions of the current doc. It may be
+// called once for each doc, and never for a tag.
+func (c *cursor) rawPositions() []byte {
+	b := c.positions
+	for ; c.passed < c.i; c.passed++ {
+		b = b[positionsLen(b):]
+	}
+	n := positionsLen(b)
+	c.positions = b[n:]
+	c.passed++
+	return b[:n]
+}
+
+// positionsLen is the length of the first doc's positions in b.
+func positionsLen(b []byte) (n int) {
+	for more := true; more; n++ {
+		more = b[n]&1 != 0
+		for b[n] >= 0x80 {
+			n++
+		}
+	}
+	return n
+}
+
+// appendPositions appends the positions of the word in doc, under the rules of rawPositions.
+func (c *cursor) appendPositions(dst []uint32, doc uint32) []uint32 {
+	if c.seek(doc) != doc {
+		return dst
+	}
+	var v, position uint64
+	for b := c.rawPositions(); len(b) > 0; {
+		v, b = uvarint(b)
+		position += v >> 1
+		dst = append(dst, uint32(position))
+	}
+	return dst
+}

@@ -1,0 +1,93 @@
+// Package index is the search engine under the store. The newest records sit in
+// a Buffer and the rest in immutable, memory-mapped Segments; Search answers a
+// query over any number of both, exactly as query.Query.Match would.
+//
+// Within a source, records are docs: numbers from 0, taken 64 at a time as a
+// leaf. Every condition is evaluated on a whole leaf at once, as a 64-bit mask.
+package index
+
+import (
+	"errors"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+const (
+	// MaxDocs is the most records that one segment holds. It bounds the memory
+	// of a merge, at about 15 bytes a doc, whatever the size of the archive.
+	MaxDocs = 1 << docBits
+	// Dropped stands in Merge's mapping for a doc that was left out.
+	Dropped = math.MaxUint32
+
+	docBits  = 22
+	leafBits = 6
+	leafDocs = 1 << leafBits
+	// exhausted is greater than every doc and every leaf.
+	exhausted = math.MaxUint32
+)
+
+var (
+	// ErrCorrupt means that a segment's bytes are not those that were written.
+	ErrCorrupt = errors.New("segment is damaged")
+	// ErrStopped means that the caller's stop function ended the work early.
+	ErrStopped = errors.New("stopped before the end")
+)
+
+// Source is a Segment or a Buffer's View. It is safe for concurrent use.
+// What is passed to a yield function is valid only during that call.
+type Source interface {
+	// Len is the number of docs, deleted ones included.
+	Len() int
+	// Words is the total length of all docs in words, deleted ones included.
+	Words() int64
+	// DocFreq is the number of docs that hold word, deleted ones included.
+	DocFreq(word string) (int64, error)
+	// Lookup finds the last doc with an id, deleted or not.
+	Lookup(id Key) (doc uint32, ok bool, err error)
+	// AppendBody appends a doc's stored JSON to dst.
+	AppendBody(dst []byte, doc uint32) ([]byte, error)
+	// Terms yields each word and tag that a live doc holds.
+	Terms(deleted Bitmap, yield func(term []byte)) error
+	// Footprints yields the place and time of each live doc.
+	Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error
+	// IDs yields the id of each live doc.
+	IDs(deleted Bitmap, yield func(id []byte)) error
+
+	// Sorts spans the sort times of all docs.
+	Sorts() record.Span
+
+	// id may alias the source's memory.
+	id(doc uint32) string
+	search(s *searcher)
+}
+
+// Part is a source as one snapshot sees it.
+type Part struct {
+	Source  Source
+	Deleted Bitmap
+}
+
+// Key is an id or a term with its hash, so that many sources can be asked for
+// it at the cost of hashing once.
+type Key struct {
+	text string
+	hash uint64
+}
+
+// NewKey hashes an id.
+func NewKey(text string) Key { return Key{text, xxh3.HashString(text)} }
+
+// leaves is the number of leaves that docs fill.
+func leaves(docs uint32) uint32 { return (docs + leafDocs - 1) >> leafBits }
+
+// docsOfLeaf is the mask of the docs that a source of that many docs has in leaf.
+func docsOfLeaf(docs, leaf uint32) uint64 {
+	return math.MaxUint64 >> (leafDocs - min(docs-leaf<<leafBits, leafDocs))
+}
+
+// bitOf is the mask of one doc within its leaf.
+func bitOf(doc uint32) uint64 { return 1 << (doc % leafDocs) }

@@ -1,0 +1,70 @@
+package index
+
+import "math/bits"
+
+// lexicon numbers distinct strings from 0. Unlike a map it holds no pointers,
+// so the collector never scans it, and it takes a hash that is already known.
+// The zero value is empty.
+type lexicon struct {
+	slots []uint64 // high half of the hash<<32 | number+1, or 0 if free; at most 3/4 full
+	ends  []uint32 // of each string in arena
+	arena []byte
+}
+
+func (l *lexicon) len() int { return len(l.ends) }
+
+func (l *lexicon) text(n uint32) []byte {
+	if n == 0 {
+		return l.arena[:l.ends[0]]
+	}
+	return l.arena[l.ends[n-1]:l.ends[n]]
+}
+
+// probe returns the slot that holds key, or the free one where it belongs.
+func (l *lexicon) probe(key Key) *uint64 {
+	for i := key.hash >> 32; ; i++ {
+		slot := &l.slots[i&uint64(len(l.slots)-1)]
+		if *slot == 0 || *slot>>32 == key.hash>>32 && string(l.text(uint32(*slot)-1)) == key.text {
+			return slot
+		}
+	}
+}
+
+func (l *lexicon) find(key Key) (n uint32, ok bool) {
+	if len(l.slots) == 0 {
+		return 0, false
+	}
+	slot := *l.probe(key)
+	return uint32(slot) - 1, slot != 0
+}
+
+// intern returns key's number, which is the next one if key is new.
+func (l *lexicon) intern(key Key) uint32 {
+	if 4*l.len() >= 3*len(l.slots) {
+		l.reserve(l.len() + 1)
+	}
+	slot := l.probe(key)
+	if *slot == 0 {
+		l.arena = append(l.arena, key.text...)
+		l.ends = append(l.ends, uint32(len(l.arena)))
+		*slot = key.hash>>32<<32 | uint64(l.len())
+	}
+	return uint32(*slot) - 1
+}
+
+// reserve makes slots for n strings, which must be more than it holds.
+func (l *lexicon) reserve(n int) {
+	old := l.slots
+	l.slots = make([]uint64, 1<<bits.Len(uint(n+n/3+1)))
+	mask := uint64(len(l.slots) - 1)
+	for _, slot := range old {
+		if slot == 0 {
+			continue
+		}
+		i := slot >> 32
+		for l.slots[i&mask] != 0 {
+			i++
+		}
+		l.slots[i&mask] = slot
+	}
+}

@@ -1,0 +1,232 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+
+	"tidewater/internal/record"
+)
+
+// pollEvery is how many docs, terms or leaves are handled between calls of a stop function.
+const pollEvery = 1024
+
+// poller rations the calls of a stop function, which may be nil.
+type poller struct {
+	stop    func() bool
+	steps   int
+	stopped bool
+}
+
+// step counts one unit of work and reports whether to give up.
+func (p *poller) step() bool {
+	if p.steps++; p.steps%pollEvery == 0 && p.stop != nil && p.stop() {
+		p.stopped = true
+	}
+	return p.stopped
+}
+
+// input is one segment on its way through a merge.
+type input struct {
+	*Segment
+	moved []uint32 // Dropped, or the new doc once it is known
+
+	doc   uint32 // the next old doc to copy; then the one that postings is at
+	row   row
+	place place
+
+	terms    termReader
+	termKey  uint64
+	postings cursor
+	newDoc   uint32 // what doc became, or exhausted
+}
+
+// Merge writes a segment of the live docs of parts whose sort time is in slice.
+// The sources must be segments. moved[i][doc] is what became of a doc of parts[i]:
+// its new number, or Dropped. Like is as for Write.
+func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop func() bool) (moved [][]uint32, err error) {
+	defer guard(&err, trapFaults())
+	var inputs []*input
+	docs, mostTerms := 0, uint64(0)
+	for _, p := range parts {
+		in, kept, err := newInput(p, slice)
+		if err != nil {
+			return nil, err
+		}
+		moved = append(moved, in.moved)
+		if kept > 0 {
+			inputs, docs, mostTerms = append(inputs, in), docs+kept, mostTerms+min(in.layout.Terms, in.layout.Body)
+		}
+	}
+	b, err := newBuilder(w, docs, like, func(t *trainer) { sampleBodies(t, inputs, sampleStride(docs)) })
+	if err != nil {
+		return nil, err
+	}
+	poll := poller{stop: stop}
+	mergeRows(b, slices.Clone(inputs), &poll)
+	b.startTerms(mostTerms)
+	mergeTerms(b, inputs, &poll)
+	if poll.stopped {
+		return nil, ErrStopped
+	}
+	return moved, b.finish()
+}
+
+func segmentOf(p Part) (*Segment, error) {
+	s, ok := p.Source.(*Segment)
+	if !ok {
+		return nil, errors.New("only segments can be merged")
+	}
+	return s, nil
+}
+
+func newInput(p Part, slice record.Span) (in *input, kept int, err error) {
+	s, err := segmentOf(p)
+	if err != nil {
+		return nil, 0, err
+	}
+	in = &input{Segment: s, moved: make([]uint32, s.Len())}
+	for doc := range s.layout.Docs {
+		if sort := s.groupOf(doc).sort(doc); p.Deleted.Has(doc) || sort < slice.Start || sort > slice.End {
+			in.moved[doc] = Dropped
+		} else {
+			kept++
+		}
+	}
+	return in, kept, nil
+}
+
+func sampleBodies(t *trainer, inputs []*input, stride int) {
+	var body []byte
+	seen := 0
+	for _, in := range inputs {
+		for doc, to := range in.moved {
+			if to == Dropped {
+				continue
+			}
+			if seen++; seen%stride == 0 {
+				r := in.Segment.row(uint32(doc))
+				body = in.book().decode(body[:0], r.body, r.id)
+				t.add(body, r.id)
+			}
+		}
+	}
+}
+
+// mergeRows interleaves the inputs' docs. Each input keeps its own order, which
+// is what lets postings be merged as streams.
+func mergeRows(b *builder, inputs []*input, poll *poller) {
+	for _, in := range inputs {
+		in.loadRow(0)
+	}
+	var body []byte
+	for len(inputs) > 0 && b.out.err == nil && !poll.step() {
+		first := 0
+		for i, in := range inputs {
+			if in.place.compare(inputs[first].place) < 0 {
+				first = i
+			}
+		}
+		in := inputs[first]
+		if in.layout.BookHash != b.layout.BookHash {
+			body = in.book().decode(body[:0], in.row.body, in.row.id)
+			in.row.body = b.encode(body, in.row.id)
+		}
+		in.moved[in.doc] = b.addRow(&in.row)
+		if !in.loadRow(in.doc + 1) {
+			inputs = slices.Delete(inputs, first, first+1)
+		}
+	}
+}
+
+// loadRow reads the first kept doc at or after doc, if there is one.
+func (in *input) loadRow(doc uint32) bool {
+	for in.doc = doc; in.doc < in.layout.Docs; in.doc++ {
+		if in.moved[in.doc] != Dropped {
+			in.row = in.Segment.row(in.doc)
+			in.place = placeOf(in.row.shape, in.row.sort)
+			return true
+		}
+	}
+	return false
+}
+
+func mergeTerms(b *builder, inputs []*input, poll *poller) {
+	for _, in := range inputs {
+		in.terms = in.termsFrom(0, nil)
+	}
+	holders := slices.Clone(inputs) // of the term just written
+	for b.out.err == nil && !poll.step() {
+		for _, in := range holders {
+			if in.terms.next() {
+				in.termKey = sortKey(in.terms.term)
+			} else {
+				inputs = slices.DeleteFunc(inputs, func(o *input) bool { return o == in })
+			}
+		}
+		if len(inputs) == 0 {
+			return
+		}
+		holders = leastTerm(holders[:0], inputs)
+		mergePostings(&b.lists, holders)
+		b.endTerm(holders[0].terms.term)
+	}
+}
+
+// leastTerm appends the inputs that are at the least term.
+func leastTerm(holders, inputs []*input) []*input {
+	holders = append(holders, inputs[0])
+	for _, in := range inputs[1:] {
+		least := holders[0]
+		if in.termKey > least.termKey {
+			continue
+		}
+		order := -1
+		if in.termKey == least.termKey {
+			order = bytes.Compare(in.terms.term, least.terms.term)
+		}
+		if order < 0 {
+			holders = holders[:0]
+		}
+		if order <= 0 {
+			holders = append(holders, in)
+		}
+	}
+	return holders
+}
+
+func mergePostings(w *listWriter, holders []*input) {
+	for _, in := range holders {
+		in.postings.reset(in.Segment, in.terms.list)
+		in.loadPosting(0)
+	}
+	word := !isTag(holders[0].terms.term)
+	for {
+		first := holders[0]
+		for _, in := range holders[1:] {
+			if in.newDoc < first.newDoc {
+				first = in
+			}
+		}
+		if first.newDoc == exhausted {
+			return
+		}
+		var positions []byte
+		if word {
+			positions = first.postings.rawPositions()
+		}
+		w.add(first.newDoc, positions)
+		first.loadPosting(first.doc + 1)
+	}
+}
+
+// loadPosting moves to the first kept doc of the term at or after doc.
+func (in *input) loadPosting(doc uint32) {
+	in.newDoc = exhausted
+	for in.doc = in.postings.seek(doc); in.doc != exhausted; in.doc = in.postings.seek(in.doc + 1) {
+		if in.newDoc = in.moved[in.doc]; in.newDoc != Dropped {
+			return
+		}
+	}
+}

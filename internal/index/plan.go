@@ -1,0 +1,218 @@
+package index
+
+import (
+	"tidewater/internal/query"
+)
+
+// op is the kind of a condition.
+type op uint8
+
+const (
+	opTerm op = iota
+	opPrefix
+	opIDs
+	opPhrase
+	opAnd
+	opOr
+	opNot
+)
+
+// condition is a node of the part of a query that terms and ids settle. It is
+// compiled once for a search, and bound to each source in turn.
+type condition struct {
+	op        op
+	none      bool // no doc of the bound source meets it, and its kids may be unbound
+	hasPhrase bool // its mask is costly to make exact
+	listed    bool // its docs are in cursor, not in set
+	kids      []*condition
+	key       Key         // of a term or prefix
+	ids       []string    // of opIDs
+	text      *query.Text // of a phrase
+	set       set
+	cursor    cursor
+}
+
+// binder is a source's way to find the docs of the simple conditions, and to
+// check that a doc which has all words of a phrase has them in a row.
+type binder interface {
+	// bind points c, a term, prefix or list of ids, at its docs.
+	bind(c *condition, s *searcher)
+	holdsPhrase(c *condition, doc uint32, s *searcher) bool
+}
+
+// plan owns conditions, which it reuses from one search to the next.
+type plan struct {
+	root *condition
+	pool []*condition
+	used int
+}
+
+func (p *plan) new(op op) *condition {
+	if p.used == len(p.pool) {
+		p.pool = append(p.pool, new(condition))
+	}
+	c := p.pool[p.used]
+	p.used++
+	c.op, c.hasPhrase, c.kids = op, op == opPhrase, c.kids[:0]
+	return c
+}
+
+func (c *condition) add(kid *condition) {
+	c.kids, c.hasPhrase = append(c.kids, kid), c.hasPhrase || kid.hasPhrase
+}
+
+func (p *plan) compile(q *query.Query) {
+	p.used = 0
+	p.root = p.new(opAnd)
+	if len(q.IDs) > 0 {
+		ids := p.new(opIDs)
+		ids.ids = q.IDs
+		p.root.add(ids)
+	}
+	if q.Text != nil {
+		p.root.add(p.compileText(q.Text))
+	}
+	for _, tags := range [...][]string{q.Instruments, q.Keywords} {
+		if len(tags) > 0 {
+			p.root.add(p.overTerms(opOr, tags))
+		}
+	}
+	if len(p.root.kids) == 1 {
+		p.root = p.root.kids[0]
+	}
+}
+
+func (p *plan) keyed(op op, text string) *condition {
+	c := p.new(op)
+	c.key = NewKey(text)
+	return c
+}
+
+func (p *plan) overTerms(op op, terms []string) *condition {
+	c := p.new(op)
+	for _, term := range terms {
+		c.add(p.keyed(opTerm, term))
+	}
+	return c
+}
+
+func (p *plan) compileText(t *query.Text) (c *condition) {
+	switch t.Op {
+	case query.Word:
+		return p.keyed(opTerm, t.Words[0])
+	case query.Prefix:
+		return p.keyed(opPrefix, t.Words[0])
+	case query.Phrase:
+		c = p.overTerms(opPhrase, t.Words)
+		c.text = t
+	case query.And:
+		c = p.new(opAnd)
+	case query.Or:
+		c = p.new(opOr)
+	case query.Not:
+		c = p.new(opNot)
+	}
+	for _, kid := range t.Kids {
+		c.add(p.compileText(kid))
+	}
+	return c
+}
+
+// bind points c at the docs of a source, and reports whether any may meet it.
+// It looks up no term that cannot matter.
+func (c *condition) bind(b binder, s *searcher) bool {
+	c.none = false
+	switch c.op {
+	case opTerm, opPrefix, opIDs:
+		b.bind(c, s)
+	case opAnd, opPhrase:
+		for i := 0; i < len(c.kids) && !c.none; i++ {
+			c.none = !c.kids[i].bind(b, s)
+		}
+	case opOr:
+		c.none = true
+		for _, kid := range c.kids {
+			c.none = !kid.bind(b, s) && c.none
+		}
+	case opNot:
+		c.kids[0].bind(b, s)
+	}
+	return !c.none
+}
+
+func (c *condition) bindSet(docs set) { c.set, c.listed, c.none = docs, false, len(docs) == 0 }
+
+// seek returns a leaf, at or after the given one, before which no doc meets c.
+// Calls of seek and mask must never go back to an earlier leaf.
+func (c *condition) seek(leaf uint32) uint32 {
+	if c.none {
+		return exhausted
+	}
+	switch c.op {
+	case opAnd, opPhrase:
+		for i := 0; i < len(c.kids) && leaf != exhausted; i++ {
+			leaf = c.kids[i].seek(leaf)
+		}
+		return leaf
+	case opOr:
+		first := uint32(exhausted)
+		for _, kid := range c.kids {
+			first = min(first, kid.seek(leaf))
+		}
+		return first
+	case opNot:
+		return leaf
+	default:
+		if !c.listed {
+			return c.set.seek(leaf)
+		}
+		if doc := c.cursor.seek(leaf << leafBits); doc != exhausted {
+			return doc >> leafBits
+		}
+		return exhausted
+	}
+}
+
+// mask returns those docs of want that meet c. With a nil searcher it checks no
+// phrase, and may return more. The exact call must be the last one for its leaf.
+func (c *condition) mask(leaf uint32, want uint64, exact *searcher) uint64 {
+	if c.none || want == 0 {
+		return 0
+	}
+	switch c.op {
+	case opAnd, opPhrase:
+		for _, kid := range c.kids {
+			want = kid.mask(leaf, want, exact)
+		}
+		if c.op == opPhrase && exact != nil {
+			return keep(leaf, want, func(doc uint32) bool { return exact.binder.holdsPhrase(c, doc, exact) })
+		}
+		return want
+	case opOr:
+		left := want
+		for _, kid := range c.kids {
+			left &^= kid.mask(leaf, left, exact)
+		}
+		return want &^ left
+	case opNot:
+		if c.hasPhrase && exact == nil {
+			return want
+		}
+		return want &^ c.kids[0].mask(leaf, want, exact)
+	default:
+		if c.listed {
+			return want & c.cursor.mask(leaf)
+		}
+		return want & c.set.mask(leaf)
+	}
+}
+
+// keep returns the docs of a mask that pass a test, which sees them in order.
+func keep(leaf uint32, mask uint64, test func(doc uint32) bool) uint64 {
+	for m := mask; m != 0; m &= m - 1 {
+		if !test(firstDoc(leaf, m)) {
+			mask &^= m & -m
+		}
+	}
+	return mask
+}

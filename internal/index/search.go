@@ -1,0 +1,185 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// Hit is a match on a page. Its body is parts[Part].Source.AppendBody(dst, Doc).
+type Hit struct {
+	Rank int64
+	ID   string
+	Part int
+	Doc  uint32
+}
+
+// Result is a page of matches.
+type Result struct {
+	Hits  []Hit
+	More  bool  // some match comes after the last hit
+	Count int64 // of all matches, if the page asked for it
+}
+
+// searcher is the state of one search. It is pooled, so a miss allocates nothing.
+type searcher struct {
+	query    *query.Query
+	order    query.Order
+	counting bool
+	count    int64
+	poll     poller
+	plan     plan
+	top      collector
+
+	// The source being searched.
+	part    int32
+	deleted Bitmap
+	binder  binder
+	segment *Segment
+	sets    setBuilder
+
+	// For Relevance.
+	weights query.Weights
+	scored  []string
+	scorers []cursor
+	tf      []uint32
+
+	queue     []candidate // parts, by their best possible rank
+	scratch   cursor
+	term      []byte
+	positions [2][]uint32
+}
+
+var searchers = sync.Pool{New: func() any { return new(searcher) }}
+
+// Search finds the live docs of parts that match q, and returns the page that p
+// asks for. Archive, their owner, is only compared with p.After. Stop, if not
+// nil, is polled now and then.
+func Search(parts []Part, archive string, q *query.Query, p query.Page, stop func() bool) (result Result, err error) {
+	s := searchers.Get().(*searcher)
+	defer s.release()
+	defer guard(&err, trapFaults())
+	s.query, s.order, s.counting, s.count, s.poll = q, p.Order, p.Count, 0, poller{stop: stop}
+	s.plan.compile(q)
+	s.top.reset(parts, archive, p)
+	if p.Order == query.Relevance {
+		s.weights, s.scored = p.Weights, q.ScoredWords()
+		s.tf = slices.Grow(s.tf[:0], len(s.scored))[:len(s.scored)]
+	}
+
+	// The part with the best chance goes first, so that its hits rule out the others'.
+	s.queue = s.queue[:0]
+	for i, part := range parts {
+		if part.Source.Len() > part.Deleted.Len() {
+			_, high := s.ranks(part.Source.Sorts())
+			s.queue = append(s.queue, candidate{rank: high, part: int32(i)})
+		}
+	}
+	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
+	for _, next := range s.queue {
+		s.part, s.deleted = next.part, parts[next.part].Deleted
+		if parts[next.part].Source.search(s); s.poll.stopped {
+			return Result{}, ErrStopped
+		}
+	}
+	result.Hits, result.More = s.top.page()
+	if s.counting {
+		result.Count = s.count
+	}
+	return result, nil
+}
+
+func (s *searcher) release() {
+	s.query, s.poll.stop, s.binder, s.segment, s.top.parts = nil, nil, nil, nil, nil
+	searchers.Put(s)
+}
+
+// bind starts on a source, and reports whether its terms and ids allow any match.
+func (s *searcher) bind(b binder, docs uint32) bool {
+	s.binder = b
+	s.sets.start(docs)
+	return s.plan.root.bind(b, s)
+}
+
+// ranks bounds the ranks of docs with those sort times.
+func (s *searcher) ranks(sorts record.Span) (low, high int64) {
+	if s.order == query.Relevance {
+		return math.MinInt64, math.MaxInt64
+	}
+	a, b := s.order.Rank(sorts.Start), s.order.Rank(sorts.End)
+	return min(a, b), max(a, b)
+}
+
+// doubts are what is still to be found out about some docs.
+type doubts uint8
+
+const (
+	doubtPage doubts = 1 << iota // whether they make the page
+	doubtTime
+	doubtIntersects
+	doubtWithin
+
+	doubtArea = doubtIntersects | doubtWithin
+)
+
+func (s *searcher) allDoubts() doubts {
+	d := doubtPage | doubtTime
+	if s.query.Intersects != nil {
+		d |= doubtIntersects
+	}
+	if s.query.Within != nil {
+		d |= doubtWithin
+	}
+	return d
+}
+
+// screen applies the tests of a summary that take a few comparisons. It returns
+// the doubts that remain, and false if the docs need no further look.
+func (s *searcher) screen(sum *summary, d doubts) (doubts, bool) {
+	q := s.query
+	if d&doubtPage != 0 && !s.top.wants(s.ranks(sum.sorts)) {
+		if d &^= doubtPage; !s.counting {
+			return d, false
+		}
+	}
+	if d&doubtTime != 0 {
+		if !q.Span.Overlaps(sum.spans) {
+			return d, false
+		}
+		if sum.traits&hasStray == 0 && q.Span.Start <= sum.sorts.Start && sum.sorts.End <= q.Span.End {
+			d &^= doubtTime
+		}
+	}
+	return d, d&doubtArea == 0 || sum.traits&hasShape != 0 && s.mayLieIn(sum.box, d)
+}
+
+func (s *searcher) mayLieIn(box geo.Box, d doubts) bool {
+	return (d&doubtIntersects == 0 || s.query.Intersects.Bounds().Intersects(box)) &&
+		(d&doubtWithin == 0 || s.query.Within.Bounds().Intersects(box))
+}
+
+// relate is like screen, for the tests against the outline of a region.
+func (s *searcher) relate(sum *summary, d doubts) (doubts, bool) {
+	for doubt, region := range [...]*geo.Region{s.query.Intersects, s.query.Within} {
+		if doubt := doubtIntersects << doubt; d&doubt != 0 {
+			switch relation := region.Relate(sum.box); {
+			case relation == geo.Outside:
+				return d, false
+			case relation == geo.Inside && sum.traits&hasNull == 0:
+				d &^= doubt
+			}
+		}
+	}
+	return d, true
+}
+
+// inArea settles the doubts about one footprint.
+func (s *searcher) inArea(shape geo.Shape, d doubts) bool {
+	return (d&doubtIntersects == 0 || s.query.Intersects.Intersects(shape)) &&
+		(d&doubtWithin == 0 || s.query.Within.Covers(shape))
+}

@@ -1,0 +1,196 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sync/atomic"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+// A segment file. Numbers are little-endian, and checksums are CRC-32C.
+//
+//	+-------------------+  -+
+//	| phrase book       |   |  book.go
+//	| groups of rows    |   |  rows.go: ids, footprints, times and bodies
+//	| group offsets     |   |
+//	| tree              |   |  tree.go: a box and a time range over runs of docs
+//	| id table          |  body  ids.go
+//	| postings, terms   |   |  postings.go, terms.go
+//	| term keys, blocks |   |
+//	| term filter       |   |
+//	+-------------------+  -+
+//	| page checksums    |  u32 for each 4 KiB of the body
+//	| layout            |  the struct below
+//	| checksum u32      |  of the layout
+//	| version u32       |
+//	| "TWSG"            |
+//	+-------------------+
+const (
+	// Version is the segment format that this package reads and writes.
+	Version = 1
+
+	magic     = "TWSG"
+	tailBytes = 12
+)
+
+// layout says where everything is.
+type layout struct {
+	Body      uint64 // length in bytes
+	Docs      uint32
+	BookDocs  uint32 // size of the segment for which the phrase book was trained
+	Phrases   uint32 // in the phrase book
+	BookHash  uint64
+	Words     int64
+	Terms     uint64
+	Book      extent
+	Groups    extent
+	Tree      extent
+	IDs       extent
+	TermKeys  extent
+	TermIndex extent
+	Filter    extent
+}
+
+func (l *layout) footer() ([]byte, error) {
+	b, err := binary.Append(nil, le, l)
+	b = le.AppendUint32(b, checksum(b))
+	return append(le.AppendUint32(b, Version), magic...), err
+}
+
+func readFooter(data []byte) (l layout, rest []byte, err error) {
+	size := binary.Size(&l)
+	if len(data) < size+tailBytes || string(data[len(data)-len(magic):]) != magic {
+		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
+	}
+	rest, footer := data[:len(data)-size-tailBytes], data[len(data)-size-tailBytes:]
+	if version := le.Uint32(footer[size+4:]); version != Version {
+		return l, nil, fmt.Errorf("%w, or from a newer program: format %d, not %d", ErrCorrupt, version, Version)
+	}
+	if checksum(footer[:size]) != le.Uint32(footer[size:]) {
+		return l, nil, fmt.Errorf("%w: its footer fails its checksum", ErrCorrupt)
+	}
+	if _, err := binary.Decode(footer, le, &l); err != nil {
+		return l, nil, err
+	}
+	if l.Docs > MaxDocs || l.Phrases > maxPhrases || l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
+		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
+	}
+	return l, rest, nil
+}
+
+// Segment is an immutable index over mapped bytes. Its heap is a bit for each
+// 4 KiB of the file.
+type Segment struct {
+	root        summary
+	pages       pages
+	layout      layout
+	levels      levels
+	bookChecked atomic.Bool
+	size        int64
+}
+
+// Open reads a segment's footer. The segment refers to data from then on.
+func Open(data []byte) (_ *Segment, err error) {
+	defer guard(&err, trapFaults())
+	l, rest, err := readFooter(data)
+	if err != nil {
+		return nil, err
+	}
+	s := &Segment{layout: l, levels: levelsOver(l.Docs), size: int64(len(data))}
+	s.pages = pages{rest[:l.Body:l.Body], rest[l.Body:], make([]atomic.Uint64, pageCount(l.Body)/64+1)}
+	if l.Docs > 0 {
+		s.summary(s.levels.top, 0, &s.root)
+	}
+	return s, nil
+}
+
+// Verify checks every page that has not been checked yet.
+func (s *Segment) Verify() (err error) {
+	defer guard(&err, trapFaults())
+	s.pages.read(0, s.layout.Body)
+	return nil
+}
+
+// Size is the length of the file.
+func (s *Segment) Size() int64 { return s.size }
+
+// Len implements Source.
+func (s *Segment) Len() int { return int(s.layout.Docs) }
+
+// Words implements Source.
+func (s *Segment) Words() int64 { return s.layout.Words }
+
+// Sorts implements Source.
+func (s *Segment) Sorts() record.Span { return s.root.sorts }
+
+// DocFreq implements Source.
+func (s *Segment) DocFreq(word string) (_ int64, err error) {
+	defer guard(&err, trapFaults())
+	return int64(s.findTerm(NewKey(word)).docs), nil
+}
+
+// Lookup implements Source.
+func (s *Segment) Lookup(id Key) (doc uint32, ok bool, err error) {
+	defer guard(&err, trapFaults())
+	doc, ok = s.findID(id)
+	return doc, ok, nil
+}
+
+// AppendBody implements Source.
+func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
+	defer guard(&err, trapFaults())
+	r := s.row(doc)
+	return s.book().decode(dst, r.body, r.id), nil
+}
+
+// Terms implements Source. They come in ascending order.
+func (s *Segment) Terms(deleted Bitmap, yield func(term []byte)) (err error) {
+	defer guard(&err, trapFaults())
+	var c cursor
+	for terms := s.termsFrom(0, nil); terms.next(); {
+		live := int(terms.list.docs) > deleted.Len()
+		if !live {
+			c.reset(s, terms.list)
+			doc := c.seek(0)
+			for deleted.Has(doc) {
+				doc = c.seek(doc + 1)
+			}
+			live = doc != exhausted
+		}
+		if live {
+			yield(terms.term)
+		}
+	}
+	return nil
+}
+
+// Footprints implements Source.
+func (s *Segment) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error {
+	return s.liveRows(deleted, func(r row) { yield(r.shape, r.span) })
+}
+
+// IDs implements Source.
+func (s *Segment) IDs(deleted Bitmap, yield func(id []byte)) error {
+	return s.liveRows(deleted, func(r row) { yield(r.id) })
+}
+
+func (s *Segment) liveRows(deleted Bitmap, yield func(row)) (err error) {
+	defer guard(&err, trapFaults())
+	for doc := range s.layout.Docs {
+		if !deleted.Has(doc) {
+			yield(s.row(doc))
+		}
+	}
+	return nil
+}
+
+func (s *Segment) book() book {
+	e := s.layout.Book
+	if !s.bookChecked.Load() {
+		s.pages.read(e.At, e.Len)
+		s.bookChecked.Store(true)
+	}
+	return s.pages.body[e.At : e.At+e.Len]
+}

@@ -1,0 +1,176 @@
+package index
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Terms are in ascending order, in blocks of 32, each after the lists of its terms.
+//
+//	block:   | offset of the first list uvarint | entry ... |
+//	entry:   | bytes shared with the term before | length, rest of term | docs | length of list |   uvarints
+//	keys:    for each block, the first 8 bytes of its first term, as a u64 that sorts alike
+//	index:   for each block, | offset u64 | length u32 |
+//	filter:  a Bloom filter in which each term sets 4 bits of one u64
+const (
+	blockTerms      = 32
+	blockIndexBytes = 12
+	filterBits      = 10 // for each term
+)
+
+func sortKey[T string | []byte](term T) uint64 {
+	var key [8]byte
+	copy(key[:], term)
+	return binary.BigEndian.Uint64(key[:])
+}
+
+// filterProbe returns the offset of a term's word in a filter, and its bits.
+func filterProbe(hash, filterBytes uint64) (at, mask uint64) {
+	return 8 * scale(hash, filterBytes/8), 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
+}
+
+// termWriter writes the dictionary. Terms must come in ascending order, each
+// right after its list.
+type termWriter struct {
+	out                 *pageWriter
+	count               uint64
+	block, last         []byte
+	keys, index, filter []byte
+}
+
+func newTermWriter(out *pageWriter, mostTerms uint64) termWriter {
+	blocks := mostTerms/blockTerms + 1
+	return termWriter{
+		out:    out,
+		keys:   make([]byte, 0, 8*blocks),
+		index:  make([]byte, 0, blockIndexBytes*blocks),
+		filter: make([]byte, 8*(mostTerms*filterBits/64+1)),
+	}
+}
+
+func (w *termWriter) add(term []byte, l list) {
+	if len(w.block) == 0 {
+		w.keys = le.AppendUint64(w.keys, sortKey(term))
+		w.block, w.last = binary.AppendUvarint(w.block, l.At), w.last[:0]
+	}
+	shared := 0
+	for shared < min(len(term), len(w.last)) && term[shared] == w.last[shared] {
+		shared++
+	}
+	b := appendField(binary.AppendUvarint(w.block, uint64(shared)), term[shared:])
+	w.block = binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.docs)), l.Len)
+	w.last = append(w.last[:shared], term[shared:]...)
+
+	at, mask := filterProbe(xxh3.Hash(term), uint64(len(w.filter)))
+	le.PutUint64(w.filter[at:], le.Uint64(w.filter[at:])|mask)
+	if w.count++; w.count%blockTerms == 0 {
+		w.closeBlock()
+	}
+}
+
+func (w *termWriter) closeBlock() {
+	e := w.out.write(w.block)
+	w.index = le.AppendUint32(le.AppendUint64(w.index, e.At), uint32(e.Len))
+	w.block = w.block[:0]
+}
+
+func (w *termWriter) finish(l *layout) {
+	if len(w.block) > 0 {
+		w.closeBlock()
+	}
+	l.Terms = w.count
+	l.TermIndex = w.out.write(w.index)
+	w.out.align()
+	l.TermKeys = w.out.write(w.keys)
+	l.Filter = w.out.write(w.filter)
+}
+
+func (s *Segment) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
+
+// termBlock returns a block's entries, and an empty list just before its first.
+func (s *Segment) termBlock(i int) (entries []byte, before list) {
+	b := s.pages.read(s.layout.TermIndex.At+uint64(i)*blockIndexBytes, blockIndexBytes)
+	before.At, entries = uvarint(s.pages.read(le.Uint64(b), uint64(le.Uint32(b[8:]))))
+	return entries, before
+}
+
+// readEntry reads the first of entries, and moves l on to its list.
+func readEntry(entries []byte, l *list) (shared uint64, suffix, rest []byte) {
+	shared, rest = uvarint(entries)
+	suffix, rest = field(rest)
+	docs, rest := uvarint(rest)
+	l.At, l.docs = l.At+l.Len, uint32(docs)
+	l.Len, rest = uvarint(rest)
+	return shared, suffix, rest
+}
+
+// blockOf returns the last block that starts at or before term, or else the first.
+func (s *Segment) blockOf(term string) int {
+	want := sortKey(term)
+	after := sort.Search(s.termBlocks(), func(i int) bool {
+		if key := s.pages.uint64(s.layout.TermKeys.At + 8*uint64(i)); key != want {
+			return key > want
+		}
+		entries, l := s.termBlock(i)
+		_, first, _ := readEntry(entries, &l)
+		return string(first) > term
+	})
+	return max(after-1, 0)
+}
+
+// findTerm returns a term's list, which is empty if no doc holds it.
+func (s *Segment) findTerm(term Key) list {
+	at, mask := filterProbe(term.hash, s.layout.Filter.Len)
+	if s.pages.uint64(s.layout.Filter.At+at)&mask != mask {
+		return list{}
+	}
+	entries, l := s.termBlock(s.blockOf(term.text))
+	matched := uint64(0) // how much of the wanted term the last entry starts with
+	for len(entries) > 0 {
+		shared, suffix, rest := readEntry(entries, &l)
+		entries = rest
+		if shared < matched {
+			break
+		}
+		if shared > matched {
+			continue
+		}
+		left := term.text[matched:]
+		if string(suffix) == left {
+			return l
+		}
+		for i := 0; i < min(len(suffix), len(left)) && suffix[i] == left[i]; i++ {
+			matched++
+		}
+	}
+	return list{}
+}
+
+// termReader walks the dictionary in order.
+type termReader struct {
+	segment *Segment
+	block   int // the next one
+	entries []byte
+	term    []byte
+	list    list
+}
+
+// termsFrom returns a reader just before a block's first term. It reuses buf.
+func (s *Segment) termsFrom(block int, buf []byte) termReader {
+	return termReader{segment: s, block: block, term: buf[:0]}
+}
+
+func (r *termReader) next() bool {
+	if len(r.entries) == 0 {
+		if r.block >= r.segment.termBlocks() {
+			return false
+		}
+		r.entries, r.list = r.segment.termBlock(r.block)
+		r.block++
+	}
+	shared, suffix, rest := readEntry(r.entries, &r.list)
+	r.term, r.entries = append(r.term[:shared], suffix...), rest
+	return true
+}

@@ -1,0 +1,126 @@
+package index
+
+import (
+	"math"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+// The tree is implicit: level 0 has a summary of each leaf, and each level above
+// has one of every eight below, up to a single root. A summary is a cache line:
+//
+//	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | 0 × 15 |
+const (
+	fanBits      = 3
+	summaryBytes = cacheLine
+	maxLevels    = (docBits-leafBits)/fanBits + 2
+)
+
+// Traits say that some doc under a summary...
+const (
+	hasShape = 1 << iota // has a footprint
+	hasNull              // has none
+	hasSpan              // has a span other than its sort time
+	hasStray             // has a span that does not hold its sort time
+)
+
+// summary bounds a run of docs.
+type summary struct {
+	box    geo.Box // of the footprints, if hasShape
+	sorts  record.Span
+	spans  record.Span
+	traits byte // 0 only for a summary of no docs
+}
+
+func summarize(r *row) summary {
+	s := summary{sorts: record.Span{Start: r.sort, End: r.sort}, spans: r.span, traits: hasNull}
+	if len(r.shape) > 0 {
+		s.box, s.traits = r.shape.Bounds(), hasShape
+	}
+	switch r.reach() {
+	case instant:
+	case strayReach:
+		s.traits |= hasSpan | hasStray
+	default:
+		s.traits |= hasSpan
+	}
+	return s
+}
+
+func (s *summary) add(o *summary) {
+	switch {
+	case s.traits == 0:
+		*s = *o
+		return
+	case s.traits&hasShape == 0:
+		s.box = o.box
+	case o.traits&hasShape != 0:
+		s.box = s.box.Union(o.box)
+	}
+	s.sorts, s.spans = s.sorts.Union(o.sorts), s.spans.Union(o.spans)
+	s.traits |= o.traits
+}
+
+func (s *summary) append(dst []byte) []byte {
+	for _, edge := range [...]float32{roundDown(s.box.West), roundDown(s.box.South), -roundDown(-s.box.East), -roundDown(-s.box.North)} {
+		dst = le.AppendUint32(dst, math.Float32bits(edge))
+	}
+	for _, t := range [...]record.Time{s.sorts.Start, s.sorts.End, s.spans.Start, s.spans.End} {
+		dst = le.AppendUint64(dst, uint64(t))
+	}
+	return append(append(dst, s.traits), make([]byte, 15)...)
+}
+
+func roundDown(v float64) float32 {
+	f := float32(v)
+	if float64(f) > v {
+		return math.Nextafter32(f, -math.MaxFloat32)
+	}
+	return f
+}
+
+// levels is the shape of the tree over some number of docs.
+type levels struct {
+	top   int
+	start [maxLevels]uint32 // summaries before each level
+}
+
+func levelsOver(docs uint32) (l levels) {
+	for n := leaves(docs); n > 1; n = (n + 1<<fanBits - 1) >> fanBits {
+		l.top++
+		l.start[l.top] = l.start[l.top-1] + n
+	}
+	return l
+}
+
+// writeTree writes all levels, and uses up level, the summaries of the leaves.
+func writeTree(out *pageWriter, level []summary) extent {
+	out.align()
+	start := out.offset()
+	for len(level) > 0 {
+		above := level[:0]
+		for i, s := range level {
+			out.buf = s.append(out.buf)
+			out.spill()
+			if i%(1<<fanBits) != 0 {
+				above[len(above)-1].add(&s)
+			} else if len(level) > 1 {
+				above = append(above, s)
+			}
+		}
+		level = above
+	}
+	return extent{start, out.offset() - start}
+}
+
+// summary reads the i'th summary of a level.
+func (s *Segment) summary(level int, i uint32, into *summary) {
+	b := (*[summaryBytes]byte)(s.pages.read(s.layout.Tree.At+uint64(s.levels.start[level]+i)*summaryBytes, summaryBytes))
+	edge := func(at int) float64 { return float64(math.Float32frombits(le.Uint32(b[at:]))) }
+	time := func(at int) record.Time { return record.Time(le.Uint64(b[at:])) }
+	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}
+	into.sorts = record.Span{Start: time(16), End: time(24)}
+	into.spans = record.Span{Start: time(32), End: time(40)}
+	into.traits = b[48]
+}

@@ -1,0 +1,166 @@
+package index
+
+import (
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// View is the first docs of a Buffer. Later additions do not show in it.
+type View struct {
+	root    summary
+	buffer  *Buffer
+	records []*record.Record
+	docs    []bufferDoc
+	words   int64
+	bytes   int
+}
+
+// Record returns a doc's record, which must not be changed.
+func (v *View) Record(doc uint32) *record.Record { return v.records[doc] }
+
+// Bytes is about how much heap the docs take.
+func (v *View) Bytes() int { return v.bytes }
+
+// Len implements Source.
+func (v *View) Len() int { return len(v.records) }
+
+func (v *View) size() uint32 { return uint32(len(v.records)) }
+
+// Words implements Source.
+func (v *View) Words() int64 { return v.words }
+
+// Sorts implements Source.
+func (v *View) Sorts() record.Span { return v.root.sorts }
+
+// DocFreq implements Source.
+func (v *View) DocFreq(word string) (docs int64, _ error) {
+	v.buffer.mu.RLock()
+	defer v.buffer.mu.RUnlock()
+	v.buffer.terms.lookup(NewKey(word), v.size(), func(_ uint32, mask uint64) { docs += int64(bits.OnesCount64(mask)) })
+	return docs, nil
+}
+
+// Lookup implements Source.
+func (v *View) Lookup(id Key) (doc uint32, ok bool, _ error) {
+	v.buffer.mu.RLock()
+	defer v.buffer.mu.RUnlock()
+	v.buffer.ids.lookup(id, v.size(), func(leaf uint32, mask uint64) {
+		if !ok && mask != 0 {
+			doc, ok = leaf<<leafBits|uint32(bits.Len64(mask)-1), true
+		}
+	})
+	return doc, ok, nil
+}
+
+// AppendBody implements Source.
+func (v *View) AppendBody(dst []byte, doc uint32) ([]byte, error) {
+	return append(dst, v.records[doc].JSON...), nil
+}
+
+// Terms implements Source. A term comes once for each use.
+func (v *View) Terms(deleted Bitmap, yield func(term []byte)) error {
+	var term []byte
+	return v.liveRecords(deleted, func(r *record.Record) {
+		for _, tag := range r.Tags {
+			term = append(term[:0], tag...)
+			yield(term)
+		}
+		for word := range r.Words() {
+			term = append(term[:0], word...)
+			yield(term)
+		}
+	})
+}
+
+// Footprints implements Source.
+func (v *View) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error {
+	return v.liveRecords(deleted, func(r *record.Record) { yield(r.Shape, r.Span) })
+}
+
+// IDs implements Source.
+func (v *View) IDs(deleted Bitmap, yield func(id []byte)) error {
+	return v.liveRecords(deleted, func(r *record.Record) { yield([]byte(r.ID)) })
+}
+
+func (v *View) liveRecords(deleted Bitmap, yield func(*record.Record)) error {
+	for doc, r := range v.records {
+		if !deleted.Has(uint32(doc)) {
+			yield(r)
+		}
+	}
+	return nil
+}
+
+func (v *View) id(doc uint32) string { return v.records[doc].ID }
+
+func (v *View) search(s *searcher) {
+	d, ok := s.screen(&v.root, s.allDoubts())
+	if !ok || !s.bind(v, v.size()) {
+		return
+	}
+	if d, ok = s.relate(&v.root, d); !ok {
+		return
+	}
+	// Docs are taken last first, since the latest to arrive tend to be the newest.
+	root := s.plan.root
+	for leaf := root.seek(0); leaf < leaves(v.size()) && !s.poll.step(); leaf = root.seek(leaf + 1) {
+		s.sets.add(leaf, root.mask(leaf, docsOfLeaf(v.size(), leaf)&^s.deleted.mask(leaf), s))
+	}
+	for _, m := range slices.Backward(s.sets.finish()) {
+		for ; m.mask != 0; m.mask &= m.mask - 1 {
+			v.searchDoc(s, firstDoc(m.leaf, m.mask), d)
+		}
+	}
+}
+
+// searchDoc takes a doc that has the right terms.
+func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
+	b := &v.docs[doc]
+	rank := s.order.Rank(b.sort)
+	switch {
+	case !s.counting && s.order != query.Relevance && !s.top.wants(rank, rank),
+		d&doubtTime != 0 && !s.query.Span.Overlaps(b.span),
+		d&doubtArea != 0 && !(s.mayLieIn(b.box, d) && s.inArea(v.records[doc].Shape, d)):
+		return
+	case s.order == query.Relevance:
+		rank = s.scoreRecord(v.records[doc])
+	}
+	s.count++
+	s.top.offer(candidate{rank, s.part, doc})
+}
+
+func (s *searcher) scoreRecord(r *record.Record) int64 {
+	clear(s.tf)
+	words := uint32(0)
+	for word := range r.Words() {
+		if i := slices.Index(s.scored, word); i >= 0 {
+			s.tf[i]++
+		}
+		words++
+	}
+	return s.weights.Rank(s.tf, words)
+}
+
+func (v *View) bind(c *condition, s *searcher) {
+	v.buffer.mu.RLock()
+	defer v.buffer.mu.RUnlock()
+	switch c.op {
+	case opIDs:
+		for _, id := range c.ids {
+			v.buffer.ids.lookup(NewKey(id), v.size(), s.sets.add)
+		}
+	case opPrefix:
+		v.buffer.terms.lookupPrefix(c.key.text, v.size(), s.sets.add)
+	default:
+		v.buffer.terms.lookup(c.key, v.size(), s.sets.add)
+	}
+	c.bindSet(s.sets.finish())
+}
+
+func (v *View) holdsPhrase(c *condition, doc uint32, _ *searcher) bool {
+	return c.text.Match(v.records[doc].Text)
+}

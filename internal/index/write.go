@@ -1,0 +1,137 @@
+package index
+
+import (
+	"cmp"
+	"io"
+	"slices"
+	"strings"
+
+	"tidewater/internal/record"
+)
+
+// Write writes a segment of records, whose ids must be distinct, and returns the
+// doc of each. Like, if not nil, should be the archive's largest segment: sharing
+// its phrase book lets later merges copy bodies without recoding them.
+func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32, err error) {
+	defer guard(&err, trapFaults())
+	b, err := newBuilder(w, len(records), like, func(t *trainer) {
+		for i := 0; i < len(records); i += sampleStride(len(records)) {
+			t.add(records[i].JSON, []byte(records[i].ID))
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	docs = make([]uint32, len(records))
+	terms := newInverter(records)
+	var id []byte
+	for doc, i := range byPlace(records) {
+		r := records[i]
+		id = append(id[:0], r.ID...)
+		words := terms.add(uint32(doc), r)
+		docs[i] = b.addRow(&row{id, r.Shape, r.Sort, r.Span, words, b.encode(r.JSON, id)})
+	}
+	terms.write(b)
+	return docs, b.finish()
+}
+
+// byPlace returns the indexes of records in the order of a segment.
+func byPlace(records []*record.Record) []int32 {
+	places, order := make([]place, len(records)), make([]int32, len(records))
+	for i, r := range records {
+		places[i], order[i] = placeOf(r.Shape, r.Sort), int32(i)
+	}
+	slices.SortFunc(order, func(i, j int32) int { return places[i].compare(places[j]) })
+	return order
+}
+
+// inverter turns docs of terms into terms of docs.
+type inverter struct {
+	terms       lexicon
+	occurrences []occurrence // in order of doc and position
+}
+
+type occurrence struct{ term, doc, position uint32 }
+
+func newInverter(records []*record.Record) *inverter {
+	size := 0
+	for _, r := range records {
+		size += strings.Count(r.Text, " ") + strings.Count(r.Text, "\n") + 1 + len(r.Tags)
+	}
+	v := &inverter{occurrences: make([]occurrence, 0, size)}
+	v.terms.reserve(size / 4)
+	return v
+}
+
+// add takes the next doc and returns its length in words.
+func (v *inverter) add(doc uint32, r *record.Record) uint32 {
+	note := func(term string, position uint32) {
+		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(NewKey(term)), doc, position})
+	}
+	for _, tag := range r.Tags {
+		note(tag, 0)
+	}
+	var words, fields uint32
+	end := -1
+	for word := range r.Words() {
+		if end >= 0 && r.Text[end] == '\n' {
+			fields++ // skip a position, so that no phrase spans two fields
+		}
+		note(word, words+fields)
+		words, end = words+1, end+1+len(word)
+	}
+	return words
+}
+
+func (v *inverter) write(b *builder) {
+	// A counting sort by term keeps each term's occurrences in order.
+	starts := make([]uint32, v.terms.len()+1)
+	for _, o := range v.occurrences {
+		starts[o.term]++
+	}
+	for t := 1; t < len(starts); t++ {
+		starts[t] += starts[t-1]
+	}
+	sorted := make([]uint32, len(v.occurrences))
+	for i, o := range slices.Backward(v.occurrences) {
+		starts[o.term]--
+		sorted[starts[o.term]] = uint32(i)
+	}
+
+	b.startTerms(uint64(v.terms.len()))
+	var positions []uint32
+	var coded []byte
+	for _, t := range v.termOrder() {
+		term, run := v.terms.text(t.term), sorted[starts[t.term]:starts[t.term+1]]
+		for i, at := range run {
+			o := v.occurrences[at]
+			if !isTag(term) {
+				positions = append(positions, o.position)
+			}
+			if i+1 == len(run) || v.occurrences[run[i+1]].doc != o.doc {
+				coded, positions = appendPositions(coded[:0], positions), positions[:0]
+				b.lists.add(o.doc, coded)
+			}
+		}
+		b.endTerm(term)
+	}
+}
+
+type keyedTerm struct {
+	key  uint64
+	term uint32
+}
+
+func (v *inverter) termOrder() []keyedTerm {
+	order := make([]keyedTerm, v.terms.len())
+	for t := range uint32(len(order)) {
+		order[t] = keyedTerm{sortKey(v.terms.text(t)), t}
+	}
+	slices.SortFunc(order, func(a, b keyedTerm) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return slices.Compare(v.terms.text(a.term), v.terms.text(b.term))
+	})
+	return order
+}
