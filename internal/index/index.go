@@ -8,12 +8,14 @@ package index
 
 import (
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
+	"tidewater/internal/vfs"
 )
 
 const (
@@ -32,7 +34,7 @@ const (
 
 var (
 	// ErrCorrupt means that a segment's bytes are not those that were written.
-	ErrCorrupt = errors.New("segment is damaged")
+	ErrCorrupt = fmt.Errorf("segment: %w", vfs.ErrCorrupt)
 	// ErrStopped means that the caller's stop function ended the work early.
 	ErrStopped = errors.New("stopped before the end")
 )

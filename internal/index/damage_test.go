@@ -1,0 +1,197 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/vfs"
+)
+
+// Whatever byte is damaged, a read gives the right answer or ErrCorrupt, and Verify finds it.
+func TestDamageIsNeverAWrongAnswer(t *testing.T) {
+	m, a := newMaker(1), new(archive)
+	file := a.write(m.records(700), nil)
+	answers, errs := 0, 0
+	for i := range 150 {
+		at := m.IntN(len(file))
+		if i%5 == 0 {
+			at = len(file) - 1 - m.IntN(300) // the checksums and the footer
+		}
+		damaged := slices.Clone(file)
+		damaged[at] ^= 1 << m.IntN(8)
+		s, err := Open(damaged)
+		for j := 0; j < 6 && err == nil; j++ {
+			q, p := m.query(a.records[0])
+			got, err := Search([]Part{{Source: s}}, home, q, p, nil)
+			if errors.Is(err, ErrCorrupt) {
+				errs++
+				continue
+			}
+			answers++
+			a.check(t, q, p, got)
+			for _, hit := range got.Hits {
+				if body, err := s.AppendBody(nil, hit.Doc); !errors.Is(err, ErrCorrupt) && !bytes.Equal(body, a.records[0][hit.Doc].JSON) {
+					t.Fatalf("damage at %d gave the body %q", at, body)
+				}
+			}
+		}
+		if err == nil {
+			err = s.Verify()
+		}
+		if !errors.Is(err, ErrCorrupt) {
+			t.Fatalf("damage at %d of %d went unseen: %v", at, len(file), err)
+		}
+	}
+	if answers == 0 || errs == 0 {
+		t.Errorf("%d answers and %d errors; want some of each", answers, errs)
+	}
+}
+
+func TestMergeDoesNotLaunderDamage(t *testing.T) {
+	m, a := newMaker(2), new(archive)
+	file := a.write(m.records(700), nil)
+	var want bytes.Buffer
+	must(Merge(&want, a.parts, record.AllTime, nil, nil))
+	for at := 0; at < len(file); at += pageBytes {
+		damaged := slices.Clone(file)
+		damaged[at]++
+		var got bytes.Buffer
+		s, err := Open(damaged)
+		if err == nil {
+			_, err = Merge(&got, []Part{{Source: s}}, record.AllTime, nil, nil)
+		}
+		if !errors.Is(err, ErrCorrupt) && !bytes.Equal(got.Bytes(), want.Bytes()) {
+			t.Fatalf("damage at %d changed the merge's output; error %v", at, err)
+		}
+	}
+}
+
+func TestDamagedBookDoesNotStopWrites(t *testing.T) {
+	m, a := newMaker(3), new(archive)
+	file := new(archive).write(m.records(1500), nil)
+	file[0]++
+	a.write(m.records(10), must(Open(file)))
+	checkDocs(t, a.parts[0].Source, a.records[0])
+}
+
+func TestShortFiles(t *testing.T) {
+	file := new(archive).write(newMaker(4).records(5), nil)
+	for n := range len(file) {
+		for _, short := range [][]byte{file[:n], file[n+1:]} {
+			if _, err := Open(short); !errors.Is(err, ErrCorrupt) {
+				t.Fatalf("%d bytes of %d: %v", len(short), len(file), err)
+			}
+		}
+	}
+}
+
+func TestFileCutWhileMapped(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "segment")
+	if err := os.WriteFile(path, new(archive).write(newMaker(5).records(700), nil), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	mapping := must(vfs.OS(dir).Map("segment"))
+	defer mapping.Close()
+	s := must(Open(mapping.Bytes()))
+	if err := os.Truncate(path, 0); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Search([]Part{{Source: s}}, home, &query.Query{Span: record.AllTime}, query.Page{Limit: 1}, nil); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("Search: %v", err)
+	}
+}
+
+type failingWriter struct{ room int }
+
+func (w *failingWriter) Write(b []byte) (int, error) {
+	if w.room -= len(b); w.room < 0 {
+		return 0, io.ErrShortWrite
+	}
+	return len(b), nil
+}
+
+func TestWriteErrorsAreReported(t *testing.T) {
+	a := new(archive)
+	size := len(a.write(newMaker(6).records(3000), nil))
+	for _, room := range []int{0, size / 2, size - 1} {
+		_, writeErr := Write(&failingWriter{room}, a.records[0], nil)
+		_, mergeErr := Merge(&failingWriter{room}, a.parts, record.AllTime, nil, nil)
+		if !errors.Is(writeErr, io.ErrShortWrite) || !errors.Is(mergeErr, io.ErrShortWrite) {
+			t.Errorf("room for %d bytes of %d: Write: %v; Merge: %v", room, size, writeErr, mergeErr)
+		}
+	}
+}
+
+// FuzzSegment overwrites part of a segment and mends the checksums, to show that
+// even then no read panics, hangs or gives any error but ErrCorrupt.
+func FuzzSegment(f *testing.F) {
+	m, a := newMaker(7), new(archive)
+	file := a.write(m.records(200), nil)
+	body := int(a.parts[0].Source.(*Segment).layout.Body)
+	layoutAt, layoutEnd := body+4*int(pageCount(uint64(body))), len(file)-tailBytes
+	for range 100 {
+		f.Add(m.Uint32(), le.AppendUint64(nil, m.Uint64())[:1+m.IntN(8)], m.Uint64())
+	}
+	for at := layoutAt; at < layoutEnd; at += 3 {
+		f.Add(uint32(at), []byte{0xff}, m.Uint64())
+	}
+	f.Fuzz(func(t *testing.T, at uint32, patch []byte, seed uint64) {
+		file := slices.Clone(file)
+		copy(file[int(at)%len(file):], patch)
+		for i, page := range slices.Collect(slices.Chunk(file[:body], pageBytes)) {
+			le.PutUint32(file[body+4*i:], checksum(page))
+		}
+		le.PutUint32(file[layoutEnd:], checksum(file[layoutAt:layoutEnd]))
+		s, err := Open(file)
+		errs := []error{err}
+		if err == nil {
+			errs = readEverything(s, newMaker(seed), a.records[0])
+		}
+		for _, err := range errs {
+			if err != nil && !errors.Is(err, ErrCorrupt) {
+				t.Error(err)
+			}
+		}
+	})
+}
+
+func readEverything(s *Segment, m *maker, records []*record.Record) []error {
+	parts := []Part{{s, Bitmap{}.With(1, 2, 3)}}
+	_, err := Merge(io.Discard, parts, record.AllTime, nil, nil)
+	errs := []error{
+		err,
+		s.Terms(parts[0].Deleted, func([]byte) {}),
+		s.Footprints(parts[0].Deleted, func(geo.Shape, record.Span) {}),
+	}
+	for range 10 {
+		q, p := m.query(records)
+		_, err := Search(parts, home, q, p, nil)
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+func FuzzBodyCoding(f *testing.F) {
+	var t trainer
+	for _, r := range newMaker(8).records(300) {
+		t.add(r.JSON, []byte(r.ID))
+		f.Add(r.JSON, []byte(r.ID))
+	}
+	f.Add([]byte(`{"a\",":"b","":[-0.001e7, " abcdefghijkl abcdefghijklm Z é",""":`), []byte("abc"))
+	book, phrases := t.book()
+	coder := newCoder(book, phrases)
+	f.Fuzz(func(t *testing.T, body, id []byte) {
+		if got := book.decode(nil, coder.encode(nil, body, id), id); !bytes.Equal(got, body) {
+			t.Errorf("%q came back as %q", body, got)
+		}
+	})
+}
