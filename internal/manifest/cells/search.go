@@ -1,0 +1,80 @@
+package cells
+
+import (
+	"math"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+// maxWindows is the most parts of a region that are searched for one by one.
+const maxWindows = 8
+
+// Search asks whether a record may touch a region during a span. It is immutable.
+type Search struct {
+	region     *geo.Region // nil: anywhere, or nowhere at all
+	windows    []cell
+	tiles      tiles
+	row0, row1 int // the rows of tiles that have a bit set
+	t0, t1     int32
+}
+
+// NewSearch prepares a search. A nil region sets no condition on the place.
+func NewSearch(region *geo.Region, span record.Span) Search {
+	everywhere := newCell(geo.World, span)
+	s := Search{region: region, t0: everywhere.t0, t1: everywhere.t1}
+	if region == nil {
+		everywhere.y1 = nowhere
+		s.windows = []cell{everywhere}
+		return s
+	}
+	for _, b := range region.Boxes() {
+		c := newCell(b, span)
+		s.tiles.mark(c)
+		if len(s.windows) < maxWindows {
+			s.windows = append(s.windows, c)
+		} else {
+			s.windows[0] = s.windows[0].union(c)
+		}
+	}
+	for s.row1 = len(s.tiles); s.row1 > 0 && s.tiles[s.row1-1] == 0; {
+		s.row1--
+	}
+	for s.row0 < s.row1 && s.tiles[s.row0] == 0 {
+		s.row0++
+	}
+	return s
+}
+
+// MissesArea reports whether no record under the outline touches the region.
+func (s *Search) MissesArea(o *Outline) bool {
+	for y := s.row0; y < s.row1; y++ {
+		if s.tiles[y]&o.tiles[y] != 0 {
+			return false
+		}
+	}
+	return s.region != nil
+}
+
+// MissesTime reports whether no record under the outline overlaps the span.
+func (s *Search) MissesTime(o *Outline) bool { return o.t1 < s.t0 || s.t1 < o.t0 }
+
+// Finds reports whether a record under the table may touch the region at some
+// time, and whether one may do so during the span.
+func (s *Search) Finds(t *Table) (there, then bool) {
+	for _, window := range s.windows {
+		window.t0, window.t1 = math.MinInt32, math.MaxInt32
+		then = t.find(window, func(c cell) bool {
+			during := c.t0 <= s.t1 && s.t0 <= c.t1
+			if there && !during || s.region != nil && s.region.Relate(c.box()) == geo.Outside {
+				return false
+			}
+			there = true
+			return during
+		})
+		if then {
+			break
+		}
+	}
+	return there, then
+}

@@ -1,0 +1,129 @@
+package cells
+
+import (
+	"math"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+const (
+	// MaxBase is the most cells in a table's base: 32 KiB.
+	MaxBase = 2048
+	// MaxLog is the most cells in a table's log.
+	MaxLog = minLog + MaxBase/8
+
+	// minLog and an eighth of the base make a full log. A longer one slows every
+	// planner, and a shorter one has everybody fetch a new base more often.
+	minLog = 64
+	// groupSize is the bytes of the cells under one cell of the index.
+	groupSize = 16 * Size
+
+	// A widening is padded, so that the writes which follow it need none: in space
+	// to 0.09°, and in time to 25 days and one such step ahead.
+	padUnits = 1<<4 - 1
+	padTicks = 1<<9 - 1
+)
+
+// Table is a set of cells, judged in place. A copy is a snapshot: Widen only
+// appends to the log or makes a new base.
+type Table struct {
+	// levels[0] is the base, in an order that keeps neighbours together. Each
+	// further level has one cell around each group of the level below.
+	levels [3][]byte
+	log    []byte // cells added since the base was built
+}
+
+// NewTable indexes a base. Its length must be a multiple of Size.
+func NewTable(base []byte) Table {
+	t := Table{levels: [3][]byte{base}}
+	for i := 1; i < len(t.levels) && len(t.levels[i-1]) > groupSize; i++ {
+		below := t.levels[i-1]
+		t.levels[i] = make([]byte, 0, (len(below)/groupSize+1)*Size)
+		for from := 0; from < len(below); from += groupSize {
+			all := readCell(below[from:])
+			for at := from + Size; at < min(from+groupSize, len(below)); at += Size {
+				all = all.union(readCell(below[at:]))
+			}
+			t.levels[i] = all.append(t.levels[i])
+		}
+	}
+	return t
+}
+
+// SetLog replaces the log. Its length must be a multiple of Size.
+func (t *Table) SetLog(log []byte) { t.log = log }
+
+// Base returns the encoded cells of the last build.
+func (t *Table) Base() []byte { return t.levels[0] }
+
+// Log returns the encoded cells added since.
+func (t *Table) Log() []byte { return t.log }
+
+// Empty reports whether the table covers no record at all.
+func (t *Table) Empty() bool { return len(t.levels[0]) == 0 && len(t.log) == 0 }
+
+// find reports whether accept holds for some cell that touches window.
+func (t *Table) find(window cell, accept func(cell) bool) bool {
+	top := len(t.levels) - 1
+	for top > 0 && t.levels[top] == nil {
+		top--
+	}
+	return t.findIn(t.levels[top], top, 0, window, accept) || t.findIn(t.log, 0, 0, window, accept)
+}
+
+// findIn searches a group that starts at the given byte of the given level.
+func (t *Table) findIn(group []byte, level, start int, window cell, accept func(cell) bool) bool {
+	for at := 0; at+Size <= len(group); at += Size {
+		c := readCell(group[at : at+Size])
+		if !c.touches(window) {
+			continue
+		}
+		if level == 0 {
+			if accept(c) {
+				return true
+			}
+			continue
+		}
+		below, from := t.levels[level-1], (start+at)/Size*groupSize
+		if t.findIn(below[from:min(from+groupSize, len(below))], level-1, from, window, accept) {
+			return true
+		}
+	}
+	return false
+}
+
+// Widen makes the table cover a record, and reports whether that changed it.
+func (t *Table) Widen(shape geo.Shape, span record.Span) (changed bool) {
+	eachCell(shape, span, func(c cell) {
+		if !t.find(c, func(have cell) bool { return have.contains(c) }) {
+			t.add(c)
+			changed = true
+		}
+	})
+	return changed
+}
+
+func (t *Table) add(c cell) {
+	if len(t.log) >= minLog*Size+len(t.Base())/(8*Size)*Size {
+		var b Builder
+		b.AddTable(t)
+		*t = b.Finish(MaxBase)
+	}
+	c.x0, c.x1, c.t0 = c.x0&^padUnits, c.x1|padUnits, c.t0&^padTicks
+	c.t1 = int32(min(int64(c.t1|padTicks)+padTicks+1, math.MaxInt32))
+	if c.placed() {
+		c.y0, c.y1 = c.y0&^padUnits, c.y1|padUnits
+	}
+	// Taking in a small neighbour lets one cell serve the next writes nearby,
+	// whatever their dates.
+	window := c
+	window.t0, window.t1 = math.MinInt32, math.MaxInt32
+	t.find(window, func(near cell) bool {
+		if both := c.union(near); both.extent() <= max(c.extent(), 2<<leafBits) {
+			c = both
+		}
+		return false
+	})
+	t.log = c.append(t.log)
+}

@@ -1,0 +1,85 @@
+package manifest
+
+import (
+	"tidewater/internal/manifest/cells"
+	"tidewater/internal/manifest/filter"
+	"tidewater/internal/query"
+)
+
+// Probe is a query prepared for judging many manifests: hashed and put on the
+// grid once. It is immutable. It leaves Collections to the planner.
+type Probe struct {
+	// A match touches both regions, though perhaps with different parts of itself.
+	searches []cells.Search
+	placed   bool // the query has a region
+
+	keys                       []filter.Key
+	need                       need
+	instruments, keywords, ids keySet // which of the keys these are
+}
+
+// NewProbe prepares q.
+func NewProbe(q *query.Query) *Probe {
+	p := &Probe{placed: q.Intersects != nil || q.Within != nil}
+	if q.Intersects != nil || !p.placed {
+		p.searches = append(p.searches, cells.NewSearch(q.Intersects, q.Span))
+	}
+	if q.Within != nil {
+		p.searches = append(p.searches, cells.NewSearch(q.Within, q.Span))
+	}
+	p.instruments = p.addList(q.Instruments, termKey)
+	p.keywords = p.addList(q.Keywords, termKey)
+	p.ids = p.addList(q.IDs, idKey)
+	var text need
+	if q.Text != nil {
+		text = p.addText(q.Text, false)
+	}
+	p.need = join(false, text,
+		need{any: true, keys: p.ids}, need{any: true, keys: p.keywords}, need{any: true, keys: p.instruments})
+	return p
+}
+
+// addKey returns no key if the probe is full.
+func (p *Probe) addKey(k filter.Key) keySet {
+	if len(p.keys) == maxKeys {
+		return 0
+	}
+	p.keys = append(p.keys, k)
+	return 1 << (len(p.keys) - 1)
+}
+
+// addList adds a list of alternatives whole, or not at all.
+func (p *Probe) addList(list []string, key func(string) filter.Key) (set keySet) {
+	if len(p.keys)+len(list) > maxKeys {
+		return 0
+	}
+	for _, item := range list {
+		set |= p.addKey(key(item))
+	}
+	return set
+}
+
+// addText returns what an archive needs for some record to meet t, or if
+// negated, to fail it. Failing a word, phrase or prefix needs nothing.
+func (p *Probe) addText(t *query.Text, negated bool) (n need) {
+	switch {
+	case t.Op == query.Not:
+		return p.addText(t.Kids[0], !negated)
+	case t.Op == query.And || t.Op == query.Or:
+		kids := make([]need, len(t.Kids))
+		for i, kid := range t.Kids {
+			kids[i] = p.addText(kid, negated)
+		}
+		return join((t.Op == query.Or) != negated, kids...)
+	case negated:
+	case t.Op == query.Prefix:
+		if k, ok := prefixKey(t.Words[0]); ok {
+			n.keys = p.addKey(k)
+		}
+	case t.Op == query.Word || t.Op == query.Phrase:
+		for _, word := range t.Words {
+			n.keys |= p.addKey(termKey(word))
+		}
+	}
+	return n
+}

@@ -1,0 +1,202 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
+)
+
+const (
+	// minGap is the least time between two versions, whatever they say.
+	minGap = 500 * time.Millisecond
+	// burst is how many widenings a quiet node publishes before it counts as busy.
+	burst = 3
+	// A busy node signs once in perMember times the roster's size, within these
+	// bounds, so that every member checks about 25 signatures a second or as few
+	// as the lease allows.
+	perMember = 40 * time.Millisecond
+	minPace   = time.Second
+	maxPace   = 9 * time.Second
+	// recountEvery is how often writes that widen nothing get a version, for the count of records.
+	recountEvery = time.Minute
+	// maxDrift is how far the two clocks may part before a new version joins them again.
+	maxDrift = time.Second
+
+	lastCounter = 1<<counterBits - 1
+)
+
+// urgency is how soon the next version is wanted. At any but current, the signed
+// version may not cover everything, and gets no beats.
+type urgency uint8
+
+const (
+	current urgency = iota
+	tidied          // at the pace of widenings, but without using up the burst
+	widened
+	urgent
+)
+
+// Release is the newest version and the newest beat for it.
+type Release struct {
+	Manifest *Manifest // nil while the publisher is halted
+	Beat     Beat
+	Vouched  clock.Instant // the moment that Beat vouches for
+}
+
+// signer is the part of a Publisher's state that makes versions and beats. mu guards it.
+type signer struct {
+	running     bool
+	incarnation uint64
+	due         urgency
+	release     Release // its Manifest is kept through a halt, for the next delta
+	signedAt    clock.Instant
+	seed        Digest        // the last link of the chain; never stored
+	paidUntil   time.Duration // when the whole burst will be allowed again
+	signErr     error         // for Maintain to report
+}
+
+// Start lets the publisher sign, beginning with a new version. No other process
+// may have signed under this incarnation or a higher one.
+func (p *Publisher) Start(incarnation uint64) {
+	p.mu.Lock()
+	p.running, p.incarnation, p.due = true, max(p.incarnation, incarnation), urgent
+	p.mu.Unlock()
+	p.cfg.Wake()
+}
+
+// Halt stops all signing and vouching until the next Start.
+func (p *Publisher) Halt() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.running = false
+}
+
+// noteLocked raises the urgency, and reports whether that calls for a Tick.
+func (p *Publisher) noteLocked(u urgency) bool {
+	raised := u > p.due
+	p.due = max(p.due, u)
+	return raised
+}
+
+// Tick signs a version or releases a beat if one is due. It returns the current
+// release, and how long until the next Tick. now must have been read before the
+// call, so that every write acknowledged by then has passed through Widen.
+func (p *Publisher) Tick(now clock.Instant) (Release, time.Duration) {
+	snap := p.cfg.Snapshot()
+	store := measure(snap)
+	snap.Release()
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	var release Release
+	next := BeatEvery
+	if p.running {
+		next = p.publishLocked(now, store)
+		release = p.release
+	}
+	_, wait := p.nextJobLocked(now.Mono, store)
+	if wait <= 0 {
+		p.cfg.WakeMaintain()
+		return release, next
+	}
+	return release, min(next, wait)
+}
+
+func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time.Duration) {
+	age := now.Mono - p.signedAt.Mono
+	wallAge := time.Duration(now.Wall-p.signedAt.Wall) * time.Microsecond
+	switch m := p.release.Manifest; {
+	case m == nil || age > MaxBeat*BeatEvery || (age-wallAge).Abs() > maxDrift:
+		p.noteLocked(urgent)
+	case age >= recountEvery && store.seq != m.Seq:
+		p.noteLocked(tidied)
+	}
+	if p.due == current {
+		// By whichever clock is behind: a link is never released early.
+		age = max(min(age, wallAge), 0)
+		if index := uint32(age / BeatEvery); index > p.release.Beat.Index {
+			p.release.Beat = Beat{Index: index, Link: walk(p.seed, MaxBeat-index)}
+			p.release.Vouched = p.signedAt.Add(time.Duration(index) * BeatEvery)
+		}
+		return BeatEvery - age%BeatEvery
+	}
+	pace := p.paceLocked()
+	wait := minGap - age
+	if p.due != urgent {
+		wait = max(wait, min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age))
+	}
+	if wait > 0 && p.release.Manifest != nil {
+		return wait
+	}
+	if p.signErr = p.signLocked(now, store); p.signErr != nil {
+		p.cfg.WakeMaintain()
+		return BeatEvery
+	}
+	if p.due == widened {
+		p.paidUntil = min(max(p.paidUntil, now.Mono)+pace, now.Mono+burst*pace)
+	}
+	p.due = current
+	return BeatEvery
+}
+
+// paceLocked returns the time between a busy node's versions. The old version's
+// lease must last until the new one has spread.
+func (p *Publisher) paceLocked() time.Duration {
+	pace := time.Duration(p.members) * perMember
+	if p.Version()&lastCounter > lastCounter/2 {
+		pace = maxPace // the rest of the counter then lasts for years
+	}
+	return max(min(pace, maxPace, Lease-BeatEvery-p.spread), minPace)
+}
+
+// signLocked signs the live summary. It covers at least the writes that store
+// counts, since each was widened for before it was applied.
+func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
+	version := max(p.Version()+1, Version(p.incarnation<<counterBits))
+	if version.Incarnation() != p.incarnation {
+		return errors.New("this start has used up its manifest versions: restart the node")
+	}
+	var seed Digest
+	if _, err := io.ReadFull(p.cfg.Entropy, seed[:]); err != nil {
+		return fmt.Errorf("seed the beats: %w", err)
+	}
+	s := p.live.Load()
+	toKeep := s.layers
+	if p.draft != nil && p.draft.layer != nil {
+		toKeep = append(slices.Clip(toKeep), p.draft.layer.Ref())
+	}
+	table := s.cells
+	if plain {
+		table = plainCells(&table)
+	}
+	h := &Head{
+		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
+		Signed: now.Wall, meaning: meaning, gaps: s.unknown, anchor: walk(seed, MaxBeat),
+	}
+	delta := h.describe([partCount][]byte{
+		partPledge: pledge.Standing{Own: p.standing.Own}.Append(nil),
+		partHeld:   pledge.Standing{Held: p.standing.Held}.Append(nil),
+		partCells:  table.Base(),
+		partLog:    table.Log(),
+		partTags:   s.tags,
+		partLayers: appendLayers(nil, toKeep, len(s.layers)),
+		partNewest: s.newest,
+		partBloom:  s.bloom,
+	}, orNothing(p.release.Manifest))
+	h.sign(p.cfg.Key)
+	m, err := Assemble(h, p.release.Manifest, delta)
+	if err != nil {
+		return err
+	}
+	p.release, p.signedAt, p.seed = Release{Manifest: m, Beat: h.FirstBeat(), Vouched: now}, now, seed
+	p.version.Store(uint64(version))
+	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
+		d.readyAt = now.Mono + p.spread + fetchTime
+	}
+	return nil
+}

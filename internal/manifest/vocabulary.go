@@ -1,0 +1,118 @@
+package manifest
+
+import (
+	"tidewater/internal/manifest/filter"
+	"tidewater/internal/record"
+)
+
+const (
+	// foldAt is how many of the newest keys make a layer: 6 KiB at every member.
+	foldAt = 2048
+	// maxNewest leaves room for the writes that come during a fold. Past it the
+	// keys are given up until the next fold, which is what makes a bulk load cheap.
+	maxNewest = 4 * foldAt
+
+	// Keywords stop being listed first, so that many of them do not crowd out the instruments.
+	maxKeywords    = 256
+	maxInstruments = 2 * maxKeywords
+)
+
+// ownLayer is a layer as its owner knows it.
+type ownLayer struct {
+	*Layer
+	keys int // about how many it was made for
+	// This layer and those before it pass every key of the live records that were
+	// written up to this sequence number.
+	through uint64
+}
+
+// stack is an owner's layers, oldest and largest first. It is immutable.
+type stack []ownLayer
+
+func (s stack) has(k filter.Key) bool {
+	for _, l := range s {
+		if l.Has(k) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s stack) through() uint64 {
+	if len(s) == 0 {
+		return 0
+	}
+	return s[len(s)-1].through
+}
+
+func (s stack) refs() []LayerRef {
+	refs := make([]LayerRef, len(s))
+	for i, l := range s {
+		refs[i] = l.Ref()
+	}
+	return refs
+}
+
+// vocabulary is an owner's words, tags and ids while they are being added to.
+// A key that the layers pass by chance is not listed in newest, so the list is
+// good only with these layers, and never moves to another vocabulary.
+type vocabulary struct {
+	gaps   gaps
+	tags   filter.List
+	newest filter.List
+	layers stack
+	bloom  []byte
+}
+
+// widen covers a record, and reports whether that changed anything.
+func (v *vocabulary) widen(r *record.Record) bool {
+	gaps, listed := v.gaps, len(v.tags)+len(v.newest)
+	for _, tag := range r.Tags {
+		v.addTerm(tag)
+	}
+	if v.gaps&gapWords == 0 {
+		for word := range r.Words() {
+			eachKey(word, v.addKey)
+		}
+		v.addID(r.ID)
+	}
+	return v.gaps != gaps || len(v.tags)+len(v.newest) != listed
+}
+
+func (v *vocabulary) addTerm(term string) {
+	v.addTag(term)
+	if v.gaps&gapWords == 0 {
+		eachKey(term, v.addKey)
+	}
+}
+
+func (v *vocabulary) addID(id string) {
+	if v.gaps&gapIDs == 0 {
+		v.addKey(idKey(id))
+	}
+}
+
+// addTag lists a term if it is a tag.
+func (v *vocabulary) addTag(term string) {
+	gap := tagGap(term)
+	if gap == 0 || v.gaps&gap != 0 {
+		return
+	}
+	switch k := termKey(term); {
+	case v.tags.Has(k):
+	case v.tags.Len() >= maxInstruments || gap == gapKeywords && v.tags.Len() >= maxKeywords:
+		v.gaps |= gap
+	default:
+		v.tags = v.tags.Append(k)
+	}
+}
+
+func (v *vocabulary) addKey(k filter.Key) {
+	switch {
+	case v.gaps&gapWords != 0 || v.layers.has(k) || plain && plainHas(v.bloom, k) || v.newest.Has(k):
+	case v.newest.Len() >= maxNewest:
+		v.gaps, v.newest = v.gaps|gapWords, nil
+	default:
+		v.newest = v.newest.Append(k)
+	}
+}
