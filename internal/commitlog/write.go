@@ -78,6 +78,7 @@ func (w *Writer) Append(payload []byte) error {
 	}
 	if err != nil {
 		w.doubt = true
+		_ = w.Settle() // if this fails too, the next call tries again
 		return err
 	}
 	w.end, w.size = end, max(w.size, w.end+int64(len(data)))

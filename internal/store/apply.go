@@ -1,0 +1,168 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/record"
+)
+
+// OpKind says what an Op does, and what it needs to find.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	Upsert  OpKind = iota // writes the record, in place of any with its id
+	Insert                // fails with ErrExists if the id is taken
+	Replace               // fails with ErrNotFound if it is not
+	Delete                // fails with ErrNotFound likewise
+)
+
+// Op is one change. A Delete takes an ID, and the others a Record, which the
+// store keeps and nobody may change afterwards.
+type Op struct {
+	Kind   OpKind
+	ID     string
+	Record *record.Record
+}
+
+func (op Op) id() string {
+	if op.Kind == Delete {
+		return op.ID
+	}
+	return op.Record.ID
+}
+
+// maxBatchBytes keeps a group of batches well within the 4 GiB of a log frame.
+const maxBatchBytes = 1 << 30
+
+// request is a batch waiting for its commit.
+type request struct {
+	ops   []Op
+	bytes int
+	seq   uint64
+	err   error
+	done  chan struct{} // closed once seq and err are set
+}
+
+// Apply makes ops happen in order, all or none, and returns the batch's sequence
+// number once it is durable and visible. After ErrExists or ErrNotFound nothing
+// has changed. After any other error the batch is not visible, but a restart may
+// find it. No ops make no batch.
+func (s *Store) Apply(ops []Op) (seq uint64, err error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.working.RUnlock()
+	if len(ops) == 0 {
+		return s.Seq(), nil
+	}
+	bytes, upsertsOnly, err := measure(ops)
+	if err == nil {
+		err = s.catchUp()
+	}
+	if err != nil {
+		return 0, err
+	}
+	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment {
+		seq, err = s.applyBulk(ops)
+	} else {
+		seq, err = s.applyLogged(&request{ops: ops, bytes: bytes, done: make(chan struct{})})
+	}
+	if s.flushDue(1) || slices.ContainsFunc(s.current.Load().parts, wasteful) {
+		s.wake()
+	}
+	return seq, err
+}
+
+func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
+	upsertsOnly = true
+	for _, op := range ops {
+		upsertsOnly = upsertsOnly && op.Kind == Upsert
+		switch {
+		case op.Kind == Delete:
+			bytes += len(op.ID)
+		case op.Record == nil || op.ID != "" && op.ID != op.Record.ID:
+			return 0, false, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
+		default:
+			bytes += len(op.Record.JSON)
+		}
+	}
+	if bytes > maxBatchBytes {
+		return 0, false, errors.New("the batch is over 1 GiB: send it in parts")
+	}
+	return bytes, upsertsOnly, nil
+}
+
+// applyLogged queues a batch. Whichever writer gets the turn commits all that
+// queued during the last sync, so that they share the next.
+func (s *Store) applyLogged(req *request) (uint64, error) {
+	s.queueMu.Lock()
+	s.queue = append(s.queue, req)
+	s.queueMu.Unlock()
+	for {
+		select {
+		case <-req.done:
+			return req.seq, req.err
+		case s.turn <- struct{}{}:
+			if !req.finished() {
+				s.commitLocked(s.takeGroup())
+			}
+			s.unlock()
+		}
+	}
+}
+
+func (req *request) finished() bool {
+	select {
+	case <-req.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Store) takeGroup() []*request {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	n := 0
+	for bytes := 0; n < len(s.queue) && bytes < s.limits.buffer; n++ {
+		bytes += s.queue[n].bytes
+	}
+	group := s.queue[:n]
+	s.queue = append([]*request(nil), s.queue[n:]...)
+	return group
+}
+
+func (s *Store) commitLocked(group []*request) {
+	plan := newPlan(s.current.Load())
+	var frame []byte
+	for _, req := range group {
+		if req.err = plan.add(req.ops); req.err == nil {
+			req.seq = plan.seq
+			frame = appendEntry(frame, req.seq, nil, req.ops)
+		}
+	}
+	var err error
+	if frame != nil {
+		if err = s.appendLocked(frame); err == nil {
+			s.carryOutLocked(plan)
+		}
+	}
+	for _, req := range group {
+		if err != nil { // even a refusal may have rested on a batch that is now lost
+			req.seq, req.err = 0, err
+		}
+		close(req.done)
+	}
+}
+
+func (s *Store) appendLocked(frame []byte) error {
+	if err := s.log.Append(frame); err != nil {
+		return fmt.Errorf("append to the log: %w", err)
+	}
+	s.logSize.Store(s.log.Size())
+	s.counters.commits.Add(1)
+	return nil
+}

@@ -1,0 +1,46 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/vfs"
+)
+
+// Every file but the catalogue has a number of its own.
+const (
+	catalogueName = "catalogue"
+	logSuffix     = ".log"
+	segmentSuffix = ".seg"
+	deletedSuffix = ".del"
+)
+
+func fileName(number uint64, suffix string) string { return fmt.Sprintf("%08d%s", number, suffix) }
+
+// fileNumber returns zero for a name that is not one of the store's numbered files.
+func fileNumber(name string) uint64 {
+	digits, _, _ := strings.Cut(name, ".")
+	number, err := strconv.ParseUint(digits, 10, 64)
+	if err != nil {
+		return 0
+	}
+	return number
+}
+
+// mustExist turns the absence of a file that the store needs into damage.
+func mustExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", vfs.ErrCorrupt, err)
+	}
+	return err
+}
+
+// discard removes files that nothing names. The next Open gets those that it cannot.
+func (s *Store) discard(names ...string) {
+	for _, name := range names {
+		_ = s.cfg.FS.Remove(name)
+	}
+}

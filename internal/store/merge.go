@@ -1,0 +1,92 @@
+package store
+
+import (
+	"io"
+	"slices"
+
+	"tidewater/internal/index"
+	"tidewater/internal/record"
+)
+
+// merge rewrites as one segment those that pick chooses, and reports whether it did.
+// Only the choice and the final swap hold the turn.
+func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
+	s.lock()
+	snap := s.Snapshot()
+	defer snap.Release()
+	chosen := pick(snap.candidatesLocked())
+	long := total(chosen) > s.longMerge()
+	s.claimLocked(snap, chosen, long, true)
+	s.unlock()
+	if len(chosen) == 0 {
+		return false, nil
+	}
+
+	inputs := make([]index.Part, len(chosen))
+	for i, c := range chosen {
+		inputs[i] = snap.parts[c.part]
+	}
+	var seg *segment
+	var moved [][]uint32
+	var err error
+	if total(chosen) > 0 {
+		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) (err error) {
+			moved, err = index.Merge(w, inputs, record.AllTime, like, s.closed.Load)
+			return err
+		})
+	}
+	if seg != nil {
+		defer seg.release()
+	}
+
+	s.lock()
+	s.claimLocked(snap, chosen, long, false)
+	if err == nil {
+		s.swapLocked(s.draft(), inputs, moved, seg)
+	}
+	s.unlock()
+	if err != nil {
+		return false, err
+	}
+	s.counters.merges.Add(1)
+	s.counters.mergedRecords.Add(uint64(total(chosen)))
+	err = s.save()
+	return err == nil, err
+}
+
+func (s *Store) claimLocked(snap *Snapshot, chosen []candidate, long, claimed bool) {
+	for _, c := range chosen {
+		snap.origins[c.part].segment.merging = claimed
+	}
+	if long {
+		s.long = claimed
+	}
+}
+
+// swapLocked publishes the draft with seg, or nothing if it is nil, in place of
+// inputs. What was deleted from them since seg was begun is deleted from seg.
+func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, seg *segment) {
+	var newest uint64
+	var late []uint32
+	for i, input := range inputs {
+		at := next.partOf(input.Source)
+		if deleted := next.parts[at].Deleted; deleted.Len() > input.Deleted.Len() {
+			for doc := range deleted.All() {
+				if to := moved[i][doc]; to != index.Dropped {
+					late = append(late, to)
+				}
+			}
+		}
+		newest = max(newest, next.origins[at].newest)
+		if old := next.origins[at].segment; old != nil {
+			s.retireLocked(append(old.spillFiles(), fileName(old.file, segmentSuffix))...)
+		}
+		next.parts, next.origins = slices.Delete(next.parts, at, at+1), slices.Delete(next.origins, at, at+1)
+	}
+	if seg != nil {
+		next.addSegment(seg, newest)
+		next.kill(0, late...)
+	}
+	s.retireLocked()
+	s.publish(next)
+}

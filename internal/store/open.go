@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/commitlog"
+	"tidewater/internal/index"
+	"tidewater/internal/record"
+	"tidewater/internal/vfs"
+)
+
+// Open recovers the store in cfg.FS, or makes an empty one. It reads the logs and
+// each segment's footer; the rest of a segment is checked when first used. Damage
+// is vfs.ErrCorrupt. Maintain may have work at once.
+func Open(cfg Config) (*Store, error) { return open(cfg, standardLimits) }
+
+func open(cfg Config, l limits) (*Store, error) {
+	s := newStore(cfg, l)
+	if err := s.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+func newStore(cfg Config, l limits) *Store {
+	s := &Store{cfg: cfg, limits: l, turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
+	empty := &Snapshot{archive: cfg.Archive}
+	empty.addBuffer(s.buffer)
+	s.publish(empty)
+	return s
+}
+
+func (s *Store) recover() error {
+	c, names, err := findCatalogue(s.cfg.FS)
+	if c != nil {
+		// The last process may have died between renaming the catalogue and syncing that.
+		err = s.cfg.FS.SyncDir(".")
+	} else if err == nil {
+		c = &catalogue{}
+		err = c.save(s.cfg.FS)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.load(c, names); err != nil {
+		return err
+	}
+	logs, err := c.readLogs(s.cfg.FS)
+	if err != nil {
+		return err
+	}
+	extents, err := c.replay(logs, s.redo)
+	if err != nil {
+		return err
+	}
+	if err := s.resume(c.logs, extents); err != nil {
+		return err
+	}
+	needed := c.files()
+	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
+	s.discard(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(needed, name) })...)
+	return nil
+}
+
+// load publishes the catalogue's segments. New files will be numbered after those in names.
+func (s *Store) load(c *catalogue, names []string) error {
+	for _, name := range names {
+		s.lastFile.Store(max(s.lastFile.Load(), fileNumber(name)))
+	}
+	next := s.draft()
+	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
+	for _, listed := range slices.Backward(c.segments) {
+		seg, spilled, err := listed.open(s.cfg.FS)
+		if err != nil {
+			return err
+		}
+		defer seg.release()
+		next.addSegment(seg, listed.newest)
+		next.parts[0].Deleted = index.Bitmap{}.With(append(spilled, listed.recent...)...)
+	}
+	s.publish(next)
+	return nil
+}
+
+// open returns the segment, which the caller releases, and its spilled deletions.
+func (l listedSegment) open(dir vfs.FS) (seg *segment, spilled []uint32, err error) {
+	if l.spilled != 0 {
+		if spilled, err = loadDeleted(dir, l.spilled); err != nil {
+			return nil, nil, err
+		}
+	}
+	if seg, err = openSegment(dir, l.file, int64(l.size)); err != nil {
+		return nil, nil, err
+	}
+	seg.spilled, seg.recent = l.spilled, l.recent
+	return seg, spilled, nil
+}
+
+// redo applies a batch from the log again.
+func (s *Store) redo(e entry) error {
+	if e.segment != 0 {
+		return s.redoBulk(e)
+	}
+	ops := make([]Op, len(e.changes))
+	for i, c := range e.changes {
+		if c.deletes {
+			ops[i] = Op{Kind: Delete, ID: string(c.data)}
+			continue
+		}
+		r, err := record.Parse(c.data)
+		if err != nil {
+			return fmt.Errorf("batch %d: %w", e.seq, err)
+		}
+		ops[i] = Op{Record: r}
+	}
+	plan := newPlan(s.current.Load())
+	plan.lenient = true
+	if err := plan.add(ops); err != nil {
+		return err
+	}
+	s.carryOutLocked(plan)
+	return nil
+}
+
+func (s *Store) redoBulk(e entry) error {
+	seg, err := openSegment(s.cfg.FS, e.segment, int64(e.size))
+	if err != nil {
+		return err
+	}
+	defer seg.release()
+	var rivals rivals
+	err = seg.IDs(index.Bitmap{}, func(id []byte) { rivals.keys = append(rivals.keys, index.NewKey(string(id))) })
+	if err != nil {
+		return err
+	}
+	replaced, err := rivals.in(s.current.Load())
+	if err == nil {
+		s.attachLocked(seg, replaced)
+	}
+	return err
+}
+
+// resume makes what was read from the logs durable, and goes on in the last.
+func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
+	s.logs = logs
+	if len(logs) == 0 {
+		if err := s.prepareLog(); err != nil {
+			return err
+		}
+		s.useLog(s.nextLog)
+		s.nextLog = nil
+	}
+	for i, file := range logs {
+		log, err := commitlog.Resume(s.cfg.FS, fileName(file, logSuffix), extents[i])
+		if err != nil {
+			return err
+		}
+		if s.log != nil {
+			_ = s.log.Close() // all of it is synced
+		}
+		s.useLog(log)
+	}
+	return nil
+}

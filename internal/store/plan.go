@@ -1,0 +1,95 @@
+package store
+
+import (
+	"fmt"
+	"maps"
+
+	"tidewater/internal/record"
+)
+
+// plan is the effect of some batches on a snapshot. All that can fail happens in
+// making it, so once the batches are in the log it can be carried out for sure.
+type plan struct {
+	base    *Snapshot
+	seq     uint64
+	added   []*record.Record
+	killed  []place
+	touched map[string]place // where each id that the batches wrote or deleted now is
+	// lenient lets a delete find nothing, as it may when the log is replayed.
+	lenient bool
+}
+
+func newPlan(base *Snapshot) *plan { return &plan{base: base, seq: base.seq} }
+
+// add plans the next batch, or fails and leaves the plan as it was.
+func (p *plan) add(ops []Op) error {
+	added, killed := p.added, p.killed
+	touched := make(map[string]place, len(ops))
+	buffer := len(p.base.parts) - 1
+	for _, op := range ops {
+		id := op.id()
+		old, ok := touched[id]
+		if !ok {
+			var err error
+			if old, err = p.find(id); err != nil {
+				return err
+			}
+		}
+		switch {
+		case old.live && op.Kind == Insert:
+			return fmt.Errorf("%q: %w", id, ErrExists)
+		case old.live:
+			killed = append(killed, old)
+		case (op.Kind == Replace || op.Kind == Delete) && !p.lenient:
+			return fmt.Errorf("%q: %w", id, ErrNotFound)
+		}
+		touched[id] = place{buffer, uint32(p.base.parts[buffer].Source.Len() + len(added)), op.Kind != Delete}
+		if op.Kind != Delete {
+			added = append(added, op.Record)
+		}
+	}
+	if p.touched == nil {
+		p.touched = touched
+	} else {
+		maps.Copy(p.touched, touched)
+	}
+	p.added, p.killed = added, killed
+	p.seq++
+	return nil
+}
+
+func (p *plan) find(id string) (place, error) {
+	if at, ok := p.touched[id]; ok {
+		return at, nil
+	}
+	return p.base.find(id)
+}
+
+// carryOutLocked publishes a plan that was made on the current snapshot.
+func (s *Store) carryOutLocked(p *plan) {
+	next := s.draft()
+	next.seq = p.seq
+	if len(p.added) > 0 {
+		for _, r := range p.added {
+			s.buffer.Add(r)
+		}
+		buffer := len(next.parts) - 1
+		next.parts[buffer].Source, next.origins[buffer].newest = s.buffer.View(), p.seq
+	}
+	if len(p.killed) > 0 {
+		byPart := make([][]uint32, len(next.parts))
+		for _, at := range p.killed {
+			byPart[at.part] = append(byPart[at.part], at.doc)
+		}
+		next.remove(byPart)
+	}
+	s.publish(next)
+}
+
+// remove deletes live docs, given by part, from a draft and counts them.
+func (snap *Snapshot) remove(byPart [][]uint32) {
+	for part, docs := range byPart {
+		snap.kill(part, docs...)
+		snap.removed += uint64(len(docs))
+	}
+}

@@ -1,0 +1,94 @@
+package store
+
+import "slices"
+
+// save publishes a catalogue of the current snapshot, and removes the files that
+// only older ones needed. If it fails, either catalogue may be the one on disk.
+func (s *Store) save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	if err := s.spill(); err != nil {
+		return err
+	}
+
+	s.lock()
+	c, garbage := s.catalogueLocked(), s.garbage
+	s.garbage = nil
+	s.unsaved.Store(false)
+	s.unlock()
+
+	if err := c.save(s.cfg.FS); err != nil {
+		s.lock()
+		s.retireLocked(garbage...)
+		s.unlock()
+		return err
+	}
+	s.discard(garbage...)
+	return nil
+}
+
+// retireLocked notes that the catalogue is out of date, and which files go with it.
+func (s *Store) retireLocked(names ...string) {
+	s.garbage = append(s.garbage, names...)
+	s.unsaved.Store(true)
+}
+
+func (s *Store) catalogueLocked() *catalogue {
+	snap := s.current.Load()
+	c := &catalogue{flushed: snap.flushed, seq: snap.seq, removed: snap.removed, logs: slices.Clone(s.logs)}
+	for i, o := range snap.origins {
+		if seg := o.segment; snap.listed(i) {
+			c.segments = append(c.segments, listedSegment{seg.file, uint64(seg.Size()), o.newest, seg.spilled, seg.recent})
+		}
+	}
+	return c
+}
+
+// listed reports whether a part belongs in the catalogue. Until a flush covers
+// it, a bulk batch's segment is named by the log alone, and must stay as it is.
+func (snap *Snapshot) listed(part int) bool {
+	o := snap.origins[part]
+	return o.segment != nil && o.newest <= snap.flushed
+}
+
+// spill moves long lists of deletions into files of their own, so that the
+// catalogue stays small however many records were ever deleted.
+func (s *Store) spill() error {
+	for {
+		s.lock()
+		snap := s.current.Load()
+		at := slices.IndexFunc(snap.origins, func(o origin) bool {
+			return o.segment != nil && len(o.segment.recent) >= s.limits.spill
+		})
+		if at < 0 {
+			s.unlock()
+			return nil
+		}
+		seg := snap.origins[at].segment
+		covered := len(seg.recent)
+		s.unlock()
+
+		file := s.lastFile.Add(1)
+		name := fileName(file, deletedSuffix)
+		if err := saveDeleted(s.cfg.FS, file, slices.Collect(snap.parts[at].Deleted.All())); err != nil {
+			s.discard(name)
+			return err
+		}
+
+		s.lock()
+		if s.current.Load().partOf(seg.Segment) < 0 { // merged away meanwhile
+			s.retireLocked(name)
+		} else {
+			s.retireLocked(seg.spillFiles()...)
+			seg.spilled, seg.recent = file, slices.Clone(seg.recent[covered:])
+		}
+		s.unlock()
+	}
+}
+
+func (seg *segment) spillFiles() []string {
+	if seg.spilled == 0 {
+		return nil
+	}
+	return []string{fileName(seg.spilled, deletedSuffix)}
+}

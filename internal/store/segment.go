@@ -1,0 +1,101 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+
+	"tidewater/internal/index"
+	"tidewater/internal/vfs"
+)
+
+// segment is a mapped segment file. It is unmapped with the last snapshot that shows it.
+type segment struct {
+	*index.Segment
+	file    uint64
+	mapping vfs.Mapping
+	refs    atomic.Int32
+
+	// The rest is guarded by the store's turn.
+	merging bool
+	// The deleted docs are those in the file numbered spilled, if not zero, and recent.
+	spilled uint64
+	recent  []uint32
+}
+
+func (seg *segment) retain() { seg.refs.Add(1) }
+
+func (seg *segment) release() {
+	if seg.refs.Add(-1) == 0 {
+		_ = seg.mapping.Close() // unmapping fails only for a range that was never mapped
+	}
+}
+
+func (seg *segment) verify() error {
+	if err := seg.Verify(); err != nil {
+		return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
+	}
+	return nil
+}
+
+// openSegment maps a segment that must have the given size. The caller releases it.
+func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
+	name := fileName(file, segmentSuffix)
+	mapping, err := fs.Map(name)
+	if err != nil {
+		return nil, mustExist(err)
+	}
+	seg := &segment{file: file, mapping: mapping}
+	seg.retain()
+	if got := int64(len(mapping.Bytes())); got != size {
+		err = fmt.Errorf("it has %d bytes of %d: %w", got, size, vfs.ErrCorrupt)
+	} else {
+		seg.Segment, err = index.Open(mapping.Bytes())
+	}
+	if err != nil {
+		seg.release()
+		return nil, fmt.Errorf("segment %s: %w", name, err)
+	}
+	return seg, nil
+}
+
+// writeSegment makes a durable segment that nothing names yet. The caller releases it.
+// fill gets the largest segment of snap, whose compression the new one shares.
+func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
+	var like *index.Segment
+	snap.eachSegment(func(seg *segment) {
+		if like == nil || seg.Len() > like.Len() {
+			like = seg.Segment
+		}
+	})
+	file := s.lastFile.Add(1)
+	name := fileName(file, segmentSuffix)
+	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error { return fill(w, like) })
+	var seg *segment
+	if err == nil {
+		seg, err = openSegment(s.cfg.FS, file, size)
+	}
+	if err != nil {
+		s.discard(name)
+		return nil, fmt.Errorf("write segment %s: %w", name, err)
+	}
+	return seg, nil
+}
+
+func writeSynced(fs vfs.FS, name string, fill func(io.Writer) error) (size int64, err error) {
+	f, err := fs.Create(name)
+	if err != nil {
+		return 0, err
+	}
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		size, err = f.Size()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return 0, err
+	}
+	return size, fs.SyncDir(".")
+}

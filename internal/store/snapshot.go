@@ -1,0 +1,217 @@
+package store
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/index"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// Result is a page of hits, and Hit one of them. A hit belongs to its snapshot.
+type (
+	Result = index.Result
+	Hit    = index.Hit
+)
+
+// Snapshot is the archive after one batch. It never changes, and is safe for
+// concurrent use until it is released.
+type Snapshot struct {
+	archive string
+	seq     uint64
+	// flushed is the sequence number up to which no write needs the log.
+	flushed uint64
+	removed uint64
+	// parts hold each live id once. The last is the buffer that takes writes.
+	parts   []index.Part
+	origins []origin // by part
+	err     error    // set in the snapshot of a closed store
+	refs    atomic.Int32
+}
+
+// origin says where a part comes from.
+type origin struct {
+	segment *segment // nil for a buffer
+	newest  uint64   // no record in the part was written later
+}
+
+// Snapshot returns the current state, which the caller releases.
+func (s *Store) Snapshot() *Snapshot {
+	for {
+		snap := s.current.Load()
+		if n := snap.refs.Load(); n > 0 && snap.refs.CompareAndSwap(n, n+1) {
+			return snap
+		}
+	}
+}
+
+// Release ends the use of the snapshot.
+func (snap *Snapshot) Release() {
+	if snap.refs.Add(-1) == 0 {
+		snap.eachSegment((*segment).release)
+	}
+}
+
+func (snap *Snapshot) eachSegment(do func(*segment)) {
+	for _, o := range snap.origins {
+		if o.segment != nil {
+			do(o.segment)
+		}
+	}
+}
+
+// draft returns a copy of the current snapshot to change and publish, under the turn.
+func (s *Store) draft() *Snapshot {
+	cur := s.current.Load()
+	return &Snapshot{
+		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed,
+		parts: slices.Clone(cur.parts), origins: slices.Clone(cur.origins),
+	}
+}
+
+func (s *Store) publish(next *Snapshot) {
+	next.refs.Store(1)
+	next.eachSegment((*segment).retain)
+	if old := s.current.Swap(next); old != nil {
+		old.Release()
+	}
+}
+
+// addSegment puts a segment into a draft, as its first part.
+func (snap *Snapshot) addSegment(seg *segment, newest uint64) {
+	snap.parts = slices.Insert(snap.parts, 0, index.Part{Source: seg.Segment})
+	snap.origins = slices.Insert(snap.origins, 0, origin{seg, newest})
+}
+
+// addBuffer gives a draft a new last part.
+func (snap *Snapshot) addBuffer(b *index.Buffer) {
+	snap.parts = append(snap.parts, index.Part{Source: b.View()})
+	snap.origins = append(snap.origins, origin{})
+}
+
+// kill deletes live docs from one part of a draft.
+func (snap *Snapshot) kill(part int, docs ...uint32) {
+	if len(docs) == 0 {
+		return
+	}
+	snap.parts[part].Deleted = snap.parts[part].Deleted.With(docs...)
+	if seg := snap.origins[part].segment; seg != nil {
+		seg.recent = append(seg.recent, docs...)
+	}
+}
+
+// place is where a record lies in a snapshot.
+type place struct {
+	part int
+	doc  uint32
+	live bool
+}
+
+func (snap *Snapshot) find(id string) (place, error) {
+	key := index.NewKey(id)
+	for i, part := range snap.parts {
+		doc, ok, err := part.Source.Lookup(key)
+		if err != nil {
+			return place{}, err
+		}
+		if ok && !part.Deleted.Has(doc) {
+			return place{i, doc, true}, nil
+		}
+	}
+	return place{}, snap.err
+}
+
+func live(part index.Part) int { return part.Source.Len() - part.Deleted.Len() }
+
+func (snap *Snapshot) bufferBytes() (sum int) {
+	for _, part := range snap.parts {
+		if view, ok := part.Source.(*index.View); ok {
+			sum += view.Bytes()
+		}
+	}
+	return sum
+}
+
+// Seq returns the sequence number of the last batch that the snapshot shows.
+func (snap *Snapshot) Seq() uint64 { return snap.seq }
+
+// Records returns the number of live records.
+func (snap *Snapshot) Records() (n int64) {
+	for _, part := range snap.parts {
+		n += int64(live(part))
+	}
+	return n
+}
+
+// Removed counts deletions and replacements. It never falls, but a restart may count some twice.
+func (snap *Snapshot) Removed() uint64 { return snap.removed }
+
+// Search returns one page of matches. It gives up with ErrStopped once stop, which may be nil, says so.
+func (snap *Snapshot) Search(q *query.Query, p query.Page, stop func() bool) (Result, error) {
+	if snap.err != nil {
+		return Result{}, snap.err
+	}
+	return index.Search(snap.parts, snap.archive, q, p, stop)
+}
+
+// AppendBody appends the stored JSON of a hit.
+func (snap *Snapshot) AppendBody(dst []byte, hit Hit) ([]byte, error) {
+	return snap.parts[hit.Part].Source.AppendBody(dst, hit.Doc)
+}
+
+// Get returns the stored JSON of a record.
+func (snap *Snapshot) Get(id string) (body []byte, ok bool, err error) {
+	at, err := snap.find(id)
+	if !at.live {
+		return nil, false, err
+	}
+	body, err = snap.parts[at.part].Source.AppendBody(nil, at.doc)
+	return body, err == nil, err
+}
+
+// WordStats returns what ranking needs. All three figures include the deleted
+// records that no merge has dropped yet, so they agree with one another.
+func (snap *Snapshot) WordStats(words []string) (records, totalWords int64, docFreq []int64, err error) {
+	docFreq = make([]int64, len(words))
+	for _, part := range snap.parts {
+		records += int64(part.Source.Len())
+		totalWords += part.Source.Words()
+		for i, word := range words {
+			n, err := part.Source.DocFreq(word)
+			if err != nil {
+				return 0, 0, nil, err
+			}
+			docFreq[i] += n
+		}
+	}
+	return records, totalWords, docFreq, snap.err
+}
+
+// Terms yields, with repeats, the words and tags of the live records written after
+// batch since, and maybe those of older live records. A term is valid only during the call.
+func (snap *Snapshot) Terms(since uint64, yield func(term []byte)) error {
+	return snap.eachPart(since, func(p index.Part) error { return p.Source.Terms(p.Deleted, yield) })
+}
+
+// Footprints is like Terms, for the place and time of each record.
+func (snap *Snapshot) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
+	return snap.eachPart(since, func(p index.Part) error { return p.Source.Footprints(p.Deleted, yield) })
+}
+
+// IDs is like Terms, for the id of each record.
+func (snap *Snapshot) IDs(since uint64, yield func(id []byte)) error {
+	return snap.eachPart(since, func(p index.Part) error { return p.Source.IDs(p.Deleted, yield) })
+}
+
+func (snap *Snapshot) eachPart(since uint64, visit func(index.Part) error) error {
+	for i, part := range snap.parts {
+		if snap.origins[i].newest > since {
+			if err := visit(part); err != nil {
+				return err
+			}
+		}
+	}
+	return snap.err
+}

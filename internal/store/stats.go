@@ -1,0 +1,45 @@
+package store
+
+import "sync/atomic"
+
+// Stats describes a store. The counters start at zero when it opens.
+type Stats struct {
+	Records      int64 // live records
+	Deleted      int64 // deleted records that still take space
+	Segments     int
+	SegmentBytes int64
+	BufferBytes  int // heap held by records that are in no segment yet
+
+	Commits       uint64 // syncs of the log, each for one or more batches
+	Flushes       uint64
+	Merges        uint64
+	MergedRecords uint64
+	Stalls        uint64 // times that a writer had to flush or merge first
+}
+
+type counters struct {
+	commits, flushes, merges, mergedRecords, stalls atomic.Uint64
+}
+
+// Stats returns the current figures without waiting for any write.
+func (s *Store) Stats() Stats {
+	snap := s.Snapshot()
+	defer snap.Release()
+	stats := Stats{
+		Records:       snap.Records(),
+		BufferBytes:   snap.bufferBytes(),
+		Commits:       s.counters.commits.Load(),
+		Flushes:       s.counters.flushes.Load(),
+		Merges:        s.counters.merges.Load(),
+		MergedRecords: s.counters.mergedRecords.Load(),
+		Stalls:        s.counters.stalls.Load(),
+	}
+	for i, part := range snap.parts {
+		stats.Deleted += int64(part.Deleted.Len())
+		if seg := snap.origins[i].segment; seg != nil {
+			stats.Segments++
+			stats.SegmentBytes += seg.Size()
+		}
+	}
+	return stats
+}
