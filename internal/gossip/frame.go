@@ -1,0 +1,139 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/wire"
+)
+
+// header starts a frame. Times are nanoseconds on a monotonic clock, and
+// numbers are varints unless a size is given.
+//
+//	msgFrame | flags (1) | roster | session (8) | stamp | echoed session (8) | echo | pull | items
+type header struct {
+	flags         byte
+	roster        uint64
+	session       uint64
+	stamp         time.Duration
+	echoedSession uint64 // zero until the sender has heard from the receiver
+	echo          time.Duration
+	pull          uint64 // the number of the pull that this answers, or zero
+}
+
+const (
+	flagChosen      = 1 << iota // the sender chooses the receiver as a neighbour
+	flagWantListing             // it has not had the receiver's listing
+	flagListing                 // the items are its listing
+)
+
+func (h *header) append(dst []byte) []byte {
+	dst = binary.AppendUvarint(append(dst, msgFrame, h.flags), h.roster)
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.session), uint64(h.stamp))
+	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.echoedSession), uint64(h.echo))
+	return binary.AppendUvarint(dst, h.pull)
+}
+
+func readHeader(r *wire.Reader) header {
+	h := header{
+		flags: r.Byte(), roster: r.Uvarint(), session: r.Uint64(), stamp: readStamp(r),
+		echoedSession: r.Uint64(), echo: readStamp(r), pull: r.Uvarint(),
+	}
+	if h.session == 0 || h.roster == 0 {
+		r.Fail()
+	}
+	return h
+}
+
+// maxTime bounds stamps and ages, so that sums of a few cannot overflow.
+const maxTime = 50 * 365 * 24 * time.Hour
+
+func readStamp(r *wire.Reader) time.Duration { return time.Duration(r.Int(int(maxTime))) }
+
+type itemKind uint8
+
+const (
+	itemSubscribe itemKind = iota
+	itemUnsubscribe
+	itemBeatNotice
+	itemNotice
+	itemBeat
+	itemVersion
+)
+
+// maxHops is the most hops that an item can tell of.
+const maxHops = 31
+
+// item is what a frame says about one origin. Items come in order of origin.
+//
+//	hops<<3 + kind (1) | origin, less the one before | and then, for a
+//	beat notice: tag (2) | index
+//	notice:      version | index
+//	beat:        tag (4) | index | link (16) | age
+//	version:     head | delta | index | link (16) | age
+//
+// The head and the delta follow their lengths. The age is in milliseconds,
+// rounded up, at the moment that the frame's echo stands for.
+type item struct {
+	kind        itemKind
+	hops        uint8 // from the origin to the sender
+	origin      wire.NodeID
+	tag         tag
+	version     manifest.Version
+	beat        manifest.Beat
+	age         time.Duration
+	head, delta []byte
+}
+
+// tag is the start of a version's anchor: a short name for its chain of beats.
+type tag [4]byte
+
+const shortTag = 2
+
+func (it *item) append(dst []byte, previous wire.NodeID) []byte {
+	dst = binary.AppendUvarint(append(dst, it.hops<<3|byte(it.kind)), uint64(it.origin-previous))
+	switch it.kind {
+	case itemSubscribe, itemUnsubscribe:
+		return dst
+	case itemBeatNotice:
+		dst = append(dst, it.tag[:shortTag]...)
+	case itemNotice:
+		dst = binary.AppendUvarint(dst, uint64(it.version))
+	case itemBeat:
+		dst = append(dst, it.tag[:]...)
+	case itemVersion:
+		dst = wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta)
+	}
+	dst = binary.AppendUvarint(dst, uint64(it.beat.Index))
+	if it.kind < itemBeat {
+		return dst
+	}
+	millis := (min(max(it.age, 0), maxTime) + time.Millisecond - 1) / time.Millisecond
+	return binary.AppendUvarint(append(dst, it.beat.Link[:]...), uint64(millis))
+}
+
+// read decodes the item that follows it. Its slices alias the input.
+func (it *item) read(r *wire.Reader) {
+	first := r.Byte()
+	*it = item{kind: itemKind(first & 7), hops: first >> 3, origin: it.origin + r.NodeID()}
+	switch it.kind {
+	case itemSubscribe, itemUnsubscribe:
+		return
+	case itemBeatNotice:
+		copy(it.tag[:], r.Take(shortTag))
+	case itemNotice:
+		it.version = manifest.Version(r.Uvarint())
+	case itemBeat:
+		copy(it.tag[:], r.Take(len(it.tag)))
+	case itemVersion:
+		it.head, it.delta = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta))
+	default:
+		r.Fail()
+	}
+	it.beat.Index = uint32(r.Int(manifest.MaxBeat))
+	if it.kind >= itemBeat {
+		copy(it.beat.Link[:], r.Take(len(it.beat.Link)))
+		it.age = time.Duration(r.Int(int(maxTime/time.Millisecond))) * time.Millisecond
+	}
+}

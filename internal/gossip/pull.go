@@ -1,0 +1,189 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/wire"
+)
+
+const (
+	pullOrigins = 128       // in one pull
+	answerBytes = 256 << 10 // past which an answer only gives notices
+	maxHave     = 1 << 10
+	// pullTimeout, with a few round trips, is how long one neighbour can hold up a repair.
+	pullTimeout = 2 * time.Second
+)
+
+// want is news that neighbours claim to hold and we do not. Claims are
+// unchecked, so they decide only whom to ask and when.
+type want struct {
+	next, highest position      // the claim that due is for, and the highest made
+	due           time.Duration // when to stop waiting for the parent to push
+	wanted, asked bool
+}
+
+// patience returns how long to wait for the parent to push what l claims to hold.
+// The parent's path is the shortest, but rounds fall unevenly along it.
+func (g *Gossip) patience(o *origin, l *link, p position) time.Duration {
+	now := g.now.Mono
+	switch {
+	case o.parent == nil || o.parent == l || o.parent.late(now):
+		return now
+	case p.version == o.version:
+		return g.onRound(now+3*slowRound+o.parent.lag, slowRound)
+	case o.quiet(g.now):
+		return g.onRound(now+o.parent.lag/2, fastRound)
+	}
+	return g.onRound(now+2*fastRound+o.parent.lag, fastRound)
+}
+
+// claim records that l holds p, which is to be pulled at due unless it comes first.
+func (g *Gossip) claim(l *link, id wire.NodeID, p position, due time.Duration) {
+	w := &g.origins[id].want
+	l.claims.add(id)
+	if !w.wanted {
+		*w = want{next: p, highest: p, due: due, wanted: true, asked: w.asked}
+	}
+	if due < w.due {
+		w.next, w.due = p, due
+	}
+	if w.highest.before(p) {
+		w.highest = p
+	}
+	g.nextPull = min(g.nextPull, w.due)
+}
+
+// progressed lets go of the claims that an origin's new position has met.
+func (g *Gossip) progressed(id wire.NodeID) {
+	o := &g.origins[id]
+	switch {
+	case !o.wanted || o.position().before(o.next):
+	case o.position().before(o.highest):
+		o.next, o.due = o.highest, g.patience(o, nil, o.highest)
+		g.nextPull = min(g.nextPull, o.due)
+	default:
+		g.forgetClaims(id)
+	}
+}
+
+func (g *Gossip) forgetClaims(id wire.NodeID) {
+	g.origins[id].wanted = false
+	for _, l := range g.links {
+		l.claims.remove(id)
+	}
+}
+
+// pullOverdue asks for what has not come in time, each origin from one neighbour.
+// It starts with a random one, so that none can have every first turn.
+func (g *Gossip) pullOverdue() {
+	for _, l := range g.links {
+		if len(l.pulling) > 0 && g.now.Mono >= l.pullUntil {
+			g.endPull(l)
+		}
+	}
+	g.nextPull = never
+	first := g.cfg.Rand.IntN(maxLinks)
+	for i := range g.links {
+		l := g.links[(first+i)%len(g.links)]
+		if len(l.pulling) == 0 && !l.late(g.now.Mono) {
+			g.pull(l)
+		}
+		if len(l.pulling) > 0 {
+			g.nextPull = min(g.nextPull, l.pullUntil)
+		}
+	}
+}
+
+// pull sends l a request, if it claims anything that is overdue. A claim is used up by asking.
+//
+//	msgPull | number | for each origin, in order: origin | version held | index held | parts held, after their length
+func (g *Gossip) pull(l *link) {
+	g.out = binary.AppendUvarint(append(g.out[:0], msgPull), l.pull+1)
+	for id := range union(l.claims) {
+		o := &g.origins[id]
+		switch {
+		case o.asked:
+			continue
+		case o.due > g.now.Mono:
+			g.nextPull = min(g.nextPull, o.due)
+			continue
+		}
+		l.claims.remove(id)
+		l.pulling, o.asked = append(l.pulling, id), true
+		g.part = g.part[:0]
+		if o.highest.version > o.version {
+			g.part = manifest.AppendHave(g.part, o.manifest)
+		}
+		for _, n := range []uint64{uint64(id), uint64(o.version), uint64(o.beat.Index)} {
+			g.out = binary.AppendUvarint(g.out, n)
+		}
+		if g.out = wire.AppendBytes(g.out, g.part); len(l.pulling) == pullOrigins {
+			break
+		}
+	}
+	if len(l.pulling) > 0 {
+		l.pull++
+		l.pullUntil = g.onRound(g.now.Mono+pullTimeout+2*min(l.lag, silence), fastRound)
+		g.stats.Pulls += uint64(len(l.pulling))
+		g.send(l.id, wire.Gossip)
+	}
+}
+
+// endPull lets others be asked for whatever l's pull did not bring.
+func (g *Gossip) endPull(l *link) {
+	for _, id := range l.pulling {
+		claimed := false
+		for _, other := range g.links {
+			claimed = claimed || other.claims.has(id)
+		}
+		g.origins[id].asked, g.origins[id].wanted = false, claimed
+	}
+	l.pulling, g.nextPull = l.pulling[:0], 0
+}
+
+// receivePull answers with one frame.
+func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
+	l, number := g.link(from), r.Uvarint()
+	if l == nil || l.theirSession == 0 {
+		return
+	}
+	f := g.startFrame(l, 0, number)
+	for n := 0; r.Len() > 0; n++ {
+		id, held := r.NodeID(), position{manifest.Version(r.Uvarint()), uint32(r.Int(manifest.MaxBeat))}
+		have := r.Take(r.Int(maxHave))
+		if n == pullOrigins || id < f.previous || r.Err() != nil || g.member(id) && f.addAnswer(l, id, held, have) != nil {
+			r.Fail()
+			return
+		}
+	}
+	lane := wire.Gossip
+	if len(g.out) > maxPush {
+		lane = wire.Bulk
+	}
+	g.charge(from, len(g.out))
+	g.send(from, lane)
+}
+
+func (f *frame) addAnswer(l *link, id wire.NodeID, held position, have []byte) (err error) {
+	g := f.g
+	o := &g.origins[id]
+	switch {
+	case o.manifest == nil || !held.before(o.position()):
+		return nil
+	case held.version == o.version:
+		f.add(itemBeat, id, nil)
+	case len(have) == 0 || len(g.out) > answerBytes:
+		f.add(itemNotice, id, nil)
+		return nil
+	default:
+		if g.part, err = o.manifest.AppendDelta(g.part[:0], have); err != nil {
+			return err
+		}
+		f.add(itemVersion, id, g.part)
+	}
+	// It will most likely subscribe, and must not miss what comes before it has.
+	l.subscribed.add(id)
+	return nil
+}

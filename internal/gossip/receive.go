@@ -1,0 +1,221 @@
+package gossip
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
+	"tidewater/internal/wire"
+)
+
+// ErrConflict reports a second head that an owner signed under one version.
+var ErrConflict = errors.New("its owner signed another manifest of that version")
+
+// originBudget limits the versions that one owner can make the network carry.
+// Each costs its bytes, but at least versionCost: four a second.
+var originBudget = pace.Limit{PerSecond: 64 << 10, Burst: 1 << 20}
+
+const versionCost = 16 << 10
+
+// receiveFrame takes a frame's items one by one. A bad item does not spoil the
+// rest, since an owner that signs two chains can make an honest relay carry one.
+func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
+	h := readHeader(r)
+	if r.Err() != nil {
+		return nil
+	}
+	l := g.greet(from, &h)
+	if l == nil {
+		return nil
+	}
+	for it := (item{}); r.Len() > 0; {
+		if it.read(r); r.Err() != nil {
+			return nil
+		}
+		if !g.member(it.origin) {
+			continue // the two rosters differ
+		}
+		if err := g.receiveItem(l, &h, &it); err != nil {
+			if errors.Is(err, ErrConflict) {
+				g.stats.Conflicts++
+			} else {
+				g.stats.Forged++
+			}
+			bad = cmp.Or(bad, fmt.Errorf("about member %d: %w", it.origin, err))
+			if !g.charge(from, wasteCost) {
+				return bad
+			}
+		}
+	}
+	if h.pull != 0 && h.pull == l.pull {
+		g.endPull(l)
+	}
+	l.listed = l.listed || h.flags&flagListing != 0
+	if !g.heard.Load() {
+		for _, l := range g.links {
+			if l.listed && l.lacking.empty() {
+				g.heard.Store(true)
+			}
+		}
+	}
+	return bad
+}
+
+// greet takes a frame's header. It returns the link only if the items can be
+// used: they were meant for this session, so their ages can be placed on our clock.
+func (g *Gossip) greet(from wire.NodeID, h *header) *link {
+	now := g.now.Mono
+	invited := h.flags&flagChosen != 0
+	l := g.link(from)
+	if l == nil && invited {
+		l = g.open(from, maxGuests)
+	}
+	if l == nil {
+		return nil
+	}
+	if h.pull == 0 { // answers take another lane, and may be overtaken
+		l.invited, l.roster = invited, h.roster
+	}
+	if !l.invited && !l.chosen {
+		g.drop(l)
+		return nil
+	}
+	if h.session != l.theirSession {
+		g.restart(l)
+		l.theirSession, l.echo = h.session, echo{h.stamp, now}
+	}
+	l.echo.observe(h.stamp, now)
+	if h.flags&flagWantListing != 0 && now >= l.listAfter {
+		l.listingOwed, l.due = true, 0
+	}
+	if h.echoedSession != l.session {
+		return nil
+	}
+	if h.echo > now {
+		// Our clock has stood still, as in a suspended machine: no old stamp can be trusted.
+		g.drop(l)
+		return nil
+	}
+	if now-l.heardAt > silence {
+		l.listed = false // much may have been lost
+	}
+	l.heardAt, l.lag = now, now-h.echo
+	g.markAlive(from, l.lag)
+	if l.roster < g.roster.Number {
+		g.hurry(l, noHaste)
+	}
+	return l
+}
+
+func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
+	o := &g.origins[it.origin]
+	switch it.kind {
+	case itemSubscribe:
+		l.subscribed.add(it.origin)
+	case itemUnsubscribe:
+		l.subscribed.remove(it.origin)
+	case itemNotice:
+		if h.flags&flagListing != 0 && it.version > o.version {
+			l.lacking.add(it.origin)
+		}
+		g.noticed(l, it, position{it.version, it.beat.Index})
+	case itemBeatNotice:
+		if o.manifest != nil && [shortTag]byte(it.tag[:]) == [shortTag]byte(o.tag[:]) {
+			g.noticed(l, it, position{o.version, it.beat.Index})
+		} else {
+			l.owedNotice.add(it.origin) // whichever of us is behind will find out
+		}
+	case itemBeat:
+		if o.manifest != nil && it.tag == o.tag {
+			return g.receiveBeat(l, h, it)
+		}
+		l.owedNotice.add(it.origin)
+	case itemVersion:
+		return g.receiveVersion(l, h, it)
+	}
+	return nil
+}
+
+// receiveBeat takes a beat of the version that is held.
+func (g *Gossip) receiveBeat(l *link, h *header, it *item) error {
+	o := &g.origins[it.origin]
+	if it.beat.Index <= o.beat.Index {
+		// Whatever age comes with it, a beat that is held gets no younger.
+		g.replayed(l, it.origin)
+		return nil
+	}
+	if err := o.beat.Check(it.beat); err != nil {
+		return err
+	}
+	g.stats.Beats++
+	g.supplied(l, h, it)
+	g.advance(it.origin, o.manifest, it.beat, h.echo-it.age, l)
+	return nil
+}
+
+func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
+	id := it.origin
+	o := &g.origins[id]
+	owner, version, err := manifest.Peek(it.head)
+	switch {
+	case err != nil:
+		return err
+	case owner != id:
+		return fmt.Errorf("head of member %d: %w", owner, manifest.ErrForged)
+	case version < o.version:
+		g.replayed(l, id)
+		return nil
+	case o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
+		return g.receiveBeat(l, h, it)
+	}
+	cost := max(int64(len(it.delta)), versionCost)
+	if !originBudget.Has(o.budget, g.now.Mono, cost) {
+		g.stats.Limited++
+		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
+		return nil
+	}
+	head, err := g.verify(id, it.head)
+	if err != nil {
+		return err
+	}
+	m, err := manifest.Assemble(head, o.manifest, it.delta)
+	if errors.Is(err, manifest.ErrMissing) {
+		due := g.now.Mono
+		if h.pull != 0 || !g.charge(l.id, versionCost) { // asking again at once could go on for ever
+			due = g.onRound(due, fastRound)
+		}
+		g.claim(l, id, position{version, it.beat.Index}, due)
+		g.await(head)
+		return nil
+	}
+	if err == nil {
+		err = head.FirstBeat().Check(it.beat)
+	}
+	if err != nil {
+		return err
+	}
+	// Only what is accepted is charged, so that no relay can use up an owner's budget.
+	originBudget.Spend(&o.budget, g.now.Mono, cost)
+	g.stats.Versions++
+	g.supplied(l, h, it)
+	g.advance(id, m, it.beat, h.echo-it.age, l)
+	return nil
+}
+
+// verify checks a head that is not the one held, nor older.
+func (g *Gossip) verify(id wire.NodeID, signed []byte) (*manifest.Head, error) {
+	o := &g.origins[id]
+	if o.awaited != nil && bytes.Equal(signed, o.awaited.Bytes()) {
+		return o.awaited, nil
+	}
+	member, _ := g.roster.ByID(id)
+	g.stats.Signatures++
+	head, err := manifest.Verify(signed, member.Key)
+	if err == nil && head.Version <= o.version {
+		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
+	}
+	return head, err
+}

@@ -1,0 +1,114 @@
+package gossip
+
+import (
+	"math"
+	"time"
+
+	"tidewater/internal/pace"
+	"tidewater/internal/wire"
+)
+
+// All of a node's timers fall on the ticks of two rounds, so that one wake-up
+// serves every link. Beats wait for the slow round, and versions for the fast one.
+const (
+	fastRound = 350 * time.Millisecond
+	slowRound = 3 * fastRound
+	never     = time.Duration(math.MaxInt64)
+	// sweepEvery is how long a link takes to repeat a notice of every origin.
+	sweepEvery = time.Minute
+)
+
+// haste says which allowance may send a frame before its round.
+type haste uint8
+
+const (
+	noHaste  haste = iota
+	ifIdle         // a version, while the node sends few frames anyway
+	ifAtAll        // the version of a quiet origin, which an analyst may be waiting for
+)
+
+var (
+	// idleFrames is drawn on by every frame, so it is empty in a busy network.
+	idleFrames = pace.Limit{PerSecond: 14, Burst: 40}
+	// hastyFrames is drawn on only by frames that leave early once that is so.
+	hastyFrames = pace.Limit{PerSecond: 4, Burst: 40}
+)
+
+// schedule holds the times at which something is due.
+type schedule struct {
+	phase       time.Duration // of this node's rounds, so that nodes do not wake together
+	nextRound   time.Duration // the next slow one
+	nextPull    time.Duration
+	nextTick    time.Duration // as last promised to the caller
+	idle, hasty pace.Bucket
+}
+
+// onRound returns the first tick of a round that comes after t.
+func (s *schedule) onRound(t, round time.Duration) time.Duration {
+	return t + round - (t+s.phase)%round
+}
+
+// hurry makes l's next frame leave by the next fast round.
+func (g *Gossip) hurry(l *link, h haste) {
+	l.due, l.haste = min(l.due, g.onRound(g.now.Mono, fastRound)), max(l.haste, h)
+}
+
+// startRound begins a slow round if one is due, and reports whether it was.
+func (g *Gossip) startRound() bool {
+	now := g.now.Mono
+	if now < g.nextRound {
+		return false
+	}
+	// If this node has been held up, its neighbours' silence proves nothing yet.
+	if g.nextRound > 0 && now-g.nextRound > slowRound {
+		for _, l := range g.links {
+			g.peers[l.id].aliveUntil += now - g.nextRound
+			l.heardAt = min(l.heardAt+now-g.nextRound, now)
+		}
+	}
+	g.nextRound = g.onRound(now, slowRound)
+	g.choose(true)
+	for _, l := range g.links {
+		for range 1 + len(g.origins)/int(sweepEvery/slowRound) {
+			l.sweep = (l.sweep + 1) % wire.NodeID(len(g.origins))
+			l.owedNotice.add(l.sweep)
+		}
+		if now-l.sentAt >= fastRound {
+			l.due = 0
+		}
+	}
+	return true
+}
+
+// act sends the pulls and frames that are due.
+func (g *Gossip) act() {
+	now := g.now.Mono
+	if g.nextPull <= now {
+		g.pullOverdue()
+	}
+	for _, l := range g.links {
+		if l.due <= now ||
+			l.haste >= ifIdle && idleFrames.Has(g.idle, now, 1) ||
+			l.haste == ifAtAll && hastyFrames.Take(&g.hasty, now, 1) {
+			idleFrames.Spend(&g.idle, now, 1)
+			g.flush(l)
+		}
+		l.haste = noHaste
+	}
+}
+
+func (g *Gossip) nextDue() time.Duration {
+	due := min(g.nextRound, g.nextPull)
+	for _, l := range g.links {
+		due = min(due, l.due)
+	}
+	return due
+}
+
+// wakeBy makes sure of a Tick no later than t.
+func (g *Gossip) wakeBy(t time.Duration) {
+	if t < g.nextTick {
+		g.nextTick = 0 // one request is enough until it comes
+		g.cfg.Wake()
+	}
+}

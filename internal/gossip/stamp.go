@@ -1,0 +1,57 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+)
+
+// The hop sum of a beat's age must include its time in flight, or a frame that
+// sat for a minute in a paused node's socket would read as young. So every
+// frame carries a stamp from the sender's monotonic clock, and echoes the
+// receiver's last stamp. The receiver takes the echo, on its own clock, as the
+// moment at which the frame's ages were true, and so adds all time since.
+//
+// The sender moves the echo on by the time for which it held the stamp, which
+// has surely passed for the receiver too. A hop thus adds at most the way back
+// to the true age, however seldom the receiver speaks.
+
+// drift is the share of a held time that is left out, as one clock may run
+// faster than another. Crystals differ by a fortieth of this.
+const drift = 256
+
+// echo is a lower bound on a neighbour's monotonic clock.
+type echo struct {
+	stamp, received time.Duration
+}
+
+// at returns a time that the neighbour's clock has reached when ours reads now.
+func (e echo) at(now time.Duration) time.Duration {
+	held := now - e.received
+	return e.stamp + held - held.Abs()/drift
+}
+
+// observe takes a stamp, unless an earlier one that travelled faster gives a tighter bound.
+func (e *echo) observe(stamp, now time.Duration) {
+	if stamp > e.at(now) {
+		*e = echo{stamp, now}
+	}
+}
+
+// spread holds the ages at which the latest pushes arrived.
+type spread struct {
+	ages [32]time.Duration
+	next int
+}
+
+func (s *spread) observe(age time.Duration) {
+	s.ages[s.next] = age
+	s.next = (s.next + 1) % len(s.ages)
+}
+
+// estimate returns how long news takes to spread. It is the upper quartile,
+// which one lying parent among several cannot move far.
+func (s *spread) estimate() time.Duration {
+	ages := s.ages
+	slices.Sort(ages[:])
+	return ages[len(ages)*3/4]
+}

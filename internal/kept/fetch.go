@@ -1,0 +1,257 @@
+package kept
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
+	"tidewater/internal/wire"
+)
+
+// FirstMessage is the lowest first byte of a keeper's messages, which all take the bulk lane.
+//
+//	msgGet   | owner | root (16) | offset
+//	msgChunk | owner | root (16) | offset | the next chunkSize bytes, or none if the sender lacks them or is busy
+const FirstMessage = 0x40
+
+const (
+	msgGet = FirstMessage + iota
+	msgChunk
+)
+
+const (
+	chunkSize = 256 << 10
+	// A node has at most this many requests, for this many bytes, under way.
+	maxAsking      = 32
+	maxAskingBytes = 4 * chunkSize
+	askTimeout     = 3 * time.Second
+	maxBackoff     = 30 * time.Second
+	// restoreBytes is how much of the disk one Tick checks, as beats wait for it.
+	restoreBytes = 8 << 20
+)
+
+// A popular owner says that it is busy, and its keepers then ask each other.
+var (
+	serveOne = pace.Limit{PerSecond: 16 << 20, Burst: 16 << 20}
+	serveAll = pace.Limit{PerSecond: 32 << 20, Burst: 32 << 20}
+)
+
+// fetch is one layer on its way.
+type fetch struct {
+	entry
+	got  int         // bytes so far
+	heap []byte      // holds them if the layer is one chunk
+	file *packWriter // holds them otherwise
+
+	source   wire.NodeID
+	asking   bool
+	failures int           // since the last chunk that came
+	bad      int           // whole layers that could not be used
+	due      time.Duration // when the request times out, or the next may go
+}
+
+func (f *fetch) chunk() int { return min(f.ref.Size()-f.got, chunkSize) }
+
+func (k *Keeper) startFetch(id wire.NodeID, ref manifest.LayerRef) {
+	f := &fetch{entry: entry{id, ref}}
+	k.owners[id].fetch = f
+	if k.owners[id].choice == duty { // others rely on these
+		k.fetching = slices.Insert(k.fetching, 0, f)
+	} else {
+		k.fetching = append(k.fetching, f)
+	}
+}
+
+func (k *Keeper) endFetch(f *fetch) {
+	k.rewind(f)
+	k.owners[f.owner].fetch = nil
+	k.fetching = slices.DeleteFunc(k.fetching, func(other *fetch) bool { return other == f })
+}
+
+func (k *Keeper) rewind(f *fetch) {
+	if f.file != nil {
+		k.discard(f.file)
+	}
+	f.got, f.heap, f.file = 0, nil, nil
+}
+
+// fail puts off a fetch. The first few sources are tried in quick succession.
+func (k *Keeper) fail(f *fetch) {
+	f.asking, f.due = false, k.now
+	f.failures++
+	if n := f.failures - 3 + 3*f.bad; n > 0 {
+		f.due += min(250*time.Millisecond<<min(n, 8), maxBackoff)
+	}
+}
+
+// pump takes from the disk what it can, and asks for the rest. It reports
+// whether more is waiting on the disk.
+func (k *Keeper) pump() (more bool) {
+	for i, restored := 0, 0; i < len(k.fetching) && len(k.leftover) > 0; i++ {
+		f := k.fetching[i]
+		if _, ok := k.leftover[f.entry]; !ok {
+			continue
+		}
+		if restored >= restoreBytes {
+			more = true
+			break
+		}
+		if restored += f.ref.Size(); k.restore(f.entry) {
+			k.endFetch(f)
+			k.pursue(f.owner)
+			i = -1
+		}
+	}
+	k.ask()
+	return more
+}
+
+func (k *Keeper) ask() {
+	requests, bytes := 0, 0
+	for _, f := range k.fetching {
+		if f.asking && k.now >= f.due {
+			k.fail(f)
+		}
+		if f.asking {
+			requests, bytes = requests+1, bytes+f.chunk()
+		}
+	}
+	for _, f := range k.fetching {
+		if requests >= maxAsking || bytes >= maxAskingBytes {
+			return
+		}
+		if _, onDisk := k.leftover[f.entry]; f.asking || k.now < f.due || onDisk {
+			continue
+		}
+		if f.got == 0 || f.failures > 0 {
+			f.source = k.pickSource(f)
+		}
+		f.asking, f.due = true, k.now+askTimeout*time.Duration(1+min(f.failures, 9))+2*k.cfg.Net.Link(f.source).RTT
+		requests, bytes = requests+1, bytes+f.chunk()
+		k.startMessage(msgGet, f.owner, f.ref.Root, f.got)
+		k.send(f.source)
+	}
+}
+
+// pickSource takes turns between the owner and its keepers. Only those keepers,
+// or everyone in a small alliance, start with the owner.
+func (k *Keeper) pickSource(f *fetch) wire.NodeID {
+	turn := f.failures + f.bad
+	if k.owners[f.owner].choice != duty && !k.small.Load() {
+		turn++
+	}
+	up := func(id wire.NodeID) bool { return k.cfg.Net.Link(id).State != wire.Down }
+	if turn%3 == 0 && up(f.owner) {
+		return f.owner
+	}
+	// In a small alliance any member is likely to have it.
+	anyone := k.small.Load() && turn%3 == 2
+	members := k.roster.Members
+	for range 8 * manifest.Groups(k.roster) {
+		id := members[k.cfg.Rand.IntN(len(members))].ID
+		if id != k.cfg.Self && (anyone || k.sameGroup(id, f.owner)) && up(id) {
+			return id
+		}
+	}
+	return f.owner
+}
+
+func (k *Keeper) startMessage(kind byte, id wire.NodeID, root manifest.Digest, offset int) {
+	k.out = binary.AppendUvarint(append(k.out[:0], kind), uint64(id))
+	k.out = binary.AppendUvarint(append(k.out, root[:]...), uint64(offset))
+}
+
+func (k *Keeper) send(to wire.NodeID) {
+	const retained = 32 << 10
+	k.stats.MessagesSent++
+	k.stats.BytesSent += uint64(len(k.out))
+	k.cfg.Net.Send(to, wire.Bulk, k.out)
+	if cap(k.out) > retained {
+		k.out = nil
+	}
+}
+
+// Receive takes a message whose first byte is FirstMessage or more.
+func (k *Keeper) Receive(now time.Duration, from wire.NodeID, body []byte) (err error) {
+	r := wire.NewReader(body)
+	var root manifest.Digest
+	kind, id := r.Byte(), r.NodeID()
+	copy(root[:], r.Take(len(root)))
+	offset := r.Int(maxOwner)
+	data := r.Take(min(r.Len(), chunkSize))
+
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.now = now
+	k.stats.MessagesReceived++
+	k.stats.BytesReceived += uint64(len(body))
+	switch {
+	case r.Done() != nil || kind > msgChunk:
+		err = wire.ErrMalformed
+	case int(from) >= len(k.owners) || int(id) >= len(k.owners): // the two rosters differ
+	case kind == msgGet:
+		k.serve(from, id, root, offset)
+	default:
+		if f := k.owners[id].fetch; f != nil && f.asking && f.source == from && f.ref.Root == root && f.got == offset {
+			err = k.take(f, data)
+			k.ask()
+		}
+	}
+	if err != nil {
+		k.stats.Rejected++
+		return fmt.Errorf("layer of member %d from member %d: %w", id, from, err)
+	}
+	return nil
+}
+
+func (k *Keeper) serve(to, id wire.NodeID, root manifest.Digest, offset int) {
+	const messageCost = 2 << 10
+	if !serveOne.Take(&k.served[to], k.now, messageCost) {
+		return
+	}
+	k.startMessage(msgChunk, id, root, offset)
+	if layer := k.Layer(id, root); layer != nil && offset < layer.Ref().Size() {
+		n := min(layer.Ref().Size()-offset, chunkSize)
+		if serveOne.Has(k.served[to], k.now, int64(n+messageCost)) && serveAll.Take(&k.serving, k.now, int64(n)) {
+			serveOne.Spend(&k.served[to], k.now, int64(n))
+			k.out = layer.AppendChunk(k.out, offset, n)
+		}
+	}
+	k.send(to)
+}
+
+// take takes the answer to f's request.
+func (k *Keeper) take(f *fetch, data []byte) error {
+	if len(data) != f.chunk() {
+		if k.fail(f); len(data) > 0 {
+			return wire.ErrMalformed
+		}
+		return nil
+	}
+	f.asking, f.failures, f.due = false, 0, 0
+	stored := k.store(f, data)
+	if stored && f.got < f.ref.Size() {
+		return nil
+	}
+	var err error
+	if stored {
+		stored, err = k.finish(f)
+	}
+	if !stored {
+		k.rewind(f)
+		f.bad++
+		k.fail(f)
+		return err
+	}
+	k.stats.Fetched++
+	k.endFetch(f)
+	k.pursue(f.owner)
+	if len(k.leftover) > 0 || k.onHeap > heapBytes {
+		k.nextTidy = 0
+		k.cfg.Wake()
+	}
+	return nil
+}

@@ -1,0 +1,285 @@
+// Package kept holds other members' filter layers. A node keeps those of its
+// own group, and as many others as its budget allows, smallest first. It
+// fetches each by its root from whoever has it, checks it, and serves it in turn.
+//
+// Layers are a cache: they are never synced, and are checked against a signed
+// root each time they are read from disk. A lost one costs asks until it is
+// fetched again, and never an answer.
+package kept
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// Config is what a keeper needs of its node.
+type Config struct {
+	Self wire.NodeID
+	Own  manifest.Layers // this node's own layers
+	View *view.Table     // names the layers; the keeper sets Entry.Synced
+	Net  wire.Net
+	FS   vfs.FS
+	Rand *rand.Rand
+	// Budget is the bytes of layers to hold. The node's own group is kept even past it.
+	Budget int64
+	// Wake asks for an early Tick. It must not block.
+	Wake func()
+}
+
+// Stats describes a keeper.
+type Stats struct {
+	Layers, Bytes, Files           int64 // held now
+	MessagesSent, MessagesReceived uint64
+	BytesSent, BytesReceived       uint64
+	Fetched                        uint64 // layers
+	Rejected                       uint64 // unreadable messages, and layers that failed their check
+	DiskErrors                     uint64
+}
+
+// idle is what Tick returns when nothing is waited for.
+const idle = time.Minute
+
+// copyOf is one layer that is held.
+type copyOf struct {
+	ref   manifest.LayerRef
+	layer *manifest.Layer
+	pack  *pack // nil while it is on the heap
+	// until is when a layer that its owner no longer lists is dropped, or zero.
+	// Planners that hold the version before may name it until their lease ends.
+	until time.Duration
+}
+
+// owner is the keeper's account of one other member.
+type owner struct {
+	listed []manifest.LayerRef // by its manifest in the view
+	size   int64               // of those
+	choice choice
+	fetch  *fetch // of the first listed layer that is not held
+}
+
+// shelf is the copies of one owner's layers. It is replaced, never changed.
+type shelf = atomic.Pointer[[]copyOf]
+
+// Keeper is a core without network I/O. It is safe for concurrent use, but only
+// one Tick may run at a time.
+type Keeper struct {
+	cfg     Config
+	shelves atomic.Pointer[[]shelf] // by NodeID; read without a lock
+
+	// inbox has a lock of its own, so that gossip never waits for the disk.
+	inbox struct {
+		sync.Mutex
+		changed []wire.NodeID
+	}
+	small atomic.Bool // the alliance is
+
+	mu       sync.Mutex
+	now      time.Duration
+	roster   *roster.Roster
+	owners   []owner       // by NodeID
+	served   []pace.Bucket // by NodeID
+	serving  pace.Bucket
+	fetching []*fetch
+	plan
+	disk
+	nextTidy time.Duration
+	out      []byte
+	stats    Stats
+}
+
+// Open finds the layers that an earlier run left on disk. They are checked when
+// a manifest names them.
+func Open(cfg Config) (*Keeper, error) {
+	k := &Keeper{cfg: cfg}
+	k.shelves.Store(&[]shelf{})
+	if err := k.scan(); err != nil {
+		return nil, fmt.Errorf("list kept layers: %w", err)
+	}
+	k.followRoster()
+	return k, nil
+}
+
+// Layer returns a layer that this node holds, or nil. It takes no lock.
+func (k *Keeper) Layer(id wire.NodeID, root manifest.Digest) *manifest.Layer {
+	if id == k.cfg.Self {
+		return k.cfg.Own.Layer(id, root)
+	}
+	copies := k.copies(id)
+	for i := range copies {
+		if copies[i].ref.Root == root {
+			return copies[i].layer
+		}
+	}
+	return nil
+}
+
+func (k *Keeper) copies(id wire.NodeID) []copyOf {
+	if shelves := *k.shelves.Load(); int(id) < len(shelves) {
+		if copies := shelves[id].Load(); copies != nil {
+			return *copies
+		}
+	}
+	return nil
+}
+
+// edit replaces an owner's copies with what change makes of a clone of them.
+func (k *Keeper) edit(id wire.NodeID, change func([]copyOf) []copyOf) {
+	old := k.copies(id)
+	copies := change(slices.Clone(old))
+	k.account(old, -1)
+	k.account(copies, 1)
+	(*k.shelves.Load())[id].Store(&copies)
+}
+
+// put holds c, in place of any other copy of the same layer.
+func (k *Keeper) put(id wire.NodeID, c copyOf) {
+	k.edit(id, func(copies []copyOf) []copyOf {
+		return append(slices.DeleteFunc(copies, func(old copyOf) bool { return old.ref == c.ref }), c)
+	})
+}
+
+// Changed says that an owner's manifest in the view lists other layers than
+// before. It reports whether that is worth an early Tick.
+func (k *Keeper) Changed(id wire.NodeID) bool {
+	k.inbox.Lock()
+	defer k.inbox.Unlock()
+	k.inbox.changed = append(k.inbox.changed, id)
+	return k.small.Load()
+}
+
+// Stats returns the counters.
+func (k *Keeper) Stats() Stats {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	stats := k.stats
+	stats.Files = int64(len(k.packs))
+	return stats
+}
+
+// Tick does what is due, and returns how long it is until the next Tick. The
+// caller must tick every few seconds in any case: retries do not ask for one.
+func (k *Keeper) Tick(now time.Duration) time.Duration {
+	k.inbox.Lock()
+	changed := k.inbox.changed
+	k.inbox.changed = nil
+	k.inbox.Unlock()
+
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.now = now
+	k.followRoster()
+	for _, id := range changed {
+		k.relist(id)
+	}
+	wait := k.replan()
+	if k.pump() {
+		wait = 0
+	}
+	if now >= k.nextTidy {
+		k.nextTidy = now + tidyEvery
+		k.tidy()
+	}
+	return wait
+}
+
+// followRoster makes room for new members, and forgets removed ones.
+func (k *Keeper) followRoster() {
+	var r *roster.Roster
+	k.cfg.View.Read(func(s *view.State) { r = s.Roster })
+	if r == k.roster {
+		return
+	}
+	k.roster, k.stale = r, true
+	k.small.Store(len(r.Members) < largeAlliance)
+	k.owners = append(k.owners, make([]owner, r.Slots()-len(k.owners))...)
+	k.served = append(k.served, make([]pace.Bucket, r.Slots()-len(k.served))...)
+	shelves, old := make([]shelf, r.Slots()), *k.shelves.Load()
+	for id := range old {
+		shelves[id].Store(old[id].Load())
+	}
+	k.shelves.Store(&shelves)
+	for id := range old {
+		if _, ok := r.ByID(wire.NodeID(id)); !ok {
+			k.relist(wire.NodeID(id))
+		}
+	}
+}
+
+// relist reads from the view which layers an owner has now.
+func (k *Keeper) relist(id wire.NodeID) {
+	o := &k.owners[id]
+	o.listed, o.size = nil, 0
+	k.cfg.View.Read(func(s *view.State) {
+		if m := s.Entries[id].Manifest; m != nil {
+			o.listed = m.Layers()
+		}
+	})
+	for _, ref := range o.listed {
+		o.size += int64(ref.Size())
+	}
+	k.reconsider(id)
+	k.pursue(id)
+}
+
+// pursue brings an owner's copies, fetch and Synced in line with what is wanted of it.
+func (k *Keeper) pursue(id wire.NodeID) {
+	o := &k.owners[id]
+	var wanted []manifest.LayerRef
+	if o.choice >= optional {
+		wanted = o.listed
+	}
+	if len(k.copies(id)) > 0 {
+		k.edit(id, func(copies []copyOf) []copyOf { return k.retire(copies, wanted) })
+	}
+	if o.fetch != nil && !slices.Contains(wanted, o.fetch.ref) {
+		k.endFetch(o.fetch)
+	}
+	for _, ref := range wanted {
+		if o.fetch == nil && k.Layer(id, ref.Root) == nil {
+			if !k.afford(id, ref) {
+				o.choice, k.stale = skipped, true
+				break
+			}
+			k.startFetch(id, ref)
+		}
+	}
+	synced := o.fetch == nil && o.choice != undecided
+	k.cfg.View.Write(func(s *view.State) {
+		// If the list has moved on, its owner is in the inbox again.
+		if e := &s.Entries[id]; e.Manifest != nil && slices.Equal(e.Manifest.Layers(), o.listed) {
+			e.Synced = synced || len(o.listed) == 0
+		}
+	})
+}
+
+// retire starts the last lease of the copies that are not wanted, and drops the
+// oldest of them if an owner changes its layers very often.
+func (k *Keeper) retire(copies []copyOf, wanted []manifest.LayerRef) []copyOf {
+	const maxRetired = 8
+	retired := 0
+	for i := len(copies) - 1; i >= 0; i-- {
+		c := &copies[i]
+		if slices.Contains(wanted, c.ref) {
+			c.until = 0
+			continue
+		}
+		if c.until == 0 {
+			c.until = k.now + manifest.Lease
+		}
+		if retired++; retired > maxRetired {
+			copies = slices.Delete(copies, i, i+1)
+		}
+	}
+	return copies
+}

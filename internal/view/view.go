@@ -1,0 +1,90 @@
+// Package view holds what this node knows of every member: its newest whole
+// manifest, and how lately its owner vouched for it. Gossip writes the view;
+// the planner and the witnesses read it.
+package view
+
+import (
+	"sync"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
+	"tidewater/internal/roster"
+)
+
+// Entry is what is known of one member. Its zero value rules nothing out.
+type Entry struct {
+	// Manifest is the newest version that is whole here, or nil. It is kept when stale.
+	Manifest *manifest.Manifest
+	// Vouched is the latest moment at which the owner is known to have vouched
+	// for that version. Wall is by the owner's clock. Mono is on ours, summed
+	// hop by hop, and is never later than the truth.
+	Vouched clock.Instant
+	// Outline, RosterNumber, Seq and Version repeat Manifest, so that a pass
+	// over all members follows no pointers.
+	Outline           manifest.Outline
+	RosterNumber, Seq uint64
+	Version           manifest.Version
+	// Newest is the highest version whose signature this node has checked.
+	Newest manifest.Version
+	// Synced says that this node holds every layer of Manifest that it means to keep.
+	Synced bool
+}
+
+// Fresh reports whether Manifest may be used to rule its owner out.
+func (e *Entry) Fresh(now clock.Instant) bool {
+	return e.Manifest != nil && now.Age(e.Vouched) < manifest.Lease
+}
+
+// Set makes m the entry's manifest.
+func (e *Entry) Set(m *manifest.Manifest, vouched clock.Instant) {
+	e.Manifest, e.Vouched, e.Outline = m, vouched, m.Outline()
+	e.RosterNumber, e.Seq, e.Version = m.Roster, m.Seq, m.Version
+	e.Newest = max(e.Newest, m.Version)
+}
+
+// State is the view at one moment.
+type State struct {
+	Roster *roster.Roster
+	// Entries is indexed by NodeID, and has Roster.Slots() elements. The entry
+	// of a removed member is zero.
+	Entries []Entry
+}
+
+// SetRoster makes room for the members of r and forgets all others.
+func (s *State) SetRoster(r *roster.Roster) {
+	entries := make([]Entry, r.Slots())
+	for _, m := range r.Members {
+		if int(m.ID) < len(s.Entries) {
+			entries[m.ID] = s.Entries[m.ID]
+		}
+	}
+	s.Roster, s.Entries = r, entries
+}
+
+// Table guards a State. It is safe for concurrent use.
+type Table struct {
+	mu    sync.RWMutex
+	state State
+}
+
+// New returns a view of r's members in which nothing is known of them.
+func New(r *roster.Roster) *Table {
+	t := &Table{}
+	t.state.SetRoster(r)
+	return t
+}
+
+// Read calls f with the state, which f must not change or keep. Manifests and
+// the roster are immutable and may be kept. f must not call Read or Write.
+func (t *Table) Read(f func(*State)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	f(&t.state)
+}
+
+// Write lets f change the state. Every search waits for f, so it must only assign.
+func (t *Table) Write(f func(*State)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(&t.state)
+}
