@@ -1,0 +1,80 @@
+// Package corpus generates the records of a made-up alliance of coastal archives.
+//
+// Every record is a pure function of the Spec, its archive, its index and its revision, so any machine can
+// load any part, and an oracle can scan it all without storing it. The data is meant to be hard on summaries:
+// skewed sizes, scattered holdings, strays, long tracks, and a vocabulary that never stops growing.
+package corpus
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// Spec names a corpus.
+type Spec struct {
+	Seed     uint64 `json:"seed"`
+	Archives int    `json:"archives"`
+	Records  int64  `json:"records"` // in all archives together
+}
+
+// Corpus is immutable and safe for concurrent use.
+type Corpus struct {
+	Spec
+	Bays    []Place // in their order along the shorelines
+	Members []Archive
+	busiest []int // indexes of Bays
+	ranks   Lottery
+}
+
+// sizeSigma gives the largest of 1,000 archives about 5% of the records.
+const sizeSigma = 1.6
+
+// New lays out the archives of a corpus. It generates no records.
+func New(spec Spec) (*Corpus, error) {
+	if spec.Archives < 1 || spec.Records < int64(spec.Archives) {
+		return nil, fmt.Errorf("%d records in %d archives: a corpus needs an archive, and a record for each", spec.Records, spec.Archives)
+	}
+	dice := NewDice(spec.Seed)
+	rng := rand.New(&dice)
+	c := &Corpus{Spec: spec, ranks: ranks()}
+	c.Bays, c.busiest = layBays()
+	named := slices.Clone(c.busiest)
+	for _, bay := range rng.Perm(len(c.Bays)) {
+		if !slices.Contains(named, bay) {
+			c.busiest = append(c.busiest, bay)
+		}
+	}
+	for number, size := range sizes(spec, rng) {
+		c.Members = append(c.Members, c.newArchive(number, size))
+	}
+	return c, nil
+}
+
+// sizes deals out evenly spaced quantiles of the log-normal law, so that every seed is equally skewed.
+func sizes(spec Spec, rng *rand.Rand) []int64 {
+	weights := make([]float64, spec.Archives)
+	var sum float64
+	for i := range weights {
+		weights[i] = math.Exp(sizeSigma * math.Sqrt2 * math.Erfinv((2*float64(i)+1)/float64(spec.Archives)-1))
+		sum += weights[i]
+	}
+	sizes, left := make([]int64, spec.Archives), spec.Records
+	for i, weight := range weights {
+		sizes[i] = 1 + int64(weight/sum*float64(spec.Records-int64(spec.Archives)))
+		left -= sizes[i]
+	}
+	sizes[len(sizes)-1] += left
+	rng.Shuffle(len(sizes), func(i, j int) { sizes[i], sizes[j] = sizes[j], sizes[i] })
+	return sizes
+}
+
+// Chesapeake returns the index of the busiest bay, which is home to the first archives.
+func (c *Corpus) Chesapeake() int { return c.busiest[0] }
+
+// busyBay draws a bay, a few far more often than the rest.
+func (c *Corpus) busyBay(d *Dice) int {
+	u := d.Float()
+	return c.busiest[int(float64(len(c.Bays))*u*u*math.Sqrt(u))]
+}

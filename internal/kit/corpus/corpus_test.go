@@ -1,0 +1,158 @@
+package corpus
+
+import (
+	"encoding/json"
+	"slices"
+	"testing"
+
+	"github.com/peterstace/simplefeatures/geom"
+)
+
+func mustNew(t testing.TB, spec Spec) *Corpus {
+	t.Helper()
+	c, err := New(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *Corpus) each(visit func(*Record)) {
+	var r Record
+	for number, a := range c.Members {
+		for index := range uint64(a.Size) {
+			c.Fill(&r, Version{Key: Key{number, index}})
+			visit(&r)
+		}
+	}
+}
+
+func TestSizesAreSkewedAndAddUp(t *testing.T) {
+	c := mustNew(t, Spec{1, 1000, 1e9})
+	var sum, largest int64
+	for _, a := range c.Members {
+		sum, largest = sum+a.Size, max(largest, a.Size)
+	}
+	if sum != 1e9 || largest < 4e7 || largest > 7e7 {
+		t.Errorf("%d records, %d in the largest archive", sum, largest)
+	}
+	if _, err := New(Spec{1, 10, 9}); err == nil {
+		t.Error("an empty archive was accepted")
+	}
+}
+
+func TestRecordsAreValidRepeatableAndOfEveryShape(t *testing.T) {
+	c, twin := mustNew(t, Spec{2, 40, 20_000}), mustNew(t, Spec{2, 40, 20_000})
+	shapes, words := map[string]int{}, 0
+	c.each(func(r *Record) {
+		var again Record
+		twin.Fill(&again, r.Version)
+		line := c.AppendJSON(nil, r)
+		if !slices.Equal(line, twin.AppendJSON(nil, &again)) {
+			t.Fatalf("a second corpus differs at %s", line)
+		}
+		var feature struct {
+			ID       string
+			Geometry *geom.Geometry // validated as it is read
+		}
+		if err := json.Unmarshal(line, &feature); err != nil {
+			t.Fatalf("%v in %s", err, line)
+		}
+		if index, ok := c.Members[r.Archive].Index(feature.ID); !ok || index != r.Index {
+			t.Fatalf("id %s leads to index %d, not %d", feature.ID, index, r.Index)
+		}
+		shape := "null"
+		if feature.Geometry != nil {
+			shape = feature.Geometry.Type().String()
+		}
+		shapes[shape]++
+		words += len(r.Words)
+	})
+	if len(shapes) != 8 || (words+10_000)/20_000 != wordsPerRecord {
+		t.Errorf("%d words, shapes %v", words, shapes)
+	}
+}
+
+func TestPlacesAreValidPolygons(t *testing.T) {
+	bays, _ := layBays()
+	if len(bays) < 3500 {
+		t.Errorf("only %d bays", len(bays))
+	}
+	for _, place := range append(bays, Seas...) {
+		shape, err := geom.UnmarshalGeoJSON(Part{Kind: Patch, Points: place.Outline}.AppendJSON(nil))
+		if err != nil || !shape.IsCCW() {
+			t.Errorf("%q at %v is clockwise or invalid: %v", place.Name, place.Centre, err)
+		}
+	}
+	var places geom.GeoJSONFeatureCollection
+	if err := json.Unmarshal(PlacesJSON(), &places); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestSpellingsDiffer(t *testing.T) {
+	seen := map[string]Word{}
+	for word := Word(1); word < 520_000; word++ {
+		if other, ok := seen[word.String()]; ok {
+			t.Errorf("ranks %d and %d are both %q", other, word, word)
+		}
+		seen[word.String()] = word
+	}
+	if slices.Contains(keywords, 0) || len(Instruments) > 32 {
+		t.Error("a tag cannot be represented")
+	}
+}
+
+// Words past the knee grow with the 1/1.9th power of the records and labels in proportion, so these counts
+// stand for over 5 million in 50 million records.
+func TestVocabularyKeepsGrowing(t *testing.T) {
+	seen, labels := map[Word]bool{}, 0
+	mustNew(t, Spec{3, 1, 200_000}).each(func(r *Record) {
+		for _, word := range r.Words {
+			if word.IsLabel() {
+				labels++
+			} else {
+				seen[word] = true
+			}
+		}
+	})
+	if len(seen) < 130_000 || labels < 11_000 {
+		t.Errorf("%d ranked words and %d labels", len(seen), labels)
+	}
+}
+
+func TestDemoQueryHasMatches(t *testing.T) {
+	const since2022 = 1640995200
+	for seed := range uint64(5) {
+		c, matches := mustNew(t, Spec{seed, 24, 50_000}), 0
+		bay, erosion := c.Bays[c.Chesapeake()], English("erosion")
+		c.each(func(r *Record) {
+			if r.End >= since2022 && slices.Contains(r.Words, erosion) && slices.ContainsFunc(r.Footprint.Points, bay.Outline.Holds) {
+				matches++
+			}
+		})
+		t.Log(seed, matches)
+		if bay.Name != "Chesapeake Bay" || matches < 3 {
+			t.Errorf("seed %d: %d matches in %s", seed, matches, bay.Name)
+		}
+	}
+}
+
+func BenchmarkFill(b *testing.B) {
+	c := mustNew(b, Spec{1, 1, 5e7})
+	var r Record
+	for i := uint64(0); b.Loop(); i++ {
+		c.Fill(&r, Version{Key: Key{0, i % 5e7}})
+	}
+}
+
+func BenchmarkFillAndJSON(b *testing.B) {
+	c := mustNew(b, Spec{1, 1, 5e7})
+	var r Record
+	var line []byte
+	for i := uint64(0); b.Loop(); i++ {
+		c.Fill(&r, Version{Key: Key{0, i % 5e7}})
+		line = c.AppendJSON(line[:0], &r)
+	}
+	b.SetBytes(int64(len(line)))
+}

@@ -1,0 +1,119 @@
+package mix
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/kit/corpus"
+)
+
+// recipes are the named blends.
+var recipes = map[string]string{
+	"standard": "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
+	"heavy":    "wide:75,sea:25",
+	"storm":    "coast:80,standard:20",
+}
+
+// Names lists the blends, then the single kinds.
+func Names() []string {
+	return append(slices.Sorted(maps.Keys(recipes)), slices.Sorted(maps.Keys(kinds))...)
+}
+
+const (
+	countShare  = 0.3
+	stormRadius = 4 // degrees around Chesapeake Bay
+)
+
+// Mix is an immutable blend of kinds of query, with the writes that go with it.
+type Mix struct {
+	corpus *corpus.Corpus
+	seed   uint64
+	shares map[string]float64 // by kind; they add up to 1
+	kinds  []string
+	blend  corpus.Lottery // of kinds
+	all    region
+	storm  region
+}
+
+// A region is the part of the alliance that queries and writes aim at.
+type region struct {
+	archives []int
+	writers  corpus.Lottery // of archives: the live ones, by size
+	holds    func(bay int) bool
+}
+
+// New returns a mix by one of its Names, or a blend with weights such as "standard:99,everything:1".
+func New(c *corpus.Corpus, recipe string, seed uint64) (*Mix, error) {
+	m := &Mix{corpus: c, seed: seed, shares: map[string]float64{}}
+	if err := m.add(recipe, 1); err != nil {
+		return nil, err
+	}
+	m.kinds = slices.Sorted(maps.Keys(m.shares))
+	var weights []float64
+	for _, kind := range m.kinds {
+		weights = append(weights, m.shares[kind])
+	}
+	m.blend = corpus.NewLottery(weights)
+	m.all = newRegion(c, func(int) bool { return true })
+	m.storm = newRegion(c, func(bay int) bool { return c.Bays[bay].Centre.Degrees(c.Bays[c.Chesapeake()].Centre) < stormRadius })
+	return m, nil
+}
+
+func (m *Mix) add(recipe string, share float64) error {
+	var names []string
+	var weights []float64
+	var sum float64
+	for part := range strings.SplitSeq(recipe, ",") {
+		name, text, weighted := strings.Cut(part, ":")
+		weight := uint64(1)
+		if weighted {
+			var err error
+			if weight, err = strconv.ParseUint(text, 10, 32); err != nil || weight == 0 {
+				return fmt.Errorf("mix %q: a weight is a whole number above 0", part)
+			}
+		}
+		names, weights, sum = append(names, name), append(weights, float64(weight)), sum+float64(weight)
+	}
+	for i, name := range names {
+		switch {
+		case kinds[name] != nil:
+			m.shares[name] += share * weights[i] / sum
+		case recipes[name] == "":
+			return fmt.Errorf("no mix is named %q: choose from %s", name, strings.Join(Names(), ", "))
+		default:
+			if err := m.add(recipes[name], share*weights[i]/sum); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// newRegion needs holds to be true of Chesapeake Bay, which always has a live archive.
+func newRegion(c *corpus.Corpus, holds func(bay int) bool) region {
+	r := region{holds: holds}
+	var weights []float64
+	for number, a := range c.Members {
+		if !holds(a.Home) {
+			continue
+		}
+		weight := 0.0
+		if a.Live {
+			weight = float64(a.Size)
+		}
+		r.archives, weights = append(r.archives, number), append(weights, weight)
+	}
+	r.writers = corpus.NewLottery(weights)
+	return r
+}
+
+// Query returns the nth search of the mix.
+func (m *Mix) Query(n uint64) *Query {
+	d := drawing{Mix: m, Dice: corpus.NewDice(m.seed, n)}
+	d.q = &Query{Kind: m.kinds[m.blend.Draw(&d.Dice)], Count: d.Chance(countShare), From: Dawn, To: Dusk}
+	kinds[d.q.Kind](&d)
+	return d.q
+}
