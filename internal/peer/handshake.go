@@ -1,0 +1,122 @@
+package peer
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"time"
+)
+
+const (
+	connectTimeout = 4 * time.Second
+	// handshakeTimeout is long because giving up on a busy peer only wastes the work done.
+	handshakeTimeout = 10 * time.Second
+)
+
+var errStranger = errors.New("the key is not a member's")
+
+// newTLSConfig serves both ends. A certificate only carries the node's key,
+// and the roster takes the place of a certificate authority.
+func (m *Mesh) newTLSConfig() (*tls.Config, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, m.cfg.Key.Public(), m.cfg.Key)
+	if err != nil {
+		return nil, fmt.Errorf("make the node's certificate: %w", err)
+	}
+	alliance := m.cfg.Roster.Alliance()
+	protocol := fmt.Sprintf("tidewater/1/%x", alliance[:8])
+	return &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: m.cfg.Key}},
+		ClientAuth:         tls.RequireAnyClientCert,
+		InsecureSkipVerify: true, // VerifyConnection pins the key
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != protocol || m.identify(state) == nil {
+				return errStranger
+			}
+			return nil
+		},
+		NextProtos: []string{protocol},
+		// The default hybrid exchange costs a third more CPU, and its larger
+		// messages would stay in every link's buffers.
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // a frame is exactly one record
+	}, nil
+}
+
+// identify returns the link to the member whose key was shown, or nil.
+func (m *Mesh) identify(state tls.ConnectionState) *link {
+	if len(state.PeerCertificates) == 0 {
+		return nil
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	t := m.table.Load()
+	if member, ok := t.roster.ByKey(key); ok {
+		return t.links[member.ID]
+	}
+	return nil
+}
+
+// conn is one connection of a link.
+type conn struct {
+	link   *link
+	socket *socket
+	tls    *tls.Conn
+	peer   greeting
+
+	// Guarded by link.mu.
+	flushing bool  // a goroutine is writing the backlog, so Send must join it
+	sends    uint8 // counts towards the next reading of the round trip
+	cause    error // why the link gave it up
+
+	partial *assembly // used only by the watcher; nil between messages
+}
+
+// secure runs the TLS handshake, as tls.Client or tls.Server.
+func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
+	s, err := newSocket(tcp)
+	if err != nil {
+		return nil, err
+	}
+	c := &conn{socket: s, tls: side(s, m.tls)}
+	if err := c.tls.Handshake(); err != nil {
+		return nil, err
+	}
+	if c.link = m.identify(c.tls.ConnectionState()); c.link == nil {
+		return nil, errStranger
+	}
+	return c, nil
+}
+
+// A greeting goes each way after the TLS handshake, the dialler's first. No
+// message is sent before both, so giving up a connection loses nothing until then.
+//
+//	| process u64 | ticket u64 |    (little endian)
+//
+// A reply with ticket 0 declines the connection in favour of another.
+type greeting struct{ process, ticket uint64 }
+
+const greetingSize = 16
+
+func (m *Mesh) nextGreeting() greeting { return greeting{m.process, m.tickets.Add(1)} }
+
+func (c *conn) writeGreeting(g greeting) error {
+	b := binary.LittleEndian.AppendUint64(make([]byte, 0, greetingSize), g.process)
+	_, err := c.tls.Write(binary.LittleEndian.AppendUint64(b, g.ticket))
+	return err
+}
+
+func (c *conn) readGreeting() error {
+	var b [greetingSize]byte
+	_, err := io.ReadFull(c.tls, b[:])
+	c.peer = greeting{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])}
+	return err
+}

@@ -1,0 +1,153 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+)
+
+const (
+	recordHeader = 5
+	maxRecord    = recordHeader + 1<<14 + 256 // RFC 8446, section 5.2
+
+	// ackTimeout drops a connection whose data stays unacknowledged. TCP's own
+	// backoff would leave it dead for up to two minutes after a partition heals.
+	ackTimeout = 6 * time.Second
+	// unsentLimit keeps a backlog in our lanes, where urgent messages can pass it.
+	unsentLimit = 64 << 10
+)
+
+// socket is the net.Conn under crypto/tls. During the handshake it blocks like
+// any other. After that it does no I/O of its own: Read hands over the one
+// record that the watcher has cut, and Write collects records for the sender.
+// So crypto/tls never waits, and never buffers more than a record.
+type socket struct {
+	net.Conn
+	raw         syscall.RawConn
+	handshaking bool
+
+	unread []byte  // arrived, and not yet cut into records
+	record []byte  // what is left of the record being read
+	sealed *[]byte // where Write appends
+
+	// The argument and results of write, which is made once to spare each Send an allocation.
+	write    func(fd uintptr) bool
+	unsent   []byte
+	mustWait bool
+	writeErr error
+}
+
+func newSocket(tcp net.Conn) (*socket, error) {
+	raw, err := tcp.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	s := &socket{Conn: tcp, raw: raw, handshaking: true}
+	s.write = func(fd uintptr) bool {
+		var n int
+		n, s.writeErr = writeNow(fd, s.unsent)
+		s.unsent = s.unsent[n:]
+		return !s.mustWait || n > 0 || s.writeErr != nil
+	}
+	return s, raw.Control(tune)
+}
+
+func (s *socket) endHandshake() { s.handshaking, s.unread = false, detach(s.unread) }
+
+// interrupt makes the watcher and the flusher return. Unlike Close it does not
+// wait for them, so a handler may call it.
+func (s *socket) interrupt() { _ = s.SetDeadline(time.Unix(1, 0)) }
+
+// nextRecord makes the next record the current one, if all of it has arrived.
+func (s *socket) nextRecord() (whole bool, err error) {
+	if len(s.unread) < recordHeader {
+		return false, nil
+	}
+	size := recordHeader + int(binary.BigEndian.Uint16(s.unread[3:]))
+	if size > maxRecord {
+		return false, errBadFrame
+	}
+	if len(s.unread) < size {
+		return false, nil
+	}
+	s.record, s.unread = s.unread[:size], s.unread[size:]
+	return true, nil
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	for len(s.record) == 0 {
+		if !s.handshaking { // the record held no frame
+			return 0, errBadFrame
+		}
+		if err := s.awaitRecord(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, s.record)
+	if s.record = s.record[n:]; len(s.record) == 0 {
+		s.record = nil
+	}
+	return n, nil
+}
+
+func (s *socket) awaitRecord() error {
+	if whole, err := s.nextRecord(); whole || err != nil {
+		return err
+	}
+	held := len(s.unread)
+	s.unread = slices.Grow(s.unread, 1024)
+	var n int
+	var failure error
+	err := s.raw.Read(func(fd uintptr) bool {
+		n, _, failure = readNow(fd, s.unread[held:cap(s.unread)])
+		return n > 0 || failure != nil
+	})
+	s.unread = s.unread[:held+n]
+	return errors.Join(err, failure)
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	switch {
+	case s.sealed != nil:
+		*s.sealed = append(*s.sealed, p...)
+		return len(p), nil
+	case s.handshaking:
+		return len(p), s.writeAll(p)
+	}
+	return 0, io.ErrClosedPipe // an alert or a key update, and either ends the connection
+}
+
+// tryWrite writes what the kernel takes at once. Writes must not overlap.
+func (s *socket) tryWrite(p []byte) (int, error) { return s.writeOnce(p, false) }
+
+func (s *socket) writeAll(p []byte) error {
+	for len(p) > 0 {
+		n, err := s.writeOnce(p, true)
+		if err != nil {
+			return err
+		}
+		p = p[n:]
+	}
+	return nil
+}
+
+func (s *socket) writeOnce(p []byte, mustWait bool) (int, error) {
+	s.unsent, s.mustWait = p, mustWait
+	err := s.raw.Write(s.write)
+	n := len(p) - len(s.unsent)
+	s.unsent = nil
+	if err == nil {
+		err = s.writeErr
+	}
+	return n, err
+}
+
+// roundTrip is the kernel's estimate, which costs no traffic.
+func (s *socket) roundTrip() (rtt time.Duration) {
+	_ = s.raw.Control(func(fd uintptr) { rtt = kernelRoundTrip(fd) }) // fails only once closed
+	return max(rtt, time.Microsecond)
+}

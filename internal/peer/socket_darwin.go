@@ -1,0 +1,51 @@
+package peer
+
+import (
+	"errors"
+	"io"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// tune sets options that only make a link faster, so a kernel may refuse any.
+func tune(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(ackTimeout/time.Second))
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+}
+
+// shareSourcePorts has no counterpart on macOS.
+func shareSourcePorts(_, _ string, _ syscall.RawConn) error { return nil }
+
+// readNow reads what has arrived, which may be nothing. more is false when
+// another read would find neither data nor the end of the stream.
+func readNow(fd uintptr, p []byte) (n int, more bool, err error) {
+	n, err = unix.Read(int(fd), p)
+	switch {
+	case errors.Is(err, unix.EAGAIN):
+		return 0, false, nil
+	case err != nil:
+		return 0, false, err
+	case n == 0:
+		return 0, false, io.EOF
+	}
+	return n, true, nil
+}
+
+// writeNow writes what the kernel has room for, which may be nothing.
+func writeNow(fd uintptr, p []byte) (int, error) {
+	n, err := unix.Write(int(fd), p)
+	if errors.Is(err, unix.EAGAIN) {
+		return 0, nil
+	}
+	return max(n, 0), err
+}
+
+func kernelRoundTrip(fd uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPConnectionInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Srtt) * time.Millisecond
+}

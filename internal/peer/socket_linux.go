@@ -1,0 +1,85 @@
+package peer
+
+import (
+	"io"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// An ordinary system call in an idle process wakes the runtime's monitor
+// thread, which costs more than the call. These sockets never block, so the
+// calls here are raw ones, which leave it asleep.
+
+const (
+	// tcpRTOMaxMS caps the backoff of retransmissions, since Linux 6.15.
+	tcpRTOMaxMS = 44
+	// ackDelay is what a delayed acknowledgement can add to the kernel's smoothed round trip.
+	ackDelay = 40 * time.Millisecond
+)
+
+// tune sets options that only make a link faster, so a kernel may refuse any.
+func tune(fd uintptr) {
+	setOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int32(ackTimeout.Milliseconds()))
+	setOption(fd, unix.IPPROTO_TCP, tcpRTOMaxMS, 1000)
+	setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+	setOption(fd, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+}
+
+// shareSourcePorts leaves the choice of port to connect. Otherwise binding a
+// source address would reserve a port for each link.
+func shareSourcePorts(_, _ string, c syscall.RawConn) error {
+	return c.Control(func(fd uintptr) { setOption(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1) })
+}
+
+func setOption(fd, level, name uintptr, value int32) {
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, fd, level, name, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
+}
+
+// readNow reads what has arrived, which may be nothing. more is false when
+// another read would find neither data nor the end of the stream: TCP_INQ has
+// the kernel say so with the data, which saves that read.
+func readNow(fd uintptr, p []byte) (n int, more bool, err error) {
+	var control struct {
+		unix.Cmsghdr
+		waiting int32
+	}
+	vector := unix.Iovec{Base: &p[0]}
+	vector.SetLen(len(p))
+	header := unix.Msghdr{Iov: &vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&control))}
+	header.SetControllen(int(unsafe.Sizeof(control)))
+	got, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&header)), 0)
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, false, nil
+	case errno != 0:
+		return 0, false, errno
+	case got == 0:
+		return 0, false, io.EOF
+	}
+	return int(got), control.Type != unix.TCP_CM_INQ || control.waiting > 0, nil
+}
+
+// writeNow writes what the kernel has room for, which may be nothing.
+func writeNow(fd uintptr, p []byte) (int, error) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), unix.MSG_NOSIGNAL, 0, 0)
+	switch errno {
+	case 0:
+		return int(n), nil
+	case unix.EAGAIN:
+		return 0, nil
+	}
+	return 0, errno
+}
+
+func kernelRoundTrip(fd uintptr) time.Duration {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	// The minimum is exact but takes minutes to rise; the smoothed figure follows a slower path sooner.
+	smoothed := time.Duration(info.Rtt) * time.Microsecond
+	return max(min(time.Duration(info.Min_rtt)*time.Microsecond, smoothed), smoothed-ackDelay)
+}

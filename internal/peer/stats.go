@@ -1,0 +1,71 @@
+package peer
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/wire"
+)
+
+// Stats is a snapshot of a Mesh's gauges and counters.
+type Stats struct {
+	// Up, Down and Cold count the other members by the state of their link.
+	Up, Down, Cold int
+	// QueuedBytes wait to be sent, and AssemblingBytes are of messages that have partly arrived.
+	QueuedBytes, AssemblingBytes int64
+
+	// Sent and Received are indexed by wire.Kind, and count bodies without framing.
+	Sent, Received [wire.Bulk + 1]Traffic
+	// Dropped counts the messages that Send refused.
+	Dropped uint64
+	// Connected counts connections made, and Crossed the ones given up for the peer's own dial.
+	Connected, Crossed uint64
+	FailedDials        uint64
+	// Refused counts the incoming connections that did not prove a member's key.
+	Refused uint64
+	// Violations counts the connections closed for bad framing or for taking too much memory.
+	Violations uint64
+}
+
+// Traffic counts the messages of one kind.
+type Traffic struct{ Messages, Bytes uint64 }
+
+type counters struct {
+	queued, assembling                                            atomic.Int64
+	sent, received                                                [wire.Bulk + 1]trafficCounter
+	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
+}
+
+type trafficCounter struct{ messages, bytes atomic.Uint64 }
+
+func (c *trafficCounter) add(body []byte) {
+	c.messages.Add(1)
+	c.bytes.Add(uint64(len(body)))
+}
+
+func (c *trafficCounter) load() Traffic { return Traffic{c.messages.Load(), c.bytes.Load()} }
+
+// Stats reads the gauges and counters.
+func (m *Mesh) Stats() Stats {
+	s := Stats{
+		QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
+		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
+		Refused: m.refused.Load(), Violations: m.violations.Load(),
+	}
+	for kind := range s.Sent {
+		s.Sent[kind], s.Received[kind] = m.sent[kind].load(), m.received[kind].load()
+	}
+	for _, l := range m.table.Load().links {
+		if l == nil {
+			continue
+		}
+		switch l.state() {
+		case wire.Up:
+			s.Up++
+		case wire.Down:
+			s.Down++
+		case wire.Cold:
+			s.Cold++
+		}
+	}
+	return s
+}

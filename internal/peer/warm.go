@@ -1,0 +1,67 @@
+package peer
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/wire"
+)
+
+// The warmer connects to every member ahead of need. It pauses between dials
+// for congestion²/warmScale, where congestion is the time that handshakes take
+// beyond their round trips. An idle machine then warms 1,000 links in seconds,
+// while processes that share one slow down until queueing for its CPUs is short.
+const (
+	warmScale         = 3 * time.Millisecond
+	assumedCongestion = 8 * time.Millisecond // until measured
+	maxCongestion     = 60 * time.Millisecond
+	// With this many dials under way the warmer waits, leaving the gate to those that carry a message.
+	maxWarmDials = 16
+)
+
+func (m *Mesh) noteHandshake(took, roundTrip time.Duration) {
+	sample := min(max(took-2*roundTrip, 0), maxCongestion)
+	m.congestion.Store((3*m.congestion.Load() + int64(sample)) / 4)
+}
+
+func (m *Mesh) warmPause() time.Duration {
+	congestion := time.Duration(m.congestion.Load())
+	return congestion * congestion / warmScale
+}
+
+func (m *Mesh) warmAll() {
+	for {
+		select {
+		case <-m.joined:
+		case <-m.ctx.Done():
+			return
+		}
+		// A member that misses the first pass may just be starting, and is not yet called down.
+		m.warmPass(true)
+		for m.Stats().Cold > 0 && sleep(m.ctx, time.Second) {
+			m.warmPass(false)
+		}
+	}
+}
+
+// warmPass dials each cold link once, in random order so that few dials cross.
+func (m *Mesh) warmPass(tentative bool) {
+	links := m.table.Load().links
+	for _, i := range rand.Perm(len(links)) {
+		l := links[i]
+		if l == nil || l.state() != wire.Cold {
+			continue
+		}
+		for len(m.dials) >= maxWarmDials {
+			if !sleep(m.ctx, gateHold/10) {
+				return
+			}
+		}
+		l.mu.Lock()
+		dialed := l.dialLocked(tentative)
+		l.mu.Unlock()
+		if dialed && !sleep(m.ctx, m.warmPause()) {
+			return
+		}
+	}
+}
