@@ -54,7 +54,7 @@ func Load(dir string) (*Config, error) {
 	if err := c.loadTokens(dir); err != nil {
 		return nil, err
 	}
-	if !c.Public && len(c.ReaderTokens) == 0 && !isLoopback(c.Listen) {
+	if !c.Public && len(c.ReaderTokens) == 0 && !IsLoopback(c.Listen) {
 		return nil, fmt.Errorf("listen = %q would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
 			c.Listen, filepath.Join(dir, ReaderTokensFile), SettingsFile)
 	}

@@ -40,7 +40,7 @@ func TestSettingsSurviveTheFile(t *testing.T) {
 func TestDefaultsAreSafe(t *testing.T) {
 	dir := newFolder(t, Defaults())
 	c, err := Load(dir)
-	if err != nil || c.Public || !isLoopback(c.Listen) || len(c.Exposed) > 0 {
+	if err != nil || c.Public || !IsLoopback(c.Listen) || len(c.Exposed) > 0 {
 		t.Fatalf("got %+v, %v", c, err)
 	}
 	if _, _, err := Create(dir, c.Settings); err == nil {

@@ -88,7 +88,8 @@ func checkListen(setting, addr string) error {
 	return nil
 }
 
-func isLoopback(addr string) bool {
+// IsLoopback reports whether only this machine can reach the HOST:PORT addr.
+func IsLoopback(addr string) bool {
 	host, _, _ := net.SplitHostPort(addr)
 	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/config"
+)
+
+// lockFile is locked by the process that runs in a node's folder. The kernel
+// names the holder of such a lock and drops it with the process, so unlike the
+// pid file it is never stale, and a copy of the folder does not inherit it.
+const lockFile = "lock"
+
+// Claim takes a node's folder for this process and writes its pid file. It
+// fails if another process has the folder.
+func Claim(dir string) (release func(), err error) {
+	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("lock the node's folder: %w", err)
+	}
+	pidFile := filepath.Join(dir, config.PidFile)
+	err = unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+		pid, _ := holder(lock, dir)
+		err = fmt.Errorf("a node is already running in %s as process %d: stop it first", dir, pid)
+	}
+	if err == nil {
+		err = os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644)
+	}
+	if err == nil {
+		err = os.Rename(pidFile+".new", pidFile)
+	}
+	if err != nil {
+		_ = lock.Close()
+		return nil, err
+	}
+	return func() {
+		_ = os.Remove(pidFile)
+		_ = lock.Close()
+	}, nil
+}
+
+// Running returns the process that has claimed a node's folder, or 0.
+// The claimant itself must not call it: closing the file would drop its lock.
+func Running(dir string) (pid int, err error) {
+	lock, err := os.Open(filepath.Join(dir, lockFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	defer lock.Close()
+	return holder(lock, dir)
+}
+
+func holder(lock *os.File, dir string) (pid int, err error) {
+	query := unix.Flock_t{Type: unix.F_WRLCK}
+	if err := unix.FcntlFlock(lock.Fd(), unix.F_GETLK, &query); err != nil || query.Type == unix.F_UNLCK {
+		return 0, err
+	}
+	if query.Pid <= 0 {
+		return 0, fmt.Errorf("%s is in use from another machine or container", dir)
+	}
+	return int(query.Pid), nil
+}

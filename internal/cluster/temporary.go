@@ -1,0 +1,37 @@
+package cluster
+
+import "errors"
+
+// Temporary is a cluster on free ports that does not outlive this process.
+type Temporary struct {
+	*Cluster
+	Launcher Launcher
+	ports    Ports
+}
+
+// NewTemporary writes a cluster into a temporary folder, without starting it.
+// It chooses spec.BasePort. binary is the tidewater program.
+func NewTemporary(binary string, spec Spec) (*Temporary, error) {
+	janitor, err := StartJanitor(binary)
+	if err != nil {
+		return nil, err
+	}
+	t := &Temporary{Launcher: Launcher{Binary: binary, Neighbours: spec.Nodes, Janitor: janitor}}
+	if t.ports, err = ReservePorts(portsPerNode * spec.Nodes); err == nil {
+		spec.BasePort = t.ports.Base
+		t.Cluster, err = Init(janitor.Dir, spec)
+	}
+	if err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+// Close stops the nodes and removes the folder.
+func (t *Temporary) Close() (err error) {
+	if t.Cluster != nil {
+		_, err = t.Down(t.Nodes)
+	}
+	t.ports.Release()
+	return errors.Join(err, t.Launcher.Janitor.Close())
+}
