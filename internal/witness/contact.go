@@ -1,0 +1,114 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/wire"
+)
+
+// A tell is repeated after retryFirst, and twice as long each time: up to retryMost
+// while the node is waiting for a majority, and otherwise up to watchEvery.
+const (
+	retryFirst = 250 * time.Millisecond
+	retryMost  = time.Second
+)
+
+// contact is what this process knows of one of its witnesses.
+type contact struct {
+	id wire.NodeID
+	// claimed is set once it has echoed this process's claim. Until then it is told
+	// nothing else, which would overwrite what it has to say about the disk.
+	claimed bool
+	sure    bool    // and it had no reason to doubt its own memory
+	last    message // its latest echo with that claim
+	heardAt time.Duration
+
+	poked       bool // an echo is wanted even if it seems to know everything
+	sentAt      time.Duration
+	wait        time.Duration // from sentAt to the next tell; zero sends at once
+	silentSince time.Duration // when its manifest was last fresh
+}
+
+func (c *contact) poke() { c.poked, c.wait = true, 0 }
+
+func (w *Witness) contact(id wire.NodeID) *contact {
+	if i := slices.IndexFunc(w.contacts, func(c *contact) bool { return c.id == id }); i >= 0 {
+		return w.contacts[i]
+	}
+	return nil
+}
+
+// meet keeps a contact for each member that is a witness of the committed or the pending pledge.
+func (w *Witness) meet(now clock.Instant) {
+	ids := w.state.Own.p.Witnesses
+	if pending := w.state.Pending.p; pending != nil {
+		ids = slices.Concat(ids, pending.Witnesses)
+	}
+	var contacts []*contact
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+		if _, member := w.roster.ByID(id); !member {
+			continue
+		}
+		c := w.contact(id)
+		if c == nil {
+			c = &contact{id: id, silentSince: now.Mono}
+		}
+		c.wait = 0
+		contacts = append(contacts, c)
+	}
+	w.contacts = contacts
+}
+
+// tally counts the witnesses that agree, and those that are still members.
+func (w *Witness) tally(witnesses []wire.NodeID, agrees func(*contact) bool) (agreed, members int) {
+	for _, id := range witnesses {
+		if c := w.contact(id); c != nil {
+			members++
+			if agrees(c) {
+				agreed++
+			}
+		}
+	}
+	return agreed, members
+}
+
+// majority reports whether more than half of the witnesses agree. If so many were
+// removed that none could, all that remain will do: no planner counts the others.
+func (w *Witness) majority(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
+	agreed, members := w.tally(witnesses, agrees)
+	return agreed > len(witnesses)/2 || agreed == members
+}
+
+// jointly reports whether test holds for the witnesses of the committed pledge and of the pending one.
+func (w *Witness) jointly(test func(witnesses []wire.NodeID) bool) bool {
+	return test(w.state.Own.p.Witnesses) && (w.state.Pending.p == nil || test(w.state.Pending.p.Witnesses))
+}
+
+// sendTells writes to each witness that is behind, or has yet to be heard.
+func (w *Witness) sendTells(now clock.Instant) {
+	if w.phase > checked {
+		return
+	}
+	longest := watchEvery
+	if w.phase == checking || w.state.Pending.p != nil {
+		longest = retryMost
+	}
+	for _, c := range w.contacts {
+		behind := w.header.exists() && (!c.last.confirmed || !c.last.stamps[header].same(w.header))
+		if c.claimed && !c.poked && !behind {
+			c.wait = 0
+			continue
+		}
+		if now.Mono >= c.sentAt+c.wait {
+			m := message{kind: tell, stamps: [slots]stamp{claim: w.claim}}
+			if c.claimed && w.phase == checked && w.begun() {
+				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.cfg.Key), w.header, c.last.nonce
+			}
+			w.cfg.Net.Send(c.id, wire.Witness, m.encode())
+			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)
+		}
+		w.dueBy(c.sentAt + c.wait)
+	}
+}

@@ -1,0 +1,142 @@
+package witness
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/pledge"
+	"tidewater/internal/record"
+)
+
+// The reasons for which Admit refuses a write.
+var (
+	ErrPending     = errors.New("the write lies outside this node's pledge, and its witnesses have not stored a wider one yet")
+	ErrSealed      = errors.New("this archive is sealed, and takes only deletes")
+	ErrRecovering  = errors.New("this node is recovering")
+	ErrNotAdmitted = errors.New("not enough members have stored the roster that admits this node")
+)
+
+// gate is what writes pass through. Its lock is never held over I/O.
+type gate struct {
+	mu           sync.Mutex
+	refusal      error
+	own, pending *pledge.Pledge
+	outgrown     bool // a write was refused for lying outside own
+	debt         time.Duration
+
+	// sketch covers every write admitted by this process and, if whole, every record.
+	sketch pledge.Sketch
+	whole  bool
+	shrunk bool // a scan found much less than is pledged
+	// sinceScan covers the writes admitted since a scan was called for. The scan waits
+	// for the earlier ones, which are counted in the other half of inFlight.
+	sinceScan *pledge.Sketch
+	inFlight  [2]int
+	half      int
+}
+
+// Admit lets records be written, or with none a delete. The caller must call
+// release once the write has ended, whatever the result.
+func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
+	if len(records) > 0 && w.cfg.Setting == pledge.Sealed {
+		return nil, ErrSealed
+	}
+	g := &w.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.refusal != nil {
+		return nil, g.refusal
+	}
+	inside, grew := true, false
+	for _, r := range records {
+		allowed := g.own.Allows(r.Shape) && (g.pending == nil || g.pending.Allows(r.Shape))
+		inside = inside && allowed
+		if w.cfg.Setting == pledge.Area {
+			grew = g.note(r.Shape, allowed) || grew
+		}
+	}
+	if grew {
+		g.debt = max(g.debt, min(growthDebt+time.Duration(len(records))*recordDebt, mostDebt))
+	}
+	if !inside {
+		g.outgrown = g.pending == nil
+		w.cfg.Wake()
+		return nil, ErrPending
+	}
+	if grew {
+		w.cfg.Wake()
+	}
+	half := g.half
+	g.inFlight[half]++
+	return func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.inFlight[half]--; g.inFlight[half] == 0 && half != g.half {
+			w.cfg.WakeMaintain()
+		}
+	}, nil
+}
+
+func (g *gate) note(s geo.Shape, allowed bool) (grew bool) {
+	if g.sinceScan != nil {
+		g.sinceScan.Add(s)
+	}
+	if !allowed {
+		g.sketch.Advance(g.own.Cells, s)
+	}
+	// A write that waits for a pending pledge has been counted already.
+	return g.sketch.Add(s) || !allowed && g.pending == nil
+}
+
+// refuse closes the gate, and reports whether all admitted writes have ended.
+func (g *gate) refuse(why error) (idle bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.refusal = why
+	return g.inFlight == [2]int{}
+}
+
+// set installs saved pledges, and opens the gate if refusal is nil.
+func (g *gate) set(own, pending *pledge.Pledge, refusal error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.outgrown = g.outgrown && own == g.own
+	g.own, g.pending, g.refusal = own, pending, refusal
+}
+
+// propose gives next its cells and has it bind, in one step, so that no write slips between.
+func (g *gate) propose(next *pledge.Pledge) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if next.Kind == pledge.Area {
+		next.Cells = g.sketch.Cells()
+	}
+	g.pending, g.outgrown, g.shrunk = next, false, false
+}
+
+func (g *gate) takeDebt() (debt time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	debt, g.debt = g.debt, 0
+	return debt
+}
+
+// assume takes a trusted pledge's word for where the records are, which saves a scan at each start.
+func (g *gate) assume(cells pledge.Cells) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if !g.whole {
+		g.sketch.Include(cells)
+		g.whole = true
+	}
+}
+
+type areaState struct{ whole, outgrown, shrunk bool }
+
+func (g *gate) area() areaState {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return areaState{g.whole, g.outgrown, g.shrunk}
+}

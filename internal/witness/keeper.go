@@ -1,0 +1,116 @@
+package witness
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"tidewater/internal/pledge"
+	"tidewater/internal/wire"
+)
+
+// heardFile has a slot for each ward, with its ID and progress stamp: these come too often for the state file.
+const heardFile = "witness-heard"
+
+// ward is an owner for which this node is, or once was, a witness. It is kept for
+// good, because an owner with an empty disk follows its headers from its first witnesses.
+type ward struct {
+	_      struct{} `cbor:",toarray"`
+	Owner  wire.NodeID
+	Stamps [slots]stamp
+	// Doubt is set while the stamps may be older than some that this node has echoed.
+	Doubt bool
+
+	// confirmed is set once the owner has answered this process. No disk can show that its
+	// whole machine was not rolled back, so after every start a witness abstains until then.
+	confirmed bool
+}
+
+// keeper is the node's side as a witness of others.
+type keeper struct {
+	nonce  uint64
+	heard  *slotFile
+	owed   []*ward // each is due an echo once the state is saved
+	change bool    // what the node vouches for may have changed
+}
+
+func (w *Witness) openKeeper() (err error) {
+	w.keeper.nonce = w.cfg.Rand.Uint64() | 1
+	var heard [][]byte
+	if w.keeper.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
+		return err
+	}
+	for _, value := range heard {
+		r := wire.NewReader(value)
+		i, s := w.findWard(r.NodeID()), readStamp(&r)
+		if r.Err() == nil && i >= 0 && s.outranks(w.state.Wards[i].Stamps[progress]) {
+			w.state.Wards[i].Stamps[progress] = s
+		}
+	}
+	if w.state.Generation < w.mark.generation {
+		w.state.Generation, w.state.Amnesia = w.mark.generation, true
+		for _, ward := range w.state.Wards {
+			ward.Doubt = true
+		}
+	}
+	return nil
+}
+
+func (w *Witness) findWard(owner wire.NodeID) int {
+	return slices.IndexFunc(w.state.Wards, func(d *ward) bool { return d.Owner == owner })
+}
+
+// hearTell stores what an owner says.
+func (w *Witness) hearTell(from wire.NodeID, m *message) {
+	i := w.findWard(from)
+	if i < 0 {
+		if !m.stamps[claim].exists() {
+			return
+		}
+		i = len(w.state.Wards)
+		w.state.Wards = append(w.state.Wards, &ward{Owner: from, Doubt: w.state.Amnesia})
+	}
+	d := w.state.Wards[i]
+	if m.stamps[claim].outranks(d.Stamps[claim]) {
+		d.Stamps[claim], w.dirty = m.stamps[claim], true
+	}
+	// Even a fenced process's progress is kept: it may have acknowledged those writes.
+	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
+		d.Stamps[progress] = s
+		if w.keeper.heard.put(i, s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
+			w.dirty = true // the state file holds it too, and reports a failing disk
+		}
+	}
+	current := m.stamps[claim].same(d.Stamps[claim])
+	if current && m.stamps[header].outranks(d.Stamps[header]) {
+		d.Stamps[header], w.dirty, w.keeper.change = m.stamps[header], true, true
+	}
+	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce && !d.confirmed {
+		w.dirty = w.dirty || d.Doubt
+		d.confirmed, d.Doubt, w.keeper.change = true, false, true
+	}
+	if (m.kind == tell || !current) && !slices.Contains(w.keeper.owed, d) {
+		w.keeper.owed = append(w.keeper.owed, d)
+	}
+}
+
+// held lists the pledge numbers to vouch for. A replaced witness abstains, which hides no newer pledge.
+func (w *Witness) held() []pledge.Held {
+	var held []pledge.Held
+	for _, d := range w.state.Wards {
+		if h := d.Stamps[header]; d.confirmed && slices.Contains(h.Witnesses, w.cfg.Self) {
+			held = append(held, pledge.Held{Owner: d.Owner, Number: h.Major})
+		}
+	}
+	slices.SortFunc(held, func(a, b pledge.Held) int { return cmp.Compare(a.Owner, b.Owner) })
+	return held
+}
+
+// sendEchoes must follow the save, and show: an echoed header is durable, and no later beat hides it.
+func (w *Witness) sendEchoes() {
+	for _, d := range w.keeper.owed {
+		m := message{kind: echo, stamps: d.Stamps, nonce: w.keeper.nonce, roster: w.roster.Number, confirmed: d.confirmed, doubt: d.Doubt}
+		w.cfg.Net.Send(d.Owner, wire.Witness, m.encode())
+	}
+	w.keeper.owed = w.keeper.owed[:0]
+}

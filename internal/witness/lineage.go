@@ -1,0 +1,69 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+)
+
+// position names a write. Sequence numbers alone do not: a disk that goes on from an old copy uses them again.
+type position struct {
+	incarnation uint64
+	nonce       uint64 // tells apart processes that took one incarnation, unable to ask their witnesses
+	seq         uint64
+}
+
+func (p position) after(o position) bool {
+	return p.incarnation > o.incarnation || p.incarnation == o.incarnation && p.seq > o.seq
+}
+
+// era is the time in which one process could write to a disk.
+type era struct {
+	_                  struct{} `cbor:",toarray"`
+	Incarnation, Nonce uint64
+	// Start is the write sequence that the process found.
+	Start uint64
+	// Loss is set if the operator gave up, at its start, whatever the disk lacked.
+	Loss bool
+}
+
+// lineage lists the eras that made a disk what it is, oldest first. An era is saved before its first write.
+type lineage []era
+
+// find returns an incarnation's era and its last sequence, on a disk that has reached seq.
+func (l lineage) find(incarnation, seq uint64) (e era, end uint64, ok bool) {
+	i, ok := slices.BinarySearchFunc(l, incarnation, func(e era, n uint64) int { return cmp.Compare(e.Incarnation, n) })
+	if !ok {
+		return era{}, 0, false
+	}
+	if i+1 < len(l) {
+		seq = min(seq, l[i+1].Start)
+	}
+	return l[i], seq, true
+}
+
+// explains reports whether a disk that has reached seq holds the write at p, or has given it up.
+func (l lineage) explains(p position, seq uint64) bool {
+	if e, end, ok := l.find(p.incarnation, seq); p == (position{}) || ok && e.Nonce == p.nonce && p.seq <= end {
+		return true
+	}
+	return slices.ContainsFunc(l, func(e era) bool { return e.Loss && e.Incarnation > p.incarnation })
+}
+
+// position returns how far a disk that has reached seq has come. Eras without writes
+// do not count, so a copy taken before an idle restart is still current.
+func (l lineage) position(seq uint64) position {
+	for _, e := range slices.Backward(l) {
+		if e.Start < seq || e.Loss {
+			return position{e.Incarnation, e.Nonce, seq}
+		}
+	}
+	return position{}
+}
+
+// Holds reports whether this disk holds the write that was acknowledged with this incarnation and sequence.
+func (w *Witness) Holds(incarnation, seq uint64) bool {
+	// The store is read first: any write that it shows was made in an era saved by then.
+	reached := w.cfg.Store.Seq()
+	_, end, ok := w.lineage.Load().find(incarnation, reached)
+	return ok && seq <= end
+}

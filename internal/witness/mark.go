@@ -1,0 +1,120 @@
+package witness
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+const (
+	markFile   = "mark"
+	acceptFile = "accept-loss"
+)
+
+// mark lies beside the key, outside the data folder, and says what that folder must hold.
+// It is written after what it names is durable, so it is never ahead of a sound disk.
+type mark struct {
+	file *slotFile
+
+	mu sync.Mutex // guards the values and orders the writes; never held over a sync
+	markValues
+
+	reserved markValues // incarnation and missing as last synced; only Tick uses it
+}
+
+type markValues struct {
+	incarnation uint64
+	generation  uint64   // of the state file
+	written     position // the last write acknowledged
+	missing     position // a write that a witness showed the disk to lack
+}
+
+// openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.
+func openMark(home vfs.FS) (*mark, error) {
+	file, values, err := openSlots(home, markFile)
+	if err != nil {
+		return nil, err
+	}
+	m := &mark{file: file}
+	if len(values) > 0 {
+		r := wire.NewReader(values[0])
+		for _, field := range m.fields() {
+			*field = r.Uint64()
+		}
+	}
+	return m, nil
+}
+
+// fields gives the layout of the mark's one slot, each a little-endian u64.
+func (v *markValues) fields() [8]*uint64 {
+	return [...]*uint64{
+		&v.incarnation, &v.generation,
+		&v.written.incarnation, &v.written.nonce, &v.written.seq,
+		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
+	}
+}
+
+func (m *mark) update(change func(*markValues)) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.markValues)
+	value := make([]byte, 0, slotSize)
+	for _, field := range m.fields() {
+		value = binary.LittleEndian.AppendUint64(value, *field)
+	}
+	if err := m.file.put(0, value); err != nil {
+		return fmt.Errorf("write the mark: %w", err)
+	}
+	return nil
+}
+
+// reserve durably records an incarnation as used, and a write as missing.
+func (m *mark) reserve(incarnation uint64, missing position) error {
+	want := markValues{incarnation: incarnation, missing: missing}
+	if m.reserved == want {
+		return nil
+	}
+	if err := m.update(func(v *markValues) { v.incarnation, v.missing = incarnation, missing }); err != nil {
+		return err
+	}
+	if err := m.file.sync(); err != nil {
+		return fmt.Errorf("sync the mark: %w", err)
+	}
+	m.reserved = want
+	return nil
+}
+
+func (m *mark) noteGeneration(generation uint64) error {
+	return m.update(func(v *markValues) { v.generation = generation })
+}
+
+func (m *mark) noteWrite(p position) error {
+	return m.update(func(v *markValues) {
+		if p.after(v.written) {
+			v.written = p
+		}
+	})
+}
+
+// AcceptLoss has the next start of a stopped node go on from whatever its disk holds.
+func AcceptLoss(home vfs.FS) error { return vfs.WriteFile(home, acceptFile, nil) }
+
+func lossAccepted(home vfs.FS) (bool, error) {
+	_, err := vfs.ReadFile(home, acceptFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func clearAcceptance(home vfs.FS) error {
+	if err := home.Remove(acceptFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return home.SyncDir(".")
+}

@@ -1,0 +1,164 @@
+package witness
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+const (
+	// watchEvery is the only timer of an idle node.
+	watchEvery = 10 * time.Second
+	// replaceAfter is how long a witness may stay silent, on top of the lease.
+	replaceAfter = 30 * time.Second
+)
+
+// self returns the node's entry in the roster, which is empty once it is removed.
+func (w *Witness) self() *roster.Member {
+	if m, ok := w.roster.ByID(w.cfg.Self); ok {
+		return m
+	}
+	return &roster.Member{}
+}
+
+// origin returns the number of the roster from which the node's chain of pledges starts.
+func (w *Witness) origin() uint64 { return max(w.self().Admitted, w.self().WitnessReset) }
+
+// fill adds eligible members to witnesses until there are five, in an order that a stable hash fixes.
+func fill(witnesses []wire.NodeID, r *roster.Roster, owner wire.NodeID, salt uint64, eligible func(wire.NodeID) bool) []wire.NodeID {
+	type candidate struct {
+		id   wire.NodeID
+		rank uint64
+	}
+	var candidates []candidate
+	var pair [8]byte
+	for i := range r.Members {
+		if id := r.Members[i].ID; id != owner && !slices.Contains(witnesses, id) && eligible(id) {
+			binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
+			candidates = append(candidates, candidate{id, xxh3.HashSeed(pair[:], salt)})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
+	for _, c := range candidates[:min(len(candidates), pledge.MaxWitnesses-len(witnesses))] {
+		witnesses = append(witnesses, c.id)
+	}
+	slices.Sort(witnesses)
+	return witnesses
+}
+
+// First returns the witnesses that a member starts with, given the roster that admitted it or reset them.
+func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
+	return fill(nil, r, owner, r.Number, func(wire.NodeID) bool { return true })
+}
+
+// restart begins a new chain of pledges if there is none, or the roster has reset the witnesses.
+// The first pledge allows anything and follows from the roster, so an empty disk knows it.
+func (w *Witness) restart(now clock.Instant) {
+	s, first := &w.state, pledge.First(w.self().WitnessReset)
+	if s.Own.p == nil || s.Own.p.Number < first {
+		s.Own.p = &pledge.Pledge{Number: first, Witnesses: First(w.cfg.Chain.At(max(w.origin(), 1)), w.cfg.Self)}
+		s.Pending.p, s.Before = nil, nil
+		w.recheck(now)
+	}
+	w.successors = nil
+	w.meet(now)
+}
+
+func (w *Witness) followRoster(now clock.Instant) {
+	if r := w.cfg.Chain.Current(); r != w.roster {
+		w.roster, w.nextWatch = r, now.Mono
+		w.restart(now)
+	}
+}
+
+// admitted reports whether no planner can still be sure of a roster from before the node's origin.
+func (w *Witness) admitted() bool {
+	return w.origin() == 1 || w.origin() > 1 && w.state.Settled >= w.origin()
+}
+
+func (w *Witness) settle() {
+	if !w.admitted() {
+		w.state.Settled, w.dirty = w.origin(), true
+	}
+}
+
+// stored reports whether more than half of the members from before roster n have stored it.
+// Only those count that are admitted themselves, which they show by publishing a
+// pledge. Otherwise a crowd of newcomers could be each other's majority.
+func (w *Witness) stored(n uint64) bool {
+	members, have := 0, 0
+	w.cfg.View.Read(func(v *view.State) {
+		for i := range w.roster.Members {
+			m := &w.roster.Members[i]
+			if m.Admitted >= n {
+				break
+			}
+			members++
+			e := entry(v, m.ID)
+			if m.ID == w.cfg.Self || e.RosterNumber >= n && (m.Admitted == 1 || e.Manifest.Standing.Own != nil) {
+				have++
+			}
+		}
+	})
+	return have > members/2 || members == 0
+}
+
+// watch looks after what can wait: lazy syncs, witnesses that are behind, and ones that should be replaced.
+func (w *Witness) watch(now clock.Instant) {
+	w.nextWatch = now.Mono + watchEvery
+	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
+	_, _ = w.mark.file.sync(), w.keeper.heard.sync()
+	if w.phase != checked || !w.begun() {
+		return
+	}
+	own, written := w.state.Own.p, w.reporter.position()
+	w.successors, w.wishedAt = nil, 0
+	w.cfg.View.Read(func(v *view.State) {
+		if newest := entry(v, w.cfg.Self).Newest.Incarnation(); newest > w.incarnation {
+			w.fence(newest)
+			return
+		}
+		var kept []wire.NodeID
+		for _, c := range w.contacts {
+			e, heard := entry(v, c.id), c.last.stamps[progress]
+			if e.Fresh(now) {
+				c.silentSince = now.Mono
+				if _, vouches := e.Manifest.Standing.Holds(w.cfg.Self); !vouches {
+					c.poke()
+				}
+			}
+			if written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
+				c.poke()
+			}
+			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter {
+				kept = append(kept, c.id)
+			}
+		}
+		if len(kept) < pledge.MaxWitnesses {
+			w.chooseSuccessors(now, v, kept)
+		}
+	})
+	w.considerScan()
+}
+
+// chooseSuccessors fills the free places with members that are fresh. A silent witness stays if there is no other.
+func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
+	own := w.state.Own.p
+	next := fill(kept, w.roster, w.cfg.Self, own.Number, func(id wire.NodeID) bool { return entry(v, id).Fresh(now) })
+	next = fill(next, w.roster, w.cfg.Self, own.Number, func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) })
+	if !slices.Equal(next, own.Witnesses) {
+		w.successors = &next
+	}
+	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
+		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
+	}
+}

@@ -1,0 +1,162 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
+	"tidewater/internal/wire"
+)
+
+const (
+	// Each write that enlarges the area runs up a debt of time. A node that owes more than
+	// mostDebt is being loaded: it pledges anything, and narrows once the debt has run out.
+	// So it makes at most 1/growthDebt pledges a second, and none during a bulk load.
+	growthDebt = 400 * time.Millisecond
+	recordDebt = 5 * time.Millisecond
+	mostDebt   = 3 * time.Second
+
+	admissionPoll = 250 * time.Millisecond
+)
+
+// pledger decides on the node's next pledge.
+type pledger struct {
+	successors *[]wire.NodeID // the witnesses to name next, if they are to change
+	calmAt     time.Duration  // when the debt runs out
+	loading    bool
+	wishedAt   time.Duration // when the node first wished for a pledge that no write is waiting for
+	removed    uint64        // the store's count of removals at the last scan
+}
+
+func (w *Witness) openPledger(now clock.Instant) {
+	snap := w.cfg.Store.Snapshot()
+	defer snap.Release()
+	w.removed, w.gate.whole = snap.Removed(), snap.Records() == 0
+	w.restart(now)
+}
+
+func digest(p *pledge.Pledge) uint64 { return xxh3.Hash(p.Append(nil)) | 1 }
+
+func (w *Witness) newestPledge() *pledge.Pledge {
+	if w.state.Pending.p != nil {
+		return w.state.Pending.p
+	}
+	return w.state.Own.p
+}
+
+func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.TrustedFrom }
+
+// stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
+func (w *Witness) stepPledge(now clock.Instant) {
+	if w.phase <= checked && !w.admitted() && w.origin() > 0 {
+		if w.stored(w.origin()) {
+			w.settle()
+		} else {
+			w.dueBy(now.Mono + admissionPoll)
+		}
+	}
+	if debt := w.gate.takeDebt(); debt > 0 {
+		debt += max(w.calmAt-now.Mono, 0)
+		w.calmAt, w.loading = now.Mono+min(debt, mostDebt), debt > mostDebt
+	}
+	if w.phase != checked || !w.begun() || !w.admitted() {
+		return
+	}
+	if !w.header.exists() {
+		w.signHeader(now)
+	}
+	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) }
+	if w.state.Pending.p == nil {
+		w.propose(now)
+	} else if w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, stored) }) {
+		w.commit(now)
+		w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
+	}
+}
+
+func (w *Witness) signHeader(now clock.Instant) {
+	p := w.newestPledge()
+	h := stamp{Major: p.Number, Minor: w.incarnation, Witnesses: p.Witnesses, Before: w.state.Before}
+	if p != w.state.Own.p {
+		h.Before = w.state.Own.p.Witnesses
+	}
+	if p.Number >= w.state.TrustedFrom {
+		h.Tag = digest(p)
+	}
+	w.header = h.sign(header, w.cfg.Key)
+	w.newest = w.header
+	w.meet(now)
+}
+
+func (w *Witness) commit(now clock.Instant) {
+	s := &w.state
+	for _, id := range s.Own.p.Witnesses {
+		if !slices.Contains(s.Pending.p.Witnesses, id) {
+			w.counts.replaced.Add(1)
+		}
+	}
+	w.counts.pledges.Add(1)
+	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
+	w.successors = nil
+	w.meet(now)
+}
+
+func (w *Witness) propose(now clock.Instant) {
+	own := w.state.Own.p
+	if w.trusted() && own.Kind == pledge.Area {
+		w.gate.assume(own.Cells)
+	}
+	area := w.gate.area()
+	witnesses := own.Witnesses
+	if w.successors != nil {
+		witnesses = *w.successors
+	}
+	kind := w.wantedKind(now, len(witnesses), area)
+	switch {
+	case !w.trusted() || area.outgrown:
+	case kind == own.Kind && w.successors == nil && (kind != pledge.Area || !area.shrunk):
+		w.wishedAt = 0
+		return
+	case !w.reachable(now):
+		return
+	}
+	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses}
+	w.gate.propose(next)
+	w.state.Pending.p, w.dirty, w.wishedAt = next, true, 0
+	w.signHeader(now)
+	if len(w.contacts) == 0 {
+		w.dueBy(now.Mono) // no echo will come to prompt the commit
+	}
+}
+
+func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) pledge.Kind {
+	switch own := w.state.Own.p; {
+	case witnesses < pledge.MaxWitnesses || !w.trusted():
+		return pledge.Anything
+	case w.cfg.Setting != pledge.Area:
+		return w.cfg.Setting
+	case !area.whole || area.outgrown && w.loading:
+		return pledge.Anything
+	case own.Kind == pledge.Anything && now.Mono < w.calmAt:
+		w.dueBy(w.calmAt)
+		return pledge.Anything
+	case own.Kind == pledge.Anything && w.cfg.Store.Seq() == 0:
+		return pledge.Anything
+	}
+	return pledge.Area
+}
+
+// reachable reports whether a majority has echoed since the wish for a new pledge arose.
+// A pending pledge binds at once, so a node that is cut off must not narrow.
+func (w *Witness) reachable(now clock.Instant) bool {
+	if w.wishedAt == 0 {
+		w.wishedAt = now.Mono + 1
+		for _, c := range w.contacts {
+			c.poke()
+		}
+	}
+	return w.majority(w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
+}

@@ -1,0 +1,238 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
+	"tidewater/internal/wire"
+)
+
+const (
+	// Incarnations keep up with the clock, so that they rise even when every record of the last one is lost.
+	incarnationEpoch = 1767225600 // 2026-01-01
+	incarnationEvery = 4          // seconds
+	maxIncarnation   = 1<<29 - 1  // what a manifest version has room for
+
+	// stragglerWait is how long a starting node that has its majority waits for the other
+	// witnesses, since one of them may be alone in having heard of the last write.
+	stragglerWait = 500 * time.Millisecond
+	// After askOthersAfter without a majority, a node asks a few more members each second:
+	// the witnesses that its disk names may have been replaced long ago.
+	askOthersAfter = 10 * time.Second
+	askOthers      = 8
+)
+
+type phase uint8
+
+const (
+	checking phase = iota // whether the disk is current
+	checked
+	lost   // the disk lacks acknowledged writes
+	fenced // a newer process has this key
+)
+
+// owner is the node's side as the subject of its witnesses.
+type owner struct {
+	phase       phase
+	incarnation uint64
+	missing     position // the write that made the phase lost, at this start or an earlier one
+	accepting   bool     // the operator has accepted a loss
+	claim       stamp
+	header      stamp // of the newest pledge, once this process may tell it
+	newest      stamp // the highest header signed by any process, as far as is known
+	contacts    []*contact
+
+	checkingSince time.Duration
+	stragglersBy  time.Duration // zero until a majority has answered
+	askedOthersAt time.Duration
+	nextOther     int
+
+	due, nextWatch time.Duration
+	pledger
+}
+
+func (w *Witness) openOwner(now clock.Instant) (err error) {
+	if w.accepting, err = lossAccepted(w.cfg.Home); err != nil {
+		return err
+	}
+	saved := slices.Clip(w.state.Lineage)
+	w.lineage.Store(&saved)
+	used := w.mark.incarnation
+	if len(saved) > 0 {
+		used = max(used, saved[len(saved)-1].Incarnation)
+	}
+	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
+	w.claimIncarnation(now, max(used+1, uint64(byClock)))
+	w.missing = w.mark.missing
+	w.expect(w.mark.missing)
+	w.expect(w.mark.written)
+	w.openPledger(now)
+	return w.mark.reserve(w.incarnation, w.missing)
+}
+
+// claimIncarnation starts the check afresh under a new incarnation.
+func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
+	w.incarnation = incarnation
+	w.claim = stamp{Major: incarnation, Tag: w.cfg.Rand.Uint64()}.sign(claim, w.cfg.Key)
+	for _, c := range w.contacts {
+		*c = contact{id: c.id, silentSince: c.silentSince}
+	}
+	w.recheck(now)
+}
+
+func (w *Witness) recheck(now clock.Instant) {
+	if w.phase <= checked {
+		w.phase, w.header, w.checkingSince, w.stragglersBy = checking, stamp{}, now.Mono, 0
+	}
+}
+
+// expect stops the node unless its disk holds the write at p.
+func (w *Witness) expect(p position) {
+	if !w.accepting && !w.state.Lineage.explains(p, w.cfg.Store.Seq()) {
+		w.phase, w.missing = lost, p
+	}
+}
+
+// fence stops this process for good. The mark takes the rival's incarnation, so that a restart outranks it.
+func (w *Witness) fence(rival uint64) { w.phase, w.incarnation = fenced, rival }
+
+// hearEcho learns from a witness. What is news is acted on in any phase, since a slow witness may know most.
+func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
+	if w.phase > checked {
+		return
+	}
+	rival, written, h := m.stamps[claim], m.stamps[progress], m.stamps[header]
+	at := position{written.Major, written.Tag, written.Minor}
+	news := [slots]bool{
+		claim:    !w.claim.outranks(rival) && !w.claim.same(rival),
+		progress: !w.state.Lineage.explains(at, w.cfg.Store.Seq()),
+		header:   h.outranks(w.newest),
+	}
+	for slot, s := range m.stamps {
+		if news[slot] && !s.verify(slot, w.cfg.Key) {
+			w.counts.forged.Add(1)
+			return
+		}
+	}
+	c := w.contact(from)
+	if news[claim] {
+		// A claim that came after ours is a live rival's. Any other may be a dead process's.
+		if c != nil && c.claimed && rival.Major > w.incarnation {
+			w.fence(rival.Major)
+			return
+		}
+		w.claimIncarnation(now, rival.Major+1)
+	}
+	if w.expect(at); w.phase == lost {
+		return
+	}
+	if news[header] {
+		w.adopt(now, h)
+	}
+	// A witness with a newer roster may know of a reset, after which its word no longer counts.
+	if c != nil && rival.same(w.claim) && (m.roster <= w.roster.Number || c.claimed) {
+		if !c.claimed || m.nonce != c.last.nonce {
+			c.wait = 0
+		}
+		// A witness of a pledge that knows of none has lost its disk, or has been away all along.
+		blank := !h.exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
+		c.sure = c.sure || !m.doubt && !blank
+		c.claimed, c.poked, c.last, c.heardAt = true, false, *m, now.Mono
+	}
+}
+
+// adopt takes up a pledge that the disk has forgotten. It may have been committed, so
+// it is finished unchanged; as its content is unknown, another then replaces it.
+func (w *Witness) adopt(now clock.Instant, h stamp) {
+	s := &w.state
+	if h.Major >= pledge.First(w.self().WitnessReset+1) {
+		return // made after a reset that is not in our roster yet
+	}
+	w.newest = h
+	if h.Major >= pledge.First(w.self().WitnessReset) {
+		w.settle() // no header is told before that
+	}
+	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag == digest(s.Pending.p) {
+		return
+	}
+	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
+	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
+	s.TrustedFrom, w.dirty = h.Major+1, true
+	w.meet(now)
+	w.recheck(now)
+}
+
+// answered reports whether enough witnesses have spoken: a majority that trust their own memory, or else all.
+func (w *Witness) answered(witnesses []wire.NodeID) bool {
+	heard, members := w.tally(witnesses, func(c *contact) bool { return c.claimed })
+	return heard == members || w.majority(witnesses, func(c *contact) bool { return c.sure })
+}
+
+func (w *Witness) stepRecovery(now clock.Instant) {
+	if w.phase == checking {
+		switch {
+		case !w.jointly(w.answered):
+			w.askOthers(now)
+		case !w.awaitStragglers(now):
+			w.phase, w.nextWatch = checked, now.Mono
+		}
+	}
+	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
+		w.begin(now)
+	}
+}
+
+func (w *Witness) awaitStragglers(now clock.Instant) bool {
+	if w.stragglersBy == 0 {
+		w.stragglersBy = now.Mono + stragglerWait
+	}
+	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Link(c.id).State != wire.Down }
+	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
+		return false
+	}
+	w.dueBy(w.stragglersBy)
+	return true
+}
+
+func (w *Witness) askOthers(now clock.Instant) {
+	if now.Mono < max(w.checkingSince+askOthersAfter, w.askedOthersAt+retryMost) {
+		return
+	}
+	w.askedOthersAt = now.Mono
+	question, members := (&message{kind: tell}).encode(), w.roster.Members
+	for range min(askOthers, len(members)) {
+		w.nextOther++
+		if id := members[(int(w.cfg.Self)+w.nextOther)%len(members)].ID; id != w.cfg.Self && w.contact(id) == nil {
+			w.cfg.Net.Send(id, wire.Witness, question)
+		}
+	}
+}
+
+// writesUnchecked reports whether the node may take writes although no majority has answered yet.
+func (w *Witness) writesUnchecked() bool {
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && !w.accepting && w.trusted()
+}
+
+// begun reports whether the lineage has an era for this incarnation.
+func (w *Witness) begun() bool {
+	l := w.state.Lineage
+	return len(l) > 0 && l[len(l)-1].Incarnation == w.incarnation
+}
+
+// begin adds that era, once the writes of the one before have ended.
+func (w *Witness) begin(now clock.Instant) {
+	if !w.gate.refuse(ErrRecovering) {
+		w.dueBy(now.Mono + 10*time.Millisecond)
+		return
+	}
+	s := &w.state
+	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
+	s.Lineage, w.dirty = append(s.Lineage, e), true
+	if e.Loss {
+		// Deleted records may be back, and lie outside the last pledge.
+		s.TrustedFrom = w.newestPledge().Number + 1
+	}
+	w.reporter.begin(e, s.Lineage.position(e.Start))
+}

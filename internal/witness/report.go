@@ -1,0 +1,107 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"sync"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/wire"
+)
+
+// reporter tells witnesses how far the node has written. Its lock is never held over I/O.
+type reporter struct {
+	mu      sync.Mutex
+	era     era
+	written position
+	signed  stamp // of written, or none if that has moved
+
+	claim stamp
+	to    []wire.NodeID
+	// every spaces the reports of a busy node, so that the whole alliance makes about 1,000 rounds a second at most.
+	every  time.Duration
+	nextAt time.Duration
+	unsent bool
+}
+
+// Committed records a durable write in the mark, and tells the witnesses: at once if
+// the node was quiet, and otherwise shortly. After an error the write must not be acknowledged.
+func (w *Witness) Committed(now clock.Instant, seq uint64) error {
+	r := &w.reporter
+	r.mu.Lock()
+	waiting := r.unsent
+	if seq > r.written.seq {
+		r.written, r.signed, r.unsent = position{r.era.Incarnation, r.era.Nonce, seq}, stamp{}, true
+	}
+	written := r.written
+	r.mu.Unlock()
+	if err := w.mark.noteWrite(written); err != nil {
+		return err
+	}
+	// The first write ever also wakes the Tick, which can now narrow the pledge.
+	if _, later := w.sendReport(now); later && !waiting || seq == 1 {
+		w.cfg.Wake()
+	}
+	if !w.Status().Writes {
+		return ErrRecovering
+	}
+	return nil
+}
+
+// sendReport sends the report if one is due, or else says when one will be.
+func (w *Witness) sendReport(now clock.Instant) (at time.Duration, later bool) {
+	r := &w.reporter
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.unsent || len(r.to) == 0 {
+		return 0, false
+	}
+	if now.Mono < r.nextAt {
+		return r.nextAt, true
+	}
+	body := (&message{kind: report, stamps: [slots]stamp{claim: r.claim, progress: r.stampLocked(w.cfg.Key)}}).encode()
+	for _, id := range r.to {
+		w.cfg.Net.Send(id, wire.Witness, body)
+	}
+	r.unsent, r.nextAt = false, now.Mono+r.every
+	w.counts.reports.Add(1)
+	return 0, false
+}
+
+func (r *reporter) begin(e era, written position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.era, r.written, r.signed, r.to = e, written, stamp{}, r.to[:0]
+}
+
+// address sends reports to those of the contacts that have had their say about the disk.
+func (r *reporter) address(claim stamp, contacts []*contact, members int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.claim, r.to = claim, r.to[:0]
+	r.every = min(max(time.Duration(members)*time.Millisecond, 10*time.Millisecond), time.Second)
+	for _, c := range contacts {
+		if c.claimed {
+			r.to = append(r.to, c.id)
+		}
+	}
+}
+
+func (r *reporter) position() position {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.written
+}
+
+func (r *reporter) stamp(key ed25519.PrivateKey) stamp {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stampLocked(key)
+}
+
+func (r *reporter) stampLocked(key ed25519.PrivateKey) stamp {
+	if p := r.written; !r.signed.exists() && p != (position{}) {
+		r.signed = stamp{Major: p.incarnation, Minor: p.seq, Tag: p.nonce}.sign(progress, key)
+	}
+	return r.signed
+}

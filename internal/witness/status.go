@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/pledge"
+)
+
+// Status says what a node may do.
+type Status struct {
+	// Answers is set while the node may answer for its records, and Writes while it may acknowledge writes.
+	Answers, Writes bool
+	// Incarnation is durable, and never falls.
+	Incarnation uint64
+	// Problem says what happened and what to do, unless the node both answers and writes.
+	Problem string
+}
+
+// Status returns the current status without waiting.
+func (w *Witness) Status() Status { return *w.status.Load() }
+
+// shown is what the rest of the node was last told.
+type shown struct {
+	started  uint64 // the incarnation that the publisher runs under, or 0
+	own      *pledge.Pledge
+	standing pledge.Standing
+}
+
+// show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
+func (w *Witness) show(unsaved error) {
+	status, refusal := w.judge()
+	old := w.status.Load()
+	if unsaved != nil {
+		status.Answers = status.Answers && old.Answers && old.Incarnation == status.Incarnation
+		status.Writes, status.Incarnation, refusal = false, old.Incarnation, ErrRecovering
+		status.Problem = fmt.Sprintf("cannot save this node's pledges: %v. Free some space or repair the disk; the node then goes on by itself", unsaved)
+	}
+	if w.shown.started != 0 && (!status.Answers || w.shown.started != status.Incarnation) {
+		w.cfg.Publisher.Halt()
+		w.shown.started = 0
+	}
+	if unsaved == nil {
+		w.showStanding()
+	}
+	if status.Answers && w.shown.started == 0 {
+		w.cfg.Publisher.Start(status.Incarnation)
+		w.shown.started = status.Incarnation
+	}
+	changed := old == nil || *old != status
+	if changed {
+		w.status.Store(new(status))
+	}
+	if unsaved != nil {
+		w.gate.refuse(refusal)
+	} else {
+		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
+		changed, w.shown.own = changed || w.shown.own != w.state.Own.p, w.state.Own.p
+	}
+	var told []*contact
+	if w.phase == checked && status.Answers {
+		told = w.contacts
+	}
+	w.reporter.address(w.claim, told, len(w.roster.Members))
+	if changed && old != nil {
+		w.cfg.Changed()
+	}
+}
+
+func (w *Witness) showStanding() {
+	next := w.shown.standing
+	if w.keeper.change {
+		next.Held, w.keeper.change = w.held(), false
+	}
+	next.Own = nil
+	if admitted := w.self().Admitted; w.trusted() && (admitted == 1 || w.state.Settled >= admitted) {
+		next.Own = w.state.Own.p
+	}
+	if next.Own != w.shown.standing.Own || !slices.Equal(next.Held, w.shown.standing.Held) {
+		w.cfg.Publisher.SetStanding(next)
+		w.shown.standing = next
+	}
+}
+
+// judge gives the status, and the error for a write if the node takes none.
+func (w *Witness) judge() (Status, error) {
+	s := Status{Incarnation: w.incarnation}
+	switch {
+	case w.origin() == 0:
+		s.Problem = "a steward has removed this node from the alliance. To join again it needs a new key"
+	case w.phase == lost:
+		s.Problem = w.describeLoss()
+	case w.phase == fenced:
+		s.Problem = "a newer process is running with this node's key, so this one has stopped answering. Keep one of the two, and restart it"
+	case w.phase == checking || !w.begun() || !w.trusted():
+		s.Problem = w.describeWait()
+		if s.Writes = w.writesUnchecked() && w.begun() && w.admitted(); s.Writes {
+			return s, nil
+		}
+	case !w.admitted():
+		s.Answers = true
+		s.Problem = fmt.Sprintf("waiting until more than half of the members have stored roster %d, which admits this node or resets its witnesses. "+
+			"Check that a steward has handed it to a running member, and that most members are up", w.origin())
+		return s, ErrNotAdmitted
+	default:
+		s.Answers, s.Writes = true, true
+		return s, nil
+	}
+	return s, ErrRecovering
+}
+
+func (w *Witness) describeLoss() string {
+	found := fmt.Sprintf("is an older copy or another history, and ends at write %d", w.cfg.Store.Seq())
+	if w.cfg.Store.Seq() == 0 {
+		found = "is empty"
+	}
+	return fmt.Sprintf("recovering: the data folder %s, but this node has acknowledged write %d (incarnation %d). "+
+		"Stop the node and restore a copy of the folder that holds it, or run `tidewater accept-loss` to go on with what is there: "+
+		"later records then stay lost, and records deleted since come back", found, w.missing.seq, w.missing.incarnation)
+}
+
+func (w *Witness) describeWait() string {
+	var silent []string
+	for _, c := range w.contacts {
+		if m, ok := w.roster.ByID(c.id); ok && !c.claimed {
+			silent = append(silent, m.Archive)
+		}
+	}
+	if len(silent) == 0 {
+		return "recovering: waiting for this node's witnesses to store its pledge"
+	}
+	return "recovering: waiting for a majority of this node's witnesses to confirm that its disk is current; not heard yet: " +
+		strings.Join(silent, ", ") + ". If they are gone for good, a steward can remove them or reset this node's witnesses"
+}

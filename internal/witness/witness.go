@@ -1,0 +1,185 @@
+// Package witness keeps a node's promises while it is silent, and across the loss of its disk.
+//
+// Each node has up to five witnesses. They store three things that it signs: which
+// process speaks for it, how far it has written, and its newest pledge. As an owner,
+// a node asks a majority of them at every start whether its disk is current, and has
+// a majority store each pledge before it relies on it. As a witness, it stores the
+// same for others, and vouches for their pledge numbers in its own manifest.
+//
+// The package is a core: it starts no goroutine and reads no clock.
+package witness
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/store"
+	"tidewater/internal/vfs"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// Publisher signs and vouches for the node's manifest, between Start and Halt.
+type Publisher interface {
+	Start(incarnation uint64)
+	Halt()
+	SetStanding(pledge.Standing)
+}
+
+// Config is what a Witness works with.
+type Config struct {
+	Self  wire.NodeID
+	Key   ed25519.PrivateKey
+	Chain *roster.Chain
+	// Setting is the kind of pledge that the operator asks for.
+	Setting pledge.Kind
+	// Data lies in the data folder, and Home is the node's folder, which outlives it.
+	Data, Home vfs.FS
+	Store      *store.Store
+	Publisher  Publisher
+	View       *view.Table
+	Net        wire.Net
+	Rand       *rand.Rand
+	// Wake asks for an early Tick, and WakeMaintain for a call of Maintain. Changed
+	// says that the status or the pledge has moved. None of them may block.
+	Wake, WakeMaintain, Changed func()
+}
+
+// Witness is one node's part in the protocol, as owner and as witness of others.
+// It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync.
+type Witness struct {
+	cfg      Config
+	status   atomic.Pointer[Status]
+	lineage  atomic.Pointer[lineage] // as saved
+	inbox    inbox
+	gate     gate
+	reporter reporter
+	mark     *mark
+	counts   counters
+
+	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
+	// leaves this process until state is saved.
+	mu     sync.Mutex
+	roster *roster.Roster
+	state  state
+	dirty  bool // state differs from its file
+	keeper keeper
+	owner
+	shown shown
+}
+
+// Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
+func Open(cfg Config, now clock.Instant) (*Witness, error) {
+	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
+	var err error
+	if w.state, err = loadState(cfg.Data); err != nil {
+		return nil, err
+	}
+	if w.mark, err = openMark(cfg.Home); err != nil {
+		return nil, err
+	}
+	if err = errors.Join(w.openKeeper(), w.openOwner(now)); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	w.show(nil)
+	return w, nil
+}
+
+// Tick handles what was received, and returns the time until it is due again.
+func (w *Witness) Tick(now clock.Instant) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.followRoster(now)
+	for _, in := range w.inbox.take() {
+		if in.kind == echo {
+			w.hearEcho(now, in.from, &in.message)
+		} else {
+			w.hearTell(in.from, &in.message)
+		}
+	}
+	w.due = w.nextWatch
+	w.stepRecovery(now)
+	if now.Mono >= w.nextWatch {
+		w.watch(now)
+	}
+	w.stepPledge(now)
+
+	err := w.save()
+	w.show(err)
+	if err != nil {
+		return retryMost
+	}
+	w.sendEchoes()
+	w.sendTells(now)
+	if at, waiting := w.sendReport(now); waiting {
+		w.dueBy(at)
+	}
+	return max(min(w.due, w.nextWatch)-now.Mono, 0)
+}
+
+// dueBy asks for the next Tick no later than at.
+func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
+
+// save makes durable whatever the next outputs rest on.
+func (w *Witness) save() error {
+	if err := w.mark.reserve(w.incarnation, w.missing); err != nil {
+		return err
+	}
+	if !w.dirty {
+		return nil
+	}
+	w.state.Generation++
+	if err := w.state.save(w.cfg.Data); err != nil {
+		return err
+	}
+	w.counts.saves.Add(1)
+	saved := slices.Clip(w.state.Lineage)
+	w.lineage.Store(&saved)
+	if w.accepting && w.begun() {
+		if err := clearAcceptance(w.cfg.Home); err != nil {
+			return err
+		}
+		w.accepting = false
+	}
+	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
+		return err
+	}
+	w.dirty = false
+	return nil
+}
+
+// RosterChanged has the next Tick look at the chain again.
+func (w *Witness) RosterChanged() { w.cfg.Wake() }
+
+// Close syncs what is otherwise synced lazily.
+func (w *Witness) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.gate.refuse(ErrRecovering)
+	return errors.Join(w.mark.file.close(), w.keeper.heard.close())
+}
+
+// Stats counts what a Witness has done since Open.
+type Stats struct {
+	Pledges  uint64 // committed as owner
+	Replaced uint64 // witnesses dropped for silence or removal
+	Reports  uint64 // rounds that told witnesses the write sequence
+	Saves    uint64 // of the state file
+	Forged   uint64 // echoes that held something this node never signed
+}
+
+type counters struct{ pledges, replaced, reports, saves, forged atomic.Uint64 }
+
+// Stats returns the counters.
+func (w *Witness) Stats() Stats {
+	c := &w.counts
+	return Stats{c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load()}
+}
