@@ -1,0 +1,237 @@
+package manifest_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/manifest"
+	"tidewater/internal/manifest/manifesttest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+var seeds = flag.Int("seeds", 16, "how many histories TestNoMatchIsEliminated tries")
+
+// TestNoMatchIsEliminated runs random histories of writes, deletes, rebuilds,
+// restarts, rollbacks and lagging copies. After every step, no query that a live
+// record matches may be ruled out: by the owner from the moment it is applied,
+// or by any copy of a version with a beat later than its acknowledgement.
+func TestNoMatchIsEliminated(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, uint64(seed))
+			for range 400 {
+				h.step()
+				h.check()
+			}
+			if h.matched < 2000 {
+				t.Errorf("only %d queries had a match, which shows too little", h.matched)
+			}
+		})
+	}
+}
+
+type history struct {
+	*owner
+	t *testing.T
+	d dice
+
+	incarnation uint64
+	backup      *manifesttest.Store
+	unfinished  []func() // writes that are widened for but not applied
+	ids         int
+	ackedAt     map[*record.Record]time.Duration
+
+	copies  [2]manifest.Release // one keeps up and one lags
+	keeper  kept
+	matched int
+}
+
+// racing is a snapshot during whose scans other things happen.
+type racing struct {
+	manifest.Snapshot
+	meanwhile func()
+}
+
+func (r racing) Terms(since uint64, yield func([]byte)) error {
+	defer r.meanwhile()
+	return r.Snapshot.Terms(since, yield)
+}
+
+func (r racing) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
+	defer r.meanwhile()
+	return r.Snapshot.Footprints(since, yield)
+}
+
+func newHistory(t *testing.T, seed uint64) *history {
+	h := &history{owner: newOwner(), t: t, d: dice{rand.New(rand.NewPCG(seed, 1))}, ackedAt: map[*record.Record]time.Duration{}}
+	h.cfg.Snapshot = func() manifest.Snapshot { return racing{h.store.Snapshot(), h.meanwhile} }
+	h.backup, h.keeper = h.store.Clone(), kept{}
+	h.restart()
+	return h
+}
+
+func (h *history) meanwhile() {
+	if h.Publisher == nil {
+		return
+	}
+	for range h.d.IntN(3) {
+		pick(h.d, h.beginWrite, h.finishWrite, h.writeLuckyWord, h.tick)()
+	}
+}
+
+func (h *history) step() {
+	switch n := h.d.IntN(100); {
+	case n < 16:
+		h.beginWrite()
+	case n < 40:
+		h.finishWrite()
+	case n < 44:
+		h.writeLuckyWord()
+	case n < 46:
+		h.deleteMany()
+	case n < 70:
+		h.tick()
+	case n < 96:
+		must(h.Maintain(h.now))
+	case n < 98:
+		h.backup = h.store.Clone()
+	case n < 99:
+		h.restart()
+	default: // the store goes back and takes another course, beside the old checkpoint
+		h.store = h.backup.Clone()
+		for range h.d.IntN(60) {
+			h.store.Apply(h.records(1, 5))
+		}
+		h.restart()
+	}
+}
+
+func (h *history) restart() {
+	h.incarnation++
+	h.Publisher, h.unfinished = nil, nil
+	h.open(h.incarnation)
+	for _, r := range h.store.Records() {
+		h.ackedAt[r] = h.now.Mono
+	}
+}
+
+func (h *history) records(n, words int) (records []*record.Record) {
+	for range n {
+		h.ids++
+		records = append(records, h.d.record(fmt.Sprint(pick(h.d, "r-", "x"+h.d.word()), h.ids), words))
+	}
+	if live := h.store.Records(); len(live) > 0 && h.d.IntN(4) == 0 {
+		records[0].ID = pick(h.d, live...).ID
+	}
+	return records
+}
+
+func (h *history) begin(records []*record.Record) (finish func()) {
+	done := h.Widen(records)
+	return func() {
+		if h.d.IntN(20) > 0 { // or else the store refused it
+			h.store.Apply(records)
+		}
+		done()
+		for _, r := range records {
+			h.ackedAt[r] = h.now.Mono
+		}
+	}
+}
+
+func (h *history) beginWrite() {
+	records := h.records(1+h.d.IntN(3), h.d.IntN(12))
+	switch h.d.IntN(24) {
+	case 0: // more new keys than can be listed
+		records = h.records(100, 70)
+	case 1, 2, 3, 4:
+		records = h.records(40, 30)
+	}
+	h.unfinished = append(h.unfinished, h.begin(records))
+}
+
+func (h *history) finishWrite() {
+	if len(h.unfinished) > 0 {
+		i := h.d.IntN(len(h.unfinished))
+		h.unfinished[i]()
+		h.unfinished = slices.Delete(h.unfinished, i, i+1)
+	}
+}
+
+// writeLuckyWord writes a record that widens nothing, since the live summary
+// passes its one new word by chance. Another summary will not.
+func (h *history) writeLuckyWord() {
+	live := h.store.Records()
+	for try := 0; try < 3000 && len(live) > 0; try++ {
+		word := string(rune(0x4e00 + h.d.IntN(20000))) // too short to have a prefix key
+		if h.JudgeSelf(manifest.NewProbe(wordQuery(word))).Verdict != query.Never {
+			r := *pick(h.d, live...)
+			r.Text = word
+			h.begin([]*record.Record{&r})()
+			return
+		}
+	}
+}
+
+func (h *history) deleteMany() {
+	var ids []string
+	share := pick(h.d, 0.1, 0.6, 1)
+	for _, r := range h.store.Records() {
+		if h.d.Float64() < share {
+			ids = append(ids, r.ID)
+		}
+	}
+	h.write(nil, ids...)
+}
+
+func (h *history) tick() {
+	h.now = h.now.Add(pick(h.d, time.Millisecond, 400*time.Millisecond, time.Second, 3*time.Second, 8*time.Second))
+	release, _ := h.Tick(h.now)
+	for i := range h.copies {
+		if held := &h.copies[i]; i == 0 || h.d.IntN(6) == 0 {
+			if held.Manifest == nil || held.Manifest.Version != release.Manifest.Version {
+				held.Manifest = pull(held.Manifest, release.Manifest)
+				held.Beat = held.Manifest.FirstBeat()
+			}
+			if err := held.Beat.Check(release.Beat); err != nil {
+				h.t.Fatal(err)
+			}
+			held.Beat, held.Vouched = release.Beat, release.Vouched
+		}
+	}
+	if h.d.IntN(3) > 0 {
+		h.keeper.fetch(release.Manifest, h.Publisher)
+	}
+}
+
+func (h *history) check() {
+	live := h.store.Records()
+	for i := 0; i < 24 && len(live) > 0; i++ {
+		r := pick(h.d, live...)
+		if i%2 == 0 {
+			r = pick(h.d, live[max(len(live)-12, 0):]...)
+		}
+		q := h.d.queryNear(r)
+		if !q.Match(r) {
+			continue
+		}
+		h.matched++
+		probe := manifest.NewProbe(q)
+		if j := h.JudgeSelf(probe); j.Verdict == query.Never {
+			h.t.Fatalf("the owner rules itself out by %v for %+v, which %+v matches", j.Cause, q, r)
+		}
+		for _, held := range h.copies {
+			if m := held.Manifest; m != nil && h.ackedAt[r] < held.Vouched.Mono &&
+				(probe.Judge(m, h.keeper).Verdict == query.Never || ruledOut(h.t, q, m, h.keeper)) {
+				h.t.Fatalf("version %d rules out %+v, which %+v matches", m.Version, q, r)
+			}
+		}
+	}
+}

@@ -1,0 +1,271 @@
+package manifest_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/geo"
+	"tidewater/internal/manifest"
+	"tidewater/internal/manifest/manifesttest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/wire"
+)
+
+var testKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// owner is a publisher, its store and its clock.
+type owner struct {
+	*manifest.Publisher
+	cfg   manifest.Config
+	store *manifesttest.Store
+	now   clock.Instant
+}
+
+func newOwner() *owner {
+	o := &owner{store: &manifesttest.Store{}, now: clock.Instant{Wall: 1_800_000_000e6, Mono: time.Second}}
+	o.cfg = o.store.Config(7, testKey)
+	o.open(1)
+	return o
+}
+
+func (o *owner) open(incarnation uint64) {
+	o.Publisher = must(manifest.OpenPublisher(o.cfg))
+	o.Start(incarnation)
+}
+
+func (o *owner) write(records []*record.Record, deleted ...string) {
+	defer o.Widen(records)()
+	o.store.Apply(records, deleted...)
+}
+
+// run lets time pass as a node would, and returns the last release.
+func (o *owner) run(d time.Duration) manifest.Release {
+	for end := o.now.Mono + d; ; {
+		for must(o.Maintain(o.now)) {
+		}
+		release, next := o.Tick(o.now)
+		if o.now.Mono >= end {
+			return release
+		}
+		o.now = o.now.Add(min(next, end-o.now.Mono))
+	}
+}
+
+// settle runs until every fold and version that is due has come.
+func (o *owner) settle() *manifest.Manifest { return o.run(20 * time.Second).Manifest }
+
+// kept is a keeper's layers.
+type kept map[manifest.Digest]*manifest.Layer
+
+func (k kept) Layer(_ wire.NodeID, root manifest.Digest) *manifest.Layer { return k[root] }
+
+// fetch copies and verifies the layers of m that k lacks.
+func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
+	for _, ref := range m.Layers() {
+		if l := from.Layer(m.Owner, ref.Root); l != nil && k[ref.Root] == nil {
+			k[ref.Root] = must(manifest.OpenLayer(ref, l.AppendChunk(nil, 0, ref.Size()), nil))
+		}
+	}
+	return k
+}
+
+// pull brings a copy up to m through the bytes that gossip would carry.
+func pull(held, m *manifest.Manifest) *manifest.Manifest {
+	head := must(manifest.Verify(m.Bytes(), testKey.Public().(ed25519.PublicKey)))
+	if held != nil && held.Version+1 == m.Version {
+		return must(manifest.Assemble(head, held, m.AppendUpdate(nil)))
+	}
+	return must(manifest.Assemble(head, held, must(m.AppendDelta(nil, manifest.AppendHave(nil, held)))))
+}
+
+// ruledOut reports whether a planner that holds no layers drops m, with a keeper's help.
+func ruledOut(t *testing.T, q *query.Query, m *manifest.Manifest, keeper manifest.Layers) (out bool) {
+	t.Helper()
+	p, outline := manifest.NewProbe(q), m.Outline()
+	if p.Misses(&outline) != manifest.None || p.Judge(m, kept{}).Verdict == query.Never {
+		return true
+	}
+	ms := []*manifest.Manifest{m}
+	if err := p.Check(ms, must(manifest.Prove(nil, p.AppendRequest(nil, ms), keeper)), func(int) { out = true }); err != nil {
+		t.Fatalf("an honest proof was refused: %v", err)
+	}
+	return out
+}
+
+func textQuery(text string) *query.Query {
+	return &query.Query{Text: must(query.ParseText(text)), Span: record.AllTime}
+}
+
+func wordQuery(word string) *query.Query {
+	return &query.Query{Text: &query.Text{Op: query.Word, Words: []string{word}}, Span: record.AllTime}
+}
+
+func box(west, south, east, north float64) *geo.Region {
+	return must(geo.NewRegion(must(geo.BoxShape(west, south, east, north))))
+}
+
+func note(id, text string) *record.Record {
+	return &record.Record{ID: id, Text: text, Shape: geo.Point(10, 50), Span: record.Span{Start: 1e15, End: 1e15}}
+}
+
+// notes returns n records that each have a word of their own, stem0 to stem(n-1).
+func notes(stem string, n int) (records []*record.Record) {
+	for i := range n {
+		records = append(records, note(fmt.Sprint(stem, i), fmt.Sprint("shore ", stem, i)))
+	}
+	return records
+}
+
+// dice makes records and queries that sit on the edges where summaries go wrong.
+type dice struct{ *rand.Rand }
+
+func pick[T any](d dice, from ...T) T { return from[d.IntN(len(from))] }
+
+func (d dice) word() string {
+	if d.IntN(2) == 0 {
+		return pick(d, "a", "tide", "tides", "tidewater", "erosion", "erode", "é", "漂砂漂砂", "marsh")
+	}
+	letters := make([]byte, 2+d.IntN(9))
+	for i := range letters {
+		letters[i] = 'a' + byte(d.IntN(26))
+	}
+	return string(letters)
+}
+
+func (d dice) coordinate(limit float64) float64 {
+	switch d.IntN(8) {
+	case 0:
+		return pick(d, -limit, limit, 0)
+	case 1: // on a line of the grid
+		return float64(d.IntN(int(limit/180*65536)))*360/65536 - limit
+	case 2:
+		return (2*d.Float64() - 1) * limit
+	}
+	return pick(d, 11.25, -45.0) + d.NormFloat64()
+}
+
+func (d dice) position() string { return fmt.Sprintf("[%v,%v]", d.coordinate(180), d.coordinate(90)) }
+
+func (d dice) shape() geo.Shape {
+	a, b, c := d.position(), d.position(), d.position()
+	geometry := `{"type":"Point","coordinates":` + a + `}`
+	switch d.IntN(40) {
+	case 0:
+		return nil
+	case 1:
+		geometry = fmt.Sprintf(`{"type":"LineString","coordinates":[%s,%s]}`, a, b)
+	case 2:
+		geometry = fmt.Sprintf(`{"type":"MultiPoint","coordinates":[%s,%s,%s]}`, a, b, c)
+	case 3:
+		geometry = fmt.Sprintf(`{"type":"Polygon","coordinates":[[%s,%s,%s,%s]]}`, a, b, c, a)
+	case 4:
+		return must(geo.BoxShape(179.5, 10, -179.5, 11))
+	}
+	return must(geo.ParseGeoJSON([]byte(geometry)))
+}
+
+func (d dice) time() record.Time {
+	switch d.IntN(12) {
+	case 0:
+		return pick(d, record.MinTime, record.MaxTime, -1, 0)
+	case 1: // beside a tick of the grid, before or after 1970
+		return record.Time(d.Int64N(1e6)-5e5)<<32 - record.Time(d.IntN(2))
+	}
+	return 16e14 + record.Time(d.Int64N(2e14))
+}
+
+func (d dice) span() record.Span {
+	a, b := d.time(), d.time()
+	if d.IntN(10) > 0 {
+		b = a
+	}
+	return record.Span{Start: min(a, b), End: max(a, b)}
+}
+
+func (d dice) tag() string { return fmt.Sprint(d.IntN(pick(d, 4, 4, 900))) }
+
+func (d dice) record(id string, words int) *record.Record {
+	text := make([]string, words)
+	for i := range text {
+		text[i] = d.word()
+	}
+	tags := []string{record.InstrumentTerm(d.tag()), record.KeywordTerm(d.tag())}
+	return &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, " "), Tags: tags[:d.IntN(3)]}
+}
+
+// text returns a random tree whose leaves are mostly taken from words.
+func (d dice) text(words []string, depth int) *query.Text {
+	if depth > 0 && d.IntN(3) > 0 {
+		t := &query.Text{Op: pick(d, query.And, query.Or, query.Not)}
+		for len(t.Kids) == 0 || t.Op != query.Not && (len(t.Kids) < 2 || d.IntN(3) == 0) {
+			t.Kids = append(t.Kids, d.text(words, depth-1))
+		}
+		return t
+	}
+	if len(words) == 0 || d.IntN(3) == 0 {
+		words = []string{d.word(), d.word()}
+	}
+	i := d.IntN(len(words))
+	switch letters := []rune(words[i]); d.IntN(4) {
+	case 0:
+		return &query.Text{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
+	case 1:
+		return &query.Text{Op: query.Phrase, Words: []string{words[i], words[(i+1)%len(words)]}}
+	}
+	return &query.Text{Op: query.Word, Words: words[i : i+1]}
+}
+
+// queryNear returns a query that r is likely to match, and only just.
+func (d dice) queryNear(r *record.Record) *query.Query {
+	q := &query.Query{Span: record.AllTime}
+	if d.IntN(2) == 0 {
+		q.Text = d.text(slices.Collect(r.Words()), d.IntN(5))
+	}
+	if d.IntN(2) == 0 {
+		q.Span = pick(d, record.Span{Start: r.Span.End, End: record.MaxTime},
+			record.Span{Start: record.MinTime, End: r.Span.Start}, record.Span{Start: r.Span.End, End: r.Span.End})
+	}
+	if b := r.Shape.Bounds(); !b.Empty() && d.IntN(2) == 0 {
+		switch d.IntN(5) {
+		case 0:
+			q.Within = box(b.West, b.South, b.East, b.North)
+		case 1:
+			q.Intersects = box(b.East, b.South, min(b.East+0.01, 180), b.North)
+		case 2:
+			q.Intersects = box(b.West, max(b.South-0.01, -90), b.East, b.South)
+		case 3:
+			q.Intersects = box(b.East, b.South, -179.9, b.North)
+		case 4:
+			q.Intersects, q.Within = must(geo.NewRegion(r.Shape)), box(-180, -90, 180, 90)
+		}
+	}
+	others := func(own string, term func(string) string) (list []string) {
+		for range pick(d, 0, 1, 1, 70) {
+			list = append(list, term(d.word()))
+		}
+		return append(list, own)
+	}
+	switch kind := d.IntN(8); {
+	case kind == 0 && len(r.Tags) > 0:
+		q.Instruments = others(r.Tags[0], record.InstrumentTerm)
+	case kind == 1 && len(r.Tags) > 1:
+		q.Keywords = others(r.Tags[1], record.KeywordTerm)
+	case kind == 2:
+		q.IDs = others(r.ID, strings.ToUpper)
+	}
+	return q
+}
