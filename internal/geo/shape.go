@@ -98,7 +98,8 @@ var errMalformed = errors.New("malformed shape")
 
 func (s Shape) validate() error {
 	if len(s) != positionSize {
-		for rest, ok := s, true; len(rest) > 0; {
+		for rest := s; len(rest) > 0; {
+			var ok bool
 			if _, rest, ok = rest.cut(); !ok {
 				return errMalformed
 			}
