@@ -1,0 +1,86 @@
+// Command elimination measures manifests in one process, with no store and no
+// network: nodes eligible against nodes that hold a match, by kind of query, and
+// the bytes and time that it takes. journal/manifest.md has its figures.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/kit/corpus"
+	"tidewater/internal/kit/mix"
+)
+
+func main() {
+	var spec corpus.Spec
+	flag.Uint64Var(&spec.Seed, "seed", 1, "of the corpus and the queries")
+	flag.IntVar(&spec.Archives, "archives", 1000, "in the alliance")
+	flag.Int64Var(&spec.Records, "records", 10_000_000, "in all archives together")
+	writing := flag.Duration("writing", 10*time.Minute, "of virtual time with writes, after the load")
+	rate := flag.Float64("rate", 10_000, "records written a second, in all archives together")
+	words := flag.Bool("words", false, "measure only the filter of one archive with all the records")
+	profile := flag.String("profile", "", "file for a CPU profile of planning")
+	flag.Parse()
+	if *words {
+		spec.Archives = 1
+		saturate(must(corpus.New(spec)))
+		return
+	}
+
+	c := must(corpus.New(spec))
+	trials := newTrials(c)
+	writes := schedule(c, *writing, *rate)
+	nodes := make([]*node, spec.Archives)
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range nodes {
+		group.Go(func() error {
+			nodes[i] = load(c, i, writes[i], *writing)
+			trials.findHolders(i, nodes[i].store.records)
+			nodes[i].store.records, nodes[i].store.batches = nil, nil
+			return nil
+		})
+	}
+	_ = group.Wait() // no task returns an error
+	fmt.Printf("%+v, then %v of %.0f records a second\n", spec, *writing, *rate)
+	reportBytes(nodes, *writing)
+	if *profile != "" {
+		check(pprof.StartCPUProfile(must(os.Create(*profile))))
+		defer pprof.StopCPUProfile()
+	}
+	trials.report(nodes)
+}
+
+// timedWrite is a write and how long after the load it comes.
+type timedWrite struct {
+	at time.Duration
+	mix.Write
+}
+
+func schedule(c *corpus.Corpus, length time.Duration, rate float64) [][]timedWrite {
+	writes := make([][]timedWrite, c.Archives)
+	writer := must(mix.New(c, "standard", c.Seed)).Writer(0, 1)
+	for at := time.Duration(0); at < length; at += time.Duration(mix.RecordsPerWrite / rate * 1e9) {
+		w := writer.Next(corpus.Present*1e6 + at.Microseconds())
+		writes[w.Versions[0].Archive] = append(writes[w.Versions[0].Archive], timedWrite{at, w})
+	}
+	return writes
+}
+
+func check(err error) {
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"fmt"
+	"log"
+	"slices"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/query"
+	"tidewater/internal/wire"
+)
+
+// standard is the share of each kind in the standard mix.
+var standard = map[string]float64{"bay": .7, "area": .1, "rare": .05, "phrase": .05, "prefix": .05, "sea": .04, "everywhere": .01}
+
+// probeAbove is the most survivors that are asked without probing keepers first.
+const probeAbove = 64
+
+// keeper holds the layers of one node in every so many.
+type keeper struct {
+	nodes []*node
+	every wire.NodeID
+}
+
+func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
+	if owner%k.every != 0 {
+		return nil
+	}
+	return k.nodes[owner].Layer(owner, root)
+}
+
+// tally sums the trials of one kind.
+type tally struct {
+	trials, holders, local, proved, asked, proofBytes float64
+	planning, proving, checking                       []time.Duration
+}
+
+// chill is written before each timing, to push everything else out of the caches.
+var chill = make([]byte, 96<<20)
+
+func (ts *trials) report(nodes []*node) {
+	outlines, manifests := make([]manifest.Outline, len(nodes)), make([]*manifest.Manifest, len(nodes))
+	for i, n := range nodes {
+		outlines[i], manifests[i] = n.manifest.Outline(), n.manifest
+	}
+	fmt.Println("| kind | hold a match | left locally | left by proofs | planning, cold | proving | checking | proofs, KB |")
+	var asked, holders float64
+	for _, kind := range kinds {
+		var sum tally
+		for _, t := range ts.all {
+			if t.kind == kind {
+				sum.run(t, nodes, outlines, manifests)
+			}
+		}
+		asked, holders = asked+standard[kind]*sum.asked/sum.trials, holders+standard[kind]*sum.holders/sum.trials
+		fmt.Printf("| %s | %.1f | %.1f | %.1f | %d µs | %d µs | %d µs | %.0f |\n", kind, sum.holders/sum.trials,
+			sum.local/sum.trials, sum.proved/sum.trials, median(sum.planning).Microseconds(),
+			median(sum.proving).Microseconds(), median(sum.checking).Microseconds(), sum.proofBytes/sum.trials/1e3)
+	}
+	fmt.Printf("standard mix, probing above %d: %.1f asked, %.1f hold a match, %.2fx\n", probeAbove, asked, holders, asked/holders)
+}
+
+func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, manifests []*manifest.Manifest) {
+	var ownGroup, all manifest.Layers = keeper{nodes, 32}, keeper{nodes, 1}
+	left, provable := make([]*manifest.Manifest, 0, len(nodes)), make([]*manifest.Manifest, 0, len(nodes))
+	clear(chill)
+	for i := 0; i < len(chill); i += 64 {
+		chill[i]++
+	}
+	began := time.Now()
+	probe := manifest.NewProbe(t.query)
+	for i := range outlines {
+		if probe.Misses(&outlines[i]) != manifest.None {
+			continue
+		}
+		switch j := probe.Judge(manifests[i], ownGroup); {
+		case j.Provable:
+			provable = append(provable, manifests[i])
+		case j.Verdict != query.Never:
+			left = append(left, manifests[i])
+		}
+	}
+	planned := time.Now()
+	reply := must(manifest.Prove(make([]byte, 0, 1<<20), probe.AppendRequest(nil, provable), all))
+	proved := time.Now()
+	local := len(left) + len(provable)
+	check(probe.Check(provable, reply, func(i int) { provable[i] = nil }))
+	sum.planning, sum.proving = append(sum.planning, planned.Sub(began)), append(sum.proving, proved.Sub(planned))
+	sum.checking = append(sum.checking, time.Since(proved))
+
+	left = append(left, slices.DeleteFunc(provable, func(m *manifest.Manifest) bool { return m == nil })...)
+	for i := range t.holders {
+		if t.holders[i].Load() {
+			sum.holders++
+			if !slices.Contains(left, manifests[i]) {
+				log.Fatalf("archive %d holds a match for %+v, but was ruled out", i, t.query)
+			}
+		}
+	}
+	sum.trials, sum.local, sum.proved = sum.trials+1, sum.local+float64(local), sum.proved+float64(len(left))
+	sum.proofBytes += float64(len(reply))
+	if local > probeAbove {
+		local = len(left)
+	}
+	sum.asked += float64(local)
+}
