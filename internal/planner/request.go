@@ -27,7 +27,8 @@ type Request struct {
 	Why []string
 }
 
-// Token names one acknowledged write.
+// Token names one acknowledged write. With no incarnation it names whatever the
+// archive has written, so that the archive is always asked.
 type Token struct {
 	Archive          string
 	Incarnation, Seq uint64

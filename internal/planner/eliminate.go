@@ -1,0 +1,150 @@
+package planner
+
+import (
+	"slices"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/manifest"
+	"tidewater/internal/pledge"
+	"tidewater/internal/query"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+	"tidewater/internal/witness"
+)
+
+// eliminate is the local pass. It goes through the roster, never through who
+// seems alive, and keeps as a target every member that it cannot rule out.
+func (s *Search) eliminate(state *view.State) {
+	s.roster = state.Roster
+	s.beginReport()
+	named := s.namedMembers()
+	writes := s.writesToSee()
+	s.probes.groups = s.planner.groupsOf(s.roster)
+	for _, id := range s.probes.groups.ids {
+		e := &state.Entries[id]
+		t := target{id: id, manifest: e.Manifest, silent: !e.Fresh(s.start)}
+		if len(writes) > 0 {
+			t.after, t.watched = writes[id]
+		}
+		switch {
+		case named != nil && !named[id]:
+			s.report.notNamed(id)
+		case s.judge(state, e, &t):
+			s.report.eligible(id, &t)
+			member, _ := s.roster.ByID(id)
+			t.archive = member.Archive
+			s.confirm(&t, e)
+			s.targets = append(s.targets, t)
+			continue
+		}
+		s.confirm(&t, e)
+	}
+}
+
+// confirm counts a member whose live beat shows that it has stored no newer roster.
+func (s *Search) confirm(t *target, e *view.Entry) {
+	if t.id == s.planner.cfg.Self {
+		s.confirmed++
+		t.confirms = true
+		return
+	}
+	if !t.silent {
+		s.lag = max(s.lag, s.start.Age(e.Vouched))
+		if t.confirms = e.RosterNumber <= s.roster.Number; t.confirms {
+			s.confirmed++
+		}
+	}
+}
+
+// judge reports whether a member stays eligible.
+func (s *Search) judge(state *view.State, e *view.Entry, t *target) (eligible bool) {
+	if t.id == s.planner.cfg.Self {
+		j, current := s.planner.cfg.JudgeSelf(s.probe)
+		t.silent = !current
+		return !current || t.watched || !s.rulesOut(t, j)
+	}
+	// A manifest covers the writes of its own incarnation, up to its own sequence.
+	if t.watched && (len(t.after) != 1 || t.after[0].Incarnation != e.Version.Incarnation() || t.after[0].Seq > e.Seq) {
+		return true
+	}
+	if t.silent {
+		p, asOf, ok := witness.Standing(state, t.id, s.start)
+		if !ok {
+			return true
+		}
+		s.lag = max(s.lag, s.start.Age(asOf))
+		if p.RulesOut(s.req.Query) {
+			s.report.pledged(t.id)
+			return false
+		}
+		if p.Kind != pledge.Sealed {
+			return true
+		}
+	}
+	if cause := s.probe.Misses(&e.Outline); cause != manifest.None {
+		s.report.ruledOut(t.id, cause)
+		return false
+	}
+	j := s.probe.Judge(e.Manifest, s.planner.cfg.Layers)
+	s.probes.sample(t.id, s.planner.cfg.Self, j)
+	t.provable = j.Provable
+	return !s.rulesOut(t, j)
+}
+
+func (s *Search) rulesOut(t *target, j manifest.Judgement) bool {
+	if j.Verdict == query.Never {
+		s.report.ruledOut(t.id, j.Cause)
+	}
+	return j.Verdict == query.Never
+}
+
+// namedMembers returns, by ID, whether the query's collections allow a member,
+// or nil if they allow all.
+func (s *Search) namedMembers() []bool {
+	names := s.req.Query.Collections
+	if len(names) == 0 {
+		return nil
+	}
+	named := make([]bool, s.roster.Slots())
+	s.closed = !slices.ContainsFunc(names, func(name string) bool { return !s.isMember(name) })
+	for _, name := range names {
+		if member, ok := s.roster.ByArchive(name); ok {
+			named[member.ID] = true
+		}
+	}
+	return named
+}
+
+func (s *Search) isMember(archive string) bool {
+	_, ok := s.roster.ByArchive(archive)
+	return ok
+}
+
+// writesToSee returns each member's latest write in each of its incarnations,
+// since a later incarnation may have lost the writes of an earlier one. A token
+// of an archive that this node has not heard of is reported as missing.
+func (s *Search) writesToSee() map[wire.NodeID][]ask.Write {
+	if len(s.req.After) == 0 {
+		return nil
+	}
+	writes := map[wire.NodeID][]ask.Write{}
+	for _, token := range s.req.After {
+		member, ok := s.roster.ByArchive(token.Archive)
+		if !ok {
+			if names := s.req.Query.Collections; len(names) == 0 || slices.Contains(names, token.Archive) {
+				s.report.strangers = append(s.report.strangers, token.Archive)
+			}
+			continue
+		}
+		list := writes[member.ID]
+		if i := slices.IndexFunc(list, func(w ask.Write) bool { return w.Incarnation == token.Incarnation }); i >= 0 {
+			list[i].Seq = max(list[i].Seq, token.Seq)
+		} else if token.Incarnation != 0 {
+			list = append(list, ask.Write{Incarnation: token.Incarnation, Seq: token.Seq})
+		}
+		writes[member.ID] = list
+	}
+	slices.Sort(s.report.strangers)
+	s.report.strangers = slices.Compact(s.report.strangers)
+	return writes
+}

@@ -1,0 +1,109 @@
+// Package planner runs a search across the alliance: it rules out the members
+// that provably cannot match, asks the rest, merges their answers, and accounts
+// for every member of the roster.
+//
+// It does no I/O of its own. A caller starts a Search, and steps it whenever it
+// is woken or the time that it named has passed.
+package planner
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// Config is what a Planner works with.
+type Config struct {
+	Self   wire.NodeID
+	View   *view.Table
+	Layers manifest.Layers
+	// Net must also carry messages from Self to Self.
+	Net wire.Net
+	// JudgeSelf judges this node by its live summary. It reports false while the
+	// node does not know that its disk is current.
+	JudgeSelf func(*manifest.Probe) (manifest.Judgement, bool)
+	Rand      *rand.Rand
+}
+
+// Stats counts searches and what they cost.
+type Stats struct {
+	Complete, Partial, Refused atomic.Uint64
+	Eligible, Asks, Probes     atomic.Uint64
+	Hedges, Refetches          atomic.Uint64
+	BadReplies                 atomic.Uint64
+}
+
+// Planner plans searches. It is safe for concurrent use.
+type Planner struct {
+	Stats Stats
+
+	cfg    Config
+	peers  peers
+	budget budget
+	groups atomic.Pointer[groups]
+
+	mu sync.Mutex // guards the rest, cfg.Rand, and every search's inbox
+	// serial numbers the searches. It starts at random, so that a reply meant
+	// for an earlier process does not fit a search of this one.
+	serial   uint64
+	searches map[uint64]*Search
+}
+
+// An ask's ID is its search's serial number, then its index in that search.
+const (
+	callBits = 24
+	callMask = 1<<callBits - 1
+)
+
+// New returns a Planner.
+func New(cfg Config) *Planner {
+	return &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), searches: map[uint64]*Search{}}
+}
+
+// Receive takes a reply to an ask.
+func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+	reply, err := ask.ParseReply(body)
+	if err != nil {
+		return fmt.Errorf("answer: %w", err)
+	}
+	p.peers.heard(from, now.Mono, reply.Load)
+	reply.Payload = bytes.Clone(reply.Payload)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.searches[reply.ID>>callBits]; s != nil {
+		s.post(event{from: from, reply: reply, at: now.Mono})
+	}
+	return nil
+}
+
+// LinkDown says that asks sent to a peer may have been lost.
+func (p *Planner) LinkDown(peer wire.NodeID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range p.searches {
+		s.post(event{from: peer, linkDown: true})
+	}
+}
+
+func (p *Planner) register(s *Search) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.serial++
+	s.serial = p.serial
+	s.rand = rand.New(rand.NewPCG(p.cfg.Rand.Uint64(), s.serial))
+	p.searches[s.serial] = s
+}
+
+func (p *Planner) forget(s *Search) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	delete(p.searches, s.serial)
+}

@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
+	"tidewater/internal/query"
+	"tidewater/internal/roster"
+	"tidewater/internal/wire"
+)
+
+// phase is how far a search has come. Phases that cannot pay are passed over.
+type phase uint8
+
+const (
+	probing  phase = iota // keepers are proving words absent
+	weighing              // a sample of nodes is telling the rarity of words
+	asking                // the survivors are answering
+	done
+)
+
+// target is a member that the local pass could not rule out.
+type target struct {
+	id      wire.NodeID
+	archive string
+	// manifest is the one version by which the member is judged throughout; it may be nil.
+	manifest *manifest.Manifest
+	after    []ask.Write
+	watched  bool // the request has a token for it
+	silent   bool // it has no live beat
+	provable bool // a keeper's proof could still rule it out
+	proven   bool // one did
+	confirms bool // it is counted in Search.confirmed
+
+	asked    bool
+	answered bool   // hits is its latest reply
+	reason   Reason // why not, once it is given up
+	pending  bool   // an ask is on its way
+	rounds   int    // asks so far
+	bodies   int    // asked for in the last of them
+	hits     ask.Hits
+	count    int64
+}
+
+func (t *target) records() int64 {
+	if t.manifest == nil {
+		return 0
+	}
+	return int64(t.manifest.Records)
+}
+
+// Search is one search in progress. One goroutine at a time may use it.
+type Search struct {
+	planner *Planner
+	req     Request
+	serial  uint64
+	rand    *rand.Rand
+	wake    func()
+	inbox   []event // guarded by planner.mu
+
+	start    clock.Instant
+	deadline time.Duration
+	phase    phase
+	query    []byte // encoded
+	calls    calls
+
+	roster  *roster.Roster
+	probe   *manifest.Probe
+	targets []target
+	// confirmed counts members that show no roster newer than ours.
+	confirmed int
+	// closed: the search names only known members, so newcomers cannot matter.
+	closed bool
+	// lag is the age, at the start, of the oldest beat that the search relies on.
+	lag time.Duration
+
+	report  report
+	probes  probes
+	weights weights
+	wave    wave
+	result  Result
+}
+
+// Start begins a search. The caller then calls Step, at once and whenever wake
+// is called, until it is done. wake must not block.
+func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
+	req.Deadline = min(req.Deadline, ask.MaxDeadline)
+	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
+	s := &Search{planner: p, req: req, wake: wake, start: now, deadline: now.Mono + req.Deadline}
+	p.register(s)
+	s.probe = manifest.NewProbe(req.Query)
+	s.query = req.Query.Append(nil)
+	p.cfg.View.Read(s.eliminate)
+	s.beginProbing(now.Mono)
+	return s
+}
+
+// Step moves the search on. It returns how long the caller may wait, if it is
+// not woken, before the next step.
+func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
+	s.takeEvents(now.Mono)
+	s.expireCalls(now.Mono)
+	var next time.Duration
+	if s.phase == probing {
+		next = s.stepProbing(now.Mono)
+	}
+	if s.phase == weighing {
+		next = s.stepWeighing(now.Mono)
+	}
+	if s.phase == asking {
+		next = s.stepAsking(now.Mono)
+	}
+	if s.phase == done {
+		return 0, true
+	}
+	return max(min(next, s.calls.nextExpiry)-now.Mono, 0), false
+}
+
+// Finish ends the search and returns its result. Called before the search is
+// done, it gives up on whoever has not answered.
+func (s *Search) Finish(now clock.Instant) Result {
+	s.planner.forget(s)
+	if s.phase != done {
+		s.conclude()
+	}
+	// An owner holds back a delete only until the deadline and the grace have passed.
+	if now.Mono > s.deadline+ask.Grace {
+		s.abandon()
+	}
+	s.planner.budget.observe(now.Mono, s.calls.delay())
+	return s.account()
+}

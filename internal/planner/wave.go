@@ -1,0 +1,187 @@
+package planner
+
+import (
+	"time"
+
+	"tidewater/internal/ask"
+)
+
+const (
+	// maxRounds bounds the asks to one node, whose winners may keep changing.
+	maxRounds = 4
+	// spareBodies is how many records past its winners a node is asked for again.
+	spareBodies = 2
+	// turnaround is the time allowed for a node's work and queue in one round.
+	turnaround = 100 * time.Millisecond
+)
+
+// wave is the state of the asking phase.
+//
+// With few survivors, every reply carries its records. With many, most replies
+// carry only sort keys, and the nodes with winners are asked again for as many
+// records as they won. The second reply replaces the first, so a winner that was
+// deleted or replaced meanwhile needs no special case: the page is merged anew.
+type wave struct {
+	pending int  // targets with an ask on its way
+	changed bool // replies have come or gone since the last merge
+	// From fetchAt, winners are fetched without waiting for stragglers. From
+	// insureAt, so are those that would win if every open ask failed.
+	fetchAt, insureAt time.Duration
+	insured           bool
+	ends              time.Duration
+}
+
+func (s *Search) beginAsking(now time.Duration) {
+	s.phase = asking
+	w := &s.wave
+	n, slowest := 0, time.Duration(0)
+	for i := range s.targets {
+		if t := &s.targets[i]; t.reason == "" {
+			n++
+			slowest = max(slowest, s.planner.cfg.Net.Link(t.id).RTT)
+		}
+	}
+	// Leave a little of the deadline for writing the reply.
+	w.ends = s.deadline - min(s.req.Deadline/32, 15*time.Millisecond)
+	round := slowest + turnaround
+	w.fetchAt = max(min(now+round, w.ends-round), now+slowest)
+	w.insureAt = max(min(w.fetchAt+round, w.ends-round), w.fetchAt)
+	w.changed = true
+
+	bodies := firstBodies(n, s.req.Page.Limit)
+	if w.ends-now < 2*slowest+turnaround/2 {
+		bodies = s.req.Page.Limit // there is no time for a second round
+	}
+	search := ask.Search{Bodies: bodies, Page: s.req.Page, Query: s.query}
+	payload := search.Append(nil)
+	s.calls.list = append(make([]call, 0, len(s.calls.list)+n+4), s.calls.list...)
+	for i := range s.targets {
+		if t := &s.targets[i]; t.reason == "" {
+			s.askTarget(now, i, bodies, ask.Request{Broad: n > narrow, Payload: payload})
+		}
+	}
+}
+
+// firstBodies is how many records each of n nodes sends with its first reply.
+// A record costs its owner about a tenth of what a second ask would.
+func firstBodies(n, limit int) int {
+	if n > narrow {
+		return 0
+	}
+	return min(limit, max(4*limit/max(n, 1), 4))
+}
+
+func (s *Search) askTarget(now time.Duration, i, bodies int, req ask.Request) {
+	t := &s.targets[i]
+	t.asked, t.pending, t.bodies = true, true, bodies
+	t.rounds++
+	s.wave.pending++
+	req.Op, req.After = ask.OpSearch, t.after
+	s.send(now, t.id, i, t.silent && t.manifest != nil && t.rounds == 1, req)
+}
+
+func (s *Search) onHits(t *target, reply *ask.Reply) error {
+	hits, err := ask.ParseHits(reply.Payload, t.archive, &s.req.Page)
+	if err != nil {
+		return err
+	}
+	if t.rounds == 1 {
+		t.count = hits.Count
+	}
+	if !t.confirms && reply.Roster <= s.roster.Number {
+		t.confirms = true
+		s.confirmed++
+	}
+	t.hits, t.answered, t.pending = hits, true, false
+	s.wave.pending--
+	s.wave.changed = true
+	return nil
+}
+
+// drop gives a target up. The page is then exact over the others.
+func (s *Search) drop(t *target, why Reason) {
+	if t.pending {
+		s.wave.pending--
+	}
+	t.answered, t.pending, t.reason = false, false, why
+	s.wave.changed = true
+}
+
+func (s *Search) stepAsking(now time.Duration) (next time.Duration) {
+	w := &s.wave
+	if now >= w.ends {
+		for i := range s.calls.list {
+			if s.calls.list[i].open {
+				s.giveUp(now, i)
+			}
+		}
+		s.conclude()
+		return now
+	}
+	if !w.insured && now >= w.insureAt {
+		w.insured, w.changed = true, true
+	}
+	for w.changed && (w.pending == 0 || now >= w.fetchAt) {
+		w.changed = false
+		page := s.merge(func(t *target) bool { return t.answered })
+		if s.fetch(now, page); w.pending == 0 && !w.changed {
+			s.result, s.phase = page.result(), done
+			return now
+		}
+		if w.insured {
+			s.fetch(now, s.merge(func(t *target) bool { return t.answered && !t.pending }))
+		}
+	}
+	switch {
+	case now < w.fetchAt:
+		return w.fetchAt
+	case !w.insured:
+		return w.insureAt
+	}
+	return w.ends
+}
+
+// fetch asks again each node that has a winner whose record is not here.
+func (s *Search) fetch(now time.Duration, page page) {
+	for _, want := range page.lacking() {
+		t := &s.targets[want.target]
+		switch {
+		case t.pending:
+		case t.rounds == maxRounds || want.wins <= t.bodies:
+			s.drop(t, Failed) // it was asked for these records, and did not send sound ones
+		default:
+			s.planner.Stats.Refetches.Add(1)
+			search := ask.Search{Bodies: min(want.wins+spareBodies, s.req.Page.Limit), Page: s.req.Page, Query: s.query}
+			if t.rounds > 1 {
+				search.Bodies = s.req.Page.Limit
+			}
+			search.Page.Count = false
+			s.askTarget(now, want.target, search.Bodies, ask.Request{Payload: search.Append(nil)})
+		}
+	}
+}
+
+// conclude makes the best page of what is here, dropping each node that has a
+// winner without its record.
+func (s *Search) conclude() {
+	for s.phase != done {
+		page := s.merge(func(t *target) bool { return t.answered })
+		lacking := page.lacking()
+		if len(lacking) == 0 {
+			s.result, s.phase = page.result(), done
+		}
+		for _, want := range lacking {
+			s.drop(&s.targets[want.target], TimedOut)
+		}
+	}
+}
+
+// abandon discards every answer.
+func (s *Search) abandon() {
+	for i := range s.targets {
+		if t := &s.targets[i]; t.answered {
+			s.drop(t, TimedOut)
+		}
+	}
+	s.result = Result{}
+}
