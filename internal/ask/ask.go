@@ -14,6 +14,8 @@ const (
 	// Grace is how long after its deadline a planner may still return records.
 	// An owner holds back a delete's acknowledgement for longer than this.
 	Grace = 50 * time.Millisecond
+	// maxWrites bounds Request.After, which needs one for each restart that its tokens span.
+	maxWrites = 1024
 )
 
 // Op is what an ask wants done.
@@ -34,8 +36,8 @@ type Request struct {
 	Broad bool
 	// Budget is the time that the search had left when this was sent.
 	Budget time.Duration
-	// After is a write that the owner must hold to answer; zero for none.
-	After   Write
+	// After lists writes that the owner must hold to answer.
+	After   []Write
 	Payload []byte
 }
 
@@ -44,13 +46,15 @@ type Write struct{ Incarnation, Seq uint64 }
 
 // Append encodes r:
 //
-//	id:8 | op:1 | broad:1 | budget µs:uvarint | incarnation:uvarint | seq:uvarint | payload
+//	id:8 | op:1 | broad:1 | budget µs:uvarint | n:uvarint | { incarnation:uvarint | seq:uvarint }... | payload
 func (r *Request) Append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, r.ID)
 	dst = wire.AppendBool(append(dst, byte(r.Op)), r.Broad)
 	dst = binary.AppendUvarint(dst, uint64(max(r.Budget, 0).Microseconds()))
-	dst = binary.AppendUvarint(dst, r.After.Incarnation)
-	dst = binary.AppendUvarint(dst, r.After.Seq)
+	dst = binary.AppendUvarint(dst, uint64(len(r.After)))
+	for _, w := range r.After {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, w.Incarnation), w.Seq)
+	}
 	return append(dst, r.Payload...)
 }
 
@@ -59,7 +63,9 @@ func ParseRequest(body []byte) (Request, error) {
 	in := wire.NewReader(body)
 	r := Request{ID: in.Uint64(), Op: Op(in.Byte()), Broad: in.Bool()}
 	r.Budget = time.Duration(in.Int(int(MaxDeadline.Microseconds()))) * time.Microsecond
-	r.After = Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()}
+	for range in.Int(maxWrites) {
+		r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
+	}
 	r.Payload = in.Take(in.Len())
 	return r, in.Done()
 }

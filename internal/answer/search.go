@@ -1,0 +1,91 @@
+package answer
+
+import (
+	"time"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/store"
+	"tidewater/internal/wire"
+)
+
+const (
+	// maxScratch is the largest buffer that is kept for the next ask.
+	maxScratch = 256 << 10
+	// maxPayload leaves room in a message for one more record of the largest size.
+	maxPayload = wire.MaxBody / 2
+)
+
+// scratch is one worker's buffers.
+type scratch struct {
+	found
+	body, frame []byte
+}
+
+// search answers OpSearch. The reply is valid until s is used again.
+func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, error) {
+	for now := start; now < j.deadline; {
+		seq := a.cfg.Store.Seq()
+		f, cached := a.cache.get(j.Payload, seq)
+		if cached {
+			a.Stats.Cached.Add(1)
+		} else {
+			var err error
+			if seq, err = a.read(j, s); err != nil {
+				return nil, err
+			}
+			f = s.found
+		}
+		began := now
+		now = a.cfg.Clock().Mono
+		if !cached && now-began > worthCaching {
+			a.cache.put(j.Payload, seq, f)
+		}
+		if a.handouts.hand(f.handed, seq, now, j.deadline) {
+			return f.payload, nil
+		}
+	}
+	return nil, store.ErrStopped
+}
+
+// read runs the search into s.found, and returns the write sequence that it saw.
+func (a *Answerer) read(j *job, s *scratch) (seq uint64, err error) {
+	req, err := ask.ParseSearch(j.Payload)
+	if err != nil {
+		return 0, err
+	}
+	q, err := a.queries.Decode(req.Query)
+	if err != nil {
+		return 0, err
+	}
+	snap := a.cfg.Store.Snapshot()
+	defer snap.Release()
+	res, err := snap.Search(q, req.Page, func() bool { return a.cfg.Clock().Mono >= j.deadline })
+	if err != nil {
+		return 0, err
+	}
+	s.payload, s.handed = ask.AppendHits(s.payload[:0], res.More, res.Count), s.handed[:0]
+	for i, hit := range res.Hits {
+		s.body = s.body[:0]
+		if i < req.Bodies && len(s.payload) < maxPayload {
+			if s.body, err = snap.AppendBody(s.body, hit); err != nil {
+				return 0, err
+			}
+			s.handed = append(s.handed, hashID(hit.ID))
+		}
+		s.payload = ask.AppendHit(s.payload, hit.Rank, hit.ID, s.body)
+	}
+	return snap.Seq(), nil
+}
+
+// wordStats answers OpStats.
+func (a *Answerer) wordStats(j *job) ([]byte, error) {
+	q, err := a.queries.Decode(j.Payload)
+	if err != nil {
+		return nil, err
+	}
+	snap := a.cfg.Store.Snapshot()
+	defer snap.Release()
+	var stats ask.Stats
+	stats.Records, stats.Words, stats.Holding, err = snap.WordStats(q.ScoredWords())
+	return stats.Append(nil), err
+}
