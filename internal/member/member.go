@@ -1,0 +1,202 @@
+// Package member joins the parts of one node: store, publisher, gossip, witness,
+// planner and answerer. It owns no goroutine, socket or clock, so the same code
+// runs in a real node and in the simulation.
+package member
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"tidewater/internal/answer"
+	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/gossip"
+	"tidewater/internal/manifest"
+	"tidewater/internal/planner"
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/store"
+	"tidewater/internal/vfs"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+	"tidewater/internal/witness"
+)
+
+// Config is a member's identity and surroundings.
+type Config struct {
+	Key   ed25519.PrivateKey
+	Chain *roster.Chain
+	// Home is the node's folder, and Data the folder of records and state within it.
+	Home, Data vfs.FS
+	Net        wire.Net
+	Clock      clock.Clock
+	// Entropy seeds hash chains and random choices.
+	Entropy   io.Reader
+	Pledge    pledge.Kind
+	KeptBytes int64
+	// Workers is how many goroutines run the Answering task.
+	Workers int
+
+	// Wake says that a task is due. It must not block.
+	Wake func(Task)
+	// Changed says that writes which were turned away may now succeed.
+	Changed func()
+	// RosterChanged is told of each newly stored roster.
+	RosterChanged func(*roster.Roster)
+	// Failed is told of errors that no caller is waiting for.
+	Failed func(error)
+}
+
+// Member is one node's state and logic. It is safe for concurrent use.
+type Member struct {
+	Self      roster.Member
+	View      *view.Table
+	Store     *store.Store
+	Publisher *manifest.Publisher
+	Gossip    *gossip.Gossip
+	Witness   *witness.Witness
+	Planner   *planner.Planner
+	Answerer  *answer.Answerer
+
+	cfg Config
+}
+
+// Open reads a member's disk. Nothing happens until its tasks are run.
+func Open(cfg Config) (_ *Member, err error) {
+	self, ok := cfg.Chain.Current().ByKey(cfg.Key.Public().(ed25519.PublicKey))
+	if !ok {
+		return nil, errors.New("this node's key is not in its roster: it has not been admitted, or it has been removed")
+	}
+	var seed [32]byte
+	if _, err := io.ReadFull(cfg.Entropy, seed[:]); err != nil {
+		return nil, fmt.Errorf("seeding: %w", err)
+	}
+	seeds := rand.NewChaCha8(seed)
+	newRand := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
+	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
+
+	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg}
+	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, "store"), Archive: self.Archive, Wake: waker(Compacting)})
+	if err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, m.Store.Close())
+		}
+	}()
+	m.Publisher, err = manifest.OpenPublisher(manifest.Config{
+		FS: vfs.Sub(cfg.Data, "summary"), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
+		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
+		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening the summary: %w", err)
+	}
+	m.Gossip, err = gossip.New(gossip.Config{
+		Self: self.ID, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, "kept"),
+		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening the kept filters: %w", err)
+	}
+	m.Witness, err = witness.Open(witness.Config{
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
+		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
+	}, cfg.Clock())
+	if err != nil {
+		return nil, fmt.Errorf("opening the pledges: %w", err)
+	}
+	net := loopback{cfg.Net, m}
+	m.Answerer = answer.New(answer.Config{
+		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Current: m.holds,
+		Roster:  func() uint64 { return cfg.Chain.Current().Number },
+		Workers: cfg.Workers, Wake: waker(Answering), Failed: cfg.Failed,
+	})
+	if m.Store.Seq() > 0 {
+		m.Answerer.Inherit(cfg.Clock())
+	}
+	m.Planner = planner.New(planner.Config{
+		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Rand: newRand(),
+	})
+	return m, nil
+}
+
+// Close saves what is kept lazily. No task may be running.
+func (m *Member) Close() error { return errors.Join(m.Witness.Close(), m.Store.Close()) }
+
+// Ready returns nil once the member answers for its records and has heard from the network.
+func (m *Member) Ready() error {
+	if status := m.Witness.Status(); !status.Answers {
+		return errors.New(status.Problem)
+	}
+	if !m.Gossip.Heard() {
+		return errors.New("waiting to hear from the other members")
+	}
+	return nil
+}
+
+// Receive takes a message from an authenticated peer. An error means that the
+// peer sent something that no sound member would.
+func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
+	now := m.cfg.Clock()
+	switch kind {
+	case wire.Gossip, wire.Bulk:
+		return m.Gossip.Receive(now, from, kind, body)
+	case wire.Witness:
+		return m.Witness.Receive(now, from, kind, body)
+	case wire.Ask:
+		return m.Answerer.Receive(now, from, body)
+	case wire.Answer:
+		return m.Planner.Receive(now, from, body)
+	}
+	return fmt.Errorf("message of unknown kind %d", kind)
+}
+
+// LinkDown says that messages to a peer may have been lost.
+func (m *Member) LinkDown(peer wire.NodeID) { m.Planner.LinkDown(peer) }
+
+func (m *Member) rosterChanged(r *roster.Roster) {
+	m.Witness.RosterChanged()
+	m.cfg.RosterChanged(r)
+}
+
+func (m *Member) holds(writes []ask.Write) bool {
+	for _, w := range writes {
+		if !m.Witness.Holds(w.Incarnation, w.Seq) {
+			return false
+		}
+	}
+	return m.Witness.Status().Answers
+}
+
+func (m *Member) judgeSelf(p *manifest.Probe) (manifest.Judgement, bool) {
+	if !m.Witness.Status().Answers {
+		return manifest.Judgement{}, false
+	}
+	return m.Publisher.JudgeSelf(p), true
+}
+
+// loopback lets a planner ask its own node like any other.
+type loopback struct {
+	wire.Net
+	member *Member
+}
+
+func (l loopback) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if to == l.member.Self.ID {
+		return l.member.Receive(to, kind, body) == nil
+	}
+	return l.Net.Send(to, kind, body)
+}
+
+func (l loopback) Link(to wire.NodeID) wire.Link {
+	if to == l.member.Self.ID {
+		return wire.Link{State: wire.Up}
+	}
+	return l.Net.Link(to)
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/pledge"
+	"tidewater/internal/record"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// Member is one member of the roster as this node sees it.
+type Member struct {
+	Archive string
+	// Version is the newest manifest version seen, or zero. It never decreases.
+	Version uint64
+	Fresh   bool
+	// Synced: this node holds all of that version that it means to fetch.
+	Synced bool
+	// Known says that a manifest is held. The rest, but for Link and Load, comes from it.
+	Known   bool
+	Roster  uint64 // the highest roster number that the member has stored
+	Records int64
+	Box     geo.Box // geo.Nowhere if no record has a footprint
+	Span    record.Span
+	Age     time.Duration // since the member last vouched for the manifest
+	Pledge  pledge.Kind
+	// ManifestBytes is what the manifest takes here, without its kept filters.
+	ManifestBytes int
+
+	Link wire.Link
+	Load time.Duration // the wait in its queue, as last reported to this node
+}
+
+// Members lists the roster.
+func (n *Node) Members() []Member {
+	var members []Member
+	now, self := n.clock(), n.member.Self.ID
+	n.member.View.Read(func(state *view.State) {
+		members = make([]Member, len(state.Roster.Members))
+		for i, rm := range state.Roster.Members {
+			e := &state.Entries[rm.ID]
+			m := Member{
+				Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere,
+				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
+			}
+			if held := e.Manifest; held != nil {
+				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterNumber, int64(held.Records), held.Box, held.Span
+				m.Age, m.ManifestBytes = now.Age(e.Vouched), held.Size()
+				if own := held.Standing.Own; own != nil {
+					m.Pledge = own.Kind
+				}
+			}
+			if rm.ID == self {
+				m.Version = max(m.Version, n.member.Witness.Status().Incarnation<<24)
+				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
+			}
+			members[i] = m
+		}
+	})
+	return members
+}

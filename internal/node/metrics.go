@@ -1,0 +1,118 @@
+package node
+
+import (
+	"io"
+
+	"github.com/VictoriaMetrics/metrics"
+)
+
+// meters are the metrics that the node updates itself. The rest are read from its parts.
+type meters struct {
+	rejected, failures                  *metrics.Counter
+	written, writesRefused, deletesHeld *metrics.Counter
+	searchSeconds, writeSeconds         *metrics.PrometheusHistogram
+}
+
+// Metrics returns the node's metrics.
+func (n *Node) Metrics() *metrics.Set { return n.metrics }
+
+func (n *Node) registerMetrics() {
+	set := metrics.NewSet()
+	n.metrics = set
+	n.meters = meters{
+		rejected:      set.NewCounter("tidewater_peer_messages_rejected_total"),
+		failures:      set.NewCounter("tidewater_background_failures_total"),
+		written:       set.NewCounter("tidewater_records_written_total"),
+		writesRefused: set.NewCounter("tidewater_writes_refused_total"),
+		deletesHeld:   set.NewCounter("tidewater_deletes_held_total"),
+		searchSeconds: set.NewPrometheusHistogram("tidewater_search_seconds"),
+		writeSeconds:  set.NewPrometheusHistogram("tidewater_write_seconds"),
+	}
+	set.RegisterMetricsWriter(func(w io.Writer) {
+		n.writeSearchMetrics(sheet{w})
+		n.writeNetworkMetrics(sheet{w})
+		n.writeStoreMetrics(sheet{w})
+	})
+}
+
+type sheet struct{ io.Writer }
+
+func (s sheet) counter(name string, v uint64) { metrics.WriteCounterUint64(s, "tidewater_"+name, v) }
+func (s sheet) gauge(name string, v float64)  { metrics.WriteGaugeFloat64(s, "tidewater_"+name, v) }
+
+func (n *Node) writeSearchMetrics(s sheet) {
+	ready := 0.0
+	if n.Ready() == nil {
+		ready = 1
+	}
+	s.gauge("ready", ready)
+
+	plans, answers := &n.member.Planner.Stats, &n.member.Answerer.Stats
+	s.counter(`searches_total{status="complete"}`, plans.Complete.Load())
+	s.counter(`searches_total{status="partial"}`, plans.Partial.Load())
+	s.counter(`searches_total{status="refused"}`, plans.Refused.Load())
+	s.counter("search_eligible_total", plans.Eligible.Load())
+	s.counter("search_asked_total", plans.Asks.Load())
+	s.counter("search_probes_total", plans.Probes.Load())
+	s.counter("search_hedges_total", plans.Hedges.Load())
+	s.counter("search_refetches_total", plans.Refetches.Load())
+	s.counter("search_bad_replies_total", plans.BadReplies.Load())
+	s.gauge("search_ask_rate_limit", n.member.Planner.AskRate())
+	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
+	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
+	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())
+	s.counter("asks_cached_total", answers.Cached.Load())
+	s.gauge("ask_queue_seconds", n.member.Answerer.Load().Seconds())
+}
+
+func (n *Node) writeNetworkMetrics(s sheet) {
+	members, fresh, bytes := n.Members(), 0, 0
+	for _, m := range members {
+		if bytes += m.ManifestBytes; m.Fresh {
+			fresh++
+		}
+	}
+	s.gauge("members", float64(len(members)))
+	s.gauge("members_fresh", float64(fresh))
+	s.gauge("manifest_bytes", float64(bytes))
+
+	links := n.mesh.Stats()
+	s.gauge(`links{state="up"}`, float64(links.Up))
+	s.gauge(`links{state="down"}`, float64(links.Down))
+	s.gauge(`links{state="cold"}`, float64(links.Cold))
+	s.gauge("link_queued_bytes", float64(links.QueuedBytes))
+	s.counter("link_dropped_total", links.Dropped)
+	s.counter("link_refused_total", links.Refused)
+	s.counter("link_violations_total", links.Violations)
+
+	g := n.member.Gossip.Stats()
+	s.counter("gossip_sent_bytes_total", g.BytesSent)
+	s.counter("gossip_received_bytes_total", g.BytesReceived)
+	s.counter("gossip_received_messages_total", g.MessagesReceived)
+	s.counter("gossip_versions_total", g.Versions)
+	s.counter("gossip_pulls_total", g.Pulls)
+	s.counter(`gossip_rejected_total{cause="forged"}`, g.Forged)
+	s.counter(`gossip_rejected_total{cause="conflict"}`, g.Conflicts)
+	s.counter(`gossip_rejected_total{cause="replayed"}`, g.Replayed)
+	s.counter(`gossip_rejected_total{cause="malformed"}`, g.Malformed)
+	s.counter(`gossip_rejected_total{cause="rate"}`, g.Limited+g.Throttled)
+	s.gauge("kept_bytes", float64(g.Kept.Bytes))
+	s.counter("kept_received_bytes_total", g.Kept.BytesReceived)
+	s.counter("kept_rejected_total", g.Kept.Rejected)
+
+	w := n.member.Witness.Stats()
+	s.counter("pledges_total", w.Pledges)
+	s.counter("witnesses_replaced_total", w.Replaced)
+	s.counter("pledges_forged_total", w.Forged)
+}
+
+func (n *Node) writeStoreMetrics(s sheet) {
+	st := n.member.Store.Stats()
+	s.gauge("records", float64(st.Records))
+	s.gauge("segments", float64(st.Segments))
+	s.gauge("segment_bytes", float64(st.SegmentBytes))
+	s.gauge("write_sequence", float64(n.member.Store.Seq()))
+	s.counter("log_syncs_total", st.Commits)
+	s.counter("merged_records_total", st.MergedRecords)
+	s.counter("write_stalls_total", st.Stalls)
+}

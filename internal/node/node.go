@@ -1,0 +1,169 @@
+// Package node runs one member for real: it gives it sockets, a disk and the
+// clock, and owns its goroutines.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/config"
+	"tidewater/internal/member"
+	"tidewater/internal/peer"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// Node is one running archive. It is safe for concurrent use.
+type Node struct {
+	member *member.Member
+	mesh   *peer.Mesh
+	chain  *roster.Chain
+	clock  clock.Clock
+	log    *slog.Logger
+	// noisy spaces the log lines that a peer or a broken disk could cause without end.
+	noisy   rate.Sometimes
+	metrics *metrics.Set
+	meters  meters
+
+	wake    [member.Tasks]chan struct{}
+	runners [member.Tasks]int
+
+	mu      sync.Mutex
+	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
+	problem string        // the last one logged
+}
+
+// Open reads the node in dir. It serves no peer until Run is called.
+func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
+	n := &Node{clock: clock.System(), log: log, changed: make(chan struct{})}
+	n.noisy.First, n.noisy.Interval = 10, 5*time.Second
+	for task := range n.wake {
+		n.runners[task] = 1
+	}
+	// One worker more than cores, so that a long ask or a page fault does not hold up the rest.
+	n.runners[member.Answering] = runtime.GOMAXPROCS(0) + 1
+	n.runners[member.Compacting] = 2
+	for task := range n.wake {
+		n.wake[task] = make(chan struct{}, n.runners[task])
+	}
+
+	data := vfs.OS(filepath.Join(dir, config.DataDir))
+	var err error
+	if n.chain, err = roster.OpenChain(data, cfg.Roster); err != nil {
+		return nil, fmt.Errorf("reading the roster: %w", err)
+	}
+	n.mesh, err = peer.New(peer.Config{
+		Key: cfg.Key, Roster: n.chain.Current(), Listen: cfg.PeerListen, Log: log,
+		Handle: n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.member, err = member.Open(member.Config{
+		Key: cfg.Key, Chain: n.chain, Home: vfs.OS(dir), Data: data, Net: n.mesh, Clock: n.clock, Entropy: rand.Reader,
+		Pledge: cfg.PledgeKind(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
+		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Failed: n.failed,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.registerMetrics()
+	return n, nil
+}
+
+// Run works until ctx ends. Writes and searches must have ended before Close.
+func (n *Node) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.mesh.Run(ctx) })
+	for task, runners := range n.runners {
+		for range runners {
+			group.Go(func() error {
+				n.runTask(ctx, member.Task(task))
+				return nil
+			})
+		}
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Close releases the disk, after Run has returned.
+func (n *Node) Close() error { return n.member.Close() }
+
+func (n *Node) runTask(ctx context.Context, task member.Task) {
+	timer := time.NewTimer(member.Idle)
+	defer timer.Stop()
+	for ctx.Err() == nil {
+		switch wait := n.member.Run(task); {
+		case wait <= 0:
+			// Let the links be read, so that gossip is handled and the queue sees every waiting ask.
+			runtime.Gosched()
+			continue
+		case wait < member.Idle:
+			timer.Reset(wait)
+		}
+		select {
+		case <-n.wake[task]:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *Node) wakeTask(task member.Task) { notify(n.wake[task]) }
+
+func notify(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
+	if err := n.member.Receive(from, kind, body); err != nil {
+		n.meters.rejected.Inc()
+		n.noisy.Do(func() {
+			if m, ok := n.chain.Current().ByID(from); ok {
+				n.log.Warn("rejected a message", "from", m.Archive, "error", err)
+			}
+		})
+	}
+}
+
+func (n *Node) rosterChanged(r *roster.Roster) {
+	n.mesh.SetRoster(r)
+	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members))
+}
+
+func (n *Node) failed(err error) {
+	n.meters.failures.Inc()
+	n.noisy.Do(func() { n.log.Error("work failed", "error", err) })
+}
+
+// Ready returns nil once the node answers for its records and has heard from the
+// network, and until then says what it is waiting for.
+func (n *Node) Ready() error { return n.member.Ready() }
+
+// Archive returns the name of the node's own archive.
+func (n *Node) Archive() string { return n.member.Self.Archive }
+
+// Chain returns the rosters that the node has stored.
+func (n *Node) Chain() *roster.Chain { return n.chain }
+
+// SubmitRoster stores and spreads a steward's signed step.
+func (n *Node) SubmitRoster(entry []byte) error { return n.member.Gossip.Submit(entry) }

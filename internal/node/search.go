@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tidewater/internal/planner"
+)
+
+// Search plans and runs a search on the caller's goroutine.
+func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
+	defer n.meters.searchSeconds.UpdateDuration(time.Now())
+	wake := make(chan struct{}, 1)
+	start := n.clock()
+	search := n.member.Planner.Start(start, req, func() { notify(wake) })
+	timer := time.NewTimer(req.Deadline)
+	defer timer.Stop()
+	for due := start.Mono + req.Deadline; ctx.Err() == nil; {
+		now := n.clock()
+		wait, done := search.Step(now)
+		if done {
+			break
+		}
+		if now.Mono+wait != due {
+			due = now.Mono + wait
+			timer.Reset(wait)
+		}
+		select {
+		case <-wake:
+		case <-timer.C:
+			due = 0
+		case <-ctx.Done():
+		}
+	}
+	return search.Finish(n.clock())
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tidewater/internal/planner"
+	"tidewater/internal/store"
+	"tidewater/internal/witness"
+)
+
+// pledgeWait is how long a write waits for witnesses to store a wider pledge
+// before it is turned away. That normally takes one round trip and two syncs.
+const pledgeWait = 3 * time.Second
+
+// Write applies a batch, and returns once it may be acknowledged.
+func (n *Node) Write(ctx context.Context, ops []store.Op) (planner.Token, error) {
+	began := time.Now()
+	for {
+		changed := n.nextChange()
+		ack, err := n.member.Write(ops)
+		if errors.Is(err, witness.ErrPending) && wait(ctx, changed, pledgeWait-time.Since(began)) {
+			continue
+		}
+		if ack.Wait > 0 {
+			n.meters.deletesHeld.Inc()
+			if wait(ctx, nil, ack.Wait); ctx.Err() != nil {
+				return planner.Token{}, ctx.Err()
+			}
+		}
+		if err != nil {
+			n.meters.writesRefused.Inc()
+			return planner.Token{}, err
+		}
+		n.meters.written.Add(len(ops))
+		n.meters.writeSeconds.UpdateDuration(began)
+		return ack.Token, nil
+	}
+}
+
+// wait reports whether event came before the time ran out or ctx ended.
+func wait(ctx context.Context, event <-chan struct{}, d time.Duration) bool {
+	select {
+	case <-event:
+		return d > 0
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return false
+}
+
+func (n *Node) nextChange() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.changed
+}
+
+// announceChange lets waiting writes try again, and tells the operator of a new problem.
+func (n *Node) announceChange() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	close(n.changed)
+	n.changed = make(chan struct{})
+	if n.member == nil {
+		return
+	}
+	if problem := n.member.Witness.Status().Problem; problem != n.problem {
+		if n.problem = problem; problem == "" {
+			n.log.Info("answering and taking writes")
+		} else {
+			n.log.Warn(problem)
+		}
+	}
+}
