@@ -13,7 +13,7 @@ import (
 // recipes are the named blends.
 var recipes = map[string]string{
 	"standard": "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
-	"heavy":    "wide:75,sea:25",
+	"heavy":    "wide:95,sea:5",
 	"storm":    "coast:80,standard:20",
 }
 

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/url"
+	"runtime"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/kit/corpus"
+	"tidewater/internal/kit/load"
+	"tidewater/internal/kit/testbed"
+)
+
+type loadOptions struct {
+	common
+	load.Options
+	spec  corpus.Spec
+	host  string
+	quiet bool
+}
+
+func newLoadCommand() *cobra.Command {
+	var o loadOptions
+	cmd := &cobra.Command{
+		Use:     "load --dir D --records N",
+		Short:   "Load a generated corpus into a running cluster",
+		Example: "  tidebench load --dir net --records 1000000",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	o.register(cmd)
+	flags := cmd.Flags()
+	flags.Int64Var(&o.spec.Records, "records", 1_000_000, "records in the whole cluster")
+	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
+	flags.StringVar(&o.host, "host", "", "load only the nodes whose url names this host")
+	flags.IntVar(&o.Batch, "batch", 2000, "records a request")
+	flags.IntVar(&o.Connections, "connections", 2*runtime.GOMAXPROCS(0), "requests in flight")
+	flags.IntVar(&o.PerArchive, "per-archive", 3, "the most requests in flight to one node")
+	flags.BoolVar(&o.quiet, "quiet", false, "show no progress bar")
+	return cmd
+}
+
+type loadResult struct {
+	Records    int64   `json:"records"`
+	Nodes      int     `json:"nodes"`
+	Seconds    float64 `json:"seconds"`
+	CPUSeconds float64 `json:"node_cpu_seconds"` // of the nodes on this machine, until the last acknowledgement
+}
+
+func (r loadResult) String() string {
+	text := fmt.Sprintf("loaded %d records into %d nodes in %.1f s: %.0f a second", r.Records, r.Nodes, r.Seconds, float64(r.Records)/r.Seconds)
+	if r.CPUSeconds > 0 {
+		text += fmt.Sprintf(", %.0f for each CPU second of the nodes so far", float64(r.Records)/r.CPUSeconds)
+	}
+	return text
+}
+
+func (o *loadOptions) run(cmd *cobra.Command) error {
+	if min(o.Batch, o.Connections, o.PerArchive) < 1 {
+		return errors.New("--batch, --connections and --per-archive must be at least 1")
+	}
+	cluster, err := testbed.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	o.spec.Archives = len(cluster.Nodes)
+	c, err := corpus.New(o.spec)
+	if err != nil {
+		return err
+	}
+	var result loadResult
+	for number, node := range cluster.Nodes {
+		if address, err := url.Parse(node.URL); o.host == "" || err == nil && address.Hostname() == o.host {
+			o.Archives = append(o.Archives, number)
+			result.Nodes, result.Records = result.Nodes+1, result.Records+c.Members[number].Size
+		}
+	}
+	if result.Nodes == 0 {
+		return fmt.Errorf("no node's url names the host %s", o.host)
+	}
+	bar := progressbar.NewOptions64(result.Records, progressbar.OptionSetWriter(cmd.ErrOrStderr()), progressbar.OptionShowCount(),
+		progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(), progressbar.OptionSetVisibility(!o.quiet))
+	o.Progress = func(records int) { _ = bar.Add(records) } // a bar that cannot be drawn is no reason to stop
+	before, began := cluster.Processes(), time.Now()
+	if err := load.Run(cmd.Context(), cluster, c, o.Options); err != nil {
+		return err
+	}
+	result.Seconds, result.CPUSeconds = time.Since(began).Seconds(), cluster.Processes().CPUSince(before)
+	return o.print(cmd, result)
+}

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/kit/driver"
+	"tidewater/internal/kit/mix"
+	"tidewater/internal/kit/testbed"
+)
+
+type runOptions struct {
+	judging
+	plan                driver.Plan
+	rates               []float64
+	refine              int
+	keepGoing           bool
+	share               string
+	avoid               []string
+	deadline, maxFanout int
+}
+
+func newRunCommand() *cobra.Command {
+	var o runOptions
+	cmd := &cobra.Command{
+		Use:   "run --dir D --rate R[,R...]",
+		Short: "Send searches and writes to a loaded cluster, and check a sample of the answers",
+		Long: `Send searches and writes to a loaded cluster, and check a sample of the answers.
+
+An answer is good if it is complete and comes within --limit of the moment its search was due. A rate passes
+when 99% of the answers are good, 99% of the writes are acknowledged, and no checked answer is wrong.
+Rates are tried in order until one fails.
+
+Mixes: ` + strings.Join(mix.Names(), ", ") + `,
+or a blend such as standard:99,everything:1.`,
+		Example: "  tidebench run --dir net --rate 500,1000,2000,4000 --refine 2",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	o.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&o.plan.Mix, "mix", "standard", "the searches to send")
+	flags.Float64SliceVar(&o.rates, "rate", []float64{100}, "searches a second")
+	flags.IntVar(&o.refine, "refine", 0, "further runs that halve the gap between the highest passing rate and the failing one")
+	flags.BoolVar(&o.keepGoing, "keep-going", false, "try every rate, also after one fails")
+	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search, in batches of 1, 5, 10, 25 or 50")
+	flags.DurationVar(&o.plan.Warmup, "warmup", 5*time.Second, "untimed load before each rate")
+	flags.DurationVar(&o.plan.Duration, "duration", 20*time.Second, "timed load at each rate")
+	flags.IntVar(&o.plan.Sample, "sample", 2000, "about how many answers to check at each rate")
+	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
+	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
+	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
+	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that will be paused")
+	flags.StringVar(&o.share, "share", "0/1", "as driver K of N, send an Nth of one rate and save a log for `tidebench report`")
+	return cmd
+}
+
+// check completes the plan, and returns the further members of each search.
+func (o *runOptions) check(cmd *cobra.Command) (options string, err error) {
+	p := &o.plan
+	if _, err := fmt.Sscanf(o.share, "%d/%d", &p.Share, &p.Shares); err != nil || p.Share < 0 || p.Share >= p.Shares {
+		return "", fmt.Errorf("--share %s: give K/N, with K from 0 to N-1", o.share)
+	}
+	switch seeded := cmd.Flags().Changed("seed"); {
+	case len(o.rates) == 0 || !(slices.Min(o.rates) > 0 && slices.Max(o.rates) <= 1e6) || p.Duration <= 0 || p.Warmup < 0 || !(p.Writes >= 0):
+		return "", errors.New("--rate must be above 0 and at most a million, --duration above 0, and --warmup and --writes not below 0")
+	case p.Shares > 1 && (len(o.rates) > 1 || !seeded):
+		return "", errors.New("--share needs one --rate, and the same --seed for every driver")
+	case !seeded:
+		p.Seed = uint64(time.Now().Unix())
+	}
+	if o.standard.Partial {
+		options += `,"min_coverage":0`
+	}
+	if o.deadline > 0 {
+		options += fmt.Sprintf(`,"deadline_ms":%d`, o.deadline)
+	}
+	if o.maxFanout > 0 {
+		options += fmt.Sprintf(`,"max_fanout":%d`, o.maxFanout)
+	}
+	return options, nil
+}
+
+func (o *runOptions) run(cmd *cobra.Command) (err error) {
+	options, err := o.check(cmd)
+	if err != nil {
+		return err
+	}
+	cluster, err := testbed.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	d, err := driver.Open(cluster, options, o.avoid)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.Close()) }()
+	debug.SetGCPercent(400) // the driver's pauses would count against the cluster
+
+	if o.plan.Shares > 1 {
+		o.plan.Rate = o.rates[0]
+		log, err := d.Run(cmd.Context(), o.plan)
+		if err != nil {
+			return err
+		}
+		path := cluster.Path(fmt.Sprintf("log-%d-%d", o.plan.Seed, o.plan.Share))
+		cmd.Println("saving", path)
+		return log.Save(path)
+	}
+	return o.climb(cmd, func(rate float64) (bool, error) {
+		o.plan.Rate = rate
+		log, err := d.Run(cmd.Context(), o.plan)
+		if err != nil {
+			return false, err
+		}
+		o.plan.Seed++ // so that no cache has seen the next rate's searches
+		return o.judge(cmd, cluster, log)
+	})
+}
+
+// climb finds the highest passing rate.
+func (o *runOptions) climb(cmd *cobra.Command, passes func(rate float64) (bool, error)) error {
+	highest, failing := 0.0, math.Inf(1)
+	try := func(rate float64) error {
+		passed, err := passes(rate)
+		if passed {
+			highest = max(highest, rate)
+		} else {
+			failing = min(failing, rate)
+		}
+		return err
+	}
+	for _, rate := range o.rates {
+		if math.IsInf(failing, 1) || o.keepGoing {
+			if err := try(rate); err != nil {
+				return err
+			}
+		}
+	}
+	for step := 0; step < o.refine && !math.IsInf(failing, 1) && highest < failing; step++ {
+		if err := try(math.Ceil((highest + failing) / 2)); err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), "highest passing rate: %.0f\n", highest)
+	return err
+}

@@ -1,0 +1,239 @@
+package driver
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/kit/engine"
+	"tidewater/internal/kit/oracle"
+	"tidewater/internal/kit/testbed"
+)
+
+// Standard is what a run is held to.
+type Standard struct {
+	Limit      time.Duration // a later answer is not good
+	Partial    bool          // a partial answer is good too, as in runs with faults
+	ClockSlack time.Duration // how far apart the clocks of drivers and nodes may be
+}
+
+// passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
+const passShare = 0.99
+
+// Report is the result of one run. Shares are of 1.
+type Report struct {
+	Mix      string  `json:"mix"`
+	Seed     uint64  `json:"seed"`
+	Nodes    int     `json:"nodes"`
+	Records  int64   `json:"records"`
+	Rate     float64 `json:"rate"`
+	Duration float64 `json:"seconds"`
+	Passed   bool    `json:"passed"`
+	// Goodput is good answers a second, less the share that the sample shows to be wrong.
+	Goodput  float64             `json:"goodput"`
+	All      Searches            `json:"all"`
+	Kinds    map[string]Searches `json:"kinds"`
+	Timeline []Second            `json:"timeline"`
+	Upserts  Writes              `json:"upserts"`
+	Deletes  Writes              `json:"deletes"`
+	Troubles map[string]int      `json:"troubles"`
+	Wrong    []Wrong             `json:"wrong"`
+
+	Processes   int     `json:"processes"` // nodes on the drivers' machines, which the next three describe
+	NodeCores   float64 `json:"node_cores"`
+	MeanAnonMiB float64 `json:"mean_anon_mib"`
+	MaxAnonMiB  float64 `json:"max_anon_mib"`
+	DriverCores float64 `json:"driver_cores"`
+	SendDelay   Spread  `json:"send_delay"` // the part of the latency that is the driver's
+}
+
+// Searches describes the searches of one kind, or of all.
+type Searches struct {
+	Sent     int     `json:"sent"`
+	Good     float64 `json:"good"`
+	Complete float64 `json:"complete"`
+	Partial  float64 `json:"partial"`
+	Refused  float64 `json:"refused"`
+	Failed   float64 `json:"failed"`
+	Latency  Spread  `json:"latency"`
+	Eligible float64 `json:"mean_eligible"`
+	Asked    float64 `json:"mean_asked"`
+
+	// The rest is of the sample alone.
+	Checked   int     `json:"checked"`
+	Wrong     int     `json:"wrong"`
+	WithMatch float64 `json:"with_match"`
+	Holders   float64 `json:"mean_holders"`
+	// AskedPerHolder is a ratio of sums, over the answers that were not refused.
+	AskedPerHolder float64 `json:"asked_per_holder"`
+}
+
+// Second describes the searches that were due in one second.
+type Second struct {
+	Good    int    `json:"good"`
+	Latency Spread `json:"latency"`
+}
+
+// Writes describes write requests.
+type Writes struct {
+	Sent    int     `json:"sent"`
+	Records int     `json:"records"`
+	Acked   float64 `json:"acknowledged"`
+	Latency Spread  `json:"latency"`
+}
+
+// Wrong is a wrong answer.
+type Wrong struct {
+	Why   string `json:"why"`
+	Query string `json:"query"`
+	Reply string `json:"reply"`
+}
+
+// Spread sums up durations, in milliseconds.
+type Spread struct {
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+	Max float64 `json:"max_ms"`
+}
+
+func spread(durations []time.Duration) Spread {
+	if len(durations) == 0 {
+		return Spread{}
+	}
+	slices.Sort(durations)
+	at := func(quantile float64) float64 {
+		return float64(durations[int(math.Ceil(quantile*float64(len(durations))))-1].Microseconds()) / 1000
+	}
+	return Spread{at(0.5), at(0.99), at(1)}
+}
+
+func ratio(part, whole int) float64 { return float64(part) / float64(max(1, whole)) }
+
+// A judged sample.
+type judged struct {
+	oracle.Verdict
+	coverage oracle.Coverage
+}
+
+// Assess checks the log's sample with the oracle, and sums the run up. The cluster's folder must hold the
+// ledger of every driver that ever wrote to it.
+func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, error) {
+	seconds := log.Plan.Duration.Seconds()
+	r := &Report{
+		Mix: log.Plan.Mix, Seed: log.Plan.Seed, Nodes: len(cluster.Nodes), Rate: log.Plan.Rate, Duration: seconds,
+		Kinds: map[string]Searches{}, Troubles: log.Troubles, Upserts: sumWrites(log.Writes, false), Deletes: sumWrites(log.Writes, true),
+		Processes: len(log.AnonMiB), NodeCores: log.NodeCPU / seconds, DriverCores: log.DriverCPU / seconds,
+	}
+	sample, err := r.judge(cluster, log.Samples, standard.ClockSlack)
+	if err != nil {
+		return nil, err
+	}
+	for kind, outcomes := range log.Searches {
+		r.Kinds[kind] = standard.sum(outcomes, sample[kind])
+	}
+	all := slices.Concat(slices.Collect(maps.Values(log.Searches))...)
+	r.All = standard.sum(all, slices.Concat(slices.Collect(maps.Values(sample))...))
+	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong, r.All.Checked))
+	acked := r.Upserts.Acked*float64(r.Upserts.Sent) + r.Deletes.Acked*float64(r.Deletes.Sent)
+	r.Passed = r.All.Good >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(log.Writes))
+
+	bySecond, delays := make([][]Outcome, int(math.Ceil(seconds))), make([]time.Duration, len(all))
+	for i, o := range all {
+		bySecond[o.Second], delays[i] = append(bySecond[o.Second], o), o.Delay
+	}
+	for _, outcomes := range bySecond {
+		s := standard.sum(outcomes, nil)
+		r.Timeline = append(r.Timeline, Second{int(math.Round(s.Good * float64(s.Sent))), s.Latency})
+	}
+	r.SendDelay = spread(delays)
+	for _, mib := range log.AnonMiB {
+		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
+	}
+	return r, nil
+}
+
+// judge returns the verdicts by kind of query, and lists the first wrong answers in r.
+func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (map[string][]judged, error) {
+	const listed = 20
+	c, err := cluster.Corpus()
+	if err != nil {
+		return nil, err
+	}
+	if r.Records = c.Records; len(samples) == 0 {
+		return map[string][]judged{}, nil
+	}
+	api, err := engine.For(cluster, c, "")
+	if err != nil {
+		return nil, err
+	}
+	changes, err := cluster.Changes()
+	if err != nil {
+		return nil, err
+	}
+	searches, unreadable := make([]oracle.Search, len(samples)), make([]error, len(samples))
+	for i, s := range samples {
+		searches[i] = oracle.Search{Query: s.Query, Began: s.Began - (api.Lag() + 2*slack).Microseconds(), Ended: s.Ended + slack.Microseconds()}
+		searches[i].Answer, unreadable[i] = api.Read(s.Reply, searches[i].Began+slack.Microseconds())
+		searches[i].AsOf -= slack.Microseconds()
+	}
+	byKind := map[string][]judged{}
+	for i, verdict := range oracle.New(c, cluster.Archives(), changes).Judge(searches) {
+		if unreadable[i] != nil {
+			verdict.Wrong = fmt.Errorf("the reply cannot be read: %w", unreadable[i])
+		}
+		q := samples[i].Query
+		byKind[q.Kind] = append(byKind[q.Kind], judged{verdict, searches[i].Coverage})
+		if verdict.Wrong != nil && len(r.Wrong) < listed {
+			r.Wrong = append(r.Wrong, Wrong{verdict.Wrong.Error(), string(api.Search(nil, q).Body), string(samples[i].Reply)})
+		}
+	}
+	return byKind, nil
+}
+
+func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
+	var statuses [refused + 1]int
+	var good, eligible, asked int
+	n, latencies := len(outcomes), make([]time.Duration, len(outcomes))
+	for i, o := range outcomes {
+		statuses[o.Status]++
+		latencies[i], eligible, asked = o.Latency, eligible+int(o.Eligible), asked+int(o.Asked)
+		if o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial) {
+			good++
+		}
+	}
+	sum := Searches{
+		Sent: n, Good: ratio(good, n), Latency: spread(latencies), Checked: len(sample),
+		Complete: ratio(statuses[complete], n), Partial: ratio(statuses[partial], n),
+		Refused: ratio(statuses[refused], n), Failed: ratio(statuses[failed], n),
+		Eligible: ratio(eligible, n-statuses[failed]), Asked: ratio(asked, n-statuses[failed]),
+	}
+	var answers, withMatch, holders, sampleAsked int
+	for _, j := range sample {
+		if j.Wrong != nil {
+			sum.Wrong++
+		}
+		if j.coverage.Status != oracle.Refused {
+			answers, withMatch, holders, sampleAsked = answers+1, withMatch+min(1, j.Holders), holders+j.Holders, sampleAsked+j.coverage.Asked
+		}
+	}
+	sum.WithMatch, sum.Holders, sum.AskedPerHolder = ratio(withMatch, answers), ratio(holders, answers), ratio(sampleAsked, holders)
+	return sum
+}
+
+func sumWrites(outcomes []WriteOutcome, deletes bool) Writes {
+	var sum Writes
+	var latencies []time.Duration
+	for _, o := range outcomes {
+		if o.Delete != deletes {
+			continue
+		}
+		sum.Sent, sum.Records = sum.Sent+1, sum.Records+o.Records
+		if o.Acked {
+			latencies = append(latencies, o.Latency)
+		}
+	}
+	sum.Acked, sum.Latency = ratio(len(latencies), sum.Sent), spread(latencies)
+	return sum
+}

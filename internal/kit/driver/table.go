@@ -1,0 +1,62 @@
+package driver
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+func (s Spread) String() string {
+	return fmt.Sprintf("p50 %.1f, p99 %.1f, max %.0f ms", s.P50, s.P99, s.Max)
+}
+
+// String returns the report as a table for people.
+func (r *Report) String() string {
+	var text strings.Builder
+	verdict := "FAILED"
+	if r.Passed {
+		verdict = "passed"
+	}
+	fmt.Fprintf(&text, "%s mix at %.0f a second for %.0f s, %d nodes, %d records, seed %d: goodput %.0f, %s\n",
+		r.Mix, r.Rate, r.Duration, r.Nodes, r.Records, r.Seed, r.Goodput, verdict)
+
+	rows := "kind\tsent\tgood%\tcomplete%\tpartial%\trefused%\tfailed%\tp50 ms\tp99 ms\tmax ms\teligible\tasked\t" +
+		"checked\twrong\tmatch%\tholders\tasked/holder\t\n"
+	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
+		rows += r.Kinds[kind].row(kind)
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = fmt.Fprint(table, rows, r.All.row("all")) // a Builder takes everything
+	_ = table.Flush()
+
+	text.WriteString(r.Upserts.line("upserts") + r.Deletes.line("deletes"))
+	if r.Processes > 0 {
+		fmt.Fprintf(&text, "%d node processes: %.2f cores, %.0f µs of CPU a search with its writes; anonymous memory mean %.0f, max %.0f MiB\n",
+			r.Processes, r.NodeCores, r.NodeCores*r.Duration*1e6/float64(max(1, r.All.Sent)), r.MeanAnonMiB, r.MaxAnonMiB)
+	}
+	fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
+	troubles := slices.SortedFunc(maps.Keys(r.Troubles), func(a, b string) int { return cmp.Compare(r.Troubles[b], r.Troubles[a]) })
+	for _, trouble := range troubles[:min(len(troubles), 8)] {
+		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)
+	}
+	for _, wrong := range r.Wrong[:min(len(r.Wrong), 5)] {
+		fmt.Fprintf(&text, "WRONG: %.600s\n  for %.300s\n", wrong.Why, wrong.Query)
+	}
+	return text.String()
+}
+
+func (s Searches) row(kind string) string {
+	return fmt.Sprintf("%s\t%d\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%.1f\t%.1f\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.1f\t%.2f\t\n",
+		kind, s.Sent, 100*s.Good, 100*s.Complete, 100*s.Partial, 100*s.Refused, 100*s.Failed, s.Latency.P50, s.Latency.P99, s.Latency.Max,
+		s.Eligible, s.Asked, s.Checked, s.Wrong, 100*s.WithMatch, s.Holders, s.AskedPerHolder)
+}
+
+func (w Writes) line(name string) string {
+	if w.Sent == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s: %d records in %d requests, %.2f%% acknowledged, %v\n", name, w.Records, w.Sent, 100*w.Acked, w.Latency)
+}
