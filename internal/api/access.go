@@ -1,0 +1,88 @@
+package api
+
+import (
+	"crypto/subtle"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// forReaders lets in anyone on a public node, the holders of a token where
+// there are reader tokens, and otherwise only programs on this machine.
+func (s *server) forReaders(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		switch {
+		case s.cfg.Public:
+		case len(s.cfg.ReaderTokens) > 0:
+			given := bearer(r)
+			if _, password, ok := r.BasicAuth(); ok { // what browsers and GIS programs can send
+				given = password
+			}
+			matches := func(token string) bool { return sameToken(given, token) }
+			if !matches(s.cfg.WriteToken) && !slices.ContainsFunc(s.cfg.ReaderTokens, matches) {
+				w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
+				return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
+			}
+		case !namesLoopback(r.Host):
+			// A web page could reach the port through a name of its own that resolves here.
+			return problemf(http.StatusForbidden, "this node is private: reach it as localhost, or give it reader tokens")
+		}
+		return next(w, r)
+	}
+}
+
+// forWriter lets in the holder of the write token, for this node's own archive.
+func (s *server) forWriter(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !sameToken(bearer(r), s.cfg.WriteToken) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return problemf(http.StatusUnauthorized, "a write needs this node's write token, as Authorization: Bearer TOKEN")
+		}
+		if archive := r.PathValue("archive"); archive != s.cfg.Archive {
+			return problemf(http.StatusForbidden, "this node holds %s; writes to %.80q go to that archive's own node", s.cfg.Archive, archive)
+		}
+		release, err := s.admitUpload(w, r)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return next(w, r)
+	}
+}
+
+func bearer(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+func sameToken(given, token string) bool {
+	return token != "" && subtle.ConstantTimeCompare([]byte(given), []byte(token)) == 1
+}
+
+func namesLoopback(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	return strings.EqualFold(name, "localhost") || net.ParseIP(name).IsLoopback()
+}
+
+// allowOrigin lets pages from anywhere use a public node.
+func (s *server) allowOrigin(h http.Header, r *http.Request) {
+	if !s.cfg.Public {
+		return
+	}
+	h.Set("Access-Control-Allow-Origin", "*")
+	switch r.Method {
+	case http.MethodGet:
+	case http.MethodOptions:
+		h.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		h.Set("Access-Control-Max-Age", "3600")
+	default:
+		if r.Header.Get("Origin") != "" {
+			h.Set("Access-Control-Expose-Headers", writeHeader+", Location")
+		}
+	}
+}

@@ -1,0 +1,124 @@
+// Package api serves a node's STAC API over HTTP.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/VictoriaMetrics/metrics"
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/config"
+	"tidewater/internal/node"
+	"tidewater/internal/planner"
+	"tidewater/internal/roster"
+	"tidewater/internal/store"
+)
+
+// Node is what the API needs of a running node.
+type Node interface {
+	Search(context.Context, planner.Request) planner.Result
+	Write(context.Context, []store.Op) (planner.Token, error)
+	Ready() error
+	Members() []node.Member
+	Chain() *roster.Chain
+	SubmitRoster(entry []byte) error
+	Metrics() *metrics.Set
+}
+
+// everyArchive is the reserved name of the collection that spans the alliance.
+const everyArchive = "all"
+
+type server struct {
+	cfg  *config.Config
+	node Node
+	log  *slog.Logger
+	// uploads bounds the bytes of writes that are in memory at once.
+	uploads *semaphore.Weighted
+	// patching is held exclusively from a PATCH's read to its write, and shared
+	// by the writes that it would otherwise undo.
+	patching sync.RWMutex
+}
+
+// A handler that returns an error has written nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+type methods map[string]handler
+
+// Handler returns the whole API of a node.
+func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
+	s := &server{cfg: cfg, node: n, log: log, uploads: semaphore.NewWeighted(uploadBudget)}
+	mux := http.NewServeMux()
+	for path, m := range s.routes() {
+		mux.Handle(path, s.dispatch(m))
+	}
+	return mux
+}
+
+func (s *server) routes() map[string]methods {
+	read, write := s.forReaders, s.forWriter
+	return map[string]methods{
+		"/{$}":                         {"GET": read(s.landing)},
+		"/api":                         {"GET": read(s.openAPI)},
+		"/conformance":                 {"GET": read(s.conformance)},
+		"/search":                      {"GET": read(s.search), "POST": read(s.search)},
+		"/collections":                 {"GET": read(s.collections)},
+		"/collections/{archive}":       {"GET": read(s.collection)},
+		"/collections/{archive}/bulk":  {"POST": write(s.bulk)},
+		"/collections/{archive}/items": {"GET": read(s.search), "POST": write(s.create)},
+		"/collections/{archive}/items/{id...}": {
+			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
+		},
+		"/places":  {"GET": read(s.places)},
+		"/network": {"GET": read(s.network)},
+		"/metrics": {"GET": read(s.metrics)},
+		"/roster":  {"GET": read(s.roster), "POST": s.extendRoster},
+		"/readyz":  {"GET": s.ready},
+		"/":        nil,
+	}
+}
+
+func (s *server) dispatch(m methods) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s.allowOrigin(w.Header(), r)
+		method := r.Method
+		if method == http.MethodHead {
+			method = http.MethodGet
+		}
+		var err error
+		switch h := m[method]; {
+		case strings.ContainsFunc(r.Host, needsEscape): // links repeat it as it is
+			err = badRequest("the host name is not valid")
+		case h != nil:
+			err = h(w, r)
+		case m == nil:
+			err = problemf(http.StatusNotFound, "there is nothing at %.200q; the links at / show what there is", r.URL.Path)
+		default:
+			allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+			w.Header().Set("Allow", allowed)
+			if method == http.MethodOptions {
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
+			err = problemf(http.StatusMethodNotAllowed, "this path takes %s", allowed)
+		}
+		if err != nil {
+			s.fail(w, r, err)
+		}
+	}
+}
+
+func needsEscape(c rune) bool { return c <= ' ' || c > '~' || c == '"' || c == '\\' }
+
+// baseURL is the address by which the client reached this node.
+func baseURL(r *http.Request) string {
+	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
+		return "https://" + r.Host
+	}
+	return "http://" + r.Host
+}

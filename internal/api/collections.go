@@ -1,0 +1,130 @@
+package api
+
+import (
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/node"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+const collectionsPerPage = 100
+
+func collectionURL(base, archive string) string {
+	return base + "/collections/" + url.PathEscape(archive)
+}
+
+func (s *server) isCollection(name string) bool {
+	_, ok := s.node.Chain().Current().ByArchive(name)
+	return ok || name == everyArchive
+}
+
+func noCollection(name string) error {
+	return problemf(http.StatusNotFound, "no archive is named %.80q; /collections lists them", name)
+}
+
+// catalog lists the collection of every archive, then the members by name.
+func (s *server) catalog() []node.Member {
+	members := s.node.Members()
+	slices.SortFunc(members, func(a, b node.Member) int { return strings.Compare(a.Archive, b.Archive) })
+	all := node.Member{Archive: everyArchive, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
+	for _, m := range members {
+		if m.Records > 0 {
+			all.Records, all.Box, all.Span = all.Records+m.Records, all.Box.Union(m.Box), all.Span.Union(m.Span)
+		}
+	}
+	return slices.Insert(members, 0, all)
+}
+
+func named(name string) func(node.Member) bool {
+	return func(m node.Member) bool { return m.Archive == name }
+}
+
+func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
+	catalog, name := s.catalog(), r.PathValue("archive")
+	i := slices.IndexFunc(catalog, named(name))
+	if i < 0 {
+		return noCollection(name)
+	}
+	return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
+}
+
+// collections pages by the last name given, so a change of members skips nobody else.
+func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
+	p, err := urlParams(r.URL)
+	if err != nil {
+		return err
+	}
+	limit, err := p.integer("limit", collectionsPerPage, 1)
+	if err != nil {
+		return err
+	}
+	rest, base := s.catalog(), baseURL(r)
+	if last := p.first(cursorParam); last == everyArchive {
+		rest = rest[1:]
+	} else if last != "" {
+		rest = slices.DeleteFunc(rest[1:], func(m node.Member) bool { return m.Archive <= last })
+	}
+	page := make([]map[string]any, min(limit, query.MaxLimit, len(rest)))
+	for i := range page {
+		page[i] = describe(rest[i], base)
+	}
+	links := []link{
+		{Rel: "self", Type: jsonType, Href: base + r.URL.RequestURI()},
+		{Rel: "root", Type: jsonType, Href: base + "/"},
+	}
+	if len(page) < len(rest) {
+		links = append(links, link{Rel: "next", Type: jsonType, Href: withCursor(r, rest[len(page)-1].Archive)})
+	}
+	return sendJSON(w, http.StatusOK, map[string]any{"collections": page, "numberReturned": len(page), "links": links})
+}
+
+// extentOf returns what a member's manifest says of where and when its records lie.
+func extentOf(m node.Member) (bbox []float64, interval []string) {
+	if m.Records == 0 {
+		return nil, nil
+	}
+	if b := m.Box; !b.Empty() {
+		bbox = []float64{b.West, b.South, b.East, b.North}
+	}
+	return bbox, []string{max(m.Span.Start, record.MinTime).String(), min(m.Span.End, record.MaxTime).String()}
+}
+
+func describe(m node.Member, base string) map[string]any {
+	bbox, known := extentOf(m)
+	if bbox == nil {
+		bbox = []float64{geo.World.West, geo.World.South, geo.World.East, geo.World.North}
+	}
+	interval := make([]*string, 2) // open at both ends, unless known
+	for i := range known {
+		interval[i] = &known[i]
+	}
+	title, description := m.Archive, "The records of the archive "+m.Archive+"."
+	if m.Archive == everyArchive {
+		title, description = "All archives", "The records of every archive. Each names its own archive as its collection."
+	}
+	self := collectionURL(base, m.Archive)
+	return map[string]any{
+		"type":         "Collection",
+		"stac_version": record.STACVersion,
+		"id":           m.Archive,
+		"title":        title,
+		"description":  description,
+		"license":      "other",
+		"itemType":     "feature",
+		"extent": map[string]any{
+			"spatial":  map[string]any{"bbox": []any{bbox}},
+			"temporal": map[string]any{"interval": []any{interval}},
+		},
+		"links": []link{
+			{Rel: "self", Type: jsonType, Href: self},
+			{Rel: "root", Type: jsonType, Href: base + "/"},
+			{Rel: "parent", Type: jsonType, Href: base + "/"},
+			{Rel: "items", Type: geoJSONType, Href: self + "/items"},
+		},
+	}
+}

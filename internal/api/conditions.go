@@ -1,0 +1,136 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// query reads the conditions of a search.
+func (p params) query() (q *query.Query, err error) {
+	q = new(query.Query)
+	if q.Text, err = query.ParseAny(p["q"]); err != nil {
+		return nil, badRequest("q: %v", err)
+	}
+	if q.Span, err = parseInterval(p.first("datetime")); err != nil {
+		return nil, badRequest("datetime: %v", err)
+	}
+	if q.Intersects, err = parseRegion(p.first("intersects")); err != nil {
+		return nil, badRequest("intersects: %v", err)
+	}
+	if q.Within, err = parseRegion(p.first("within")); err != nil {
+		return nil, badRequest("within: %v", err)
+	}
+	if bbox := p["bbox"]; bbox != nil {
+		if q.Intersects != nil {
+			return nil, badRequest("give either bbox or intersects, not both")
+		}
+		if q.Intersects, err = parseBox(bbox); err != nil {
+			return nil, badRequest("bbox: %v", err)
+		}
+	}
+	for name, values := range p {
+		if len(values) > query.MaxList {
+			return nil, badRequest("%s: more than %d entries", name, query.MaxList)
+		}
+	}
+	q.Instruments = terms(p["instruments"], record.InstrumentTerm)
+	q.Keywords = terms(p["keywords"], record.KeywordTerm)
+	q.IDs = distinct(p["ids"])
+	if !slices.Contains(p["collections"], everyArchive) {
+		q.Collections = distinct(p["collections"])
+	}
+	if size := listSize(q.Instruments) + listSize(q.Keywords) + listSize(q.IDs); size > maxListsSize {
+		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
+	}
+	return q, nil
+}
+
+// maxListsSize keeps the ask that goes to every eligible node in proportion.
+const maxListsSize = 1 << 20
+
+func listSize(list []string) (size int) {
+	for _, s := range list {
+		size += len(s)
+	}
+	return size
+}
+
+func distinct(list []string) []string {
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+func terms(tags []string, term func(string) string) (list []string) {
+	for _, tag := range tags {
+		list = append(list, term(tag))
+	}
+	return distinct(list)
+}
+
+func parseInterval(text string) (record.Span, error) {
+	from, to, isInterval := strings.Cut(text, "/")
+	if !isInterval {
+		if from == ".." {
+			return record.Span{}, errors.New(`".." stands for one end of start/end`)
+		}
+		to = from
+	}
+	start, errStart := parseEnd(from, record.MinTime)
+	end, errEnd := parseEnd(to, record.MaxTime)
+	err := cmp.Or(errStart, errEnd)
+	if err == nil && start > end {
+		err = errors.New("the start is after the end")
+	}
+	return record.Span{Start: start, End: end}, err
+}
+
+func parseEnd(text string, open record.Time) (record.Time, error) {
+	if text == "" || text == ".." {
+		return open, nil
+	}
+	if sign := len(text) - len("+01:00"); sign > 0 && text[sign] == ' ' { // a + that was not escaped in a URL
+		text = text[:sign] + "+" + text[sign+1:]
+	}
+	return record.ParseTime(text)
+}
+
+// parseRegion takes valid JSON, or nothing.
+func parseRegion(geoJSON string) (*geo.Region, error) {
+	if geoJSON == "" {
+		return nil, nil
+	}
+	shape, err := geo.FromJSON(gjson.Parse(geoJSON))
+	if err != nil {
+		return nil, err
+	}
+	return geo.NewRegion(shape)
+}
+
+func parseBox(values []string) (*geo.Region, error) {
+	n := len(values)
+	if n != 4 && n != 6 {
+		return nil, errors.New("must be 4 or 6 numbers: west, south, east, north")
+	}
+	var v [6]float64
+	for i, value := range values {
+		var err error
+		if v[i], err = strconv.ParseFloat(strings.TrimSpace(value), 64); err != nil {
+			return nil, fmt.Errorf("%.40q is not a number", value)
+		}
+	}
+	shape, err := geo.BoxShape(v[0], v[1], v[n/2], v[n/2+1])
+	if err != nil {
+		return nil, err
+	}
+	return geo.NewRegion(shape)
+}

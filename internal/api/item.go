@@ -1,0 +1,56 @@
+package api
+
+import (
+	"context"
+	"net/http"
+
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+func (s *server) item(w http.ResponseWriter, r *http.Request) error {
+	p, err := urlParams(r.URL)
+	if err != nil {
+		return err
+	}
+	req, err := p.options()
+	if err != nil {
+		return err
+	}
+	hit, err := s.find(r.Context(), req, r.PathValue("archive"), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	send(w, http.StatusOK, geoJSONType, record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r)))
+	return nil
+}
+
+// find reads one record from its owner. A manifest may lag a write, so it is no
+// proof of absence: a token for no write at all makes the planner ask anyway.
+func (s *server) find(ctx context.Context, req planner.Request, archive, id string) (planner.Hit, error) {
+	req.Query = &query.Query{Span: record.AllTime, IDs: []string{id}}
+	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
+	if archive == everyArchive {
+		for _, m := range s.node.Chain().Current().Members {
+			req.After = append(req.After, planner.Token{Archive: m.Archive})
+		}
+	} else if req.Query.Collections = []string{archive}; s.isCollection(archive) {
+		req.After = append(req.After, planner.Token{Archive: archive})
+	}
+	switch result := s.node.Search(ctx, req); {
+	case len(result.Hits) > 0:
+		return result.Hits[0], nil
+	case result.Coverage.Status == planner.Complete:
+		return planner.Hit{}, noRecord(archive, id)
+	case len(result.Coverage.Missing) > 0:
+		m := result.Coverage.Missing[0]
+		return planner.Hit{}, problemf(http.StatusServiceUnavailable, "%s did not answer (%s); try again", m.Archive, m.Reason)
+	default:
+		return planner.Hit{}, problemf(http.StatusServiceUnavailable, "%s", result.Refusal)
+	}
+}
+
+func noRecord(archive, id string) error {
+	return problemf(http.StatusNotFound, "%.80s has no record %.200q", archive, id)
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	_ "embed" // for the OpenAPI document
+	"net/http"
+
+	"tidewater/internal/record"
+)
+
+var conformsTo = []string{
+	"https://api.stacspec.org/v1.0.0/core",
+	"https://api.stacspec.org/v1.0.0/collections",
+	"https://api.stacspec.org/v1.0.0/item-search",
+	"https://api.stacspec.org/v1.0.0/item-search#fields",
+	"https://api.stacspec.org/v1.0.0/item-search#sort",
+	"https://api.stacspec.org/v1.0.0-rc.1/item-search#free-text",
+	"https://api.stacspec.org/v1.0.0/ogcapi-features",
+	"https://api.stacspec.org/v1.0.0/ogcapi-features#fields",
+	"https://api.stacspec.org/v1.0.0/ogcapi-features#sort",
+	"https://api.stacspec.org/v1.0.0-rc.1/ogcapi-features#free-text",
+	"https://api.stacspec.org/v1.0.0/ogcapi-features/extensions/transaction",
+	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/core",
+	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/geojson",
+	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/oas30",
+}
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+// The documents that describe the API read no parameters, since clients send
+// those of their searches with every request.
+
+func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
+	base := baseURL(r)
+	return sendJSON(w, http.StatusOK, map[string]any{
+		"type":         "Catalog",
+		"stac_version": record.STACVersion,
+		"id":           "tidewater-" + s.cfg.Archive,
+		"title":        "Tidewater at " + s.cfg.Archive,
+		"description":  "Searches every archive of the alliance. Each reply says in its coverage member which archives answered.",
+		"conformsTo":   conformsTo,
+		"links": []link{
+			{Rel: "self", Type: jsonType, Href: base + "/"},
+			{Rel: "root", Type: jsonType, Href: base + "/"},
+			{Rel: "conformance", Type: jsonType, Href: base + "/conformance"},
+			{Rel: "service-desc", Type: openAPIType, Href: base + "/api"},
+			{Rel: "data", Type: jsonType, Href: base + "/collections"},
+			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodGet},
+			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodPost},
+		},
+	})
+}
+
+func (s *server) conformance(w http.ResponseWriter, _ *http.Request) error {
+	return sendJSON(w, http.StatusOK, map[string]any{"conformsTo": conformsTo})
+}
+
+func (s *server) openAPI(w http.ResponseWriter, _ *http.Request) error {
+	send(w, http.StatusOK, openAPIType, openAPIDocument)
+	return nil
+}

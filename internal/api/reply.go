@@ -1,0 +1,106 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+const (
+	jsonType    = "application/json"
+	geoJSONType = "application/geo+json"
+	openAPIType = "application/vnd.oai.openapi+json;version=3.0"
+)
+
+// problem is an error that is the client's to read.
+type problem struct {
+	status      int
+	Code        string `json:"code"`
+	Description string `json:"description"`
+}
+
+func (p *problem) Error() string { return p.Description }
+
+func problemf(status int, format string, args ...any) error {
+	return &problem{status, strings.ReplaceAll(http.StatusText(status), " ", ""), fmt.Sprintf(format, args...)}
+}
+
+func badRequest(format string, args ...any) error {
+	return problemf(http.StatusBadRequest, format, args...)
+}
+
+func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
+	p, ok := errors.AsType[*problem](err)
+	if !ok {
+		s.log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
+	}
+	body, _ := json.Marshal(p) // strings always encode
+	send(w, p.status, jsonType, body)
+}
+
+func send(w http.ResponseWriter, status int, contentType string, body []byte) {
+	w.Header()["Content-Type"] = []string{contentType}
+	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	w.WriteHeader(status)
+	_, _ = w.Write(body) // a client that has left cannot be told
+}
+
+func sendJSON(w http.ResponseWriter, status int, v any) error {
+	body, err := json.Marshal(v)
+	if err == nil {
+		send(w, status, jsonType, body)
+	}
+	return err
+}
+
+// readBody appends a request's body, without a byte order mark, to buffer.
+func readBody(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, limit int64) ([]byte, error) {
+	if r.ContentLength > limit {
+		return nil, tooLarge(limit)
+	}
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
+		return nil, unreadable(err)
+	}
+	return bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)), nil
+}
+
+const byteOrderMark = "\ufeff"
+
+func tooLarge(limit int64) error {
+	return problemf(http.StatusRequestEntityTooLarge, "the request is larger than %d MiB", limit>>20)
+}
+
+func unreadable(err error) error {
+	if over, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return tooLarge(over.Limit)
+	}
+	return badRequest("reading the request: %v", err)
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func takeBuffer() *bytes.Buffer {
+	b, _ := buffers.Get().(*bytes.Buffer)
+	return b
+}
+
+// returnBuffer keeps only buffers of everyday size.
+func returnBuffer(b *bytes.Buffer) {
+	if b.Cap() <= 256<<10 {
+		b.Reset()
+		buffers.Put(b)
+	}
+}
+
+type link struct {
+	Rel    string `json:"rel"`
+	Type   string `json:"type"`
+	Href   string `json:"href"`
+	Method string `json:"method,omitzero"`
+}

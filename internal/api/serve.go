@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"tidewater/internal/config"
+)
+
+const (
+	maxHeaderSize = 1 << 20          // room for a detailed outline in a URL
+	drainTime     = 11 * time.Second // outlasts the longest search
+)
+
+// Serve answers clients until ctx ends, then lets requests in progress finish.
+func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
+	listener, err := listen(cfg)
+	if err != nil {
+		return err
+	}
+	srv := &http.Server{
+		Handler:           Handler(cfg, n, log),
+		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       time.Minute, // writes extend both of these
+		WriteTimeout:      5 * time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    maxHeaderSize,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	defer srv.Close()
+	failed := make(chan error, 1)
+	go func() { failed <- srv.Serve(listener) }()
+	select {
+	case err := <-failed:
+		return fmt.Errorf("serving clients: %w", err)
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	defer cancel()
+	if err := srv.Shutdown(drain); err != nil {
+		log.Warn("cutting off requests that did not finish", "error", err)
+	}
+	<-failed
+	return nil
+}
+
+func listen(cfg *config.Config) (net.Listener, error) {
+	var secure *tls.Config
+	if cfg.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
+		if err != nil {
+			return nil, fmt.Errorf("loading tls_cert and tls_key: %w", err)
+		}
+		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	listener, err := net.Listen("tcp", cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("listening for clients: %w", err)
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	return listener, nil
+}

@@ -1,0 +1,105 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"tidewater/internal/roster"
+	"tidewater/internal/wire"
+)
+
+func (s *server) ready(w http.ResponseWriter, _ *http.Request) error {
+	if err := s.node.Ready(); err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return sendJSON(w, http.StatusOK, map[string]any{"ready": true, "archive": s.cfg.Archive})
+}
+
+// Network is the reply to GET /network.
+type Network struct {
+	Archive string   `json:"archive"` // of the node that replied
+	Members []Member `json:"members"`
+}
+
+// Member is one member as a node sees it. What only a manifest can tell is
+// left out until the node holds one.
+type Member struct {
+	Archive         string    `json:"archive"`
+	ManifestVersion uint64    `json:"manifest_version"`
+	Fresh           bool      `json:"fresh"`
+	Synced          bool      `json:"synced"`
+	Roster          uint64    `json:"roster"`
+	Records         int64     `json:"records"`
+	BBox            []float64 `json:"bbox,omitzero"`
+	Interval        []string  `json:"interval,omitzero"`
+	AgeMS           *int64    `json:"age_ms,omitzero"`
+	Pledge          string    `json:"pledge,omitzero"`
+	Link            string    `json:"link"`
+	RoundTripMS     float64   `json:"round_trip_ms,omitzero"`
+	LoadMS          float64   `json:"load_ms"`
+}
+
+func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
+	reply := Network{Archive: s.cfg.Archive}
+	for _, m := range s.node.Members() {
+		out := Member{
+			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Roster: m.Roster, Records: m.Records,
+			Link:        [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}[m.Link.State],
+			RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
+		}
+		if out.BBox, out.Interval = extentOf(m); m.Known {
+			out.AgeMS, out.Pledge = new(m.Age.Milliseconds()), m.Pledge.String()
+		}
+		reply.Members = append(reply.Members, out)
+	}
+	return sendJSON(w, http.StatusOK, reply)
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s *server) metrics(w http.ResponseWriter, _ *http.Request) error {
+	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+	s.node.Metrics().WritePrometheus(w)
+	metrics.WriteProcessMetrics(w)
+	return nil
+}
+
+func (s *server) places(w http.ResponseWriter, _ *http.Request) (err error) {
+	places := []byte(`{"type":"FeatureCollection","features":[]}`)
+	if s.cfg.Places != "" {
+		if places, err = os.ReadFile(s.cfg.Places); err != nil {
+			return err
+		}
+	}
+	send(w, http.StatusOK, geoJSONType, places)
+	return nil
+}
+
+func (s *server) roster(w http.ResponseWriter, _ *http.Request) error {
+	send(w, http.StatusOK, "application/x-pem-file", s.node.Chain().File())
+	return nil
+}
+
+const maxRosterEntrySize = 1 << 20
+
+// extendRoster needs no token: a steward's signature is the authority.
+func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
+	var entry bytes.Buffer
+	if _, err := readBody(w, r, &entry, maxRosterEntrySize); err != nil {
+		return err
+	}
+	switch err := s.node.SubmitRoster(entry.Bytes()); {
+	case errors.Is(err, roster.ErrForged):
+		return problemf(http.StatusForbidden, "%v", err)
+	case errors.Is(err, roster.ErrFork), errors.Is(err, roster.ErrGap):
+		return problemf(http.StatusConflict, "%v", err)
+	case err != nil:
+		return badRequest("%v", err)
+	}
+	return sendJSON(w, http.StatusOK, map[string]uint64{"roster": s.node.Chain().Current().Number})
+}

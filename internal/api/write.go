@@ -1,0 +1,203 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"time"
+
+	jsonpatch "github.com/evanphx/json-patch/v5"
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/planner"
+	"tidewater/internal/record"
+	"tidewater/internal/store"
+	"tidewater/internal/witness"
+)
+
+const (
+	writeHeader = "Tidewater-Write"
+	// maxUploadSize is the most that one write may carry. The budget has room
+	// for two such, since that is what an upload of unknown length counts as.
+	maxUploadSize = 256 << 20
+	uploadBudget  = 2*maxUploadSize + 16*record.MaxSize
+	uploadTime    = 15 * time.Minute
+)
+
+// admitUpload waits for room in memory, and gives a slow line time to deliver.
+func (s *server) admitUpload(w http.ResponseWriter, r *http.Request) (release func(), err error) {
+	size := r.ContentLength
+	switch encoding := r.Header.Get("Content-Encoding"); {
+	case encoding != "" && encoding != "identity":
+		return nil, problemf(http.StatusUnsupportedMediaType, "send the body without a Content-Encoding")
+	case size > maxUploadSize:
+		return nil, tooLarge(maxUploadSize)
+	case size < 0:
+		size = maxUploadSize
+	}
+	control, deadline := http.NewResponseController(w), time.Now().Add(uploadTime)
+	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline.Add(time.Minute))); err != nil {
+		return nil, err
+	}
+	if err := s.uploads.Acquire(r.Context(), size); err != nil {
+		return nil, notAcknowledged(err)
+	}
+	return func() { s.uploads.Release(size) }, nil
+}
+
+func notAcknowledged(err error) error {
+	return problemf(http.StatusServiceUnavailable, "not acknowledged, try again: %v", err)
+}
+
+// commit writes ops, and on success sets the header that acknowledges them.
+func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
+	token, err := s.node.Write(r.Context(), ops)
+	switch {
+	case errors.Is(err, store.ErrExists):
+		return problemf(http.StatusConflict, "%v; replace it with PUT or by bulk", err)
+	case errors.Is(err, store.ErrNotFound):
+		return noRecord(s.cfg.Archive, ops[0].ID)
+	case errors.Is(err, witness.ErrSealed):
+		return problemf(http.StatusForbidden, "%v", err)
+	case err != nil:
+		return notAcknowledged(err)
+	}
+	w.Header().Set(writeHeader, token.String())
+	return nil
+}
+
+// put is commit for writes that must not fall between a PATCH's read and write.
+func (s *server) put(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
+	s.patching.RLock()
+	defer s.patching.RUnlock()
+	return s.commit(w, r, ops...)
+}
+
+func (s *server) sendRecord(w http.ResponseWriter, r *http.Request, status int, rec *record.Record) {
+	send(w, status, geoJSONType, record.AppendItem(nil, rec.JSON, s.cfg.Archive, rec.ID, baseURL(r)))
+}
+
+func sendWritten(w http.ResponseWriter, status, records int) error {
+	return sendJSON(w, status, map[string]int{"written": records})
+}
+
+// create inserts one Feature, or all of a FeatureCollection.
+func (s *server) create(w http.ResponseWriter, r *http.Request) error {
+	body, err := readBody(w, r, new(bytes.Buffer), maxUploadSize)
+	if err != nil {
+		return err
+	}
+	if gjson.GetBytes(body, "type").Str == "FeatureCollection" {
+		return s.createAll(w, r, body)
+	}
+	rec, err := record.Parse(body)
+	if err != nil {
+		return badRequest("%v", err)
+	}
+	if err := s.put(w, r, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec}); err != nil {
+		return err
+	}
+	w.Header().Set("Location", collectionURL(baseURL(r), s.cfg.Archive)+"/items/"+record.EscapeID(rec.ID))
+	s.sendRecord(w, r, http.StatusCreated, rec)
+	return nil
+}
+
+func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) error {
+	collection, err := parseObject(body)
+	if err != nil {
+		return err
+	}
+	var ops []store.Op
+	for _, feature := range collection.Get("features").ForEach {
+		rec, err := record.Parse([]byte(feature.Raw))
+		if err != nil {
+			return badRequest("feature %d: %v; nothing was written", len(ops)+1, err)
+		}
+		ops = append(ops, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec})
+	}
+	if len(ops) == 0 {
+		return badRequest("the FeatureCollection has no features")
+	}
+	if err := s.put(w, r, ops...); err != nil {
+		return err
+	}
+	return sendWritten(w, http.StatusCreated, len(ops))
+}
+
+func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
+	body, err := readBody(w, r, new(bytes.Buffer), record.MaxSize)
+	if err != nil {
+		return err
+	}
+	op, err := replacement(body, r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	if err := s.put(w, r, op); err != nil {
+		return err
+	}
+	s.sendRecord(w, r, http.StatusOK, op.Record)
+	return nil
+}
+
+// replacement reads a record that has the given id, or none of its own.
+func replacement(body []byte, id string) (store.Op, error) {
+	if rest, ok := bytes.CutPrefix(bytes.TrimSpace(body), []byte("{")); ok && !gjson.GetBytes(body, "id").Exists() && bytes.Contains(rest, []byte(":")) {
+		body = append(append(appendString([]byte(`{"id":`), id), ','), rest...)
+	}
+	rec, err := record.Parse(body)
+	if err != nil {
+		return store.Op{}, badRequest("%v", err)
+	}
+	if rec.ID != id {
+		return store.Op{}, badRequest("the record's id %.200q is not the one in the path", rec.ID)
+	}
+	return store.Op{Kind: store.Replace, ID: id, Record: rec}, nil
+}
+
+// patch applies a JSON merge patch (RFC 7386).
+func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
+	patch, err := readBody(w, r, new(bytes.Buffer), record.MaxSize)
+	if err != nil {
+		return err
+	}
+	members, err := parseObject(patch)
+	if err != nil {
+		return err
+	}
+	if members.Get("geometry").Exists() && !members.Get("bbox").Exists() { // the old box would be wrong
+		patch = append([]byte(`{"bbox":null,`), members.Raw[1:]...)
+	}
+	rec, err := s.merge(w, r, patch)
+	if err == nil {
+		s.sendRecord(w, r, http.StatusOK, rec)
+	}
+	return err
+}
+
+func (s *server) merge(w http.ResponseWriter, r *http.Request, patch []byte) (*record.Record, error) {
+	s.patching.Lock()
+	defer s.patching.Unlock()
+	old, err := s.find(r.Context(), planner.Request{Deadline: ask.MaxDeadline, MaxFanout: -1}, s.cfg.Archive, r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	merged, err := jsonpatch.MergePatch(old.Body, patch)
+	if err != nil {
+		return nil, badRequest("the patch cannot be applied: %v", err)
+	}
+	op, err := replacement(merged, old.ID)
+	if err != nil {
+		return nil, err
+	}
+	return op.Record, s.commit(w, r, op)
+}
+
+func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
+	err := s.commit(w, r, store.Op{Kind: store.Delete, ID: r.PathValue("id")})
+	if err == nil {
+		w.WriteHeader(http.StatusNoContent)
+	}
+	return err
+}
