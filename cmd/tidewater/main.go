@@ -16,17 +16,21 @@ import (
 const (
 	exitFailure     = 1
 	exitUsage       = 2
+	exitPartial     = 3
 	exitInterrupted = 130
 )
 
 const rootHelp = `Tidewater searches many independent archives at once, and says how much of
 the alliance each answer covers. Try it with: tidewater demo
 
-Exit codes: 0 done, 1 failed, 2 wrong usage, 130 interrupted.`
+Exit codes: 0 done, 1 failed, 2 wrong usage, 3 partial answer, 130 interrupted.`
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "tidewater", Long: rootHelp, SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
+		newSearchCommand(),
+		newExplainCommand(),
+		newStatusCommand(),
 		newClusterCommand(),
 		newJanitorCommand(),
 	)
@@ -60,6 +64,8 @@ func exitCode(err error) int {
 	switch {
 	case errors.Is(err, context.Canceled):
 		return exitInterrupted
+	case errors.Is(err, errPartial):
+		return exitPartial
 	default:
 		return exitFailure
 	}

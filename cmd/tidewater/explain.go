@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+func newExplainCommand() *cobra.Command {
+	var o searchFlags
+	cmd := &cobra.Command{
+		Use:   "explain ARCHIVE [WORD...]",
+		Short: "Say why a search does or does not ask an archive",
+		Long: `Run a search, and say why it did or did not ask the named archive,
+and how many archives each kind of proof ruled out.`,
+		Example: `  tidewater explain a0007 erosion --place "Chesapeake Bay" --since 2022`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return runExplain(cmd.Context(), &o, args[0], args[1:], cmd.OutOrStdout())
+		},
+	}
+	o.add(cmd)
+	return cmd
+}
+
+func runExplain(ctx context.Context, o *searchFlags, archive string, words []string, out io.Writer) error {
+	search, err := o.build(ctx, words)
+	if err != nil {
+		return err
+	}
+	search.Explain, search.Why, search.Limit = true, []string{archive}, 1
+	page, err := o.node.Search(ctx, search)
+	if err != nil {
+		return err
+	}
+	c := &page.Coverage
+	fmt.Fprintf(out, "%s: %s.\n\n", archive, printable(c.Verdicts[archive]))
+	if r := c.RuledOut; r != nil {
+		fmt.Fprintf(out, "Ruled out: %d by area, %d by time, %d by tags, %d by words, %d by a pledge, %d as empty, %d as not named.\n",
+			r.Area, r.Time, r.Tags, r.Words, r.Pledge, r.Empty, r.Collections)
+	}
+	printCoverage(out, c)
+	return nil
+}

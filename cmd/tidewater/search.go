@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/client"
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+)
+
+var errPartial = errors.New("the answer is partial: records that match may be missing")
+
+type searchOptions struct {
+	searchFlags
+	limit int
+	json  bool
+}
+
+func newSearchCommand() *cobra.Command {
+	var o searchOptions
+	cmd := &cobra.Command{
+		Use:   "search [WORD...]",
+		Short: "Search every archive, and report which ones answered",
+		Long: `Search every archive, and report which ones answered.
+
+All the words must occur. Also understood: OR, NOT, (parentheses), "a phrase"
+and prefix*. Quote these from the shell.
+
+Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an error.`,
+		Example: `  tidewater search erosion --place "Chesapeake Bay" --since 2022
+  tidewater search '"oil sheen" NOT diesel' --bbox=-77,36,-75,39 --sort relevance`,
+		RunE: func(cmd *cobra.Command, words []string) error {
+			return runSearch(cmd.Context(), &o, words, cmd.OutOrStdout())
+		},
+	}
+	o.add(cmd)
+	f := cmd.Flags()
+	f.IntVar(&o.limit, "limit", 20, "show at most this many records")
+	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
+	f.BoolVar(&o.search.Count, "count", false, "count all the matches")
+	f.BoolVar(&o.json, "json", false, "print the node's replies, one line for each page of up to 1,000 records")
+	return cmd
+}
+
+func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Writer) error {
+	if o.limit < 1 {
+		return errors.New("--limit must be at least 1")
+	}
+	search, err := o.build(ctx, words)
+	if err != nil {
+		return err
+	}
+	var pages []*client.Page
+	for left := o.limit; left > 0 && (pages == nil || search.Cursor != ""); {
+		search.Limit = min(left, query.MaxLimit)
+		page, err := o.node.Search(ctx, search)
+		if err != nil {
+			return err
+		}
+		if o.json {
+			fmt.Fprintf(out, "%s\n", printableJSON(page.JSON))
+		}
+		pages, left = append(pages, page), left-len(page.Features)
+		search.Cursor, search.Count = page.Next, false
+	}
+	if !o.json {
+		printPages(out, pages)
+	}
+	return outcome(pages...)
+}
+
+// outcome is nil only if every page is complete.
+func outcome(pages ...*client.Page) (err error) {
+	for _, page := range pages {
+		if page.Coverage.Status == planner.Refused {
+			return fmt.Errorf("refused: %s", page.Refusal)
+		}
+		if page.Coverage.Status != planner.Complete {
+			err = errPartial
+		}
+	}
+	return err
+}

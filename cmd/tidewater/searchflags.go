@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/client"
+	"tidewater/internal/config"
+	"tidewater/internal/record"
+)
+
+// addNodeFlags says which node a command reads from.
+func addNodeFlags(cmd *cobra.Command, node *client.Client) {
+	cmd.Flags().StringVar(&node.URL, "url", "http://"+config.Defaults().Listen, "any node of the alliance")
+	cmd.Flags().StringVar(&node.Token, "token", "", "a reader token, if the node needs one")
+}
+
+// searchFlags describe a search, for the commands that run one.
+type searchFlags struct {
+	node   client.Client
+	search client.Search
+
+	place, places, area string
+	within              bool
+	since, until        string
+	deadline            time.Duration
+	maxFanout           int
+}
+
+func (o *searchFlags) add(cmd *cobra.Command) {
+	addNodeFlags(cmd, &o.node)
+	f := cmd.Flags()
+	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
+	f.StringVar(&o.places, "places", "", "look --place up in this GeoJSON `file` instead of the node's own")
+	f.StringVar(&o.area, "area", "", "the footprint touches the geometry in this GeoJSON `file`")
+	f.Float64SliceVar(&o.search.BBox, "bbox", nil, "the footprint touches this box: `west,south,east,north`")
+	f.BoolVar(&o.within, "within", false, "the whole footprint lies in the --place or --area")
+	f.StringVar(&o.since, "since", "", "from the start of this `time`: 2022, 2022-03, 2022-03-15 or RFC 3339")
+	f.StringVar(&o.until, "until", "", "to the end of this `time`")
+	f.StringSliceVar(&o.search.Instruments, "instrument", nil, "the record has any of these instruments")
+	f.StringSliceVar(&o.search.Keywords, "keyword", nil, "the record has any of these keywords")
+	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
+	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
+	f.StringSliceVar(&o.search.After, "after", nil, "see the writes of these Tidewater-Write `tokens`")
+	f.DurationVar(&o.deadline, "deadline", 0, "wait this long for archives to answer (default 750ms)")
+	f.IntVar(&o.maxFanout, "max-fanout", 0, "ask at most this many nodes")
+	f.Float64Var(&o.search.MinCoverage, "min-coverage", 0, "show nothing unless this share of the eligible archives answers")
+	cmd.MarkFlagsMutuallyExclusive("place", "area", "bbox")
+	_ = cmd.RegisterFlagCompletionFunc("place", o.completePlace) // fails only for a flag that does not exist
+}
+
+// build makes the search for these words.
+func (o *searchFlags) build(ctx context.Context, words []string) (s client.Search, err error) {
+	s = o.search
+	s.Q, s.DeadlineMS = client.PlainWords(strings.Join(words, " ")), o.deadline.Milliseconds()
+	if o.maxFanout != 0 {
+		s.MaxFanout = &o.maxFanout
+	}
+	if s.Datetime, err = o.interval(); err != nil {
+		return s, err
+	}
+	if o.place == "" && o.area == "" {
+		if o.within {
+			return s, errors.New("--within needs --place or --area")
+		}
+		return s, nil
+	}
+	places, err := o.readPlaces(ctx)
+	if err == nil && o.place != "" {
+		places, err = client.Named(places, o.place)
+	}
+	if o.within {
+		s.Within = client.Union(places)
+	} else {
+		s.Intersects = client.Union(places)
+	}
+	return s, err
+}
+
+func (o *searchFlags) interval() (_ string, err error) {
+	if o.since == "" && o.until == "" {
+		return "", nil
+	}
+	since, until := record.AllTime, record.AllTime
+	if o.since != "" {
+		if since, err = client.Period(o.since); err != nil {
+			return "", fmt.Errorf("--since: %w", err)
+		}
+	}
+	if o.until != "" {
+		if until, err = client.Period(o.until); err != nil {
+			return "", fmt.Errorf("--until: %w", err)
+		}
+	}
+	return since.Start.String() + "/" + until.End.String(), nil
+}
+
+func (o *searchFlags) readPlaces(ctx context.Context) (_ []client.Place, err error) {
+	var geoJSON []byte
+	source := cmp.Or(o.area, o.places)
+	if source != "" {
+		geoJSON, err = os.ReadFile(source)
+	} else {
+		source = "the node's places file"
+		geoJSON, err = o.node.Places(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	places, err := client.ReadPlaces(geoJSON)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", source, err)
+	}
+	return places, nil
+}
+
+func (o *searchFlags) completePlace(cmd *cobra.Command, _ []string, _ string) (names []string, _ cobra.ShellCompDirective) {
+	places, _ := o.readPlaces(cmd.Context()) // with no node there is nothing to offer
+	for _, p := range places {
+		names = append(names, printable(p.Name))
+	}
+	return names, cobra.ShellCompDirectiveNoFileComp
+}
