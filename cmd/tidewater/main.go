@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 		newSearchCommand(),
 		newExplainCommand(),
 		newStatusCommand(),
+		newServeCommand(),
 		newClusterCommand(),
 		newJanitorCommand(),
 	)
