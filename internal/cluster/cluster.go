@@ -2,8 +2,7 @@
 // processes of their own. A cluster's folder holds:
 //
 //	cluster.json  where each node is, with its write token
-//	steward.key   the alliance's one steward
-//	roster.pem    its roster
+//	steward.key   with roster.pem, makes it the folder of the alliance's steward
 //	a0000, ...    a folder for each node
 //
 // Nothing in it names its own path, so it can be copied to other machines.
@@ -19,11 +18,8 @@ import (
 	"path/filepath"
 )
 
-// The names inside a cluster's folder, beside config.RosterFile.
-const (
-	ListFile       = "cluster.json"
-	StewardKeyFile = "steward.key"
-)
+// ListFile is the name of the list of nodes in a cluster's folder.
+const ListFile = "cluster.json"
 
 // ErrNoCluster reports a folder in which Init has not run.
 var ErrNoCluster = errors.New("holds no cluster")

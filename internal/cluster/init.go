@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -15,6 +14,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/roster"
+	"tidewater/internal/steward"
 	"tidewater/internal/vfs"
 )
 
@@ -49,10 +49,10 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{Nodes: make([]Node, spec.Nodes)}
-	founders := make([]roster.Member, spec.Nodes)
+	founders := make([]steward.Card, spec.Nodes)
 	err := forEach(spec.Nodes, func(i int) (err error) {
 		node, settings := spec.layOut(i)
-		founders[i] = roster.Member{Archive: node.Archive, Addr: node.PeerAddr}
+		founders[i] = steward.Card{Archive: node.Archive, Addr: node.PeerAddr}
 		founders[i].Key, node.Token, err = config.Create(filepath.Join(dir, node.Dir), settings)
 		c.Nodes[i] = node
 		return err
@@ -60,7 +60,7 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.writeRosters(dir, founders); err != nil {
+	if err := c.found(dir, founders); err != nil {
 		return nil, err
 	}
 	list, err := json.MarshalIndent(c, "", "  ")
@@ -99,45 +99,28 @@ func (s Spec) layOut(i int) (Node, config.Settings) {
 		// An address for each node lets a firewall rule cut any two apart.
 		peerHost = fmt.Sprintf("127.77.%d.%d", i/250, i%250+1)
 	}
-	port, peerPort := strconv.Itoa(s.BasePort+portsPerNode*i), strconv.Itoa(s.BasePort+portsPerNode*i+1)
+	port := s.BasePort + portsPerNode*i
+	addr, peerAddr := net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(peerHost, strconv.Itoa(port+1))
 	archive := fmt.Sprintf("a%04d", i)
 
 	settings := config.Defaults()
 	settings.Archive, settings.Public = archive, true
-	settings.Listen, settings.PeerListen = listenAddr(host, port), listenAddr(peerHost, peerPort)
+	settings.Listen, settings.PeerListen = config.ListenFor(addr), config.ListenFor(peerAddr)
 	if s.Adjust != nil {
 		s.Adjust(i, &settings)
 	}
-	return Node{Archive: archive, URL: "http://" + net.JoinHostPort(host, port), PeerAddr: net.JoinHostPort(peerHost, peerPort), Dir: archive}, settings
+	return Node{Archive: archive, URL: "http://" + addr, PeerAddr: peerAddr, Dir: archive}, settings
 }
 
-// listenAddr binds every address unless the host is loopback. On its own
-// machine a name may resolve to loopback, and an address may lie behind NAT.
-func listenAddr(host, port string) string {
-	if addr := net.JoinHostPort(host, port); config.IsLoopback(addr) {
-		return addr
+func (c *Cluster) found(dir string, founders []steward.Card) error {
+	if _, err := steward.Init(dir); err != nil {
+		return err
 	}
-	return ":" + port
-}
-
-func (c *Cluster) writeRosters(dir string, founders []roster.Member) error {
-	keyPath := filepath.Join(dir, StewardKeyFile)
-	public, err := config.CreateKey(keyPath)
+	book, err := steward.Found(dir, "cluster", nil, founders)
 	if err != nil {
 		return err
 	}
-	steward, err := config.ReadKey(keyPath)
-	if err != nil {
-		return err
-	}
-	charter, err := roster.Charter{Name: "cluster", Stewards: []ed25519.PublicKey{public}, Founders: founders}.Sign(steward)
-	if err != nil {
-		return err
-	}
-	file := roster.EncodeFile(charter)
-	if err := vfs.WriteFile(vfs.OS(dir), config.RosterFile, file); err != nil {
-		return err
-	}
+	file := book.File()
 	return forEach(len(c.Nodes), func(i int) error {
 		return vfs.WriteFile(vfs.OS(filepath.Join(dir, c.Nodes[i].Dir)), config.RosterFile, file)
 	})

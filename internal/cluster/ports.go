@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -13,15 +14,17 @@ type Ports struct {
 	claims []net.PacketConn
 }
 
-// ReservePorts finds n free ports in a row, below DefaultBasePort.
-func ReservePorts(n int) (Ports, error) {
-	const lowest = 6700 // browsers refuse several ports below this, where the map page would not load
+// ReservePorts finds n free ports in a row. They start at preferred if that is
+// possible and not zero, and otherwise lie just below DefaultBasePort.
+func ReservePorts(n, preferred int) (Ports, error) {
+	const lowest = 7800 // above a node's default ports, and those that browsers refuse
 	for try := 0; try < 100 && n < DefaultBasePort-lowest; try++ {
-		p := Ports{Base: lowest + rand.IntN(DefaultBasePort-lowest-n)}
+		p := Ports{Base: cmp.Or(preferred, lowest+rand.IntN(DefaultBasePort-lowest-n))}
 		if p.claim(n) {
 			return p, nil
 		}
 		p.Release()
+		preferred = 0
 	}
 	return Ports{}, fmt.Errorf("found no %d free ports in a row below %d", n, DefaultBasePort)
 }

@@ -10,14 +10,14 @@ type Temporary struct {
 }
 
 // NewTemporary writes a cluster into a temporary folder, without starting it.
-// It chooses spec.BasePort. binary is the tidewater program.
+// spec.BasePort is only a preference. binary is the tidewater program.
 func NewTemporary(binary string, spec Spec) (*Temporary, error) {
 	janitor, err := StartJanitor(binary)
 	if err != nil {
 		return nil, err
 	}
 	t := &Temporary{Launcher: Launcher{Binary: binary, Neighbours: spec.Nodes, Janitor: janitor}}
-	if t.ports, err = ReservePorts(portsPerNode * spec.Nodes); err == nil {
+	if t.ports, err = ReservePorts(portsPerNode*spec.Nodes, spec.BasePort); err == nil {
 		spec.BasePort = t.ports.Base
 		t.Cluster, err = Init(janitor.Dir, spec)
 	}

@@ -31,9 +31,12 @@ type Settings struct {
 	LogLevel   slog.Level `toml:"log_level"`
 }
 
+// DefaultPort is where a node listens for clients. Peers use the next.
+const DefaultPort = 7700
+
 // Defaults returns the settings of a node that chose none.
 func Defaults() Settings {
-	return Settings{Listen: "127.0.0.1:7700", PeerListen: ":7701", Pledge: pledge.Area.String(), KeptMiB: 16}
+	return Settings{Listen: fmt.Sprint("127.0.0.1:", DefaultPort), PeerListen: fmt.Sprint(":", DefaultPort+1), Pledge: pledge.Area.String(), KeptMiB: 16}
 }
 
 // KeptBytes is the budget for keeping other members' word filters.
@@ -86,6 +89,16 @@ func checkListen(setting, addr string) error {
 		return fmt.Errorf("%s = %q must be HOST:PORT, or :PORT for every address", setting, addr)
 	}
 	return nil
+}
+
+// ListenFor returns what to bind so as to be reached at addr: its port on every
+// address, unless it is loopback. On its own machine a name may resolve to
+// loopback, and an address may lie behind NAT.
+func ListenFor(addr string) string {
+	if _, port, _ := net.SplitHostPort(addr); !IsLoopback(addr) {
+		return ":" + port
+	}
+	return addr
 }
 
 // IsLoopback reports whether only this machine can reach the HOST:PORT addr.

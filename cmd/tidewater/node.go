@@ -1,0 +1,57 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/config"
+	"tidewater/internal/roster"
+	"tidewater/internal/steward"
+)
+
+type nodeInitOptions struct {
+	dir, addr string
+	settings  config.Settings
+}
+
+func newNodeCommand() *cobra.Command {
+	o := nodeInitOptions{settings: config.Defaults()}
+	cmd := &cobra.Command{
+		Use: "init", Short: "Make the folder of a new node: its key, write token, settings and card", Args: cobra.NoArgs,
+		Example: "  tidewater node init --dir harbor --archive harbor --addr harbor.example.org:7701",
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runNodeInit(o, cmd.OutOrStdout()) },
+	}
+	dirFlag(cmd, &o.dir, "the folder to make")
+	requiredFlag(cmd, &o.settings.Archive, "archive", "the archive's name, which cannot change later")
+	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which other members will reach the node")
+	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
+	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
+	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what it accepts while cut off: area, anything or sealed")
+	return newGroupCommand("node", "Set up a node", cmd)
+}
+
+func runNodeInit(o nodeInitOptions, out io.Writer) error {
+	if err := roster.CheckAddr(o.addr); err != nil {
+		return err
+	}
+	o.settings.PeerListen = cmp.Or(o.settings.PeerListen, config.ListenFor(o.addr))
+	key, _, err := config.Create(o.dir, o.settings)
+	if err != nil {
+		return err
+	}
+	card := filepath.Join(o.dir, steward.CardFile)
+	if err := (steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr}).Write(card); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, `Made %s, with the key %s
+Next:
+  1. Send %s to a steward of the alliance. It holds no secret.
+  2. Save the roster that they send back as %s
+  3. Run: tidewater serve --dir %s
+`, o.settings.Archive, keyText(key), card, filepath.Join(o.dir, config.RosterFile), o.dir)
+	return err
+}

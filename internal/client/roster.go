@@ -1,0 +1,28 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// RosterFile returns the chain of rosters that the node holds.
+func (c Client) RosterFile(ctx context.Context) ([]byte, error) {
+	_, file, err := c.do(ctx, http.MethodGet, "/roster", nil)
+	return file, err
+}
+
+// SubmitRoster has the node store and spread one signed entry.
+func (c Client) SubmitRoster(ctx context.Context, entry []byte) error {
+	_, _, err := c.do(ctx, http.MethodPost, "/roster", entry)
+	return err
+}
+
+// RosterNumbers returns, by archive, the highest roster that the node knows each member to store.
+func (c Client) RosterNumbers(ctx context.Context) (map[string]uint64, error) {
+	network, err := c.Network(ctx)
+	numbers := make(map[string]uint64, len(network.Members))
+	for _, m := range network.Members {
+		numbers[m.Archive] = m.Roster
+	}
+	return numbers, err
+}

@@ -1,0 +1,47 @@
+package steward
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"tidewater/internal/roster"
+)
+
+// CardFile is the name of a node's card in its folder.
+const CardFile = "card.json"
+
+// Card is what a node's operator hands to a steward. It holds no secret.
+type Card struct {
+	Archive string            `json:"archive"`
+	Key     ed25519.PublicKey `json:"key"`
+	Addr    string            `json:"addr"`
+}
+
+// Write stores the card at path.
+func (c Card) Write(path string) error {
+	file, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(file, '\n'), 0o644)
+}
+
+// ReadCard reads what Write stored.
+func ReadCard(path string) (Card, error) {
+	var c Card
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return c, err
+	}
+	if json.Unmarshal(file, &c) != nil || len(c.Key) != ed25519.PublicKeySize {
+		return c, fmt.Errorf("%s is not a node's %s, as `tidewater node init` writes it", path, CardFile)
+	}
+	return c, nil
+}
+
+// Admission returns the step that admits the card's node.
+func (c Card) Admission() roster.Step {
+	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr}
+}
