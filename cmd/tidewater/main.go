@@ -33,6 +33,11 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newServeCommand(),
 		newClusterCommand(),
+		newNodeCommand(),
+		newStewardCommand(),
+		newAcceptLossCommand(),
+		newDemoCommand(),
+		newVersionCommand(),
 		newJanitorCommand(),
 	)
 	return root

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/config"
+	"tidewater/internal/store"
+	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
+)
+
+func newAcceptLossCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use: "accept-loss", Short: "Let a stopped node go on from whatever its disk holds", Args: cobra.NoArgs,
+		Long: `A node whose data lacks writes that it acknowledged stays in recovery. If no
+newer copy exists, stop it and run this: its next start goes on from the disk
+as it is. The missing records stay lost, and records deleted since come back.`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runAcceptLoss(dir, cmd.OutOrStdout()) },
+	}
+	dirFlag(cmd, &dir, "the node's folder")
+	return cmd
+}
+
+func runAcceptLoss(dir string, out io.Writer) error {
+	settings, err := config.LoadSettings(dir)
+	if err != nil {
+		return err
+	}
+	release, err := cluster.Claim(dir)
+	if err != nil {
+		return err
+	}
+	defer release()
+	data := filepath.Join(dir, config.DataDir)
+	damage, err := store.Salvage(vfs.Sub(vfs.OS(data), "store"))
+	if err != nil {
+		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)
+	}
+	for _, cause := range damage {
+		fmt.Fprintln(out, "Set aside:", cause)
+	}
+	if err := witness.AcceptLoss(vfs.OS(dir)); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds.\n", settings.Archive)
+	return err
+}
