@@ -1,0 +1,37 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/internal/client"
+	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/config"
+)
+
+func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
+	writes := func() bool {
+		_, err := node.Bulk(t.Context(), "a0000", []byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`))
+		return err == nil
+	}
+	clustertest.Eventually(t, "a write is acknowledged", writes)
+	c.Kill(0)
+	check(t, os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir)))
+	c.Launch(0)
+	clustertest.Eventually(t, "the node says what to do", func() bool {
+		err := node.Ready(t.Context())
+		if err == nil {
+			t.Fatal("a wiped node is ready")
+		}
+		return strings.Contains(err.Error(), "accept-loss")
+	})
+	c.Stop(0)
+	clustertest.MustRun(t, "accept-loss", "--dir", c.Folder(0))
+	c.Up()
+	clustertest.Eventually(t, "a write is acknowledged again", writes)
+}
