@@ -1,16 +1,24 @@
 package api
 
 import (
+	"context"
 	"errors"
+	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
 )
 
 const triangle = `{"type":"Polygon","coordinates":[[[1,-1],[5,-1],[1,1],[1,-1]]]}`
@@ -129,4 +137,33 @@ func FuzzSearch(f *testing.F) {
 			t.Fatalf("%d %s", w.Code, w.Body)
 		}
 	})
+}
+
+// cannedNode answers at once, so that only the API is timed.
+type cannedNode struct {
+	*fakeNode
+	result planner.Result
+}
+
+func (n cannedNode) Search(context.Context, planner.Request) planner.Result { return n.result }
+
+func BenchmarkSearch(b *testing.B) {
+	f := start(b)
+	f.call(200, bulk, lines(30))
+	page := f.Search(b.Context(), planner.Request{Query: &query.Query{Span: record.AllTime}, Page: query.Page{Limit: 20}})
+	handler := Handler(f.cfg, cannedNode{f.fakeNode, page}, slog.New(slog.DiscardHandler))
+	for _, vertices := range []int{0, 50, 3000} {
+		body := `{"q":"erosion AND bluff","datetime":"2022-01-01T00:00:00Z/..","limit":20,"count":true`
+		if vertices > 0 {
+			body += `,"intersects":{"type":"LineString","coordinates":[` + strings.Repeat("[-76.312345,37.123456],", vertices-1) + `[0,0]]}`
+		}
+		b.Run(strconv.Itoa(vertices), func(b *testing.B) {
+			r, w, text := httptest.NewRequest(http.MethodPost, "http://localhost/search", nil), httptest.NewRecorder(), body+"}"
+			b.ReportAllocs()
+			for w.Body = nil; b.Loop(); {
+				r.Body = io.NopCloser(strings.NewReader(text))
+				handler.ServeHTTP(w, r)
+			}
+		})
+	}
 }

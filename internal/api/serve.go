@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -45,7 +46,9 @@ func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) er
 	if err := srv.Shutdown(drain); err != nil {
 		log.Warn("cutting off requests that did not finish", "error", err)
 	}
-	<-failed
+	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("serving clients: %w", err)
+	}
 	return nil
 }
 

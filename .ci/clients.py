@@ -1,0 +1,146 @@
+"""Pages through a running cluster with standard clients, then stops one node and
+shows that none of them takes a partial answer for a whole one."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import unittest
+from pathlib import Path
+from urllib.parse import parse_qs, urlsplit
+
+import requests
+from owslib.ogcapi.features import Features
+from pystac.validation import validate_dict
+from pystac_client import Client
+from pystac_client.exceptions import APIError
+
+CLUSTER = Path(sys.argv.pop(1))
+NODES = json.loads((CLUSTER / "cluster.json").read_text())["nodes"]
+URL = NODES[0]["url"]
+GEOMETRIES = [
+    lambda x: {"type": "Point", "coordinates": [x, 37]},
+    lambda x: {"type": "Point", "coordinates": [x, 37, -4]},
+    lambda x: {"type": "LineString", "coordinates": [[x, 37], [x, 38]]},
+    lambda x: {"type": "Polygon", "coordinates": [[[x, 37], [x + 0.1, 37], [x, 38], [x, 37]]]},
+    lambda x: None,
+]
+
+
+def feature(i):
+    day = f"{1800 + i}-06-01T00:00:00Z"
+    properties = {"start_datetime": day, "end_datetime": day} if i % 7 == 0 else {"datetime": day}
+    properties["title"] = "bluff erosion" if i % 3 == 0 else "oil sheen"
+    properties["notes"] = "x" * 4000  # enough that ogr2ogr fills a pipe and waits between pages
+    record = {"type": "Feature", "id": f"r{i}", "geometry": GEOMETRIES[i % 5](i // 2 - 100), "properties": properties}
+    if i % 11 == 0:
+        record["assets"] = {"photo": {"href": "https://example.org/photo.jpg"}}
+    return record
+
+
+NUMBERS = range(220)
+
+
+def newest(keep=lambda i: True):
+    return [f"r{i}" for i in reversed(NUMBERS) if keep(i)]
+
+
+def setUpModule():
+    for n, node in enumerate(NODES):
+        requests.post(
+            f"{node['url']}/collections/{node['archive']}/bulk",
+            data="\n".join(json.dumps(feature(i)) for i in NUMBERS[n :: len(NODES)]),
+            headers={"Authorization": "Bearer " + node["token"]},
+        ).raise_for_status()
+    for _ in range(300):  # a write is found from every node within 30 s
+        if all(m["records"] for m in requests.get(URL + "/network").json()["members"]):
+            return
+        time.sleep(0.1)
+    raise TimeoutError("the manifests did not spread")
+
+
+def pystac_ids(parameters=None, **search):
+    return [item.id for item in Client.open(URL, parameters=parameters).search(limit=13, **search).items()]
+
+
+def owslib_ids(**search):
+    api, ids = Features(URL), []
+    while True:
+        page = api.collection_items("all", limit=13, **search)
+        ids += [f["id"] for f in page["features"]]
+        following = [link["href"] for link in page["links"] if link["rel"] == "next"]
+        if not following:
+            return ids
+        search["token"] = parse_qs(urlsplit(following[0]).query)["token"][0]
+
+
+OGR2OGR = ["ogr2ogr", "-f", "GeoJSON", "/vsistdout/", "-oo", "PAGE_SIZE=13", "OAPIF:" + URL, "all"]
+
+
+def ogr_ids(*options):
+    done = subprocess.run([*OGR2OGR, *options], capture_output=True, text=True, check=True)
+    return [f["properties"]["id"] for f in json.loads(done.stdout)["features"]]
+
+
+class Test1AllNodesUp(unittest.TestCase):
+    def test_pystac_client(self):
+        for method in "GET", "POST":
+            self.assertEqual(pystac_ids(method=method), newest())
+            self.assertEqual(pystac_ids({"q": "erosion", "min_coverage": 0.5}, method=method), newest(lambda i: i % 3 == 0))
+            self.assertEqual(pystac_ids(method=method, sortby="+properties.datetime"), newest()[::-1])
+            self.assertCountEqual(pystac_ids({"q": "erosion"}, method=method, sortby="-relevance"), newest(lambda i: i % 3 == 0))
+            self.assertEqual(
+                pystac_ids(method=method, bbox=[-100, 30, -50.5, 40], datetime="1850/.."),
+                newest(lambda i: 50 <= i < 100 and i % 5 != 4),
+            )
+        client = Client.open(URL)
+        self.assertEqual(client.get_collection(NODES[1]["archive"]).get_item("r1").id, "r1")
+        self.assertEqual(next(client.search(fields=["id"]).items_as_dicts()), {"id": newest()[0]})
+
+    def test_documents_are_valid_stac(self):
+        # pystac carries the schemas of STAC 1.1, so this needs no network.
+        client = Client.open(URL)
+        collections = requests.get(URL + "/collections").json()["collections"]
+        self.assertEqual([c.id for c in client.get_collections()], ["all"] + [n["archive"] for n in NODES])
+        for document in [requests.get(URL).json(), *collections, *client.search(limit=100).items_as_dicts()]:
+            self.assertTrue(validate_dict(document))
+
+    def test_owslib(self):
+        self.assertIn("all", Features(URL).feature_collections())
+        self.assertIn("/search", Features(URL).api()["paths"])
+        self.assertEqual(owslib_ids(), newest())
+        self.assertEqual(owslib_ids(q="erosion", bbox=[-100, 30, -50.5, 40]), newest(lambda i: i < 100 and i % 3 == 0 and i % 5 != 4))
+
+    def test_ogr2ogr(self):
+        self.assertEqual(ogr_ids(), newest())
+        self.assertEqual(ogr_ids("-spat", "-100", "30", "-50.5", "40"), newest(lambda i: i < 100 and i % 5 != 4))
+        self.assertEqual(ogr_ids("-where", "title = 'bluff erosion'"), newest(lambda i: i % 3 == 0))
+
+
+class Test2OneNodeDown(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.pystac_under_way = Client.open(URL).search(limit=13).items()
+        next(cls.pystac_under_way)
+        cls.ogr_under_way = subprocess.Popen(OGR2OGR, stdout=subprocess.PIPE, stderr=subprocess.PIPE, bufsize=0)
+        cls.ogr_under_way.stdout.read(1)
+        os.kill(int((CLUSTER / NODES[3]["dir"] / "pid").read_text()), signal.SIGKILL)
+
+    def test_pystac_client(self):
+        self.assertRaisesRegex(APIError, "archives that could match", pystac_ids)
+        self.assertRaisesRegex(APIError, "archives that could match", list, self.pystac_under_way)
+        self.assertEqual(pystac_ids({"min_coverage": 0.5}), newest(lambda i: i % 4 != 3))
+
+    def test_owslib(self):
+        self.assertRaisesRegex(RuntimeError, "archives that could match", owslib_ids)
+
+    def test_ogr2ogr(self):
+        self.assertRaises(subprocess.CalledProcessError, ogr_ids)
+        self.assertIn(b"archives that could match", self.ogr_under_way.communicate()[1])
+        self.assertNotEqual(self.ogr_under_way.returncode, 0)
+
+
+if __name__ == "__main__":
+    unittest.main(verbosity=2)
