@@ -92,6 +92,7 @@ type Gossip struct {
 	heard  atomic.Bool
 	// adopting orders roster changes, which reach the publisher outside mu.
 	adopting sync.Mutex
+	checker  checker
 
 	mu      sync.Mutex
 	now     clock.Instant // of the call in progress
@@ -117,7 +118,7 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{cfg: cfg, keeper: keeper}
+	g := &Gossip{cfg: cfg, keeper: keeper, checker: checker{manifest.Verify, manifest.Assemble}}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)

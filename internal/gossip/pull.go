@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	pullOrigins = 128       // in one pull
-	answerBytes = 256 << 10 // past which an answer only gives notices
+	pullOrigins = 64        // in one pull
+	answerBytes = 512 << 10 // past which an answer only gives notices
 	maxHave     = 1 << 10
 	// pullTimeout, with a few round trips, is how long one neighbour can hold up a repair.
 	pullTimeout = 2 * time.Second

@@ -3,6 +3,7 @@ package gossip
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -19,6 +20,13 @@ var ErrConflict = errors.New("its owner signed another manifest of that version"
 var originBudget = pace.Limit{PerSecond: 64 << 10, Burst: 1 << 20}
 
 const versionCost = 16 << 10
+
+// checker turns a peer's bytes into a manifest. A test of 1,000 nodes in one
+// process shares the results, which are immutable, between them.
+type checker struct {
+	verify   func([]byte, ed25519.PublicKey) (*manifest.Head, error)
+	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
+}
 
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
@@ -181,7 +189,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	if err != nil {
 		return err
 	}
-	m, err := manifest.Assemble(head, o.manifest, it.delta)
+	m, err := g.checker.assemble(head, o.manifest, it.delta)
 	if errors.Is(err, manifest.ErrMissing) {
 		due := g.now.Mono
 		if h.pull != 0 || !g.charge(l.id, versionCost) { // asking again at once could go on for ever
@@ -213,7 +221,7 @@ func (g *Gossip) verify(id wire.NodeID, signed []byte) (*manifest.Head, error) {
 	}
 	member, _ := g.roster.ByID(id)
 	g.stats.Signatures++
-	head, err := manifest.Verify(signed, member.Key)
+	head, err := g.checker.verify(signed, member.Key)
 	if err == nil && head.Version <= o.version {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}

@@ -22,14 +22,15 @@ const (
 type haste uint8
 
 const (
-	noHaste  haste = iota
-	ifIdle         // a version, while the node sends few frames anyway
-	ifAtAll        // the version of a quiet origin, which an analyst may be waiting for
+	noHaste haste = iota
+	ifIdle        // a version, while the node sends few frames anyway
+	ifAtAll       // the version of a quiet origin, which an analyst may be waiting for
 )
 
 var (
-	// idleFrames is drawn on by every frame, so it is empty in a busy network.
-	idleFrames = pace.Limit{PerSecond: 14, Burst: 40}
+	// idleFrames is drawn on by every frame. The node is idle while it is half
+	// full, which what trickles in between two busy rounds never makes it.
+	idleFrames = pace.Limit{PerSecond: 14, Burst: 60}
 	// hastyFrames is drawn on only by frames that leave early once that is so.
 	hastyFrames = pace.Limit{PerSecond: 4, Burst: 40}
 )
@@ -88,7 +89,7 @@ func (g *Gossip) act() {
 	}
 	for _, l := range g.links {
 		if l.due <= now ||
-			l.haste >= ifIdle && idleFrames.Has(g.idle, now, 1) ||
+			l.haste >= ifIdle && idleFrames.Has(g.idle, now, idleFrames.Burst/2) ||
 			l.haste == ifAtAll && hastyFrames.Take(&g.hasty, now, 1) {
 			idleFrames.Spend(&g.idle, now, 1)
 			g.flush(l)
