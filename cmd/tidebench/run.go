@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -22,6 +23,7 @@ type runOptions struct {
 	rates               []float64
 	refine              int
 	keepGoing           bool
+	settle              time.Duration
 	share               string
 	avoid               []string
 	deadline, maxFanout int
@@ -52,6 +54,7 @@ or a blend such as standard:99,everything:1.`,
 	flags.BoolVar(&o.keepGoing, "keep-going", false, "try every rate, also after one fails")
 	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search, in batches of 1, 5, 10, 25 or 50")
 	flags.DurationVar(&o.plan.Warmup, "warmup", 5*time.Second, "untimed load before each rate")
+	flags.DurationVar(&o.settle, "settle", 30*time.Second, "start no sooner after the load, as answers may rightly lack it until then")
 	flags.DurationVar(&o.plan.Duration, "duration", 20*time.Second, "timed load at each rate")
 	flags.IntVar(&o.plan.Sample, "sample", 2000, "about how many answers to check at each rate")
 	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
@@ -102,11 +105,11 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
-	debug.SetGCPercent(400) // the driver's pauses would count against the cluster
-
+	if err := d.Settle(cmd.Context(), o.settle); err != nil {
+		return err
+	}
 	if o.plan.Shares > 1 {
-		o.plan.Rate = o.rates[0]
-		log, err := d.Run(cmd.Context(), o.plan)
+		log, err := o.offer(cmd, d, o.rates[0])
 		if err != nil {
 			return err
 		}
@@ -115,14 +118,24 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 		return log.Save(path)
 	}
 	return o.climb(cmd, func(rate float64) (bool, error) {
-		o.plan.Rate = rate
-		log, err := d.Run(cmd.Context(), o.plan)
+		log, err := o.offer(cmd, d, rate)
 		if err != nil {
 			return false, err
 		}
 		o.plan.Seed++ // so that no cache has seen the next rate's searches
 		return o.judge(cmd, cluster, log)
 	})
+}
+
+// offer runs one rate on few threads and with few collections, as the nodes may share the driver's cores.
+func (o *runOptions) offer(cmd *cobra.Command, d *driver.Driver, rate float64) (*driver.Log, error) {
+	const searchesPerThread = 3000 // a second
+	threads := min(runtime.GOMAXPROCS(0), 3+int(rate)/o.plan.Shares/searchesPerThread)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threads))
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	debug.FreeOSMemory() // the oracle's, after the rate before
+	o.plan.Rate = rate
+	return d.Run(cmd.Context(), o.plan)
 }
 
 // climb finds the highest passing rate.

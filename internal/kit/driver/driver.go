@@ -3,6 +3,7 @@ package driver
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -21,6 +22,7 @@ import (
 type Driver struct {
 	cluster *testbed.Cluster
 	corpus  *corpus.Corpus
+	loaded  time.Time
 	engine  engine.Engine
 	ledger  *testbed.Ledger
 	clients []*client
@@ -44,7 +46,7 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 		return nil, fmt.Errorf("the archives to avoid must be distinct members, and not all of them: %v", avoid)
 	}
 	var err error
-	if d.corpus, err = cluster.Corpus(); err != nil {
+	if d.corpus, d.loaded, err = cluster.Corpus(); err != nil {
 		return nil, err
 	}
 	if d.engine, err = engine.For(cluster, d.corpus, options); err != nil {
@@ -54,6 +56,12 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 		return nil, err
 	}
 	return d, nil
+}
+
+// Settle waits until the load has been over for some time. For the length of a lease, an answer may rightly
+// lack loaded records, and the oracle can say little.
+func (d *Driver) Settle(ctx context.Context, since time.Duration) error {
+	return sleepUntil(ctx, d.loaded.Add(since))
 }
 
 // Close ends the driver's connections and its ledger.

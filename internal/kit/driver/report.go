@@ -109,7 +109,13 @@ func spread(durations []time.Duration) Spread {
 	return Spread{at(0.5), at(0.99), at(1)}
 }
 
-func ratio(part, whole int) float64 { return float64(part) / float64(max(1, whole)) }
+// ratio is 0 of nothing.
+func ratio(part, whole int) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
 
 // A judged sample.
 type judged struct {
@@ -157,7 +163,7 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 // judge returns the verdicts by kind of query, and lists the first wrong answers in r.
 func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (map[string][]judged, error) {
 	const listed = 20
-	c, err := cluster.Corpus()
+	c, loaded, err := cluster.Corpus()
 	if err != nil {
 		return nil, err
 	}
@@ -179,7 +185,7 @@ func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Du
 		searches[i].AsOf -= slack.Microseconds()
 	}
 	byKind := map[string][]judged{}
-	for i, verdict := range oracle.New(c, cluster.Archives(), changes).Judge(searches) {
+	for i, verdict := range oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes).Judge(searches) {
 		if unreadable[i] != nil {
 			verdict.Wrong = fmt.Errorf("the reply cannot be read: %w", unreadable[i])
 		}

@@ -70,7 +70,10 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return l.toEach(ctx, api.AfterLoad)
+	if err := l.toEach(ctx, api.AfterLoad); err != nil {
+		return err
+	}
+	return cluster.SetCorpus(c.Spec)
 }
 
 // toEach sends every node its requests, in order.

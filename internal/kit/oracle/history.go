@@ -66,9 +66,9 @@ func (h history) between(archive int, from, to uint64) []Change {
 }
 
 // lives yields every version of a record, given all of its changes.
-func lives(key corpus.Key, loaded bool, changes []Change) iter.Seq[life] {
+func (o *Oracle) lives(key corpus.Key, loaded bool, changes []Change) iter.Seq[life] {
 	return func(yield func(life) bool) {
-		if loaded && !yield(lifeOf(&Change{Version: corpus.Version{Key: key}, Sent: math.MinInt64, Acked: math.MinInt64}, changes)) {
+		if loaded && !yield(lifeOf(&Change{Version: corpus.Version{Key: key}, Sent: math.MinInt64, Acked: o.loaded}, changes)) {
 			return
 		}
 		for i := range changes {

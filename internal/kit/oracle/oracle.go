@@ -48,12 +48,14 @@ type Oracle struct {
 	corpus  *corpus.Corpus
 	names   []string
 	numbers map[string]int
+	loaded  int64
 	history history
 }
 
-// New returns the oracle of a loaded corpus, given the name of each archive and all changes since.
-func New(c *corpus.Corpus, names []string, changes []Change) *Oracle {
-	o := &Oracle{corpus: c, names: names, numbers: map[string]int{}, history: newHistory(len(names), changes)}
+// New returns the oracle of a loaded corpus, given the name of each archive, the moment at which the load
+// ended, and all changes since.
+func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Oracle {
+	o := &Oracle{corpus: c, names: names, loaded: loaded, numbers: map[string]int{}, history: newHistory(len(names), changes)}
 	for number, name := range names {
 		o.numbers[name] = number
 	}
@@ -144,7 +146,7 @@ func (o *Oracle) checkItem(s *Search, item Item) (position, error) {
 	}
 	var r corpus.Record
 	changes := o.history.between(number, index, index+1)
-	for version := range lives(corpus.Key{Archive: number, Index: index}, index < uint64(archive.Size), changes) {
+	for version := range o.lives(corpus.Key{Archive: number, Index: index}, index < uint64(archive.Size), changes) {
 		o.corpus.Fill(&r, version.Version)
 		switch {
 		case !sameFeature(o.corpus.AppendJSON(nil, &r), item.Feature):

@@ -158,7 +158,7 @@ func TestOracleAgreesWithTwinOnEveryKind(t *testing.T) {
 			searches, holders = append(searches, s, tooMany), append(holders, len(archives))
 		}
 	}
-	verdicts := New(w.corpus, w.names, nil).Judge(searches)
+	verdicts := New(w.corpus, w.names, 0, nil).Judge(searches)
 	for i, want := range holders {
 		name := string(searches[2*i].Query.AppendJSON(nil, ""))
 		wantVerdict(t, name, verdicts[2*i], "")
@@ -233,7 +233,7 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	} {
 		s, _ := w.answer(q)
 		plant(&s)
-		wantVerdict(t, want, New(w.corpus, w.names, nil).Judge([]Search{s})[0], want)
+		wantVerdict(t, want, New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], want)
 	}
 }
 
@@ -269,13 +269,14 @@ func TestWritesShowAsTheirTimingAllows(t *testing.T) {
 		{"delete in flight", []Change{remove(top, 1400, 2500)}, "", "not as it was", ""},
 		{"delete afterwards", []Change{remove(top, 3500, 3600)}, "", "not as it was", "lacks"},
 	} {
-		verdicts := New(w.corpus, w.names, story.changes).Judge([]Search{before, inserted, deleted})
+		verdicts := New(w.corpus, w.names, 0, story.changes).Judge([]Search{before, inserted, deleted})
 		for i, want := range []string{story.before, story.inserted, story.deleted} {
 			wantVerdict(t, fmt.Sprint(story.name, ", answer ", i), verdicts[i], want)
 		}
 	}
+	wantVerdict(t, "load after as_of", New(w.corpus, w.names, 1500, nil).Judge([]Search{deleted})[0], "")
 	replaced := []Change{{corpus.Version{Key: top, Stamp: stamp}, false, 10, 20}}
-	wantVerdict(t, "old content", New(w.corpus, w.names, replaced).Judge([]Search{before})[0], "deleted or replaced")
+	wantVerdict(t, "old content", New(w.corpus, w.names, 0, replaced).Judge([]Search{before})[0], "deleted or replaced")
 }
 
 // BenchmarkMixes also reports how many archives truly match at full size.
@@ -290,7 +291,7 @@ func BenchmarkMixes(b *testing.B) {
 			}
 			var verdicts []Verdict
 			for b.Loop() {
-				verdicts = New(c, make([]string, c.Archives), nil).Judge(searches)
+				verdicts = New(c, make([]string, c.Archives), -1, nil).Judge(searches)
 			}
 			sent, holders, matched := map[string]float64{}, map[string]float64{}, map[string]float64{}
 			for i, verdict := range verdicts {

@@ -114,7 +114,7 @@ func (s *scanner) scanStretch(part stretch) {
 		for first > 0 && changes[first-1].Index == index {
 			first--
 		}
-		for version := range lives(corpus.Key{Archive: part.archive, Index: index}, loaded, changes[first:]) {
+		for version := range s.lives(corpus.Key{Archive: part.archive, Index: index}, loaded, changes[first:]) {
 			s.try(&version)
 		}
 		changes = changes[:first]

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"tidewater/internal/kit/corpus"
 )
@@ -60,20 +61,27 @@ func (c *Cluster) Path(name string) string { return filepath.Join(c.dir, "bench"
 
 const corpusFile = "corpus.json"
 
-// Corpus returns the corpus that SetCorpus named.
-func (c *Cluster) Corpus() (*corpus.Corpus, error) {
-	var spec corpus.Spec
-	if err := readJSON(c.Path(corpusFile), &spec); err != nil {
-		return nil, fmt.Errorf("%w; run `tidebench load` first", err)
-	}
-	if spec.Archives != len(c.Nodes) {
-		return nil, fmt.Errorf("%s is for %d nodes, but the cluster has %d", c.Path(corpusFile), spec.Archives, len(c.Nodes))
-	}
-	return corpus.New(spec)
+// contents is the corpus that a cluster holds.
+type contents struct {
+	corpus.Spec
+	Loaded time.Time `json:"loaded"` // when SetCorpus was last called
 }
 
-// SetCorpus notes what is about to be loaded. A load may be repeated, but the oracle could not account for
-// one corpus over another, nor for a load that undoes later writes.
+// Corpus returns the corpus that SetCorpus named, and when its loading ended.
+func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded time.Time, err error) {
+	var spec contents
+	if err := readJSON(c.Path(corpusFile), &spec); err != nil {
+		return nil, loaded, fmt.Errorf("%w; run `tidebench load` first", err)
+	}
+	if spec.Archives != len(c.Nodes) {
+		return nil, loaded, fmt.Errorf("%s is for %d nodes, but the cluster has %d", c.Path(corpusFile), spec.Archives, len(c.Nodes))
+	}
+	generated, err := corpus.New(spec.Spec)
+	return generated, spec.Loaded, err
+}
+
+// SetCorpus notes a corpus as its loading starts and ends. A load may be repeated, but the oracle could not
+// account for one corpus over another, nor for a load that undoes later writes.
 func (c *Cluster) SetCorpus(spec corpus.Spec) error {
 	before := spec
 	if err := readJSON(c.Path(corpusFile), &before); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -87,7 +95,7 @@ func (c *Cluster) SetCorpus(spec corpus.Spec) error {
 		return fmt.Errorf("the cluster holds %d records of seed %d and the writes of %d runs; load a new one, or remove %s if you have emptied it",
 			before.Records, before.Seed, len(ledgers), c.Path(""))
 	}
-	data, err := json.Marshal(spec)
+	data, err := json.Marshal(contents{spec, time.Now()})
 	if err != nil {
 		return err
 	}
