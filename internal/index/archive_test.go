@@ -162,12 +162,12 @@ func (m *maker) query(some []*record.Record) (*query.Query, query.Page) {
 	}
 	if m.IntN(3) == 0 {
 		r := some[m.IntN(len(some))]
-		p.After = &query.Position{Rank: rankOf(r, q, p), Archive: []string{"a", home, home, "z"}[m.IntN(4)], ID: r.ID}
+		p.After = &query.Position{Rank: rankOf(r, q, p), Archive: []string{"a", ownArchive, ownArchive, "z"}[m.IntN(4)], ID: r.ID}
 	}
 	return q, p
 }
 
-const home = "home"
+const ownArchive = "ownArchive"
 
 // archive is some parts, and beside each the records that its docs should be.
 type archive struct {
@@ -252,7 +252,7 @@ func rankOf(r *record.Record, q *query.Query, p query.Page) int64 {
 
 // scan is the plain twin of Search.
 func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
-	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Archive: home, ID: h.ID} }
+	position := func(h Hit) query.Position { return query.Position{Rank: h.Rank, Archive: ownArchive, ID: h.ID} }
 	for part, records := range a.records {
 		for doc, r := range records {
 			if a.parts[part].Deleted.Has(uint32(doc)) || !q.Match(r) {

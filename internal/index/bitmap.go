@@ -64,6 +64,17 @@ func (b Bitmap) All() iter.Seq[uint32] {
 	}
 }
 
+// countOf returns how many of docs are in the set.
+func (b Bitmap) countOf(docs []uint32) (n int) {
+	if b.count == 0 {
+		return 0
+	}
+	for _, doc := range docs {
+		n += int(b.mask(doc/leafDocs) >> (doc % leafDocs) & 1)
+	}
+	return n
+}
+
 func (b Bitmap) mask(leaf uint32) uint64 {
 	if i := int(leaf / bitmapPageLeaves); i < len(b.pages) && b.pages[i] != nil {
 		return b.pages[i][leaf%bitmapPageLeaves]

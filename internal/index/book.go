@@ -1,6 +1,11 @@
 package index
 
-import "slices"
+import (
+	"bytes"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
 
 // Each body is compressed on its own against a phrase book of common words and
 // runs of JSON structure. Reading a winner then costs a few dozen short copies,
@@ -37,6 +42,18 @@ func (b book) phrase(i int) []byte {
 	return b[le.Uint32(slot):][:n]
 }
 
+// appendPhrase copies a short phrase's whole slot, so that nothing branches on
+// its length and the cache misses of successive phrases overlap.
+func (b book) appendPhrase(dst []byte, i int) []byte {
+	slot := (*[slotBytes]byte)(b[i*slotBytes:])
+	n := int(slot[slotBytes-1])
+	if n >= slotBytes || cap(dst)-len(dst) < slotBytes {
+		return append(dst, b.phrase(i)...)
+	}
+	*(*[slotBytes]byte)(dst[len(dst):cap(dst)]) = *slot
+	return dst[:len(dst)+n]
+}
+
 func (b book) decode(dst, coded, id []byte) []byte {
 	dst = slices.Grow(dst, 4*len(coded))
 	for len(coded) > 0 {
@@ -44,10 +61,10 @@ func (b book) decode(dst, coded, id []byte) []byte {
 		coded = coded[1:]
 		switch {
 		case code >= codeCold:
-			dst = append(dst, b.phrase(hotPhrases+(code-codeCold)<<8+int(coded[0]))...)
+			dst = b.appendPhrase(dst, hotPhrases+(code-codeCold)<<8+int(coded[0]))
 			coded = coded[1:]
 		case code >= codeHot:
-			dst = append(dst, b.phrase(code-codeHot)...)
+			dst = b.appendPhrase(dst, code-codeHot)
 		case code < codeDigit:
 			dst = append(dst, byte('0'+code/10), byte('0'+code%10))
 		case code < codeID:
@@ -76,19 +93,30 @@ func unpackLetters(dst, coded []byte, n int) (_, rest []byte) {
 	return dst, coded[size:]
 }
 
-// coder compresses bodies: it maps each phrase of a book to its number.
-type coder map[string]uint16
+// coder compresses bodies against a book.
+type coder struct {
+	book  book
+	slots [1 << 16]uint16 // an open hash table of phrase+1, under a third full
+}
 
-func newCoder(b book, phrases int) coder {
-	c, text := make(coder, phrases), string(b)
+func newCoder(b book, phrases int) *coder {
+	c := &coder{book: b}
 	for i := range phrases {
-		p := b.phrase(i)
-		c[text[cap(b)-cap(p):][:len(p)]] = uint16(i)
+		*c.slot(b.phrase(i)) = uint16(i + 1)
 	}
 	return c
 }
 
-func (c coder) encode(dst, body, id []byte) []byte {
+// slot returns the slot that holds piece, or the free one where it belongs.
+func (c *coder) slot(piece []byte) *uint16 {
+	at := uint16(xxh3.Hash(piece))
+	for c.slots[at] != 0 && !bytes.Equal(c.book.phrase(int(c.slots[at])-1), piece) {
+		at++
+	}
+	return &c.slots[at]
+}
+
+func (c *coder) encode(dst, body, id []byte) []byte {
 	for len(body) > 0 {
 		kind, n := nextPiece(body, id)
 		piece := body[:n]
@@ -104,8 +132,8 @@ func (c coder) encode(dst, body, id []byte) []byte {
 				dst = append(dst, codeDigit+piece[0]-'0')
 			}
 		case phrasePiece:
-			switch i, known := c[string(piece)]; {
-			case !known:
+			switch i := int(*c.slot(piece)) - 1; {
+			case i < 0:
 				dst = appendUnknown(dst, piece)
 			case i < hotPhrases:
 				dst = append(dst, codeHot+byte(i))

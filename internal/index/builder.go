@@ -14,12 +14,12 @@ type builder struct {
 	layout layout
 
 	book  book
-	coder coder // made on first use: a merge may have nothing to code
+	coder *coder // made on first use: a merge may have nothing to code
 	coded []byte
 
 	rows   rowWriter
 	leaves []summary
-	ids    idTable
+	ids    table
 
 	lists listWriter
 	terms termWriter
@@ -34,9 +34,9 @@ func newBuilder(w io.Writer, docs int, like *Segment, sample func(*trainer)) (*b
 	b := &builder{
 		out:    pageWriter{w: w, buf: make([]byte, 0, writeBytes+pageBytes)},
 		leaves: make([]summary, leaves(uint32(docs))),
-		ids:    newIDTable(docs),
+		ids:    newTable(docs),
 	}
-	b.rows.out, b.lists.out = &b.out, &b.out
+	b.rows.out, b.lists.out, b.terms.out = &b.out, &b.out, &b.out
 	if l := &b.layout; like != nil && docs < retrainGrowth*int(like.layout.BookDocs) && like.bookIsSound() {
 		b.book, l.Phrases, l.BookDocs, l.BookHash = like.book(), like.layout.Phrases, like.layout.BookDocs, like.layout.BookHash
 	} else {
@@ -73,19 +73,18 @@ func (b *builder) addRow(r *row) uint32 {
 	b.layout.Docs++
 	b.layout.Words += int64(r.words)
 	b.rows.add(r)
-	b.ids.add(xxh3.Hash(r.id), doc)
+	b.ids.add(keyOf(r.id).hash, doc)
 	s := summarize(r)
 	b.leaves[doc>>leafBits].add(&s)
 	return doc
 }
 
 // startTerms follows the last row.
-func (b *builder) startTerms(mostTerms uint64) {
+func (b *builder) startTerms() {
 	b.layout.Groups = b.rows.finish()
 	b.layout.Tree = writeTree(&b.out, b.leaves)
 	b.layout.IDs = b.out.write(b.ids)
 	b.coder, b.leaves, b.ids = nil, nil, nil
-	b.terms = newTermWriter(&b.out, mostTerms)
 }
 
 // endTerm files the postings added to b.lists, if there are any, under term.

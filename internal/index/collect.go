@@ -8,6 +8,9 @@ import (
 	"tidewater/internal/query"
 )
 
+// noRank is below every rank, and unlike the least int64 it can be negated.
+const noRank = -math.MaxInt64
+
 // candidate is a match that may make the page. Its id is read only to break a tie.
 type candidate struct {
 	rank int64
@@ -27,7 +30,7 @@ type collector struct {
 }
 
 func (c *collector) reset(parts []Part, archive string, p query.Page) {
-	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, math.MinInt64, math.MaxInt64, c.best[:0]}
+	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, noRank, math.MaxInt64, c.best[:0]}
 	if p.After != nil {
 		c.ceiling = p.After.Rank
 	}
@@ -85,7 +88,11 @@ func (c *collector) sink(i int) {
 }
 
 // page returns the hits in order, and whether any match comes after them.
-func (c *collector) page() (hits []Hit, more bool) {
+func (c *collector) page(w *warmer) (hits []Hit, more bool) {
+	for _, m := range c.best {
+		c.parts[m.part].Source.warmRow(w, m.doc)
+	}
+	w.run()
 	slices.SortFunc(c.best, c.compare)
 	winners := c.best[:min(len(c.best), c.size-1)]
 	if len(winners) > 0 {

@@ -1,6 +1,9 @@
 package index
 
-import "sort"
+import (
+	"slices"
+	"sort"
+)
 
 // cursor reads a postings list, forwards only. It touches nothing until the
 // first seek, and then only the blocks in which seeks land.
@@ -45,6 +48,20 @@ func (c *cursor) mask(leaf uint32) (mask uint64) {
 		mask |= bitOf(doc)
 	}
 	return mask
+}
+
+// count returns how many of the list's docs in [from, to) are not deleted.
+func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
+	for from < to && c.seek(from) < to {
+		docs := c.docs[c.i:c.n]
+		if docs[len(docs)-1] >= to {
+			end, _ := slices.BinarySearch(docs, to)
+			docs = docs[:end]
+		}
+		n += int64(len(docs) - deleted.countOf(docs))
+		from = c.docs[c.n-1] + 1
+	}
+	return n
 }
 
 // load decodes the block that holds the first doc at or after doc, if any does.

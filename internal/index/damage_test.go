@@ -30,7 +30,7 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 		s, err := Open(damaged)
 		for j := 0; j < 6 && err == nil; j++ {
 			q, p := m.query(a.records[0])
-			got, err := Search([]Part{{Source: s}}, home, q, p, nil)
+			got, err := Search([]Part{{Source: s}}, ownArchive, q, p, nil)
 			if errors.Is(err, ErrCorrupt) {
 				errs++
 				continue
@@ -105,7 +105,7 @@ func TestFileCutWhileMapped(t *testing.T) {
 	if err := os.Truncate(path, 0); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Search([]Part{{Source: s}}, home, &query.Query{Span: record.AllTime}, query.Page{Limit: 1}, nil); !errors.Is(err, ErrCorrupt) {
+	if _, err := Search([]Part{{Source: s}}, ownArchive, &query.Query{Span: record.AllTime}, query.Page{Limit: 1}, nil); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Search: %v", err)
 	}
 }
@@ -174,7 +174,7 @@ func readEverything(s *Segment, m *maker, records []*record.Record) []error {
 	}
 	for range 10 {
 		q, p := m.query(records)
-		_, err := Search(parts, home, q, p, nil)
+		_, err := Search(parts, ownArchive, q, p, nil)
 		errs = append(errs, err)
 	}
 	return errs

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -64,6 +65,7 @@ type Source interface {
 
 	// id may alias the source's memory.
 	id(doc uint32) string
+	warmRow(w *warmer, doc uint32)
 	search(s *searcher)
 }
 
@@ -77,11 +79,16 @@ type Part struct {
 // it at the cost of hashing once.
 type Key struct {
 	text string
-	hash uint64
+	hash uint32
 }
 
 // NewKey hashes an id.
-func NewKey(text string) Key { return Key{text, xxh3.HashString(text)} }
+func NewKey(text string) Key { return Key{text, uint32(xxh3.HashString(text))} }
+
+// keyOf is NewKey without a copy. The key is valid while text does not change.
+func keyOf(text []byte) Key {
+	return NewKey(unsafe.String(unsafe.SliceData(text), len(text))) //nolint:gosec // see above
+}
 
 // leaves is the number of leaves that docs fill.
 func leaves(docs uint32) uint32 { return (docs + leafDocs - 1) >> leafBits }

@@ -6,7 +6,7 @@ import "math/bits"
 // so the collector never scans it, and it takes a hash that is already known.
 // The zero value is empty.
 type lexicon struct {
-	slots []uint64 // high half of the hash<<32 | number+1, or 0 if free; at most 3/4 full
+	slots []uint64 // hash<<32 | number+1, or 0 if free; at most 3/4 full
 	ends  []uint32 // of each string in arena
 	arena []byte
 }
@@ -22,9 +22,9 @@ func (l *lexicon) text(n uint32) []byte {
 
 // probe returns the slot that holds key, or the free one where it belongs.
 func (l *lexicon) probe(key Key) *uint64 {
-	for i := key.hash >> 32; ; i++ {
+	for i := uint64(key.hash); ; i++ {
 		slot := &l.slots[i&uint64(len(l.slots)-1)]
-		if *slot == 0 || *slot>>32 == key.hash>>32 && string(l.text(uint32(*slot)-1)) == key.text {
+		if *slot == 0 || uint32(*slot>>32) == key.hash && string(l.text(uint32(*slot)-1)) == key.text {
 			return slot
 		}
 	}
@@ -47,7 +47,7 @@ func (l *lexicon) intern(key Key) uint32 {
 	if *slot == 0 {
 		l.arena = append(l.arena, key.text...)
 		l.ends = append(l.ends, uint32(len(l.arena)))
-		*slot = key.hash>>32<<32 | uint64(l.len())
+		*slot = uint64(key.hash)<<32 | uint64(l.len())
 	}
 	return uint32(*slot) - 1
 }

@@ -21,8 +21,8 @@ type poller struct {
 
 // step counts one unit of work and reports whether to give up.
 func (p *poller) step() bool {
-	if p.steps++; p.steps%pollEvery == 0 && p.stop != nil && p.stop() {
-		p.stopped = true
+	if p.steps++; p.steps >= pollEvery && !p.stopped {
+		p.steps, p.stopped = 0, p.stop != nil && p.stop()
 	}
 	return p.stopped
 }
@@ -32,14 +32,14 @@ type input struct {
 	*Segment
 	moved []uint32 // Dropped, or the new doc once it is known
 
-	doc   uint32 // the next old doc to copy; then the one that postings is at
+	doc   uint32 // the next old doc to copy
 	row   row
 	place place
 
 	terms    termReader
 	termKey  uint64
 	postings cursor
-	newDoc   uint32 // what doc became, or exhausted
+	newDocs  [maxBlockDocs]uint32 // what the docs of postings became
 }
 
 // Merge writes a segment of the live docs of parts whose sort time is in slice.
@@ -48,7 +48,7 @@ type input struct {
 func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop func() bool) (moved [][]uint32, err error) {
 	defer guard(&err, trapFaults())
 	var inputs []*input
-	docs, mostTerms := 0, uint64(0)
+	docs := 0
 	for _, p := range parts {
 		in, kept, err := newInput(p, slice)
 		if err != nil {
@@ -56,7 +56,7 @@ func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop fun
 		}
 		moved = append(moved, in.moved)
 		if kept > 0 {
-			inputs, docs, mostTerms = append(inputs, in), docs+kept, mostTerms+min(in.layout.Terms, in.layout.Body)
+			inputs, docs = append(inputs, in), docs+kept
 		}
 	}
 	b, err := newBuilder(w, docs, like, func(t *trainer) { sampleBodies(t, inputs, sampleStride(docs)) })
@@ -65,7 +65,7 @@ func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop fun
 	}
 	poll := poller{stop: stop}
 	mergeRows(b, slices.Clone(inputs), &poll)
-	b.startTerms(mostTerms)
+	b.startTerms()
 	mergeTerms(b, inputs, &poll)
 	if poll.stopped {
 		return nil, ErrStopped
@@ -88,7 +88,7 @@ func newInput(p Part, slice record.Span) (in *input, kept int, err error) {
 	}
 	in = &input{Segment: s, moved: make([]uint32, s.Len())}
 	for doc := range s.layout.Docs {
-		if sort := s.groupOf(doc).sort(doc); p.Deleted.Has(doc) || sort < slice.Start || sort > slice.End {
+		if sort := s.sort(doc); p.Deleted.Has(doc) || sort < slice.Start || sort > slice.End {
 			in.moved[doc] = Dropped
 		} else {
 			kept++
@@ -156,6 +156,7 @@ func mergeTerms(b *builder, inputs []*input, poll *poller) {
 	for _, in := range inputs {
 		in.terms = in.termsFrom(0, nil)
 	}
+	heads := make([]uint64, 0, len(inputs))
 	holders := slices.Clone(inputs) // of the term just written
 	for b.out.err == nil && !poll.step() {
 		for _, in := range holders {
@@ -169,7 +170,7 @@ func mergeTerms(b *builder, inputs []*input, poll *poller) {
 			return
 		}
 		holders = leastTerm(holders[:0], inputs)
-		mergePostings(&b.lists, holders)
+		mergePostings(&b.lists, holders, heads)
 		b.endTerm(holders[0].terms.term)
 	}
 }
@@ -196,37 +197,39 @@ func leastTerm(holders, inputs []*input) []*input {
 	return holders
 }
 
-func mergePostings(w *listWriter, holders []*input) {
-	for _, in := range holders {
+func mergePostings(w *listWriter, holders []*input, heads []uint64) {
+	// A head is an input's next new doc, above its index: the least is found without branches.
+	for i, in := range holders {
 		in.postings.reset(in.Segment, in.terms.list)
-		in.loadPosting(0)
+		heads = append(heads, uint64(in.nextPosting())<<32|uint64(i))
 	}
 	word := !isTag(holders[0].terms.term)
-	for {
-		first := holders[0]
-		for _, in := range holders[1:] {
-			if in.newDoc < first.newDoc {
-				first = in
-			}
-		}
-		if first.newDoc == exhausted {
-			return
-		}
+	for head := slices.Min(heads); head>>32 != exhausted; head = slices.Min(heads) {
+		i := uint32(head)
+		in := holders[i]
 		var positions []byte
 		if word {
-			positions = first.postings.rawPositions()
+			positions = in.postings.rawPositions()
 		}
-		w.add(first.newDoc, positions)
-		first.loadPosting(first.doc + 1)
+		w.add(uint32(head>>32), positions)
+		in.postings.i++
+		heads[i] = uint64(in.nextPosting())<<32 | uint64(i)
 	}
 }
 
-// loadPosting moves to the first kept doc of the term at or after doc.
-func (in *input) loadPosting(doc uint32) {
-	in.newDoc = exhausted
-	for in.doc = in.postings.seek(doc); in.doc != exhausted; in.doc = in.postings.seek(in.doc + 1) {
-		if in.newDoc = in.moved[in.doc]; in.newDoc != Dropped {
-			return
+// nextPosting moves the cursor to a doc that is kept, and returns its new number or exhausted.
+func (in *input) nextPosting() uint32 {
+	for c := &in.postings; ; c.i++ {
+		if c.i == c.n {
+			if !c.load(0) {
+				return exhausted
+			}
+			for i, doc := range c.docs[:c.n] { // a block at once, so that the cache misses overlap
+				in.newDocs[i] = in.moved[doc]
+			}
+		}
+		if doc := in.newDocs[c.i]; doc != Dropped {
+			return doc
 		}
 	}
 }

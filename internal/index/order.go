@@ -2,6 +2,8 @@ package index
 
 import (
 	"cmp"
+	"math"
+	"slices"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
@@ -10,6 +12,9 @@ import (
 // gridBits sets the cells by which docs are ordered: 2^16 a side, about 600 m
 // by 300 m at the equator.
 const gridBits = 16
+
+// sizeClasses are the widths, in degrees, at which footprints are set apart from smaller ones.
+var sizeClasses = [...]float64{0.002, 0.02, 0.2, 2}
 
 // place is a doc's position in a segment: by size of footprint, then along a
 // Hilbert curve, then newest first. A bay is then a few runs of docs, and one
@@ -22,21 +27,14 @@ type place struct {
 }
 
 func placeOf(shape geo.Shape, sort record.Time) place {
-	const small, large, huge, nowhere = 0, 1, 2, 3
 	if len(shape) == 0 {
-		return place{nowhere << (2 * gridBits), sort}
+		return place{math.MaxUint64, sort}
 	}
 	box := shape.Bounds()
-	class := uint64(small)
-	switch degrees := max(box.East-box.West, box.North-box.South); {
-	case degrees > 2:
-		class = huge
-	case degrees > 0.1:
-		class = large
-	}
+	class, _ := slices.BinarySearch(sizeClasses[:], max(box.East-box.West, box.North-box.South))
 	x := gridLine((box.West+box.East)/720 + 0.5)
 	y := gridLine((box.South+box.North)/360 + 0.5)
-	return place{class<<(2*gridBits) | hilbert(x, y), sort}
+	return place{uint64(class)<<(2*gridBits) | hilbert(x, y), sort}
 }
 
 func (p place) compare(o place) int {

@@ -5,26 +5,28 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
 )
 
-// Docs are stored in groups of 1,024 (n in the last one). What a search reads
-// for every candidate is in columns, and what it reads for few is in rows.
+// Docs are stored in groups of 1,024. What a search reads of every candidate is
+// in a short entry, and what it reads of few is in a row.
 //
-//	| row ... | sort i64 × n | back u32 × n, 0 | reach u8 × n | length u8 × n |
-//	          ^ the group's offset; a row starts `back` bytes before it
-//
-//	row: | id | footprint | before, after | words | coded body |
+//	group: | row ... | entry ... | 0 u32 |
+//	                 ^ the group's offset; a row starts `back` bytes before it
+//	entry: | back u32 | sort i64 | reach u8 | length u8 |
+//	row:   | id | footprint | before, after | words | coded body |
 //
 // The id and footprint each follow their length. Before and after (the span,
 // from the sort time) are there only if reach is not 0, and words only if
-// length is 255. All of these numbers are uvarints.
+// length is 255. The numbers in a row are uvarints.
 const (
-	groupDocs = 1024
-	longText  = math.MaxUint8
+	groupDocs  = 1024
+	entryBytes = 14
+	longText   = math.MaxUint8
 
 	// A reach is the bit length of the furthest that a doc's span extends from
 	// its sort time, which settles most tests of time without reading the row.
@@ -55,19 +57,18 @@ func distance(early, late record.Time) byte { return byte(bits.Len64(uint64(late
 // rowWriter writes the groups.
 type rowWriter struct {
 	out     *pageWriter
-	starts  []uint64 // of the open group's rows
-	sorts   []byte
-	reaches []byte
-	lengths []byte
+	start   uint64 // of the open group's rows
+	entries []byte // of the open group; until it closes, `back` counts forward from start
 	groups  []byte // the offset of each closed group
 }
 
 func (w *rowWriter) add(r *row) {
+	if len(w.entries) == 0 {
+		w.start = w.out.offset()
+	}
 	reach := r.reach()
-	w.starts = append(w.starts, w.out.offset())
-	w.sorts = le.AppendUint64(w.sorts, uint64(r.sort))
-	w.reaches = append(w.reaches, reach)
-	w.lengths = append(w.lengths, byte(min(r.words, longText)))
+	w.entries = le.AppendUint64(le.AppendUint32(w.entries, uint32(w.out.offset()-w.start)), uint64(r.sort))
+	w.entries = append(w.entries, reach, byte(min(r.words, longText)))
 
 	b := appendField(appendField(w.out.buf, r.id), r.shape)
 	if reach != instant {
@@ -79,90 +80,85 @@ func (w *rowWriter) add(r *row) {
 	}
 	w.out.buf = b
 	w.out.write(r.body)
-	if len(w.starts) == groupDocs {
+	if len(w.entries) == groupDocs*entryBytes {
 		w.closeGroup()
 	}
 }
 
 func (w *rowWriter) closeGroup() {
-	end := w.out.offset()
-	if end-w.starts[0] > math.MaxUint32 {
+	size := w.out.offset() - w.start
+	if size > math.MaxUint32 {
 		w.out.err = errors.New("1,024 records take more than 4 GiB")
 	}
-	w.groups = le.AppendUint64(w.groups, end)
-	w.out.write(w.sorts)
-	for _, start := range append(w.starts, end) {
-		w.out.buf = le.AppendUint32(w.out.buf, uint32(end-start))
+	for entry := range slices.Chunk(w.entries, entryBytes) {
+		le.PutUint32(entry, uint32(size)-le.Uint32(entry))
 	}
-	w.out.write(w.reaches)
-	w.out.write(w.lengths)
-	w.starts, w.sorts, w.reaches, w.lengths = w.starts[:0], w.sorts[:0], w.reaches[:0], w.lengths[:0]
+	w.groups = le.AppendUint64(w.groups, w.out.write(le.AppendUint32(w.entries, 0)).At)
+	w.entries = w.entries[:0]
 }
 
 // finish returns the place of the groups' offsets.
 func (w *rowWriter) finish() extent {
-	if len(w.starts) > 0 {
+	if len(w.entries) > 0 {
 		w.closeGroup()
 	}
 	return w.out.write(w.groups)
 }
 
-// group reads the columns and rows of one group, by the segment's doc numbers.
-type group struct {
-	pages *pages
-	at, n uint64
+// leafRows reads the entries and rows of one leaf, by the segment's doc numbers.
+type leafRows struct {
+	pages   *pages
+	group   uint64
+	entries []byte
 }
 
-func (s *Segment) groupOf(doc uint32) group {
-	i := doc / groupDocs
-	return group{&s.pages, s.pages.uint64(s.layout.Groups.At + 8*uint64(i)), uint64(min(s.layout.Docs-i*groupDocs, groupDocs))}
+// entryAt returns the offsets of a doc's group and of its entry.
+func (s *Segment) entryAt(doc uint32) (group, entry uint64) {
+	group = s.pages.uint64(s.layout.Groups.At + 8*uint64(doc/groupDocs))
+	return group, group + uint64(doc%groupDocs)*entryBytes
 }
 
-func (g group) sort(doc uint32) record.Time {
-	return record.Time(g.pages.uint64(g.at + 8*uint64(doc%groupDocs)))
+func (s *Segment) rowsOf(leaf uint32) leafRows {
+	group, first := s.entryAt(leaf << leafBits)
+	docs := min(s.layout.Docs-leaf<<leafBits, leafDocs)
+	return leafRows{&s.pages, group, s.pages.read(first, uint64(docs)*entryBytes+4)}
 }
 
-// sorts is the sort column of one leaf.
-func (g group) sorts(leaf uint32) sortColumn {
-	first := uint64(leaf << leafBits % groupDocs)
-	return g.pages.read(g.at+8*first, 8*min(g.n-first, leafDocs))
+// entry includes the `back` of the next doc, which is where this one's row ends.
+func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
+	return (*[entryBytes + 4]byte)(l.entries[doc%leafDocs*entryBytes:])
 }
 
-type sortColumn []byte
+func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
+func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] }
+func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }
 
-func (c sortColumn) at(doc uint32) record.Time {
-	return record.Time(le.Uint64(c[doc%leafDocs*8:]))
+func (l *leafRows) extent(doc uint32) extent {
+	e := l.entry(doc)
+	start, end := le.Uint32(e[:]), le.Uint32(e[entryBytes:])
+	return extent{l.group - uint64(start), uint64(start - end)}
 }
 
-func (g group) reach(doc uint32) byte {
-	return g.pages.read(g.at+12*g.n+4+uint64(doc%groupDocs), 1)[0]
-}
-
-func (g group) length(doc uint32) byte {
-	return g.pages.read(g.at+13*g.n+4+uint64(doc%groupDocs), 1)[0]
-}
-
-func (g group) words(doc uint32) uint32 {
-	if n := g.length(doc); n < longText {
+func (l *leafRows) words(doc uint32) uint32 {
+	if n := l.length(doc); n < longText {
 		return uint32(n)
 	}
-	return g.row(doc).words
+	return l.row(doc).words
 }
 
 // head reads the start of a row.
-func (g group) head(doc uint32) (id []byte, shape geo.Shape, rest []byte) {
-	backs := g.pages.read(g.at+8*g.n+4*uint64(doc%groupDocs), 8)
-	start, end := le.Uint32(backs), le.Uint32(backs[4:])
-	id, rest = field(g.pages.read(g.at-uint64(start), uint64(start-end)))
+func (l *leafRows) head(doc uint32) (id []byte, shape geo.Shape, rest []byte) {
+	e := l.extent(doc)
+	id, rest = field(l.pages.read(e.At, e.Len))
 	shape, rest = field(rest)
 	return id, shape, rest
 }
 
-func (g group) row(doc uint32) row {
-	r := row{sort: g.sort(doc), words: uint32(g.length(doc))}
-	r.id, r.shape, r.body = g.head(doc)
+func (l *leafRows) row(doc uint32) row {
+	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
+	r.id, r.shape, r.body = l.head(doc)
 	var before, after, words uint64
-	if g.reach(doc) != instant {
+	if l.reach(doc) != instant {
 		before, r.body = uvarint(r.body)
 		after, r.body = uvarint(r.body)
 	}
@@ -174,10 +170,22 @@ func (g group) row(doc uint32) row {
 	return r
 }
 
-// overlaps reports whether the span of a doc with that sort time overlaps span.
-func (g group) overlaps(doc uint32, sort record.Time, span record.Span) bool {
-	reach := g.reach(doc)
-	switch {
+// sortedIn returns the docs of mask whose sort time is in span.
+func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		// One comparison, and no branch on it: it goes either way.
+		_, outside := bits.Sub64(uint64(span.End-span.Start), uint64(l.sort(firstDoc(0, mask))-span.Start), 0)
+		in |= mask & -mask & (outside - 1)
+	}
+	if span.Start > span.End {
+		return 0
+	}
+	return in
+}
+
+// overlaps reports whether a doc's span overlaps span.
+func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
+	switch sort, reach := l.sort(doc), l.reach(doc); {
 	case sort < span.Start:
 		if distance(sort, span.Start) > reach {
 			return false
@@ -189,12 +197,30 @@ func (g group) overlaps(doc uint32, sort record.Time, span record.Span) bool {
 	case reach != strayReach:
 		return true
 	}
-	return g.row(doc).span.Overlaps(span)
+	return l.row(doc).span.Overlaps(span)
 }
 
-func (s *Segment) row(doc uint32) row { return s.groupOf(doc).row(doc) }
+func (s *Segment) row(doc uint32) row {
+	rows := s.rowsOf(doc >> leafBits)
+	return rows.row(doc)
+}
+
+func (s *Segment) sort(doc uint32) record.Time {
+	rows := s.rowsOf(doc >> leafBits)
+	return rows.sort(doc)
+}
 
 func (s *Segment) id(doc uint32) string {
-	id, _, _ := s.groupOf(doc).head(doc)
+	rows := s.rowsOf(doc >> leafBits)
+	id, _, _ := rows.head(doc)
 	return unsafe.String(unsafe.SliceData(id), len(id)) //nolint:gosec // a segment's bytes never change
+}
+
+func (s *Segment) warmRow(w *warmer, doc uint32) {
+	const mostLines = 4
+	rows := s.rowsOf(doc >> leafBits)
+	e := rows.extent(doc)
+	for at := e.At; at < e.At+min(e.Len, mostLines*cacheLine); at += cacheLine {
+		w.add(&s.pages.body[at])
+	}
 }

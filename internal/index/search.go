@@ -42,6 +42,8 @@ type searcher struct {
 	binder  binder
 	segment *Segment
 	sets    setBuilder
+	batch   batch
+	warmer  warmer
 
 	// For Relevance.
 	weights query.Weights
@@ -87,7 +89,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 			return Result{}, ErrStopped
 		}
 	}
-	result.Hits, result.More = s.top.page()
+	result.Hits, result.More = s.top.page(&s.warmer)
 	if s.counting {
 		result.Count = s.count
 	}
@@ -96,6 +98,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 
 func (s *searcher) release() {
 	s.query, s.poll.stop, s.binder, s.segment, s.top.parts = nil, nil, nil, nil, nil
+	s.warmer.lines = s.warmer.lines[:0] // damage may have cut its run short
 	searchers.Put(s)
 }
 

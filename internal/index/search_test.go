@@ -64,7 +64,7 @@ func TestSearchAgreesWithScan(t *testing.T) {
 			all, found := slices.Concat(a.records...), 0
 			for range 250 {
 				q, p := m.query(all)
-				got := must(Search(a.parts, home, q, p, nil))
+				got := must(Search(a.parts, ownArchive, q, p, nil))
 				a.check(t, q, p, got)
 				found += len(got.Hits)
 			}
@@ -146,7 +146,7 @@ func TestViewsAreSteadyWhileTheBufferGrows(t *testing.T) {
 			m := newMaker(uint64(i))
 			for range 20 {
 				q, p := m.query(records)
-				if got := must(Search(a.parts, home, q, p, nil)); !slices.Equal(got.Hits, a.scan(q, p).Hits) {
+				if got := must(Search(a.parts, ownArchive, q, p, nil)); !slices.Equal(got.Hits, a.scan(q, p).Hits) {
 					t.Errorf("the view of %d docs disagrees with a scan", i+1)
 				}
 			}
@@ -176,7 +176,7 @@ func TestStop(t *testing.T) {
 		t.Errorf("Merge: %v", err)
 	}
 	many := slices.Repeat(a.parts, leafDocs)
-	if _, err := Search(many, home, &query.Query{Span: record.AllTime}, query.Page{Count: true}, stop); !errors.Is(err, ErrStopped) {
+	if _, err := Search(many, ownArchive, &query.Query{Span: record.AllTime}, query.Page{Count: true}, stop); !errors.Is(err, ErrStopped) {
 		t.Errorf("Search: %v", err)
 	}
 }

@@ -16,10 +16,10 @@ import (
 //	| groups of rows    |   |  rows.go: ids, footprints, times and bodies
 //	| group offsets     |   |
 //	| tree              |   |  tree.go: a box and a time range over runs of docs
-//	| id table          |  body  ids.go
+//	| id table          |  body  table.go
 //	| postings, terms   |   |  postings.go, terms.go
 //	| term keys, blocks |   |
-//	| term filter       |   |
+//	| term table        |   |
 //	+-------------------+  -+
 //	| page checksums    |  u32 for each 4 KiB of the body
 //	| layout            |  the struct below
@@ -43,14 +43,13 @@ type layout struct {
 	Phrases   uint32 // in the phrase book
 	BookHash  uint64
 	Words     int64
-	Terms     uint64
 	Book      extent
 	Groups    extent
 	Tree      extent
 	IDs       extent
 	TermKeys  extent
 	TermIndex extent
-	Filter    extent
+	TermTable extent
 }
 
 func (l *layout) footer() ([]byte, error) {

@@ -23,7 +23,7 @@ func Slices(parts []Part, n int) (spans []record.Span, err error) {
 		}
 		for doc := uint32(0); doc < s.layout.Docs; doc += uint32(sampleStride(docs)) {
 			if !p.Deleted.Has(doc) {
-				sample = append(sample, s.groupOf(doc).sort(doc))
+				sample = append(sample, s.sort(doc))
 			}
 		}
 	}

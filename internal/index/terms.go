@@ -2,9 +2,8 @@ package index
 
 import (
 	"encoding/binary"
+	"errors"
 	"sort"
-
-	"github.com/zeebo/xxh3"
 )
 
 // Terms are in ascending order, in blocks of 32, each after the lists of its terms.
@@ -13,11 +12,10 @@ import (
 //	entry:   | bytes shared with the term before | length, rest of term | docs | length of list |   uvarints
 //	keys:    for each block, the first 8 bytes of its first term, as a u64 that sorts alike
 //	index:   for each block, | offset u64 | length u32 |
-//	filter:  a Bloom filter in which each term sets 4 bits of one u64
+//	table:   leads from a whole term to its block; the keys serve prefixes
 const (
 	blockTerms      = 32
 	blockIndexBytes = 12
-	filterBits      = 10 // for each term
 )
 
 func sortKey[T string | []byte](term T) uint64 {
@@ -26,28 +24,13 @@ func sortKey[T string | []byte](term T) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-// filterProbe returns the offset of a term's word in a filter, and its bits.
-func filterProbe(hash, filterBytes uint64) (at, mask uint64) {
-	return 8 * scale(hash, filterBytes/8), 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
-}
-
 // termWriter writes the dictionary. Terms must come in ascending order, each
 // right after its list.
 type termWriter struct {
-	out                 *pageWriter
-	count               uint64
-	block, last         []byte
-	keys, index, filter []byte
-}
-
-func newTermWriter(out *pageWriter, mostTerms uint64) termWriter {
-	blocks := mostTerms/blockTerms + 1
-	return termWriter{
-		out:    out,
-		keys:   make([]byte, 0, 8*blocks),
-		index:  make([]byte, 0, blockIndexBytes*blocks),
-		filter: make([]byte, 8*(mostTerms*filterBits/64+1)),
-	}
+	out         *pageWriter
+	block, last []byte
+	keys, index []byte
+	hashes      []uint32 // of each term
 }
 
 func (w *termWriter) add(term []byte, l list) {
@@ -63,9 +46,7 @@ func (w *termWriter) add(term []byte, l list) {
 	w.block = binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.docs)), l.Len)
 	w.last = append(w.last[:shared], term[shared:]...)
 
-	at, mask := filterProbe(xxh3.Hash(term), uint64(len(w.filter)))
-	le.PutUint64(w.filter[at:], le.Uint64(w.filter[at:])|mask)
-	if w.count++; w.count%blockTerms == 0 {
+	if w.hashes = append(w.hashes, keyOf(term).hash); len(w.hashes)%blockTerms == 0 {
 		w.closeBlock()
 	}
 }
@@ -80,11 +61,17 @@ func (w *termWriter) finish(l *layout) {
 	if len(w.block) > 0 {
 		w.closeBlock()
 	}
-	l.Terms = w.count
+	if len(w.hashes)/blockTerms > valueMask {
+		w.out.err = errors.New("too many distinct terms for one segment")
+	}
+	t := newTable(len(w.hashes))
+	for i, hash := range w.hashes {
+		t.add(hash, uint32(i/blockTerms))
+	}
 	l.TermIndex = w.out.write(w.index)
 	w.out.align()
 	l.TermKeys = w.out.write(w.keys)
-	l.Filter = w.out.write(w.filter)
+	l.TermTable = w.out.write(t)
 }
 
 func (s *Segment) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
@@ -122,11 +109,16 @@ func (s *Segment) blockOf(term string) int {
 
 // findTerm returns a term's list, which is empty if no doc holds it.
 func (s *Segment) findTerm(term Key) list {
-	at, mask := filterProbe(term.hash, s.layout.Filter.Len)
-	if s.pages.uint64(s.layout.Filter.At+at)&mask != mask {
-		return list{}
+	for block := range s.pages.leads(s.layout.TermTable, term.hash) {
+		if l := s.findInBlock(int(block), term.text); l.docs > 0 {
+			return l
+		}
 	}
-	entries, l := s.termBlock(s.blockOf(term.text))
+	return list{}
+}
+
+func (s *Segment) findInBlock(block int, term string) list {
+	entries, l := s.termBlock(block)
 	matched := uint64(0) // how much of the wanted term the last entry starts with
 	for len(entries) > 0 {
 		shared, suffix, rest := readEntry(entries, &l)
@@ -137,7 +129,7 @@ func (s *Segment) findTerm(term Key) list {
 		if shared > matched {
 			continue
 		}
-		left := term.text[matched:]
+		left := term[matched:]
 		if string(suffix) == left {
 			return l
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strings"
 )
 
 const (
@@ -68,14 +67,9 @@ func memberNameLen(b []byte) int {
 
 // trainer counts the pieces of a sample of bodies.
 type trainer struct {
-	index   map[string]int32
-	phrases []countedPhrase
-	bytes   int
-}
-
-type countedPhrase struct {
-	text  string
-	count int
+	pieces lexicon
+	counts []uint32 // of each piece
+	bytes  int
 }
 
 // sampleStride is how many docs to step over between samples.
@@ -85,19 +79,14 @@ func (t *trainer) add(body, id []byte) {
 	if t.bytes += len(body); t.bytes > sampleBytes {
 		return
 	}
-	if t.index == nil {
-		t.index = map[string]int32{}
-	}
 	for len(body) > 0 {
 		kind, n := nextPiece(body, id)
 		if kind == phrasePiece && n <= maxPhrase {
-			i, seen := t.index[string(body[:n])]
-			if !seen {
-				text := string(body[:n])
-				i = int32(len(t.phrases))
-				t.index[text], t.phrases = i, append(t.phrases, countedPhrase{text: text})
+			i := t.pieces.intern(keyOf(body[:n]))
+			if int(i) == len(t.counts) {
+				t.counts = append(t.counts, 0)
 			}
-			t.phrases[i].count++
+			t.counts[i]++
 		}
 		body = body[n:]
 	}
@@ -106,22 +95,23 @@ func (t *trainer) add(body, id []byte) {
 // book returns the phrases that recur, commonest first, so that those in most
 // use have the short codes and share cache lines.
 func (t *trainer) book() (b book, phrases int) {
-	kept := slices.DeleteFunc(t.phrases, func(p countedPhrase) bool { return p.count < 2 })
-	slices.SortFunc(kept, func(a, b countedPhrase) int {
-		if a.count != b.count {
-			return cmp.Compare(b.count, a.count)
+	var kept []uint32
+	for piece, count := range t.counts {
+		if count > 1 {
+			kept = append(kept, uint32(piece))
 		}
-		return strings.Compare(a.text, b.text)
-	})
+	}
+	slices.SortFunc(kept, func(a, b uint32) int { return cmp.Or(cmp.Compare(t.counts[b], t.counts[a]), cmp.Compare(a, b)) })
 	kept = kept[:min(len(kept), maxPhrases)]
 	b = make(book, len(kept)*slotBytes)
-	for i, p := range kept {
-		b[i*slotBytes+slotBytes-1] = byte(len(p.text))
-		if len(p.text) < slotBytes {
-			copy(b[i*slotBytes:], p.text)
+	for i, piece := range kept {
+		text := t.pieces.text(piece)
+		b[i*slotBytes+slotBytes-1] = byte(len(text))
+		if len(text) < slotBytes {
+			copy(b[i*slotBytes:], text)
 		} else {
 			le.PutUint32(b[i*slotBytes:], uint32(len(b)))
-			b = append(b, p.text...)
+			b = append(b, text...)
 		}
 	}
 	return b, len(kept)

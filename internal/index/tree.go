@@ -114,9 +114,13 @@ func writeTree(out *pageWriter, level []summary) extent {
 	return extent{start, out.offset() - start}
 }
 
+func (s *Segment) summaryAt(level int, i uint32) uint64 {
+	return s.layout.Tree.At + uint64(s.levels.start[level]+i)*summaryBytes
+}
+
 // summary reads the i'th summary of a level.
 func (s *Segment) summary(level int, i uint32, into *summary) {
-	b := (*[summaryBytes]byte)(s.pages.read(s.layout.Tree.At+uint64(s.levels.start[level]+i)*summaryBytes, summaryBytes))
+	b := (*[summaryBytes]byte)(s.pages.read(s.summaryAt(level, i), summaryBytes))
 	edge := func(at int) float64 { return float64(math.Float32frombits(le.Uint32(b[at:]))) }
 	time := func(at int) record.Time { return record.Time(le.Uint64(b[at:])) }
 	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}

@@ -15,7 +15,7 @@ func (seg *Segment) search(s *searcher) {
 	if !ok || !s.bind(seg, seg.layout.Docs) {
 		return
 	}
-	s.segment = seg
+	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
 	if s.order == query.Relevance {
 		s.scorers = slices.Grow(s.scorers[:0], len(s.scored))[:len(s.scored)]
 		for i, word := range s.scored {
@@ -23,6 +23,7 @@ func (seg *Segment) search(s *searcher) {
 		}
 	}
 	s.walk(seg.levels.top, 0, leaves(seg.layout.Docs), d)
+	s.flush()
 }
 
 // walk searches the leaves in [leaf, end) by way of their summaries on one
@@ -51,88 +52,26 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 }
 
 func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
+	root := s.plan.root
+	if d == 0 && root.op == opTerm {
+		s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
+		s.poll.steps += int(end - leaf)
+		s.poll.step()
+		return end
+	}
 	for ; leaf < end; leaf++ {
-		if leaf = s.plan.root.seek(leaf); leaf >= end || s.poll.step() {
+		if leaf = root.seek(leaf); leaf >= end || s.poll.step() {
 			break
 		}
-		if mask := s.plan.root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil); mask != 0 {
-			s.searchLeaf(leaf, mask, d)
+		switch mask := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil); {
+		case mask == 0:
+		case d == 0 && !root.hasPhrase:
+			s.count += int64(bits.OnesCount64(mask &^ s.deleted.mask(leaf)))
+		default:
+			s.enqueue(leaf, mask, d)
 		}
 	}
 	return leaf
-}
-
-// searchLeaf takes the docs of a leaf that have the right terms.
-func (s *searcher) searchLeaf(leaf uint32, mask uint64, d doubts) {
-	var sum summary
-	var g group
-	var sorts sortColumn
-	if d != 0 {
-		var ok bool
-		s.segment.summary(0, leaf, &sum)
-		if d, ok = s.screen(&sum, d); !ok {
-			return
-		}
-		g = s.segment.groupOf(leaf << leafBits)
-		sorts = g.sorts(leaf)
-	}
-	if !s.counting && s.order != query.Relevance {
-		mask = keep(leaf, mask, func(doc uint32) bool {
-			rank := s.order.Rank(sorts.at(doc))
-			return s.top.wants(rank, rank)
-		})
-	}
-	if d&doubtTime != 0 {
-		span := s.query.Span
-		mask = keep(leaf, mask, func(doc uint32) bool {
-			sort := sorts.at(doc)
-			if sum.traits&hasSpan == 0 {
-				return span.Start <= sort && sort <= span.End
-			}
-			return g.overlaps(doc, sort, span)
-		})
-	}
-	if mask == 0 {
-		return
-	}
-	mask &^= s.deleted.mask(leaf)
-	if s.plan.root.hasPhrase {
-		mask = s.plan.root.mask(leaf, mask, s)
-	}
-	if d&doubtArea != 0 && mask != 0 {
-		mask = s.keepInArea(g, &sum, leaf, mask, d)
-	}
-	s.count += int64(bits.OnesCount64(mask))
-	for ; mask != 0 && d&doubtPage != 0; mask &= mask - 1 {
-		doc := firstDoc(leaf, mask)
-		rank := s.order.Rank(sorts.at(doc))
-		if s.order == query.Relevance {
-			rank = s.score(g, doc)
-		}
-		s.top.offer(candidate{rank, s.part, doc})
-	}
-}
-
-func (s *searcher) keepInArea(g group, sum *summary, leaf uint32, mask uint64, d doubts) uint64 {
-	d, ok := s.relate(sum, d)
-	if !ok {
-		return 0
-	}
-	if d&doubtArea == 0 {
-		return mask
-	}
-	return keep(leaf, mask, func(doc uint32) bool {
-		_, shape, _ := g.head(doc)
-		return s.inArea(shape, d)
-	})
-}
-
-func (s *searcher) score(g group, doc uint32) int64 {
-	for i := range s.scorers {
-		s.positions[0] = s.scorers[i].appendPositions(s.positions[0][:0], doc)
-		s.tf[i] = uint32(len(s.positions[0]))
-	}
-	return s.weights.Rank(s.tf, g.words(doc))
 }
 
 func (seg *Segment) bind(c *condition, s *searcher) {

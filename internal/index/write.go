@@ -92,23 +92,23 @@ func (v *inverter) write(b *builder) {
 	for t := 1; t < len(starts); t++ {
 		starts[t] += starts[t-1]
 	}
-	sorted := make([]uint32, len(v.occurrences))
-	for i, o := range slices.Backward(v.occurrences) {
+	type use struct{ doc, position uint32 }
+	sorted := make([]use, len(v.occurrences))
+	for _, o := range slices.Backward(v.occurrences) {
 		starts[o.term]--
-		sorted[starts[o.term]] = uint32(i)
+		sorted[starts[o.term]] = use{o.doc, o.position}
 	}
 
-	b.startTerms(uint64(v.terms.len()))
+	b.startTerms()
 	var positions []uint32
 	var coded []byte
 	for _, t := range v.termOrder() {
 		term, run := v.terms.text(t.term), sorted[starts[t.term]:starts[t.term+1]]
-		for i, at := range run {
-			o := v.occurrences[at]
+		for i, o := range run {
 			if !isTag(term) {
 				positions = append(positions, o.position)
 			}
-			if i+1 == len(run) || v.occurrences[run[i+1]].doc != o.doc {
+			if i+1 == len(run) || run[i+1].doc != o.doc {
 				coded, positions = appendPositions(coded[:0], positions), positions[:0]
 				b.lists.add(o.doc, coded)
 			}

@@ -1,0 +1,144 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/kit/corpus"
+	"tidewater/internal/kit/mix"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/store"
+)
+
+// variants are the kinds that the mix lacks, and the kind on which each is based.
+var variants = map[string]string{"outline": "bay", "relevance": "bay", "paging": "everything"}
+
+// timeKind times searches with the reading of their hits' bodies, without and
+// then with a count. An untimed pass first maps and checks the pages.
+func timeKind(s *store.Store, c *corpus.Corpus, kind string) error {
+	m, err := mix.New(c, cmp.Or(variants[kind], kind), *seed)
+	if err != nil {
+		return err
+	}
+	snap := s.Snapshot()
+	defer snap.Release()
+	asks := make([]*query.Query, *queries)
+	for i := range asks {
+		drawn := m.Query(uint64(i))
+		if kind == "outline" {
+			drawn.Area = roughen(drawn.Area, 3000)
+		}
+		if asks[i], err = translate(drawn); err != nil {
+			return err
+		}
+	}
+	fmt.Printf("%-14s", kind)
+	for pass, count := range []bool{true, false, true} {
+		page := query.Page{Limit: mix.Limit, Count: count}
+		switch kind {
+		case "relevance":
+			page.Order, page.Weights = query.Relevance, query.Weights{IDF: []float32{3, 5}, MeanWords: 25}
+		case "paging":
+			page.Limit = query.MaxLimit
+		}
+		times, matches, err := timePass(snap, asks, page, kind == "paging", *cold && pass > 0)
+		if err != nil {
+			return err
+		}
+		if pass == 0 {
+			fmt.Printf("matches p50 %8d p99 %8d", percentile(matches, 50), percentile(matches, 99))
+		} else {
+			fmt.Printf(" | count %-5v µs p50 %7.1f p99 %7.1f", count, percentile(times, 50), percentile(times, 99))
+		}
+	}
+	fmt.Println()
+	return nil
+}
+
+func timePass(snap *store.Snapshot, asks []*query.Query, page query.Page, follow, cold bool) (micros []float64, matches []int64, _ error) {
+	var body []byte
+	for _, q := range asks {
+		if cold {
+			emptyCaches()
+		}
+		start := time.Now()
+		result, err := snap.Search(q, page, nil)
+		for i := 0; i < len(result.Hits) && err == nil; i++ {
+			body, err = snap.AppendBody(body[:0], result.Hits[i])
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		micros, matches = append(micros, time.Since(start).Seconds()*1e6), append(matches, result.Count)
+		if page.After = nil; follow && result.More {
+			last := result.Hits[len(result.Hits)-1]
+			page.After = &query.Position{Rank: last.Rank, Archive: "a", ID: last.ID}
+		}
+	}
+	return micros, matches, nil
+}
+
+var ballast [64 << 20]byte
+
+func emptyCaches() {
+	for i := 0; i < len(ballast); i += 64 {
+		ballast[i]++
+	}
+}
+
+func percentile[T cmp.Ordered](values []T, p int) T {
+	slices.Sort(values)
+	return values[len(values)*p/100]
+}
+
+// roughen redraws an outline with about that many vertices, in a zigzag.
+func roughen(ring corpus.Ring, vertices int) (rough corpus.Ring) {
+	steps := vertices / (len(ring) - 1)
+	for i, to := range ring[1:] {
+		for step := range steps {
+			along, aside := float64(step)/float64(steps)/corpus.Degree, float64(step%2)*0.002
+			rough = append(rough, ring[i].Moved(float64(to.X-ring[i].X)*along+aside, float64(to.Y-ring[i].Y)*along+aside))
+		}
+	}
+	return append(rough, rough[0])
+}
+
+func translate(m *mix.Query) (q *query.Query, err error) {
+	q = &query.Query{Span: record.AllTime, IDs: m.IDs}
+	if m.From != mix.Dawn {
+		q.Span.Start = record.Time(m.From * 1e6)
+	}
+	if m.To != mix.Dusk {
+		q.Span.End = record.Time(m.To * 1e6)
+	}
+	for i, name := range corpus.Instruments {
+		if m.Instruments&(1<<i) != 0 {
+			q.Instruments = append(q.Instruments, record.InstrumentTerm(name))
+		}
+	}
+	if m.Keyword != 0 {
+		q.Keywords = []string{record.KeywordTerm(m.Keyword.String())}
+	}
+	if text := m.Text(); text != "" {
+		if q.Text, err = query.ParseText(text); err != nil {
+			return nil, err
+		}
+	}
+	if m.Area == nil {
+		return q, nil
+	}
+	shape, err := geo.ParseGeoJSON(m.AppendArea(nil))
+	if err != nil {
+		return nil, err
+	}
+	if m.Within {
+		q.Within, err = geo.NewRegion(shape)
+	} else {
+		q.Intersects, err = geo.NewRegion(shape)
+	}
+	return q, err
+}

@@ -1,0 +1,130 @@
+package index
+
+import (
+	"math/bits"
+
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// batchDocs is how many candidates wait before they are looked at.
+const batchDocs = 24
+
+// batch is leaves with docs that have the right terms. They go through the other
+// tests in stages, so that each stage's memory can be fetched for all at once.
+type batch struct {
+	n, docs int
+	leaves  [batchDocs]pendingLeaf
+}
+
+type pendingLeaf struct {
+	leafMask
+	doubts doubts
+	rows   leafRows
+}
+
+func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
+	b := &s.batch
+	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
+	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
+	// A phrase must be checked before its cursors leave the leaf.
+	if b.docs >= batchDocs || s.plan.root.hasPhrase {
+		s.flush()
+	}
+}
+
+func (s *searcher) flush() {
+	pending, seg := s.batch.leaves[:s.batch.n], s.segment
+	s.batch.n, s.batch.docs = 0, 0
+	if len(pending) > 1 {
+		for i := range pending {
+			p := &pending[i]
+			_, entry := seg.entryAt(firstDoc(p.leaf, p.mask))
+			s.warmer.add(&seg.pages.body[seg.summaryAt(0, p.leaf)])
+			s.warmer.add(&seg.pages.body[entry])
+		}
+		s.warmer.run()
+	}
+	for i := range pending {
+		p := &pending[i]
+		s.narrow(p)
+		for m := p.mask; m != 0 && p.doubts&doubtArea != 0; m &= m - 1 {
+			s.warmer.add(&seg.pages.body[p.rows.extent(firstDoc(p.leaf, m)).At])
+		}
+	}
+	s.warmer.run()
+	for i := range pending {
+		s.settle(&pending[i])
+	}
+}
+
+// narrow applies every test that seldom reads a row.
+func (s *searcher) narrow(p *pendingLeaf) {
+	var sum summary
+	var ok bool
+	s.segment.summary(0, p.leaf, &sum)
+	if p.doubts, ok = s.screen(&sum, p.doubts); !ok {
+		p.mask = 0
+		return
+	}
+	p.rows = s.segment.rowsOf(p.leaf)
+	if !s.counting && s.order != query.Relevance {
+		p.mask = p.rows.sortedIn(p.mask, s.wantedSorts())
+	}
+	if p.doubts&doubtTime != 0 {
+		var sure uint64
+		if sum.traits&hasStray == 0 {
+			sure = p.rows.sortedIn(p.mask, s.query.Span)
+		}
+		if sum.traits&hasSpan != 0 {
+			sure |= keep(p.leaf, p.mask&^sure, func(doc uint32) bool { return p.rows.overlaps(doc, s.query.Span) })
+		}
+		p.mask = sure
+	}
+	if p.mask != 0 {
+		p.mask &^= s.deleted.mask(p.leaf)
+	}
+	if s.plan.root.hasPhrase {
+		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
+	}
+	if p.mask != 0 {
+		if p.doubts, ok = s.relate(&sum, p.doubts); !ok {
+			p.mask = 0
+		}
+	}
+}
+
+// wantedSorts spans the sort times that may make a page that is ordered by time.
+func (s *searcher) wantedSorts() record.Span {
+	if s.order == query.Oldest {
+		return record.Span{Start: record.Time(-max(s.top.ceiling, noRank)), End: record.Time(-s.top.floor)}
+	}
+	return record.Span{Start: record.Time(s.top.floor), End: record.Time(s.top.ceiling)}
+}
+
+// settle tests the footprints still in doubt, and counts and ranks the matches.
+func (s *searcher) settle(p *pendingLeaf) {
+	if p.doubts&doubtArea != 0 {
+		p.mask = keep(p.leaf, p.mask, func(doc uint32) bool {
+			_, shape, _ := p.rows.head(doc)
+			return s.inArea(shape, p.doubts)
+		})
+	}
+	s.count += int64(bits.OnesCount64(p.mask))
+	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
+		doc := firstDoc(p.leaf, m)
+		rank := s.order.Rank(p.rows.sort(doc))
+		if s.order == query.Relevance {
+			rank = s.score(doc, p.rows.words(doc))
+		}
+		s.top.offer(candidate{rank, s.part, doc})
+	}
+}
+
+func (s *searcher) score(doc, words uint32) int64 {
+	for i := range s.scorers {
+		s.positions[0] = s.scorers[i].appendPositions(s.positions[0][:0], doc)
+		s.tf[i] = uint32(len(s.positions[0]))
+	}
+	return s.weights.Rank(s.tf, words)
+}

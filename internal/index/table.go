@@ -1,0 +1,55 @@
+package index
+
+import "iter"
+
+// table is an open hash table, three quarters full, that leads from an id to its
+// doc or from a term to its block. It holds no keys: the caller checks each lead.
+//
+//	slot: | fingerprint: 10 bits, never 0 | value: 22 bits |   u32, 0 if free
+//
+// A miss, which every insert makes in every segment, seldom leaves one cache line.
+type table []byte
+
+const valueMask = 1<<docBits - 1
+
+func newTable(entries int) table { return make(table, 4*(entries+entries/3+1)) }
+
+// home is the offset of the first slot to try in a table of that size.
+func home(hash uint32, size uint64) uint64 { return 4 * (uint64(hash) * (size / 4) >> 32) }
+
+func fingerprint(hash uint32) uint32 { return max(hash<<docBits, 1<<docBits) }
+
+func (t table) add(hash, value uint32) {
+	at := home(hash, uint64(len(t)))
+	for le.Uint32(t[at:]) != 0 {
+		if at += 4; at == uint64(len(t)) {
+			at = 0
+		}
+	}
+	le.PutUint32(t[at:], fingerprint(hash)|value)
+}
+
+// leads yields the values that may have been filed under hash in the table at t.
+func (p *pages) leads(t extent, hash uint32) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		at := home(hash, t.Len)
+		for range t.Len / 4 {
+			slot := p.uint32(t.At + at)
+			if slot == 0 || slot&^valueMask == fingerprint(hash) && !yield(slot&valueMask) {
+				return
+			}
+			if at += 4; at == t.Len {
+				at = 0
+			}
+		}
+	}
+}
+
+func (s *Segment) findID(id Key) (doc uint32, ok bool) {
+	for doc := range s.pages.leads(s.layout.IDs, id.hash) {
+		if s.id(doc) == id.text {
+			return doc, true
+		}
+	}
+	return 0, false
+}
