@@ -1,5 +1,5 @@
-// Command engine loads one archive of the benchmark corpus into a store, and times
-// its searches in process, without the network. journal/engine.md has the results.
+// Command engine loads archives of the benchmark corpus into stores, and times
+// their searches in process, without the network. journal/engine.md has the results.
 package main
 
 import (
@@ -8,27 +8,27 @@ import (
 	"fmt"
 	"log"
 	"os"
-	"runtime"
+	"path/filepath"
 	"runtime/pprof"
+	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"tidewater/internal/kit/corpus"
-	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 )
 
 var (
-	dir     = flag.String("dir", "", "the store's folder; it is loaded if it is empty")
-	records = flag.Int64("records", 100_000, "size of the archive")
-	seed    = flag.Uint64("seed", 1, "of the corpus and the queries")
-	batch   = flag.Int("batch", 5000, "records in each write")
-	kinds   = flag.String("kinds", "standard,absent,bay,outline,area,rare,phrase,prefix,ids,sea,everywhere,common-phrase,relevance,paging", "what to time")
-	queries = flag.Int("queries", 2000, "of each kind")
-	cold    = flag.Bool("cold", false, "empty the CPU's caches before each query")
-	profile = flag.String("profile", "", "write a CPU profile to this file")
+	dir      = flag.String("dir", "", "the stores' folder; they are loaded if it is empty")
+	records  = flag.Int64("records", 100_000, "in all archives together")
+	archives = flag.Int("archives", 1, "how many; each search is timed at those that hold a match")
+	seed     = flag.Uint64("seed", 1, "of the corpus and the queries")
+	batch    = flag.Int("batch", 5000, "records in each write")
+	kinds    = flag.String("kinds", "standard,absent,bay,outline,area,rare,phrase,prefix,ids,sea,everywhere,common-phrase,relevance,paging", "what to time")
+	queries  = flag.Int("queries", 2000, "asks of each kind")
+	cold     = flag.Bool("cold", false, "empty the CPU's caches before each query")
+	profile  = flag.String("profile", "", "write a CPU profile to this file")
 )
 
 func main() {
@@ -39,7 +39,7 @@ func main() {
 }
 
 func run() error {
-	c, err := corpus.New(corpus.Spec{Seed: *seed, Archives: 1, Records: *records})
+	c, err := corpus.New(corpus.Spec{Seed: *seed, Archives: *archives, Records: *records})
 	if err != nil {
 		return err
 	}
@@ -47,11 +47,13 @@ func run() error {
 		return errors.New("-dir is required")
 	}
 	start := time.Now()
-	s, err := store.Open(store.Config{FS: vfs.OS(*dir), Archive: "a"})
-	if err != nil {
-		return err
+	stores := make([]*store.Store, *archives)
+	for i := range stores {
+		if stores[i], err = store.Open(store.Config{FS: vfs.OS(filepath.Join(*dir, strconv.Itoa(i))), Archive: "a"}); err != nil {
+			return err
+		}
+		defer stores[i].Close()
 	}
-	defer s.Close()
 	fmt.Println("opened in", time.Since(start))
 	if *profile != "" {
 		f, err := os.Create(*profile)
@@ -63,63 +65,21 @@ func run() error {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	if s.Seq() == 0 {
-		if err := load(s, c); err != nil {
+	if stores[0].Seq() == 0 {
+		if err := load(stores, c); err != nil {
 			return err
 		}
 	}
-	stats := s.Stats()
-	fmt.Printf("%d records, %d segments, %d bytes a record\n", stats.Records, stats.Segments, stats.SegmentBytes/stats.Records)
+	var segments, size int64
+	for _, s := range stores {
+		stats := s.Stats()
+		segments, size = segments+int64(stats.Segments), size+stats.SegmentBytes
+	}
+	fmt.Printf("%d segments, %d bytes a record\n", segments, size / *records)
 	for _, kind := range strings.FieldsFunc(*kinds, func(r rune) bool { return r == ',' }) {
-		if err := timeKind(s, c, kind); err != nil {
+		if err := timeKind(stores, c, kind); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// load writes the archive and merges until nothing is due, and reports the CPU time of each step.
-func load(s *store.Store, c *corpus.Corpus) error {
-	var parsing, applying, merging time.Duration
-	var r corpus.Record
-	var heap runtime.MemStats
-	lines, size := make([][]byte, *batch), 0
-	for first := int64(0); first < *records; first += int64(*batch) {
-		ops := make([]store.Op, min(int64(*batch), *records-first))
-		for i := range ops {
-			c.Fill(&r, corpus.Version{Key: corpus.Key{Index: uint64(first) + uint64(i)}})
-			lines[i] = c.AppendJSON(lines[i][:0], &r)
-			size += len(lines[i])
-		}
-		generated := cpuTime()
-		for i := range ops {
-			r, err := record.Parse(lines[i])
-			if err != nil {
-				return err
-			}
-			ops[i] = store.Op{ID: r.ID, Record: r}
-		}
-		parsed := cpuTime()
-		_, err := s.Apply(ops)
-		applied := cpuTime()
-		for more := true; more && err == nil; {
-			more, err = s.Maintain()
-		}
-		if err != nil {
-			return err
-		}
-		parsing, applying, merging = parsing+parsed-generated, applying+applied-parsed, merging+cpuTime()-applied
-	}
-	runtime.ReadMemStats(&heap)
-	n := time.Duration(*records)
-	fmt.Printf("a record: %d bytes of JSON; parse %v, apply %v, flush and merge %v (%.1f merges); %.0f records a CPU second; peak heap %d MiB\n",
-		size/int(n), parsing/n, applying/n, merging/n, float64(s.Stats().MergedRecords)/float64(n),
-		float64(n)/(parsing+applying+merging).Seconds(), heap.HeapSys>>20)
 	return nil
 }

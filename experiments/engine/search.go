@@ -17,23 +17,42 @@ import (
 // variants are the kinds that the mix lacks, and the kind on which each is based.
 var variants = map[string]string{"outline": "bay", "relevance": "bay", "paging": "everything"}
 
-// timeKind times searches with the reading of their hits' bodies, without and
-// then with a count. An untimed pass first maps and checks the pages.
-func timeKind(s *store.Store, c *corpus.Corpus, kind string) error {
+// ask is one search at one archive.
+type ask struct {
+	*store.Snapshot
+	query *query.Query
+}
+
+// timeKind times asks with the reading of their hits' bodies, without and then
+// with a count. An untimed pass first maps and checks the pages.
+func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 	m, err := mix.New(c, cmp.Or(variants[kind], kind), *seed)
 	if err != nil {
 		return err
 	}
-	snap := s.Snapshot()
-	defer snap.Release()
-	asks := make([]*query.Query, *queries)
-	for i := range asks {
+	snaps := make([]*store.Snapshot, len(stores))
+	for i, s := range stores {
+		snaps[i] = s.Snapshot()
+		defer snaps[i].Release()
+	}
+	var asks []ask
+	for i := 0; len(asks) < *queries; i++ {
 		drawn := m.Query(uint64(i))
 		if kind == "outline" {
 			drawn.Area = roughen(drawn.Area, 3000)
 		}
-		if asks[i], err = translate(drawn); err != nil {
+		q, err := translate(drawn)
+		if err != nil {
 			return err
+		}
+		for _, snap := range snaps {
+			result, err := snap.Search(q, query.Page{}, nil)
+			if err != nil {
+				return err
+			}
+			if result.More || len(snaps) == 1 || kind == "absent" {
+				asks = append(asks, ask{snap, q})
+			}
 		}
 	}
 	fmt.Printf("%-14s", kind)
@@ -45,30 +64,30 @@ func timeKind(s *store.Store, c *corpus.Corpus, kind string) error {
 		case "paging":
 			page.Limit = query.MaxLimit
 		}
-		times, matches, err := timePass(snap, asks, page, kind == "paging", *cold && pass > 0)
+		times, matches, err := timePass(asks, page, kind == "paging", *cold && pass > 0)
 		if err != nil {
 			return err
 		}
 		if pass == 0 {
 			fmt.Printf("matches p50 %8d p99 %8d", percentile(matches, 50), percentile(matches, 99))
 		} else {
-			fmt.Printf(" | count %-5v µs p50 %7.1f p99 %7.1f", count, percentile(times, 50), percentile(times, 99))
+			fmt.Printf(" | count %-5v µs mean %6.0f p50 %6.0f p99 %6.0f", count, mean(times), percentile(times, 50), percentile(times, 99))
 		}
 	}
 	fmt.Println()
 	return nil
 }
 
-func timePass(snap *store.Snapshot, asks []*query.Query, page query.Page, follow, cold bool) (micros []float64, matches []int64, _ error) {
+func timePass(asks []ask, page query.Page, follow, cold bool) (micros []float64, matches []int64, _ error) {
 	var body []byte
-	for _, q := range asks {
+	for _, a := range asks {
 		if cold {
 			emptyCaches()
 		}
 		start := time.Now()
-		result, err := snap.Search(q, page, nil)
+		result, err := a.Search(a.query, page, nil)
 		for i := 0; i < len(result.Hits) && err == nil; i++ {
-			body, err = snap.AppendBody(body[:0], result.Hits[i])
+			body, err = a.AppendBody(body[:0], result.Hits[i])
 		}
 		if err != nil {
 			return nil, nil, err
@@ -88,6 +107,13 @@ func emptyCaches() {
 	for i := 0; i < len(ballast); i += 64 {
 		ballast[i]++
 	}
+}
+
+func mean(values []float64) (mean float64) {
+	for _, v := range values {
+		mean += v / float64(len(values))
+	}
+	return mean
 }
 
 func percentile[T cmp.Ordered](values []T, p int) T {

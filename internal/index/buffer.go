@@ -49,6 +49,7 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 
 	sum := summarize(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
 	v.root.add(&sum)
+	v.sortSum += float64(r.Sort)
 	v.records = append(v.records, r)
 	v.docs = append(v.docs, bufferDoc{r.Sort, r.Span, r.Shape.Bounds()})
 	const overhead, postingsPerTextByte = 300, 3

@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/record"
 )
 
 // builder writes a segment's sections in order: the book, each row, then each
@@ -17,9 +19,10 @@ type builder struct {
 	coder *coder // made on first use: a merge may have nothing to code
 	coded []byte
 
-	rows   rowWriter
-	leaves []summary
-	ids    table
+	rows    rowWriter
+	leaves  []summary
+	ids     table
+	sortSum float64
 
 	lists listWriter
 	terms termWriter
@@ -72,6 +75,7 @@ func (b *builder) addRow(r *row) uint32 {
 	doc := b.layout.Docs
 	b.layout.Docs++
 	b.layout.Words += int64(r.words)
+	b.sortSum += float64(r.sort)
 	b.rows.add(r)
 	b.ids.add(keyOf(r.id).hash, doc)
 	s := summarize(r)
@@ -81,6 +85,7 @@ func (b *builder) addRow(r *row) uint32 {
 
 // startTerms follows the last row.
 func (b *builder) startTerms() {
+	b.layout.MeanSort = record.Time(b.sortSum / float64(max(b.layout.Docs, 1)))
 	b.layout.Groups = b.rows.finish()
 	b.layout.Tree = writeTree(&b.out, b.leaves)
 	b.layout.IDs = b.out.write(b.ids)

@@ -60,9 +60,7 @@ type Source interface {
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
 
-	// Sorts spans the sort times of all docs.
-	Sorts() record.Span
-
+	meanSort() record.Time
 	// id may alias the source's memory.
 	id(doc uint32) string
 	warmRow(w *warmer, doc uint32)

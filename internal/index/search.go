@@ -51,7 +51,7 @@ type searcher struct {
 	scorers []cursor
 	tf      []uint32
 
-	queue     []candidate // parts, by their best possible rank
+	queue     []candidate // parts, in the order of searching
 	scratch   cursor
 	term      []byte
 	positions [2][]uint32
@@ -75,11 +75,11 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 	}
 
 	// The part with the best chance goes first, so that its hits rule out the others'.
+	// It is judged by its mean time, since one mistyped date would spoil its latest.
 	s.queue = s.queue[:0]
 	for i, part := range parts {
 		if part.Source.Len() > part.Deleted.Len() {
-			_, high := s.ranks(part.Source.Sorts())
-			s.queue = append(s.queue, candidate{rank: high, part: int32(i)})
+			s.queue = append(s.queue, candidate{rank: p.Order.Rank(part.Source.meanSort()), part: int32(i)})
 		}
 	}
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })

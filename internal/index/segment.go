@@ -43,6 +43,7 @@ type layout struct {
 	Phrases   uint32 // in the phrase book
 	BookHash  uint64
 	Words     int64
+	MeanSort  record.Time
 	Book      extent
 	Groups    extent
 	Tree      extent
@@ -121,8 +122,7 @@ func (s *Segment) Len() int { return int(s.layout.Docs) }
 // Words implements Source.
 func (s *Segment) Words() int64 { return s.layout.Words }
 
-// Sorts implements Source.
-func (s *Segment) Sorts() record.Span { return s.root.sorts }
+func (s *Segment) meanSort() record.Time { return s.layout.MeanSort }
 
 // DocFreq implements Source.
 func (s *Segment) DocFreq(word string) (_ int64, err error) {

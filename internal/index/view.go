@@ -16,6 +16,7 @@ type View struct {
 	records []*record.Record
 	docs    []bufferDoc
 	words   int64
+	sortSum float64
 	bytes   int
 }
 
@@ -33,8 +34,7 @@ func (v *View) size() uint32 { return uint32(len(v.records)) }
 // Words implements Source.
 func (v *View) Words() int64 { return v.words }
 
-// Sorts implements Source.
-func (v *View) Sorts() record.Span { return v.root.sorts }
+func (v *View) meanSort() record.Time { return record.Time(v.sortSum / float64(v.Len())) }
 
 // DocFreq implements Source.
 func (v *View) DocFreq(word string) (docs int64, _ error) {
