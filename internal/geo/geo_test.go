@@ -57,6 +57,7 @@ func TestAwkwardShapes(t *testing.T) {
 		{"pole", polygon(square(-180, 80, 180, 90)), geometry("Point", "[10,90]"), true, true},
 		{"point as region", geometry("Point", "[1,1]"), polygon(square(0, 0, 2, 2)), true, false},
 		{"line as region", geometry("LineString", "[[0,0],[3,1]]"), geometry("Point", "[1,0.3333333333333333]"), false, false},
+		{"white space", polygon("[ [0 , 0] ,\n[4,0],[0,4],\t[0,0] ]"), geometry("Point", "[ 2, 2 ]"), true, true},
 		{"null", polygon(square(-180, -90, 180, 90)), "null", false, false},
 		{"empty", polygon(square(-180, -90, 180, 90)), geometry("Point", "[]"), false, false},
 	} {
@@ -81,7 +82,10 @@ func TestBoxOverTheAntimeridian(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	for text, cause := range map[string]string{
 		geometry("Point", "[37,-96]"):                                                                "out of range",
-		geometry("Point", "[1e999,0]"):                                                               "out of range",
+		geometry("Point", "[1e999,0]"):                                                               "not a position",
+		geometry("LineString", "[[1,2],[3,4],5]"):                                                    "not a position",
+		geometry("LineString", `[[1,2],"],[3,4]"]`):                                                  "not a position",
+		geometry("LineString", "[[[1,2],[3,4]]]"):                                                    "not a position",
 		geometry("Point", `["1","2"]`):                                                               "not a position",
 		geometry("Point", "[1]"):                                                                     "not a position",
 		geometry("Circle", "[1,2]"):                                                                  "not a GeoJSON geometry",

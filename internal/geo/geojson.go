@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -109,7 +112,7 @@ func (b *builder) coordinates(kind string, list gjson.Result) error {
 	if !list.IsArray() {
 		return fmt.Errorf(`a %s needs an array of coordinates`, kind)
 	}
-	if length(list) == 0 {
+	if strings.TrimSpace(inside(list)) == "" {
 		return nil
 	}
 	switch {
@@ -121,8 +124,7 @@ func (b *builder) coordinates(kind string, list gjson.Result) error {
 		}
 	case kind == "Point":
 		b.shape = b.shape.appendHeader(line, 1)
-		_, err := b.position(list)
-		return err
+		return b.position(list.Raw)
 	case kind == "LineString":
 		return b.path(line, list)
 	default:
@@ -137,78 +139,80 @@ func (b *builder) coordinates(kind string, list gjson.Result) error {
 	return nil
 }
 
-func length(list gjson.Result) (n int) {
-	for range list.ForEach {
+func inside(array gjson.Result) string { return array.Raw[1 : len(array.Raw)-1] }
+
+var errShortPath = errors.New("a line needs an array of at least 2 positions, and a ring of at least 4")
+
+// path cuts the text at each "]", which is much quicker than walking it as JSON.
+// If the array holds anything but positions, some piece fails to be one.
+func (b *builder) path(kind pathKind, list gjson.Result) error {
+	if !list.IsArray() {
+		return errShortPath
+	}
+	text := strings.TrimSpace(inside(list))
+	count := strings.Count(text, "]")
+	if count < 2 || (kind != line && count < 4) {
+		return errShortPath
+	}
+	b.shape = slices.Grow(b.shape.appendHeader(kind, count), min(count, MaxVertices)*positionSize)
+	start := len(b.shape)
+	for piece := range strings.SplitAfterSeq(text, "]") {
+		if piece == "" {
+			break
+		}
+		if err := b.position(strings.TrimLeft(piece, ", \t\r\n")); err != nil {
+			return err
+		}
+	}
+	if p := (path{kind, b.shape[start:]}); kind != line && p.at(0) != p.at(count-1) {
+		return fmt.Errorf("a ring is not closed: it must end where it starts, at [%v, %v]", p.at(0).x, p.at(0).y)
+	}
+	return nil
+}
+
+func (b *builder) position(text string) error {
+	var xy [2]float64
+	if numbers(text, xy[:]) < 2 {
+		return fmt.Errorf("%.40q is not a position: it must be [longitude, latitude]", text)
+	}
+	if b.vertices++; b.vertices > MaxVertices {
+		return errTooManyVertices
+	}
+	p := point{xy[0], xy[1]}
+	b.shape = b.shape.appendPosition(p)
+	return p.validate()
+}
+
+// numbers reads a piece of valid JSON as an array of numbers, of which it copies
+// as many as fit into dst. It returns their count, or 0 for anything else.
+func numbers(text string, dst []float64) (n int) {
+	if len(text) < 2 || text[0] != '[' || text[len(text)-1] != ']' {
+		return 0
+	}
+	for field := range strings.SplitSeq(text[1:len(text)-1], ",") {
+		v, err := strconv.ParseFloat(strings.TrimSpace(field), 64)
+		if err != nil {
+			return 0
+		}
+		if n < len(dst) {
+			dst[n] = v
+		}
 		n++
 	}
 	return n
 }
 
-func (b *builder) path(kind pathKind, list gjson.Result) error {
-	count := length(list)
-	if !list.IsArray() || count < 2 || (kind != line && count < 4) {
-		return errors.New("a line needs an array of at least 2 positions, and a ring of at least 4")
-	}
-	b.shape = b.shape.appendHeader(kind, count)
-	var first, last point
-	var err error
-	for i, position := range list.ForEach {
-		if last, err = b.position(position); err != nil {
-			return err
-		}
-		if i.Num == 0 {
-			first = last
-		}
-	}
-	if kind != line && first != last {
-		return fmt.Errorf("a ring is not closed: it must end where it starts, at [%v, %v]", first.x, first.y)
-	}
-	return nil
-}
-
-func (b *builder) position(list gjson.Result) (point, error) {
-	var xy [2]float64
-	if n, ok := numbers(list, xy[:]); !ok || n < 2 {
-		return point{}, fmt.Errorf("%.40s is not a position: it must be [longitude, latitude]", list.Raw)
-	}
-	if b.vertices++; b.vertices > MaxVertices {
-		return point{}, errTooManyVertices
-	}
-	p := point{xy[0], xy[1]}
-	b.shape = b.shape.appendPosition(p)
-	return p, p.validate()
-}
-
-// numbers counts an array of numbers, and copies as many as fit into dst.
-func numbers(list gjson.Result, dst []float64) (n int, ok bool) {
-	for _, v := range list.ForEach {
-		if v.Type != gjson.Number {
-			return 0, false
-		}
-		if n < len(dst) {
-			dst[n] = v.Num
-		}
-		n++
-	}
-	return n, list.IsArray()
-}
-
-// ParseBBox reads a GeoJSON bbox of four numbers, or of six with heights.
-func ParseBBox(bbox gjson.Result) (west, south, east, north float64, err error) {
-	var v [6]float64
-	n, ok := numbers(bbox, v[:])
-	if !ok || (n != 4 && n != 6) {
-		return 0, 0, 0, 0, errors.New("bbox must be 4 or 6 numbers: west, south, east, north")
-	}
-	return v[0], v[1], v[n/2], v[n/2+1], nil
-}
-
 // CheckBBox refuses a bbox that says s crosses the antimeridian while its edges
 // run the long way round. Such a shape would never be found where it was meant.
 func (s Shape) CheckBBox(bbox gjson.Result) error {
-	west, _, east, _, err := ParseBBox(bbox)
-	if err != nil || west <= east {
-		return err
+	var v [6]float64
+	n := numbers(bbox.Raw, v[:])
+	if n != 4 && n != 6 {
+		return errors.New("bbox must be 4 or 6 numbers: west, south, east, north")
+	}
+	west, east := v[0], v[n/2]
+	if west <= east {
+		return nil
 	}
 	farSide := (west + east) / 2
 	for p := range s.paths() {

@@ -112,7 +112,8 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 // ValidBody reports whether AppendItem makes valid JSON of a peer's body, in
 // which the body cannot claim to be from another archive.
 func ValidBody(body []byte) bool {
-	if len(body) > MaxSize || !bytes.HasPrefix(body, []byte(`{"`)) || !utf8.Valid(body) || !json.Valid(body) {
+	if len(body) > MaxSize || !bytes.HasPrefix(body, []byte(`{"`)) || body[len(body)-1] != '}' ||
+		!utf8.Valid(body) || !json.Valid(body) || nestsTooDeep(body) {
 		return false
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(pointBody)); ok {

@@ -12,11 +12,17 @@ const STACVersion = "1.1.0"
 // archive's name and baseURL, which has no final slash, must need no escaping
 // in JSON. A body from a peer must have passed ValidBody.
 func AppendItem(dst, body []byte, archive, id, baseURL string) []byte {
-	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`","collection":"`, archive,
-		`","links":[{"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
+	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`",`,
+		`"links":[{"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
 		`"},{"rel":"parent","type":"application/json","href":"`, baseURL, "/collections/", archive,
 		`"},{"rel":"collection","type":"application/json","href":"`, baseURL, "/collections/", archive,
 		`"},{"rel":"root","type":"application/json","href":"`, baseURL, `/"}`)
+	// The archive comes last, where it wins even in a client that ignores the case of keys.
+	return appendAll(appendRest(dst, body[:len(body)-1]), `,"collection":"`, archive, `"}`)
+}
+
+// appendRest ends the open list of links, and appends the members of the body.
+func appendRest(dst, body []byte) []byte {
 	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok {
 		if rest[0] != ']' {
 			dst = append(dst, ',')

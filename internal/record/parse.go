@@ -48,6 +48,9 @@ func Parse(data []byte) (*Record, error) {
 	if err := json.Compact(&p.compact, data); err != nil {
 		return nil, fmt.Errorf("the record is not valid JSON: %w", err)
 	}
+	if nestsTooDeep(data) {
+		return nil, fmt.Errorf("the record nests more than %d deep", MaxNesting)
+	}
 	if err := p.split(gjson.Parse(p.compact.String())); err != nil {
 		return nil, err
 	}
@@ -63,6 +66,28 @@ func Parse(data []byte) (*Record, error) {
 }
 
 var errTooLarge = fmt.Errorf("the record is larger than %d MiB", MaxSize>>20)
+
+// nestsTooDeep takes valid JSON.
+func nestsTooDeep(data []byte) bool {
+	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) <= MaxNesting {
+		return false
+	}
+	depth, quoted := 0, false
+	for i := 0; i < len(data) && depth <= MaxNesting; i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '[' || c == '{':
+			depth++
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return depth > MaxNesting
+}
 
 // split finds the members that we read. One that appears twice is refused,
 // since a client might read the other value than the index did.

@@ -13,6 +13,8 @@ import (
 const (
 	MaxSize   = 4 << 20 // bytes of JSON, as written and as stored
 	MaxIDSize = 1024
+	// MaxNesting keeps one record from making a whole page too deep for a client to read.
+	MaxNesting = 64
 )
 
 // Record is one Feature of an archive.

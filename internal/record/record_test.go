@@ -24,6 +24,7 @@ const noon = `"datetime":"2020-01-01T12:00:00Z"`
 var accepted = []string{
 	example,
 	with("", noon),
+	with(`"n":"\"`+strings.Repeat("[", 99)+`",`, noon),
 	with(`"geometry":{"type":"Point","coordinates":[]},`, noon),
 	with(`"geometry":{"type":"Point","coordinates":[1,2,3]},"bbox":null,"links":null,"assets":{},`, noon),
 	with(`"geometry":{"type":"Point","coordinates":[1,2]},"assets":{"a":{"href":"x"}},"collection":"other","stac_version":"1.0.0",`, noon),
@@ -74,7 +75,8 @@ func TestRefusals(t *testing.T) {
 		with("", noon+`,"title":5`):              "title",
 		with("", noon+`,"keywords":[["a"]]`):     "keywords",
 		with(`"bbox":[1,2,3],`, noon):            "bbox",
-		with(`"links":[1],`, noon):               "link",
+		with(`"n":`+strings.Repeat("[", 64)+strings.Repeat("]", 64)+",", noon): "nests",
+		with(`"links":[1],`, noon): "link",
 		with("", `"start_datetime":"2021-01-01T00:00:00Z","end_datetime":"2020-01-01T00:00:00Z"`):              "after",
 		with(`"geometry":{"type":"LineString","coordinates":[[179,0],[-179,1]]},"bbox":[179,0,-179,1],`, noon): "antimeridian",
 		strings.Replace(example, "r-17", `\ud800`, 1):                                                          "surrogate",
@@ -141,7 +143,7 @@ func checkRoundTrip(t *testing.T, data []byte, r *Record) {
 }
 
 func TestLinksKeepAllButNavigation(t *testing.T) {
-	item := string(AppendItem(nil, parse(t, accepted[5]).JSON, "harbor", "a/b", "http://node"))
+	item := string(AppendItem(nil, parse(t, accepted[6]).JSON, "harbor", "a/b", "http://node"))
 	if strings.Contains(item, `"href":"x"`) || !strings.Contains(item, `"href":"y"`) || !strings.Contains(item, "/harbor/items/a%2Fb") {
 		t.Error(item)
 	}
