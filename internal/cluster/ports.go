@@ -17,7 +17,7 @@ type Ports struct {
 // ReservePorts finds n free ports in a row. They start at preferred if that is
 // possible and not zero, and otherwise lie just below DefaultBasePort.
 func ReservePorts(n, preferred int) (Ports, error) {
-	const lowest = 7800 // above a node's default ports, and those that browsers refuse
+	const lowest = 8000 // above a node's default ports, and those that browsers refuse
 	for try := 0; try < 100 && n < DefaultBasePort-lowest; try++ {
 		p := Ports{Base: cmp.Or(preferred, lowest+rand.IntN(DefaultBasePort-lowest-n))}
 		if p.claim(n) {
