@@ -27,7 +27,8 @@ import (
 
 // Config is a member's identity and surroundings.
 type Config struct {
-	Key   ed25519.PrivateKey
+	Key ed25519.PrivateKey
+	// Chain is stored in Home: a node that lost it with its data would take an old roster's few members for all.
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS

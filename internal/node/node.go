@@ -60,9 +60,9 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 		n.wake[task] = make(chan struct{}, n.runners[task])
 	}
 
-	data := vfs.OS(filepath.Join(dir, config.DataDir))
+	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
 	var err error
-	if n.chain, err = roster.OpenChain(data, cfg.Roster); err != nil {
+	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
 	n.mesh, err = peer.New(peer.Config{
@@ -73,7 +73,7 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.member, err = member.Open(member.Config{
-		Key: cfg.Key, Chain: n.chain, Home: vfs.OS(dir), Data: data, Net: n.mesh, Clock: n.clock, Entropy: rand.Reader,
+		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Net: n.mesh, Clock: n.clock, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Failed: n.failed,
 	})

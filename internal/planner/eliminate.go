@@ -44,8 +44,10 @@ func (s *Search) eliminate(state *view.State) {
 // confirm counts a member whose live beat shows that it has stored no newer roster.
 func (s *Search) confirm(t *target, e *view.Entry) {
 	if t.id == s.planner.cfg.Self {
-		s.confirmed++
-		t.confirms = true
+		// A recovering node may have forgotten a roster, and does not vote.
+		if t.confirms = !t.silent; t.confirms {
+			s.confirmed++
+		}
 		return
 	}
 	if !t.silent {
