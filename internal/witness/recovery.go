@@ -230,7 +230,7 @@ func (w *Witness) begin(now clock.Instant) {
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
 	s.Lineage, w.dirty = append(s.Lineage, e), true
-	if e.Loss {
+	if e.Loss && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
 		// Deleted records may be back, and lie outside the last pledge.
 		s.TrustedFrom = w.newestPledge().Number + 1
 	}
