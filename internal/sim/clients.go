@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater/internal/query"
+	"tidewater/internal/store"
+)
+
+// clients write, delete and search at random. Most searches aim at a record that
+// was written lately, as that is where a wrong elimination would show.
+type clients struct {
+	*World
+	serial int
+	// recent holds the last few writes of each node, and places where each works.
+	recent map[*Node][]*Write
+	places map[*Node][2]float64
+}
+
+func newClients(w *World) *clients {
+	return &clients{World: w, recent: map[*Node][]*Write{}, places: map[*Node][2]float64{}}
+}
+
+func pick[T any](w *World, list []T) T { return list[w.rng.IntN(len(list))] }
+
+// anywhere is north of the equator, which leaves the south for searches that nobody should be asked.
+func (c *clients) anywhere() [2]float64 {
+	return [2]float64{c.rng.Float64()*340 - 170, 5 + c.rng.Float64()*60}
+}
+
+// put makes a record that is mostly where the node works, and often has a word never seen before.
+func (c *clients) put(n *Node) store.Op {
+	c.serial++
+	at, known := c.places[n]
+	switch {
+	case !known || c.chance(0.1):
+		at = c.anywhere()
+	case c.chance(0.2):
+		at[0] = min(at[0]+0.3, 170)
+	}
+	if !known || c.chance(0.5) {
+		c.places[n] = at
+	}
+	text := fmt.Sprint("survey common", c.rng.IntN(4))
+	if c.chance(0.5) {
+		text += fmt.Sprint(" new", c.serial)
+	}
+	id := fmt.Sprint("r", c.serial)
+	if len(n.ids) > 0 && c.chance(0.2) {
+		id = pick(c.World, n.ids)
+	}
+	if c.chance(0.05) {
+		return Put(id, text, nil, c.serial)
+	}
+	return Put(id, text, &at, c.serial)
+}
+
+func (c *clients) write(n *Node) *Write {
+	var ops []store.Op
+	switch {
+	case len(n.ids) > 0 && c.chance(0.25):
+		id := n.ids[max(len(n.ids)-1-c.rng.IntN(4), 0)]
+		ops = append(ops, store.Op{Kind: store.Delete, ID: id})
+		// A search that is in flight when the delete comes.
+		req := Ask("", nil, 0)
+		req.Query.IDs = []string{id}
+		pick(c.World, c.Nodes).Search(req, nil)
+		c.Advance(c.upTo(2 * (c.Weather.Delay + c.Weather.Jitter)))
+	case c.chance(0.02):
+		for range 100 {
+			ops = append(ops, c.put(n))
+		}
+	default:
+		ops = append(ops, c.put(n))
+	}
+	write := n.Write(ops...)
+	if write.began > 0 || !write.Done {
+		c.recent[n] = append(c.recent[n][max(len(c.recent[n])-3, 0):], write)
+	}
+	return write
+}
+
+// search asks planner about something that owner was sent.
+func (c *clients) search(planner, owner *Node) {
+	req := Ask(fmt.Sprint("common", c.rng.IntN(4)), nil, 0)
+	var after *Write
+	if len(c.recent[owner]) > 0 && c.chance(0.9) {
+		write := pick(c.World, c.recent[owner])
+		if c.chance(0.2) && len(owner.writes) > 0 {
+			write = pick(c.World, owner.writes)
+		}
+		if r := pick(c.World, write.values).record; r != nil {
+			text, near := r.Text, (*[2]float64)(nil)
+			if lon, lat, ok := r.Shape.AsPoint(); ok && c.chance(0.8) {
+				near = &[2]float64{lon, lat}
+				text = pick(c.World, []string{"", text})
+			}
+			req = Ask(text, near, 0.05)
+		}
+		if write.acked != never && write.Err == nil && c.chance(0.2) {
+			after = write
+		}
+	}
+	req.Page.Limit = pick(c.World, []int{1, 3, 20, 1000})
+	req.Page.Order = pick(c.World, []query.Order{query.Newest, query.Oldest})
+	req.Deadline = pick(c.World, []time.Duration{100 * time.Millisecond, req.Deadline, req.Deadline, 5 * time.Second})
+	if c.chance(0.2) {
+		req.MinCoverage = 1
+	}
+	if c.chance(0.05) {
+		req.MaxFanout = c.rng.IntN(4)
+	}
+	if c.chance(0.05) {
+		req.Query.Collections = []string{owner.Archive}
+	}
+	planner.Search(req, after)
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// The figures that the promises name.
+const (
+	staleLimit = 30 * time.Second
+	lateLimit  = 100 * time.Millisecond
+)
+
+// judge holds a finished search against every promise.
+func (s *Search) judge(p *process) {
+	w, c := p.node.world, &s.Coverage
+	fail := func(format string, args ...any) {
+		w.violate(format+"; %s searched %v", append(args, p.node.Archive, s)...)
+	}
+	whole := c.Answered == c.Eligible && !c.RosterInDoubt
+	switch {
+	case w.now > s.began+s.request.Deadline+lateLimit && p.resumedAt < s.began:
+		fail("the answer is late")
+	case c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered || c.Members != len(s.roster.Members):
+		fail("the coverage does not add up")
+	case s.asOf() < s.began-staleLimit:
+		fail("as_of is too old")
+	case c.Status == planner.Complete && !whole, c.Status != planner.Refused && c.Ratio < s.request.MinCoverage:
+		fail("the status overstates the coverage")
+	case c.Status == planner.Refused && len(s.Hits) > 0:
+		fail("a refusal has records")
+	case !slices.IsSortedFunc(s.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) }):
+		fail("the page is out of order")
+	}
+	if c.Status == planner.Refused || p.node.removed {
+		return
+	}
+	for _, n := range w.Nodes {
+		if !n.removed {
+			s.judgeArchive(n, fail)
+		}
+	}
+}
+
+func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
+	c, q := &s.Coverage, s.request.Query
+	missing := slices.ContainsFunc(c.Missing, func(m planner.Missing) bool { return m.Archive == n.Archive })
+	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive)
+	returned := map[string]bool{}
+	for _, hit := range s.Hits {
+		if hit.Archive != n.Archive {
+			continue
+		}
+		possible := n.possible(hit.ID, s.began, nil)
+		switch i := slices.IndexFunc(possible, sameRecord(hit.Body)); {
+		case !answered || returned[hit.ID]:
+			fail("%s/%s is repeated, or comes from a node that did not answer", n.Archive, hit.ID)
+		case i < 0 || possible[i] == nil || !q.Match(possible[i]):
+			fail("%s/%s is deleted, replaced or no match: %s", n.Archive, hit.ID, hit.Body)
+		case n.deleted(possible[i]):
+			fail("%s/%s is returned after its delete was acknowledged", n.Archive, hit.ID)
+		}
+		returned[hit.ID] = true
+	}
+	// A machine that was rolled back whole forgets rosters too, and may think itself all that there is.
+	if _, known := s.roster.ByID(n.ID); missing || !known && (c.RosterInDoubt || s.planner.rolledBack) {
+		return
+	}
+	if len(q.Collections) > 0 && !slices.Contains(q.Collections, n.Archive) {
+		return
+	}
+	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !n.amnesic() && !slices.Contains(n.disk.writes, s.after) {
+		fail("%s answered although it has lost write %v", n.Archive, s.after.Token)
+	}
+	// A node that answered shows all that it had when the search began, and one that was ruled out all before as_of.
+	since := s.asOf()
+	if answered {
+		since = s.began
+	}
+	for _, id := range n.ids {
+		possible := n.possible(id, since, s.after)
+		if !returned[id] && !slices.ContainsFunc(possible, func(r *record.Record) bool { return !s.belongs(n, r) }) {
+			fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
+		}
+	}
+}
+
+// belongs reports whether a record should be on the page.
+func (s *Search) belongs(n *Node, r *record.Record) bool {
+	if r == nil || !s.request.Query.Match(r) {
+		return false
+	}
+	at := query.Position{Rank: s.request.Page.Order.Rank(r.Sort), Archive: n.Archive, ID: r.ID}
+	return !s.More || len(s.Hits) < s.request.Page.Limit || at.Compare(s.Hits[len(s.Hits)-1].Position) < 0
+}

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/wire"
+)
+
+// Weather is what the network does to every message.
+type Weather struct {
+	// A message takes Delay and up to Jitter more, which reorders them.
+	Delay, Jitter time.Duration
+	// GossipDelay is added to each hop of gossip.
+	GossipDelay time.Duration
+	// Loss is the share of messages lost, and Stray the share held for up to strayDelay.
+	Loss, Stray float64
+}
+
+// Calm is a sound network.
+var Calm = Weather{Delay: time.Millisecond, Jitter: 4 * time.Millisecond}
+
+const (
+	strayDelay = time.Minute
+	// noticeAfter is how long a link takes to notice that its peer is gone.
+	noticeAfter = 2 * time.Second
+)
+
+// Cut loses what each of from sends to each of to, until Heal.
+func (w *World) Cut(from, to []*Node) {
+	for _, a := range from {
+		for _, b := range to {
+			if a != b {
+				w.cuts[[2]wire.NodeID{a.ID, b.ID}] = w.now
+			}
+		}
+	}
+	w.logf("cut %v -> %v", from, to)
+}
+
+// Heal ends all cuts.
+func (w *World) Heal() {
+	w.logf("cuts healed")
+	clear(w.cuts)
+}
+
+// Send implements wire.Net. A message can reach a later process than the one that it was meant for.
+func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	w, from := p.node.world, p.node.ID
+	if _, member := p.chain.Current().ByID(to); !member || p.dead {
+		return false
+	}
+	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
+	if _, cut := w.cuts[[2]wire.NodeID{from, to}]; cut || w.chance(w.Weather.Loss) {
+		return true
+	}
+	delay := w.Weather.Delay + w.upTo(w.Weather.Jitter)
+	if kind == wire.Gossip || kind == wire.Bulk {
+		delay += w.Weather.GossipDelay
+	}
+	if w.chance(w.Weather.Stray) {
+		delay += w.upTo(strayDelay)
+	}
+	body = bytes.Clone(body)
+	w.after(delay, nil, func() {
+		switch receiver := w.Nodes[to].process; {
+		case receiver == nil:
+		case receiver.paused:
+			receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
+		default:
+			receiver.receive(from, kind, body)
+		}
+	})
+	return true
+}
+
+func (p *process) receive(from wire.NodeID, kind wire.Kind, body []byte) {
+	if _, member := p.chain.Current().ByID(from); !member {
+		return
+	}
+	if err := p.Receive(from, kind, body); err != nil && !p.node.world.Nodes[from].amnesic() {
+		p.failed(err)
+	}
+}
+
+// Link implements wire.Net.
+func (p *process) Link(to wire.NodeID) wire.Link {
+	w, peer := p.node.world, p.node.world.Nodes[to]
+	link := wire.Link{State: wire.Up, RTT: 2*w.Weather.Delay + w.Weather.Jitter}
+	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
+		link.State = wire.Down
+	}
+	for _, way := range [][2]wire.NodeID{{p.node.ID, to}, {to, p.node.ID}} {
+		if since, cut := w.cuts[way]; cut && w.now-since > noticeAfter {
+			link.State = wire.Down
+		}
+	}
+	return link
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
+	"tidewater/internal/member"
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// Node is one archive's machine.
+type Node struct {
+	ID      wire.NodeID
+	Archive string
+	// Setting and KeptBytes take effect at the next Start.
+	Setting   pledge.Kind
+	KeptBytes int64
+	// Skew is how wrong the wall clock is. It may change at any moment.
+	Skew time.Duration
+
+	world     *World
+	seed      []byte // the roster file in its folder
+	disk      Disk
+	process   *process // nil while stopped
+	stoppedAt time.Duration
+	removed   bool
+	ledger
+}
+
+func (n *Node) String() string { return n.Archive }
+
+// process is one run of a node's program.
+type process struct {
+	*member.Member
+	node    *Node
+	chain   *roster.Chain
+	started time.Duration
+	dead    bool
+	paused  bool
+	// resumedAt is when its last pause ended, and backlog what waits for the current one to.
+	resumedAt time.Duration
+	backlog   []func()
+
+	due      [member.Tasks]time.Duration // of each task's next run
+	blocked  []func()                    // writes that wait for a pledge
+	diskHurt bool                        // its disk has failed it, so errors are expected
+	answered bool                        // its disk has been audited as current
+	versions []manifest.Version          // the highest that its view has shown, by ID
+}
+
+// taskDelay is the most that a woken task waits for its goroutine.
+const taskDelay = 2 * time.Millisecond
+
+// Start runs the node, unless it is running.
+func (n *Node) Start() {
+	w := n.world
+	if n.process != nil {
+		return
+	}
+	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
+	p := &process{node: n, started: w.now}
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], w.rng.Uint64())
+	var err error
+	if p.chain, err = roster.OpenChain(n.disk.home, n.seed); err == nil {
+		p.Member, err = member.Open(member.Config{
+			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
+			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Workers: 1,
+			Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
+		})
+	}
+	if err != nil {
+		if p.dead = true; !n.removed {
+			w.violate("%s cannot start: %v", n.Archive, err)
+		}
+		return
+	}
+	n.process = p
+	n.auditSaved()
+	for task := range member.Tasks {
+		p.wake(task)
+	}
+}
+
+// Kill ends the process at once. What it wrote stays, synced or not.
+func (n *Node) Kill() {
+	p, w := n.process, n.world
+	if p == nil {
+		return
+	}
+	w.logf("%s is killed", n.Archive)
+	n.disk.setHook(nil)
+	p.dead, n.process, n.stoppedAt = true, nil, w.now
+	for _, peer := range w.Nodes {
+		if other := peer.process; other != nil {
+			w.after(w.Weather.Delay, other, func() { other.LinkDown(n.ID) })
+		}
+	}
+}
+
+// Pause freezes the process. Its clocks run on, and messages pile up for it.
+func (n *Node) Pause() {
+	if n.process != nil {
+		n.world.logf("%s pauses", n.Archive)
+		n.process.paused = true
+	}
+}
+
+// Resume ends a pause.
+func (n *Node) Resume() {
+	p, w := n.process, n.world
+	if p == nil || !p.paused {
+		return
+	}
+	w.logf("%s resumes", n.Archive)
+	for _, do := range p.backlog {
+		w.after(0, p, do)
+	}
+	p.paused, p.resumedAt, p.backlog = false, w.now, nil
+}
+
+// Running reports whether the node can take a client's request.
+func (n *Node) Running() bool { return n.process != nil && !n.process.paused }
+
+// Ready reports whether the node says that it is ready, and takes writes.
+func (n *Node) Ready() bool {
+	return n.Running() && n.process.Witness.Status().Writes && n.process.Ready() == nil
+}
+
+func (p *process) clock() clock.Instant {
+	now := p.node.world.now
+	return clock.Instant{Wall: epoch + (now + p.node.Skew).Microseconds(), Mono: now - p.started}
+}
+
+func (p *process) wake(task member.Task) { p.schedule(task, p.node.world.upTo(taskDelay)) }
+
+// schedule runs a task after d, unless it is due sooner.
+func (p *process) schedule(task member.Task, d time.Duration) {
+	w := p.node.world
+	at := w.now + max(d, time.Microsecond)
+	if p.due[task] != 0 && p.due[task] <= at {
+		return
+	}
+	p.due[task] = at
+	w.after(at-w.now, p, func() {
+		if p.due[task] != at {
+			return
+		}
+		p.due[task] = 0
+		if next := p.Run(task); next < member.Idle {
+			p.schedule(task, next)
+		}
+	})
+}
+
+func (p *process) changed() {
+	if p.dead {
+		return
+	}
+	w, status := p.node.world, p.Witness.Status()
+	w.logf("%s: %+v", p.node.Archive, status)
+	if status.Answers && !p.answered {
+		p.answered = true
+		p.node.auditCurrent(status.Incarnation)
+	}
+	for _, retry := range p.blocked {
+		w.after(w.upTo(taskDelay), p, retry)
+	}
+	p.blocked = nil
+}
+
+// failed takes an error that a sound disk and sound peers never cause.
+func (p *process) failed(err error) {
+	if !p.diskHurt && !p.dead {
+		p.node.world.violate("%s failed: %v", p.node.Archive, err)
+	}
+}
+
+// auditVersions checks that no version in the view has gone back.
+func (p *process) auditVersions() {
+	p.View.Read(func(v *view.State) {
+		p.versions = append(p.versions, make([]manifest.Version, len(v.Entries)-len(p.versions))...)
+		for _, m := range v.Roster.Members {
+			version := v.Entries[m.ID].Version
+			if version < p.versions[m.ID] {
+				p.node.world.violate("%s saw the version of %s fall from %d to %d", p.node.Archive, m.Archive, p.versions[m.ID], version)
+			}
+			p.versions[m.ID] = version
+		}
+	})
+}

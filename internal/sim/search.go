@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/roster"
+)
+
+// Search is one search that a client sent.
+type Search struct {
+	planner.Result
+	Done bool
+
+	request planner.Request
+	planner *Node
+	after   *Write
+	began   time.Duration
+	skew    time.Duration // of the planner, then
+	roster  *roster.Roster
+}
+
+// Ask returns a request for the records with some words (unless "") within radius
+// degrees of a place (unless nil). It takes a partial answer.
+func Ask(text string, near *[2]float64, radius float64) planner.Request {
+	q := &query.Query{Span: record.AllTime}
+	var err error
+	if text != "" {
+		q.Text, err = query.ParseText(text)
+	}
+	if near != nil && err == nil {
+		var box geo.Shape
+		if box, err = geo.BoxShape(near[0]-radius, near[1]-radius, near[0]+radius, near[1]+radius); err == nil {
+			q.Intersects, err = geo.NewRegion(box)
+		}
+	}
+	if err != nil {
+		panic(err)
+	}
+	return planner.Request{Query: q, Page: query.Page{Limit: 20}, Deadline: 750 * time.Millisecond, MaxFanout: -1}
+}
+
+// Search sends the node a search that must see after, unless that is nil. The result is
+// filled in and judged as the world advances, and is never Done if the node is not running or dies first.
+func (n *Node) Search(req planner.Request, after *Write) *Search {
+	w, p := n.world, n.process
+	req.Explain = true
+	if after != nil {
+		req.After = []planner.Token{after.Token}
+	}
+	s := &Search{request: req, planner: n, after: after, began: w.now, skew: n.Skew}
+	if !n.Running() {
+		return s
+	}
+	p.auditVersions()
+	s.roster = p.chain.Current()
+	var running *planner.Search
+	var step func()
+	var due time.Duration
+	step = func() {
+		if s.Done {
+			return
+		}
+		wait, done := running.Step(p.clock())
+		if at := w.now + max(wait, time.Microsecond); !done && at != due {
+			due = at
+			w.after(at-w.now, p, step)
+		}
+		if done {
+			s.Result, s.Done = running.Finish(p.clock()), true
+			w.logf("%s searched %v", n.Archive, s)
+			s.judge(p)
+		}
+	}
+	running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })
+	step()
+	return s
+}
+
+func (s *Search) String() string {
+	q, c := s.request.Query, s.Coverage
+	text := fmt.Sprintf("since %v for %v", s.began, q.Text)
+	if q.Intersects != nil {
+		text += fmt.Sprintf(" in %v", q.Intersects.Bounds())
+	}
+	return text + fmt.Sprintf(" after %v: %s, eligible %v, missing %v, %d hits as of %v",
+		s.request.After, c.Status, c.EligibleArchives, c.Missing, len(s.Hits), s.asOf())
+}
+
+// asOf returns the coverage's as_of in true time.
+func (s *Search) asOf() time.Duration {
+	return time.Duration(s.Coverage.AsOf.UnixMicro()-epoch)*time.Microsecond - s.skew
+}

@@ -1,0 +1,46 @@
+package sim
+
+import (
+	"flag"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
+	seeds     = flag.Uint64("seeds", 48, "how many seeds to run; with 1, all that happens is printed")
+	members   = flag.Int("members", 0, "the size of the alliance, or 0 for small ones")
+)
+
+func TestSeeds(t *testing.T) {
+	var log io.Writer
+	if *seeds == 1 && *members == 0 {
+		log = os.Stdout
+	}
+	var next, failures atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
+				if err := Run(*firstSeed+i, *members, log).Err(); err != nil {
+					failures.Add(1)
+					t.Errorf("seed %d: %v", *firstSeed+i, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds from %d, %d failed", *seeds, *firstSeed, failures.Load())
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := uint64(3); seed < 8; seed++ {
+		if first, second := Run(seed, 0, nil).Trace(), Run(seed, 0, nil).Trace(); first != second {
+			t.Errorf("seed %d gave traces %x and %x", seed, first, second)
+		}
+	}
+}

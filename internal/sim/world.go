@@ -1,0 +1,181 @@
+// Package sim runs a whole alliance in one goroutine: the real code of package
+// member, over a virtual clock, network and disk. Clients write, delete and search
+// while faults strike, and a plain model judges every answer against the promises.
+// All that happens follows from a seed. Only tests use this package.
+package sim
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/roster/rostertest"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// epoch is the true wall time at which every simulation starts.
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+
+// World is one alliance and everything around it.
+type World struct {
+	Nodes   []*Node // by ID, removed ones included
+	Weather Weather
+	// Log, if set, is told of faults, writes and searches.
+	Log io.Writer
+
+	rng       *rand.Rand
+	alliance  *rostertest.Alliance
+	founders  int
+	now       time.Duration
+	events    events
+	scheduled uint64
+	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
+	trace     uint64
+	violation error
+}
+
+// New founds an alliance whose members pledge an area. None is running yet.
+func New(seed uint64, members int) *World {
+	w := &World{
+		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
+		alliance: rostertest.New(members, seed), cuts: map[[2]wire.NodeID]time.Duration{},
+	}
+	for range members {
+		w.addNode()
+	}
+	return w
+}
+
+func (w *World) addNode() *Node {
+	m, _ := w.alliance.Roster.ByID(wire.NodeID(len(w.Nodes)))
+	n := &Node{
+		ID: m.ID, Archive: m.Archive, Setting: pledge.Area, world: w, seed: w.alliance.Seed,
+		disk: Disk{home: vfs.NewMem(), data: vfs.NewMem()},
+	}
+	w.Nodes = append(w.Nodes, n)
+	return n
+}
+
+// Admit has the steward admit a new node, and hand the entry to via.
+func (w *World) Admit(via *Node) *Node {
+	w.alliance.Admit(fmt.Sprintf("newcomer%d:1", len(w.Nodes)))
+	n := w.addNode()
+	w.logf("%s is admitted through %s", n.Archive, via.Archive)
+	w.Submit(via)
+	return n
+}
+
+// Remove has the steward remove n, and hand the entry to via.
+func (w *World) Remove(n, via *Node) {
+	w.logf("%s is removed through %s", n.Archive, via.Archive)
+	w.alliance.Step(roster.Step{Action: roster.Remove, Archive: n.Archive})
+	n.removed = true
+	w.Submit(via)
+}
+
+// Reset has the steward reset n's witnesses, and hand the entry to via.
+func (w *World) Reset(n, via *Node) {
+	w.logf("the witnesses of %s are reset through %s", n.Archive, via.Archive)
+	w.alliance.Step(roster.Step{Action: roster.ResetWitnesses, Archive: n.Archive})
+	n.unheard = true
+	w.Submit(via)
+}
+
+// Submit hands a node every entry of the steward's that it lacks, if it is running.
+func (w *World) Submit(via *Node) {
+	p := via.process
+	if p == nil || p.paused {
+		return
+	}
+	entries, _, err := roster.ParseFile(w.alliance.Seed)
+	if err != nil {
+		panic(err)
+	}
+	for _, entry := range entries[p.chain.Current().Number:] {
+		if err := p.Gossip.Submit(entry); err != nil {
+			p.failed(err)
+			return
+		}
+	}
+}
+
+// Advance runs the world for d, or until a promise is broken.
+func (w *World) Advance(d time.Duration) { w.Await(d, func() bool { return false }) }
+
+// Await runs the world until done, which it asks after each event, and reports false if limit passed first.
+func (w *World) Await(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for w.violation == nil && !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.events).(*event)
+		w.now = e.at
+		switch p := e.process; {
+		case p != nil && p.dead:
+		case p != nil && p.paused:
+			p.backlog = append(p.backlog, e.do)
+		default:
+			e.do()
+		}
+	}
+	return w.violation == nil
+}
+
+// Err returns the first promise that was broken.
+func (w *World) Err() error { return w.violation }
+
+// Trace returns a digest of every message sent, so that two runs can be compared.
+func (w *World) Trace() uint64 { return w.trace }
+
+func (w *World) violate(format string, args ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("at %v: "+format, append([]any{w.now}, args...)...)
+	}
+}
+
+func (w *World) logf(format string, args ...any) {
+	if w.Log != nil {
+		fmt.Fprintf(w.Log, "%9.3f "+format+"\n", append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+// upTo returns a random time of at most d.
+func (w *World) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d) + 1)) }
+
+func (w *World) chance(p float64) bool { return w.rng.Float64() < p }
+
+// after schedules do. If it belongs to a process, it dies and pauses with it.
+func (w *World) after(d time.Duration, p *process, do func()) {
+	w.scheduled++
+	heap.Push(&w.events, &event{at: w.now + d, order: w.scheduled, process: p, do: do})
+}
+
+type event struct {
+	at      time.Duration
+	order   uint64
+	process *process
+	do      func()
+}
+
+type events []*event
+
+func (q events) Len() int      { return len(q) }
+func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *events) Push(e any)   { *q = append(*q, e.(*event)) }
+
+func (q events) Less(i, j int) bool {
+	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
+}
+
+func (q *events) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}

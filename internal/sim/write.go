@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater/internal/record"
+	"tidewater/internal/store"
+	"tidewater/internal/witness"
+)
+
+// pledgeWait is how long a write waits for a wider pledge, as in a real node.
+const pledgeWait = 3 * time.Second
+
+// ErrNoReply is the outcome of a request to a node that is not running.
+var ErrNoReply = errors.New("the node did not reply")
+
+// Put returns the operation that writes a record with a point, or with no geometry if at is nil.
+// The serial number makes its time, and so tells it from every other record.
+func Put(id, text string, at *[2]float64, serial int) store.Op {
+	geometry := "null"
+	if at != nil {
+		geometry = fmt.Sprintf(`{"type":"Point","coordinates":[%.4f,%.4f]}`, at[0], at[1])
+	}
+	when := time.Date(2020, 1, 1, serial, 0, 0, 0, time.UTC).Format(time.RFC3339)
+	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":%s,"properties":{"datetime":%q,"title":%q}}`, id, geometry, when, text))
+	if err != nil {
+		panic(err)
+	}
+	return store.Op{ID: id, Record: r}
+}
+
+// Write sends the node a batch. The result is filled in as the world advances,
+// and is never Done if the node dies first.
+func (n *Node) Write(ops ...store.Op) *Write {
+	write := &Write{Node: n, acked: never}
+	if !n.Running() {
+		write.Err, write.Done = ErrNoReply, true
+		return write
+	}
+	for _, op := range ops {
+		write.values = append(write.values, idValue{op.ID, op.Record})
+	}
+	p := n.process
+	p.attempt(write, ops)
+	if write.began == 0 && !write.Done {
+		n.world.after(pledgeWait, p, func() { write.Done = write.Done || write.began == 0 })
+	}
+	return write
+}
+
+func (p *process) attempt(write *Write, ops []store.Op) {
+	if write.Done {
+		return
+	}
+	n, w := p.node, p.node.world
+	checked := p.Witness.Status().Answers
+	ack, err := p.Write(ops)
+	write.Token, write.Err = ack.Token, err
+	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
+	switch {
+	case errors.Is(err, witness.ErrPending):
+		p.blocked = append(p.blocked, func() { p.attempt(write, ops) })
+		return
+	case errors.Is(err, witness.ErrSealed), errors.Is(err, witness.ErrRecovering), errors.Is(err, witness.ErrNotAdmitted):
+		write.Done = true
+		return
+	case errors.Is(err, store.ErrNotFound):
+		// To a client this says that the record is gone, as much as a delete's acknowledgement does.
+		write.began = w.now
+		if checked {
+			n.add(write)
+		}
+		w.after(ack.Wait, p, func() { write.Done, write.durable, write.acked = true, true, w.now })
+		return
+	}
+	write.began, write.durable = w.now, err == nil && !p.dead
+	n.add(write)
+	n.writes, n.disk.writes = append(n.writes, write), append(n.disk.writes, write)
+	n.wroteUnchecked = n.wroteUnchecked || !checked
+	if err != nil {
+		p.failed(err)
+		write.Done = true
+		return
+	}
+	write.marked = write.durable
+	acknowledge := func() { write.Done, write.acked = true, w.now }
+	if ack.Wait == 0 && !p.dead {
+		acknowledge()
+	} else {
+		w.after(ack.Wait, p, acknowledge)
+	}
+}
+
+func (v idValue) String() string {
+	if v.record == nil {
+		return "delete " + v.id
+	}
+	return fmt.Sprintf("%s %q at %v", v.id, v.record.Text, v.record.Shape.Bounds())
+}
