@@ -98,6 +98,7 @@ type Gossip struct {
 	now     clock.Instant // of the call in progress
 	roster  *roster.Roster
 	origins []origin // by NodeID
+	based   set      // those that have a base
 	peers   []peer   // by NodeID
 	rings   [ringCount]ring
 	links   []*link

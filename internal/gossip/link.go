@@ -38,10 +38,8 @@ type link struct {
 	claims  set // origins of which they hold something newer than we do
 	lacking set // origins whose version in their listing we still lack
 
-	// At most one pull is under way on a link.
-	pulling   []wire.NodeID
-	pull      uint64 // its number
-	pullUntil time.Duration
+	requests []request // origins that they have been asked for
+	pulls    uint64    // the number of the last pull
 }
 
 func (l *link) sets() [7]*set {
@@ -56,6 +54,10 @@ func (l *link) grow(slots int) {
 
 // late reports whether the neighbour has missed a round.
 func (l *link) late(now time.Duration) bool { return now-l.heardAt > slowRound+2*fastRound }
+
+func (l *link) asked(id wire.NodeID) bool {
+	return slices.ContainsFunc(l.requests, func(q request) bool { return q.origin == id })
+}
 
 func (g *Gossip) link(id wire.NodeID) *link {
 	for _, l := range g.links {
@@ -91,7 +93,7 @@ func (g *Gossip) drop(l *link) {
 
 // restart forgets all that the neighbour told us, since it has forgotten us.
 func (g *Gossip) restart(l *link) {
-	g.endPull(l)
+	g.endRequests(l, func(request) bool { return true })
 	for _, s := range l.sets() {
 		clear(*s)
 	}

@@ -17,6 +17,9 @@ const (
 	// settleFor is how long a parent that stood in for a late one is kept, whatever
 	// hops others tell of. It bounds what a neighbour gains by lying about them.
 	settleFor = 30 * time.Second
+	// suspectAge is how far a hop sum may exceed twice the age by the owner's clock.
+	// An honest one counts at most the way back as well.
+	suspectAge = 10 * time.Second
 )
 
 // position orders an origin's news.
@@ -37,9 +40,13 @@ type origin struct {
 	tag      tag
 	vouched  time.Duration // the beat was released no earlier than this, on our clock
 
+	// base is the manifest that neighbours who are owed a version were last told of.
+	base *manifest.Manifest
+
 	hops    uint8
-	parent  *link // the neighbour that is asked to push
-	settled time.Duration
+	parent  *link         // the neighbour that is asked to push
+	doubted *link         // one that made a beat much older than its owner's clock does
+	settled time.Duration // until then, hops do not change the parent and doubt lasts
 
 	want
 	awaited *manifest.Head // checked, but not yet whole
@@ -51,6 +58,8 @@ func (o *origin) position() position { return position{o.version, o.beat.Index} 
 func (o *origin) quiet(now clock.Instant) bool {
 	return o.manifest == nil || now.Wall-o.manifest.Signed > quietAfter.Microseconds()
 }
+
+func (o *origin) doubts(l *link, now time.Duration) bool { return o.doubted == l && now < o.settled }
 
 // publish takes this node's own news. What the network holds from a later
 // incarnation stays: versions only move forward, even one's own.
@@ -72,6 +81,10 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 	newVersion, quiet := m != o.manifest, false
 	if newVersion {
 		quiet = o.quiet(g.now)
+		if !g.owesVersion(id) {
+			o.base = o.manifest
+			g.based.add(id)
+		}
 		g.install(o, m, clock.Instant{Wall: m.BeatWall(beat.Index), Mono: vouched})
 	} else {
 		vouched = max(vouched, o.vouched) // a later link was not released earlier
@@ -101,6 +114,20 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 		}
 	}
 	g.progressed(id)
+}
+
+func (g *Gossip) owesVersion(id wire.NodeID) bool {
+	return slices.ContainsFunc(g.links, func(l *link) bool { return l.owedVersion.has(id) })
+}
+
+// releaseBases lets go of the replaced manifests that no delta will start from.
+func (g *Gossip) releaseBases() {
+	for id := range union(g.based) {
+		if !g.owesVersion(id) {
+			g.origins[id].base = nil
+			g.based.remove(id)
+		}
+	}
 }
 
 // install puts a new version in the view.
@@ -158,8 +185,8 @@ func (g *Gossip) noticed(l *link, it *item, p position) {
 		if newer {
 			l.owedChoice.add(id) // it would have pushed, had it known
 		}
-	case o.manifest == nil:
-	case o.parent == nil || o.parent.late(g.now.Mono) || it.hops+1 < o.hops && g.now.Mono >= o.settled:
+	case o.manifest == nil || o.doubts(l, g.now.Mono):
+	case o.parent == nil || it.hops+1 < o.hops && g.now.Mono >= o.settled:
 		g.setParent(l, it)
 	}
 	if newer {
@@ -167,23 +194,48 @@ func (g *Gossip) noticed(l *link, it *item, p position) {
 	}
 }
 
-// supplied records that l brought news. If we had to ask, it takes the parent's place.
-func (g *Gossip) supplied(l *link, h *header, it *item) {
-	o := &g.origins[it.origin]
+// take accepts checked news that l brought. If we had to ask for it, l takes the parent's place.
+//
+// A relay that overstates ages could keep origins silent to all below it, since
+// an age never falls. So news that is far older by the hop sum than by its owner's
+// clock is taken only when asked for, and other neighbours are asked first.
+func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
+	id, now := it.origin, g.now.Mono
+	o := &g.origins[id]
+	vouched, asked := h.echo-it.age, h.pull != 0 && l.asked(id)
+	byClock := g.now.Age(clock.Instant{Wall: m.BeatWall(it.beat.Index), Mono: now})
 	if h.pull == 0 {
-		g.spread.observe(g.now.Mono - h.echo + it.age)
+		g.spread.observe(now - vouched)
 	}
 	switch {
+	case (now-vouched-suspectAge)/2 > byClock:
+		if o.parent == l {
+			o.parent = nil
+		}
+		o.doubted, o.settled = l, now+settleFor
+		l.owedChoice.add(id)
+		if !asked {
+			g.claim(l, id, position{m.Version, it.beat.Index}, now)
+			return
+		}
 	case o.parent == l:
 		o.hops = min(it.hops+1, maxHops)
 	case o.parent == nil:
 		g.setParent(l, it)
-	case h.pull != 0:
-		o.settled = g.now.Mono + settleFor
+	case asked:
+		o.settled = now + settleFor
 		g.setParent(l, it)
 	default:
-		l.owedChoice.add(it.origin)
+		l.owedChoice.add(id)
 	}
+	if m == o.manifest {
+		g.stats.Beats++
+	} else {
+		// Only what is accepted is charged, so that no relay can use up an owner's budget.
+		originBudget.Spend(&o.budget, now, it.cost())
+		g.stats.Versions++
+	}
+	g.advance(id, m, it.beat, vouched, l)
 }
 
 // replayed counts a payload that brought nothing, and tells a neighbour that is not the parent to stop.

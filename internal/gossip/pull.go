@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"tidewater/internal/manifest"
@@ -9,11 +10,13 @@ import (
 )
 
 const (
-	pullOrigins = 64        // in one pull
+	pullOrigins = 64        // asked of one neighbour at a time
 	answerBytes = 512 << 10 // past which an answer only gives notices
 	maxHave     = 1 << 10
-	// pullTimeout, with a few round trips, is how long one neighbour can hold up a repair.
-	pullTimeout = 2 * time.Second
+	// One neighbour can hold up a repair for pullTimeout, a few round trips, and
+	// originTimeout for each origin, so that a busy machine is not sent all twice.
+	pullTimeout   = 500 * time.Millisecond
+	originTimeout = 50 * time.Millisecond
 )
 
 // want is news that neighbours claim to hold and we do not. Claims are
@@ -75,72 +78,85 @@ func (g *Gossip) forgetClaims(id wire.NodeID) {
 	}
 }
 
+// request is one origin in a pull that has not been answered.
+type request struct {
+	origin wire.NodeID
+	pull   uint64
+	until  time.Duration
+}
+
 // pullOverdue asks for what has not come in time, each origin from one neighbour.
 // It starts with a random one, so that none can have every first turn.
 func (g *Gossip) pullOverdue() {
 	for _, l := range g.links {
-		if len(l.pulling) > 0 && g.now.Mono >= l.pullUntil {
-			g.endPull(l)
-		}
+		g.endRequests(l, func(q request) bool { return q.until <= g.now.Mono })
 	}
 	g.nextPull = never
 	first := g.cfg.Rand.IntN(maxLinks)
 	for i := range g.links {
 		l := g.links[(first+i)%len(g.links)]
-		if len(l.pulling) == 0 && !l.late(g.now.Mono) {
+		if len(l.requests) <= pullOrigins/2 && !l.late(g.now.Mono) {
 			g.pull(l)
 		}
-		if len(l.pulling) > 0 {
-			g.nextPull = min(g.nextPull, l.pullUntil)
+		for _, q := range l.requests {
+			g.nextPull = min(g.nextPull, q.until)
 		}
 	}
 }
 
-// pull sends l a request, if it claims anything that is overdue. A claim is used up by asking.
+// pull asks l for whatever it claims that is overdue. A claim is used up by asking.
 //
 //	msgPull | number | for each origin, in order: origin | version held | index held | parts held, after their length
 func (g *Gossip) pull(l *link) {
-	g.out = binary.AppendUvarint(append(g.out[:0], msgPull), l.pull+1)
+	now, earlier := g.now.Mono, len(l.requests)
+	g.out = binary.AppendUvarint(append(g.out[:0], msgPull), l.pulls+1)
 	for id := range union(l.claims) {
 		o := &g.origins[id]
+		due := o.due
+		if o.doubts(l, now) {
+			due += 2 * slowRound // any other neighbour goes first
+		}
 		switch {
 		case o.asked:
 			continue
-		case o.due > g.now.Mono:
-			g.nextPull = min(g.nextPull, o.due)
+		case due > now:
+			g.nextPull = min(g.nextPull, due)
 			continue
 		}
 		l.claims.remove(id)
-		l.pulling, o.asked = append(l.pulling, id), true
-		g.part = g.part[:0]
-		if o.highest.version > o.version {
-			g.part = manifest.AppendHave(g.part, o.manifest)
-		}
+		l.requests, o.asked = append(l.requests, request{origin: id, pull: l.pulls + 1}), true
 		for _, n := range []uint64{uint64(id), uint64(o.version), uint64(o.beat.Index)} {
 			g.out = binary.AppendUvarint(g.out, n)
 		}
-		if g.out = wire.AppendBytes(g.out, g.part); len(l.pulling) == pullOrigins {
+		g.part = manifest.AppendHave(g.part[:0], o.manifest)
+		if g.out = wire.AppendBytes(g.out, g.part); len(l.requests) == pullOrigins {
 			break
 		}
 	}
-	if len(l.pulling) > 0 {
-		l.pull++
-		l.pullUntil = g.onRound(g.now.Mono+pullTimeout+2*min(l.lag, silence), fastRound)
-		g.stats.Pulls += uint64(len(l.pulling))
-		g.send(l.id, wire.Gossip)
+	asked := l.requests[earlier:]
+	if len(asked) == 0 {
+		return
 	}
+	until := g.onRound(now+pullTimeout+time.Duration(len(l.requests))*originTimeout+3*min(l.lag, silence), fastRound)
+	for i := range asked {
+		asked[i].until = until
+	}
+	l.pulls++
+	g.stats.Pulls += uint64(len(asked))
+	g.send(l.id, wire.Gossip)
 }
 
-// endPull lets others be asked for whatever l's pull did not bring.
-func (g *Gossip) endPull(l *link) {
-	for _, id := range l.pulling {
-		claimed := false
-		for _, other := range g.links {
-			claimed = claimed || other.claims.has(id)
+// endRequests ends some of l's requests, so that others can be asked for whatever they did not bring.
+func (g *Gossip) endRequests(l *link, over func(request) bool) {
+	l.requests = slices.DeleteFunc(l.requests, func(q request) bool {
+		if !over(q) {
+			return false
 		}
-		g.origins[id].asked, g.origins[id].wanted = false, claimed
-	}
-	l.pulling, g.nextPull = l.pulling[:0], 0
+		o := &g.origins[q.origin]
+		o.asked, o.wanted = false, slices.ContainsFunc(g.links, func(l *link) bool { return l.claims.has(q.origin) })
+		g.nextPull = 0
+		return true
+	})
 }
 
 // receivePull answers with one frame.
@@ -174,7 +190,7 @@ func (f *frame) addAnswer(l *link, id wire.NodeID, held position, have []byte) (
 		return nil
 	case held.version == o.version:
 		f.add(itemBeat, id, nil)
-	case len(have) == 0 || len(g.out) > answerBytes:
+	case len(g.out) > answerBytes:
 		f.add(itemNotice, id, nil)
 		return nil
 	default:

@@ -21,6 +21,8 @@ var originBudget = pace.Limit{PerSecond: 64 << 10, Burst: 1 << 20}
 
 const versionCost = 16 << 10
 
+func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
+
 // checker turns a peer's bytes into a manifest. A test of 1,000 nodes in one
 // process shares the results, which are immutable, between them.
 type checker struct {
@@ -58,8 +60,8 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 			}
 		}
 	}
-	if h.pull != 0 && h.pull == l.pull {
-		g.endPull(l)
+	if h.pull != 0 {
+		g.endRequests(l, func(q request) bool { return q.pull == h.pull })
 	}
 	l.listed = l.listed || h.flags&flagListing != 0
 	if !g.heard.Load() {
@@ -158,9 +160,7 @@ func (g *Gossip) receiveBeat(l *link, h *header, it *item) error {
 	if err := o.beat.Check(it.beat); err != nil {
 		return err
 	}
-	g.stats.Beats++
-	g.supplied(l, h, it)
-	g.advance(it.origin, o.manifest, it.beat, h.echo-it.age, l)
+	g.take(l, h, it, o.manifest)
 	return nil
 }
 
@@ -179,8 +179,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	case o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
 		return g.receiveBeat(l, h, it)
 	}
-	cost := max(int64(len(it.delta)), versionCost)
-	if !originBudget.Has(o.budget, g.now.Mono, cost) {
+	if !originBudget.Has(o.budget, g.now.Mono, it.cost()) {
 		g.stats.Limited++
 		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
 		return nil
@@ -205,11 +204,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	if err != nil {
 		return err
 	}
-	// Only what is accepted is charged, so that no relay can use up an owner's budget.
-	originBudget.Spend(&o.budget, g.now.Mono, cost)
-	g.stats.Versions++
-	g.supplied(l, h, it)
-	g.advance(id, m, it.beat, h.echo-it.age, l)
+	g.take(l, h, it, m)
 	return nil
 }
 

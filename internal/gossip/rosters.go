@@ -36,6 +36,7 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	g.roster = r
 	g.origins = append(g.origins, make([]origin, r.Slots()-len(g.origins))...)
 	g.peers = append(g.peers, make([]peer, r.Slots()-len(g.peers))...)
+	g.based.grow(r.Slots())
 	for _, l := range slices.Clone(g.links) {
 		l.grow(r.Slots())
 		l.due = 0

@@ -69,6 +69,7 @@ func (g *Gossip) startRound() bool {
 	}
 	g.nextRound = g.onRound(now, slowRound)
 	g.choose(true)
+	g.releaseBases()
 	for _, l := range g.links {
 		for range 1 + len(g.origins)/int(sweepEvery/slowRound) {
 			l.sweep = (l.sweep + 1) % wire.NodeID(len(g.origins))

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"tidewater/internal/manifest"
 	"tidewater/internal/wire"
 )
 
@@ -88,8 +89,7 @@ func (f *frame) addOwed(l *link, id wire.NodeID) {
 	version, beat := l.owedVersion.has(id), l.owedBeat.has(id)
 	switch {
 	case o.manifest == nil:
-	case version && push && o.manifest.UpdateSize() <= maxPush && len(g.out) < pushBytes:
-		g.part = o.manifest.AppendUpdate(g.part[:0])
+	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
 		f.add(itemVersion, id, g.part)
 	case beat && push && !version:
 		f.add(itemBeat, id, nil)
@@ -98,4 +98,21 @@ func (f *frame) addOwed(l *link, id wire.NodeID) {
 	case beat:
 		f.add(itemBeatNotice, id, nil)
 	}
+}
+
+// makeDelta puts in g.part what leads from o's base to its manifest, and reports
+// whether that is small enough to push. Versions may have been skipped, here or
+// upstream, and without this every node below would have to pull in its turn.
+func (g *Gossip) makeDelta(o *origin) bool {
+	m := o.manifest
+	if m.UpdateSize() > maxPush {
+		return false
+	}
+	if o.base == nil || o.base.Version+1 == m.Version {
+		g.part = m.AppendUpdate(g.part[:0])
+		return true
+	}
+	var err error
+	g.part, err = m.AppendDelta(g.part[:0], manifest.AppendHave(nil, o.base))
+	return err == nil && len(g.part) <= maxPush
 }
