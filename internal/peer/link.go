@@ -67,9 +67,7 @@ func (l *link) installLocked(c *conn) {
 	l.status.Store(uint32(wire.Up))
 	l.rtt.Store(int64(c.socket.roundTrip()))
 	l.mesh.connected.Add(1)
-	// A new goroutine, so that the stack that the handshake grew is freed.
-	l.mesh.tasks.Add(1)
-	go c.watch()
+	c.startWatching()
 	if l.backlog != nil {
 		c.startFlushLocked(nil)
 	}

@@ -26,7 +26,8 @@ type Config struct {
 	// Listen is the address to accept on. If it names a host, dials leave from that host too.
 	Listen string
 	// Handle takes each message. body is valid only during the call. While it
-	// runs, that one link is not read; calls for different links may overlap.
+	// runs, that one link is not read. Calls for up to 64 links may overlap, so
+	// it must not wait for another message.
 	Handle func(from wire.NodeID, kind wire.Kind, body []byte)
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call to the Mesh.
@@ -58,7 +59,7 @@ type Mesh struct {
 	dials, accepts gate
 	// congestion is how much longer than the network alone recent dials took.
 	congestion atomic.Int64
-	readers    chan *reader // idle ones
+	readers    *readers
 	counters
 }
 
@@ -76,7 +77,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, self: self.ID, process: rand.Uint64(), joined: make(chan struct{}, 1),
-		dials: newGate(), accepts: newGate(), readers: make(chan *reader, maxIdleReaders),
+		dials: newGate(), accepts: newGate(), readers: newReaders(),
 	}
 	var err error
 	if m.tls, err = m.newTLSConfig(); err != nil {
@@ -113,9 +114,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 	}
 	m.changing.Unlock()
 	m.tasks.Wait()
-	for len(m.readers) > 0 {
-		(<-m.readers).stop()
-	}
+	m.readers.close()
 	return err
 }
 

@@ -3,15 +3,12 @@ package peer
 import (
 	"bytes"
 	"errors"
-	"iter"
 	"runtime"
 
 	"tidewater/internal/wire"
 )
 
 const (
-	maxIdleReaders = 4
-	readSize       = 32 << 10
 	// Unfinished messages may take assemblyReserve on each link. Beyond that a
 	// link may hold one message of the largest size and a little more, while
 	// all links together hold under assemblyLimit.
@@ -22,65 +19,26 @@ const (
 
 var errTooMuch = errors.New("unfinished messages take too much memory")
 
-// reader is the buffers and the stack on which messages are decrypted and
-// handled. Links borrow one, so that 1,000 parked watchers keep the smallest
-// stacks and a message finds its memory in the cache. It is a coroutine, since
-// switching to one wakes no thread.
-type reader struct {
-	drain func() (error, bool)
-	stop  func()
-
-	conn *conn
-	fd   uintptr
-
-	raw   [maxRecord + readSize]byte
-	plain [maxRecord]byte
-}
-
-func newReader() *reader {
-	r := new(reader)
-	r.drain, r.stop = iter.Pull(func(yield func(error) bool) {
-		for yield(r.conn.drain(r)) {
-		}
-	})
-	return r
-}
-
-// watch waits for the connection to be readable, until it fails or is given up.
+// startWatching starts the goroutine that waits for the connection to be
+// readable, until it fails or is given up. That goroutine is a new one and
+// allocates nothing, so it keeps the smallest stack.
 //
 // It stays inside one call of RawConn.Read. Each new call would forget the
 // poller's readiness, and so need a read that finds nothing before it could wait.
-func (c *conn) watch() {
+func (c *conn) startWatching() {
 	var failure error
-	err := c.socket.raw.Read(func(fd uintptr) bool {
-		failure = c.drainOnReader(fd)
+	readable := func(fd uintptr) bool {
+		failure = c.link.mesh.readers.drain(c, fd)
 		return failure != nil
+	}
+	c.link.mesh.tasks.Go(func() {
+		err := c.socket.raw.Read(readable)
+		c.finish(failure, err)
 	})
-	c.finish(failure, err)
-}
-
-func (c *conn) drainOnReader(fd uintptr) error {
-	idle := c.link.mesh.readers
-	var r *reader
-	select {
-	case r = <-idle:
-	default:
-		r = newReader()
-	}
-	r.conn, r.fd = c, fd
-	err, _ := r.drain()
-	r.conn = nil
-	select {
-	case idle <- r:
-	default:
-		r.stop()
-	}
-	return err
 }
 
 func (c *conn) finish(failure, pollErr error) {
 	l := c.link
-	defer l.mesh.tasks.Done()
 	if errors.Is(failure, errBadFrame) || errors.Is(failure, errTooMuch) {
 		l.mesh.violations.Add(1)
 	}
