@@ -69,7 +69,7 @@ func (p *Publisher) checkpoint(layers stack) error {
 // write, and so lists whatever they lack.
 func (p *Publisher) restore(d *draft) bool {
 	body, err := vfs.Load(p.cfg.FS, checkpointName, checkpointFormat)
-	if err != nil || plain {
+	if err != nil {
 		return false
 	}
 	r, v := wire.NewReader(body), &vocabulary{}

@@ -32,10 +32,6 @@ func (s stack) survivors(keys int) stack {
 // key of the snapshot that those do not pass. It holds no list of the keys: it
 // scans once to count them, and once more to add them.
 func (p *Publisher) fold(d *draft, snap Snapshot, live *vocabulary) (err error) {
-	if plain {
-		d.words, err = plainVocabulary(snap)
-		return err
-	}
 	v := &vocabulary{gaps: live.gaps & gapIDs, layers: live.layers}
 	keys := live.newest.Len()
 	if live.gaps&gapWords != 0 {

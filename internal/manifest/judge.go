@@ -131,9 +131,6 @@ func (p *Probe) judgeKeys(s *summary, layers Layers) Judgement {
 			whole = false
 		}
 	}
-	if plain {
-		absent = p.notIn(func(k filter.Key) bool { return plainHas(s.bloom, k) }, absent)
-	}
 	if p.need.refute(absent) == 0 {
 		return Judgement{WordsKnown: true}
 	}

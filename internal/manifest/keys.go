@@ -49,7 +49,7 @@ func tagGap(term string) gaps {
 // eachKey calls visit with every key of a word or tag.
 func eachKey(term string, visit func(filter.Key)) {
 	visit(termKey(term))
-	if plain || tagGap(term) != 0 {
+	if tagGap(term) != 0 {
 		return
 	}
 	for _, size := range prefixSizes {
@@ -63,7 +63,7 @@ func eachKey(term string, visit func(filter.Key)) {
 func prefixKey(prefix string) (key filter.Key, ok bool) {
 	for _, size := range prefixSizes {
 		if len(prefix) >= size {
-			key, ok = filter.Key(xxh3.HashStringSeed(prefix[:size], prefixSeed)), !plain
+			key, ok = filter.Key(xxh3.HashStringSeed(prefix[:size], prefixSeed)), true
 		}
 	}
 	return key, ok

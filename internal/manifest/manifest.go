@@ -33,7 +33,6 @@ type summary struct {
 	// Every key is in newest or in one of the layers.
 	newest filter.List
 	layers []LayerRef
-	bloom  []byte
 }
 
 // Manifest is one whole version. It is immutable and safe to share.
@@ -104,7 +103,7 @@ func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
 	if m.meaning != meaning {
 		m.unknown = allGaps
 	}
-	m.tags, m.newest, m.bloom = m.parts[partTags].bytes, m.parts[partNewest].bytes, m.parts[partBloom].bytes
+	m.tags, m.newest = m.parts[partTags].bytes, m.parts[partNewest].bytes
 
 	log, seen := m.parts[partLog].bytes, kept[partLog]
 	if changed(partCells) || seen != len(prev.cells.Log()) {

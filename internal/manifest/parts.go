@@ -27,7 +27,6 @@ const (
 	partTags          // a list of keys
 	partLayers        // the names of the filter layers
 	partNewest        // a list of the keys that no layer has
-	partBloom
 	partCount
 )
 
@@ -43,13 +42,12 @@ var partLimits = [partCount]int{
 	partTags:   maxInstruments * filter.ItemSize,
 	partLayers: 256,
 	partNewest: maxNewest * filter.ItemSize,
-	partBloom:  plainBytes,
 }
 
 // partUnits are the sizes of the items that each part is a list of.
 var partUnits = [partCount]int{
 	partPledge: 1, partHeld: 1, partCells: cells.Size, partLog: cells.Size,
-	partTags: filter.ItemSize, partLayers: 1, partNewest: filter.ItemSize, partBloom: 1,
+	partTags: filter.ItemSize, partLayers: 1, partNewest: filter.ItemSize,
 }
 
 // part is the bytes of a part, in an array that successive versions share.

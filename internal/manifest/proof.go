@@ -84,7 +84,7 @@ func (p *Probe) Check(ms []*Manifest, reply []byte, ruledOut func(i int)) error 
 		if !p.provedAbsent(&r, &m.summary, shown) {
 			return fmt.Errorf("proof about member %d: %w", m.Owner, ErrForged)
 		}
-		if !plain && p.need.refute(p.notIn(m.newest.Has, shown)) != 0 {
+		if p.need.refute(p.notIn(m.newest.Has, shown)) != 0 {
 			ruledOut(i)
 		}
 	}

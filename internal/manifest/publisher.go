@@ -145,7 +145,7 @@ func widen(words *vocabulary, table *cells.Table, r *record.Record) bool {
 // showLocked makes the summary as it now stands the one that others read.
 func (p *Publisher) showLocked() {
 	v := p.words
-	s := &summary{owner: p.cfg.Self, unknown: v.gaps, tags: v.tags, newest: v.newest, layers: v.layers.refs(), bloom: v.bloom}
+	s := &summary{owner: p.cfg.Self, unknown: v.gaps, tags: v.tags, newest: v.newest, layers: v.layers.refs()}
 	if p.cells == nil {
 		s.unknown |= gapCells
 	} else {

@@ -40,7 +40,7 @@ func (p *Publisher) prepare(next job, snap Snapshot, now time.Duration) (err err
 	case buildCells:
 		var b cells.Builder
 		err = snap.Footprints(0, b.Add)
-		d.cells = new(b.Finish(cells.MaxBase))
+		d.cells = new(b.Finish())
 	case restoreWords:
 		if !p.restore(d) {
 			err = p.fold(d, snap, &vocabulary{})

@@ -170,10 +170,6 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	if p.draft != nil && p.draft.layer != nil {
 		toKeep = append(slices.Clip(toKeep), p.draft.layer.Ref())
 	}
-	table := s.cells
-	if plain {
-		table = plainCells(&table)
-	}
 	h := &Head{
 		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
 		Signed: now.Wall, meaning: meaning, gaps: s.unknown, anchor: walk(seed, MaxBeat),
@@ -181,12 +177,11 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	delta := h.describe([partCount][]byte{
 		partPledge: pledge.Standing{Own: p.standing.Own}.Append(nil),
 		partHeld:   pledge.Standing{Held: p.standing.Held}.Append(nil),
-		partCells:  table.Base(),
-		partLog:    table.Log(),
+		partCells:  s.cells.Base(),
+		partLog:    s.cells.Log(),
 		partTags:   s.tags,
 		partLayers: appendLayers(nil, toKeep, len(s.layers)),
 		partNewest: s.newest,
-		partBloom:  s.bloom,
 	}, orNothing(p.release.Manifest))
 	h.sign(p.cfg.Key)
 	m, err := Assemble(h, p.release.Manifest, delta)

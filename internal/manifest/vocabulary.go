@@ -61,7 +61,6 @@ type vocabulary struct {
 	tags   filter.List
 	newest filter.List
 	layers stack
-	bloom  []byte
 }
 
 // widen covers a record, and reports whether that changed anything.
@@ -109,7 +108,7 @@ func (v *vocabulary) addTag(term string) {
 
 func (v *vocabulary) addKey(k filter.Key) {
 	switch {
-	case v.gaps&gapWords != 0 || v.layers.has(k) || plain && plainHas(v.bloom, k) || v.newest.Has(k):
+	case v.gaps&gapWords != 0 || v.layers.has(k) || v.newest.Has(k):
 	case v.newest.Len() >= maxNewest:
 		v.gaps, v.newest = v.gaps|gapWords, nil
 	default:

@@ -98,16 +98,16 @@ func spread(v uint64) uint64 {
 	return (v | v<<1) & 0x55555555
 }
 
-// Finish returns a table of at most limit cells, which must be 2 or more. It
+// Finish returns a table of at most MaxBase cells. It
 // merges neighbours in Z order, those first that waste the least area.
-func (b *Builder) Finish(limit int) Table {
+func (b *Builder) Finish() Table {
 	b.flush()
 	list := make([]cell, 0, len(b.open))
 	for _, at := range slices.Sorted(maps.Keys(b.open)) {
 		list = append(list, b.open[at])
 	}
 	list = mergeUpTo(list, freeWaste)
-	for allowed := int64(reach * reach / 8); len(list) >= limit; allowed += allowed / 4 {
+	for allowed := int64(reach * reach / 8); len(list) >= MaxBase; allowed += allowed / 4 {
 		list = mergeUpTo(list, allowed)
 	}
 	base := make([]byte, 0, (len(list)+len(b.unplaced))*Size)

@@ -108,7 +108,7 @@ func (t *Table) add(c cell) {
 	if len(t.log) >= minLog*Size+len(t.Base())/(8*Size)*Size {
 		var b Builder
 		b.AddTable(t)
-		*t = b.Finish(MaxBase)
+		*t = b.Finish()
 	}
 	c.x0, c.x1, c.t0 = c.x0&^padUnits, c.x1|padUnits, c.t0&^padTicks
 	c.t1 = int32(min(int64(c.t1|padTicks)+padTicks+1, math.MaxInt32))
