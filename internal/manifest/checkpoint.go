@@ -37,7 +37,7 @@ func (p *Publisher) mapLayer(ref LayerRef) (*Layer, error) {
 
 // checkpoint records which layers are in use, and removes the other files.
 //
-//	layers, as in a manifest | keys of each | whether ids are left out | removed when last narrowed
+//	layers, as in a manifest | keys of each | gaps | prefix | removed when last narrowed
 func (p *Publisher) checkpoint(layers stack) error {
 	body := appendLayers(nil, layers.refs(), len(layers))
 	inUse := []string{checkpointName}
@@ -46,7 +46,7 @@ func (p *Publisher) checkpoint(layers stack) error {
 		inUse = append(inUse, layerName(l.Ref()))
 	}
 	p.mu.Lock()
-	body = wire.AppendBool(body, p.words.gaps&gapIDs != 0)
+	body = p.words.reach.append(body)
 	body = binary.AppendUvarint(body, p.wordsBuilt.store.removed)
 	p.mu.Unlock()
 
@@ -81,9 +81,8 @@ func (p *Publisher) restore(d *draft) bool {
 		}
 		v.layers = append(v.layers, ownLayer{Layer: l, keys: r.Int(filter.MaxPages * filter.PageSize)})
 	}
-	if r.Bool() {
-		v.gaps = gapIDs
-	}
+	v.reach = readReach(&r)
+	v.gaps &= gapIDs
 	removed := r.Uvarint()
 	if r.Done() != nil {
 		return false

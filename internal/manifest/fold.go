@@ -15,9 +15,10 @@ const (
 	// layerRatio is the least that a layer is larger than the next. A higher one
 	// means fewer proofs, and more for keepers to fetch.
 	layerRatio = 8
-	// freeIDs is how many id keys any archive may have. Beyond that they may add
-	// a quarter to its words, so that random ids cannot swamp a large filter.
-	freeIDs = 1 << 16
+	// Any archive may have this many keys for prefixes and for ids. Beyond that,
+	// each may add an eighth to its words, which bounds what keepers must hold.
+	freePrefixes = 1 << 19
+	freeIDs      = 1 << 16
 )
 
 // survivors returns the layers that stay when one of about this many keys is added.
@@ -32,7 +33,7 @@ func (s stack) survivors(keys int) stack {
 // key of the snapshot that those do not pass. It holds no list of the keys: it
 // scans once to count them, and once more to add them.
 func (p *Publisher) fold(d *draft, snap Snapshot, live *vocabulary) (err error) {
-	v := &vocabulary{gaps: live.gaps & gapIDs, layers: live.layers}
+	v := &vocabulary{reach: reach{gaps: live.gaps & gapIDs, prefix: live.prefix}, layers: live.layers}
 	keys := live.newest.Len()
 	if live.gaps&gapWords != 0 {
 		keys = maxNewest
@@ -53,7 +54,7 @@ func (p *Publisher) fold(d *draft, snap Snapshot, live *vocabulary) (err error) 
 		return nil
 	}
 	b := filter.NewBuilder(keys, bitsPerKey)
-	if err := v.eachMissing(snap, b.Add, b.Add); err != nil {
+	if err := v.eachMissing(snap, func(_ int, k filter.Key) { b.Add(k) }); err != nil {
 		return err
 	}
 	if d.layer, err = p.saveLayer(b.Finish()); err != nil {
@@ -63,39 +64,57 @@ func (p *Publisher) fold(d *draft, snap Snapshot, live *vocabulary) (err error) 
 	return nil
 }
 
-// countMissing returns about how many keys v's layers lack. If there are no
-// layers, it also decides afresh whether ids are keys.
+// The kinds of key that a fold counts apart. A prefix's kind is its length.
+const (
+	termKind = 0
+	idKind   = 1
+)
+
+// countMissing returns about how much room the keys take that v's layers lack. If
+// there are no layers, it also decides afresh which prefixes and ids are keys.
 func (v *vocabulary) countMissing(snap Snapshot) (int, error) {
-	if len(v.layers) == 0 {
-		v.gaps &^= gapIDs
+	afresh := len(v.layers) == 0
+	if afresh {
+		v.gaps, v.prefix = v.gaps&^gapIDs, maxPrefix
 	}
-	var words, ids filter.Counter
-	if err := v.eachMissing(snap, words.Add, ids.Add); err != nil {
+	var kinds [maxPrefix + 1]filter.Counter
+	if err := v.eachMissing(snap, func(kind int, k filter.Key) { kinds[kind].Add(k) }); err != nil {
 		return 0, err
 	}
-	if len(v.layers) == 0 && ids.Count() > freeIDs+words.Count()/4 {
-		v.gaps |= gapIDs
-		return words.Count(), nil
+	terms, ids, prefixes := kinds[termKind].Count(), kinds[idKind].Count(), 0
+	if afresh && ids > freeIDs+terms/8 {
+		v.gaps, ids = v.gaps|gapIDs, 0
 	}
-	return words.Count() + ids.Count(), nil
+	for size := minPrefix; size <= v.prefix; size++ {
+		more := prefixes + kinds[size].Count()/2
+		if afresh && more > freePrefixes+terms/8 {
+			v.prefix = size - 1
+			break
+		}
+		prefixes = more
+	}
+	return terms + ids + prefixes, nil
 }
 
 // eachMissing visits the keys of the snapshot that v's layers do not pass, and lists the tags.
-func (v *vocabulary) eachMissing(snap Snapshot, word, id func(filter.Key)) error {
-	missing := func(visit func(filter.Key)) func(filter.Key) {
-		return func(k filter.Key) {
-			if !v.layers.has(k) {
-				visit(k)
-			}
+func (v *vocabulary) eachMissing(snap Snapshot, visit func(kind int, k filter.Key)) error {
+	try := func(kind int, k filter.Key) {
+		if !v.layers.has(k) {
+			visit(kind, k)
 		}
 	}
-	word, id = missing(word), missing(id)
 	err := eachTerm(snap, v.layers.through(), func(term string) {
-		v.addTag(term)
-		eachKey(term, word)
+		try(termKind, termKey(term))
+		if tagGap(term) != 0 {
+			v.addTag(term)
+			return
+		}
+		for size := minPrefix; size <= min(len(term)-1, v.prefix); size++ {
+			try(size, prefixKey(term, size))
+		}
 	})
 	if v.gaps&gapIDs == 0 {
-		err = errors.Join(err, eachID(snap, v.layers.through(), func(s string) { id(idKey(s)) }))
+		err = errors.Join(err, eachID(snap, v.layers.through(), func(id string) { try(idKind, idKey(id)) }))
 	}
 	return err
 }

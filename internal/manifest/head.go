@@ -45,7 +45,7 @@ type Head struct {
 	Signed  int64  // microseconds since 1970, by the owner's clock
 
 	meaning uint64 // the versions of the tokenizer, the geometry and the keys
-	gaps    gaps
+	reach   reach
 	anchor  Digest // link 0 of the chain of beats
 	parts   [partCount]partRef
 	signed  []byte
@@ -63,7 +63,7 @@ func (h *Head) Bytes() []byte { return h.signed }
 
 // sign encodes the head. Numbers are varints.
 //
-//	format | owner | version | seq | roster | records | signed at | meaning | gaps | anchor (16)
+//	format | owner | version | seq | roster | records | signed at | meaning | gaps | prefix | anchor (16)
 //	for each part: size, and unless it is empty: added | digest (16)
 //	Ed25519 signature of headDomain and all the above (64)
 func (h *Head) sign(key ed25519.PrivateKey) {
@@ -73,7 +73,7 @@ func (h *Head) sign(key ed25519.PrivateKey) {
 	}
 	b = binary.AppendVarint(b, h.Signed)
 	b = binary.AppendUvarint(b, h.meaning)
-	b = append(b, byte(h.gaps))
+	b = h.reach.append(b)
 	b = append(b, h.anchor[:]...)
 	for _, p := range h.parts {
 		b = binary.AppendUvarint(b, uint64(p.size))
@@ -110,7 +110,7 @@ func Verify(signed []byte, key ed25519.PublicKey) (*Head, error) {
 	}
 	h := &Head{Owner: owner, Version: version}
 	h.Seq, h.Roster, h.Records = r.Uvarint(), r.Uvarint(), int64(r.Int(math.MaxInt64))
-	h.Signed, h.meaning, h.gaps = r.Varint(), r.Uvarint(), gaps(r.Byte())
+	h.Signed, h.meaning, h.reach = r.Varint(), r.Uvarint(), readReach(&r)
 	copy(h.anchor[:], r.Take(len(h.anchor)))
 	for i := range h.parts {
 		p := &h.parts[i]

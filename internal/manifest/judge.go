@@ -61,15 +61,15 @@ func (p *Probe) judge(s *summary, layers Layers) Judgement {
 	if cause := p.judgeCells(s); cause != None {
 		return never(cause)
 	}
-	if s.unknown&gapInstruments == 0 && p.lacksAll(s.tags, p.instruments) ||
-		s.unknown&gapKeywords == 0 && p.lacksAll(s.tags, p.keywords) {
+	if s.gaps&gapInstruments == 0 && p.lacksAll(s.tags, p.instruments) ||
+		s.gaps&gapKeywords == 0 && p.lacksAll(s.tags, p.keywords) {
 		return never(Tags)
 	}
 	return p.judgeKeys(s, layers)
 }
 
 func (p *Probe) judgeCells(s *summary) Cause {
-	if s.unknown&gapCells != 0 {
+	if s.gaps&gapCells != 0 {
 		return None
 	}
 	if s.cells.Empty() {
@@ -87,13 +87,23 @@ func (p *Probe) judgeCells(s *summary) Cause {
 }
 
 func (p *Probe) lacksAll(list filter.List, set keySet) bool {
-	return set != 0 && p.notIn(list.Has, set) == set
+	return set != 0 && p.notListed(list, set) == set
 }
 
-// notIn returns those of the keys in set for which has is false.
-func (p *Probe) notIn(has func(filter.Key) bool, set keySet) keySet {
+// notIn returns those of the keys in set that a layer lacks.
+func (p *Probe) notIn(l *Layer, set keySet) keySet {
 	for i := range set.all() {
-		if has(p.keys[i]) {
+		if l.Has(p.keys[i]) {
+			set &^= 1 << i
+		}
+	}
+	return set
+}
+
+// notListed returns those of the keys in set that a list lacks.
+func (p *Probe) notListed(list filter.List, set keySet) keySet {
+	for i := range set.all() {
+		if list.Has(p.listed[i]) {
 			set &^= 1 << i
 		}
 	}
@@ -102,17 +112,17 @@ func (p *Probe) notIn(has func(filter.Key) bool, set keySet) keySet {
 
 // checkable returns the keys whose absence from s's filter would prove something new.
 func (p *Probe) checkable(s *summary) keySet {
-	if s.unknown&gapWords != 0 {
+	if s.gaps&gapWords != 0 {
 		return 0
 	}
-	set := keySet(1)<<len(p.keys) - 1
-	if s.unknown&gapInstruments == 0 {
+	set := (keySet(1)<<len(p.keys) - 1) &^ p.beyond[s.prefix]
+	if s.gaps&gapInstruments == 0 {
 		set &^= p.instruments
 	}
-	if s.unknown&gapKeywords == 0 {
+	if s.gaps&gapKeywords == 0 {
 		set &^= p.keywords
 	}
-	if s.unknown&gapIDs != 0 {
+	if s.gaps&gapIDs != 0 {
 		set &^= p.ids
 	}
 	return set
@@ -126,7 +136,7 @@ func (p *Probe) judgeKeys(s *summary, layers Layers) Judgement {
 	whole := true
 	for _, ref := range s.layers {
 		if l := layers.Layer(s.owner, ref.Root); l != nil && l.Ref() == ref {
-			absent = p.notIn(l.Has, absent)
+			absent = p.notIn(l, absent)
 		} else {
 			whole = false
 		}
@@ -137,7 +147,7 @@ func (p *Probe) judgeKeys(s *summary, layers Layers) Judgement {
 	if !whole {
 		return Judgement{Provable: true} // Check reads the newest keys, if it comes to that
 	}
-	switch reason := p.need.refute(p.notIn(s.newest.Has, absent)); {
+	switch reason := p.need.refute(p.notListed(s.newest, absent)); {
 	case reason == 0:
 		return Judgement{WordsKnown: true}
 	case reason&^(p.instruments|p.keywords) == 0:

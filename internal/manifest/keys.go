@@ -15,15 +15,18 @@ const keysVersion = 1
 // meaning names this build's reading of a record. A manifest with another proves nothing.
 const meaning = uint64(words.Version)<<16 | uint64(geo.Version)<<8 | keysVersion
 
-// Seeds that keep the kinds of key apart.
+// The starts of a word are half keys, at each length in bytes from minPrefix to
+// at most maxPrefix. The whole word is its own longest start, at no cost.
 const (
-	termSeed = iota
-	prefixSeed
-	idSeed
+	minPrefix = 4
+	maxPrefix = 8
+	// Among the newest keys, the start of this length stands for all longer ones,
+	// which saves every member half of those bytes.
+	listedPrefix = 5
 )
 
-// prefixSizes are the lengths in bytes at which a word's start is a key too.
-var prefixSizes = [...]int{4, 6}
+// idSeed keeps ids apart from words.
+const idSeed = 1
 
 // The first bytes of the terms that stand for tags.
 var (
@@ -31,7 +34,12 @@ var (
 	keywordMark    = record.KeywordTerm("")[0]
 )
 
-func termKey(term string) filter.Key { return filter.Key(xxh3.HashString(term)) }
+func termKey(term string) filter.Key { return filter.NewKey(xxh3.HashString(term)) }
+
+func prefixKey(word string, size int) filter.Key { return termKey(word[:size]).Half() }
+
+// listedKey returns what the newest keys have in place of a prefix key.
+func listedKey(word string, size int) filter.Key { return prefixKey(word, min(size, listedPrefix)) }
 
 // tagGap returns the gap that hides a term from the list of tags, or 0 for a word.
 func tagGap(term string) gaps {
@@ -46,29 +54,6 @@ func tagGap(term string) gaps {
 	return 0
 }
 
-// eachKey calls visit with every key of a word or tag.
-func eachKey(term string, visit func(filter.Key)) {
-	visit(termKey(term))
-	if tagGap(term) != 0 {
-		return
-	}
-	for _, size := range prefixSizes {
-		if len(term) >= size {
-			visit(filter.Key(xxh3.HashStringSeed(term[:size], prefixSeed)))
-		}
-	}
-}
-
-// prefixKey returns the most telling key that every word with this prefix has, if there is one.
-func prefixKey(prefix string) (key filter.Key, ok bool) {
-	for _, size := range prefixSizes {
-		if len(prefix) >= size {
-			key, ok = filter.Key(xxh3.HashStringSeed(prefix[:size], prefixSeed)), true
-		}
-	}
-	return key, ok
-}
-
 // idKey leaves out up to two final digits, so that a hundred serial ids share a key.
 func idKey(id string) filter.Key {
 	for range 2 {
@@ -76,5 +61,5 @@ func idKey(id string) filter.Key {
 			id = id[:last]
 		}
 	}
-	return filter.Key(xxh3.HashStringSeed(id, idSeed))
+	return filter.NewKey(xxh3.HashStringSeed(id, idSeed))
 }

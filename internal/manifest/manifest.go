@@ -11,25 +11,12 @@ import (
 	"tidewater/internal/wire"
 )
 
-// gaps says what a summary does not cover. Nothing may be ruled out by those things.
-type gaps uint8
-
-const (
-	gapCells       gaps = 1 << iota // not yet built after a start
-	gapWords                        // too many new keys to list; a fold is due
-	gapInstruments                  // too many to list, so they are only keys
-	gapKeywords                     // likewise
-	gapIDs                          // too many to be keys
-
-	allGaps = gapCells | gapWords | gapInstruments | gapKeywords | gapIDs
-)
-
 // summary is what a probe is judged by. It is immutable.
 type summary struct {
-	owner   wire.NodeID
-	unknown gaps
-	cells   cells.Table
-	tags    filter.List
+	owner wire.NodeID
+	reach
+	cells cells.Table
+	tags  filter.List
 	// Every key is in newest or in one of the layers.
 	newest filter.List
 	layers []LayerRef
@@ -57,7 +44,7 @@ type Outline struct {
 
 // Outline returns the rough form of m.
 func (m *Manifest) Outline() Outline {
-	return Outline{cells: m.extent.Outline, known: m.unknown&gapCells == 0}
+	return Outline{cells: m.extent.Outline, known: m.gaps&gapCells == 0}
 }
 
 // Layers returns the layers that a keeper should hold. A new layer is listed a
@@ -99,9 +86,9 @@ func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
 			return fmt.Errorf("part %d: %w", i, err)
 		}
 	}
-	m.owner, m.unknown = m.Owner, m.gaps
+	m.owner, m.summary.reach = m.Owner, m.Head.reach
 	if m.meaning != meaning {
-		m.unknown = allGaps
+		m.gaps = allGaps
 	}
 	m.tags, m.newest = m.parts[partTags].bytes, m.parts[partNewest].bytes
 

@@ -14,6 +14,8 @@ type Probe struct {
 	placed   bool // the query has a region
 
 	keys                       []filter.Key
+	listed                     []filter.Key          // what stands for each of keys among a manifest's newest
+	beyond                     [maxPrefix + 1]keySet // for each length, the keys of longer prefixes
 	need                       need
 	instruments, keywords, ids keySet // which of the keys these are
 }
@@ -40,11 +42,11 @@ func NewProbe(q *query.Query) *Probe {
 }
 
 // addKey returns no key if the probe is full.
-func (p *Probe) addKey(k filter.Key) keySet {
+func (p *Probe) addKey(k, listed filter.Key) keySet {
 	if len(p.keys) == maxKeys {
 		return 0
 	}
-	p.keys = append(p.keys, k)
+	p.keys, p.listed = append(p.keys, k), append(p.listed, listed)
 	return 1 << (len(p.keys) - 1)
 }
 
@@ -54,7 +56,7 @@ func (p *Probe) addList(list []string, key func(string) filter.Key) (set keySet)
 		return 0
 	}
 	for _, item := range list {
-		set |= p.addKey(key(item))
+		set |= p.addKey(key(item), key(item))
 	}
 	return set
 }
@@ -73,13 +75,23 @@ func (p *Probe) addText(t *query.Text, negated bool) (n need) {
 		return join((t.Op == query.Or) != negated, kids...)
 	case negated:
 	case t.Op == query.Prefix:
-		if k, ok := prefixKey(t.Words[0]); ok {
-			n.keys = p.addKey(k)
-		}
+		n.keys = p.addPrefix(t.Words[0])
 	case t.Op == query.Word || t.Op == query.Phrase:
 		for _, word := range t.Words {
-			n.keys |= p.addKey(termKey(word))
+			n.keys |= p.addKey(termKey(word), termKey(word))
 		}
 	}
 	return n
+}
+
+// addPrefix adds a key for each length, since archives differ in the longest that they have.
+func (p *Probe) addPrefix(prefix string) (set keySet) {
+	for size := max(minPrefix, min(len(prefix), listedPrefix)); size <= min(len(prefix), maxPrefix); size++ {
+		key := p.addKey(prefixKey(prefix, size), listedKey(prefix, size))
+		for shorter := range size {
+			p.beyond[shorter] |= key
+		}
+		set |= key
+	}
+	return set
 }

@@ -55,7 +55,7 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 			var root Digest
 			copy(root[:], r.Take(len(root)))
 			if l := layers.Layer(owner, root); l != nil && len(dst)-start < maxProofBytes {
-				absent, held = p.notIn(l.Has, absent), append(held, l)
+				absent, held = p.notIn(l, absent), append(held, l)
 			} else {
 				absent = 0
 			}
@@ -84,7 +84,7 @@ func (p *Probe) Check(ms []*Manifest, reply []byte, ruledOut func(i int)) error 
 		if !p.provedAbsent(&r, &m.summary, shown) {
 			return fmt.Errorf("proof about member %d: %w", m.Owner, ErrForged)
 		}
-		if p.need.refute(p.notIn(m.newest.Has, shown)) != 0 {
+		if p.need.refute(p.notListed(m.newest, shown)) != 0 {
 			ruledOut(i)
 		}
 	}

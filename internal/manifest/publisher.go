@@ -75,7 +75,7 @@ const buildAtOpen = 2_000_000
 
 // OpenPublisher prepares the summary of a store. It signs nothing until Start.
 func OpenPublisher(cfg Config) (*Publisher, error) {
-	p := &Publisher{cfg: cfg, words: &vocabulary{gaps: allGaps &^ gapCells}, writers: new(int)}
+	p := &Publisher{cfg: cfg, words: &vocabulary{reach: reach{gaps: allGaps &^ gapCells}}, writers: new(int)}
 	p.showLocked()
 	snap := cfg.Snapshot()
 	small := snap.Records() <= buildAtOpen
@@ -145,9 +145,9 @@ func widen(words *vocabulary, table *cells.Table, r *record.Record) bool {
 // showLocked makes the summary as it now stands the one that others read.
 func (p *Publisher) showLocked() {
 	v := p.words
-	s := &summary{owner: p.cfg.Self, unknown: v.gaps, tags: v.tags, newest: v.newest, layers: v.layers.refs()}
+	s := &summary{owner: p.cfg.Self, reach: v.reach, tags: v.tags, newest: v.newest, layers: v.layers.refs()}
 	if p.cells == nil {
-		s.unknown |= gapCells
+		s.gaps |= gapCells
 	} else {
 		s.cells = *p.cells
 	}

@@ -172,7 +172,7 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	}
 	h := &Head{
 		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
-		Signed: now.Wall, meaning: meaning, gaps: s.unknown, anchor: walk(seed, MaxBeat),
+		Signed: now.Wall, meaning: meaning, reach: s.reach, anchor: walk(seed, MaxBeat),
 	}
 	delta := h.describe([partCount][]byte{
 		partPledge: pledge.Standing{Own: p.standing.Own}.Append(nil),

@@ -57,11 +57,16 @@ func (s stack) refs() []LayerRef {
 // A key that the layers pass by chance is not listed in newest, so the list is
 // good only with these layers, and never moves to another vocabulary.
 type vocabulary struct {
-	gaps   gaps
+	reach
 	tags   filter.List
 	newest filter.List
 	layers stack
+	// covered has some of the words that are known to be covered with all their
+	// prefixes, which spares the commonest the look-ups.
+	covered *[coveredSize]filter.Key
 }
+
+const coveredSize = 2048
 
 // widen covers a record, and reports whether that changed anything.
 func (v *vocabulary) widen(r *record.Record) bool {
@@ -71,7 +76,7 @@ func (v *vocabulary) widen(r *record.Record) bool {
 	}
 	if v.gaps&gapWords == 0 {
 		for word := range r.Words() {
-			eachKey(word, v.addKey)
+			v.addWord(word)
 		}
 		v.addID(r.ID)
 	}
@@ -79,9 +84,35 @@ func (v *vocabulary) widen(r *record.Record) bool {
 }
 
 func (v *vocabulary) addTerm(term string) {
+	if tagGap(term) == 0 {
+		v.addWord(term)
+		return
+	}
 	v.addTag(term)
-	if v.gaps&gapWords == 0 {
-		eachKey(term, v.addKey)
+	v.addKey(termKey(term))
+}
+
+func (v *vocabulary) addWord(word string) {
+	if v.gaps&gapWords != 0 {
+		return
+	}
+	if v.covered == nil {
+		v.covered = new([coveredSize]filter.Key)
+	}
+	k := termKey(word)
+	if v.covered[k%coveredSize] == k {
+		return
+	}
+	v.covered[k%coveredSize] = k
+	v.addKey(k)
+	// Even if the layers pass the word: that may be by chance.
+	for size := minPrefix; size <= min(len(word), v.prefix); size++ {
+		if !v.layers.has(prefixKey(word, size)) {
+			v.list(listedKey(word, size))
+			if size >= listedPrefix {
+				return
+			}
+		}
 	}
 }
 
@@ -107,8 +138,14 @@ func (v *vocabulary) addTag(term string) {
 }
 
 func (v *vocabulary) addKey(k filter.Key) {
+	if !v.layers.has(k) {
+		v.list(k)
+	}
+}
+
+func (v *vocabulary) list(k filter.Key) {
 	switch {
-	case v.gaps&gapWords != 0 || v.layers.has(k) || v.newest.Has(k):
+	case v.gaps&gapWords != 0 || v.newest.Has(k):
 	case v.newest.Len() >= maxNewest:
 		v.gaps, v.newest = v.gaps|gapWords, nil
 	default:

@@ -4,9 +4,7 @@
 package filter
 
 import (
-	"encoding/binary"
 	"math"
-	"math/bits"
 	"runtime"
 )
 
@@ -16,30 +14,6 @@ const (
 	// MaxPages bounds a layer to 1 GiB, or half a billion keys.
 	MaxPages = 1 << 24
 )
-
-// Key is a uniform 64-bit hash.
-type Key uint64
-
-// page returns the page that answers for k, by k's high bits.
-func (k Key) page(pages uint32) int {
-	high, _ := bits.Mul64(uint64(k), uint64(pages))
-	return int(high)
-}
-
-// pattern returns k's eight bit positions, six bits each. The keys of a page
-// share their high bits, so the low ones are mixed upward.
-func (k Key) pattern() uint64 { return uint64(k) * 0x9e3779b97f4a7c15 >> 16 }
-
-// in reports whether k's bit is set in each of the page's eight words.
-func (k Key) in(page []byte) bool {
-	_ = page[PageSize-1]
-	all, pattern := uint64(1), k.pattern()
-	for at := 0; at < PageSize; at += 8 {
-		all &= binary.LittleEndian.Uint64(page[at:]) >> (pattern & 63)
-		pattern >>= 6
-	}
-	return all == 1
-}
 
 // Ref names a layer, and is all that checking a proof needs.
 type Ref struct {
@@ -99,8 +73,8 @@ type Builder struct {
 	data  []byte
 }
 
-// NewBuilder makes room for about the given number of distinct keys. The share
-// of absent keys that pass is 0.09% at 16 bits a key and 0.008% at 24.
+// NewBuilder makes room for about the given number of distinct keys, half keys
+// counting as half. At 16 bits a key, 0.09% of absent keys pass, and 2.6% of half keys.
 func NewBuilder(keys, bitsPerKey int) *Builder {
 	pages := math.Ceil(float64(keys) * float64(bitsPerKey) / (8 * PageSize))
 	ref := Ref{Pages: uint32(min(max(pages, 1), MaxPages))}
@@ -108,14 +82,7 @@ func NewBuilder(keys, bitsPerKey int) *Builder {
 }
 
 // Add adds a key. Repeats are harmless.
-func (b *Builder) Add(k Key) {
-	page := b.data[k.page(b.pages)*PageSize:][:PageSize]
-	pattern := k.pattern()
-	for at := 0; at < PageSize; at += 8 {
-		page[at+int(pattern&63>>3)] |= 1 << (pattern & 7)
-		pattern >>= 6
-	}
-}
+func (b *Builder) Add(k Key) { k.set(b.data[k.page(b.pages)*PageSize:]) }
 
 // Finish returns the layer's name and bytes, for [Open].
 func (b *Builder) Finish() (Ref, []byte) {
