@@ -26,6 +26,7 @@ func main() {
 	writing := flag.Duration("writing", 10*time.Minute, "of virtual time with writes, after the load")
 	rate := flag.Float64("rate", 10_000, "records written a second, in all archives together")
 	words := flag.Bool("words", false, "measure only the filter of one archive with all the records")
+	keys := flag.Bool("keys", false, "also measure the joint and pair keys that manifests do without")
 	profile := flag.String("profile", "", "file for a CPU profile of planning")
 	flag.Parse()
 	if *words {
@@ -38,12 +39,16 @@ func main() {
 	trials := newTrials(c)
 	writes := schedule(c, *writing, *rate)
 	nodes := make([]*node, spec.Archives)
+	var ideas keyIdeas
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range nodes {
 		group.Go(func() error {
 			nodes[i] = load(c, i, writes[i], *writing)
 			trials.findHolders(i, nodes[i].store.records)
+			if *keys {
+				ideas.add(trials, nodes[i].store.records)
+			}
 			nodes[i].store.records, nodes[i].store.batches = nil, nil
 			return nil
 		})
@@ -51,6 +56,9 @@ func main() {
 	_ = group.Wait() // no task returns an error
 	fmt.Printf("%+v, then %v of %.0f records a second\n", spec, *writing, *rate)
 	reportBytes(nodes, *writing)
+	if *keys {
+		ideas.report(spec.Archives)
+	}
 	if *profile != "" {
 		check(pprof.StartCPUProfile(must(os.Create(*profile))))
 		defer pprof.StopCPUProfile()

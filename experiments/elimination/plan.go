@@ -34,10 +34,11 @@ func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
 type tally struct {
 	trials, holders, local, proved, asked, proofBytes float64
 	planning, proving, checking                       []time.Duration
+	replies                                           [][]byte
 }
 
 // chill is written before each timing, to push everything else out of the caches.
-var chill = make([]byte, 96<<20)
+var chill = make([]byte, 64<<20)
 
 func (ts *trials) report(nodes []*node) {
 	outlines, manifests := make([]manifest.Outline, len(nodes)), make([]*manifest.Manifest, len(nodes))
@@ -64,7 +65,10 @@ func (ts *trials) report(nodes []*node) {
 func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, manifests []*manifest.Manifest) {
 	var ownGroup, all manifest.Layers = keeper{nodes, 32}, keeper{nodes, 1}
 	left, provable := make([]*manifest.Manifest, 0, len(nodes)), make([]*manifest.Manifest, 0, len(nodes))
-	clear(chill)
+	if len(sum.replies) == 0 {
+		sum.replies = make([][]byte, len(nodes))
+	}
+	replies := sum.replies
 	for i := 0; i < len(chill); i += 64 {
 		chill[i]++
 	}
@@ -82,10 +86,16 @@ func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, mani
 		}
 	}
 	planned := time.Now()
-	reply := must(manifest.Prove(make([]byte, 0, 1<<20), probe.AppendRequest(nil, provable), all))
+	groups := slices.Collect(slices.Chunk(provable, 32))
+	for i, group := range groups {
+		replies[i] = must(manifest.Prove(replies[i][:0], probe.AppendRequest(nil, group), all))
+		sum.proofBytes += float64(len(replies[i]))
+	}
 	proved := time.Now()
 	local := len(left) + len(provable)
-	check(probe.Check(provable, reply, func(i int) { provable[i] = nil }))
+	for i, group := range groups {
+		check(probe.Check(group, replies[i], func(i int) { group[i] = nil }))
+	}
 	sum.planning, sum.proving = append(sum.planning, planned.Sub(began)), append(sum.proving, proved.Sub(planned))
 	sum.checking = append(sum.checking, time.Since(proved))
 
@@ -99,7 +109,6 @@ func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, mani
 		}
 	}
 	sum.trials, sum.local, sum.proved = sum.trials+1, sum.local+float64(local), sum.proved+float64(len(left))
-	sum.proofBytes += float64(len(reply))
 	if local > probeAbove {
 		local = len(left)
 	}

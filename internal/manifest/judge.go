@@ -134,7 +134,7 @@ func (p *Probe) judgeKeys(s *summary, layers Layers) Judgement {
 		return Judgement{}
 	}
 	whole := true
-	for _, ref := range s.layers {
+	for _, ref := range s.layers() {
 		if l := layers.Layer(s.owner, ref.Root); l != nil && l.Ref() == ref {
 			absent = p.notIn(l, absent)
 		} else {

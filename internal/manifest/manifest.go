@@ -11,16 +11,22 @@ import (
 	"tidewater/internal/wire"
 )
 
-// summary is what a probe is judged by. It is immutable.
+// summary is what a probe is judged by. It is immutable. Planners read it with
+// cold caches, so what every judgement needs comes first, and is not behind a pointer.
 type summary struct {
-	owner wire.NodeID
 	reach
-	cells cells.Table
-	tags  filter.List
-	// Every key is in newest or in one of the layers.
+	owner wire.NodeID
+	// Every key is in one of the first inUse layers, or else in newest.
+	inUse  int32
+	refs   [maxLayers]LayerRef
 	newest filter.List
-	layers []LayerRef
+	tags   filter.List
+	cells  cells.Table
 }
+
+func (s *summary) layers() []LayerRef { return s.refs[:s.inUse] }
+
+func (s *summary) setLayers(refs []LayerRef) { s.inUse = int32(copy(s.refs[:], refs)) }
 
 // Manifest is one whole version. It is immutable and safe to share.
 type Manifest struct {
@@ -30,7 +36,6 @@ type Manifest struct {
 	Box      geo.Box     // around every footprint
 	Standing pledge.Standing
 
-	extent cells.Extent
 	toKeep []LayerRef // the layers in use, then any that the next versions will use
 	parts  [partCount]part
 }
@@ -44,7 +49,7 @@ type Outline struct {
 
 // Outline returns the rough form of m.
 func (m *Manifest) Outline() Outline {
-	return Outline{cells: m.extent.Outline, known: m.gaps&gapCells == 0}
+	return Outline{cells: m.cells.Outline, known: m.gaps&gapCells == 0}
 }
 
 // Layers returns the layers that a keeper should hold. A new layer is listed a
@@ -80,7 +85,9 @@ func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
 		case partHeld:
 			m.Standing.Held = pledge.ReadStanding(&r).Held
 		case partLayers:
-			m.toKeep, m.layers = readLayers(&r)
+			toKeep, inUse := readLayers(&r)
+			m.toKeep = toKeep
+			m.setLayers(inUse)
 		}
 		if err := r.Done(); err != nil {
 			return fmt.Errorf("part %d: %w", i, err)
@@ -92,13 +99,10 @@ func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
 	}
 	m.tags, m.newest = m.parts[partTags].bytes, m.parts[partNewest].bytes
 
-	log, seen := m.parts[partLog].bytes, kept[partLog]
-	if changed(partCells) || seen != len(prev.cells.Log()) {
-		m.cells, m.extent, seen = cells.NewTable(m.parts[partCells].bytes), cells.Extent{}, 0
-		m.extent.Add(m.cells.Base())
+	if changed(partCells) || kept[partLog] != len(prev.cells.Log()) {
+		m.cells = cells.NewTable(m.parts[partCells].bytes)
 	}
-	m.cells.SetLog(log)
-	m.extent.Add(log[seen:])
-	m.Span, m.Box = m.extent.Span(), m.extent.Box()
+	m.cells.ExtendLog(m.parts[partLog].bytes)
+	m.Span, m.Box = m.cells.Span(), m.cells.Box()
 	return nil
 }

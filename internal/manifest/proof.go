@@ -28,9 +28,13 @@ func (p *Probe) AppendRequest(dst []byte, ms []*Manifest) []byte {
 	dst = binary.AppendUvarint(dst, uint64(len(ms)))
 	for _, m := range ms {
 		dst = binary.AppendUvarint(dst, uint64(m.Owner))
-		dst = binary.AppendUvarint(dst, uint64(p.checkable(&m.summary)))
-		dst = binary.AppendUvarint(dst, uint64(len(m.layers)))
-		for _, ref := range m.layers {
+		try := p.checkable(&m.summary)
+		if try&(try-1) != 0 {
+			try = p.notListed(m.newest, try) // lest the keeper pick the one key that is of no use
+		}
+		dst = binary.AppendUvarint(dst, uint64(try))
+		dst = binary.AppendUvarint(dst, uint64(len(m.layers())))
+		for _, ref := range m.layers() {
 			dst = append(dst, ref.Root[:]...)
 		}
 	}
@@ -98,7 +102,7 @@ func (p *Probe) provedAbsent(r *wire.Reader, s *summary, shown keySet) bool {
 	if shown&^p.checkable(s) != 0 {
 		return false
 	}
-	for _, ref := range s.layers {
+	for _, ref := range s.layers() {
 		for i := range shown.all() {
 			if !ref.ProvesAbsent(r, p.keys[i]) {
 				return false

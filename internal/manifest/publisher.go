@@ -145,7 +145,8 @@ func widen(words *vocabulary, table *cells.Table, r *record.Record) bool {
 // showLocked makes the summary as it now stands the one that others read.
 func (p *Publisher) showLocked() {
 	v := p.words
-	s := &summary{owner: p.cfg.Self, reach: v.reach, tags: v.tags, newest: v.newest, layers: v.layers.refs()}
+	s := &summary{owner: p.cfg.Self, reach: v.reach, tags: v.tags, newest: v.newest}
+	s.setLayers(v.layers.refs())
 	if p.cells == nil {
 		s.gaps |= gapCells
 	} else {

@@ -166,7 +166,7 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 		return fmt.Errorf("seed the beats: %w", err)
 	}
 	s := p.live.Load()
-	toKeep := s.layers
+	toKeep := s.layers()
 	if p.draft != nil && p.draft.layer != nil {
 		toKeep = append(slices.Clip(toKeep), p.draft.layer.Ref())
 	}
@@ -180,7 +180,7 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 		partCells:  s.cells.Base(),
 		partLog:    s.cells.Log(),
 		partTags:   s.tags,
-		partLayers: appendLayers(nil, toKeep, len(s.layers)),
+		partLayers: appendLayers(nil, toKeep, len(s.layers())),
 		partNewest: s.newest,
 	}, orNothing(p.release.Manifest))
 	h.sign(p.cfg.Key)

@@ -85,7 +85,7 @@ func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
 
 // pull brings a copy up to m through the bytes that gossip would carry.
 func pull(held, m *manifest.Manifest) *manifest.Manifest {
-	head := must(manifest.Verify(m.Bytes(), testKey.Public().(ed25519.PublicKey)))
+	head := must(manifest.Verify(m.Bytes(), publicKey))
 	if held != nil && held.Version+1 == m.Version {
 		return must(manifest.Assemble(head, held, m.AppendUpdate(nil)))
 	}

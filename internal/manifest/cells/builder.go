@@ -14,10 +14,9 @@ const (
 	leafBits = 5
 	// maxOpen bounds a builder's memory. Past it, the quadtree loses a level.
 	maxOpen = 8 * MaxBase
-	// reach is the side of a typical search area in units, about 0.35°.
-	reach = 64
-	// freeWaste is what a merge may cost even when the table has room.
-	freeWaste = 0
+	// A typical search covers about 0.35° each way, and five years.
+	searchUnits = 64
+	searchTicks = 36_000
 )
 
 // Builder gathers footprints into a table. Each goes to the quadtree cell that
@@ -99,15 +98,15 @@ func spread(v uint64) uint64 {
 }
 
 // Finish returns a table of at most MaxBase cells. It
-// merges neighbours in Z order, those first that waste the least area.
+// merges neighbours in Z order, those first that waste the least.
 func (b *Builder) Finish() Table {
 	b.flush()
 	list := make([]cell, 0, len(b.open))
 	for _, at := range slices.Sorted(maps.Keys(b.open)) {
 		list = append(list, b.open[at])
 	}
-	list = mergeUpTo(list, freeWaste)
-	for allowed := int64(reach * reach / 8); len(list) >= MaxBase; allowed += allowed / 4 {
+	list = mergeUpTo(list, 0)
+	for allowed := searches(cell{}) / 8; len(list) >= MaxBase; allowed += allowed / 4 {
 		list = mergeUpTo(list, allowed)
 	}
 	base := make([]byte, 0, (len(list)+len(b.unplaced))*Size)
@@ -128,14 +127,17 @@ func mergeUpTo(list []cell, allowed int64) []cell {
 	return kept
 }
 
-// waste returns the area in which a search would touch the union of a and b but neither of them.
+// waste returns how many searches would touch the union of a and b but neither of them.
 func waste(a, b cell) int64 {
-	shared := reachOf(max(a.x0, b.x0), max(a.y0, b.y0), min(a.x1, b.x1), min(a.y1, b.y1))
-	u := a.union(b)
-	return reachOf(u.x0, u.y0, u.x1, u.y1) - reachOf(a.x0, a.y0, a.x1, a.y1) - reachOf(b.x0, b.y0, b.x1, b.y1) + shared
+	shared := cell{
+		x0: max(a.x0, b.x0), y0: max(a.y0, b.y0), x1: min(a.x1, b.x1), y1: min(a.y1, b.y1),
+		t0: max(a.t0, b.t0), t1: min(a.t1, b.t1),
+	}
+	return searches(a.union(b)) - searches(a) - searches(b) + searches(shared)
 }
 
-// reachOf returns the area in which a typical search touches the given box.
-func reachOf(x0, y0, x1, y1 uint16) int64 {
-	return max(int64(x1)-int64(x0)+reach, 0) * max(int64(y1)-int64(y0)+reach, 0)
+// searches returns the volume in which a typical search touches c, whose sides may be negative.
+func searches(c cell) int64 {
+	return max(int64(c.x1)-int64(c.x0)+searchUnits, 0) * max(int64(c.y1)-int64(c.y0)+searchUnits, 0) *
+		max(int64(c.t1)-int64(c.t0)+searchTicks, 0)
 }

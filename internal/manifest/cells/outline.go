@@ -5,46 +5,63 @@ import (
 	"tidewater/internal/record"
 )
 
-// tileBits gives the side of a tile: 2,048 units, or 11.25°.
-const tileBits = 11
+const (
+	// The world has 16 rows of 32 tiles of 11.25°, and a tile 8 rows of 8 spots of 1.4°.
+	tileBits = 11
+	spotBits = 8
+	lastY    = 1<<15 - 1 // the pole joins the row below it
+)
 
-// tiles has one bit for each tile of the world, in 16 rows of 32.
+// tiles has one bit for each tile of the world.
 type tiles [16]uint32
 
-func (t *tiles) mark(c cell) {
-	row := uint32(uint64(2)<<(c.x1>>tileBits) - uint64(1)<<(c.x0>>tileBits))
-	last := uint16(len(t) - 1) // the pole joins the row below it
-	for y := min(c.y0>>tileBits, last); y <= min(c.y1>>tileBits, last); y++ {
-		t[y] |= row
+// spots has one bit for each spot, but eight tiles far apart share each word.
+// One word tells a planner that most searches in an occupied tile miss.
+type spots [64]uint64
+
+// bitRange has the bits from one to another, both included.
+func bitRange(from, to uint16) uint64 { return uint64(2)<<to - uint64(1)<<from }
+
+// mark sets the tiles and spots that c touches.
+func mark(t *tiles, s *spots, c cell) {
+	const side = 1 << (tileBits - spotBits)
+	x0, x1, y0, y1 := c.x0>>spotBits, c.x1>>spotBits, min(c.y0, lastY)>>spotBits, min(c.y1, lastY)>>spotBits
+	for y := y0 / side; y <= y1/side; y++ {
+		// A bit at the start of each row of spots.
+		rows := 0x0101010101010101 & bitRange(side*(max(y0, y*side)%side), side*(min(y1, y*side+side-1)%side))
+		for x := x0 / side; x <= x1/side; x++ {
+			t[y] |= 1 << x
+			s[(x+19*y)%uint16(len(s))] |= rows * bitRange(max(x0, x*side)%side, min(x1, x*side+side-1)%side)
+		}
 	}
 }
 
 // Outline is a rough form of a table that has no pointers, so that a planner can
 // pass over a flat array of them first. The zero Outline covers nothing.
 type Outline struct {
-	tiles  tiles
-	t0, t1 int32
 	filled bool
+	t0, t1 int32
+	tiles  tiles
 }
 
 // Empty reports whether the outline covers no record at all.
 func (o *Outline) Empty() bool { return !o.filled }
 
-// Extent is the outline and bounds of some cells. The zero Extent covers nothing.
-type Extent struct {
-	Outline Outline
-	bounds  cell
-	placed  bool
+// extent is what follows from a table's cells. The zero extent covers nothing.
+type extent struct {
+	Outline
+	bounds cell
+	placed bool
+	spots  spots
 }
 
-// Add covers encoded cells.
-func (e *Extent) Add(encoded []byte) {
+func (e *extent) add(encoded []byte) {
 	for ; len(encoded) >= Size; encoded = encoded[Size:] {
-		c, o := readCell(encoded), &e.Outline
-		if !o.filled {
-			o.filled, o.t0, o.t1 = true, c.t0, c.t1
+		c := readCell(encoded)
+		if !e.filled {
+			e.filled, e.t0, e.t1 = true, c.t0, c.t1
 		}
-		o.t0, o.t1 = min(o.t0, c.t0), max(o.t1, c.t1)
+		e.t0, e.t1 = min(e.t0, c.t0), max(e.t1, c.t1)
 		if !c.placed() {
 			continue
 		}
@@ -52,12 +69,12 @@ func (e *Extent) Add(encoded []byte) {
 			e.placed, e.bounds = true, c
 		}
 		e.bounds = e.bounds.union(c)
-		o.tiles.mark(c)
+		mark(&e.tiles, &e.spots, c)
 	}
 }
 
 // Box returns a box around every footprint, or the world if there is none.
-func (e *Extent) Box() geo.Box {
+func (e *extent) Box() geo.Box {
 	if !e.placed {
 		return geo.World
 	}
@@ -65,9 +82,9 @@ func (e *Extent) Box() geo.Box {
 }
 
 // Span returns a range around every record's time, or all time if there is none.
-func (e *Extent) Span() record.Span {
-	if !e.Outline.filled {
+func (e *extent) Span() record.Span {
+	if !e.filled {
 		return record.AllTime
 	}
-	return cell{t0: e.Outline.t0, t1: e.Outline.t1}.span()
+	return cell{t0: e.t0, t1: e.t1}.span()
 }

@@ -2,6 +2,7 @@ package cells
 
 import (
 	"math"
+	"math/bits"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
@@ -15,7 +16,9 @@ type Search struct {
 	region     *geo.Region // nil: anywhere, or nowhere at all
 	windows    []cell
 	tiles      tiles
-	row0, row1 int // the rows of tiles that have a bit set
+	spots      spots
+	words      uint64 // which words of spots are not zero
+	row0, row1 int    // the rows of tiles that have a bit set
 	t0, t1     int32
 }
 
@@ -30,11 +33,16 @@ func NewSearch(region *geo.Region, span record.Span) Search {
 	}
 	for _, b := range region.Boxes() {
 		c := newCell(b, span)
-		s.tiles.mark(c)
+		mark(&s.tiles, &s.spots, c)
 		if len(s.windows) < maxWindows {
 			s.windows = append(s.windows, c)
 		} else {
 			s.windows[0] = s.windows[0].union(c)
+		}
+	}
+	for i, word := range s.spots {
+		if word != 0 {
+			s.words |= 1 << i
 		}
 	}
 	for s.row1 = len(s.tiles); s.row1 > 0 && s.tiles[s.row1-1] == 0; {
@@ -62,6 +70,12 @@ func (s *Search) MissesTime(o *Outline) bool { return o.t1 < s.t0 || s.t1 < o.t0
 // Finds reports whether a record under the table may touch the region at some
 // time, and whether one may do so during the span.
 func (s *Search) Finds(t *Table) (there, then bool) {
+	if s.region == nil && t.filled && (s.t0 <= t.t0 && t.t0 <= s.t1 || s.t0 <= t.t1 && t.t1 <= s.t1) {
+		return true, true // the span takes in the table's first or last moment
+	}
+	if s.region != nil && s.missesSpots(t) {
+		return false, false
+	}
 	for _, window := range s.windows {
 		window.t0, window.t1 = math.MinInt32, math.MaxInt32
 		then = t.find(window, func(c cell) bool {
@@ -77,4 +91,13 @@ func (s *Search) Finds(t *Table) (there, then bool) {
 		}
 	}
 	return there, then
+}
+
+func (s *Search) missesSpots(t *Table) bool {
+	for words := s.words; words != 0; words &= words - 1 {
+		if i := bits.TrailingZeros64(words); s.spots[i]&t.spots[i] != 0 {
+			return false
+		}
+	}
+	return true
 }

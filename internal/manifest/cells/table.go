@@ -28,6 +28,7 @@ const (
 // Table is a set of cells, judged in place. A copy is a snapshot: Widen only
 // appends to the log or makes a new base.
 type Table struct {
+	extent
 	// levels[0] is the base, in an order that keeps neighbours together. Each
 	// further level has one cell around each group of the level below.
 	levels [3][]byte
@@ -37,6 +38,7 @@ type Table struct {
 // NewTable indexes a base. Its length must be a multiple of Size.
 func NewTable(base []byte) Table {
 	t := Table{levels: [3][]byte{base}}
+	t.add(base)
 	for i := 1; i < len(t.levels) && len(t.levels[i-1]) > groupSize; i++ {
 		below := t.levels[i-1]
 		t.levels[i] = make([]byte, 0, (len(below)/groupSize+1)*Size)
@@ -51,17 +53,17 @@ func NewTable(base []byte) Table {
 	return t
 }
 
-// SetLog replaces the log. Its length must be a multiple of Size.
-func (t *Table) SetLog(log []byte) { t.log = log }
+// ExtendLog replaces the log by one that starts with it. Its length must be a multiple of Size.
+func (t *Table) ExtendLog(log []byte) {
+	t.add(log[len(t.log):])
+	t.log = log
+}
 
 // Base returns the encoded cells of the last build.
 func (t *Table) Base() []byte { return t.levels[0] }
 
 // Log returns the encoded cells added since.
 func (t *Table) Log() []byte { return t.log }
-
-// Empty reports whether the table covers no record at all.
-func (t *Table) Empty() bool { return len(t.levels[0]) == 0 && len(t.log) == 0 }
 
 // find reports whether accept holds for some cell that touches window.
 func (t *Table) find(window cell, accept func(cell) bool) bool {
@@ -97,14 +99,14 @@ func (t *Table) findIn(group []byte, level, start int, window cell, accept func(
 func (t *Table) Widen(shape geo.Shape, span record.Span) (changed bool) {
 	eachCell(shape, span, func(c cell) {
 		if !t.find(c, func(have cell) bool { return have.contains(c) }) {
-			t.add(c)
+			t.widenTo(c)
 			changed = true
 		}
 	})
 	return changed
 }
 
-func (t *Table) add(c cell) {
+func (t *Table) widenTo(c cell) {
 	if len(t.log) >= minLog*Size+len(t.Base())/(8*Size)*Size {
 		var b Builder
 		b.AddTable(t)
@@ -120,10 +122,10 @@ func (t *Table) add(c cell) {
 	window := c
 	window.t0, window.t1 = math.MinInt32, math.MaxInt32
 	t.find(window, func(near cell) bool {
-		if both := c.union(near); both.extent() <= max(c.extent(), 2<<leafBits) {
+		if both := c.union(near); both.extent() <= 2<<leafBits {
 			c = both
 		}
 		return false
 	})
-	t.log = c.append(t.log)
+	t.ExtendLog(c.append(t.log))
 }

@@ -1,0 +1,44 @@
+package manifest_test
+
+import (
+	"testing"
+
+	"tidewater/internal/kit/corpus"
+	"tidewater/internal/manifest"
+	"tidewater/internal/record"
+)
+
+// BenchmarkWiden adds the corpus's records to an archive that has 100,000 of them.
+func BenchmarkWiden(b *testing.B) {
+	const loaded, fresh = 100_000, 5000
+	c := must(corpus.New(corpus.Spec{Seed: 1, Archives: 1, Records: loaded + fresh}))
+	var records []*record.Record
+	var r corpus.Record
+	for i := range uint64(loaded + fresh) {
+		c.Fill(&r, corpus.Version{Key: corpus.Key{Index: i}})
+		records = append(records, must(record.Parse(c.AppendJSON(nil, &r))))
+	}
+	o := newOwner()
+	o.write(records[:loaded])
+	o.settle()
+	for i := 0; b.Loop(); i = (i + 1) % fresh {
+		if i == 0 {
+			b.StopTimer()
+			o.open(1)
+			b.StartTimer()
+		}
+		o.Widen(records[loaded+i:][:1])()
+	}
+}
+
+// BenchmarkApplyUpdate is what each version costs each member.
+func BenchmarkApplyUpdate(b *testing.B) {
+	o, before := harbour()
+	o.write(notes("fresh", 30))
+	m := o.run(0).Manifest
+	update := m.AppendUpdate(nil)
+	b.ReportAllocs()
+	for b.Loop() {
+		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), publicKey)), before, update))
+	}
+}

@@ -1,0 +1,134 @@
+package cells
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+const year = 365 * 24 * 3600e6
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func finds(t *Table, west, south, side float64, span record.Span) bool {
+	s := NewSearch(must(geo.NewRegion(must(geo.BoxShape(west, south, min(west+side, 180), min(south+side, 90))))), span)
+	_, then := s.Finds(t)
+	return then && !s.MissesArea(&t.Outline) && !s.MissesTime(&t.Outline)
+}
+
+// both returns a table built at once, and one widened a record at a time.
+func both(shapes []geo.Shape, span func(i int) record.Span) map[string]*Table {
+	var b Builder
+	var widened Table
+	for i, shape := range shapes {
+		b.Add(shape, span(i))
+		widened.Widen(shape, span(i))
+	}
+	return map[string]*Table{"built": new(b.Finish()), "widened": &widened}
+}
+
+func TestScatteredRecordsAreAllFoundInABoundedTable(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	var shapes []geo.Shape
+	for range 20_000 { // more places than a builder keeps open
+		shapes = append(shapes, geo.Point(360*rng.Float64()-180, 180*rng.Float64()-90))
+	}
+	instant := func(i int) record.Span { return record.Span{Start: record.Time(i) * 1e11, End: record.Time(i) * 1e11} }
+	for name, table := range both(shapes, instant) {
+		if len(table.Base()) > MaxBase*Size || len(table.Log()) > MaxLog*Size {
+			t.Errorf("%s: %d bytes of base and %d of log", name, len(table.Base()), len(table.Log()))
+		}
+		for i, shape := range shapes {
+			if lon, lat, _ := shape.AsPoint(); !finds(table, lon, lat, 0, instant(i)) {
+				t.Fatalf("%s: lost the record at %v, %v", name, lon, lat)
+			}
+		}
+	}
+}
+
+func TestOddFootprintsCostOnlyTheirOwnPlaceAndTime(t *testing.T) {
+	recent, old := record.Span{Start: 50 * year, End: 51 * year}, record.Span{Start: 10 * year, End: 10 * year}
+	track := must(geo.ParseGeoJSON([]byte(`{"type":"LineString","coordinates":[[-70,-50],[20,40]]}`)))
+	ocean := must(geo.BoxShape(-80, 0, -10, 60))
+	shapes := []geo.Shape{ocean, track, nil, geo.Point(0, 0), geo.Point(150, -30)}
+	for i := range 1000 {
+		shapes = append(shapes, geo.Point(-76+float64(i%30)/100, 37+float64(i/30)/100))
+	}
+	for name, table := range both(shapes, func(i int) record.Span { return []record.Span{old, recent}[min(i, 1)] }) {
+		for _, c := range []struct {
+			where       string
+			west, south float64
+			span        record.Span
+			want        bool
+		}{
+			{"home", -76, 37, recent, true},
+			{"home, in a year without records", -76, 37, record.Span{Start: 30 * year, End: 31 * year}, false},
+			{"a stray", 150, -30, recent, true},
+			{"between home and the stray", 60, 0, record.AllTime, false},
+			{"on the track", -25, -5, recent, true},
+			{"in the track's box, off the track", 10, -40, record.AllTime, false},
+			{"the ocean in its year", -40, 40, old, true},
+			{"the ocean in other years", -40, 40, recent, false},
+		} {
+			if got := finds(table, c.west, c.south, 0.3, c.span); got != c.want {
+				t.Errorf("%s, %s: found is %v", name, c.where, got)
+			}
+		}
+		if size := len(table.Base()) + len(table.Log()); size > 2048 {
+			t.Errorf("%s: %d bytes", name, size)
+		}
+	}
+}
+
+func TestTheClockAloneSeldomWidens(t *testing.T) {
+	var table Table
+	changes := 0
+	for now := record.Time(55 * year); now < 56*year; now += 3600e6 {
+		if table.Widen(geo.Point(4, 52), record.Span{Start: now, End: now}) {
+			changes++
+		}
+	}
+	if changes > 8 {
+		t.Errorf("a year of hourly records widened %d times", changes)
+	}
+}
+
+func TestMarkAgreesWithOneSpotAtATime(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	for range 500 {
+		c := cell{x0: uint16(rng.IntN(60_000)), y0: uint16(rng.IntN(28_000))}
+		c.x1, c.y1 = c.x0+uint16(rng.IntN(5500)), c.y0+uint16(rng.IntN(4700))
+		var got, want extent
+		mark(&got.tiles, &got.spots, c)
+		for x := c.x0 >> spotBits; x <= c.x1>>spotBits; x++ {
+			for y := c.y0 >> spotBits; y <= c.y1>>spotBits; y++ {
+				want.tiles[y/8] |= 1 << (x / 8)
+				want.spots[(x/8+19*(y/8))%64] |= 1 << (y%8*8 + x%8)
+			}
+		}
+		if got != want {
+			t.Fatalf("marks of %+v differ", c)
+		}
+	}
+}
+
+// A member may sign any bytes as its cells.
+func FuzzTable(f *testing.F) {
+	f.Add(slices.Repeat([]byte(fmt.Sprint(uint64(1)<<53)), 40), []byte("\xff\xff\xff\xff\x00\x00\x00\x00\xff\xff\xff\x7f\x00\x00\x00\x80"))
+	f.Fuzz(func(t *testing.T, base, log []byte) {
+		table := NewTable(base[:len(base)/Size*Size])
+		table.ExtendLog(log[:len(log)/Size*Size])
+		if finds(&table, -180, -90, 360, record.AllTime) && table.Empty() {
+			t.Error("found a record in an empty table")
+		}
+	})
+}

@@ -1,0 +1,170 @@
+package manifest_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"iter"
+	"testing"
+	"time"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+var publicKey = testKey.Public().(ed25519.PublicKey)
+
+// spoiled yields b with each byte changed, cut at each length, and with a byte more.
+func spoiled(b []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for i := range b {
+			altered := bytes.Clone(b)
+			altered[i] ^= 1 << (i % 8)
+			if !yield(altered) || i > 0 && !yield(b[:i]) {
+				return
+			}
+		}
+		yield(append(bytes.Clone(b), 0))
+	}
+}
+
+func TestAlteredHeadsAreRefused(t *testing.T) {
+	_, m := harbour()
+	if owner, version, err := manifest.Peek(m.Bytes()); owner != 7 || version != m.Version || err != nil {
+		t.Errorf("peeked member %d, version %d, %v", owner, version, err)
+	}
+	for signed := range spoiled(m.Bytes()) {
+		if _, err := manifest.Verify(signed, publicKey); err == nil {
+			t.Fatalf("accepted %x", signed)
+		}
+	}
+	other := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
+	if _, err := manifest.Verify(m.Bytes(), other); !errors.Is(err, manifest.ErrForged) {
+		t.Errorf("under another key: %v", err)
+	}
+}
+
+func TestAlteredDeltasAreRefused(t *testing.T) {
+	o, before := harbour()
+	o.write([]*record.Record{note("next", "kelp")})
+	m := o.run(0).Manifest
+	for _, c := range []struct {
+		prev  *manifest.Manifest
+		delta []byte
+	}{{before, m.AppendUpdate(nil)}, {nil, must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))}} {
+		for delta := range spoiled(c.delta) {
+			if _, err := manifest.Assemble(m.Head, c.prev, delta); err == nil {
+				t.Fatalf("accepted %x", delta)
+			}
+		}
+		if got := must(manifest.Assemble(m.Head, c.prev, c.delta)); ruledOut(t, textQuery("kelp"), got, o) {
+			t.Error("the refused deltas spoiled the true one")
+		}
+	}
+	delta := m.AppendUpdate(nil)
+	delta[len(delta)-1]++
+	if _, err := manifest.Assemble(m.Head, before, delta); !errors.Is(err, manifest.ErrForged) {
+		t.Errorf("an altered word: %v", err)
+	}
+	if _, err := manifest.Assemble(m.Head, nil, m.AppendUpdate(nil)); !errors.Is(err, manifest.ErrMissing) {
+		t.Errorf("an update with nothing under it: %v", err)
+	}
+	if !ruledOut(t, textQuery("kelp"), before, o) {
+		t.Error("the older version changed")
+	}
+}
+
+func TestBeatsCannotBeMadeUp(t *testing.T) {
+	o := newOwner()
+	first, later := o.settle().FirstBeat(), o.run(time.Minute).Beat
+	if err := first.Check(later); err != nil {
+		t.Fatal(err)
+	}
+	o.write(notes("w", 1))
+	for name, forged := range map[string]manifest.Beat{
+		"a link under a later index": {Index: later.Index + 1, Link: later.Link},
+		"a link of another version":  o.run(2 * time.Minute).Beat,
+		"an earlier link":            first,
+		"past the end of the chain":  {Index: 1 << 31},
+	} {
+		if err := later.Check(forged); !errors.Is(err, manifest.ErrForged) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A word that one version lists and the next has folded must not slip between them.
+func TestProofsBindToOneVersion(t *testing.T) {
+	o, before := harbour()
+	old := kept{}.fetch(before, o)
+	o.write(notes("more", 3000))
+	after := o.settle()
+
+	p := manifest.NewProbe(textQuery("flooding"))
+	reply := must(manifest.Prove(nil, p.AppendRequest(nil, []*manifest.Manifest{before}), old))
+	out := func(int) { t.Error("ruled out a word that the archive has") }
+	if err := p.Check([]*manifest.Manifest{before}, reply, out); err != nil {
+		t.Error(err)
+	}
+	if err := p.Check([]*manifest.Manifest{after}, reply, out); !errors.Is(err, manifest.ErrForged) {
+		t.Errorf("a proof about the older layer: %v", err)
+	}
+}
+
+func TestAKeeperCannotHideAMatch(t *testing.T) {
+	o, m := harbour()
+	ms := []*manifest.Manifest{m}
+	for _, c := range [][2]string{{"erosion", "kelp"}, {"kelp OR erosion", "kelp"}, {"kelp OR erosion", "kelp OR seal"}} {
+		asked, answered := manifest.NewProbe(textQuery(c[0])), manifest.NewProbe(textQuery(c[1]))
+		lie := must(manifest.Prove(nil, answered.AppendRequest(nil, ms), o))
+		out := func(int) { t.Fatalf("a proof about %q ruled out %q", c[1], c[0]) }
+		_ = asked.Check(ms, lie, out) // refused, or true but not enough
+		for reply := range spoiled(lie) {
+			_ = asked.Check(ms, reply, out)
+		}
+	}
+}
+
+func FuzzVerify(f *testing.F) {
+	_, m := harbour()
+	f.Add(m.Bytes())
+	f.Fuzz(func(t *testing.T, signed []byte) {
+		if _, err := manifest.Verify(signed, publicKey); err == nil && !bytes.Equal(signed, m.Bytes()) {
+			t.Errorf("accepted %x", signed)
+		}
+	})
+}
+
+func FuzzDeltas(f *testing.F) {
+	o, before := harbour()
+	o.write(notes("more", 10))
+	m := o.settle()
+	f.Add(m.AppendUpdate(nil))
+	f.Add(manifest.AppendHave(nil, before))
+	whole := must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if delta, err := m.AppendDelta(nil, b); err == nil && len(delta) > len(whole) {
+			t.Errorf("a delta of %d bytes", len(delta))
+		}
+		got, err := manifest.Assemble(m.Head, before, b)
+		if err == nil && !bytes.Equal(must(got.AppendDelta(nil, manifest.AppendHave(nil, nil))), whole) {
+			t.Errorf("%x gives another manifest", b)
+		}
+	})
+}
+
+func FuzzProofs(f *testing.F) {
+	o, m := harbour()
+	ms := []*manifest.Manifest{m, m}
+	absent := manifest.NewProbe(&query.Query{Span: record.AllTime, Text: textQuery("kelp* OR (seal AND erosion)").Text})
+	f.Add(absent.AppendRequest(nil, ms))
+	f.Add(must(manifest.Prove(nil, absent.AppendRequest(nil, ms), o)))
+	present := manifest.NewProbe(textQuery("kelp* OR (flooding AND erosion)"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		reply, _ := manifest.Prove(nil, b, o)
+		for _, reply := range [][]byte{reply, b} {
+			_ = present.Check(ms, reply, func(int) { t.Errorf("%x hides a match", reply) })
+		}
+	})
+}

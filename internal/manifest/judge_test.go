@@ -1,0 +1,144 @@
+package manifest_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/manifest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/roster"
+	"tidewater/internal/wire"
+)
+
+// harbour has "erosion" and "tidewater" in a layer, and "flooding" among its newest words.
+func harbour() (*owner, *manifest.Manifest) {
+	o := newOwner()
+	first := note("survey-1207", "erosion at tidewater")
+	first.Tags = []string{record.InstrumentTerm("lidar"), record.KeywordTerm("report")}
+	o.write(append(notes("w", 5000), first))
+	o.settle()
+	o.write([]*record.Record{note("late", "flooding")})
+	return o, o.settle()
+}
+
+func TestWhatRulesOut(t *testing.T) {
+	o, m := harbour()
+	check := func(name string, q *query.Query, want manifest.Cause) {
+		t.Helper()
+		p := manifest.NewProbe(q)
+		if got, own := p.Judge(m, o), o.JudgeSelf(p); got.Cause != want || own != got || (got.Verdict == query.Never) != (want != manifest.None) {
+			t.Errorf("%s: %+v, by the owner %+v, want %v", name, got, own, want)
+		}
+		if got := ruledOut(t, q, m, o); got != (want != manifest.None) {
+			t.Errorf("%s: ruled out through a keeper is %v", name, got)
+		}
+	}
+	for _, text := range []string{
+		"erosion", "flooding", "erosion OR kelp", "erosion AND flooding", `"tidewater erosion"`, "NOT erosion", "NOT kelp",
+		"kelp OR NOT erosion", "NOT (NOT kelp AND NOT erosion)", "NOT (kelp AND seal)", "xy*", "eros*", "erosion*",
+		"tidewater*", "flood*", "floodin*", strings.Repeat("kelp OR ", 70) + "seal",
+	} {
+		check(text, textQuery(text), manifest.None)
+	}
+	for _, text := range []string{
+		"kelp", "kelp OR seal", "erosion AND kelp", `"erosion kelp"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
+		"NOT (erosion OR NOT kelp)", "(erosion AND kelp) OR (flooding AND seal)", "kelp*", "erode*", "erosive*", "erosions*",
+		"kelp AND (" + strings.Repeat("erosion OR ", 70) + "seal)",
+	} {
+		check(text, textQuery(text), manifest.Words)
+	}
+	all, home, away := record.AllTime, box(9.9, 49.9, 10.1, 50.1), box(10.5, 50, 11, 51)
+	lidar, sonar := record.InstrumentTerm("lidar"), record.InstrumentTerm("sonar")
+	check("no condition", &query.Query{Span: all}, manifest.None)
+	check("home", &query.Query{Span: all, Intersects: home, Within: home}, manifest.None)
+	check("next bay", &query.Query{Span: all, Intersects: away}, manifest.Area)
+	check("within the next bay", &query.Query{Span: all, Intersects: home, Within: away}, manifest.Area)
+	check("other ocean", &query.Query{Span: all, Intersects: box(170, -10, -170, 10)}, manifest.Area)
+	check("later", &query.Query{Span: record.Span{Start: 11e14, End: record.MaxTime}}, manifest.Time)
+	check("home, earlier", &query.Query{Span: record.Span{End: 9e14}, Intersects: home}, manifest.Time)
+	check("one instrument of two", &query.Query{Span: all, Instruments: []string{sonar, lidar}}, manifest.None)
+	check("other instrument", &query.Query{Span: all, Instruments: []string{sonar}}, manifest.Tags)
+	check("an instrument as a keyword", &query.Query{Span: all, Keywords: []string{record.KeywordTerm("lidar")}}, manifest.Tags)
+	check("one id of two", &query.Query{Span: all, IDs: []string{"other", "survey-1207"}}, manifest.None)
+	check("other id", &query.Query{Span: all, IDs: []string{"survey-1307"}}, manifest.Words)
+
+	o = newOwner()
+	m = o.settle()
+	check("no records", &query.Query{Span: all}, manifest.Empty)
+}
+
+func TestManyKeywordsBecomeKeys(t *testing.T) {
+	o, records := newOwner(), notes("w", 3000)
+	for i, r := range records {
+		r.Tags = []string{record.KeywordTerm(fmt.Sprint(i)), record.InstrumentTerm(fmt.Sprint(i / 1000))}
+	}
+	o.write(records)
+	m := o.settle()
+	for tag, want := range map[string]bool{"2999": false, "3000": true} {
+		if got := ruledOut(t, &query.Query{Span: record.AllTime, Keywords: []string{record.KeywordTerm(tag)}}, m, o); got != want {
+			t.Errorf("keyword %s: ruled out is %v", tag, got)
+		}
+	}
+	p := manifest.NewProbe(&query.Query{Span: record.AllTime, Instruments: []string{record.InstrumentTerm("3")}})
+	if j := p.Judge(m, kept{}); j.Cause != manifest.Tags || m.Size() > 2000 {
+		t.Errorf("an absent instrument gives %+v, from a manifest of %d bytes", j, m.Size())
+	}
+}
+
+func TestMissingLayersProveNothing(t *testing.T) {
+	o, m := harbour()
+	q := textQuery("kelp")
+	if j := manifest.NewProbe(q).Judge(m, kept{}); j != (manifest.Judgement{Provable: true}) {
+		t.Errorf("without the layers: %+v", j)
+	}
+	if ruledOut(t, q, m, kept{}) {
+		t.Error("a keeper without the layers ruled it out")
+	}
+	if j := manifest.NewProbe(textQuery("erosion")).Judge(m, o); j != (manifest.Judgement{WordsKnown: true}) {
+		t.Errorf("with the layers: %+v", j)
+	}
+	if cause := manifest.NewProbe(q).Misses(&manifest.Outline{}); cause != manifest.None {
+		t.Errorf("the zero outline misses by %v", cause)
+	}
+}
+
+func TestFewAbsentWordsPassAllLayersTogether(t *testing.T) {
+	o := newOwner()
+	for i, n := range []int{60_000, 3000, 1100} {
+		o.write(notes(fmt.Sprint("stem", i, "x"), n))
+		o.settle()
+	}
+	m, passed := o.settle(), 0
+	const tries = 50_000
+	for i := range tries {
+		if manifest.NewProbe(wordQuery(fmt.Sprint("absent", i))).Judge(m, o).Verdict != query.Never {
+			passed++
+		}
+	}
+	if len(m.Layers()) != 2 || passed > tries*15/10_000 {
+		t.Errorf("%d of %d absent words pass %d layers and the newest words", passed, tries, len(m.Layers()))
+	}
+}
+
+func TestGroupsAreEvenAndSplitInPlace(t *testing.T) {
+	of := func(n int) *roster.Roster { return &roster.Roster{Members: make([]roster.Member, n)} }
+	for n, want := range map[int]int{1: 1, 15: 1, 16: 2, 100: 8, 1000: 32, 10_000: 128} {
+		if got := manifest.Groups(of(n)); got != want {
+			t.Errorf("%d members are in %d groups, want %d", n, got, want)
+		}
+	}
+	sizes, small, large := make([]int, 32), of(300), of(1000)
+	for id := range wire.NodeID(1000) {
+		group := manifest.Group(id, large)
+		sizes[group]++
+		if group%manifest.Groups(small) != manifest.Group(id, small) {
+			t.Fatalf("member %d left its group as the roster grew", id)
+		}
+	}
+	if slices.Min(sizes) < 31 || slices.Max(sizes) > 32 {
+		t.Errorf("groups of %v", sizes)
+	}
+}

@@ -1,0 +1,256 @@
+package manifest_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/manifest"
+	"tidewater/internal/pledge"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
+)
+
+func among(members int) *owner {
+	o := newOwner()
+	o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, members)})
+	o.settle()
+	return o
+}
+
+func TestBeatsComeOnlyWhileTheVersionCovers(t *testing.T) {
+	o := among(1000)
+	o.write(notes("w", 1))
+	first := o.run(0)
+	o.write(notes("w", 1))
+	later := o.run(10 * time.Second)
+	if later.Manifest != first.Manifest || later.Beat.Index != 3 || later.Vouched != first.Vouched.Add(9*time.Second) ||
+		later.Manifest.BeatWall(3) != later.Vouched.Wall {
+		t.Errorf("after a write that widens nothing: %+v", later)
+	}
+	for i := range 4 { // uses up the burst
+		o.run(time.Second)
+		o.write(notes(fmt.Sprint("x", i), 1))
+	}
+	widenedAt := o.now
+	if r := o.run(4 * time.Second); r.Vouched.Mono > widenedAt.Mono || !ruledOut(t, wordQuery("x30"), r.Manifest, o) {
+		t.Errorf("vouched at %v for a version that lacks the write of %v", r.Vouched, widenedAt)
+	}
+	o.Halt()
+	if r := o.run(time.Minute); r.Manifest != nil {
+		t.Error("released while halted")
+	}
+	before := o.Version()
+	o.Start(1)
+	if r := o.run(0); r.Manifest.Version != before+1 || r.Vouched != o.now {
+		t.Errorf("after a start: version %d follows %d", r.Manifest.Version, before)
+	}
+}
+
+func TestPaceOfVersions(t *testing.T) {
+	for _, c := range []struct {
+		members      int
+		spread, want time.Duration
+	}{{5, 0, time.Second}, {100, 0, 4 * time.Second}, {1000, 0, 9 * time.Second}, {1000, 20 * time.Second, 6 * time.Second}} {
+		o := among(c.members)
+		o.SetSpread(c.spread)
+		var signed []int64
+		for i := range 600 {
+			o.write(notes(fmt.Sprint("w", i, "x"), 1))
+			if m := o.run(100 * time.Millisecond).Manifest; i == 0 && m.Seq != 1 {
+				t.Errorf("%+v: a quiet node did not publish at once", c)
+			} else {
+				signed = append(signed, m.Signed)
+			}
+		}
+		signed = slices.Compact(signed)
+		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; gap != c.want {
+			t.Errorf("%+v: versions %v apart", c, gap)
+		}
+		o.SetRoster(&roster.Roster{Number: 2, Members: make([]roster.Member, c.members)})
+		if m := o.run(500 * time.Millisecond).Manifest; m.Roster != 2 {
+			t.Errorf("%+v: a new roster waits", c)
+		}
+		o.SetStanding(pledge.Standing{Own: &pledge.Pledge{Number: 4}, Held: []pledge.Held{{Owner: 3, Number: 9}}})
+		if s := pull(nil, o.run(500*time.Millisecond).Manifest).Standing; s.Own == nil || s.Own.Number != 4 || len(s.Held) != 1 {
+			t.Errorf("%+v: a new pledge waits: %+v", c, s)
+		}
+	}
+}
+
+func TestALinkIsNeverReleasedEarly(t *testing.T) {
+	o := newOwner()
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 3000 { // long enough to use up a chain
+		if rng.IntN(1500) == 0 {
+			o.now.Wall += rng.Int64N(600e6) - 300e6
+		}
+		o.now.Wall -= 100
+		r := o.run(2900 * time.Millisecond)
+		if r.Vouched.Mono > o.now.Mono || r.Manifest.BeatWall(r.Beat.Index) > o.now.Wall ||
+			o.now.Age(r.Vouched) > 2*manifest.BeatEvery || r.Manifest.FirstBeat().Check(r.Beat) != nil {
+			t.Fatalf("at %+v: %+v", o.now, r)
+		}
+	}
+}
+
+func TestAnUpdateIsSmallAndCheap(t *testing.T) {
+	o, m := harbour()
+	held := pull(nil, m)
+	o.write(notes("fresh", 30))
+	m = o.run(0).Manifest
+	update := m.AppendUpdate(nil)
+	if size := len(m.Bytes()) + len(update); size > 400 || m.UpdateSize() > len(update) {
+		t.Errorf("thirty new words take %d bytes", size)
+	}
+	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 4 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
+	o, keeper := among(1000), kept{}
+	o.write(notes("first", 40_000))
+	keeper.fetch(o.settle(), o)
+	base := o.settle().Layers()[0]
+	for i := range 150 {
+		o.write(notes(fmt.Sprint("w", i, "x"), 30))
+		m := o.run(time.Second).Manifest
+		if !ruledOut(t, wordQuery("absent"), m, keeper) { // the keeper is always a second behind
+			t.Fatalf("after %d s the keeper cannot prove anything", i)
+		}
+		keeper.fetch(m, o)
+		if m.Layers()[0] != base || m.Size() > 10_000 {
+			t.Fatalf("after %d s: %d bytes, layers %v", i, m.Size(), m.Layers())
+		}
+	}
+	if len(keeper) != 3 {
+		t.Errorf("%d layers were fetched", len(keeper))
+	}
+}
+
+func TestABulkLoadIsSummarisedWhenItPauses(t *testing.T) {
+	o, keeper := among(1000), kept{}
+	for i := range 8 {
+		o.write(notes(fmt.Sprint("w", i, "x"), 9000))
+		keeper.fetch(o.run(500*time.Millisecond).Manifest, o)
+	}
+	m := o.run(1500 * time.Millisecond).Manifest
+	if keeper.fetch(m, o); len(keeper) != 1 || !ruledOut(t, wordQuery("absent"), m, keeper) {
+		t.Errorf("%d layers were made, and the last version has %v", len(keeper), m.Layers())
+	}
+}
+
+func TestDeletesNarrow(t *testing.T) {
+	o, far := among(10), notes("far", 3000)
+	var ids []string
+	for _, r := range far {
+		r.Shape, r.Tags, ids = geo.Point(-70, -30), []string{record.InstrumentTerm("sonar")}, append(ids, r.ID)
+	}
+	o.write(append(notes("near", 3000), far...))
+	o.settle()
+	o.write(nil, ids...)
+	m := o.run(30 * time.Second).Manifest
+	for name, q := range map[string]*query.Query{
+		"word":       wordQuery("far7"),
+		"area":       {Span: record.AllTime, Intersects: box(-71, -31, -69, -29)},
+		"instrument": {Span: record.AllTime, Instruments: far[0].Tags},
+	} {
+		if !ruledOut(t, q, m, o) {
+			t.Errorf("the deleted records' %s is still there", name)
+		}
+	}
+	if files := must(o.cfg.FS.List(".")); len(files) != 2 || m.Records != 3000 {
+		t.Errorf("%d records, files %v", m.Records, files)
+	}
+}
+
+func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
+	o, before := harbour()
+	o.open(2)
+	m := o.run(0).Manifest
+	if !slices.Equal(m.Layers(), before.Layers()) || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
+		!ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("flooding"), m, o) {
+		t.Errorf("after a restart: version %#x, layers %v", m.Version, m.Layers())
+	}
+
+	// Another store with the same sequence number, beside the old checkpoint.
+	other := newOwner()
+	other.write(notes("kelp", 1))
+	other.write(notes("seal", 1))
+	other.cfg.FS = o.cfg.FS
+	other.open(3)
+	for _, more := range []int{0, 2100} { // the second time, after a fold on top of the old layer
+		other.write(notes("x", more))
+		if ruledOut(t, wordQuery("kelp0"), other.settle(), other) {
+			t.Error("the checkpoint of another store hides a word")
+		}
+	}
+}
+
+func TestADamagedCheckpointCostsOnlyARebuild(t *testing.T) {
+	for file := range 2 {
+		o, _ := harbour()
+		name := must(o.cfg.FS.List("."))[file]
+		data := must(vfs.ReadFile(o.cfg.FS, name))
+		clear(data[len(data)/4 : len(data)/2])
+		if err := vfs.WriteFile(o.cfg.FS, name, data); err != nil {
+			t.Fatal(err)
+		}
+		o.open(2)
+		if m := o.run(0).Manifest; !ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("erosion"), m, o) {
+			t.Errorf("wrong after damage to %s", name)
+		}
+	}
+}
+
+func TestAFullDiskCostsOnlyAsks(t *testing.T) {
+	o := newOwner()
+	o.store.Apply(notes("w", 5000))
+	disk := o.cfg.FS.(*vfs.Mem)
+	disk.SetCapacity(1)
+	o.open(2)
+	o.now = o.now.Add(time.Minute)
+	if _, err := o.Maintain(o.now); err == nil {
+		t.Error("the full disk went unreported")
+	}
+	if r, _ := o.Tick(o.now); ruledOut(t, wordQuery("w7"), r.Manifest, o) {
+		t.Error("a word is lost")
+	}
+	disk.SetCapacity(1 << 20)
+	if !ruledOut(t, wordQuery("kelp"), o.settle(), o) {
+		t.Error("the filter was not built once there was room")
+	}
+}
+
+func TestConcurrentWritesAndUpkeep(t *testing.T) {
+	o := newOwner()
+	var writers sync.WaitGroup
+	for w := range 4 {
+		writers.Go(func() {
+			for i := range 20 {
+				records := notes(fmt.Sprint("w", w, "x", i, "y"), 150)
+				o.write(records)
+				if o.JudgeSelf(manifest.NewProbe(wordQuery(records[i].ID))).Verdict == query.Never {
+					t.Error("an applied word is ruled out")
+				}
+			}
+		})
+	}
+	for o.store.Snapshot().Seq() < 80 {
+		o.run(time.Second)
+	}
+	writers.Wait()
+	m := o.settle()
+	for _, r := range o.store.Records() {
+		if manifest.NewProbe(wordQuery(r.ID)).Judge(m, o).Verdict == query.Never {
+			t.Fatalf("%s is lost", r.ID)
+		}
+	}
+}
