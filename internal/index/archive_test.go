@@ -53,6 +53,7 @@ func (m *maker) span() record.Span {
 
 func (m *maker) position() (lon, lat float64) {
 	site := [][2]float64{{-76.1, 37.3}, {-75.2, 38.1}, {179, -17}, {-179, -17}, {10, 89}}[m.IntN(5)]
+	// Two decimals, which the sums often miss by a rounding error.
 	return site[0] + float64(m.IntN(201)-100)/100, site[1] + float64(m.IntN(201)-100)/100
 }
 

@@ -3,12 +3,17 @@ package index
 import (
 	"math/bits"
 
+	"tidewater/internal/geo"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 )
 
-// batchDocs is how many candidates wait before they are looked at.
-const batchDocs = 24
+const (
+	// batchDocs is how many candidates wait before they are looked at.
+	batchDocs = 24
+	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
+	lensDocs = 4
+)
 
 // batch is leaves with docs that have the right terms. They go through the other
 // tests in stages, so that each stage's memory can be fetched for all at once.
@@ -20,6 +25,7 @@ type batch struct {
 type pendingLeaf struct {
 	leafMask
 	doubts doubts
+	unsure uint64 // the docs of mask whose footprints must be read
 	rows   leafRows
 }
 
@@ -39,16 +45,20 @@ func (s *searcher) flush() {
 	if len(pending) > 1 {
 		for i := range pending {
 			p := &pending[i]
-			_, entry := seg.entryAt(firstDoc(p.leaf, p.mask))
 			s.warmer.add(&seg.pages.body[seg.summaryAt(0, p.leaf)])
-			s.warmer.add(&seg.pages.body[entry])
+			_, entries := seg.entryAt(p.leaf << leafBits)
+			for m := p.mask; m != 0 && bits.OnesCount64(p.mask) < batchDocs; m &= m - 1 {
+				entry := seg.pages.body[entries+uint64(firstDoc(0, m))*entryBytes:]
+				s.warmer.add(&entry[0])
+				s.warmer.add(&entry[entryBytes-1])
+			}
 		}
 		s.warmer.run()
 	}
 	for i := range pending {
 		p := &pending[i]
 		s.narrow(p)
-		for m := p.mask; m != 0 && p.doubts&doubtArea != 0; m &= m - 1 {
+		for m := p.mask & p.unsure; m != 0; m &= m - 1 {
 			s.warmer.add(&seg.pages.body[p.rows.extent(firstDoc(p.leaf, m)).At])
 		}
 	}
@@ -62,6 +72,7 @@ func (s *searcher) flush() {
 func (s *searcher) narrow(p *pendingLeaf) {
 	var sum summary
 	var ok bool
+	p.unsure = 0
 	s.segment.summary(0, p.leaf, &sum)
 	if p.doubts, ok = s.screen(&sum, p.doubts); !ok {
 		p.mask = 0
@@ -87,11 +98,45 @@ func (s *searcher) narrow(p *pendingLeaf) {
 	if s.plan.root.hasPhrase {
 		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
 	}
-	if p.mask != 0 {
-		if p.doubts, ok = s.relate(&sum, p.doubts); !ok {
-			p.mask = 0
-		}
+	if p.doubts&doubtIntersects != 0 {
+		s.narrowByArea(p, &sum, s.query.Intersects)
 	}
+	if p.doubts&doubtWithin != 0 {
+		s.narrowByArea(p, &sum, s.query.Within)
+	}
+}
+
+// narrowByArea goes by the docs' locators, and notes those that settle nothing.
+func (s *searcher) narrowByArea(p *pendingLeaf, sum *summary, region *geo.Region) {
+	var area interface {
+		HasPoint(lon, lat float64) bool
+		Relate(geo.Box) geo.Relation
+	} = region
+	if bits.OnesCount64(p.mask) >= lensDocs {
+		switch relation := region.Relate(sum.box); {
+		case relation == geo.Outside:
+			p.mask = 0
+			return
+		case relation == geo.Inside && sum.traits&hasNull == 0:
+			return
+		}
+		s.lens.Focus(region, sum.box)
+		area = &s.lens
+	}
+	p.mask = keep(p.leaf, p.mask, func(doc uint32) bool {
+		where, exact := p.rows.locator(doc)
+		switch {
+		case exact:
+			return area.HasPoint(where.point())
+		case where == nowhere:
+			return false
+		}
+		relation := area.Relate(where.box())
+		if relation == geo.Crosses {
+			p.unsure |= bitOf(doc)
+		}
+		return relation != geo.Outside
+	})
 }
 
 // wantedSorts spans the sort times that may make a page that is ordered by time.
@@ -104,12 +149,10 @@ func (s *searcher) wantedSorts() record.Span {
 
 // settle tests the footprints still in doubt, and counts and ranks the matches.
 func (s *searcher) settle(p *pendingLeaf) {
-	if p.doubts&doubtArea != 0 {
-		p.mask = keep(p.leaf, p.mask, func(doc uint32) bool {
-			_, shape, _ := p.rows.head(doc)
-			return s.inArea(shape, p.doubts)
-		})
-	}
+	p.mask &^= keep(p.leaf, p.mask&p.unsure, func(doc uint32) bool {
+		_, shape, _ := p.rows.head(doc)
+		return !s.inArea(shape, p.doubts)
+	})
 	s.count += int64(bits.OnesCount64(p.mask))
 	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
 		doc := firstDoc(p.leaf, m)

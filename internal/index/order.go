@@ -2,23 +2,30 @@ package index
 
 import (
 	"cmp"
-	"math"
-	"slices"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
 )
 
-// gridBits sets the cells by which docs are ordered: 2^16 a side, about 600 m
-// by 300 m at the equator.
-const gridBits = 16
+const (
+	// eraBits sets the length of an era: 2^45 µs, about 13 months.
+	eraBits = 45
+	// gridBits sets the cells of the curve: 2^16 a side, about 600 m by 300 m at the equator.
+	gridBits = 16
+)
 
-// sizeClasses are the widths, in degrees, at which footprints are set apart from smaller ones.
-var sizeClasses = [...]float64{0.002, 0.02, 0.2, 2}
+// Sizes of footprint.
+const (
+	small = iota
+	large // over 0.1 degrees across
+	huge  // over 2
+	absent
+)
 
-// place is a doc's position in a segment: by size of footprint, then along a
-// Hilbert curve, then newest first. A bay is then a few runs of docs, and one
-// ocean-sized footprint does not widen the box of 63 points.
+// place is a doc's position in a segment: by era, newest first, then by size of
+// footprint, then along a Hilbert curve, then newest first again. A page of the
+// newest seldom needs the older eras, a bay is a few runs of docs in each, and
+// one ocean-sized footprint does not widen the box of 63 points.
 //
 // Only speed depends on this order; no answer does.
 type place struct {
@@ -27,14 +34,19 @@ type place struct {
 }
 
 func placeOf(shape geo.Shape, sort record.Time) place {
-	if len(shape) == 0 {
-		return place{math.MaxUint64, sort}
+	box, size := shape.Bounds(), uint64(small)
+	switch degrees := max(box.East-box.West, box.North-box.South); {
+	case len(shape) == 0:
+		box, size = geo.World, absent
+	case degrees > 2:
+		size = huge
+	case degrees > 0.1:
+		size = large
 	}
-	box := shape.Bounds()
-	class, _ := slices.BinarySearch(sizeClasses[:], max(box.East-box.West, box.North-box.South))
+	era := uint64(record.MaxTime>>eraBits - sort>>eraBits)
 	x := gridLine((box.West+box.East)/720 + 0.5)
 	y := gridLine((box.South+box.North)/360 + 0.5)
-	return place{uint64(class)<<(2*gridBits) | hilbert(x, y), sort}
+	return place{(era<<2|size)<<(2*gridBits) | hilbert(x, y), sort}
 }
 
 func (p place) compare(o place) int {

@@ -44,6 +44,7 @@ type searcher struct {
 	sets    setBuilder
 	batch   batch
 	warmer  warmer
+	lens    geo.Lens
 
 	// For Relevance.
 	weights query.Weights

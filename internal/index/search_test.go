@@ -87,6 +87,7 @@ func TestSourcesGiveBackTheirRecords(t *testing.T) {
 
 func checkDocs(t *testing.T, s Source, records []*record.Record) {
 	t.Helper()
+	var keys []Key
 	words, holders := int64(0), map[string]int64{"absent": 0}
 	for doc, r := range records {
 		if got, ok, err := s.Lookup(NewKey(r.ID)); got != uint32(doc) || !ok || err != nil {
@@ -98,11 +99,15 @@ func checkDocs(t *testing.T, s Source, records []*record.Record) {
 		if body := must(s.AppendBody(nil, uint32(doc))); !bytes.Equal(body, r.JSON) {
 			t.Fatalf("body %s, want %s", body, r.JSON)
 		}
+		keys = append(keys, NewKey(r.ID), NewKey(r.ID+"x"))
 		text := slices.Sorted(r.Words())
 		words += int64(len(text))
 		for _, word := range slices.Compact(text) {
 			holders[word]++
 		}
+	}
+	if docs := must(s.LookupAll(keys)); len(docs) != len(records) || !slices.IsSorted(docs) {
+		t.Errorf("LookupAll found %d docs of %d", len(docs), len(records))
 	}
 	if s.Words() != words {
 		t.Errorf("Words() = %d, want %d", s.Words(), words)

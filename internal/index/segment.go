@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/geo"
@@ -137,10 +138,29 @@ func (s *Segment) Lookup(id Key) (doc uint32, ok bool, err error) {
 	return doc, ok, nil
 }
 
+// LookupAll implements Source.
+func (s *Segment) LookupAll(ids []Key) (docs []uint32, err error) {
+	defer guard(&err, trapFaults())
+	var w warmer
+	for some := range slices.Chunk(ids, leafDocs) {
+		for _, id := range some {
+			w.add(&s.pages.body[s.layout.IDs.At+home(id.hash, s.layout.IDs.Len)])
+		}
+		w.run()
+		for _, id := range some {
+			if doc, ok := s.findID(id); ok {
+				docs = append(docs, doc)
+			}
+		}
+	}
+	return docs, nil
+}
+
 // AppendBody implements Source.
 func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
 	defer guard(&err, trapFaults())
-	r := s.row(doc)
+	rows := s.rowsOf(doc >> leafBits)
+	r := rows.row(doc)
 	return s.book().decode(dst, r.body, r.id), nil
 }
 

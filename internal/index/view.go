@@ -56,6 +56,16 @@ func (v *View) Lookup(id Key) (doc uint32, ok bool, _ error) {
 	return doc, ok, nil
 }
 
+// LookupAll implements Source.
+func (v *View) LookupAll(ids []Key) (docs []uint32, _ error) {
+	for _, id := range ids {
+		if doc, ok, _ := v.Lookup(id); ok {
+			docs = append(docs, doc)
+		}
+	}
+	return docs, nil
+}
+
 // AppendBody implements Source.
 func (v *View) AppendBody(dst []byte, doc uint32) ([]byte, error) {
 	return append(dst, v.records[doc].JSON...), nil

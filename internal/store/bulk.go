@@ -87,7 +87,7 @@ func (r *rivals) in(snap *Snapshot) ([][]uint32, error) {
 		docs, ok := r.seen[part.Source]
 		if !ok {
 			var err error
-			if docs, err = lookUp(part.Source, r.keys); err != nil {
+			if docs, err = part.Source.LookupAll(r.keys); err != nil {
 				return nil, err
 			}
 		}
@@ -96,17 +96,4 @@ func (r *rivals) in(snap *Snapshot) ([][]uint32, error) {
 	}
 	r.seen = seen
 	return byPart, nil
-}
-
-func lookUp(source index.Source, keys []index.Key) (docs []uint32, err error) {
-	for _, key := range keys {
-		doc, ok, err := source.Lookup(key)
-		if err != nil {
-			return nil, err
-		}
-		if ok {
-			docs = append(docs, doc)
-		}
-	}
-	return docs, nil
 }

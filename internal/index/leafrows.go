@@ -1,0 +1,139 @@
+package index
+
+import (
+	"math/bits"
+	"unsafe"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+)
+
+// leafRows reads the entries and rows of one leaf, by the segment's doc numbers.
+type leafRows struct {
+	pages   *pages
+	group   uint64
+	entries []byte
+}
+
+// entryAt returns the offsets of a doc's group and of its entry.
+func (s *Segment) entryAt(doc uint32) (group, entry uint64) {
+	group = s.pages.uint64(s.layout.Groups.At + 8*uint64(doc/groupDocs))
+	return group, group + uint64(doc%groupDocs)*entryBytes
+}
+
+func (s *Segment) rowsOf(leaf uint32) leafRows {
+	group, first := s.entryAt(leaf << leafBits)
+	docs := min(s.layout.Docs-leaf<<leafBits, leafDocs)
+	return leafRows{&s.pages, group, s.pages.read(first, uint64(docs)*entryBytes+4)}
+}
+
+// entry includes the `back` of the next doc, which is where this one's row ends.
+func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
+	return (*[entryBytes + 4]byte)(l.entries[doc%leafDocs*entryBytes:])
+}
+
+func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
+func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] &^ exactBit }
+func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }
+
+func (l *leafRows) locator(doc uint32) (_ locator, exact bool) {
+	e := l.entry(doc)
+	return locator(le.Uint64(e[14:])), e[12]&exactBit != 0
+}
+
+func (l *leafRows) extent(doc uint32) extent {
+	e := l.entry(doc)
+	start, end := le.Uint32(e[:]), le.Uint32(e[entryBytes:])
+	return extent{l.group - uint64(start), uint64(start - end)}
+}
+
+func (l *leafRows) words(doc uint32) uint32 {
+	if n := l.length(doc); n < longText {
+		return uint32(n)
+	}
+	return l.row(doc).words
+}
+
+// head reads the start of a row.
+func (l *leafRows) head(doc uint32) (id []byte, shape geo.Shape, rest []byte) {
+	e := l.extent(doc)
+	id, rest = field(l.pages.read(e.At, e.Len))
+	shape, rest = field(rest)
+	return id, shape, rest
+}
+
+// row leaves the shape empty if the locator is exact.
+func (l *leafRows) row(doc uint32) row {
+	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
+	r.id, r.shape, r.body = l.head(doc)
+	var before, after, words uint64
+	if l.reach(doc) != instant {
+		before, r.body = uvarint(r.body)
+		after, r.body = uvarint(r.body)
+	}
+	r.span = record.Span{Start: r.sort - record.Time(before), End: r.sort + record.Time(after)}
+	if r.words == longText {
+		words, r.body = uvarint(r.body)
+		r.words = uint32(words)
+	}
+	return r
+}
+
+// sortedIn returns the docs of mask whose sort time is in span.
+func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		// One comparison, and no branch on it: it goes either way.
+		_, outside := bits.Sub64(uint64(span.End-span.Start), uint64(l.sort(firstDoc(0, mask))-span.Start), 0)
+		in |= mask & -mask & (outside - 1)
+	}
+	if span.Start > span.End {
+		return 0
+	}
+	return in
+}
+
+// overlaps reports whether a doc's span overlaps span.
+func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
+	switch sort, reach := l.sort(doc), l.reach(doc); {
+	case sort < span.Start:
+		if distance(sort, span.Start) > reach {
+			return false
+		}
+	case sort > span.End:
+		if distance(span.End, sort) > reach {
+			return false
+		}
+	case reach != strayReach:
+		return true
+	}
+	return l.row(doc).span.Overlaps(span)
+}
+
+func (s *Segment) row(doc uint32) row {
+	rows := s.rowsOf(doc >> leafBits)
+	r := rows.row(doc)
+	if where, exact := rows.locator(doc); exact {
+		r.shape = geo.Point(where.point())
+	}
+	return r
+}
+
+func (s *Segment) sort(doc uint32) record.Time {
+	rows := s.rowsOf(doc >> leafBits)
+	return rows.sort(doc)
+}
+
+func (s *Segment) id(doc uint32) string {
+	rows := s.rowsOf(doc >> leafBits)
+	id, _, _ := rows.head(doc)
+	return unsafe.String(unsafe.SliceData(id), len(id)) //nolint:gosec // a segment's bytes never change
+}
+
+func (s *Segment) warmRow(w *warmer, doc uint32) {
+	const mostLines = 4
+	rows := s.rowsOf(doc >> leafBits)
+	e := rows.extent(doc)
+	for at := e.At; at < e.At+min(e.Len, mostLines*cacheLine); at += cacheLine {
+		w.add(&s.pages.body[at])
+	}
+}
