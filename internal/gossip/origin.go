@@ -45,8 +45,10 @@ type origin struct {
 
 	hops    uint8
 	parent  *link         // the neighbour that is asked to push
-	doubted *link         // one that made a beat much older than its owner's clock does
-	settled time.Duration // until then, hops do not change the parent and doubt lasts
+	settled time.Duration // until then, hops do not change the parent
+	// doubted made a beat much older than its owner's clock does, and is avoided until doubtEnds.
+	doubted   wire.NodeID
+	doubtEnds time.Duration
 
 	want
 	awaited *manifest.Head // checked, but not yet whole
@@ -59,7 +61,9 @@ func (o *origin) quiet(now clock.Instant) bool {
 	return o.manifest == nil || now.Wall-o.manifest.Signed > quietAfter.Microseconds()
 }
 
-func (o *origin) doubts(l *link, now time.Duration) bool { return o.doubted == l && now < o.settled }
+func (o *origin) doubts(l *link, now time.Duration) bool {
+	return o.doubted == l.id && now < o.doubtEnds
+}
 
 // publish takes this node's own news. What the network holds from a later
 // incarnation stays: versions only move forward, even one's own.
@@ -212,7 +216,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		if o.parent == l {
 			o.parent = nil
 		}
-		o.doubted, o.settled = l, now+settleFor
+		o.doubted, o.doubtEnds = l.id, now+settleFor
 		l.owedChoice.add(id)
 		if !asked {
 			g.claim(l, id, position{m.Version, it.beat.Index}, now)

@@ -97,7 +97,7 @@ func (g *Gossip) storeRosters(from wire.NodeID, entries [][]byte) error {
 			defer g.mu.Unlock()
 			if errors.Is(err, roster.ErrFork) {
 				g.stats.Conflicts++
-			} else {
+			} else if errors.Is(err, roster.ErrForged) {
 				g.stats.Forged++
 			}
 			g.charge(from, wasteCost)
