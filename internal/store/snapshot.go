@@ -10,11 +10,11 @@ import (
 	"tidewater/internal/record"
 )
 
-// Result is a page of hits, and Hit one of them. A hit belongs to its snapshot.
-type (
-	Result = index.Result
-	Hit    = index.Hit
-)
+// Result is a page of hits.
+type Result = index.Result
+
+// Hit is one match. It belongs to the snapshot that found it.
+type Hit = index.Hit
 
 // Snapshot is the archive after one batch. It never changes, and is safe for
 // concurrent use until it is released.

@@ -3,6 +3,7 @@ package vfs
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 )
@@ -34,13 +35,21 @@ func Load(fs FS, name string, format uint16) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	end := len(data) - savedTail
-	if end < savedHead || string(data[:len(savedMagic)]) != savedMagic ||
-		xxh3.Hash(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
-		return nil, fmt.Errorf("%s fails its checksum: %w", name, ErrCorrupt)
+	if err := Check(name, data); err != nil {
+		return nil, err
 	}
 	if got := binary.LittleEndian.Uint16(data[len(savedMagic):]); got != format {
 		return nil, fmt.Errorf("%s has format %d, and this version of Tidewater reads format %d", name, got, format)
 	}
-	return data[savedHead:end:end], nil
+	return slices.Clip(data[savedHead : len(data)-savedTail]), nil
+}
+
+// Check returns ErrCorrupt unless data is as Save wrote it, in whatever format.
+func Check(name string, data []byte) error {
+	end := len(data) - savedTail
+	if end < savedHead || string(data[:len(savedMagic)]) != savedMagic ||
+		xxh3.Hash(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+		return fmt.Errorf("%s fails its checksum: %w", name, ErrCorrupt)
+	}
+	return nil
 }

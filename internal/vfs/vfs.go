@@ -68,10 +68,13 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	return data, nil
 }
 
+// DraftSuffix ends the name of a file until Publish has finished it.
+const DraftSuffix = ".tmp"
+
 // Publish durably replaces name with what fill writes. After a crash or an error
 // the file is wholly old or wholly new. Calls for one name must not overlap.
 func Publish(fs FS, name string, fill func(File) error) error {
-	temp := name + ".tmp"
+	temp := name + DraftSuffix
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err

@@ -1,0 +1,212 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/datadir"
+	"tidewater/internal/vfs"
+)
+
+const (
+	// A copied file waits under this prefix, in its own directory, until all have come.
+	stagedPrefix = "incoming-"
+	// swapFile lists, as a CBOR map of Swap, a replacement that has begun and must be finished.
+	swapFile   = "swap"
+	swapFormat = 1
+)
+
+// Digest identifies a file's content.
+type Digest struct {
+	Size int64
+	Hash [16]byte
+}
+
+// Chunk is a part of a file.
+type Chunk struct {
+	Name   string
+	Offset int64
+	Data   []byte
+}
+
+// Swap makes a folder equal to another.
+type Swap struct {
+	Staged map[string]Digest
+	Remove []string
+}
+
+// folder is the data folder on this machine, as one side of a copy. A copy
+// changes it atomically, so the side that is catching up is at all times whole:
+// it is still the second copy if the other side dies meanwhile.
+type folder struct{ fs vfs.FS }
+
+func dirs() []string { return []string{datadir.StoreDir, "."} }
+
+func staged(name string) string { return path.Join(path.Dir(name), stagedPrefix+path.Base(name)) }
+
+// vital refuses the names that the other side has no business with.
+func vital(names ...string) error {
+	for _, name := range names {
+		if !datadir.Vital(name) {
+			return fmt.Errorf("%q is not a mirrored file", name)
+		}
+	}
+	return nil
+}
+
+func (f folder) survey() (*Survey, error) {
+	if err := f.finishSwap(); err != nil {
+		return nil, err
+	}
+	s := &Survey{Files: map[string]Digest{}}
+	for _, dir := range dirs() {
+		names, err := f.fs.List(dir)
+		for i := 0; i < len(names) && err == nil; i++ {
+			if name := path.Join(dir, names[i]); strings.HasPrefix(names[i], stagedPrefix) {
+				err = f.fs.Remove(name)
+			} else if datadir.Vital(name) {
+				s.Files[name], err = f.digest(name)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	err := f.verify(s)
+	if errors.Is(err, vfs.ErrCorrupt) {
+		s.Damage, err = err.Error(), nil
+	}
+	return s, err
+}
+
+// verify fills in the history and sequence of s, as far as they can be read.
+func (f folder) verify(s *Survey) (err error) {
+	if s.History, err = loadHistory(f.fs); err != nil {
+		return err
+	}
+	if s.Seq, err = datadir.Verify(f.fs); err != nil {
+		return err
+	}
+	if start := s.last().Start; s.Seq < start {
+		return fmt.Errorf("the store ends at write %d of at least %d: %w", s.Seq, start, vfs.ErrCorrupt)
+	}
+	needed := s.State
+	if s.Seq > 0 {
+		needed = append([]string{datadir.HistoryFile}, needed...)
+	}
+	for _, name := range needed {
+		if _, ok := s.Files[name]; !ok {
+			return fmt.Errorf("%s is missing: %w", name, vfs.ErrCorrupt)
+		}
+	}
+	return nil
+}
+
+func (f folder) digest(name string) (Digest, error) {
+	m, err := f.fs.Map(name)
+	if err != nil {
+		return Digest{}, err
+	}
+	return Digest{int64(len(m.Bytes())), xxh3.Hash128(m.Bytes()).Bytes()}, m.Close()
+}
+
+func (f folder) read(at Chunk) ([]byte, error) {
+	if err := vital(at.Name); err != nil {
+		return nil, err
+	}
+	file, err := f.fs.Open(at.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.NewSectionReader(file, at.Offset, chunkSize))
+}
+
+func (f folder) stage(c Chunk) error {
+	if err := vital(c.Name); err != nil {
+		return err
+	}
+	return f.edit(Edit{Name: staged(c.Name), Create: c.Offset == 0, Writes: []Write{{c.Offset, c.Data}}})
+}
+
+func (f folder) swap(s Swap) error {
+	names := slices.Sorted(maps.Keys(s.Staged))
+	if err := errors.Join(vital(names...), vital(s.Remove...)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		got, err := f.digest(staged(name))
+		if err == nil && got != s.Staged[name] {
+			err = fmt.Errorf("%s changed while it was copied", name)
+		}
+		if err == nil {
+			err = f.edit(Edit{Name: staged(name), Sync: true})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	body, err := cbor.Marshal(s)
+	if err == nil {
+		err = f.syncDirs()
+	}
+	if err == nil {
+		err = vfs.Save(f.fs, swapFile, swapFormat, body)
+	}
+	if err != nil {
+		return err
+	}
+	return f.finishSwap()
+}
+
+// finishSwap carries out the swap on file, if any. It may be cut short and repeated.
+func (f folder) finishSwap() error {
+	var s Swap
+	body, err := vfs.Load(f.fs, swapFile, swapFormat)
+	if err == nil {
+		err = cbor.Unmarshal(body, &s)
+	}
+	if err != nil {
+		return unlessAbsent(err)
+	}
+	// The process that wrote the list may have died before it was durable.
+	if err := f.syncDirs(); err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.Staged)) {
+		err = errors.Join(err, unlessAbsent(f.fs.Rename(staged(name), name)))
+	}
+	for _, name := range s.Remove {
+		err = errors.Join(err, unlessAbsent(f.fs.Remove(name)))
+	}
+	if err = errors.Join(err, f.syncDirs()); err == nil {
+		err = f.fs.Remove(swapFile)
+	}
+	if err != nil {
+		return err
+	}
+	return f.syncDirs()
+}
+
+func (f folder) syncDirs() (err error) {
+	for _, dir := range dirs() {
+		err = errors.Join(err, unlessAbsent(f.fs.SyncDir(dir)))
+	}
+	return err
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"tidewater/internal/datadir"
+	"tidewater/internal/vfs"
+)
+
+// A node that has no session tries again after a pause that doubles between these.
+const (
+	minPause = 100 * time.Millisecond
+	maxPause = 3 * time.Second
+)
+
+// Config is the node's side of a pair.
+type Config struct {
+	Data vfs.FS
+	Key  ed25519.PrivateKey
+	// Mirror is the key of the only party that is trusted, and Dial connects to it.
+	Mirror ed25519.PublicKey
+	Dial   func(context.Context) (net.Conn, error)
+	Log    *slog.Logger
+}
+
+// NewDisk returns a disk that nothing may use until Current is closed.
+func NewDisk(cfg Config) *Disk {
+	d := &Disk{FS: cfg.Data, cfg: cfg, run: Run{ID: rand.Text()}, current: make(chan struct{})}
+	d.setProblem(errors.New("connecting"))
+	return d
+}
+
+// Current is closed once the disk is known to be as new as the mirror's.
+func (d *Disk) Current() <-chan struct{} { return d.current }
+
+// Problem says why changes are refused, or returns nil.
+func (d *Disk) Problem() error { return *d.problem.Load() }
+
+func (d *Disk) setProblem(cause error) {
+	if cause != nil {
+		cause = away(cause)
+	}
+	d.problem.Store(&cause)
+}
+
+// Run keeps a session with the mirror until ctx ends, or returns ErrSuperseded.
+func (d *Disk) Run(ctx context.Context) error {
+	logged := ""
+	for pause := minPause; ; pause = min(2*pause, maxPause) {
+		sessions := d.run.Sessions
+		err := d.session(ctx)
+		d.setProblem(err)
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, ErrSuperseded):
+			return err
+		case d.run.Sessions > sessions:
+			pause, logged = minPause, ""
+		}
+		if err.Error() != logged {
+			logged = err.Error()
+			d.cfg.Log.Warn("taking no writes until the mirror is in step", "error", err)
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// session returns why it ended, or could not begin.
+func (d *Disk) session(ctx context.Context) error {
+	config, err := tlsConfig(d.cfg.Key, d.cfg.Mirror)
+	if err != nil {
+		return err
+	}
+	dialing, cancel := context.WithTimeout(ctx, silence)
+	conn, err := d.cfg.Dial(dialing)
+	cancel()
+	if err != nil {
+		return err
+	}
+	l, err := newLink(ctx, conn, config)
+	if err != nil {
+		return err
+	}
+	if l.check(d.begin(l)) == nil {
+		<-l.ctx.Done()
+	}
+	return l.close()
+}
+
+// begin brings the side that is behind level with the other, and opens the disk to changes.
+func (d *Disk) begin(l *link) error {
+	d.changing.Lock()
+	defer d.changing.Unlock()
+	local, resuming := folder{d.cfg.Data}, d.link.Load() != nil
+	var welcome Welcome
+	welcomed := l.start("Hello", Hello{d.run.ID, resuming}, &welcome)
+	ours, err := local.survey()
+	if err = errors.Join(err, welcomed()); err != nil {
+		return err
+	}
+	if welcome.Superseded {
+		return ErrSuperseded
+	}
+	theirs := &welcome.Survey
+	if resuming && theirs.last().ID == d.run.ID {
+		// The mirror may be a step ahead, but only by what this process has refused.
+		theirs = &Survey{Files: theirs.Files}
+	}
+	behind, err := mirrorLeads(ours, theirs)
+	switch {
+	case resuming && ours.Damage != "":
+		return fmt.Errorf("restart the node, so that it is repaired from its mirror: %s", ours.Damage)
+	case err != nil:
+		return err
+	case resuming && behind:
+		return ErrSuperseded
+	case behind:
+		err = d.catchUp(l, ours, theirs)
+		ours = theirs
+	default:
+		err = d.bringUp(l, ours, theirs)
+	}
+	if err != nil {
+		return err
+	}
+
+	if !resuming {
+		d.run.Start = ours.Seq
+	}
+	d.run.Sessions++
+	d.history = ours.with(d.run)
+	d.state = slices.DeleteFunc(datadir.StateFiles(), func(name string) bool { return ours.Files[name] == Digest{} })
+	if err := d.syncState(l); err != nil {
+		return err
+	}
+	d.link.Store(l)
+	d.setProblem(nil)
+	if !resuming {
+		close(d.current)
+	}
+	return nil
+}
+
+func (d *Disk) catchUp(l *link, ours, theirs *Survey) error {
+	d.setProblem(fmt.Errorf("copying from the mirror, which is at write %d", theirs.Seq))
+	copied, err := level(l, folder{d.cfg.Data}, theirs.Files, ours.Files)
+	if err == nil {
+		d.cfg.Log.Info("caught up from the mirror", "from_write", ours.Seq, "to_write", theirs.Seq, "bytes", copied, "damage", ours.Damage)
+	}
+	return err
+}
+
+func (d *Disk) bringUp(l *link, ours, theirs *Survey) error {
+	d.setProblem(errors.New("copying to the mirror"))
+	copied, err := level(folder{d.cfg.Data}, l, ours.Files, theirs.Files)
+	if err == nil {
+		d.cfg.Log.Info("the mirror is in step", "write", ours.Seq, "bytes", copied)
+	}
+	return err
+}
