@@ -9,7 +9,8 @@ import (
 
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
-	"tidewater/internal/store"
+	"tidewater/internal/datadir"
+	"tidewater/internal/mirror"
 	"tidewater/internal/vfs"
 	"tidewater/internal/witness"
 )
@@ -38,12 +39,15 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	}
 	defer release()
 	data := filepath.Join(dir, config.DataDir)
-	damage, err := store.Salvage(vfs.Sub(vfs.OS(data), "store"))
+	damage, err := datadir.Salvage(vfs.OS(data))
 	if err != nil {
 		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)
 	}
 	for _, cause := range damage {
 		fmt.Fprintln(out, "Set aside:", cause)
+	}
+	if err := mirror.AcceptLoss(vfs.OS(data)); err != nil {
+		return err
 	}
 	if err := witness.AcceptLoss(vfs.OS(dir)); err != nil {
 		return err

@@ -47,6 +47,7 @@ Its nodes are public: with --hosts, anyone who reaches them can search.`,
 	}
 	for _, cmd := range []*cobra.Command{create, up} {
 		cmd.Flags().IntVar(&o.spec.BasePort, "base-port", cluster.DefaultBasePort, "first port of a new cluster; each node takes two")
+		cmd.Flags().BoolVar(&o.spec.Mirrors, "mirrors", false, "give each node of a new cluster a mirror, on one more port")
 	}
 	create.Flags().IntVar(&o.spec.Nodes, "nodes", 0, "number of nodes (required)")
 	cobra.CheckErr(create.MarkFlagRequired("nodes"))
@@ -90,7 +91,8 @@ func runClusterUp(ctx context.Context, o clusterOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	if err := c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(nodes)}, nodes, o.patience); err != nil {
+	processes := append(c.Mirrors(o.host), nodes...)
+	if err := c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(processes)}, processes, o.patience); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "%d nodes are ready after %.1f s. The first is at %s\n", len(nodes), time.Since(began).Seconds(), nodes[0].URL)
@@ -103,7 +105,8 @@ func runClusterDown(o clusterOptions, out io.Writer) error {
 		return err
 	}
 	stopped, err := c.Down(c.Nodes)
-	if err != nil {
+	_, mirrorsErr := c.Down(c.Mirrors("")) // last, so that writes in progress can finish
+	if err = errors.Join(err, mirrorsErr); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "Stopped %d nodes.\n", stopped)

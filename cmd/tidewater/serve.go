@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/api"
 	"tidewater/internal/cluster"
 	"tidewater/internal/config"
+	"tidewater/internal/mirror"
 	"tidewater/internal/node"
 )
 
@@ -20,7 +21,7 @@ func newServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
-		Long:  "Run one node in the foreground, until it is interrupted or terminated. It logs to standard error.",
+		Long:  "Run one node or mirror in the foreground, until it is interrupted or terminated. It logs to standard error.",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return serve(cmd.Context(), dir, cmd.ErrOrStderr()) },
 	}
@@ -29,6 +30,9 @@ func newServeCommand() *cobra.Command {
 }
 
 func serve(ctx context.Context, dir string, logTo io.Writer) error {
+	if config.IsMirror(dir) {
+		return serveMirror(ctx, dir, logTo)
+	}
 	cfg, err := config.Load(dir)
 	if err != nil {
 		return err
@@ -42,7 +46,14 @@ func serve(ctx context.Context, dir string, logTo io.Writer) error {
 	for _, path := range cfg.Exposed {
 		log.Warn("other users of this machine can read a secret; run chmod 600 on it", "file", path)
 	}
-	n, err := node.Open(dir, cfg, log)
+	if cfg.Mirror != "" {
+		return serveMirrored(ctx, dir, cfg, log)
+	}
+	return serveNode(ctx, dir, cfg, nil, log)
+}
+
+func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) error {
+	n, err := node.Open(dir, cfg, mirrored, log)
 	if err != nil {
 		return err
 	}

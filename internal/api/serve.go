@@ -20,12 +20,16 @@ const (
 
 // Serve answers clients until ctx ends, then lets requests in progress finish.
 func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
+	return serve(ctx, cfg, log, Handler(cfg, n, log))
+}
+
+func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler) error {
 	listener, err := listen(cfg)
 	if err != nil {
 		return err
 	}
 	srv := &http.Server{
-		Handler:           Handler(cfg, n, log),
+		Handler:           handler,
 		ReadHeaderTimeout: 30 * time.Second,
 		ReadTimeout:       time.Minute, // writes extend both of these
 		WriteTimeout:      5 * time.Minute,

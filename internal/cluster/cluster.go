@@ -39,6 +39,9 @@ type Node struct {
 	Token    string `json:"token"`
 	// Dir is relative to the cluster's folder.
 	Dir string `json:"dir"`
+	// MirrorDir, which is relative too, and MirrorAddr are set if the node has a mirror.
+	MirrorDir  string `json:"mirror_dir,omitzero"`
+	MirrorAddr string `json:"mirror_addr,omitzero"`
 }
 
 // Load reads the cluster in dir.

@@ -32,6 +32,8 @@ type Spec struct {
 	Hosts []string
 	// BasePort is the first of two ports for each node. Zero means DefaultBasePort.
 	BasePort int
+	// Mirrors gives each node a mirror, which takes one more port.
+	Mirrors bool
 	// Adjust, if set, may change each node's settings. Calls for different nodes overlap.
 	Adjust func(node int, s *config.Settings)
 }
@@ -54,6 +56,9 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 		node, settings := spec.layOut(i)
 		founders[i] = steward.Card{Archive: node.Archive, Addr: node.PeerAddr}
 		founders[i].Key, node.Token, err = config.Create(filepath.Join(dir, node.Dir), settings)
+		if err == nil && spec.Mirrors {
+			err = spec.addMirror(dir, i, &node, founders[i].Key, settings)
+		}
 		c.Nodes[i] = node
 		return err
 	})
@@ -78,7 +83,7 @@ func (s Spec) check() error {
 	if s.Nodes < 1 {
 		return fmt.Errorf("a cluster needs at least one node, not %d", s.Nodes)
 	}
-	if s.BasePort < 1 || s.Nodes > (1<<16-s.BasePort)/portsPerNode {
+	if s.BasePort < 1 || s.Nodes > 1<<16 || s.ports() > 1<<16-s.BasePort {
 		return fmt.Errorf("%d nodes from base port %d do not fit under port 65536, at two ports each", s.Nodes, s.BasePort)
 	}
 	for _, host := range s.Hosts {

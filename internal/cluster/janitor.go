@@ -74,7 +74,7 @@ func RunJanitor() error {
 	// The group also holds the nodes that have not yet claimed their folders.
 	err = syscall.Kill(0, syscall.SIGTERM)
 	if c, loadErr := Load(dir); loadErr == nil {
-		_, err = c.Down(c.Nodes)
+		_, err = c.Down(c.Processes())
 	}
 	return errors.Join(err, os.RemoveAll(dir))
 }

@@ -59,12 +59,12 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 // awaitFreePorts keeps another program's port from passing for a ready node.
 // It waits a little, since a killed node's ports outlast its lock.
 func awaitFreePorts(dir string) error {
-	settings, err := config.LoadSettings(dir)
+	addrs, err := listens(dir)
 	if err != nil {
 		return err
 	}
 	deadline := time.Now().Add(time.Second)
-	for _, addr := range []string{settings.Listen, settings.PeerListen} {
+	for _, addr := range addrs {
 		for err = tryListen(addr); err != nil; err = tryListen(addr) {
 			if time.Now().After(deadline) {
 				return fmt.Errorf("%w: stop what uses it, or make the cluster with another --base-port", err)

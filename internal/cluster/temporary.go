@@ -17,7 +17,7 @@ func NewTemporary(binary string, spec Spec) (*Temporary, error) {
 		return nil, err
 	}
 	t := &Temporary{Launcher: Launcher{Binary: binary, Neighbours: spec.Nodes, Janitor: janitor}}
-	if t.ports, err = ReservePorts(portsPerNode*spec.Nodes, spec.BasePort); err == nil {
+	if t.ports, err = ReservePorts(spec.ports(), spec.BasePort); err == nil {
 		spec.BasePort = t.ports.Base
 		t.Cluster, err = Init(janitor.Dir, spec)
 	}
@@ -30,7 +30,7 @@ func NewTemporary(binary string, spec Spec) (*Temporary, error) {
 // Close stops the nodes and removes the folder.
 func (t *Temporary) Close() (err error) {
 	if t.Cluster != nil {
-		_, err = t.Down(t.Nodes)
+		_, err = t.Down(t.Processes())
 	}
 	t.ports.Release()
 	return errors.Join(err, t.Launcher.Janitor.Close())

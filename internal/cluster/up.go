@@ -39,7 +39,11 @@ func (c *Cluster) Up(ctx context.Context, l Launcher, nodes []Node, patience tim
 			}
 		}
 		_ = forEach(len(waiting), func(i int) error {
-			waiting[i].why = whyNotReady(ctx, client, waiting[i].URL)
+			if s := &waiting[i]; s.URL == "" {
+				s.why = whyNotMirroring(s.dir)
+			} else {
+				s.why = whyNotReady(ctx, client, s.URL)
+			}
 			return nil
 		})
 		before := len(waiting)

@@ -28,6 +28,8 @@ type Settings struct {
 	Pledge     string     `toml:"pledge"`
 	Places     string     `toml:"places"`
 	KeptMiB    int64      `toml:"kept_mib"`
+	Mirror     string     `toml:"mirror"`
+	MirrorKey  PublicKey  `toml:"mirror_key"`
 	LogLevel   slog.Level `toml:"log_level"`
 }
 
@@ -51,18 +53,12 @@ func (s *Settings) PledgeKind() pledge.Kind {
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
-	meta, err := toml.DecodeFile(path, &s)
+	err := decode(path, &s, s.check)
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)
 	}
-	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
-		err = fmt.Errorf("unknown setting %q", unknown[0].String())
-	}
-	if err == nil {
-		err = s.check()
-	}
 	if err != nil {
-		return s, fmt.Errorf("%s: %w", path, err)
+		return s, err
 	}
 	for _, file := range []*string{&s.TLSCert, &s.TLSKey, &s.Places} {
 		if *file != "" && !filepath.IsAbs(*file) {
@@ -70,6 +66,21 @@ func LoadSettings(dir string) (Settings, error) {
 		}
 	}
 	return s, nil
+}
+
+// decode reads a settings file into v, and then calls check.
+func decode(path string, v any, check func() error) error {
+	meta, err := toml.DecodeFile(path, v)
+	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+		err = fmt.Errorf("unknown setting %q", unknown[0].String())
+	}
+	if err == nil {
+		err = check()
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 func (s *Settings) check() error {
@@ -80,7 +91,7 @@ func (s *Settings) check() error {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
 	_, err := pledge.ParseKind(s.Pledge)
-	return errors.Join(err, roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(err, s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
 func checkListen(setting, addr string) error {
@@ -113,5 +124,5 @@ var settingsForm string
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
 	return fmt.Appendf(nil, settingsForm, s.Archive, s.Listen, s.Public, s.TLSCert, s.TLSKey, s.PeerListen,
-		s.Pledge, s.Places, s.KeptMiB, strings.ToLower(s.LogLevel.String()))
+		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

@@ -9,22 +9,22 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/roster"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
 )
 
 // The names in a data folder.
 const (
-	StoreDir = "store"
-	// SummaryDir holds what is derived from the store, and must go if that is replaced.
-	SummaryDir  = "summary"
+	StoreDir    = "store"
 	HistoryFile = "history"
-	witnessFile = "witness"
-	rosterFile  = "roster"
+	WitnessFile = witness.StateFile
+	RosterFile  = roster.StateFile
 )
 
 // StateFiles lists the small files beside the store. Each is written by vfs.Save.
-func StateFiles() []string { return []string{HistoryFile, witnessFile, rosterFile} }
+func StateFiles() []string { return []string{HistoryFile, WitnessFile, RosterFile} }
 
 // Vital reports whether name is a file that must not be lost, or the draft of one.
 func Vital(name string) bool {
@@ -51,4 +51,18 @@ func ReadState(data vfs.FS, name string) ([]byte, error) {
 		return nil, err
 	}
 	return file, vfs.Check(name, file)
+}
+
+// Salvage makes a damaged folder usable, and returns what was wrong. It removes
+// damaged state files, which a node can go on without, and calls store.Salvage.
+func Salvage(data vfs.FS) (damage []error, err error) {
+	if damage, err = store.Salvage(vfs.Sub(data, StoreDir)); err != nil {
+		return nil, err
+	}
+	for _, name := range StateFiles() {
+		if _, cause := ReadState(data, name); errors.Is(cause, vfs.ErrCorrupt) {
+			damage, err = append(damage, cause), errors.Join(err, data.Remove(name))
+		}
+	}
+	return damage, err
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/answer"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
+	"tidewater/internal/datadir"
 	"tidewater/internal/gossip"
 	"tidewater/internal/manifest"
 	"tidewater/internal/planner"
@@ -80,7 +81,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
 	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg}
-	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, "store"), Archive: self.Archive, Wake: waker(Compacting)})
+	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting)})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}

@@ -89,6 +89,10 @@ func RunAlone(data vfs.FS, seq uint64) error {
 	return h.with(Run{ID: rand.Text(), Start: seq}).save(data)
 }
 
+// AcceptLoss starts a new history for a folder that may have given up records.
+// It then fills an empty mirror, but never overwrites one that may hold more.
+func AcceptLoss(data vfs.FS) error { return History{}.with(Run{ID: rand.Text()}).save(data) }
+
 // Survey is what one side finds on its disk.
 type Survey struct {
 	History

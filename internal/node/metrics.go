@@ -115,4 +115,11 @@ func (n *Node) writeStoreMetrics(s sheet) {
 	s.counter("log_syncs_total", st.Commits)
 	s.counter("merged_records_total", st.MergedRecords)
 	s.counter("write_stalls_total", st.Stalls)
+	if n.mirrored != nil {
+		connected := 0.0
+		if n.mirrored.Problem() == nil {
+			connected = 1
+		}
+		s.gauge("mirror_connected", connected)
+	}
 }

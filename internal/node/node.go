@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/config"
 	"tidewater/internal/member"
+	"tidewater/internal/mirror"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
@@ -28,11 +29,12 @@ import (
 
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
-	member *member.Member
-	mesh   *peer.Mesh
-	chain  *roster.Chain
-	clock  clock.Clock
-	log    *slog.Logger
+	member   *member.Member
+	mesh     *peer.Mesh
+	chain    *roster.Chain
+	mirrored *mirror.Disk // nil without a mirror
+	clock    clock.Clock
+	log      *slog.Logger
 	// noisy spaces the log lines that a peer or a broken disk could cause without end.
 	noisy   rate.Sometimes
 	metrics *metrics.Set
@@ -47,8 +49,9 @@ type Node struct {
 }
 
 // Open reads the node in dir. It serves no peer until Run is called.
-func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, changed: make(chan struct{})}
+// If the node has a mirror, mirrored is its data folder, and must be current.
+func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*Node, error) {
+	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{})}
 	n.noisy.First, n.noisy.Interval = 10, 5*time.Second
 	for task := range n.wake {
 		n.runners[task] = 1
@@ -61,6 +64,9 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	}
 
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
+	if mirrored != nil {
+		data = mirrored
+	}
 	var err error
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
@@ -79,6 +85,11 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if mirrored == nil {
+		if err := mirror.RunAlone(data, n.member.Store.Seq()); err != nil {
+			return nil, errors.Join(err, n.Close())
+		}
 	}
 	n.registerMetrics()
 	return n, nil

@@ -2,16 +2,14 @@ package peer
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"net"
 	"time"
+
+	"tidewater/internal/pinned"
 )
 
 const (
@@ -20,44 +18,23 @@ const (
 	handshakeTimeout = 10 * time.Second
 )
 
-var errStranger = errors.New("the key is not a member's")
-
-// newTLSConfig serves both ends. A certificate only carries the node's key,
-// and the roster takes the place of a certificate authority.
+// newTLSConfig serves both ends. The roster takes the place of a certificate authority.
 func (m *Mesh) newTLSConfig() (*tls.Config, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, m.cfg.Key.Public(), m.cfg.Key)
-	if err != nil {
-		return nil, fmt.Errorf("make the node's certificate: %w", err)
-	}
 	alliance := m.cfg.Roster.Alliance()
-	protocol := fmt.Sprintf("tidewater/1/%x", alliance[:8])
-	return &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: m.cfg.Key}},
-		ClientAuth:         tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, // VerifyConnection pins the key
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != protocol || m.identify(state) == nil {
-				return errStranger
-			}
-			return nil
-		},
-		NextProtos: []string{protocol},
-		// The default hybrid exchange costs a third more CPU, and its larger
-		// messages would stay in every link's buffers.
-		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true, // a frame is exactly one record
-	}, nil
+	config, err := pinned.Config(m.cfg.Key, fmt.Sprintf("tidewater/1/%x", alliance[:8]),
+		func(key ed25519.PublicKey) bool { return m.identify(key) != nil })
+	if err != nil {
+		return nil, err
+	}
+	// The default hybrid exchange costs a third more CPU, and its larger
+	// messages would stay in every link's buffers.
+	config.CurvePreferences = []tls.CurveID{tls.X25519}
+	config.DynamicRecordSizingDisabled = true // a frame is exactly one record
+	return config, nil
 }
 
-// identify returns the link to the member whose key was shown, or nil.
-func (m *Mesh) identify(state tls.ConnectionState) *link {
-	if len(state.PeerCertificates) == 0 {
-		return nil
-	}
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+// identify returns the link to the member with this key, or nil.
+func (m *Mesh) identify(key ed25519.PublicKey) *link {
 	t := m.table.Load()
 	if member, ok := t.roster.ByKey(key); ok {
 		return t.links[member.ID]
@@ -90,8 +67,8 @@ func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
 	}
-	if c.link = m.identify(c.tls.ConnectionState()); c.link == nil {
-		return nil, errStranger
+	if c.link = m.identify(pinned.Key(c.tls.ConnectionState())); c.link == nil {
+		return nil, pinned.ErrStranger
 	}
 	return c, nil
 }

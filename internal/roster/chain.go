@@ -14,7 +14,8 @@ import (
 
 // The stored chain is a roster file inside the checksummed envelope of vfs.Save.
 const (
-	storedName   = "roster"
+	// StateFile is the name of the stored chain in the data folder.
+	StateFile    = "roster"
 	storedFormat = 1
 )
 
@@ -58,7 +59,7 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 }
 
 func load(disk vfs.FS) ([][]byte, error) {
-	file, err := vfs.Load(disk, storedName, storedFormat)
+	file, err := vfs.Load(disk, StateFile, storedFormat)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -123,7 +124,7 @@ func (c *Chain) Extend(signed []byte) (grew bool, err error) {
 		return false, err
 	}
 	entries := append(slices.Clip(t.entries), signed)
-	if err := vfs.Save(c.fs, storedName, storedFormat, EncodeFile(entries...)); err != nil {
+	if err := vfs.Save(c.fs, StateFile, storedFormat, EncodeFile(entries...)); err != nil {
 		return false, fmt.Errorf("store roster %d: %w", next.Number, err)
 	}
 	c.older.Store(t.roster)

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	stateFile   = "witness"
+	// StateFile is the name of the saved state in the data folder.
+	StateFile   = "witness"
 	stateFormat = 1
 )
 
@@ -57,7 +58,7 @@ func (s *storedPledge) UnmarshalBinary(b []byte) error {
 // and the witnesses then show what was lost, and accept-loss is the way on.
 func loadState(data vfs.FS) (state, error) {
 	var s state
-	body, err := vfs.Load(data, stateFile, stateFormat)
+	body, err := vfs.Load(data, StateFile, stateFormat)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return s, nil
@@ -77,5 +78,5 @@ func (s *state) save(data vfs.FS) error {
 	if err != nil {
 		return err
 	}
-	return vfs.Save(data, stateFile, stateFormat, body)
+	return vfs.Save(data, StateFile, stateFormat, body)
 }

@@ -125,7 +125,7 @@ func (c *Cluster) Folder(i int) string { return c.NodeDir(c.Nodes[i]) }
 // Up starts every node that is not running, and waits until all are ready.
 func (c *Cluster) Up() {
 	c.t.Helper()
-	c.check(c.Temporary.Up(c.t.Context(), c.Launcher, c.Nodes, patience))
+	c.check(c.Temporary.Up(c.t.Context(), c.Launcher, c.Processes(), patience))
 }
 
 // Launch starts node i without waiting for it to be ready.

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"tidewater/internal/client"
+	"tidewater/internal/cluster"
+	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/config"
+)
+
+// ledger writes to the first node of a cluster, and remembers what was acknowledged.
+type ledger struct {
+	t       *testing.T
+	cluster *clustertest.Cluster
+	node    client.Client
+	live    map[string]bool
+}
+
+func newLedger(t *testing.T, c *clustertest.Cluster) *ledger {
+	return &ledger{t, c, client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}, map[string]bool{}}
+}
+
+func (l *ledger) tryWrite(prefix string, n int) error {
+	var lines []byte
+	for i := range n {
+		lines = fmt.Appendf(lines, `{"type":"Feature","id":"%s%d","geometry":{"type":"Point","coordinates":[-76,37]},`+
+			`"properties":{"datetime":"2023-04-02T09:30:00Z","title":"erosion"}}`+"\n", prefix, i)
+	}
+	_, err := l.node.Bulk(l.t.Context(), "a0000", lines)
+	return err
+}
+
+func (l *ledger) write(prefix string, n int) {
+	clustertest.Eventually(l.t, "a write is acknowledged", func() bool { return l.tryWrite(prefix, n) == nil })
+	for _, i := range []int{0, n - 1} {
+		l.live[fmt.Sprint(prefix, i)] = true
+	}
+}
+
+func (l *ledger) item(method, id string) int {
+	request, err := http.NewRequestWithContext(l.t.Context(), method, l.node.URL+"/collections/a0000/items/"+id, nil)
+	check(l.t, err)
+	request.Header.Set("Authorization", "Bearer "+l.node.Token)
+	request.Close = true
+	reply, err := http.DefaultClient.Do(request)
+	check(l.t, err)
+	defer reply.Body.Close()
+	_, _ = io.Copy(io.Discard, reply.Body)
+	return reply.StatusCode
+}
+
+func (l *ledger) delete(id string) {
+	if status := l.item(http.MethodDelete, id); status/100 != 2 {
+		l.t.Fatalf("deleting %s: status %d", id, status)
+	}
+	l.live[id] = false
+}
+
+func (l *ledger) verify(after string) {
+	l.t.Helper()
+	for id, live := range l.live {
+		want := map[bool]int{true: http.StatusOK, false: http.StatusNotFound}[live]
+		if got := l.item(http.MethodGet, id); got != want {
+			l.t.Fatalf("after %s, %s has status %d, want %d", after, id, got, want)
+		}
+	}
+}
+
+func (l *ledger) waitsFor(text string) {
+	l.t.Helper()
+	clustertest.Eventually(l.t, "the node says "+text, func() bool {
+		err := l.node.Ready(l.t.Context())
+		if err == nil {
+			l.t.Fatalf("the node is ready, and should be saying %q", text)
+		}
+		return strings.Contains(err.Error(), text)
+	})
+}
+
+func flipByte(t *testing.T, pattern string) {
+	names, err := filepath.Glob(pattern)
+	check(t, err)
+	file, err := os.ReadFile(names[0])
+	check(t, err)
+	file[600] ^= 1
+	check(t, os.WriteFile(names[0], file, 0o600))
+}
+
+func TestAMirrorBringsEverythingBack(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	l, mirror := newLedger(t, c), c.Mirrors("")[:1]
+	data, mirrorData := filepath.Join(c.Folder(0), config.DataDir), filepath.Join(c.NodeDir(mirror[0]), config.DataDir)
+	stopMirror := func() {
+		_, err := c.Down(mirror)
+		check(t, err)
+	}
+	l.write("bulk", 3000)
+	old := filepath.Join(t.TempDir(), "old")
+	clustertest.MustRun(t, "backup", "--dir", c.Folder(0), "--to", old)
+	l.write("small", 3)
+	l.delete("bulk7") // only now: after a restart, deletes wait out the longest search
+	l.delete("small0")
+
+	for i, loss := range []struct {
+		name string
+		do   func()
+	}{
+		{"wiping the node", func() { check(t, os.RemoveAll(data)) }},
+		{"wiping the mirror", func() { stopMirror(); check(t, os.RemoveAll(mirrorData)) }},
+		{"rolling the node back", func() { clustertest.MustRun(t, "restore", "--dir", c.Folder(0), "--from", old) }},
+		{"rolling the mirror back", func() {
+			stopMirror()
+			clustertest.MustRun(t, "restore", "--dir", c.NodeDir(mirror[0]), "--from", old)
+		}},
+		{"damaging the node", func() { flipByte(t, filepath.Join(data, "store", "*.seg")) }},
+		{"wiping the node while the mirror is away", func() {
+			stopMirror()
+			check(t, os.RemoveAll(data))
+			c.Launch(0)
+			l.waitsFor("mirror is not connected")
+		}},
+	} {
+		l.write(fmt.Sprint("round", i, "-"), 2)
+		c.Kill(0)
+		loss.do()
+		c.Up()
+		l.verify(loss.name)
+	}
+
+	stopMirror()
+	if l.tryWrite("refused", 1) == nil {
+		t.Fatal("a write was acknowledged without the mirror")
+	}
+	l.verify("stopping the mirror")
+	c.Up()
+	l.write("resumed", 1)
+}
+
+func TestBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	l, dir := newLedger(t, c), c.Folder(0)
+	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	l.write("bulk", 3000)
+	l.delete("bulk7")
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", first)
+	l.write("late", 1)
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", second)
+	wantFailure(t, exitFailure, "not empty", "backup", "--dir", dir, "--to", second)
+	wantFailure(t, exitFailure, "already running", "restore", "--dir", dir, "--from", second)
+
+	c.Kill(0)
+	flipByte(t, filepath.Join(dir, config.DataDir, "store", "*.log"))
+	c.Launch(0)
+	l.waitsFor("damaged")
+	c.Stop(0)
+	clustertest.MustRun(t, "restore", "--dir", dir, "--from", second)
+	c.Up()
+	l.verify("restoring a current backup")
+
+	c.Stop(0)
+	clustertest.MustRun(t, "restore", "--dir", dir, "--from", first)
+	c.Launch(0)
+	l.waitsFor("accept-loss")
+	c.Stop(0)
+	clustertest.MustRun(t, "accept-loss", "--dir", dir)
+	c.Up()
+	l.live["late0"] = false
+	l.verify("accepting an old backup")
+
+	c.Stop(0)
+	c.Stop(1)
+	wantFailure(t, exitFailure, "not of a0001", "restore", "--dir", c.Folder(1), "--from", second)
+	flipByte(t, filepath.Join(second, "store", "*.seg"))
+	wantFailure(t, exitFailure, "nothing was changed", "restore", "--dir", dir, "--from", second)
+}

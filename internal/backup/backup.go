@@ -1,0 +1,94 @@
+// Package backup copies what a node must not lose into a folder, and back.
+//
+// A backup holds the vital files as a data folder would, and a label. Making one
+// needs no help from the node, which may be running.
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/datadir"
+	"tidewater/internal/store"
+	"tidewater/internal/vfs"
+)
+
+const (
+	labelFile   = "backup"
+	labelFormat = 1
+)
+
+// Label describes a backup. It is written last, by vfs.Save, as a CBOR map of these fields.
+type Label struct {
+	Archive string
+	Seq     uint64   // the last write that the backup holds
+	State   []string // the state files that it holds
+}
+
+// Make writes into the empty folder dst a verified backup of an archive's data
+// folder, with every write that was acknowledged before the call.
+func Make(dst, data vfs.FS, archive string) (Label, error) {
+	label, err := copyVital(dst, data)
+	if err != nil {
+		return label, err
+	}
+	label.Archive = archive
+	body, err := cbor.Marshal(label)
+	if err != nil {
+		return label, err
+	}
+	return label, vfs.Save(dst, labelFile, labelFormat, body)
+}
+
+// Restore fills the empty data folder from a backup of archive, checking every byte.
+func Restore(data, src vfs.FS, archive string) (Label, error) {
+	var label Label
+	body, err := vfs.Load(src, labelFile, labelFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return label, errors.New("this is not a backup, or it was never finished")
+	}
+	if err == nil {
+		err = cbor.Unmarshal(body, &label)
+	}
+	if err != nil {
+		return label, err
+	}
+	if label.Archive != archive {
+		return label, fmt.Errorf("this is a backup of %s, not of %s", label.Archive, archive)
+	}
+	got, err := copyVital(data, src)
+	if err == nil && (got.Seq != label.Seq || !slices.Equal(got.State, label.State)) {
+		err = fmt.Errorf("the backup has %v and ends at write %d, but was made with %v at write %d: %w",
+			got.State, got.Seq, label.State, label.Seq, vfs.ErrCorrupt)
+	}
+	return label, err
+}
+
+// copyVital copies the history first, so that it claims no more than the copy holds,
+// and the other state last, so that its pledges cover every record that was copied.
+func copyVital(dst, src vfs.FS) (label Label, err error) {
+	if err := label.copyState(dst, src, datadir.HistoryFile); err != nil {
+		return label, err
+	}
+	if label.Seq, err = store.Copy(vfs.Sub(dst, datadir.StoreDir), vfs.Sub(src, datadir.StoreDir)); err != nil {
+		return label, err
+	}
+	err = errors.Join(label.copyState(dst, src, datadir.WitnessFile), label.copyState(dst, src, datadir.RosterFile))
+	return label, err
+}
+
+func (l *Label) copyState(dst, src vfs.FS, name string) error {
+	file, err := datadir.ReadState(src, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	l.State = append(l.State, name)
+	return vfs.WriteFile(dst, name, file)
+}
