@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -14,6 +17,7 @@ import (
 	"tidewater/internal/config"
 	"tidewater/internal/mirror"
 	"tidewater/internal/node"
+	"tidewater/internal/vfs"
 )
 
 func newServeCommand() *cobra.Command {
@@ -53,8 +57,8 @@ func serve(ctx context.Context, dir string, logTo io.Writer) error {
 }
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) error {
-	n, err := node.Open(dir, cfg, mirrored, log)
-	if err != nil {
+	n, err := openNode(ctx, dir, cfg, mirrored, log)
+	if n == nil {
 		return err
 	}
 	log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
@@ -70,4 +74,28 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mi
 	err = errors.Join(group.Wait(), n.Close())
 	log.Info("stopped")
 	return err
+}
+
+// openNode keeps the process up, and saying why it is not ready, while its disk is
+// damaged, full or without its mirror. If ctx ends first it returns nothing.
+func openNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*node.Node, error) {
+	const retryAfter = 3 * time.Second
+	for ctx.Err() == nil {
+		n, problem := node.Open(dir, cfg, mirrored, log)
+		var retry chan struct{}
+		switch {
+		case errors.Is(problem, vfs.ErrCorrupt):
+			problem = fmt.Errorf("%w. Stop the node and restore a backup, or run `tidewater accept-loss`", problem)
+		case errors.Is(problem, syscall.ENOSPC), errors.Is(problem, mirror.ErrAway):
+			retry = make(chan struct{})
+			time.AfterFunc(retryAfter, func() { close(retry) })
+		default:
+			return n, problem
+		}
+		log.Error("recovering", "error", problem)
+		if err := api.ServeRecovering(ctx, cfg, retry, func() error { return problem }, log); err != nil {
+			return nil, err
+		}
+	}
+	return nil, nil
 }

@@ -11,13 +11,13 @@ import (
 )
 
 // ServeRecovering stands in for a node that cannot open its disk yet. Until ctx ends
-// or opened is closed, every request gets a 503. Only /readyz says why.
-func ServeRecovering(ctx context.Context, cfg *config.Config, opened <-chan struct{}, why func() error, log *slog.Logger) error {
+// or retry is closed, every request gets a 503. Only /readyz says why.
+func ServeRecovering(ctx context.Context, cfg *config.Config, retry <-chan struct{}, why func() error, log *slog.Logger) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
-		case <-opened:
+		case <-retry:
 			cancel()
 		case <-ctx.Done():
 		}

@@ -84,11 +84,11 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Failed: n.failed,
 	})
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, n.mesh.Abandon())
 	}
 	if mirrored == nil {
 		if err := mirror.RunAlone(data, n.member.Store.Seq()); err != nil {
-			return nil, errors.Join(err, n.Close())
+			return nil, errors.Join(err, n.mesh.Abandon(), n.Close())
 		}
 	}
 	n.registerMetrics()

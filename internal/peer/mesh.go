@@ -69,7 +69,7 @@ type table struct {
 	links  []*link
 }
 
-// New opens the listening socket. Run must follow, and closes it.
+// New opens the listening socket. Run, which closes it, or Abandon must follow.
 func New(cfg Config) (*Mesh, error) {
 	self, ok := cfg.Roster.ByKey(ed25519.PublicKey(cfg.Key[ed25519.SeedSize:]))
 	if !ok {
@@ -162,4 +162,10 @@ func (m *Mesh) linkTo(id wire.NodeID) *link {
 		return links[id]
 	}
 	return nil
+}
+
+// Abandon closes the socket of a mesh that will never run.
+func (m *Mesh) Abandon() error {
+	m.stop()
+	return m.listener.Close()
 }
