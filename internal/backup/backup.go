@@ -69,7 +69,7 @@ func Restore(data, src vfs.FS, archive string) (Label, error) {
 }
 
 // copyVital copies the history first, so that it claims no more than the copy holds,
-// and the other state last, so that its pledges cover every record that was copied.
+// and the pledges last, so that they cover every record that was copied.
 func copyVital(dst, src vfs.FS) (label Label, err error) {
 	if err := label.copyState(dst, src, datadir.HistoryFile); err != nil {
 		return label, err
@@ -77,7 +77,7 @@ func copyVital(dst, src vfs.FS) (label Label, err error) {
 	if label.Seq, err = store.Copy(vfs.Sub(dst, datadir.StoreDir), vfs.Sub(src, datadir.StoreDir)); err != nil {
 		return label, err
 	}
-	err = errors.Join(label.copyState(dst, src, datadir.WitnessFile), label.copyState(dst, src, datadir.RosterFile))
+	err = label.copyState(dst, src, datadir.WitnessFile)
 	return label, err
 }
 

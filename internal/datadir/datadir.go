@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/roster"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 	"tidewater/internal/witness"
@@ -20,11 +19,10 @@ const (
 	StoreDir    = "store"
 	HistoryFile = "history"
 	WitnessFile = witness.StateFile
-	RosterFile  = roster.StateFile
 )
 
 // StateFiles lists the small files beside the store. Each is written by vfs.Save.
-func StateFiles() []string { return []string{HistoryFile, WitnessFile, RosterFile} }
+func StateFiles() []string { return []string{HistoryFile, WitnessFile} }
 
 // Vital reports whether name is a file that must not be lost, or the draft of one.
 func Vital(name string) bool {

@@ -14,8 +14,7 @@ import (
 
 // The stored chain is a roster file inside the checksummed envelope of vfs.Save.
 const (
-	// StateFile is the name of the stored chain in the data folder.
-	StateFile    = "roster"
+	storedName   = "roster"
 	storedFormat = 1
 )
 
@@ -59,7 +58,7 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 }
 
 func load(disk vfs.FS) ([][]byte, error) {
-	file, err := vfs.Load(disk, StateFile, storedFormat)
+	file, err := vfs.Load(disk, storedName, storedFormat)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -124,7 +123,7 @@ func (c *Chain) Extend(signed []byte) (grew bool, err error) {
 		return false, err
 	}
 	entries := append(slices.Clip(t.entries), signed)
-	if err := vfs.Save(c.fs, StateFile, storedFormat, EncodeFile(entries...)); err != nil {
+	if err := vfs.Save(c.fs, storedName, storedFormat, EncodeFile(entries...)); err != nil {
 		return false, fmt.Errorf("store roster %d: %w", next.Number, err)
 	}
 	c.older.Store(t.roster)
