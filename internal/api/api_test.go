@@ -2,9 +2,16 @@ package api
 
 import (
 	"context"
+	"crypto/x509"
 	"encoding/base64"
+	"encoding/pem"
 	"errors"
+	"io"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -108,5 +115,34 @@ func TestServeStopsWhenToldAndReportsBadSettings(t *testing.T) {
 	}
 	if f.cfg.TLSCert = "absent.pem"; serve() == nil {
 		t.Error("served without the certificate")
+	}
+}
+
+func TestTLS(t *testing.T) {
+	f, lender := start(t), httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
+	defer lender.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
+	both := filepath.Join(t.TempDir(), "both.pem")
+	f.cfg.Listen, f.cfg.TLSCert, f.cfg.TLSKey = "127.0.0.1:0", both, both
+	if err := errors.Join(err, os.WriteFile(both, slices.Concat(
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	listener, err := listen(f.cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	srv := &httptest.Server{Listener: listener, Config: &http.Server{Handler: f.handler()}}
+	srv.Start()
+	defer srv.Close()
+	root := "https://" + listener.Addr().String() + "/"
+	resp, err := lender.Client().Get(root)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if body, _ := io.ReadAll(resp.Body); gjson.GetBytes(body, "links.0.href").Str != root {
+		t.Errorf("links do not lead back over TLS: %s", body)
 	}
 }

@@ -94,6 +94,9 @@ func (r *Region) has(p point) bool {
 	for run := range r.near(Box{p.x, p.y, r.bounds.East, p.y}) {
 		for i := range run {
 			e := &run[i]
+			if e.missesLatitude(p.y) { // most do, and this saves the call
+				continue
+			}
 			if e.part != part && odd {
 				return true
 			}

@@ -75,10 +75,14 @@ func (s segment) touchesBox(b Box) bool {
 	return s.side(point{b.West, b.South})*s.side(point{b.East, b.North}) <= 0
 }
 
+func (s *segment) missesLatitude(y float64) bool {
+	return (s.a.y < y && s.b.y < y) || (s.a.y > y && s.b.y > y)
+}
+
 // castEast reports whether p is on s, and if not, whether a ray that runs east
 // from just above p crosses s.
 func (s segment) castEast(p point) (on, crosses bool) {
-	if (s.a.y < p.y && s.b.y < p.y) || (s.a.y > p.y && s.b.y > p.y) || (s.a.x < p.x && s.b.x < p.x) {
+	if s.missesLatitude(p.y) || (s.a.x < p.x && s.b.x < p.x) {
 		return false, false
 	}
 	straddles := (s.a.y > p.y) != (s.b.y > p.y)
