@@ -7,7 +7,7 @@ a record is saved and then missed, and the answer still says "complete". The tes
 bay's shore, on an outline that an asked node may never have seen before.
 
 Real input is awkward. Every outer ring of Natural Earth's 216 bays runs clockwise, against RFC 7946. The median bay has 53
-edges and the largest 3,118. Footprints are often cut from the same outline that they are later searched with, so points on a
+edges and the largest 3,118. A footprint may be cut from the same outline that it is later searched with, so points on a
 boundary are an ordinary case.
 
 Figures are from `go run ./experiments/geometry BAYS.geojson` (Natural Earth's 10 m marine polygons, public domain): the best of
