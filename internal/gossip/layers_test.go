@@ -1,0 +1,190 @@
+package gossip
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater/internal/kept"
+	"tidewater/internal/manifest"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// stocked returns a settled network in which node i has words(i) words.
+func stocked(t *testing.T, size int, keptBytes int64, words func(i int) int) *network {
+	n := newNetwork(t, size, 1)
+	n.keptBytes = keptBytes
+	for i, a := range n.nodes {
+		if words(i) > 0 {
+			a.write(words(i))
+		}
+	}
+	n.startAll()
+	n.within(20*time.Second, "the start", n.converged)
+	return n
+}
+
+// oneLarge gives the first node a layer of several chunks.
+func oneLarge(i int) int {
+	if i == 0 {
+		return 200_000
+	}
+	return 3000
+}
+
+func (a *node) layers() []manifest.LayerRef { return a.entry(a.id).Manifest.Layers() }
+
+func (a *node) holds(owner *node, refs []manifest.LayerRef) bool {
+	for _, ref := range refs {
+		if a.Layers().Layer(owner.id, ref.Root) == nil {
+			return false
+		}
+	}
+	return len(refs) > 0
+}
+
+func (a *node) keeps(owner *node) bool { return a.holds(owner, owner.layers()) }
+
+func (a *node) inGroupOf(owner *node) bool {
+	return manifest.Group(a.id, a.roster) == manifest.Group(owner.id, a.roster)
+}
+
+func TestASmallAllianceKeepsEverythingInFewFiles(t *testing.T) {
+	n := stocked(t, 20, 16<<20, oneLarge)
+	n.run(15 * time.Second)
+	for _, a := range n.nodes {
+		for _, owner := range n.nodes {
+			if !a.keeps(owner) {
+				t.Errorf("node %d lacks a layer of %d", a.id, owner.id)
+			}
+		}
+		if files := a.Stats().Kept.Files; files == 0 || files > 3 {
+			t.Errorf("node %d has %d files", a.id, files)
+		}
+	}
+}
+
+func TestTheGroupIsKeptThenTheSmallestThatFit(t *testing.T) {
+	const budget = 500_000
+	n := stocked(t, 32, budget, func(i int) int { return 1500 + 200*i })
+	n.run(manifest.Lease + 15*time.Second)
+	for _, a := range n.nodes {
+		var optional, skipped []*node
+		for _, owner := range n.nodes {
+			switch {
+			case a.inGroupOf(owner) && !a.keeps(owner):
+				t.Errorf("node %d lacks %d of its own group", a.id, owner.id)
+			case a.inGroupOf(owner):
+			case a.keeps(owner):
+				optional = append(optional, owner)
+			default:
+				skipped = append(skipped, owner)
+			}
+		}
+		if len(optional) == 0 || len(skipped) == 0 || a.Stats().Kept.Bytes > budget {
+			t.Fatalf("node %d keeps %d others in %d bytes, and skips %d", a.id, len(optional), a.Stats().Kept.Bytes, len(skipped))
+		}
+		largest, smallest := optional[len(optional)-1].layers()[0].Size(), skipped[0].layers()[0].Size()
+		if largest*3/4 > smallest {
+			t.Errorf("node %d keeps a layer of %d bytes and skips one of %d", a.id, largest, smallest)
+		}
+	}
+}
+
+func TestLayersSurviveARestart(t *testing.T) {
+	n := stocked(t, 6, 16<<20, oneLarge)
+	n.run(15 * time.Second)
+	a := n.nodes[1]
+	a.start()
+	n.within(2*time.Second, "the restart", n.converged)
+	if s := a.Stats().Kept; s.Fetched != 0 || !a.keeps(n.nodes[0]) {
+		t.Errorf("after a restart: %+v", s)
+	}
+}
+
+func TestLostLayersOfADeadOwnerComeFromItsKeepers(t *testing.T) {
+	for name, damage := range map[string]func(*node){
+		"wiped":   func(a *node) { a.disk = vfs.NewMem() },
+		"crashed": func(a *node) { a.disk = a.disk.Crash(1) },
+		"rotted": func(a *node) {
+			names, _ := a.disk.List(".")
+			for _, name := range names {
+				data, _ := vfs.ReadFile(a.disk, name)
+				_ = vfs.WriteFile(a.disk, name, flipped(data, len(data)/2))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := stocked(t, 6, 16<<20, oneLarge)
+			n.run(15 * time.Second)
+			dead, a := n.nodes[0], n.nodes[1]
+			dead.dead = true
+			damage(a)
+			a.start()
+			n.within(20*time.Second, "fetching again", func() bool { return a.keeps(dead) && n.converged() })
+		})
+	}
+}
+
+func TestAReplacedLayerIsKeptForALeaseAndThenFreed(t *testing.T) {
+	n := stocked(t, 4, 16<<20, func(int) int { return 3000 })
+	owner, a := n.nodes[0], n.nodes[1]
+	old := owner.layers()
+	owner.write(6000)
+	n.within(20*time.Second, "the fold", func() bool { return owner.layers()[0] != old[0] && n.converged() })
+	n.throughout(manifest.Lease-time.Second, "both are held", func() bool { return a.holds(owner, old) && a.keeps(owner) })
+	n.within(15*time.Second, "dropping the old layer", func() bool { return !a.holds(owner, old) })
+
+	n.keepWriting(n.nodes, time.Second, 700)
+	n.run(5 * time.Minute)
+	var onDisk int64
+	names, _ := a.disk.List(".")
+	for _, name := range names {
+		data, _ := vfs.ReadFile(a.disk, name)
+		onDisk += int64(len(data))
+	}
+	if s := a.Stats().Kept; len(names) > 10 || onDisk > 2*s.Bytes {
+		t.Errorf("%d files of %d bytes for %+v", len(names), onDisk, s)
+	}
+}
+
+func TestAForgedLayerIsRejectedAndFetchedElsewhere(t *testing.T) {
+	n := stocked(t, 6, 16<<20, oneLarge)
+	a, owner := n.nodes[1], n.nodes[0]
+	n.expectErrors = true
+	n.tamper = func(from, _ wire.NodeID, body []byte) []byte {
+		if from == owner.id && body[0] > kept.FirstMessage && len(body) > 100 {
+			return flipped(body, 90)
+		}
+		return body
+	}
+	a.disk = vfs.NewMem()
+	a.start()
+	n.within(10*time.Second, "fetching", n.converged)
+	if s := a.Stats().Kept; s.Rejected == 0 || !a.keeps(owner) {
+		t.Errorf("%+v", s)
+	}
+}
+
+func TestKeepingNeverSyncsAndOutlivesAFailingDisk(t *testing.T) {
+	n := stocked(t, 4, 16<<20, oneLarge)
+	a, broken := n.nodes[1], true
+	a.disk = vfs.NewMem()
+	a.disk.SetHook(func(op vfs.Op, name string) error {
+		if op == vfs.OpSync || op == vfs.OpSyncDir {
+			t.Errorf("synced %s", name)
+		}
+		if broken && op == vfs.OpWrite {
+			return errors.New("no space")
+		}
+		return nil
+	})
+	a.start()
+	n.run(20 * time.Second)
+	if e := a.entry(0); !n.fresh() || e.Synced || !a.keeps(n.nodes[2]) || a.Stats().Kept.DiskErrors == 0 {
+		t.Errorf("on a full disk: synced %v, %+v", e.Synced, a.Stats().Kept)
+	}
+	broken = false
+	n.within(time.Minute, "catching up", n.converged)
+}
