@@ -43,7 +43,7 @@ func (m *maker) time() record.Time {
 	if m.IntN(50) == 0 {
 		return []record.Time{record.AllTime.Start, record.AllTime.End}[m.IntN(2)]
 	}
-	return record.Time(m.Int64N(40)<<30 + m.Int64N(1<<(m.IntN(2)*30)))
+	return record.Time((m.Int64N(40)-10)<<42 + m.Int64N(1<<(m.IntN(2)*42)))
 }
 
 func (m *maker) span() record.Span {
@@ -190,24 +190,21 @@ func (a *archive) write(records []*record.Record, like *Segment) (file []byte) {
 	return w.Bytes()
 }
 
-// merge replaces all parts by up to n slices.
-func (a *archive) merge(n int, like *Segment) {
-	old := *a
-	*a = archive{}
-	for _, slice := range must(Slices(old.parts, n)) {
-		var w bytes.Buffer
-		moved := must(Merge(&w, old.parts, slice, like, nil))
-		s := must(Open(w.Bytes()))
-		byDoc := make([]*record.Record, s.Len())
-		for i := range moved {
-			for from, to := range moved[i] {
-				if to != Dropped {
-					byDoc[to] = old.records[i][from]
-				}
+// merge replaces all parts by one.
+func (a *archive) merge(like *Segment) {
+	var w bytes.Buffer
+	moved := must(Merge(&w, a.parts, like, nil))
+	s := must(Open(w.Bytes()))
+	byDoc := make([]*record.Record, s.Len())
+	for i := range moved {
+		for from, to := range moved[i] {
+			if to != Dropped {
+				byDoc[to] = a.records[i][from]
 			}
 		}
-		a.add(s, byDoc)
 	}
+	*a = archive{}
+	a.add(s, byDoc)
 }
 
 func (a *archive) deleteSome(m *maker) {

@@ -59,14 +59,14 @@ func TestMergeDoesNotLaunderDamage(t *testing.T) {
 	m, a := newMaker(2), new(archive)
 	file := a.write(m.records(700), nil)
 	var want bytes.Buffer
-	must(Merge(&want, a.parts, record.AllTime, nil, nil))
+	must(Merge(&want, a.parts, nil, nil))
 	for at := 0; at < len(file); at += pageBytes {
 		damaged := slices.Clone(file)
 		damaged[at]++
 		var got bytes.Buffer
 		s, err := Open(damaged)
 		if err == nil {
-			_, err = Merge(&got, []Part{{Source: s}}, record.AllTime, nil, nil)
+			_, err = Merge(&got, []Part{{Source: s}}, nil, nil)
 		}
 		if !errors.Is(err, ErrCorrupt) && !bytes.Equal(got.Bytes(), want.Bytes()) {
 			t.Fatalf("damage at %d changed the merge's output; error %v", at, err)
@@ -124,7 +124,7 @@ func TestWriteErrorsAreReported(t *testing.T) {
 	size := len(a.write(newMaker(6).records(3000), nil))
 	for _, room := range []int{0, size / 2, size - 1} {
 		_, writeErr := Write(&failingWriter{room}, a.records[0], nil)
-		_, mergeErr := Merge(&failingWriter{room}, a.parts, record.AllTime, nil, nil)
+		_, mergeErr := Merge(&failingWriter{room}, a.parts, nil, nil)
 		if !errors.Is(writeErr, io.ErrShortWrite) || !errors.Is(mergeErr, io.ErrShortWrite) {
 			t.Errorf("room for %d bytes of %d: Write: %v; Merge: %v", room, size, writeErr, mergeErr)
 		}
@@ -166,7 +166,7 @@ func FuzzSegment(f *testing.F) {
 
 func readEverything(s *Segment, m *maker, records []*record.Record) []error {
 	parts := []Part{{s, Bitmap{}.With(1, 2, 3)}}
-	_, err := Merge(io.Discard, parts, record.AllTime, nil, nil)
+	_, err := Merge(io.Discard, parts, nil, nil)
 	errs := []error{
 		err,
 		s.Terms(parts[0].Deleted, func([]byte) {}),

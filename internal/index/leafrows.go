@@ -118,11 +118,6 @@ func (s *Segment) row(doc uint32) row {
 	return r
 }
 
-func (s *Segment) sort(doc uint32) record.Time {
-	rows := s.rowsOf(doc >> leafBits)
-	return rows.sort(doc)
-}
-
 func (s *Segment) id(doc uint32) string {
 	rows := s.rowsOf(doc >> leafBits)
 	id, _, _ := rows.head(doc)

@@ -5,27 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
-
-	"tidewater/internal/record"
 )
-
-// pollEvery is how many docs, terms or leaves are handled between calls of a stop function.
-const pollEvery = 1024
-
-// poller rations the calls of a stop function, which may be nil.
-type poller struct {
-	stop    func() bool
-	steps   int
-	stopped bool
-}
-
-// step counts one unit of work and reports whether to give up.
-func (p *poller) step() bool {
-	if p.steps++; p.steps >= pollEvery && !p.stopped {
-		p.steps, p.stopped = 0, p.stop != nil && p.stop()
-	}
-	return p.stopped
-}
 
 // input is one segment on its way through a merge.
 type input struct {
@@ -42,20 +22,24 @@ type input struct {
 	newDocs  [maxBlockDocs]uint32 // what the docs of postings became
 }
 
-// Merge writes a segment of the live docs of parts whose sort time is in slice.
-// The sources must be segments. moved[i][doc] is what became of a doc of parts[i]:
-// its new number, or Dropped. Like is as for Write.
-func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop func() bool) (moved [][]uint32, err error) {
+// Merge writes a segment of the live docs of parts, whose sources must be segments.
+// moved[i][doc] is what became of a doc of parts[i]: its new number, or Dropped.
+// Like is as for Write, and stop as for Search.
+func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved [][]uint32, err error) {
 	defer guard(&err, trapFaults())
 	var inputs []*input
 	docs := 0
 	for _, p := range parts {
-		in, kept, err := newInput(p, slice)
-		if err != nil {
-			return nil, err
+		s, ok := p.Source.(*Segment)
+		if !ok {
+			return nil, errors.New("only segments can be merged")
+		}
+		in := &input{Segment: s, moved: make([]uint32, s.Len())}
+		for doc := range p.Deleted.All() {
+			in.moved[doc] = Dropped
 		}
 		moved = append(moved, in.moved)
-		if kept > 0 {
+		if kept := s.Len() - p.Deleted.Len(); kept > 0 {
 			inputs, docs = append(inputs, in), docs+kept
 		}
 	}
@@ -71,30 +55,6 @@ func Merge(w io.Writer, parts []Part, slice record.Span, like *Segment, stop fun
 		return nil, ErrStopped
 	}
 	return moved, b.finish()
-}
-
-func segmentOf(p Part) (*Segment, error) {
-	s, ok := p.Source.(*Segment)
-	if !ok {
-		return nil, errors.New("only segments can be merged")
-	}
-	return s, nil
-}
-
-func newInput(p Part, slice record.Span) (in *input, kept int, err error) {
-	s, err := segmentOf(p)
-	if err != nil {
-		return nil, 0, err
-	}
-	in = &input{Segment: s, moved: make([]uint32, s.Len())}
-	for doc := range s.layout.Docs {
-		if sort := s.sort(doc); p.Deleted.Has(doc) || sort < slice.Start || sort > slice.End {
-			in.moved[doc] = Dropped
-		} else {
-			kept++
-		}
-	}
-	return in, kept, nil
 }
 
 func sampleBodies(t *trainer, inputs []*input, stride int) {

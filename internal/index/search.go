@@ -184,6 +184,8 @@ func (s *searcher) relate(sum *summary, d doubts) (doubts, bool) {
 
 // inArea settles the doubts about one footprint.
 func (s *searcher) inArea(shape geo.Shape, d doubts) bool {
-	return (d&doubtIntersects == 0 || s.query.Intersects.Intersects(shape)) &&
+	const bytesPerStep = 16 // a vertex; one footprint may have thousands
+	return !s.poll.spend(len(shape)/bytesPerStep) &&
+		(d&doubtIntersects == 0 || s.query.Intersects.Intersects(shape)) &&
 		(d&doubtWithin == 0 || s.query.Within.Covers(shape))
 }

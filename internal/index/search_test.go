@@ -37,7 +37,7 @@ func randomArchive(t *testing.T, m *maker) *archive {
 	for range m.IntN(4) {
 		flush()
 		before := a.liveIDs()
-		a.merge(1+m.IntN(3), like)
+		a.merge(like)
 		if !slices.Equal(a.liveIDs(), before) {
 			t.Fatal("a merge changed the live records")
 		}
@@ -177,7 +177,7 @@ func TestViewFindsTheLastDocWithAnID(t *testing.T) {
 func TestStop(t *testing.T) {
 	a, stop := new(archive), func() bool { return true }
 	a.write(newMaker(1).records(2*pollEvery), nil)
-	if _, err := Merge(io.Discard, a.parts, record.AllTime, nil, stop); !errors.Is(err, ErrStopped) {
+	if _, err := Merge(io.Discard, a.parts, nil, stop); !errors.Is(err, ErrStopped) {
 		t.Errorf("Merge: %v", err)
 	}
 	many := slices.Repeat(a.parts, leafDocs)

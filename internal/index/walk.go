@@ -55,8 +55,7 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	root := s.plan.root
 	if d == 0 && root.op == opTerm {
 		s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
-		s.poll.steps += int(end - leaf)
-		s.poll.step()
+		s.poll.spend(int(end - leaf))
 		return end
 	}
 	for ; leaf < end; leaf++ {

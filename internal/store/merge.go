@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tidewater/internal/index"
-	"tidewater/internal/record"
 )
 
 // merge rewrites as one segment those that pick chooses, and reports whether it did.
@@ -31,7 +30,7 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	var err error
 	if total(chosen) > 0 {
 		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) (err error) {
-			moved, err = index.Merge(w, inputs, record.AllTime, like, s.closed.Load)
+			moved, err = index.Merge(w, inputs, like, s.closed.Load)
 			return err
 		})
 	}

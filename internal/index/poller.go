@@ -1,0 +1,21 @@
+package index
+
+// pollEvery is how many docs, terms or leaves are handled between calls of a stop function.
+const pollEvery = 1024
+
+// poller rations the calls of a stop function, which may be nil.
+type poller struct {
+	stop    func() bool
+	steps   int
+	stopped bool
+}
+
+// step counts one unit of work and reports whether to give up.
+func (p *poller) step() bool { return p.spend(1) }
+
+func (p *poller) spend(steps int) bool {
+	if p.steps += steps; p.steps >= pollEvery && !p.stopped {
+		p.steps, p.stopped = 0, p.stop != nil && p.stop()
+	}
+	return p.stopped
+}
