@@ -24,7 +24,7 @@ type attempt struct {
 }
 
 // dialLocked starts a dial unless there is no need, and reports whether it did.
-// A tentative dial that fails with nothing to send leaves the link as it was.
+// A tentative dial that fails does not make a cold link down.
 func (l *link) dialLocked(tentative bool) bool {
 	if l.retired || l.conn != nil || l.attempt != nil {
 		return false
@@ -71,7 +71,10 @@ func (l *link) dialFailed(a *attempt, tentative bool) (down bool) {
 	}
 	l.attempt = nil
 	l.mesh.failedDials.Add(1)
-	if tentative && l.backlog == nil && l.state() == wire.Cold {
+	if tentative && l.state() == wire.Cold {
+		if l.backlog != nil { // sent after this dial began, so the peer may have started since
+			l.dialLocked(false)
+		}
 		return false
 	}
 	l.dropBacklogLocked()

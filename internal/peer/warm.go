@@ -7,14 +7,17 @@ import (
 	"tidewater/internal/wire"
 )
 
-// The warmer connects to every member ahead of need. It pauses between dials
-// for congestion²/warmScale, where congestion is the time that handshakes take
-// beyond their round trips. An idle machine then warms 1,000 links in seconds,
-// while processes that share one slow down until queueing for its CPUs is short.
+// The warmer connects to every member ahead of need. Its pause between dials
+// grows with congestion, the time that handshakes take beyond their round trips.
+// An idle machine then warms 1,000 links in seconds, while processes that share
+// one slow down until queueing for its CPUs is short. The pause is
+// congestion²/warmScale, but at most warmFactor times congestion, so that
+// warming goes on while other work keeps the machine busy.
 const (
 	warmScale         = 3 * time.Millisecond
+	warmFactor        = 3
 	assumedCongestion = 8 * time.Millisecond // until measured
-	maxCongestion     = 60 * time.Millisecond
+	maxCongestion     = 500 * time.Millisecond
 	// With this many dials under way the warmer waits, leaving the gate to those that carry a message.
 	maxWarmDials = 16
 )
@@ -26,7 +29,7 @@ func (m *Mesh) noteHandshake(took, roundTrip time.Duration) {
 
 func (m *Mesh) warmPause() time.Duration {
 	congestion := time.Duration(m.congestion.Load())
-	return congestion * congestion / warmScale
+	return min(congestion*congestion/warmScale, warmFactor*congestion)
 }
 
 func (m *Mesh) warmAll() {
