@@ -8,6 +8,7 @@ import subprocess
 import sys
 import time
 import unittest
+from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import parse_qs, urlsplit
 
@@ -54,8 +55,10 @@ def setUpModule():
             data="\n".join(json.dumps(feature(i)) for i in NUMBERS[n :: len(NODES)]),
             headers={"Authorization": "Bearer " + node["token"]},
         ).raise_for_status()
+    written = datetime.now(UTC)
     for _ in range(300):  # a write is found from every node within 30 s
-        if all(m["records"] for m in requests.get(URL + "/network").json()["members"]):
+        coverage = requests.get(URL + "/search?datetime=0002-02-02T02:02:02Z").json()["coverage"]
+        if coverage["eligible"] == 0 and datetime.fromisoformat(coverage["as_of"]) > written:
             return
         time.sleep(0.1)
     raise TimeoutError("the manifests did not spread")

@@ -44,9 +44,7 @@ func TestSearchExplainAndStatus(t *testing.T) {
 		}
 		return r.Stdout
 	}
-	clustertest.Eventually(t, "the manifests spread", func() bool {
-		return strings.Contains(run("status").Stdout, "3 of 3 members are fresh. Their manifests count 3 records.")
-	})
+	c.Settle()
 
 	search := []string{"search", "erosion", "bluff", "--place", "test bay", "--deadline", "10s"}
 	if out := expect(0, "Records: 1.\nComplete: 3 members", append(search, "--since", "2022", "--until", "2022")...); !strings.Contains(out, "a0001    new") {

@@ -31,10 +31,10 @@ func noCollection(name string) error {
 func (s *server) catalog() []node.Member {
 	members := s.node.Members()
 	slices.SortFunc(members, func(a, b node.Member) int { return strings.Compare(a.Archive, b.Archive) })
-	all := node.Member{Archive: everyArchive, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
+	all := node.Member{Archive: everyArchive, Known: true, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
 	for _, m := range members {
-		if m.Records > 0 {
-			all.Records, all.Box, all.Span = all.Records+m.Records, all.Box.Union(m.Box), all.Span.Union(m.Span)
+		if hasExtent(m) {
+			all.Box, all.Span = all.Box.Union(m.Box), all.Span.Union(m.Span)
 		}
 	}
 	return slices.Insert(members, 0, all)
@@ -83,9 +83,13 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	return sendJSON(w, http.StatusOK, map[string]any{"collections": page, "numberReturned": len(page), "links": links})
 }
 
+// hasExtent does not go by the count of records, which is only an estimate.
+// The manifest of an empty archive gives all time.
+func hasExtent(m node.Member) bool { return m.Known && m.Span != record.AllTime && m.Span.Start <= m.Span.End }
+
 // extentOf returns what a member's manifest says of where and when its records lie.
 func extentOf(m node.Member) (bbox []float64, interval []string) {
-	if m.Records == 0 {
+	if !hasExtent(m) {
 		return nil, nil
 	}
 	if b := m.Box; !b.Empty() {

@@ -88,10 +88,10 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (planner.Token, erro
 
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {
-		members = append(members, node.Member{Archive: m.Archive, Box: geo.Nowhere})
+		members = append(members, node.Member{Archive: m.Archive, Known: true, Box: geo.World, Span: record.AllTime})
 	}
 	members[0] = node.Member{
-		Archive: "a0000", Version: 12, Fresh: true, Known: true, Records: 5, Box: geo.Box{West: 1, South: 2, East: 3, North: 4},
+		Archive: "a0000", Version: 12, Fresh: true, Known: true, Box: geo.Box{West: 1, South: 2, East: 3, North: 4},
 	}
 	return members
 }

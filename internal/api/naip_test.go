@@ -14,7 +14,6 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/api"
 	"tidewater/internal/client"
 	"tidewater/internal/cluster/clustertest"
 	"tidewater/internal/planner"
@@ -74,12 +73,7 @@ func TestRealItemsAgreeWithAScanFromEveryNode(t *testing.T) {
 		must(client.Client{URL: n.URL, Token: n.Token}.Bulk(t.Context(), n.Archive, batches[i]))
 	}
 	// No write tokens are sent: they would keep the manifests from ruling anything out.
-	for _, n := range c.Nodes {
-		clustertest.Eventually(t, "the manifests spread", func() bool {
-			network := must(client.Client{URL: n.URL}.Network(t.Context()))
-			return !slices.ContainsFunc(network.Members, func(m api.Member) bool { return m.Records == 0 || !m.Fresh })
-		})
-	}
+	c.Settle()
 
 	var found, ruledOut int
 	for _, trial := range append(bayTrials(bays), boxTrials(items)...) {
