@@ -85,7 +85,9 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 
 // hasExtent does not go by the count of records, which is only an estimate.
 // The manifest of an empty archive gives all time.
-func hasExtent(m node.Member) bool { return m.Known && m.Span != record.AllTime && m.Span.Start <= m.Span.End }
+func hasExtent(m node.Member) bool {
+	return m.Known && m.Span != record.AllTime && m.Span.Start <= m.Span.End
+}
 
 // extentOf returns what a member's manifest says of where and when its records lie.
 func extentOf(m node.Member) (bbox []float64, interval []string) {
