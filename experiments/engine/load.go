@@ -3,10 +3,9 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/record"
@@ -28,17 +27,13 @@ func load(stores []*store.Store, c *corpus.Corpus) error {
 	if err := writers.Wait(); err != nil {
 		return err
 	}
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		return err
-	}
 	var heap runtime.MemStats
 	runtime.ReadMemStats(&heap)
 	var merged uint64
 	for _, s := range stores {
 		merged += s.Stats().MergedRecords
 	}
-	cpu := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	cpu := cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)
 	fmt.Printf("%.0f records a CPU second, each merged %.1f times; peak heap %d MiB\n",
 		float64(*records)/cpu.Seconds(), float64(merged)/float64(*records), heap.HeapSys>>20)
 	return nil

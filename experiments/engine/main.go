@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
@@ -36,6 +38,12 @@ func main() {
 	if err := run(); err != nil {
 		log.Fatal(err)
 	}
+}
+
+func cpuTime(clock int32) time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(clock, &t) // fails only on an unknown clock
+	return time.Duration(t.Nano())
 }
 
 func run() error {

@@ -3,8 +3,10 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
-	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/kit/corpus"
@@ -79,12 +81,14 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 }
 
 func timePass(asks []ask, page query.Page, follow, cold bool) (micros []float64, matches []int64, _ error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	var body []byte
 	for _, a := range asks {
 		if cold {
 			emptyCaches()
 		}
-		start := time.Now()
+		start := cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		result, err := a.Search(a.query, page, nil)
 		for i := 0; i < len(result.Hits) && err == nil; i++ {
 			body, err = a.AppendBody(body[:0], result.Hits[i])
@@ -92,7 +96,7 @@ func timePass(asks []ask, page query.Page, follow, cold bool) (micros []float64,
 		if err != nil {
 			return nil, nil, err
 		}
-		micros, matches = append(micros, time.Since(start).Seconds()*1e6), append(matches, result.Count)
+		micros, matches = append(micros, (cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)-start).Seconds()*1e6), append(matches, result.Count)
 		if page.After = nil; follow && result.More {
 			last := result.Hits[len(result.Hits)-1]
 			page.After = &query.Position{Rank: last.Rank, Archive: "a", ID: last.ID}

@@ -150,6 +150,9 @@ func (m *maker) query(some []*record.Record) (*query.Query, query.Page) {
 	}
 	if m.IntN(6) == 0 {
 		q.Instruments, q.Keywords = m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)
+		for range m.IntN(2) * 2 * mostTagCursors {
+			q.Keywords = append(q.Keywords, record.KeywordTerm(m.word()))
+		}
 	}
 	if m.IntN(12) == 0 {
 		for range 30 {

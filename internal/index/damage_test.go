@@ -84,7 +84,7 @@ func TestDamagedBookDoesNotStopWrites(t *testing.T) {
 
 func TestShortFiles(t *testing.T) {
 	file := new(archive).write(newMaker(4).records(5), nil)
-	for n := range len(file) {
+	for n := range file {
 		for _, short := range [][]byte{file[:n], file[n+1:]} {
 			if _, err := Open(short); !errors.Is(err, ErrCorrupt) {
 				t.Fatalf("%d bytes of %d: %v", len(short), len(file), err)

@@ -38,6 +38,8 @@ var (
 	ErrCorrupt = fmt.Errorf("segment: %w", vfs.ErrCorrupt)
 	// ErrStopped means that the caller's stop function ended the work early.
 	ErrStopped = errors.New("stopped before the end")
+	// ErrTooBroad means that a search would need too much memory.
+	ErrTooBroad = errors.New("the search has too many short prefixes for an archive of this size")
 )
 
 // Source is a Segment or a Buffer's View. It is safe for concurrent use.

@@ -51,8 +51,8 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 	mergeRows(b, slices.Clone(inputs), &poll)
 	b.startTerms()
 	mergeTerms(b, inputs, &poll)
-	if poll.stopped {
-		return nil, ErrStopped
+	if poll.err != nil {
+		return nil, poll.err
 	}
 	return moved, b.finish()
 }

@@ -11,11 +11,15 @@ const (
 	opTerm op = iota
 	opPrefix
 	opIDs
+	opTags
 	opPhrase
 	opAnd
 	opOr
 	opNot
 )
+
+// mostTagCursors is the longest list of tags that is read in step. A longer one is gathered into a set.
+const mostTagCursors = 8
 
 // condition is a node of the part of a query that terms and ids settle. It is
 // compiled once for a search, and bound to each source in turn.
@@ -26,7 +30,7 @@ type condition struct {
 	listed    bool // its docs are in cursor, not in set
 	kids      []*condition
 	key       Key         // of a term or prefix
-	ids       []string    // of opIDs
+	anyOf     []string    // the ids or tags
 	text      *query.Text // of a phrase
 	set       set
 	cursor    cursor
@@ -35,7 +39,7 @@ type condition struct {
 // binder is a source's way to find the docs of the simple conditions, and to
 // check that a doc which has all words of a phrase has them in a row.
 type binder interface {
-	// bind points c, a term, prefix or list of ids, at its docs.
+	// bind points c, a term, a prefix, or a list of ids or tags, at its docs.
 	bind(c *condition, s *searcher)
 	holdsPhrase(c *condition, doc uint32, s *searcher) bool
 }
@@ -65,15 +69,15 @@ func (p *plan) compile(q *query.Query) {
 	p.used = 0
 	p.root = p.new(opAnd)
 	if len(q.IDs) > 0 {
-		ids := p.new(opIDs)
-		ids.ids = q.IDs
-		p.root.add(ids)
+		p.root.add(p.anyOf(opIDs, q.IDs))
 	}
 	if q.Text != nil {
 		p.root.add(p.compileText(q.Text))
 	}
 	for _, tags := range [...][]string{q.Instruments, q.Keywords} {
-		if len(tags) > 0 {
+		if len(tags) > mostTagCursors {
+			p.root.add(p.anyOf(opTags, tags))
+		} else if len(tags) > 0 {
 			p.root.add(p.overTerms(opOr, tags))
 		}
 	}
@@ -85,6 +89,12 @@ func (p *plan) compile(q *query.Query) {
 func (p *plan) keyed(op op, text string) *condition {
 	c := p.new(op)
 	c.key = NewKey(text)
+	return c
+}
+
+func (p *plan) anyOf(op op, list []string) *condition {
+	c := p.new(op)
+	c.anyOf = list
 	return c
 }
 
@@ -121,9 +131,11 @@ func (p *plan) compileText(t *query.Text) (c *condition) {
 // bind points c at the docs of a source, and reports whether any may meet it.
 // It looks up no term that cannot matter.
 func (c *condition) bind(b binder, s *searcher) bool {
-	c.none = false
+	if c.none = s.poll.err != nil; c.none {
+		return false
+	}
 	switch c.op {
-	case opTerm, opPrefix, opIDs:
+	case opTerm, opPrefix, opIDs, opTags:
 		b.bind(c, s)
 	case opAnd, opPhrase:
 		for i := 0; i < len(c.kids) && !c.none; i++ {

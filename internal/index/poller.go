@@ -5,17 +5,19 @@ const pollEvery = 1024
 
 // poller rations the calls of a stop function, which may be nil.
 type poller struct {
-	stop    func() bool
-	steps   int
-	stopped bool
+	stop  func() bool
+	steps int
+	err   error // why to give up
 }
 
 // step counts one unit of work and reports whether to give up.
 func (p *poller) step() bool { return p.spend(1) }
 
 func (p *poller) spend(steps int) bool {
-	if p.steps += steps; p.steps >= pollEvery && !p.stopped {
-		p.steps, p.stopped = 0, p.stop != nil && p.stop()
+	if p.steps += steps; p.steps >= pollEvery && p.err == nil {
+		if p.steps = 0; p.stop != nil && p.stop() {
+			p.err = ErrStopped
+		}
 	}
-	return p.stopped
+	return p.err != nil
 }

@@ -86,8 +86,8 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
 	for _, next := range s.queue {
 		s.part, s.deleted = next.part, parts[next.part].Deleted
-		if parts[next.part].Source.search(s); s.poll.stopped {
-			return Result{}, ErrStopped
+		if parts[next.part].Source.search(s); s.poll.err != nil {
+			return Result{}, s.poll.err
 		}
 	}
 	result.Hits, result.More = s.top.page(&s.warmer)

@@ -186,6 +186,25 @@ func TestStop(t *testing.T) {
 	}
 }
 
+func TestTooManyBroadPrefixesAreRefused(t *testing.T) {
+	const size = 1100 * leafDocs
+	records := make([]*record.Record, size)
+	for i := range records {
+		records[i] = &record.Record{ID: fmt.Sprint(i), Sort: record.Time(i), Span: record.AllTime}
+		if i%leafDocs == 0 {
+			records[i].Text = "tide"
+		}
+	}
+	a := new(archive)
+	a.write(records, nil)
+	for prefixes, want := range map[int]error{100: nil, query.MaxWords: ErrTooBroad} {
+		text := &query.Text{Op: query.Or, Kids: slices.Repeat([]*query.Text{{Op: query.Prefix, Words: []string{"t"}}}, prefixes)}
+		if _, err := Search(a.parts, "", &query.Query{Text: text, Span: record.AllTime}, query.Page{}, nil); !errors.Is(err, want) {
+			t.Errorf("%d prefixes: %v, want %v", prefixes, err, want)
+		}
+	}
+}
+
 func TestBitmapVersionsAreIndependent(t *testing.T) {
 	m := newMaker(1)
 	versions, plain := []Bitmap{{}}, [][]uint32{nil}

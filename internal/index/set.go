@@ -5,6 +5,10 @@ import (
 	"sort"
 )
 
+// maxSetLeaves bounds the sets of one search in one segment at 16 MiB. That is
+// sixteen prefixes that match throughout the largest segment.
+const maxSetLeaves = 16 * MaxDocs / leafDocs
+
 // leafMask is some of the docs of one leaf.
 type leafMask struct {
 	leaf uint32

@@ -123,7 +123,7 @@ func (v *View) search(s *searcher) {
 	}
 	// Docs are taken last first, since the latest to arrive tend to be the newest.
 	root := s.plan.root
-	for leaf := root.seek(0); leaf < leaves(v.size()) && !s.poll.step(); leaf = root.seek(leaf + 1) {
+	for leaf := root.seek(0); leaf < leaves(v.size()) && !s.poll.spend(s.plan.used); leaf = root.seek(leaf + 1) {
 		s.sets.add(leaf, root.mask(leaf, docsOfLeaf(v.size(), leaf)&^s.deleted.mask(leaf), s))
 	}
 	for _, m := range slices.Backward(s.sets.finish()) {
@@ -166,8 +166,12 @@ func (v *View) bind(c *condition, s *searcher) {
 	defer v.buffer.mu.RUnlock()
 	switch c.op {
 	case opIDs:
-		for _, id := range c.ids {
+		for _, id := range c.anyOf {
 			v.buffer.ids.lookup(NewKey(id), v.size(), s.sets.add)
+		}
+	case opTags:
+		for _, tag := range c.anyOf {
+			v.buffer.terms.lookup(NewKey(tag), v.size(), s.sets.add)
 		}
 	case opPrefix:
 		v.buffer.terms.lookupPrefix(c.key.text, v.size(), s.sets.add)

@@ -33,7 +33,7 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 		return s.walkLeaves(leaf, end, above)
 	}
 	var sum summary
-	for shift := level * fanBits; leaf < end && !s.poll.stopped; {
+	for shift := level * fanBits; leaf < end && s.poll.err == nil; {
 		next := min((leaf>>shift+1)<<shift, end)
 		s.segment.summary(level, leaf>>shift, &sum)
 		d, ok := s.screen(&sum, above)
@@ -59,7 +59,7 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		return end
 	}
 	for ; leaf < end; leaf++ {
-		if leaf = root.seek(leaf); leaf >= end || s.poll.step() {
+		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
 		}
 		switch mask := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil); {
@@ -76,14 +76,22 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 func (seg *Segment) bind(c *condition, s *searcher) {
 	switch c.op {
 	case opIDs:
-		for _, id := range c.ids {
+		for _, id := range c.anyOf {
 			if doc, ok := seg.findID(NewKey(id)); ok {
 				s.sets.add(doc>>leafBits, bitOf(doc))
 			}
 		}
 		c.bindSet(s.sets.finish())
+	case opTags:
+		for _, tag := range c.anyOf {
+			s.gather(seg, seg.findTerm(NewKey(tag)))
+		}
+		c.bindSet(s.sets.finish())
 	case opPrefix:
 		c.bindSet(seg.prefixSet(c.key.text, s))
+		if len(s.sets.built) > maxSetLeaves {
+			s.poll.err = ErrTooBroad
+		}
 	default:
 		l := seg.findTerm(c.key)
 		c.listed, c.none = true, l.docs == 0
@@ -100,15 +108,20 @@ func (seg *Segment) prefixSet(prefix string, s *searcher) set {
 			}
 			continue
 		}
-		c := &s.scratch
-		for c.reset(seg, terms.list); c.load(0); {
-			for _, doc := range c.docs[:c.n] {
-				s.sets.add(doc>>leafBits, bitOf(doc))
-			}
-		}
+		s.gather(seg, terms.list)
 	}
 	s.term = terms.term
 	return s.sets.finish()
+}
+
+// gather adds a list's docs to the set being built.
+func (s *searcher) gather(seg *Segment, l list) {
+	c := &s.scratch
+	for c.reset(seg, l); c.load(0) && !s.poll.step(); {
+		for _, doc := range c.docs[:c.n] {
+			s.sets.add(doc>>leafBits, bitOf(doc))
+		}
+	}
 }
 
 func (seg *Segment) holdsPhrase(c *condition, doc uint32, s *searcher) bool {
