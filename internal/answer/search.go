@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/ask"
+	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/wire"
 )
@@ -11,8 +12,8 @@ import (
 const (
 	// maxScratch is the largest buffer that is kept for the next ask.
 	maxScratch = 256 << 10
-	// maxPayload leaves room in a message for one more record of the largest size.
-	maxPayload = wire.MaxBody / 2
+	// maxPayload leaves room in a message for one more record of the largest size, and the keys.
+	maxPayload = wire.MaxBody - 2*record.MaxSize
 )
 
 // scratch is one worker's buffers.

@@ -46,7 +46,7 @@ func (n *Node) Members() []Member {
 				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
 			}
 			if held := e.Manifest; held != nil {
-				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterNumber, int64(held.Records), held.Box, held.Span
+				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterNumber, held.Records, held.Box, held.Span
 				m.Age, m.ManifestBytes = now.Age(e.Vouched), held.Size()
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind

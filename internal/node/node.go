@@ -45,13 +45,14 @@ type Node struct {
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
-	problem string        // the last one logged
+
+	statusMoved chan struct{}
 }
 
 // Open reads the node in dir. It serves no peer until Run is called.
 // If the node has a mirror, mirrored is its data folder, and must be current.
 func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{})}
+	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
 	n.noisy.First, n.noisy.Interval = 10, 5*time.Second
 	for task := range n.wake {
 		n.runners[task] = 1
@@ -99,6 +100,10 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.mesh.Run(ctx) })
+	group.Go(func() error {
+		n.logStatus(ctx)
+		return nil
+	})
 	for task, runners := range n.runners {
 		for range runners {
 			group.Go(func() error {
@@ -133,6 +138,24 @@ func (n *Node) runTask(ctx context.Context, task member.Task) {
 		case <-timer.C:
 		case <-ctx.Done():
 		}
+	}
+}
+
+// logStatus tells the operator of each problem that lasts, and of its end. Those
+// that pass in a moment, as at every start, are not worth a line.
+func (n *Node) logStatus(ctx context.Context) {
+	const settle = 500 * time.Millisecond
+	logged := "starting"
+	for ctx.Err() == nil {
+		wait(ctx, nil, settle)
+		if problem := n.member.Witness.Status().Problem; problem != logged {
+			if logged = problem; problem == "" {
+				n.log.Info("answering and taking writes")
+			} else {
+				n.log.Warn(problem)
+			}
+		}
+		wait(ctx, n.statusMoved, member.Idle)
 	}
 }
 

@@ -56,20 +56,11 @@ func (n *Node) nextChange() <-chan struct{} {
 	return n.changed
 }
 
-// announceChange lets waiting writes try again, and tells the operator of a new problem.
+// announceChange lets waiting writes try again.
 func (n *Node) announceChange() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	close(n.changed)
 	n.changed = make(chan struct{})
-	if n.member == nil {
-		return
-	}
-	if problem := n.member.Witness.Status().Problem; problem != n.problem {
-		if n.problem = problem; problem == "" {
-			n.log.Info("answering and taking writes")
-		} else {
-			n.log.Warn(problem)
-		}
-	}
+	notify(n.statusMoved)
 }

@@ -72,6 +72,8 @@ func (s *Search) refusal(c *Coverage) string {
 		return fmt.Sprintf("the network is overloaded, and this search needs %d archives; try again shortly, or narrow it", c.Eligible)
 	case c.Ratio < s.req.MinCoverage && c.Asked == 0 && len(s.report.strangers) == 0 && s.req.MaxFanout >= 0:
 		return fmt.Sprintf("%d archives could match, and max_fanout allows %d; raise it, lower min_coverage or narrow the search", c.Eligible, s.req.MaxFanout)
+	case c.Ratio < s.req.MinCoverage && s.report.oversize:
+		return "one archive's records on this page are too large to send together; lower limit"
 	case c.Ratio < s.req.MinCoverage:
 		return fmt.Sprintf("%d of the %d archives that could match answered; lower min_coverage to take a partial answer", c.Answered, c.Eligible)
 	case c.RosterInDoubt && s.req.MinCoverage >= 1:

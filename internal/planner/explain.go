@@ -14,7 +14,8 @@ type report struct {
 	why map[wire.NodeID]string
 	// strangers are archives that a write token names and the roster does not.
 	strangers  []string
-	overloaded bool
+	overloaded bool // the planner's own budget fell short
+	oversize   bool // one archive's share of the page was too large to send
 }
 
 func (s *Search) beginReport() {

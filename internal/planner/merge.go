@@ -83,14 +83,17 @@ func (s *Search) merge(pass func(*target) bool) page {
 }
 
 // want is a target's number of winners on a page.
-type want struct{ target, wins int }
+type want struct {
+	target, wins int
+	absent       bool // the first record that it lacks was not sent, as opposed to unsound
+}
 
 // lacking lists the targets that have a winner without a sound record.
 func (p page) lacking() []want {
 	var wants []want
 	for _, w := range p.winners {
 		if !record.ValidBody(w.Body) && !slices.ContainsFunc(wants, func(x want) bool { return x.target == w.target }) {
-			wants = append(wants, want{target: w.target})
+			wants = append(wants, want{target: w.target, absent: len(w.Body) == 0})
 		}
 	}
 	for i := range wants {

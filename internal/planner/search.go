@@ -49,7 +49,7 @@ func (t *target) records() int64 {
 	if t.manifest == nil {
 		return 0
 	}
-	return int64(t.manifest.Records)
+	return t.manifest.Records
 }
 
 // Search is one search in progress. One goroutine at a time may use it.

@@ -148,7 +148,9 @@ func (s *Search) fetch(now time.Duration, page page) {
 		switch {
 		case t.pending:
 		case t.rounds == maxRounds || want.wins <= t.bodies:
-			s.drop(t, Failed) // it was asked for these records, and did not send sound ones
+			// It was asked for these records, and they were unsound or would not fit a message.
+			s.report.oversize = s.report.oversize || want.absent && want.wins <= t.bodies
+			s.drop(t, Failed)
 		default:
 			s.planner.Stats.Refetches.Add(1)
 			search := ask.Search{Bodies: min(want.wins+spareBodies, s.req.Page.Limit), Page: s.req.Page, Query: s.query}

@@ -72,7 +72,7 @@ func (s *Search) bystanders() (ids []wire.NodeID) {
 			if eligible || e.Manifest == nil || e.Manifest.Records == 0 {
 				continue
 			}
-			if s.weights.strata[1].records += int64(e.Manifest.Records); e.Fresh(s.start) {
+			if s.weights.strata[1].records += e.Manifest.Records; e.Fresh(s.start) {
 				ids = append(ids, id)
 			}
 		}

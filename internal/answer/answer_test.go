@@ -1,0 +1,196 @@
+package answer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/store"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// bench is an Answerer over a real store, on which each reading of the clock takes a millisecond.
+type bench struct {
+	*Answerer
+	t       *testing.T
+	now     clock.Instant
+	onClock func()
+	store   *store.Store
+	current bool
+	replies []ask.Reply
+	to      []wire.NodeID
+}
+
+func newBench(t *testing.T, ids ...string) *bench {
+	st, err := store.Open(store.Config{FS: vfs.NewMem(), Archive: "a", Wake: func() {}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := &bench{t: t, store: st, current: true, now: clock.Instant{Mono: time.Hour}}
+	b.Answerer = New(Config{
+		Store: st, Net: b, Workers: 1, Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
+		Current: func([]ask.Write) bool { return b.current },
+		Clock: func() clock.Instant {
+			if b.onClock != nil {
+				b.onClock()
+			}
+			b.now = b.now.Add(time.Millisecond)
+			return b.now
+		},
+	})
+	for _, id := range ids {
+		r, err := record.Parse([]byte(`{"type":"Feature","id":"` + id + `","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.apply(store.Op{Kind: store.Upsert, ID: id, Record: r})
+	}
+	return b
+}
+
+func (b *bench) apply(op store.Op) uint64 {
+	seq, err := b.store.Apply([]store.Op{op})
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	return seq
+}
+
+func (b *bench) delete(id string) time.Duration {
+	return b.Deleted(b.now, id, b.apply(store.Op{Kind: store.Delete, ID: id}))
+}
+
+func (b *bench) Link(wire.NodeID) wire.Link { return wire.Link{} }
+
+func (b *bench) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
+	reply, err := ask.ParseReply(slices.Clone(body))
+	b.replies, b.to = append(b.replies, reply), append(b.to, to)
+	return err == nil
+}
+
+var firstPage = query.Page{Limit: 10}
+
+func (b *bench) ask(from wire.NodeID, broad bool, bodies int) {
+	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{Span: record.AllTime}).Append(nil)}
+	req := ask.Request{Op: ask.OpSearch, Broad: broad, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
+	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
+		b.t.Fatal(err)
+	}
+}
+
+func (b *bench) search(bodies int) (ids []string) {
+	b.ask(1, false, bodies)
+	b.Serve()
+	hits, err := ask.ParseHits(b.replies[len(b.replies)-1].Payload, "a", &firstPage)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	for hit, ok := hits.Next(); ok; hit, ok = hits.Next() {
+		ids = append(ids, string(hit.ID))
+	}
+	return ids
+}
+
+func TestDeleteWaitsOnlyForSearchesThatHoldItsRecord(t *testing.T) {
+	b := newBench(t, "held", "key only", "later")
+	b.search(1)
+	if wait := b.delete("held"); wait < 750*time.Millisecond+ask.Grace || wait > time.Second {
+		t.Errorf("a record in a search's hands: wait %v", wait)
+	}
+	if wait := b.Deleted(b.now, "held", b.store.Seq()); wait < 750*time.Millisecond {
+		t.Errorf("a retry: wait %v", wait)
+	}
+	if wait := b.delete("key only"); wait != 0 {
+		t.Errorf("a record that was not sent: wait %v", wait)
+	}
+	b.search(1)
+	b.now = b.now.Add(time.Second)
+	if wait := b.delete("later"); wait != 0 {
+		t.Errorf("after the search's deadline: wait %v", wait)
+	}
+	if b.Inherit(b.now); b.Deleted(b.now, "any", 0) < ask.MaxDeadline {
+		t.Error("after a start, a delete did not wait for the longest deadline")
+	}
+}
+
+func TestSearchThatLosesTheRaceWithADeleteReadsAgain(t *testing.T) {
+	for at := 1; at <= 2; at++ {
+		b := newBench(t, "a", "b")
+		readings := 0
+		b.onClock = func() {
+			if readings++; readings == at && b.delete("a") != 0 {
+				t.Error("the delete waited, so the race did not happen")
+			}
+		}
+		if ids := b.search(10); !slices.Equal(ids, []string{"b"}) {
+			t.Errorf("delete at reading %d: returned %v", at, ids)
+		}
+	}
+}
+
+func TestCachedRepliesEndWithAWriteAndStillHoldDeletes(t *testing.T) {
+	b := newBench(t, "a", "b")
+	b.search(10)
+	b.now = b.now.Add(time.Minute)
+	if b.search(10); b.Stats.Cached.Load() != 1 {
+		t.Error("an identical ask was searched again")
+	}
+	if b.delete("a") == 0 {
+		t.Error("a cached reply did not hold back the delete")
+	}
+	if ids := b.search(10); !slices.Equal(ids, []string{"b"}) {
+		t.Errorf("after the delete: %v", ids)
+	}
+}
+
+func TestRecoveringNodeDoesNotAnswer(t *testing.T) {
+	b := newBench(t, "a")
+	b.current = false
+	b.ask(1, false, 1)
+	if b.Serve(); b.replies[0].Status != ask.Recovering || len(b.replies[0].Payload) > 0 {
+		t.Errorf("%+v", b.replies[0])
+	}
+}
+
+func TestGreedyPlannerDelaysOnlyItself(t *testing.T) {
+	b := newBench(t, "a")
+	for range 50 {
+		b.search(1)
+	}
+	b.replies, b.to = nil, nil
+	for range 1000 {
+		b.ask(1, false, 1)
+	}
+	shed := len(b.replies)
+	if shed < 500 || b.replies[0].Status != ask.Busy {
+		t.Errorf("%d of 1,000 asks were turned away at once, though each takes 2 ms of their 750", shed)
+	}
+	b.ask(2, false, 1)
+	for b.Serve() {
+	}
+	if at := slices.Index(b.to, 2); at > shed+1 || b.replies[at].Status != ask.OK || len(b.replies) != 1001 {
+		t.Errorf("the other planner was served at turn %d, and %d asks had a reply", at-shed, len(b.replies))
+	}
+}
+
+func TestBroadAsksYieldToNarrowOnes(t *testing.T) {
+	b := newBench(t, "a")
+	for range 40 {
+		b.ask(1, true, 1)
+		b.ask(2, false, 1)
+	}
+	narrow := 0
+	for range 40 {
+		if b.Serve(); b.to[len(b.to)-1] == 2 {
+			narrow++
+		}
+	}
+	if narrow < 30 {
+		t.Errorf("narrow asks had %d of 40 turns", narrow)
+	}
+}

@@ -1,0 +1,36 @@
+package planner
+
+import "testing"
+
+func TestBudgetThatCannotReachCoverageAsksNobody(t *testing.T) {
+	w := crowd(t)
+	req := w.request("dune", 20)
+	req.MaxFanout, req.MinCoverage = 39, 0.5
+	if r, _ := w.search(req); r.Coverage.Status != Refused || r.Coverage.Asked != 0 || r.Coverage.Missing[0].Reason != OverBudget {
+		t.Errorf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)
+	}
+	req.MaxFanout = 40
+	if r, _ := w.search(req); r.Coverage.Status != Partial || r.Coverage.Asked != 40 || r.Coverage.Ratio != 0.5 {
+		t.Errorf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)
+	}
+}
+
+func TestTightFanoutFavoursYieldAndSpreads(t *testing.T) {
+	w := crowd(t)
+	w.publish()
+	req := w.request("", 1000)
+	req.MaxFanout = 4
+	const searches = 200
+	chosen := map[string]int{}
+	for range searches {
+		r, _ := w.search(req)
+		for _, h := range r.Hits {
+			if h.ID == "r0" {
+				chosen[h.Archive]++
+			}
+		}
+	}
+	if large := chosen["a0007"]; len(chosen) < 70 || large < searches/6 || large > searches/2 {
+		t.Errorf("%d members were chosen, the largest %d times in %d", len(chosen), large, searches)
+	}
+}

@@ -1,0 +1,261 @@
+package planner
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
+	"tidewater/internal/manifest/manifesttest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/roster/rostertest"
+	"tidewater/internal/view"
+	"tidewater/internal/wire"
+)
+
+// owner is a member that answers by scanning a list.
+type owner struct {
+	archive string
+	records []*record.Record
+	pub     *manifest.Publisher
+	link    wire.Link
+	paused  bool
+	asks    int
+	// before runs ahead of each answer, and alter may change the reply.
+	before func(round int)
+	alter  func(op ask.Op, reply *ask.Reply)
+}
+
+type letter struct {
+	at   time.Duration
+	to   wire.NodeID
+	body []byte
+}
+
+// world is one planner, member 0, among owners, in virtual time.
+type world struct {
+	t       *testing.T
+	now     clock.Instant
+	owners  []*owner
+	view    *view.Table
+	planner *Planner
+	members *rostertest.Alliance
+	mail    []letter
+	probes  int
+}
+
+func newWorld(t *testing.T, n int, seed uint64) *world {
+	w := &world{t: t, now: clock.Instant{Wall: 1.8e15, Mono: time.Hour}, members: rostertest.New(n, 1)}
+	w.view = view.New(w.members.Roster)
+	for _, m := range w.members.Roster.Members {
+		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Link{State: wire.Up, RTT: time.Millisecond}})
+	}
+	w.planner = New(Config{
+		View: w.view, Layers: ownGroup{w}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
+		JudgeSelf: func(p *manifest.Probe) (manifest.Judgement, bool) {
+			if pub := w.owners[0].pub; pub != nil {
+				return pub.JudgeSelf(p), true
+			}
+			return manifest.Judgement{}, true
+		},
+	})
+	return w
+}
+
+func (w *world) add(member int, id string, minute int, text string) {
+	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":%q,"title":%q}}`,
+		id, time.Unix(int64(minute)*60, 0).UTC().Format(time.RFC3339), text))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.owners[member].records = append(w.owners[member].records, r)
+}
+
+// publish gives the planner a fresh manifest of every owner.
+func (w *world) publish() {
+	for id, o := range w.owners {
+		var st manifesttest.Store
+		st.Apply(o.records)
+		pub, err := manifest.OpenPublisher(st.Config(wire.NodeID(id), w.members.Keys[id]))
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		pub.SetRoster(w.members.Roster)
+		for more := true; more; {
+			if more, err = pub.Maintain(w.now); err != nil {
+				w.t.Fatal(err)
+			}
+		}
+		pub.Start(1)
+		release, _ := pub.Tick(w.now)
+		o.pub = pub
+		w.view.Write(func(s *view.State) { s.Entries[id].Set(release.Manifest, w.now) })
+	}
+}
+
+// Layer makes the world a keeper of every filter.
+func (w *world) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
+	return w.owners[owner].pub.Layer(owner, root)
+}
+
+type ownGroup struct{ *world }
+
+func (g ownGroup) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
+	if manifest.Group(owner, g.members.Roster) != manifest.Group(0, g.members.Roster) {
+		return nil
+	}
+	return g.world.Layer(owner, root)
+}
+
+func (w *world) Link(to wire.NodeID) wire.Link { return w.owners[to].link }
+
+func (w *world) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
+	if o := w.owners[to]; !o.paused {
+		w.mail = append(w.mail, letter{w.now.Mono + o.link.RTT, to, slices.Clone(body)})
+	}
+	return true
+}
+
+func (w *world) answer(l letter) {
+	o := w.owners[l.to]
+	req, err := ask.ParseRequest(l.body)
+	must(w.t, err)
+	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Number}
+	switch req.Op {
+	case ask.OpProve:
+		w.probes++
+		reply.Payload, err = manifest.Prove(nil, req.Payload, w)
+		must(w.t, err)
+	case ask.OpStats:
+		reply.Payload = o.stats(w.decode(req.Payload))
+	case ask.OpSearch:
+		if o.asks++; o.before != nil {
+			o.before(o.asks)
+		}
+		search, err := ask.ParseSearch(req.Payload)
+		must(w.t, err)
+		reply.Payload = o.search(w.decode(search.Query), search)
+	}
+	if o.alter != nil {
+		o.alter(req.Op, &reply)
+	}
+	if !o.paused {
+		must(w.t, w.planner.Receive(w.now, l.to, reply.Append(nil)))
+	}
+}
+
+func (w *world) decode(b []byte) *query.Query {
+	q, err := new(query.Decoder).Decode(b)
+	must(w.t, err)
+	return q
+}
+
+func (o *owner) stats(q *query.Query) []byte {
+	stats := ask.Stats{Records: int64(len(o.records)), Words: int64(len(o.records))}
+	for _, word := range q.ScoredWords() {
+		holders := scan(&query.Query{Text: &query.Text{Words: []string{word}}, Span: record.AllTime}, nil, o)
+		stats.Holding = append(stats.Holding, int64(len(holders)))
+	}
+	return stats.Append(nil)
+}
+
+func (o *owner) search(q *query.Query, s ask.Search) []byte {
+	hits := scan(q, s.Page.After, o)
+	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, int64(len(scan(q, nil, o))))
+	for i, h := range hits[:min(len(hits), s.Page.Limit)] {
+		if i >= s.Bodies {
+			h.Body = nil
+		}
+		payload = ask.AppendHit(payload, h.Rank, h.ID, h.Body)
+	}
+	return payload
+}
+
+// scan is the plain twin: one index over the given owners.
+func scan(q *query.Query, after *query.Position, owners ...*owner) (hits []Hit) {
+	for _, o := range owners {
+		for _, r := range o.records {
+			at := query.Position{Rank: query.Newest.Rank(r.Sort), Archive: o.archive, ID: r.ID}
+			if q.Match(r) && (after == nil || at.Compare(*after) > 0) {
+				hits = append(hits, Hit{at, r.JSON})
+			}
+		}
+	}
+	slices.SortFunc(hits, func(a, b Hit) int { return a.Compare(b.Position) })
+	return hits
+}
+
+func (w *world) request(text string, limit int) Request {
+	parsed, err := query.ParseText(text)
+	must(w.t, err)
+	return Request{
+		Query: &query.Query{Text: parsed, Span: record.AllTime}, Page: query.Page{Limit: limit, Count: true},
+		Deadline: 750 * time.Millisecond, MaxFanout: -1, Explain: true,
+	}
+}
+
+// run steps a search to its end.
+func (w *world) run(req Request) *Search {
+	w.mail = nil
+	s := w.planner.Start(w.now, req, func() {})
+	for {
+		wait, done := s.Step(w.now)
+		if done {
+			return s
+		}
+		slices.SortStableFunc(w.mail, func(a, b letter) int { return int(a.at - b.at) })
+		if len(w.mail) == 0 || w.mail[0].at > w.now.Mono+wait {
+			w.now = w.now.Add(wait)
+			continue
+		}
+		next := w.mail[0]
+		w.mail, w.now = w.mail[1:], w.now.Add(next.at-w.now.Mono)
+		w.answer(next)
+	}
+}
+
+// search checks what holds for every search: it is on time, its numbers add up,
+// and its page is exact over the archives that are not missing.
+func (w *world) search(req Request) (r Result, took time.Duration) {
+	w.t.Helper()
+	began := w.now.Mono
+	s := w.run(req)
+	r, took = s.Finish(w.now), w.now.Mono-began
+	c := r.Coverage
+	if took > req.Deadline || c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered {
+		w.t.Fatalf("after %v: %+v", took, c)
+	}
+	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
+		return c.Status == Refused || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
+	})
+	want := scan(req.Query, req.Page.After, present...)
+	if r.More != (len(want) > req.Page.Limit) || !slices.EqualFunc(r.Hits, want[:min(len(want), req.Page.Limit)], func(a, b Hit) bool {
+		return a.Position == b.Position && string(a.Body) == string(b.Body)
+	}) {
+		w.t.Fatalf("page of %d (more: %v) differs from a scan's %d matches; %+v", len(r.Hits), r.More, len(want), c)
+	}
+	return r, took
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func wantMissing(t *testing.T, r Result, status Status, want ...string) {
+	t.Helper()
+	var got []string
+	for _, m := range r.Coverage.Missing {
+		got = append(got, m.Archive+" "+string(m.Reason))
+	}
+	if r.Coverage.Status != status || !slices.Equal(got, want) {
+		t.Errorf("%s, missing %v; want %s, missing %v", r.Coverage.Status, got, status, want)
+	}
+}

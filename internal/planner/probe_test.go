@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/internal/ask"
+)
+
+func TestKeepers(t *testing.T) {
+	w := newWorld(t, 100, 1)
+	var vocabulary strings.Builder
+	for i := range 1500 {
+		fmt.Fprintf(&vocabulary, "w%d ", i)
+	}
+	for m := range w.owners {
+		w.add(m, "r", m, "dune "+vocabulary.String())
+	}
+	w.add(41, "rare", 0, "petrel")
+	w.publish()
+
+	search := func(t *testing.T, text string, mostAsked, mostProbes int) {
+		t.Helper()
+		w.t = t
+		r, _ := w.search(w.request(text, 5))
+		if c := r.Coverage; c.Status != Complete || c.Asked > mostAsked || c.Probes > mostProbes {
+			t.Errorf("%s: asked %d after %d probes, want at most %d and %d", c.Status, c.Asked, c.Probes, mostAsked, mostProbes)
+		}
+	}
+	t.Run("a rare word asks its holder", func(t *testing.T) { search(t, "petrel", 3, 10) })
+	t.Run("a common word is not probed", func(t *testing.T) { search(t, "dune", 100, 0) })
+	for name, spoil := range map[string]func(*ask.Reply){
+		"an altered proof": func(r *ask.Reply) { r.Payload[len(r.Payload)-1] ^= 1 },
+		"a refusal":        func(r *ask.Reply) { r.Status = ask.Busy },
+		"silence":          func(r *ask.Reply) { r.ID = 0 },
+	} {
+		t.Run(name+" costs a hedge", func(t *testing.T) {
+			spoiled := 0
+			for _, o := range w.owners {
+				o.alter = func(op ask.Op, r *ask.Reply) {
+					if op == ask.OpProve && spoiled < 2 {
+						spoiled++
+						spoil(r)
+					}
+				}
+			}
+			before := w.planner.Stats.Hedges.Load()
+			if search(t, "petrel", 3, 12); w.planner.Stats.Hedges.Load() != before+2 {
+				t.Errorf("%d hedges", w.planner.Stats.Hedges.Load()-before)
+			}
+		})
+	}
+	t.Run("keepers that all lie cost asks", func(t *testing.T) {
+		for _, o := range w.owners {
+			o.alter = func(op ask.Op, r *ask.Reply) {
+				if op == ask.OpProve {
+					r.Payload = r.Payload[:len(r.Payload)/2]
+				}
+			}
+		}
+		search(t, "petrel", 100, 30)
+	})
+}
