@@ -35,11 +35,7 @@ func (s *server) forReaders(next handler) handler {
 
 // forWriter lets in the holder of the write token, for this node's own archive.
 func (s *server) forWriter(next handler) handler {
-	return func(w http.ResponseWriter, r *http.Request) error {
-		if !sameToken(bearer(r), s.cfg.WriteToken) {
-			w.Header().Set("WWW-Authenticate", "Bearer")
-			return problemf(http.StatusUnauthorized, "a write needs this node's write token, as Authorization: Bearer TOKEN")
-		}
+	return s.forOperator(func(w http.ResponseWriter, r *http.Request) error {
 		if archive := r.PathValue("archive"); archive != s.cfg.Archive {
 			return problemf(http.StatusForbidden, "this node holds %s; writes to %.80q go to that archive's own node", s.cfg.Archive, archive)
 		}
@@ -48,6 +44,17 @@ func (s *server) forWriter(next handler) handler {
 			return err
 		}
 		defer release()
+		return next(w, r)
+	})
+}
+
+// forOperator admits only the holder of the write token.
+func (s *server) forOperator(next handler) handler {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if !sameToken(bearer(r), s.cfg.WriteToken) {
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			return problemf(http.StatusUnauthorized, "this needs the node's write token, as Authorization: Bearer TOKEN")
+		}
 		return next(w, r)
 	}
 }

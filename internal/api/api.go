@@ -74,12 +74,13 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/items/{id...}": {
 			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},
-		"/places":  {"GET": read(s.places)},
-		"/network": {"GET": read(s.network)},
-		"/metrics": {"GET": read(s.metrics)},
-		"/roster":  {"GET": read(s.roster), "POST": s.extendRoster},
-		"/readyz":  {"GET": s.ready},
-		"/":        nil,
+		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
+		"/places":             {"GET": read(s.places)},
+		"/network":            {"GET": read(s.network)},
+		"/metrics":            {"GET": read(s.metrics)},
+		"/roster":             {"GET": read(s.roster), "POST": s.extendRoster},
+		"/readyz":             {"GET": s.ready},
+		"/":                   nil,
 	}
 }
 
