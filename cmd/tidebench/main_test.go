@@ -56,9 +56,14 @@ func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
 
 	// Two drivers share a run with a node down, over the writes of the runs before.
 	c.Kill(3)
+	for _, line := range []string{run, "load --records 4000", "fresh"} {
+		if _, err := tidebench(t, c.Dir, line); err == nil || !strings.Contains(err.Error(), "a0003 is not running") {
+			t.Errorf("%s with a node down gave %v", line, err)
+		}
+	}
 	logs := filepath.Join(c.Dir, "bench", "log-2-")
 	for _, share := range []string{"0/2", "1/2"} {
-		if output, err := tidebench(t, c.Dir, run+" --faults --seed 2 --share "+share); err != nil {
+		if output, err := tidebench(t, c.Dir, run+" --faults --avoid a0003 --seed 2 --share "+share); err != nil {
 			t.Fatal(err, output)
 		}
 	}

@@ -60,7 +60,7 @@ or a blend such as standard:99,everything:1.`,
 	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
 	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
-	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that will be paused")
+	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that are down or will be paused")
 	flags.StringVar(&o.share, "share", "0/1", "as driver K of N, send an Nth of one rate and save a log for `tidebench report`")
 	return cmd
 }

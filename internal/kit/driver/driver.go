@@ -45,7 +45,10 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 	if len(d.usable) == 0 || len(d.usable)+len(avoid) != len(cluster.Nodes) {
 		return nil, fmt.Errorf("the archives to avoid must be distinct members, and not all of them: %v", avoid)
 	}
-	var err error
+	err := cluster.RequireRunning(d.usable)
+	if err != nil {
+		return nil, err
+	}
 	if d.corpus, d.loaded, err = cluster.Corpus(); err != nil {
 		return nil, err
 	}

@@ -48,6 +48,9 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	if err != nil {
 		return err
 	}
+	if err := cluster.RequireRunning(options.Archives); err != nil {
+		return err
+	}
 	if err := cluster.SetCorpus(c.Spec); err != nil {
 		return err
 	}

@@ -3,7 +3,7 @@ package testbed
 import (
 	"fmt"
 	"os"
-	"path/filepath"
+	"strconv"
 	"strings"
 )
 
@@ -20,11 +20,7 @@ type Processes map[string]Usage
 func (c *Cluster) Processes() Processes {
 	all := Processes{}
 	for _, node := range c.Nodes {
-		text, err := os.ReadFile(filepath.Join(c.dir, node.Dir, "pid"))
-		if err != nil {
-			continue // it runs elsewhere, or not at all
-		}
-		pid := strings.TrimSpace(string(text))
+		pid := strconv.Itoa(c.pid(node))
 		if usage, ok := ReadUsage(pid); ok {
 			all[pid] = usage
 		}
