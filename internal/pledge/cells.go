@@ -9,10 +9,10 @@ import (
 	"tidewater/internal/wire"
 )
 
-// The grid has quarter-degree cells, numbered row by row from the south-west.
-// Scaling by four is exact, so a point always lies in the closed box of its cell.
+// The grid has cells of an eighth of a degree, numbered row by row from the south-west.
+// Scaling by eight is exact, so a point always lies in the closed box of its cell.
 const (
-	perDegree = 4
+	perDegree = 8
 	columns   = 360 * perDegree
 	rows      = 180 * perDegree
 	// maxRuns bounds a pledge at 16 KiB in memory and about 6 KiB encoded.

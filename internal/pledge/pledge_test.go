@@ -64,10 +64,11 @@ func TestPadding(t *testing.T) {
 		size uint64
 	}{
 		{"null geometry", func() { sketch.Add(nil) }, 0},
-		{"a stray", func() { sketch.Add(geo.Point(10.1, 10.1)) }, 1},
-		{"a second record there", func() { sketch.Add(geo.Point(10.2, 10.2)) }, 9},
-		{"a far stray", func() { sketch.Advance(sketch.Cells(), geo.Point(50, 50)) }, 9},
-		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(10.6, 10.1)) }, 28},
+		{"the first record", func() { sketch.Add(geo.Point(0, 0)) }, 9},
+		{"a stray", func() { sketch.Add(geo.Point(10.1, 10.1)) }, 10},
+		{"a second record near it", func() { sketch.Add(geo.Point(10.8, 10.8)) }, 19},
+		{"a leap", func() { sketch.Advance(sketch.Cells(), geo.Point(50, 50)) }, 19},
+		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(0.3, 0)) }, 13*13 + 10},
 	} {
 		if step.do(); sketch.Size() != step.size {
 			t.Errorf("after %s: %d cells, want %d", step.name, sketch.Size(), step.size)

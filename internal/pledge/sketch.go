@@ -9,13 +9,13 @@ import (
 	"tidewater/internal/geo"
 )
 
-// Sketch gathers footprints into the area to pledge. A cell that is hit once may
-// hold a stray, and stands alone; a cell that is hit again is a place where the
-// archive works, and brings its eight neighbours. The zero value is empty.
+// Sketch gathers footprints into the area to pledge. The first footprint in a
+// square degree may be a stray, and adds only its own cell. Any later one shows that the
+// archive works there, and brings its eight neighbours. The zero value is empty.
 type Sketch struct {
 	area   roaring.Bitmap
-	hit    roaring.Bitmap // cells that held a small footprint
-	padded roaring.Bitmap // those that held two
+	hit    roaring.Bitmap // square degrees that held a small footprint
+	padded roaring.Bitmap // cells whose neighbours are in the area
 }
 
 // Add widens the sketch to cover a footprint, and reports whether it did not cover it before.
@@ -27,9 +27,10 @@ func (k *Sketch) Add(s geo.Shape) (grew bool) {
 		case b.west != b.east || b.south != b.north:
 			grew = k.fill(b) || grew
 		case k.padded.Contains(cell):
-		case k.hit.CheckedAdd(cell):
+		case k.hit.CheckedAdd(uint32(b.south/perDegree*360+b.west/perDegree)) && !k.area.IsEmpty():
 			grew = k.area.CheckedAdd(cell) || grew
 		default:
+			grew = grew || !k.area.Contains(cell)
 			k.padded.Add(cell)
 			k.fill(b.pad(1))
 		}
@@ -38,12 +39,15 @@ func (k *Sketch) Add(s geo.Shape) (grew bool) {
 	return grew
 }
 
-// Advance makes room ahead of a footprint that lies at the edge of c: the
+// stride is three quarters of a degree, in cells.
+const stride = perDegree * 3 / 4
+
+// Advance makes room ahead of a footprint that lies just outside c: the
 // archive is on the move there, and should not need a pledge for each step.
 func (k *Sketch) Advance(c Cells, s geo.Shape) {
 	s.Boxes(func(box geo.Box) bool {
-		if b := blockOf(box); !c.covers(b) && c.meets(b.pad(1), func(_, _ uint32) bool { return true }) {
-			k.fill(b.pad(2))
+		if b := blockOf(box); !c.covers(b) && c.meets(b.pad(stride), func(_, _ uint32) bool { return true }) {
+			k.fill(b.pad(stride))
 		}
 		return true
 	})

@@ -25,6 +25,9 @@ type gate struct {
 	own, pending *pledge.Pledge
 	outgrown     bool // a write was refused for lying outside own
 	debt         time.Duration
+	// roaming counts the watches for which the last outgrown pledge is recent. Outgrowing
+	// another in that time makes room ahead; doing so every time would widen every pledge.
+	roaming int
 
 	// sketch covers every write admitted by this process and, if whole, every record.
 	sketch pledge.Sketch
@@ -83,7 +86,7 @@ func (g *gate) note(s geo.Shape, allowed bool) (grew bool) {
 	if g.sinceScan != nil {
 		g.sinceScan.Add(s)
 	}
-	if !allowed {
+	if !allowed && g.roaming > 0 {
 		g.sketch.Advance(g.own.Cells, s)
 	}
 	// A write that waits for a pending pledge has been counted already.
@@ -113,7 +116,16 @@ func (g *gate) propose(next *pledge.Pledge) {
 	if next.Kind == pledge.Area {
 		next.Cells = g.sketch.Cells()
 	}
+	if g.outgrown {
+		g.roaming = 2
+	}
 	g.pending, g.outgrown, g.shrunk = next, false, false
+}
+
+func (g *gate) settle() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.roaming = max(g.roaming-1, 0)
 }
 
 func (g *gate) takeDebt() (debt time.Duration) {

@@ -147,6 +147,7 @@ func (w *Witness) watch(now clock.Instant) {
 			w.chooseSuccessors(now, v, kept)
 		}
 	})
+	w.gate.settle()
 	w.considerScan()
 }
 

@@ -135,7 +135,7 @@ func TestLoadingAndRoamingMakeFewPledges(t *testing.T) {
 		net.run(100 * time.Millisecond)
 	}
 	if roamed := n.Stats().Pledges - loaded; roamed > 15 || n.standing.Own.Kind != pledge.Area {
-		t.Fatalf("a track through 40 cells made %d pledges, and the last is of kind %v", roamed, n.standing.Own.Kind)
+		t.Fatalf("a track of ten degrees made %d pledges, and the last is of kind %v", roamed, n.standing.Own.Kind)
 	}
 }
 
