@@ -73,7 +73,9 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 		if done {
 			s.Result, s.Done = running.Finish(p.clock()), true
 			w.logf("%s searched %v", n.Archive, s)
-			s.judge(p)
+			if !w.Unjudged {
+				s.judge(p)
+			}
 		}
 	}
 	running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })

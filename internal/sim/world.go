@@ -27,6 +27,8 @@ type World struct {
 	Weather Weather
 	// Log, if set, is told of faults, writes and searches.
 	Log io.Writer
+	// Unjudged turns off the judging of searches, for stores that were filled behind the model's back.
+	Unjudged bool
 
 	rng       *rand.Rand
 	alliance  *rostertest.Alliance
