@@ -53,7 +53,7 @@ func (*tidewater) Glance(status int, reply []byte) Glance {
 		Eligible: int(gjson.GetBytes(coverage, "eligible").Int()),
 		Asked:    int(gjson.GetBytes(coverage, "asked").Int()),
 	}
-	if (g.Status == oracle.Refused) != (status == http.StatusServiceUnavailable) {
+	if refused := g.Status == oracle.Refused; refused && status != http.StatusServiceUnavailable || !refused && status != http.StatusOK {
 		return Glance{Reason: "the coverage says " + g.Status}
 	}
 	if g.Status != oracle.Complete {
