@@ -26,6 +26,7 @@ const (
 	flagChosen      = 1 << iota // the sender chooses the receiver as a neighbour
 	flagWantListing             // it has not had the receiver's listing
 	flagListing                 // the items are its listing
+	flagUnheard                 // the receiver has been silent to it, so the way there may be cut
 )
 
 func (h *header) append(dst []byte) []byte {

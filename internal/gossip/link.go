@@ -40,6 +40,7 @@ type link struct {
 
 	requests []request // origins that they have been asked for
 	pulls    uint64    // the number of the last pull
+	failed   bool      // a request has timed out since their last answer
 }
 
 func (l *link) sets() [7]*set {
@@ -54,6 +55,8 @@ func (l *link) grow(slots int) {
 
 // late reports whether the neighbour has missed a round.
 func (l *link) late(now time.Duration) bool { return now-l.heardAt > slowRound+2*fastRound }
+
+func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silence }
 
 func (l *link) asked(id wire.NodeID) bool {
 	return slices.ContainsFunc(l.requests, func(q request) bool { return q.origin == id })
@@ -72,7 +75,7 @@ func (g *Gossip) link(id wire.NodeID) *link {
 // their limit it takes the place of a silent one, or else returns nil.
 func (g *Gossip) open(id wire.NodeID, limit int) *link {
 	if len(g.links) >= limit {
-		silent := slices.IndexFunc(g.links, func(l *link) bool { return g.now.Mono-l.heardAt > silence })
+		silent := slices.IndexFunc(g.links, func(l *link) bool { return l.silent(g.now.Mono) })
 		if silent < 0 {
 			return nil
 		}

@@ -86,18 +86,24 @@ type request struct {
 }
 
 // pullOverdue asks for what has not come in time, each origin from one neighbour.
-// It starts with a random one, so that none can have every first turn.
+// Those that answered their last pull go first, starting with a random one, so
+// that none can have every first turn.
 func (g *Gossip) pullOverdue() {
 	for _, l := range g.links {
-		g.endRequests(l, func(q request) bool { return q.until <= g.now.Mono })
+		expired := g.endRequests(l, func(q request) bool { return q.until <= g.now.Mono })
+		l.failed = l.failed || expired
 	}
 	g.nextPull = never
 	first := g.cfg.Rand.IntN(maxLinks)
-	for i := range g.links {
-		l := g.links[(first+i)%len(g.links)]
-		if len(l.requests) <= pullOrigins/2 && !l.late(g.now.Mono) {
-			g.pull(l)
+	for _, failed := range [...]bool{false, true} {
+		for i := range g.links {
+			l := g.links[(first+i)%len(g.links)]
+			if l.failed == failed && len(l.requests) <= pullOrigins/2 && !l.late(g.now.Mono) {
+				g.pull(l)
+			}
 		}
+	}
+	for _, l := range g.links {
 		for _, q := range l.requests {
 			g.nextPull = min(g.nextPull, q.until)
 		}
@@ -146,17 +152,19 @@ func (g *Gossip) pull(l *link) {
 	g.send(l.id, wire.Gossip)
 }
 
-// endRequests ends some of l's requests, so that others can be asked for whatever they did not bring.
-func (g *Gossip) endRequests(l *link, over func(request) bool) {
+// endRequests ends some of l's requests, so that others can be asked for whatever they did not
+// bring. It reports whether there were any.
+func (g *Gossip) endRequests(l *link, over func(request) bool) (ended bool) {
 	l.requests = slices.DeleteFunc(l.requests, func(q request) bool {
 		if !over(q) {
 			return false
 		}
 		o := &g.origins[q.origin]
 		o.asked, o.wanted = false, slices.ContainsFunc(g.links, func(l *link) bool { return l.claims.has(q.origin) })
-		g.nextPull = 0
+		g.nextPull, ended = 0, true
 		return true
 	})
+	return ended
 }
 
 // receivePull answers with one frame.

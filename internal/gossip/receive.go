@@ -61,6 +61,7 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 		}
 	}
 	if h.pull != 0 {
+		l.failed = false
 		g.endRequests(l, func(q request) bool { return q.pull == h.pull })
 	}
 	l.listed = l.listed || h.flags&flagListing != 0
@@ -109,11 +110,13 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 		g.drop(l)
 		return nil
 	}
-	if now-l.heardAt > silence {
+	if l.silent(now) {
 		l.listed = false // much may have been lost
 	}
 	l.heardAt, l.lag = now, now-h.echo
-	g.markAlive(from, l.lag)
+	if h.flags&flagUnheard == 0 {
+		g.markAlive(from, l.lag)
+	}
 	if l.roster < g.roster.Number {
 		g.hurry(l, noHaste)
 	}

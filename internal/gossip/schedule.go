@@ -32,7 +32,7 @@ var (
 	// full, which what trickles in between two busy rounds never makes it.
 	idleFrames = pace.Limit{PerSecond: 14, Burst: 60}
 	// hastyFrames is drawn on only by frames that leave early once that is so.
-	hastyFrames = pace.Limit{PerSecond: 4, Burst: 40}
+	hastyFrames = pace.Limit{PerSecond: 8, Burst: 40}
 )
 
 // schedule holds the times at which something is due.

@@ -27,6 +27,9 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 	if !l.listed {
 		h.flags |= flagWantListing
 	}
+	if l.silent(g.now.Mono) {
+		h.flags |= flagUnheard
+	}
 	if echo := l.echo.at(g.now.Mono); l.theirSession != 0 && echo >= 0 {
 		h.echoedSession, h.echo = l.theirSession, echo
 	}

@@ -16,8 +16,8 @@ import (
 // to the true age, however seldom the receiver speaks.
 
 // drift is the share of a held time that is left out, as one clock may run
-// faster than another. Crystals differ by a fortieth of this.
-const drift = 256
+// faster than another: by this much if NTP slews both its hardest, in opposite directions.
+const drift = 1000
 
 // echo is a lower bound on a neighbour's monotonic clock.
 type echo struct {
@@ -48,10 +48,10 @@ func (s *spread) observe(age time.Duration) {
 	s.next = (s.next + 1) % len(s.ages)
 }
 
-// estimate returns how long news takes to spread. It is the upper quartile,
-// which one lying parent among several cannot move far.
+// estimate returns how long news takes to reach the farthest member. It starts from
+// the upper quartile, which one lying parent among several cannot move far.
 func (s *spread) estimate() time.Duration {
 	ages := s.ages
 	slices.Sort(ages[:])
-	return ages[len(ages)*3/4]
+	return ages[len(ages)*3/4] / 4 * 5
 }

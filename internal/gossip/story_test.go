@@ -99,14 +99,16 @@ func TestPartitionsHeal(t *testing.T) {
 	}
 }
 
-func TestLeasesHoldUnderLossAndReordering(t *testing.T) {
-	n := settled(t, 40, 1)
-	n.jitter = 400 * time.Millisecond
-	n.cut(func(from, to wire.NodeID) bool { return n.rand.IntN(5) == 0 || from%7 == 0 && to%3 == 0 })
-	stop := n.keepWriting(n.nodes, 200*time.Millisecond, 3)
-	n.throughout(time.Minute, "every lease holds", n.fresh)
-	stop()
-	n.within(20*time.Second, "convergence", n.converged)
+func TestLeasesHoldUnderLossReorderingAndOneWayCuts(t *testing.T) {
+	for seed := range uint64(3) {
+		n := settled(t, 40, seed)
+		n.jitter = 400 * time.Millisecond
+		n.cut(func(from, to wire.NodeID) bool { return n.rand.IntN(5) == 0 || from%7 == 0 && to%3 == 0 })
+		stop := n.keepWriting(n.nodes, 200*time.Millisecond, 3)
+		n.throughout(time.Minute, "every lease holds", n.fresh)
+		stop()
+		n.within(20*time.Second, "convergence", n.converged)
+	}
 }
 
 func TestLeasesHoldWhenEveryHopTakesSeconds(t *testing.T) {
