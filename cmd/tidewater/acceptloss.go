@@ -49,7 +49,7 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	if err := mirror.AcceptLoss(vfs.OS(data)); err != nil {
 		return err
 	}
-	if err := witness.AcceptLoss(vfs.OS(dir)); err != nil {
+	if err := witness.AcceptLoss(vfs.OS(dir), len(damage) > 0); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds.\n", settings.Archive)

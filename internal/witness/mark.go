@@ -101,15 +101,27 @@ func (m *mark) noteWrite(p position) error {
 	})
 }
 
-// AcceptLoss has the next start of a stopped node go on from whatever its disk holds.
-func AcceptLoss(home vfs.FS) error { return vfs.WriteFile(home, acceptFile, nil) }
-
-func lossAccepted(home vfs.FS) (bool, error) {
-	_, err := vfs.ReadFile(home, acceptFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+// AcceptLoss has the next start of a stopped node go on from whatever its disk holds. With
+// gaps, records are missing from before the disk's last write too, so no earlier write counts as held.
+// The request is a file that is empty, or with gaps holds that word.
+func AcceptLoss(home vfs.FS, gaps bool) error {
+	_, already, err := lossAccepted(home)
+	if err != nil {
+		return err
 	}
-	return err == nil, err
+	var text []byte
+	if gaps || already {
+		text = []byte("gaps\n")
+	}
+	return vfs.WriteFile(home, acceptFile, text)
+}
+
+func lossAccepted(home vfs.FS) (accepted, gaps bool, err error) {
+	text, err := vfs.ReadFile(home, acceptFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, false, nil
+	}
+	return err == nil, len(text) > 0, err
 }
 
 func clearAcceptance(home vfs.FS) error {

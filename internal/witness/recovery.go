@@ -39,6 +39,7 @@ type owner struct {
 	incarnation uint64
 	missing     position // the write that made the phase lost, at this start or an earlier one
 	accepting   bool     // the operator has accepted a loss
+	gaps        bool     // of more than the latest writes
 	claim       stamp
 	header      stamp // of the newest pledge, once this process may tell it
 	newest      stamp // the highest header signed by any process, as far as is known
@@ -54,7 +55,7 @@ type owner struct {
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
-	if w.accepting, err = lossAccepted(w.cfg.Home); err != nil {
+	if w.accepting, w.gaps, err = lossAccepted(w.cfg.Home); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -229,6 +230,9 @@ func (w *Witness) begin(now clock.Instant) {
 	}
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
+	if e.Loss && w.gaps {
+		s.Lineage = nil
+	}
 	s.Lineage, w.dirty = append(s.Lineage, e), true
 	if e.Loss && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
 		// Deleted records may be back, and lie outside the last pledge.

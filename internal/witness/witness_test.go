@@ -230,6 +230,20 @@ func TestConcurrentWritesStayInsideThePledge(t *testing.T) {
 	}))
 }
 
+func TestLossWithGapsHoldsNoEarlierWrite(t *testing.T) {
+	for _, gaps := range []bool{false, true} {
+		net := newNet(t, 2)
+		n := net.nodes[0]
+		n.insist("first", 0, 0)
+		incarnation := n.Status().Incarnation
+		must(t, AcceptLoss(n.home, gaps))
+		n.open()
+		if net.run(time.Second); !n.Status().Writes || n.Holds(incarnation, 1) == gaps {
+			t.Errorf("gaps %v: status %+v, holds the write %v", gaps, n.Status(), n.Holds(incarnation, 1))
+		}
+	}
+}
+
 func TestLineage(t *testing.T) {
 	l := lineage{{Incarnation: 2, Nonce: 7}, {Incarnation: 5, Nonce: 8, Start: 10, Loss: true}, {Incarnation: 6, Nonce: 9, Start: 20}}
 	for p, want := range map[position]bool{
