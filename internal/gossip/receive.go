@@ -30,6 +30,11 @@ type checker struct {
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
 }
 
+// SetVerify replaces manifest.Verify, before any other call. A simulation checks each head once for all its nodes.
+func (g *Gossip) SetVerify(verify func([]byte, ed25519.PublicKey) (*manifest.Head, error)) {
+	g.checker.verify = verify
+}
+
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
 func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {

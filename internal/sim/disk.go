@@ -84,7 +84,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 func (n *Node) AcceptLoss() {
 	n.Kill()
 	n.world.logf("the operator of %s accepts a loss", n.Archive)
-	if err := witness.AcceptLoss(n.disk.home); err != nil {
+	if err := witness.AcceptLoss(n.disk.home, false); err != nil {
 		panic(err)
 	}
 	n.disk.accepting = true

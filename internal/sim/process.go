@@ -82,6 +82,7 @@ func (n *Node) Start() {
 		return
 	}
 	n.process = p
+	p.Gossip.SetVerify(w.verify)
 	n.auditSaved()
 	for task := range member.Tasks {
 		p.wake(task)

@@ -21,6 +21,9 @@ func TestSeeds(t *testing.T) {
 	if *seeds == 1 && *members == 0 {
 		log = os.Stdout
 	}
+	if testing.Short() {
+		*seeds = min(*seeds, 16)
+	}
 	var next, failures atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {

@@ -6,11 +6,13 @@ package sim
 
 import (
 	"container/heap"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"time"
 
+	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/roster/rostertest"
@@ -37,6 +39,7 @@ type World struct {
 	events    events
 	scheduled uint64
 	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
+	heads     map[string]*manifest.Head        // those verified, by key and bytes
 	trace     uint64
 	violation error
 }
@@ -46,6 +49,7 @@ func New(seed uint64, members int) *World {
 	w := &World{
 		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
 		alliance: rostertest.New(members, seed), cuts: map[[2]wire.NodeID]time.Duration{},
+		heads: map[string]*manifest.Head{},
 	}
 	for range members {
 		w.addNode()
@@ -146,6 +150,17 @@ func (w *World) logf(format string, args ...any) {
 	if w.Log != nil {
 		fmt.Fprintf(w.Log, "%9.3f "+format+"\n", append([]any{w.now.Seconds()}, args...)...)
 	}
+}
+
+// verify is manifest.Verify with a memory. Without one, signatures are two thirds of a large run.
+func (w *World) verify(signed []byte, key ed25519.PublicKey) (*manifest.Head, error) {
+	name := string(key) + string(signed)
+	if head := w.heads[name]; head != nil {
+		return head, nil
+	}
+	head, err := manifest.Verify(signed, key)
+	w.heads[name] = head
+	return head, err
 }
 
 // upTo returns a random time of at most d.
