@@ -46,7 +46,7 @@ func (p *Publisher) checkpoint(layers stack) error {
 		inUse = append(inUse, layerName(l.Ref()))
 	}
 	p.mu.Lock()
-	body = p.words.reach.append(body)
+	body = p.words.append(body)
 	body = binary.AppendUvarint(body, p.wordsBuilt.store.removed)
 	p.mu.Unlock()
 

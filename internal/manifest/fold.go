@@ -15,10 +15,9 @@ const (
 	// layerRatio is the least that a layer is larger than the next. A higher one
 	// means fewer proofs, and more for keepers to fetch.
 	layerRatio = 8
-	// Any archive may have this many keys for prefixes and for ids. Beyond that,
-	// each may add an eighth to its words, which bounds what keepers must hold.
-	freePrefixes = 1 << 19
-	freeIDs      = 1 << 16
+	// Prefixes and ids may each take the room of freeKeys and an eighth of the
+	// words, which bounds what keepers must hold of the largest archives.
+	freeKeys = 1 << 19
 )
 
 // survivors returns the layers that stay when one of about this many keys is added.
@@ -82,12 +81,13 @@ func (v *vocabulary) countMissing(snap Snapshot) (int, error) {
 		return 0, err
 	}
 	terms, ids, prefixes := kinds[termKind].Count(), kinds[idKind].Count(), 0
-	if afresh && ids > freeIDs+terms/8 {
+	room := freeKeys + terms/8
+	if afresh && ids > room {
 		v.gaps, ids = v.gaps|gapIDs, 0
 	}
 	for size := minPrefix; size <= v.prefix; size++ {
 		more := prefixes + kinds[size].Count()/2
-		if afresh && more > freePrefixes+terms/8 {
+		if afresh && more > room {
 			v.prefix = size - 1
 			break
 		}

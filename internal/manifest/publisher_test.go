@@ -254,3 +254,15 @@ func TestConcurrentWritesAndUpkeep(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCountOfRecordsFollows(t *testing.T) {
+	o := among(3)
+	records := notes("w", 3)
+	done := o.Widen(records)
+	o.run(0) // signs before the write is applied
+	o.store.Apply(records)
+	done()
+	if m := o.run(manifest.BeatEvery).Manifest; m.Records != 3 || m.Seq != 1 {
+		t.Errorf("%d records at sequence %d", m.Records, m.Seq)
+	}
+}

@@ -22,8 +22,10 @@ const (
 	perMember = 40 * time.Millisecond
 	minPace   = time.Second
 	maxPace   = 9 * time.Second
-	// recountEvery is how often writes that widen nothing get a version, for the count of records.
+	// Writes that widen nothing get a version for the count of records after
+	// recountEvery, or sooner if it is wrong by one part in recountShare.
 	recountEvery = time.Minute
+	recountShare = 16
 	// maxDrift is how far the two clocks may part before a new version joins them again.
 	maxDrift = time.Second
 
@@ -113,7 +115,8 @@ func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time
 	switch m := p.release.Manifest; {
 	case m == nil || age > MaxBeat*BeatEvery || (age-wallAge).Abs() > maxDrift:
 		p.noteLocked(urgent)
-	case age >= recountEvery && store.seq != m.Seq:
+	case age >= recountEvery && store.seq != m.Seq,
+		age >= p.paceLocked() && max(store.records-m.Records, m.Records-store.records) > m.Records/recountShare:
 		p.noteLocked(tidied)
 	}
 	if p.due == current {

@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/record"
 )
 
-var seeds = flag.Int("seeds", 16, "how many histories TestNoMatchIsEliminated tries")
+var seeds = flag.Int("seeds", 32, "how many histories TestNoMatchIsEliminated tries")
 
 // TestNoMatchIsEliminated runs random histories of writes, deletes, rebuilds,
 // restarts, rollbacks and lagging copies. After every step, no query that a live
@@ -92,14 +92,19 @@ func (h *history) step() {
 		h.beginWrite()
 	case n < 40:
 		h.finishWrite()
-	case n < 44:
-		h.writeLuckyWord()
 	case n < 46:
+		h.writeLuckyWord()
+	case n < 48:
 		h.deleteMany()
 	case n < 70:
 		h.tick()
-	case n < 96:
+	case n < 88:
 		must(h.Maintain(h.now))
+	case n < 96: // a step of upkeep in a quiet spell, and then a write that only its result may cover
+		h.tick()
+		must(h.Maintain(h.now))
+		h.writeLuckyWord()
+		h.tick()
 	case n < 98:
 		h.backup = h.store.Clone()
 	case n < 99:
@@ -168,9 +173,12 @@ func (h *history) finishWrite() {
 // writeLuckyWord writes a record that widens nothing, since the live summary
 // passes its one new word by chance. Another summary will not.
 func (h *history) writeLuckyWord() {
-	live := h.store.Records()
+	live, long := h.store.Records(), h.d.IntN(2) == 0
 	for try := 0; try < 3000 && len(live) > 0; try++ {
 		word := string(rune(0x4e00 + h.d.IntN(20000))) // too short to have a prefix key
+		if long {
+			word += "abcdef"
+		}
 		if h.JudgeSelf(manifest.NewProbe(wordQuery(word))).Verdict != query.Never {
 			r := *pick(h.d, live...)
 			r.Text = word

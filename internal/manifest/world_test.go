@@ -196,7 +196,7 @@ func (d dice) span() record.Span {
 	return record.Span{Start: min(a, b), End: max(a, b)}
 }
 
-func (d dice) tag() string { return fmt.Sprint(d.IntN(pick(d, 4, 4, 900))) }
+func (d dice) tag() string { return fmt.Sprint(d.IntN(pick(d, 4, 9000, 9000))) }
 
 func (d dice) record(id string, words int) *record.Record {
 	text := make([]string, words)
@@ -240,7 +240,10 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 			record.Span{Start: record.MinTime, End: r.Span.Start}, record.Span{Start: r.Span.End, End: r.Span.End})
 	}
 	if b := r.Shape.Bounds(); !b.Empty() && d.IntN(2) == 0 {
-		switch d.IntN(5) {
+		switch d.IntN(6) {
+		case 5: // one of many parts
+			parts := fmt.Sprintf("%s,[%v,%v]", strings.Repeat(d.position()+",", 10)+d.position(), b.West, b.North)
+			q.Intersects = must(geo.NewRegion(must(geo.ParseGeoJSON([]byte(`{"type":"MultiPoint","coordinates":[` + parts + `]}`)))))
 		case 0:
 			q.Within = box(b.West, b.South, b.East, b.North)
 		case 1:
@@ -248,7 +251,7 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 		case 2:
 			q.Intersects = box(b.West, max(b.South-0.01, -90), b.East, b.South)
 		case 3:
-			q.Intersects = box(b.East, b.South, -179.9, b.North)
+			q.Intersects = pick(d, box(b.East, b.South, -179.9, b.North), box(179.9, b.South, b.West, b.North))
 		case 4:
 			q.Intersects, q.Within = must(geo.NewRegion(r.Shape)), box(-180, -90, 180, 90)
 		}

@@ -80,12 +80,6 @@ func (c cell) span() record.Span {
 // extent returns the longer side, less one.
 func (c cell) extent() uint16 { return max(c.x1-c.x0, c.y1-c.y0) }
 
-func (c cell) touchesBox(o cell) bool {
-	return c.x0 <= o.x1 && o.x0 <= c.x1 && c.y0 <= o.y1 && o.y0 <= c.y1
-}
-
-func (c cell) touches(o cell) bool { return c.touchesBox(o) && c.t0 <= o.t1 && o.t0 <= c.t1 }
-
 func (c cell) contains(o cell) bool {
 	return c.x0 <= o.x0 && o.x1 <= c.x1 && c.y0 <= o.y0 && o.y1 <= c.y1 && c.t0 <= o.t0 && o.t1 <= c.t1
 }
@@ -111,4 +105,16 @@ func readCell(b []byte) cell {
 		x0: uint16(box), y0: uint16(box >> 16), x1: uint16(box >> 32), y1: uint16(box >> 48),
 		t0: int32(ticks), t1: int32(ticks >> 32),
 	}
+}
+
+// window is the box of a cell, in the form that is quickest to test many encoded cells against.
+type window struct{ x0, y0, x1, y1 int32 }
+
+func (c cell) window() window { return window{int32(c.x0), int32(c.y0), int32(c.x1), int32(c.y1)} }
+
+// touches has one branch for the four sides, since each alone would be mispredicted.
+func (w window) touches(encoded []byte) bool {
+	box := binary.LittleEndian.Uint64(encoded)
+	x0, y0, x1, y1 := int32(uint16(box)), int32(uint16(box>>16)), int32(uint16(box>>32)), int32(box>>48)
+	return (w.x1-x0)|(w.y1-y0)|(x1-w.x0)|(y1-w.y0) >= 0
 }

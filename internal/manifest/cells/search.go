@@ -1,7 +1,6 @@
 package cells
 
 import (
-	"math"
 	"math/bits"
 
 	"tidewater/internal/geo"
@@ -14,7 +13,7 @@ const maxWindows = 8
 // Search asks whether a record may touch a region during a span. It is immutable.
 type Search struct {
 	region     *geo.Region // nil: anywhere, or nowhere at all
-	windows    []cell
+	windows    []window
 	tiles      tiles
 	spots      spots
 	words      uint64 // which words of spots are not zero
@@ -28,17 +27,16 @@ func NewSearch(region *geo.Region, span record.Span) Search {
 	s := Search{region: region, t0: everywhere.t0, t1: everywhere.t1}
 	if region == nil {
 		everywhere.y1 = nowhere
-		s.windows = []cell{everywhere}
+		s.windows = []window{everywhere.window()}
 		return s
 	}
 	for _, b := range region.Boxes() {
 		c := newCell(b, span)
 		mark(&s.tiles, &s.spots, c)
-		if len(s.windows) < maxWindows {
-			s.windows = append(s.windows, c)
-		} else {
-			s.windows[0] = s.windows[0].union(c)
-		}
+		s.windows = append(s.windows, c.window())
+	}
+	if len(s.windows) > maxWindows {
+		s.windows = []window{newCell(region.Bounds(), span).window()}
 	}
 	for i, word := range s.spots {
 		if word != 0 {
@@ -76,9 +74,8 @@ func (s *Search) Finds(t *Table) (there, then bool) {
 	if s.region != nil && s.missesSpots(t) {
 		return false, false
 	}
-	for _, window := range s.windows {
-		window.t0, window.t1 = math.MinInt32, math.MaxInt32
-		then = t.find(window, func(c cell) bool {
+	for _, w := range s.windows {
+		then = t.find(w, func(c cell) bool {
 			during := c.t0 <= s.t1 && s.t0 <= c.t1
 			if there && !during || s.region != nil && s.region.Relate(c.box()) == geo.Outside {
 				return false

@@ -65,30 +65,29 @@ func (t *Table) Base() []byte { return t.levels[0] }
 // Log returns the encoded cells added since.
 func (t *Table) Log() []byte { return t.log }
 
-// find reports whether accept holds for some cell that touches window.
-func (t *Table) find(window cell, accept func(cell) bool) bool {
+// find reports whether accept holds for some cell whose box touches w.
+func (t *Table) find(w window, accept func(cell) bool) bool {
 	top := len(t.levels) - 1
 	for top > 0 && t.levels[top] == nil {
 		top--
 	}
-	return t.findIn(t.levels[top], top, 0, window, accept) || t.findIn(t.log, 0, 0, window, accept)
+	return t.findIn(t.levels[top], top, 0, w, accept) || t.findIn(t.log, 0, 0, w, accept)
 }
 
 // findIn searches a group that starts at the given byte of the given level.
-func (t *Table) findIn(group []byte, level, start int, window cell, accept func(cell) bool) bool {
+func (t *Table) findIn(group []byte, level, start int, w window, accept func(cell) bool) bool {
 	for at := 0; at+Size <= len(group); at += Size {
-		c := readCell(group[at : at+Size])
-		if !c.touches(window) {
+		if !w.touches(group[at : at+Size]) {
 			continue
 		}
 		if level == 0 {
-			if accept(c) {
+			if accept(readCell(group[at:])) {
 				return true
 			}
 			continue
 		}
 		below, from := t.levels[level-1], (start+at)/Size*groupSize
-		if t.findIn(below[from:min(from+groupSize, len(below))], level-1, from, window, accept) {
+		if t.findIn(below[from:min(from+groupSize, len(below))], level-1, from, w, accept) {
 			return true
 		}
 	}
@@ -98,7 +97,7 @@ func (t *Table) findIn(group []byte, level, start int, window cell, accept func(
 // Widen makes the table cover a record, and reports whether that changed it.
 func (t *Table) Widen(shape geo.Shape, span record.Span) (changed bool) {
 	eachCell(shape, span, func(c cell) {
-		if !t.find(c, func(have cell) bool { return have.contains(c) }) {
+		if !t.find(c.window(), func(have cell) bool { return have.contains(c) }) {
 			t.widenTo(c)
 			changed = true
 		}
@@ -119,9 +118,7 @@ func (t *Table) widenTo(c cell) {
 	}
 	// Taking in a small neighbour lets one cell serve the next writes nearby,
 	// whatever their dates.
-	window := c
-	window.t0, window.t1 = math.MinInt32, math.MaxInt32
-	t.find(window, func(near cell) bool {
+	t.find(c.window(), func(near cell) bool {
 		if both := c.union(near); both.extent() <= 2<<leafBits {
 			c = both
 		}
