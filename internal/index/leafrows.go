@@ -32,6 +32,20 @@ func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
 	return (*[entryBytes + 4]byte)(l.entries[doc%leafDocs*entryBytes:])
 }
 
+func (l *leafRows) warmEntries(w *warmer, mask uint64) {
+	if bits.OnesCount64(mask) > len(l.entries)/cacheLine/2 {
+		for at := 0; at < len(l.entries); at += cacheLine {
+			w.add(&l.entries[at])
+		}
+		return
+	}
+	for ; mask != 0; mask &= mask - 1 {
+		e := l.entry(firstDoc(0, mask))
+		w.add(&e[0])
+		w.add(&e[entryBytes-1])
+	}
+}
+
 func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
 func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] &^ exactBit }
 func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }

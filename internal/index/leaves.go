@@ -10,7 +10,9 @@ import (
 
 const (
 	// batchDocs is how many candidates wait before they are looked at.
-	batchDocs = 24
+	batchDocs = 64
+	// batchLeaves is the most leaves that they may be in.
+	batchLeaves = 24
 	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
 	lensDocs = 4
 )
@@ -19,13 +21,14 @@ const (
 // tests in stages, so that each stage's memory can be fetched for all at once.
 type batch struct {
 	n, docs int
-	leaves  [batchDocs]pendingLeaf
+	leaves  [batchLeaves]pendingLeaf
 }
 
 type pendingLeaf struct {
 	leafMask
 	doubts doubts
 	unsure uint64 // the docs of mask whose footprints must be read
+	sum    summary
 	rows   leafRows
 }
 
@@ -34,7 +37,7 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
 	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
 	// A phrase must be checked before its cursors leave the leaf.
-	if b.docs >= batchDocs || s.plan.root.hasPhrase {
+	if b.docs >= batchDocs || b.n == batchLeaves || s.plan.root.hasPhrase {
 		s.flush()
 	}
 }
@@ -42,21 +45,21 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 func (s *searcher) flush() {
 	pending, seg := s.batch.leaves[:s.batch.n], s.segment
 	s.batch.n, s.batch.docs = 0, 0
-	if len(pending) > 1 {
-		for i := range pending {
-			p := &pending[i]
-			s.warmer.add(&seg.pages.body[seg.summaryAt(0, p.leaf)])
-			_, entries := seg.entryAt(p.leaf << leafBits)
-			for m := p.mask; m != 0 && bits.OnesCount64(p.mask) < batchDocs; m &= m - 1 {
-				entry := seg.pages.body[entries+uint64(firstDoc(0, m))*entryBytes:]
-				s.warmer.add(&entry[0])
-				s.warmer.add(&entry[entryBytes-1])
-			}
-		}
-		s.warmer.run()
+	for i := range pending {
+		s.warmer.add(&seg.pages.body[seg.summaryAt(0, pending[i].leaf)])
 	}
+	s.warmer.run()
+	for i := range pending {
+		if p := &pending[i]; s.screenLeaf(p) {
+			p.rows.warmEntries(&s.warmer, p.mask)
+		}
+	}
+	s.warmer.run()
 	for i := range pending {
 		p := &pending[i]
+		if p.mask == 0 {
+			continue
+		}
 		s.narrow(p)
 		for m := p.mask & p.unsure; m != 0; m &= m - 1 {
 			s.warmer.add(&seg.pages.body[p.rows.extent(firstDoc(p.leaf, m)).At])
@@ -68,26 +71,41 @@ func (s *searcher) flush() {
 	}
 }
 
+// screenLeaf goes by a leaf's summary, and reports whether its entries are needed.
+// If they are not, it has counted any matches and emptied the mask.
+func (s *searcher) screenLeaf(p *pendingLeaf) (ok bool) {
+	s.segment.summary(0, p.leaf, &p.sum)
+	p.doubts, ok = s.screen(&p.sum, p.doubts)
+	if ok && bits.OnesCount64(p.mask) >= lensDocs {
+		p.doubts, ok = s.relate(&p.sum, p.doubts)
+	}
+	if ok && p.doubts == 0 && !s.plan.root.hasPhrase {
+		s.countLive(p.leaf, p.mask)
+		ok = false
+	}
+	if p.unsure = 0; ok {
+		p.rows = s.segment.rowsOf(p.leaf)
+	} else {
+		p.mask = 0
+	}
+	return ok
+}
+
+func (s *searcher) countLive(leaf uint32, mask uint64) {
+	s.count += int64(bits.OnesCount64(mask &^ s.deleted.mask(leaf)))
+}
+
 // narrow applies every test that seldom reads a row.
 func (s *searcher) narrow(p *pendingLeaf) {
-	var sum summary
-	var ok bool
-	p.unsure = 0
-	s.segment.summary(0, p.leaf, &sum)
-	if p.doubts, ok = s.screen(&sum, p.doubts); !ok {
-		p.mask = 0
-		return
-	}
-	p.rows = s.segment.rowsOf(p.leaf)
 	if !s.counting && s.order != query.Relevance {
 		p.mask = p.rows.sortedIn(p.mask, s.wantedSorts())
 	}
 	if p.doubts&doubtTime != 0 {
 		var sure uint64
-		if sum.traits&hasStray == 0 {
+		if p.sum.traits&hasStray == 0 {
 			sure = p.rows.sortedIn(p.mask, s.query.Span)
 		}
-		if sum.traits&hasSpan != 0 {
+		if p.sum.traits&hasSpan != 0 {
 			sure |= keep(p.leaf, p.mask&^sure, func(doc uint32) bool { return p.rows.overlaps(doc, s.query.Span) })
 		}
 		p.mask = sure
@@ -99,28 +117,21 @@ func (s *searcher) narrow(p *pendingLeaf) {
 		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
 	}
 	if p.doubts&doubtIntersects != 0 {
-		s.narrowByArea(p, &sum, s.query.Intersects)
+		s.narrowByArea(p, s.query.Intersects)
 	}
 	if p.doubts&doubtWithin != 0 {
-		s.narrowByArea(p, &sum, s.query.Within)
+		s.narrowByArea(p, s.query.Within)
 	}
 }
 
 // narrowByArea goes by the docs' locators, and notes those that settle nothing.
-func (s *searcher) narrowByArea(p *pendingLeaf, sum *summary, region *geo.Region) {
+func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
 	var area interface {
 		HasPoint(lon, lat float64) bool
 		Relate(geo.Box) geo.Relation
 	} = region
 	if bits.OnesCount64(p.mask) >= lensDocs {
-		switch relation := region.Relate(sum.box); {
-		case relation == geo.Outside:
-			p.mask = 0
-			return
-		case relation == geo.Inside && sum.traits&hasNull == 0:
-			return
-		}
-		s.lens.Focus(region, sum.box)
+		s.lens.Focus(region, p.sum.box)
 		area = &s.lens
 	}
 	p.mask = keep(p.leaf, p.mask, func(doc uint32) bool {

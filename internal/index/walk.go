@@ -2,7 +2,6 @@ package index
 
 import (
 	"bytes"
-	"math/bits"
 	"slices"
 
 	"tidewater/internal/query"
@@ -65,7 +64,7 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		switch mask := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil); {
 		case mask == 0:
 		case d == 0 && !root.hasPhrase:
-			s.count += int64(bits.OnesCount64(mask &^ s.deleted.mask(leaf)))
+			s.countLive(leaf, mask)
 		default:
 			s.enqueue(leaf, mask, d)
 		}
