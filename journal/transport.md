@@ -33,8 +33,8 @@ go build -o /tmp/links ./experiments/links && taskset -c 0-3 /tmp/links -for 6s 
 ```
 
 That is 200 processes on 4 cores and 20,000 asks a second, which is the prototype's rate for each core and for each
-process. One run each, on a virtual AMD EPYC that was shared and busy (load average 70 to 90 on 32 cores). A repeat of the
-first row gave 97 µs. Differences of a few percent mean nothing here.
+process. One run each, on a virtual AMD EPYC that was shared and busy (load average 70 to 90 on 32 cores). Repeats of the
+first row gave 97 and 101 µs. Differences of a few percent mean nothing here.
 
 | | CPU for an ask | Context switches | Heap, stack for one end of a link¹ |
 | --- | --- | --- | --- |
@@ -54,7 +54,7 @@ states, the parsed certificate and the connection itself.
   hands crypto/tls exactly one record at a time, so its buffer settles at 2 KiB. Small frames are also what lets a beat
   pass a 64 MiB filter.
 - **Sparing the read that finds nothing was a wrong guess**: we expected it to show, and it is lost in the noise. It stays
-  since it removes one system call of three and is a few lines. Stopping at a short read is not enough. When the last data
+  since it removes a system call from each message and is a few lines. Stopping at a short read is not enough. When the last data
   and the end of the stream arrive in one wake-up, the poller does not fire again, and a dead peer would stay up.
   `TCP_INQ` has the kernel say with the data whether anything follows.
 - **Lending links a shared stack saves memory, not time**: 2 KB a link with an empty handler, and more with a real one,
@@ -62,7 +62,7 @@ states, the parsed certificate and the connection itself.
   The first pool had no upper bound, so a wave of 1,000 replies waiting for one lock could have made 1,000 readers of 66 KB.
 
 Not built: one epoll loop of our own in place of a goroutine a link, which saves 2 KB a link but adds a system call to each
-wake-up and needs a twin for macOS; and using TLS only for the handshake, which would halve the heap at the price of a
+wake-up and needs a twin for macOS; and using TLS only for the handshake, which would free most of that heap at the price of a
 home-made record layer.
 
 ## Paused and dead peers
@@ -85,7 +85,7 @@ a random number for the process and a counter, which tell a late loser from a pe
 
 `TestCrossedDialsLoseNothing` failed twice in 150 runs, and the cause that we found lay elsewhere. A warm-up dial was
 refused just before its peer began to listen, a message joined that dial, and was dropped with it. Such a message now gets
-a dial of its own.
+a dial of its own, and the next 244 runs passed.
 
 ## Warming the mesh
 
@@ -96,7 +96,8 @@ between dials by that.
 
 The first rule was congestion²/3 ms, up to 1.2 s. It was too polite. The 19,900 links of 200 processes on 4 cores took 11 to
 19 s at a load average near 80, and 80 s at one near 400, when the pause sat near its cap. A long ingest would have left the
-mesh cold for the first searches. The pause is now at most three times the congestion.
+mesh cold for the first searches. The pause is now at most three times the congestion, and one run took 12 s at a load
+average near 215. The other load was not the same in these runs, so they show a direction and no ratio.
 
 With whole nodes, 200 on 4 busy cores and the first rule, `cluster up` took 17 s, and two sampled nodes had all their links
 13 s later. A node killed and started again was ready in 0.4 s, and had its 199 links 3.9 s after the command.
