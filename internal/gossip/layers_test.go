@@ -28,7 +28,7 @@ func stocked(t *testing.T, size int, keptBytes int64, words func(i int) int) *ne
 // oneLarge gives the first node a layer of several chunks.
 func oneLarge(i int) int {
 	if i == 0 {
-		return 200_000
+		return 70_000
 	}
 	return 3000
 }

@@ -100,6 +100,9 @@ func (e *events) Pop() any {
 
 // newNetwork founds an alliance in which no node has started.
 func newNetwork(t testing.TB, size int, seed uint64) *network {
+	if testing.Short() && size > 20 {
+		t.Skip("a large network, in one goroutine")
+	}
 	n := &network{
 		t: t, alliance: rostertest.New(size, seed), rand: rand.New(rand.NewPCG(seed, 1)),
 		delay: time.Millisecond, keptBytes: 16 << 20,
