@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/planner"
 	"tidewater/internal/record"
 	"tidewater/internal/store"
+	"tidewater/internal/witness"
 )
 
 // Ack is the outcome of a write that reached the store.
@@ -43,6 +44,9 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	widened := m.Publisher.Widen(records)
 	seq, applied := m.Store.Apply(ops)
 	widened()
+	if (errors.Is(applied, store.ErrNotFound) || errors.Is(applied, store.ErrExists)) && !m.Witness.Status().Answers {
+		return Ack{}, witness.ErrRecovering // the disk may be old, so it proves nothing about an id
+	}
 	if errors.Is(applied, store.ErrNotFound) {
 		seq = m.Store.Seq()
 	} else if applied != nil {

@@ -24,14 +24,20 @@ type mark struct {
 	mu sync.Mutex // guards the values and orders the writes; never held over a sync
 	markValues
 
-	reserved markValues // incarnation and missing as last synced; only Tick uses it
+	reserved reservation // as last synced; only Tick uses it
 }
 
 type markValues struct {
+	reservation
+	generation uint64   // of the state file
+	written    position // the last write acknowledged
+}
+
+// reservation is the part of the mark that is synced before it is relied on.
+type reservation struct {
 	incarnation uint64
-	generation  uint64   // of the state file
-	written     position // the last write acknowledged
-	missing     position // a write that a witness showed the disk to lack
+	missing     position // a write that the disk was found to lack, at this start or an earlier one
+	unbound     uint64   // 1 if the setting was anything when the witnesses last answered
 }
 
 // openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.
@@ -51,11 +57,12 @@ func openMark(home vfs.FS) (*mark, error) {
 }
 
 // fields gives the layout of the mark's one slot, each a little-endian u64.
-func (v *markValues) fields() [8]*uint64 {
+func (v *markValues) fields() [9]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
 		&v.written.incarnation, &v.written.nonce, &v.written.seq,
 		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
+		&v.unbound,
 	}
 }
 
@@ -73,13 +80,11 @@ func (m *mark) update(change func(*markValues)) error {
 	return nil
 }
 
-// reserve durably records an incarnation as used, and a write as missing.
-func (m *mark) reserve(incarnation uint64, missing position) error {
-	want := markValues{incarnation: incarnation, missing: missing}
+func (m *mark) reserve(want reservation) error {
 	if m.reserved == want {
 		return nil
 	}
-	if err := m.update(func(v *markValues) { v.incarnation, v.missing = incarnation, missing }); err != nil {
+	if err := m.update(func(v *markValues) { v.reservation = want }); err != nil {
 		return err
 	}
 	if err := m.file.sync(); err != nil {

@@ -81,13 +81,13 @@ func (w *Witness) followRoster(now clock.Instant) {
 }
 
 // admitted reports whether no planner can still be sure of a roster from before the node's origin.
-func (w *Witness) admitted() bool {
-	return w.origin() == 1 || w.origin() > 1 && w.state.Settled >= w.origin()
-}
+func (w *Witness) admitted() bool { return w.settled(w.origin()) }
 
-func (w *Witness) settle() {
-	if !w.admitted() {
-		w.state.Settled, w.dirty = w.origin(), true
+func (w *Witness) settled(n uint64) bool { return n == 1 || n > 1 && w.state.Settled >= n }
+
+func (w *Witness) settle(n uint64) {
+	if !w.settled(n) {
+		w.state.Settled, w.dirty = n, true
 	}
 }
 
@@ -104,7 +104,7 @@ func (w *Witness) stored(n uint64) bool {
 			}
 			members++
 			e := entry(v, m.ID)
-			if m.ID == w.cfg.Self || e.RosterNumber >= n && (m.Admitted == 1 || e.Manifest.Standing.Own != nil) {
+			if m.ID == w.cfg.Self && w.settled(m.Admitted) || e.RosterNumber >= n && (m.Admitted == 1 || e.Manifest.Standing.Own != nil) {
 				have++
 			}
 		}

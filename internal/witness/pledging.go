@@ -52,11 +52,13 @@ func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.Truste
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
 	if w.phase <= checked && !w.admitted() && w.origin() > 0 {
-		if w.stored(w.origin()) {
-			w.settle()
-		} else {
-			w.dueBy(now.Mono + admissionPoll)
+		// The admission is settled apart from a reset, which may need newcomers that are waiting for this node.
+		for _, n := range []uint64{w.self().Admitted, w.origin()} {
+			if !w.settled(n) && w.stored(n) {
+				w.settle(n)
+			}
 		}
+		w.dueBy(now.Mono + admissionPoll)
 	}
 	if debt := w.gate.takeDebt(); debt > 0 {
 		debt += max(w.calmAt-now.Mono, 0)

@@ -35,15 +35,14 @@ const (
 
 // owner is the node's side as the subject of its witnesses.
 type owner struct {
-	phase       phase
-	incarnation uint64
-	missing     position // the write that made the phase lost, at this start or an earlier one
-	accepting   bool     // the operator has accepted a loss
-	gaps        bool     // of more than the latest writes
-	claim       stamp
-	header      stamp // of the newest pledge, once this process may tell it
-	newest      stamp // the highest header signed by any process, as far as is known
-	contacts    []*contact
+	phase phase
+	reservation
+	accepting bool // the operator has accepted a loss
+	gaps      bool // of more than the latest writes
+	claim     stamp
+	header    stamp // of the newest pledge, once this process may tell it
+	newest    stamp // the highest header signed by any process, as far as is known
+	contacts  []*contact
 
 	checkingSince time.Duration
 	stragglersBy  time.Duration // zero until a majority has answered
@@ -66,11 +65,11 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
 	w.claimIncarnation(now, max(used+1, uint64(byClock)))
-	w.missing = w.mark.missing
+	w.missing, w.unbound = w.mark.missing, w.mark.unbound
 	w.expect(w.mark.missing)
 	w.expect(w.mark.written)
 	w.openPledger(now)
-	return w.mark.reserve(w.incarnation, w.missing)
+	return w.mark.reserve(w.reservation)
 }
 
 // claimIncarnation starts the check afresh under a new incarnation.
@@ -153,7 +152,7 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	}
 	w.newest = h
 	if h.Major >= pledge.First(w.self().WitnessReset) {
-		w.settle() // no header is told before that
+		w.settle(w.origin()) // no header is told before that
 	}
 	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag == digest(s.Pending.p) {
 		return
@@ -178,6 +177,9 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 			w.askOthers(now)
 		case !w.awaitStragglers(now):
 			w.phase, w.nextWatch = checked, now.Mono
+			if w.unbound = 0; w.cfg.Setting == pledge.Anything {
+				w.unbound = 1
+			}
 		}
 	}
 	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
@@ -212,8 +214,9 @@ func (w *Witness) askOthers(now clock.Instant) {
 }
 
 // writesUnchecked reports whether the node may take writes although no majority has answered yet.
+// The setting alone is not enough: an empty disk does not know what was pledged under another.
 func (w *Witness) writesUnchecked() bool {
-	return w.phase == checking && w.cfg.Setting == pledge.Anything && !w.accepting && w.trusted()
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && w.trusted()
 }
 
 // begun reports whether the lineage has an era for this incarnation.

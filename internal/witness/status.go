@@ -74,7 +74,7 @@ func (w *Witness) showStanding() {
 		next.Held, w.keeper.change = w.held(), false
 	}
 	next.Own = nil
-	if admitted := w.self().Admitted; w.trusted() && (admitted == 1 || w.state.Settled >= admitted) {
+	if w.trusted() && w.settled(w.self().Admitted) {
 		next.Own = w.state.Own.p
 	}
 	if next.Own != w.shown.standing.Own || !slices.Equal(next.Held, w.shown.standing.Held) {

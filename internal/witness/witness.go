@@ -130,7 +130,7 @@ func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
 // save makes durable whatever the next outputs rest on.
 func (w *Witness) save() error {
-	if err := w.mark.reserve(w.incarnation, w.missing); err != nil {
+	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
 	if !w.dirty {
