@@ -74,6 +74,16 @@ func (c *clients) write(n *Node) *Write {
 	default:
 		ops = append(ops, c.put(n))
 	}
+	return c.send(n, ops...)
+}
+
+// leap writes a record that lies outside any pledged area.
+func (c *clients) leap(n *Node) *Write {
+	c.serial++
+	return c.send(n, Put(fmt.Sprint("r", c.serial), "survey leap", new(c.anywhere()), c.serial))
+}
+
+func (c *clients) send(n *Node, ops ...store.Op) *Write {
 	write := n.Write(ops...)
 	if write.began > 0 || !write.Done {
 		c.recent[n] = append(c.recent[n][max(len(c.recent[n])-3, 0):], write)

@@ -72,6 +72,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.Kill()
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.restored = d.data.Clone(), d.writes, true
+	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
 	if whole {
 		n.disk.home, n.disk.accepting, n.rolledBack = d.home.Clone(), d.accepting, true
 		for _, write := range n.writes {

@@ -11,8 +11,9 @@ import (
 // faults strikes at random. Each fault undoes itself after a while, unless calm comes first.
 type faults struct {
 	*World
-	kinds  []func(*Node)
-	copies map[*Node][]Disk
+	clients *clients
+	kinds   []func(*Node)
+	copies  map[*Node][]Disk
 	// current holds the disk that a rollback took away, and how many writes the node had then.
 	current map[*Node]takenDisk
 	// victim is the one node whose whole machine is rolled back. With two, one can
@@ -27,11 +28,12 @@ type takenDisk struct {
 }
 
 // newFaults draws a subset of the kinds of fault, so that each gets runs that it dominates.
-func newFaults(w *World) *faults {
-	f := &faults{World: w, copies: map[*Node][]Disk{}, current: map[*Node]takenDisk{}, victim: pick(w, w.Nodes)}
+func newFaults(w *World, c *clients) *faults {
+	f := &faults{World: w, clients: c, copies: map[*Node][]Disk{}, current: map[*Node]takenDisk{}, victim: pick(w, w.Nodes)}
 	all := []func(*Node){
 		f.kill, f.crash, f.crashMidway, f.restartAll, f.pause, f.isolate, f.partition, f.storm,
 		f.slowGossip, f.skew, f.failDisk, f.rollBack, f.rollBackMachine, f.join, f.leave, f.reset, f.reconfigure,
+		f.widenAndVanish, f.joinUnseen,
 	}
 	w.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	f.kinds = all[:2+w.rng.IntN(len(all)/2)]
@@ -43,6 +45,17 @@ func (f *faults) strike(n *Node) {
 		f.copies[other] = append(f.copies[other], other.Copy())
 	}
 	pick(f.World, f.kinds)(n)
+}
+
+// meddle writes or strikes in the middle of whatever n is doing.
+func (f *faults) meddle(n *Node) {
+	switch {
+	case f.calm:
+	case f.chance(0.8):
+		f.clients.leap(n)
+	default:
+		f.strike(n)
+	}
 }
 
 // later undoes a fault after a moment, within a lease, or after one.
@@ -82,8 +95,43 @@ func (f *faults) restartAll(*Node) {
 
 func (f *faults) isolate(n *Node) { f.split([]*Node{n}) }
 
-func (f *faults) partition(*Node) {
-	f.split(slices.DeleteFunc(slices.Clone(f.Nodes), func(*Node) bool { return f.chance(0.5) }))
+func (f *faults) partition(*Node) { f.split(f.some(0.5)) }
+
+func (f *faults) some(share float64) []*Node {
+	return slices.DeleteFunc(slices.Clone(f.Nodes), func(*Node) bool { return !f.chance(share) })
+}
+
+// widenAndVanish lets only some witnesses hear of a wider pledge, and nobody of the
+// manifest that has it. Then another node, which may be one of those, forgets.
+func (f *faults) widenAndVanish(n *Node) {
+	before := f.victim.Copy()
+	f.Cut([]*Node{n}, f.some(0.4))
+	f.clients.leap(n)
+	f.after(f.upTo(25*time.Millisecond), nil, func() {
+		if f.calm {
+			return
+		}
+		f.Cut([]*Node{n}, f.Nodes)
+		if f.chance(0.5) {
+			f.restore(f.victim, before, true)
+		}
+	})
+	f.after(30*time.Second+f.upTo(time.Minute), nil, f.Heal)
+}
+
+// joinUnseen admits a crowd on the far side of a partition.
+func (f *faults) joinUnseen(via *Node) {
+	side, known := append(f.some(0.2), via), len(f.Nodes)
+	for range min(1+f.rng.IntN(known+1), maxMembers+4-known) {
+		side = append(side, f.Admit(via))
+	}
+	rest := slices.DeleteFunc(slices.Clone(f.Nodes), func(n *Node) bool { return slices.Contains(side, n) })
+	f.Cut(side, rest)
+	f.Cut(rest, side)
+	for _, n := range f.Nodes[known:] {
+		n.Start()
+	}
+	f.after(30*time.Second+f.upTo(time.Minute), nil, f.Heal)
 }
 
 func (f *faults) split(side []*Node) {
@@ -113,15 +161,17 @@ func (f *faults) slowGossip(*Node) {
 	f.later(func() { f.Weather.GossipDelay = 0 })
 }
 
-func (f *faults) rollBack(n *Node)      { f.restore(n, false) }
-func (f *faults) rollBackMachine(*Node) { f.restore(f.victim, true) }
+func (f *faults) rollBack(n *Node)      { f.restore(n, f.anyCopy(n), false) }
+func (f *faults) rollBackMachine(*Node) { f.restore(f.victim, f.anyCopy(f.victim), true) }
 
-func (f *faults) restore(n *Node, whole bool) {
+func (f *faults) anyCopy(n *Node) Disk { return pick(f.World, append(f.copies[n], EmptyDisk())) }
+
+func (f *faults) restore(n *Node, d Disk, whole bool) {
 	n.Kill()
 	if _, taken := f.current[n]; !taken {
 		f.current[n] = takenDisk{n.Copy(), len(n.writes)}
 	}
-	n.Restore(pick(f.World, append(f.copies[n], EmptyDisk())), whole)
+	n.Restore(d, whole)
 	f.later(func() {
 		n.Start()
 		f.later(func() { f.attend(n) })

@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"tidewater/internal/planner"
+	"tidewater/internal/pledge"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/view"
+	"tidewater/internal/witness"
 )
 
 // The figures that the promises name.
@@ -70,7 +73,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	if _, known := s.roster.ByID(n.ID); missing || !known && (c.RosterInDoubt || s.planner.rolledBack) {
 		return
 	}
-	if len(q.Collections) > 0 && !slices.Contains(q.Collections, n.Archive) {
+	if n.unbound() && !answered || len(q.Collections) > 0 && !slices.Contains(q.Collections, n.Archive) {
 		return
 	}
 	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !n.amnesic() && !slices.Contains(n.disk.writes, s.after) {
@@ -87,6 +90,29 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 			fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
 		}
 	}
+}
+
+// auditPledges checks every pledge that the node could judge by, without waiting for its owner to fall silent.
+func (n *Node) auditPledges() {
+	if !n.Running() || n.removed {
+		return
+	}
+	w, now := n.world, n.process.clock()
+	n.process.View.Read(func(v *view.State) {
+		for _, owner := range w.members() {
+			p, asOf, ok := witness.Standing(v, owner.ID, now)
+			// A planner that has missed a reset relies on its doubt about the roster instead.
+			if !ok || p.Kind != pledge.Area || owner.unheard || owner.unbound() {
+				continue
+			}
+			for _, id := range owner.ids {
+				allowed := func(r *record.Record) bool { return r == nil || p.Allows(r.Shape) }
+				if !slices.ContainsFunc(owner.possible(id, w.now-now.Age(asOf), nil), allowed) {
+					w.violate("%s trusts pledge %d of %s, which does not cover %s", n.Archive, p.Number, owner.Archive, id)
+				}
+			}
+		}
+	})
 }
 
 // belongs reports whether a record should be on the page.

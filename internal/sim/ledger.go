@@ -20,6 +20,7 @@ type ledger struct {
 
 	restored       bool   // its data folder was replaced at some time
 	rolledBack     bool   // so was its whole machine
+	bound          bool   // it has run with a setting other than anything
 	unheard        bool   // its witnesses were reset
 	incarnation    uint64 // the last under which it answered
 	wroteUnchecked bool   // it took a write before its witnesses had answered
@@ -172,6 +173,10 @@ func (n *Node) rebase() {
 	}
 	n.add(write)
 }
+
+// unbound reports whether the node may have written outside a pledge that it had forgotten: its whole
+// machine went back to a time when its setting was anything, and it wrote before its witnesses had answered.
+func (n *Node) unbound() bool { return n.rolledBack && n.wroteUnchecked && n.bound }
 
 // amnesic reports whether the node may have used an incarnation twice. That takes a
 // whole machine rolled back, and either witnesses that cannot tell it so, or writing before they have.

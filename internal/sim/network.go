@@ -53,6 +53,9 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 		return false
 	}
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
+	if kind == wire.Witness && w.onWitness != nil {
+		w.onWitness(p.node)
+	}
 	if _, cut := w.cuts[[2]wire.NodeID{from, to}]; cut || w.chance(w.Weather.Loss) {
 		return true
 	}

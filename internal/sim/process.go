@@ -81,7 +81,7 @@ func (n *Node) Start() {
 		}
 		return
 	}
-	n.process = p
+	n.process, n.bound = p, n.bound || n.Setting != pledge.Anything
 	p.Gossip.SetVerify(w.verify)
 	n.auditSaved()
 	for task := range member.Tasks {

@@ -25,7 +25,8 @@ func Run(seed uint64, members int, log io.Writer) *World {
 	}
 	w := New(seed, members)
 	w.Log = log
-	c, f := newClients(w), newFaults(w)
+	c := newClients(w)
+	f := newFaults(w, c)
 	for _, n := range w.Nodes {
 		n.KeptBytes = pick(w, []int64{0, 1 << 20})
 		if w.chance(0.1) {
@@ -37,7 +38,9 @@ func Run(seed uint64, members int, log io.Writer) *World {
 		w.violate("a new alliance is not ready")
 	}
 	for _, n := range w.Nodes {
-		c.write(n)
+		if w.chance(0.8) {
+			c.write(n)
+		}
 	}
 	// Long enough for witnesses to sync what they have heard.
 	w.Advance(12 * time.Second)
@@ -50,6 +53,12 @@ func Run(seed uint64, members int, log io.Writer) *World {
 	// Faults and clients dwell on a few nodes, so that they meet.
 	focus := []*Node{f.victim, pick(w, w.Nodes)}
 	node := func() *Node { return pick(w, pick(w, [][]*Node{focus, w.Nodes})) }
+	// The windows of the pledge protocol last milliseconds, which chance alone would miss.
+	w.onWitness = func(n *Node) {
+		if w.chance(0.1 / float64(members)) {
+			w.after(w.upTo(5*time.Millisecond), nil, func() { f.meddle(n) })
+		}
+	}
 	for end := w.now + 40*time.Second + w.upTo(50*time.Second); w.now < end && w.violation == nil; {
 		switch n := node(); {
 		case w.chance(0.06):
@@ -62,10 +71,13 @@ func Run(seed uint64, members int, log io.Writer) *World {
 		case w.chance(0.2):
 			c.write(n)
 		default:
-			c.search(pick(w, w.Nodes), n)
+			planner := pick(w, w.Nodes)
+			c.search(planner, n)
+			planner.auditPledges()
 		}
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
+	w.onWitness = nil
 	f.end()
 	w.checkHealing(c, f)
 	return w
@@ -120,6 +132,7 @@ func (w *World) checkHealing(c *clients, f *faults) {
 			return reason
 		}
 		planner := pick(w, members)
+		planner.auditPledges()
 		if reason := w.unvouched(planner); reason != "" {
 			return reason
 		}
@@ -129,8 +142,7 @@ func (w *World) checkHealing(c *clients, f *faults) {
 		w.violate("the alliance has not healed: %s", reason)
 	}
 	if n := pick(w, members); n.Setting != pledge.Sealed {
-		at := c.anywhere()
-		write := n.Write(Put("last", "final", &at, 0))
+		write := c.leap(n)
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {
 			w.violate("%s takes no write after healing: %v", n.Archive, write.Err)
 		}

@@ -40,6 +40,7 @@ type World struct {
 	scheduled uint64
 	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
 	heads     map[string]*manifest.Head        // those verified, by key and bytes
+	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
 	trace     uint64
 	violation error
 }

@@ -69,9 +69,7 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	case errors.Is(err, store.ErrNotFound):
 		// To a client this says that the record is gone, as much as a delete's acknowledgement does.
 		write.began = w.now
-		if checked {
-			n.add(write)
-		}
+		n.add(write)
 		w.after(ack.Wait, p, func() { write.Done, write.durable, write.acked = true, true, w.now })
 		return
 	}
