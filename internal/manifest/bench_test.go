@@ -8,9 +8,9 @@ import (
 	"tidewater/internal/record"
 )
 
-// BenchmarkWiden adds the corpus's records to an archive that has 100,000 of them.
+// BenchmarkWiden adds the corpus's records, 20 at a time, to an archive that has 100,000 of them.
 func BenchmarkWiden(b *testing.B) {
-	const loaded, fresh = 100_000, 5000
+	const loaded, fresh = 100_000, 4000
 	c := must(corpus.New(corpus.Spec{Seed: 1, Archives: 1, Records: loaded + fresh}))
 	var records []*record.Record
 	var r corpus.Record
@@ -21,14 +21,15 @@ func BenchmarkWiden(b *testing.B) {
 	o := newOwner()
 	o.write(records[:loaded])
 	o.settle()
-	for i := 0; b.Loop(); i = (i + 1) % fresh {
+	for i := 0; b.Loop(); i = (i + 20) % fresh {
 		if i == 0 {
 			b.StopTimer()
 			o.open(1)
 			b.StartTimer()
 		}
-		o.Widen(records[loaded+i:][:1])()
+		o.Widen(records[loaded+i:][:20])()
 	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/20, "ns/record")
 }
 
 // BenchmarkApplyUpdate is what each version costs each member.

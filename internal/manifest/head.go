@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"math"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/wire"
 )
@@ -125,7 +127,8 @@ func Verify(signed []byte, key ed25519.PublicKey) (*Head, error) {
 	}
 	var buf [len(headDomain) + MaxHead]byte
 	message := append(append(buf[:0], headDomain...), signed[:len(signed)-len(signature)]...)
-	if !ed25519.Verify(key, message, signature) {
+	// Every member checks every version, and this takes half the standard library's time.
+	if !voi.Verify(voi.PublicKey(key), message, signature) {
 		return nil, fmt.Errorf("head of member %d: %w", owner, ErrForged)
 	}
 	h.signed = bytes.Clone(signed)

@@ -61,12 +61,13 @@ type vocabulary struct {
 	tags   filter.List
 	newest filter.List
 	layers stack
+
 	// covered has some of the words that are known to be covered with all their
 	// prefixes, which spares the commonest the look-ups.
-	covered *[coveredSize]filter.Key
+	covered [2048]filter.Key
+	// listed has a bit for the low 16 bits of each of newest, which spares a new key the scan.
+	listed [1 << 16 / 8]byte
 }
-
-const coveredSize = 2048
 
 // widen covers a record, and reports whether that changed anything.
 func (v *vocabulary) widen(r *record.Record) bool {
@@ -96,14 +97,12 @@ func (v *vocabulary) addWord(word string) {
 	if v.gaps&gapWords != 0 {
 		return
 	}
-	if v.covered == nil {
-		v.covered = new([coveredSize]filter.Key)
-	}
 	k := termKey(word)
-	if v.covered[k%coveredSize] == k {
+	slot := &v.covered[k%filter.Key(len(v.covered))]
+	if *slot == k {
 		return
 	}
-	v.covered[k%coveredSize] = k
+	*slot = k
 	v.addKey(k)
 	// Even if the layers pass the word: that may be by chance.
 	for size := minPrefix; size <= min(len(word), v.prefix); size++ {
@@ -144,11 +143,12 @@ func (v *vocabulary) addKey(k filter.Key) {
 }
 
 func (v *vocabulary) list(k filter.Key) {
-	switch {
-	case v.gaps&gapWords != 0 || v.newest.Has(k):
+	switch at, bit := uint16(k)/8, byte(1)<<(k%8); {
+	case v.gaps&gapWords != 0 || v.listed[at]&bit != 0 && v.newest.Has(k):
 	case v.newest.Len() >= maxNewest:
 		v.gaps, v.newest = v.gaps|gapWords, nil
 	default:
 		v.newest = v.newest.Append(k)
+		v.listed[at] |= bit
 	}
 }
