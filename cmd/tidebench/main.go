@@ -41,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	root.AddCommand(newRecordCommand(), newNemesisCommand(), newNoteCommand(), newJudgeCommand())
 	root.AddCommand(newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), &cobra.Command{
 		Use:   "places",
 		Short: "Print the corpus's named bays and seas as GeoJSON",

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/config"
+	"tidewater/internal/kit/history"
+	"tidewater/internal/kit/nemesis"
+)
+
+func newNemesisCommand() *cobra.Command {
+	var r recording
+	var faults nemesis.Config
+	var binary, keep string
+	spec := cluster.Spec{Adjust: func(node int, s *config.Settings) {
+		if nemesis.Roams(node) {
+			s.Pledge = "anything"
+		}
+	}}
+	cmd := &cobra.Command{
+		Use:   "nemesis --out HISTORY",
+		Short: "Record a temporary cluster while its nodes are killed, paused, cut off and rolled back",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if spec.Nodes < nemesis.MinNodes {
+				return fmt.Errorf("--nodes must be at least %d", nemesis.MinNodes)
+			}
+			if binary, err = exec.LookPath(binary); err != nil {
+				return err
+			}
+			c, err := cluster.NewTemporary(binary, spec)
+			if err != nil {
+				return err
+			}
+			defer func() {
+				if keep != "" {
+					_, stopping := c.Down(c.Processes())
+					err = errors.Join(err, stopping, os.CopyFS(keep, os.DirFS(c.Dir)))
+				}
+				err = errors.Join(err, c.Close())
+			}()
+			ctx := cmd.Context()
+			if err := c.Up(ctx, c.Launcher, c.Processes(), 90*time.Second); err != nil {
+				return err
+			}
+			faults.Seed = r.Seed
+			return r.record(ctx, c.Nodes, func(log *history.Log) error { return nemesis.Run(ctx, c, faults, log) })
+		},
+	}
+	r.register(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&binary, "tidewater", filepath.Join(filepath.Dir(os.Args[0]), "tidewater"), "the program to test")
+	flags.IntVar(&spec.Nodes, "nodes", 20, "the size of the cluster")
+	flags.BoolVar(&spec.Mirrors, "mirrors", false, "give each node a mirror")
+	flags.IntVar(&spec.BasePort, "base-port", 14000, "the preferred first port")
+	flags.IntVar(&faults.Rounds, "rounds", 6, "rounds of faults, of about 35 s on average")
+	flags.BoolVar(&faults.Partitions, "partitions", false, "also cut links; needs root, nft and a new network namespace")
+	flags.StringVar(&keep, "keep", "", "copy the nodes' folders, with their logs, into this new folder at the end")
+	return cmd
+}

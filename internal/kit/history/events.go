@@ -1,0 +1,125 @@
+package history
+
+// Run describes a recording. Other events name a node or an archive by its index in Archives.
+type Run struct {
+	Format   int
+	Seed     uint64
+	Archives []string
+	Mirrors  bool
+}
+
+// Failure says why a request got no reply.
+type Failure string
+
+// The failures.
+const (
+	Unsent  Failure = "unsent"  // no connection was made, so nothing happened
+	Broken  Failure = "broken"  // the node's end of the connection closed
+	Pending Failure = "pending" // the client gave up, and the node may still act at any time
+)
+
+// Call is one request and its fate.
+type Call struct {
+	Node       int
+	Sent, Done Time
+	Status     int     `json:",omitzero"`
+	Failure    Failure `json:",omitzero"`
+	Problem    string  `json:",omitzero"` // the start of a reply that is an error or cannot be read
+	Date       Time    `json:",omitzero"` // the reply's Date header: the node's own clock, in whole seconds
+	Final      bool    `json:",omitzero"` // part of the audit after the load
+}
+
+// OK reports a 2xx reply.
+func (c *Call) OK() bool { return c.Status/100 == 2 }
+
+// The kinds of Write.
+const (
+	Bulk    = "bulk"
+	Insert  = "insert"
+	Replace = "replace"
+	Delete  = "delete"
+)
+
+// Write is a change to its node's archive. A delete has one record, of which only the id counts.
+type Write struct {
+	Call
+	Kind    string
+	Records []Record
+	Token   string `json:",omitzero"`
+}
+
+// Item is a returned record. Archive is -1 if the reply named no member.
+type Item struct {
+	Archive int
+	ID      string
+	Digest  uint64
+}
+
+// Get is a read by id.
+type Get struct {
+	Call
+	Archive int
+	ID      string
+	Item    *Item `json:",omitzero"`
+}
+
+// The orders of a search, as values of sortby.
+const (
+	Newest    = "-datetime"
+	Oldest    = "+datetime"
+	Relevance = "-relevance"
+)
+
+// Options are the parameters of a search that are not conditions, under the API's names.
+type Options struct {
+	Limit       int      `json:"limit"`
+	Order       string   `json:"sortby"`
+	Count       bool     `json:"count,omitzero"`
+	DeadlineMS  int      `json:"deadline_ms"`
+	MaxFanout   int      `json:"max_fanout,omitzero"`
+	MinCoverage float64  `json:"min_coverage"`
+	After       []string `json:"after,omitzero"`
+	Explain     bool     `json:"explain,omitzero"`
+}
+
+// Search is one page of a search.
+type Search struct {
+	Call
+	Query    Query
+	Options  Options
+	Previous *Item `json:",omitzero"` // the last record of the page before
+	// Stalled is how much of the call the client, the network or the node's whole process stood still.
+	Stalled  Time      `json:",omitzero"`
+	Items    []Item    `json:",omitzero"`
+	Matched  *int      `json:",omitzero"`
+	Next     bool      `json:",omitzero"`
+	Coverage *Coverage `json:",omitzero"`
+}
+
+// Poll is a reading of /readyz or, with Network, of /network.
+type Poll struct {
+	Call
+	Network bool `json:",omitzero"`
+	// Connection numbers a node's connections. Polls that share one were answered by the same process.
+	Connection int
+	Versions   []int64 `json:",omitzero"` // by archive; -1 for one that is not listed
+	Current    int     `json:",omitzero"` // members that are fresh and synced
+}
+
+// The kinds of Fault that bear on a verdict. Any other kind is only a note for the reader.
+const (
+	Down       = "down"        // the nodes are dead or frozen by now
+	Up         = "up"          // they are about to run again
+	OldDisk    = "old-disk"    // the stopped nodes now have the disk of Copied, or an empty one if that is zero
+	Restore    = "restore"     // the stopped nodes have their current disk again
+	AcceptLoss = "accept-loss" // the stopped nodes will go on from their old disk
+)
+
+// Fault is something done to the cluster from outside.
+type Fault struct {
+	At       Time
+	Kind     string
+	Archives []string `json:",omitzero"`
+	Copied   Time     `json:",omitzero"`
+	Detail   string   `json:",omitzero"`
+}

@@ -1,0 +1,71 @@
+package judge
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewater/internal/kit/history"
+)
+
+var reasons = []string{"budget", "timeout", "unreachable", "busy", "recovering", "error"}
+
+// part is what a reply reveals of one archive's part in a search.
+type part uint8
+
+const (
+	untold   part = iota // answered or ruled out
+	ruledOut             // known only with explain
+	answered
+	missing
+)
+
+// readCoverage checks that the coverage agrees with itself, the request and the page, and returns each archive's part.
+func readCoverage(s *history.Search, archives []string) ([]part, error) {
+	c, o := s.Coverage, s.Options
+	if c == nil {
+		return nil, fmt.Errorf("a reply has no coverage: %d %s", s.Status, s.Problem)
+	}
+	ratio := 1.0
+	if c.Eligible > 0 {
+		ratio = float64(c.Answered) / float64(c.Eligible)
+	}
+	switch {
+	case s.Status != map[string]int{"complete": 200, "partial": 200, "refused": 503}[c.Status]:
+		return nil, fmt.Errorf("the status is %q in a %d", c.Status, s.Status)
+	case c.Members != len(archives) || !slices.IsSorted([]int{0, c.Answered, c.Asked, c.Eligible, c.Members}),
+		len(c.Missing) != c.Eligible-c.Answered, math.Abs(c.Ratio-ratio) > 0.005,
+		o.Explain && len(c.EligibleArchives) != c.Eligible:
+		return nil, fmt.Errorf("the figures disagree: %+v", *c)
+	case o.MaxFanout > 0 && c.Asked > o.MaxFanout:
+		return nil, fmt.Errorf("%d were asked, with max_fanout %d", c.Asked, o.MaxFanout)
+	case c.Status == "complete" && c.Answered < c.Eligible, c.Status == "partial" && (ratio < o.MinCoverage || o.MinCoverage == 1):
+		return nil, fmt.Errorf("%s with %d of %d, and min_coverage %g", c.Status, c.Answered, c.Eligible, o.MinCoverage)
+	case c.Status == "refused" && (s.Items != nil || s.Next):
+		return nil, errors.New("a refusal has records")
+	}
+
+	parts := make([]part, len(archives))
+	if o.Explain {
+		for a, archive := range archives {
+			if parts[a] = ruledOut; slices.Contains(c.EligibleArchives, archive) {
+				parts[a] = answered
+			}
+		}
+	}
+	for _, m := range c.Missing {
+		a := slices.Index(archives, m.Archive)
+		if a < 0 || parts[a] == ruledOut || parts[a] == missing || !slices.Contains(reasons, m.Reason) {
+			return nil, fmt.Errorf("%v cannot be missing in %+v", m, *c)
+		}
+		parts[a] = missing
+	}
+	for _, item := range s.Items {
+		if a := item.Archive; a < 0 || a >= len(parts) || parts[a] == ruledOut || parts[a] == missing {
+			return nil, fmt.Errorf("%s is from an archive that did not answer", item.ID)
+		}
+		parts[item.Archive] = answered
+	}
+	return parts, nil
+}

@@ -1,0 +1,76 @@
+package judge
+
+import (
+	"slices"
+
+	"tidewater/internal/kit/history"
+)
+
+type span struct{ from, to history.Time }
+
+type spans []span
+
+// cover reports whether one span holds the whole call.
+func (s spans) cover(call *history.Call) bool {
+	return slices.ContainsFunc(s, func(s span) bool { return s.from <= call.Sent && call.Done <= s.to })
+}
+
+func (s spans) end(at history.Time) {
+	for i := range s {
+		s[i].to = min(s[i].to, at)
+	}
+}
+
+// loss is an archive's return to the disk that it had at copied.
+type loss struct {
+	archive                 int
+	copied, accepted, ready history.Time
+}
+
+// faults is what the notes in a history imply for each archive.
+type faults struct {
+	down   map[int]spans
+	old    map[int]spans // it has no mirror, and its disk lacks an acknowledged write
+	losses []loss
+}
+
+func readFaults(h *history.History) *faults {
+	f := &faults{down: map[int]spans{}, old: map[int]spans{}}
+	copied := map[int]history.Time{}
+	for _, note := range h.Faults {
+		for _, name := range note.Archives {
+			a := slices.Index(h.Archives, name)
+			switch note.Kind {
+			case history.Down:
+				f.down[a] = append(f.down[a], span{note.At, never})
+			case history.Up:
+				f.down[a].end(note.At)
+			case history.OldDisk:
+				copied[a] = note.Copied
+				lacked := func(w *history.Write) bool { return w.Node == a && w.OK() && w.Sent > note.Copied && w.Done < note.At }
+				if !h.Mirrors && slices.ContainsFunc(h.Writes, lacked) {
+					f.old[a] = append(f.old[a], span{note.At, never})
+				}
+			case history.Restore:
+				f.old[a].end(note.At)
+			case history.AcceptLoss:
+				f.old[a].end(note.At)
+				l := loss{a, copied[a], note.At, never}
+				for _, p := range h.Polls {
+					if p.Node == a && !p.Network && p.OK() && p.Sent > note.At {
+						l.ready = min(l.ready, p.Done)
+					}
+				}
+				f.losses = append(f.losses, l)
+			}
+		}
+	}
+	return f
+}
+
+// lost reports whether a write had certainly been given up by then.
+func (f *faults) lost(w *history.Write, by history.Time) bool {
+	return slices.ContainsFunc(f.losses, func(l loss) bool {
+		return l.archive == w.Node && l.copied < w.Sent && w.Done < l.accepted && l.accepted < by
+	})
+}

@@ -1,0 +1,173 @@
+// Package judge holds a history against each promise. It calls a reply wrong only if no order of the concurrent
+// and unacknowledged writes explains it.
+package judge
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/kit/history"
+)
+
+// The limits that are promised.
+const (
+	lease = 30 * history.Second
+	grace = 100 * history.Millisecond
+)
+
+const maxExamples = 5
+
+type judge struct {
+	*history.History
+	*model
+	faults *faults
+	clocks *clocks
+	report *Report
+}
+
+// Judge returns the verdict on a history. With ownClocks, each node's clock may be set to anything, and as_of is
+// judged to within a second. Otherwise all are taken to be the recorder's.
+func Judge(h *history.History, ownClocks bool) (*Report, error) {
+	j := &judge{History: h, report: &Report{Seed: h.Seed, Nodes: len(h.Archives), Tallies: map[Check]*Tally{}, Seen: map[string]int{}}}
+	for _, c := range Checks {
+		j.report.Tallies[c] = &Tally{}
+	}
+	for _, call := range calls(h) {
+		if call.Node < 0 || call.Node >= len(h.Archives) {
+			return nil, fmt.Errorf("the call sent at %d names node %d of %d", call.Sent, call.Node, len(h.Archives))
+		}
+	}
+	j.faults = readFaults(h)
+	j.model = newModel(h, j.faults.losses)
+	if ownClocks {
+		j.clocks = readClocks(h)
+	}
+	for _, f := range h.Faults {
+		j.report.Seen["faults: "+f.Kind] += len(f.Archives)
+	}
+	for _, w := range h.Writes {
+		j.write(w)
+	}
+	for _, g := range h.Gets {
+		j.get(g)
+	}
+	for _, s := range h.Searches {
+		j.search(s)
+	}
+	j.polls()
+	j.healing()
+	return j.report, nil
+}
+
+func calls(h *history.History) (all []*history.Call) {
+	for _, w := range h.Writes {
+		all = append(all, &w.Call)
+	}
+	for _, g := range h.Gets {
+		all = append(all, &g.Call)
+	}
+	for _, s := range h.Searches {
+		all = append(all, &s.Call)
+	}
+	for _, p := range h.Polls {
+		all = append(all, &p.Call)
+	}
+	return all
+}
+
+// expect judges one case. An example names its call by the time of sending, which finds it in the file.
+func (j *judge) expect(c Check, call *history.Call, holds bool, format string, args ...any) bool {
+	t := j.report.Tallies[c]
+	if t.Judged++; !holds {
+		if t.Violations++; len(t.Examples) < maxExamples {
+			t.Examples = append(t.Examples, fmt.Sprintf("sent %d to %s: ", call.Sent, j.Archives[call.Node])+fmt.Sprintf(format, args...))
+		}
+	}
+	return holds
+}
+
+// expectBy judges a reply that was due by some moment, unless a stall explains why it came later.
+func (j *judge) expectBy(c Check, s *history.Search, due history.Time, what string) {
+	if late := s.Done - due; late > 0 && late <= s.Stalled {
+		j.report.Tallies[c].Excused++
+	} else {
+		j.expect(c, &s.Call, late <= 0, "the reply came %d ms after %s, with %d ms of stalls",
+			(late+grace)/history.Millisecond, what, s.Stalled/history.Millisecond)
+	}
+}
+
+func (j *judge) count(what string, call *history.Call) {
+	if call.Failure != "" {
+		j.report.Seen[what+": no reply"]++
+	} else {
+		j.report.Seen[fmt.Sprint(what, ": ", call.Status)]++
+	}
+}
+
+// spoke judges whether an archive took part in a call, if a fault rules that out for the call's whole length.
+func (j *judge) spoke(call *history.Call, archive int, did bool, how string) {
+	if j.faults.old[archive].cover(call) {
+		j.expect(OldDisk, call, !did, "%s %s while its disk lacked acknowledged writes", j.Archives[archive], how)
+	}
+	if did && j.faults.down[archive].cover(call) {
+		j.expect(TrueCoverage, call, false, "%s %s while it was dead or frozen", j.Archives[archive], how)
+	}
+}
+
+// write judges what a write's reply says about the state before it.
+func (j *judge) write(w *history.Write) {
+	j.count("writes", &w.Call)
+	if w.Failure != "" {
+		return
+	}
+	j.spoke(&w.Call, w.Node, w.OK() || w.Status == 404 || w.Status == 409, "answered a write")
+	switch {
+	case w.OK():
+		j.expect(After, &w.Call, w.Token != "", "an acknowledgement has no token")
+	case w.Status == 404:
+		j.absent(&w.Call, j.key(w.Node, w.Records[0].ID))
+	case w.Status != 503 && w.Status != 403:
+		j.expect(Saved, &w.Call, false, "a valid write got %d %s", w.Status, w.Problem)
+	}
+}
+
+func (j *judge) get(g *history.Get) {
+	j.count("gets", &g.Call)
+	if g.Failure != "" {
+		return
+	}
+	j.spoke(&g.Call, g.Archive, g.Status != 503, "answered a get")
+	switch {
+	case g.Status == 404:
+		j.absent(&g.Call, j.key(g.Archive, g.ID))
+	case g.Item != nil && g.Item.Archive == g.Archive && g.Item.ID == g.ID:
+		j.returned(&g.Call, *g.Item)
+	case g.Status != 503:
+		j.expect(Saved, &g.Call, false, "a get of %s got %d %s", g.ID, g.Status, g.Problem)
+	}
+}
+
+// absent judges a 404.
+func (j *judge) absent(call *history.Call, k *key) {
+	check := Saved
+	if k.deleted(call.Sent) {
+		check = Deleted
+	}
+	j.expect(check, call, slices.Contains(k.possible(call.Sent, call.Done, nil), nil), "%s of %s is saved, but got a 404", k.id, j.Archives[k.archive])
+}
+
+// returned judges a record in a reply, and gives its version unless nobody wrote it.
+func (j *judge) returned(call *history.Call, item history.Item) *version {
+	v := j.versions[item]
+	if v == nil {
+		j.expect(ExactPage, call, false, "nobody wrote %+v", item)
+		return nil
+	}
+	check := Saved
+	if v.key.deleted(call.Sent) {
+		check = Deleted
+	}
+	j.expect(check, call, slices.Contains(v.key.possible(call.Sent, call.Done, nil), v),
+		"%s of %s, as sent at %d, was returned though it was deleted, replaced or never taken", v.ID, j.Archives[item.Archive], v.write.Sent)
+	return v
+}

@@ -1,0 +1,86 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Check names one thing that is judged.
+type Check string
+
+// The checks.
+const (
+	Saved           Check = "saved"
+	Deleted         Check = "deleted"
+	DeletedInFlight Check = "deleted in flight"
+	Lease           Check = "no false elimination, 30 s"
+	AsOf            Check = "no false elimination, as_of"
+	After           Check = "after"
+	TrueCoverage    Check = "true coverage"
+	ExactPage       Check = "exact page"
+	Paging          Check = "paging"
+	Count           Check = "count"
+	ForwardOnly     Check = "forward only"
+	OwnVersion      Check = "forward only, own"
+	OnTime          Check = "on time"
+	OldDisk         Check = "old disk"
+	Heals           Check = "heals"
+)
+
+// Checks lists them in the order of a report.
+var Checks = []Check{Saved, Deleted, DeletedInFlight, Lease, AsOf, After, TrueCoverage, ExactPage, Paging, Count,
+	ForwardOnly, OwnVersion, OnTime, OldDisk, Heals}
+
+// Tally is the outcome of one check.
+type Tally struct {
+	Judged, Violations int
+	Excused            int      // cases that looked wrong while the client or the node's process stood still
+	Examples           []string `json:",omitempty"` // the first few violations
+}
+
+// Report is the verdict on a history.
+type Report struct {
+	Seed    uint64
+	Nodes   int
+	Tallies map[Check]*Tally
+	Seen    map[string]int // what happened, to show how hard the run was
+}
+
+// Violated returns the checks that failed.
+func (r *Report) Violated() []Check { return r.where(func(t *Tally) bool { return t.Violations > 0 }) }
+
+// Unknown returns the checks that had nothing to judge.
+func (r *Report) Unknown() []Check { return r.where(func(t *Tally) bool { return t.Judged == 0 }) }
+
+func (r *Report) where(holds func(*Tally) bool) []Check {
+	return slices.DeleteFunc(slices.Clone(Checks), func(c Check) bool { return !holds(r.Tallies[c]) })
+}
+
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "seed %d, %d nodes\n", r.Seed, r.Nodes)
+	for _, what := range slices.Sorted(maps.Keys(r.Seen)) {
+		fmt.Fprintf(&b, "%9d %s\n", r.Seen[what], what)
+	}
+	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\ncheck\tjudged\texcused\tviolations\tverdict")
+	for _, c := range Checks {
+		t, verdict := r.Tallies[c], "held"
+		if t.Violations > 0 {
+			verdict = "VIOLATED"
+		} else if t.Judged == 0 {
+			verdict = "unknown"
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%s\n", c, t.Judged, t.Excused, t.Violations, verdict)
+	}
+	table.Flush()
+	for _, c := range Checks {
+		for _, example := range r.Tallies[c].Examples {
+			fmt.Fprintf(&b, "%s: %s\n", c, example)
+		}
+	}
+	return strings.TrimSuffix(b.String(), "\n")
+}

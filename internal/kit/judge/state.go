@@ -1,0 +1,60 @@
+package judge
+
+import (
+	"slices"
+
+	"tidewater/internal/kit/history"
+)
+
+// polls judges the readings of /readyz and /network. Those of one node never overlap.
+func (j *judge) polls() {
+	previous := map[int]*history.Poll{}
+	highest := map[int]int64{} // each node's own version
+	for _, p := range j.Polls {
+		if !p.Network && p.Failure == "" {
+			j.spoke(&p.Call, p.Node, p.OK(), "was ready")
+		}
+		if len(p.Versions) != len(j.Archives) {
+			continue
+		}
+		if before := previous[p.Node]; before != nil && before.Connection == p.Connection {
+			for a, version := range p.Versions {
+				j.expect(ForwardOnly, &p.Call, version >= before.Versions[a], "the version of %s fell from %d to %d", j.Archives[a], before.Versions[a], version)
+			}
+		}
+		own := p.Versions[p.Node]
+		j.expect(OwnVersion, &p.Call, own >= highest[p.Node], "its own version fell from %d to %d", highest[p.Node], own)
+		previous[p.Node], highest[p.Node] = p, max(own, highest[p.Node])
+	}
+}
+
+// healing judges the audit: every node must have passed each of its steps.
+func (j *judge) healing() {
+	steps := []string{"become ready", "take a write", "have its records listed", "see every member fresh and synced", "give a complete answer"}
+	passed := make([][5]bool, len(j.Archives))
+	var audit *history.Call
+	for _, p := range j.Polls {
+		if p.Final {
+			audit = &p.Call
+			passed[p.Node][0] = passed[p.Node][0] || !p.Network && p.OK()
+			passed[p.Node][3] = passed[p.Node][3] || p.Current == len(j.Archives)
+		}
+	}
+	if audit == nil {
+		return
+	}
+	for _, w := range j.Writes {
+		passed[w.Node][1] = passed[w.Node][1] || w.Final && w.OK()
+	}
+	for _, s := range j.Searches {
+		if s.Final && s.OK() && s.Query.Archives == nil {
+			passed[s.Node][4] = true
+		} else if s.Final && s.OK() && !s.Next {
+			passed[s.Query.Archives[0]][2] = true
+		}
+	}
+	for node := range passed {
+		failed := slices.Index(passed[node][:], false)
+		j.expect(Heals, &history.Call{Node: node, Sent: audit.Sent}, failed < 0, "after the faults it did not %s", steps[max(failed, 0)])
+	}
+}

@@ -1,0 +1,144 @@
+package nemesis
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tidewater/internal/cluster"
+	"tidewater/internal/kit/history"
+)
+
+// patience bounds the wait for a node to start, or to become ready once nothing hinders it.
+const patience = 90 * time.Second
+
+func (n *nemesis) pid(node cluster.Node) (int, error) {
+	pid, err := cluster.Running(n.NodeDir(node))
+	if err == nil && pid == 0 {
+		err = fmt.Errorf("%s has exited by itself", node.Dir)
+	}
+	return pid, err
+}
+
+// halt sends SIGKILL or SIGSTOP to all the nodes, and returns once it has taken effect.
+func (n *nemesis) halt(signal syscall.Signal, nodes ...cluster.Node) error {
+	var pids []int
+	for _, node := range nodes {
+		pid, err := n.pid(node)
+		if err != nil {
+			return err
+		}
+		if err := syscall.Kill(pid, signal); err != nil {
+			return err
+		}
+		pids = append(pids, pid)
+	}
+	for _, pid := range pids {
+		if _, err := syscall.Wait4(pid, nil, syscall.WUNTRACED, nil); err != nil {
+			return err
+		}
+	}
+	n.note(history.Fault{Kind: history.Down, Detail: signal.String()}, nodes...)
+	return nil
+}
+
+func (n *nemesis) resume(nodes ...cluster.Node) error {
+	n.note(history.Fault{Kind: history.Up}, nodes...)
+	for _, node := range nodes {
+		pid, err := n.pid(node)
+		if err != nil {
+			return err
+		}
+		if err := syscall.Kill(pid, syscall.SIGCONT); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// start returns once the nodes run, ready or not.
+func (n *nemesis) start(nodes ...cluster.Node) error {
+	n.note(history.Fault{Kind: history.Up}, nodes...)
+	for _, node := range nodes {
+		if _, err := n.Launcher.Start(n.NodeDir(node)); err != nil {
+			return err
+		}
+	}
+	deadline := time.Now().Add(patience)
+	for _, node := range nodes {
+		for _, err := n.pid(node); err != nil; _, err = n.pid(node) {
+			if time.Now().After(deadline) {
+				return err
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}
+	return nil
+}
+
+// whileDead kills the nodes, calls act, and starts them again.
+func (n *nemesis) whileDead(act func() error, nodes ...cluster.Node) error {
+	if err := n.halt(syscall.SIGKILL, nodes...); err != nil {
+		return err
+	}
+	if err := act(); err != nil {
+		return err
+	}
+	return n.start(nodes...)
+}
+
+func (n *nemesis) crash(nodes []cluster.Node) fault {
+	return func(hold func()) error {
+		return n.whileDead(func() error { hold(); return nil }, nodes...)
+	}
+}
+
+func (n *nemesis) pause(nodes []cluster.Node) fault {
+	return func(hold func()) error {
+		if err := n.halt(syscall.SIGSTOP, nodes...); err != nil {
+			return err
+		}
+		hold()
+		return n.resume(nodes...)
+	}
+}
+
+// flap kills and pauses the nodes briefly, over and over, which also catches them while they start.
+func (n *nemesis) flap(nodes []cluster.Node, seed uint64, length time.Duration) fault {
+	return func(func()) error {
+		dice := rand.New(rand.NewPCG(seed, 0))
+		moment := func() { time.Sleep(time.Duration(dice.IntN(1500)) * time.Millisecond) }
+		for end := time.Now().Add(length); time.Now().Before(end); moment() {
+			if err := []fault{n.crash(nodes), n.pause(nodes)}[dice.IntN(2)](moment); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// seal closes an archive, lets that become known, and keeps its node dead. It comes back open.
+func (n *nemesis) seal(node cluster.Node, wait func(time.Duration)) fault {
+	return func(hold func()) error {
+		path := filepath.Join(n.NodeDir(node), "tidewater.toml")
+		open, err := os.ReadFile(path)
+		if err != nil {
+			return err
+		}
+		sealed := bytes.Replace(open, []byte(`pledge = "area"`), []byte(`pledge = "sealed"`), 1)
+		if bytes.Equal(open, sealed) {
+			return errors.New(path + " does not pledge an area")
+		}
+		n.note(history.Fault{Kind: "seal"}, node)
+		if err := n.whileDead(func() error { return os.WriteFile(path, sealed, 0o600) }, node); err != nil {
+			return err
+		}
+		wait(3 * time.Second)
+		return n.whileDead(func() error { hold(); return os.WriteFile(path, open, 0o600) }, node)
+	}
+}
