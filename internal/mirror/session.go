@@ -33,7 +33,7 @@ type Config struct {
 
 // NewDisk returns a disk that nothing may use until Current is closed.
 func NewDisk(cfg Config) *Disk {
-	d := &Disk{FS: cfg.Data, cfg: cfg, run: Run{ID: rand.Text()}, current: make(chan struct{})}
+	d := &Disk{FS: cfg.Data, cfg: cfg, current: make(chan struct{})}
 	d.setProblem(errors.New("connecting"))
 	return d
 }
@@ -55,7 +55,7 @@ func (d *Disk) setProblem(cause error) {
 func (d *Disk) Run(ctx context.Context) error {
 	logged := ""
 	for pause := minPause; ; pause = min(2*pause, maxPause) {
-		sessions := d.run.Sessions
+		last := d.link.Load()
 		err := d.session(ctx)
 		d.setProblem(err)
 		switch {
@@ -63,7 +63,7 @@ func (d *Disk) Run(ctx context.Context) error {
 			return nil
 		case errors.Is(err, ErrSuperseded):
 			return err
-		case d.run.Sessions > sessions:
+		case d.link.Load() != last:
 			pause, logged = minPause, ""
 		}
 		if err.Error() != logged {
@@ -104,6 +104,9 @@ func (d *Disk) begin(l *link) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
 	local, resuming := folder{d.cfg.Data}, d.link.Load() != nil
+	if !resuming { // an earlier attempt may have left its run in the mirror's history
+		d.run = Run{ID: rand.Text()}
+	}
 	var welcome Welcome
 	welcomed := l.start("Hello", Hello{d.run.ID, resuming}, &welcome)
 	ours, err := local.survey()
