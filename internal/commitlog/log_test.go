@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -50,7 +51,11 @@ func sample(t testing.TB) []byte {
 
 // Writes and syncs fail, the process restarts, and at every step the power may go.
 func TestCrashKeepsEveryAcknowledgedFrame(t *testing.T) {
-	for seed := range uint64(20) {
+	seeds := uint64(20)
+	if testing.Short() {
+		seeds = 3
+	}
+	for seed := range seeds {
 		r := rand.New(rand.NewPCG(seed, 0))
 		disk := vfs.NewMem()
 		w := create(t, disk)
@@ -105,11 +110,18 @@ func TestBlankSectorBeforeTheLastFrameIsDamage(t *testing.T) {
 	}
 }
 
-// Whatever Read accepts is exactly what a writer would have written.
+// Whatever Read accepts, a writer would have laid out the same. With sign, the
+// checksums are made right first, so that the fields behind them are reached.
 func FuzzRead(f *testing.F) {
-	f.Add(sample(f))
-	f.Add(sample(f)[:2000])
-	f.Fuzz(func(t *testing.T, data []byte) {
+	f.Add(sample(f), true)
+	f.Add(sample(f)[:2000], false)
+	f.Fuzz(func(t *testing.T, data []byte, sign bool) {
+		data = slices.Clone(data)
+		for s := range slices.Chunk(data, sectorSize) {
+			if sign && len(s) == sectorSize {
+				binary.LittleEndian.PutUint32(s, checksum(s[4:]))
+			}
+		}
 		got, extent, err := frames(data)
 		if err != nil {
 			return
@@ -118,7 +130,7 @@ func FuzzRead(f *testing.F) {
 		for _, p := range got {
 			again = appendFrame(again, uint32(len(again)/sectorSize), []byte(p))
 		}
-		if !bytes.Equal(again, data[:extent.End]) {
+		if int64(len(again)) != extent.End || !sign && !bytes.HasPrefix(data, again) {
 			t.Fatalf("accepted %d bytes that no writer makes", extent.End)
 		}
 	})

@@ -198,6 +198,9 @@ func (n *node) want(t *testing.T, want map[string]string) {
 func TestOneSoundDiskIsEnough(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if seed >= 2 && testing.Short() {
+				t.Skip("the first seeds are enough for the race detector")
+			}
 			t.Parallel()
 			withPair(t, func(t *testing.T, p *pair) { story(t, p, rand.New(rand.NewPCG(seed, 0))) })
 		})

@@ -17,6 +17,9 @@ import (
 func TestCrashAtEveryStep(t *testing.T) {
 	for seed := range uint64(*seeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			if seed >= 2 && testing.Short() {
+				t.Skip("the first seeds are enough for the race detector")
+			}
 			t.Parallel()
 			r, disk := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
 			allowed := []model{{}} // the acknowledged state, then any that a refused batch may yet bring
