@@ -53,13 +53,15 @@ during the copy would take the only whole copy with it.
 ## What the tests found
 
 The seeded test stops both disks at a random step, drops unsynced data, and then wipes one, rolls it back, flips a bit or
-removes a file, twelve times a seed. It found two faults in the design, and now passes 500 seeds.
+removes a file, twelve times a seed. It found three faults, and now passes 1,000 seeds.
 
 - **A lost history file looked like divergence** (4 of the first 30 seeds). We could not tell it from an archive that had
   never had a mirror. Now every node keeps a history, mirror or not, so records without one are damage, and are repaired.
   That costs each start one small save.
 - **A side that was one unacknowledged save ahead won, although its witness file had been removed** (2 of 300 seeds). We had
   used the number of state files only to break ties. Now the history names the files that must exist.
+- **The disk said that it was current a moment before it took changes**, so a start could be refused for nothing (2 of 500).
+  The seed fixes the faults but not the goroutines' order, and an earlier run of the same 500 had passed.
 
 Of four safeguards removed on purpose, two went unseen: the count of saves, and the atomic swap. Each has its own test now.
 

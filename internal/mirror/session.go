@@ -93,17 +93,23 @@ func (d *Disk) session(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.check(d.begin(l)) == nil {
+	resuming := d.link.Load() != nil
+	if l.check(d.begin(l, resuming)) == nil {
+		// Only now that begin has let go of the lock can a change succeed.
+		d.setProblem(nil)
+		if !resuming {
+			close(d.current)
+		}
 		<-l.ctx.Done()
 	}
 	return l.close()
 }
 
 // begin brings the side that is behind level with the other, and opens the disk to changes.
-func (d *Disk) begin(l *link) error {
+func (d *Disk) begin(l *link, resuming bool) error {
 	d.changing.Lock()
 	defer d.changing.Unlock()
-	local, resuming := folder{d.cfg.Data}, d.link.Load() != nil
+	local := folder{d.cfg.Data}
 	if !resuming { // an earlier attempt may have left its run in the mirror's history
 		d.run = Run{ID: rand.Text()}
 	}
@@ -149,10 +155,6 @@ func (d *Disk) begin(l *link) error {
 		return err
 	}
 	d.link.Store(l)
-	d.setProblem(nil)
-	if !resuming {
-		close(d.current)
-	}
 	return nil
 }
 
