@@ -33,7 +33,7 @@ func (s *Search) account() Result {
 		}
 		if t.answered {
 			c.Answered++
-			r.Count += t.count
+			r.Count += t.hits.Count
 			continue
 		}
 		if t.reason == "" {

@@ -166,7 +166,11 @@ func (o *owner) stats(q *query.Query) []byte {
 
 func (o *owner) search(q *query.Query, s ask.Search) []byte {
 	hits := scan(q, s.Page.After, o)
-	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, int64(len(scan(q, nil, o))))
+	var count int64
+	if s.Page.Count {
+		count = int64(len(scan(q, nil, o)))
+	}
+	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, count)
 	for i, h := range hits[:min(len(hits), s.Page.Limit)] {
 		if i >= s.Bodies {
 			h.Body = nil

@@ -42,7 +42,6 @@ type target struct {
 	rounds   int    // asks so far
 	bodies   int    // asked for in the last of them
 	hits     ask.Hits
-	count    int64
 }
 
 func (t *target) records() int64 {

@@ -19,8 +19,8 @@ const (
 //
 // With few survivors, every reply carries its records. With many, most replies
 // carry only sort keys, and the nodes with winners are asked again for as many
-// records as they won. The second reply replaces the first, so a winner that was
-// deleted or replaced meanwhile needs no special case: the page is merged anew.
+// records as they won. The second reply replaces the first, count and all, so a
+// record written or deleted meanwhile needs no special case: the page is merged anew.
 type wave struct {
 	pending int  // targets with an ask on its way
 	changed bool // replies have come or gone since the last merge
@@ -84,9 +84,6 @@ func (s *Search) onHits(t *target, reply *ask.Reply) error {
 	hits, err := ask.ParseHits(reply.Payload, t.archive, &s.req.Page)
 	if err != nil {
 		return err
-	}
-	if t.rounds == 1 {
-		t.count = hits.Count
 	}
 	if !t.confirms && reply.Roster <= s.roster.Number {
 		t.confirms = true
@@ -157,7 +154,6 @@ func (s *Search) fetch(now time.Duration, page page) {
 			if t.rounds > 1 {
 				search.Bodies = s.req.Page.Limit
 			}
-			search.Page.Count = false
 			s.askTarget(now, want.target, search.Bodies, ask.Request{Payload: search.Append(nil)})
 		}
 	}

@@ -63,6 +63,19 @@ func TestWinnersDeletedBetweenRoundsAreRefilled(t *testing.T) {
 	}
 }
 
+func TestCountIsOfTheSameMomentAsThePage(t *testing.T) {
+	w := crowd(t)
+	w.owners[7].before = func(round int) {
+		if round == 2 {
+			w.add(7, "late", 2000, "dune")
+		}
+	}
+	req := w.request("dune", 20)
+	if r, _ := w.search(req); r.Hits[0].ID != "late" || int(r.Count) != len(scan(req.Query, nil, w.owners...)) {
+		t.Errorf("the page starts with %s, and the count is %d", r.Hits[0].ID, r.Count)
+	}
+}
+
 func TestNodeThatStopsBetweenRoundsIsTheOnlyOneMissing(t *testing.T) {
 	w := crowd(t)
 	w.owners[7].before = func(round int) { w.owners[7].paused = round == 2 }
