@@ -6,13 +6,21 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/planner"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
 )
 
 // ServeRecovering stands in for a node that cannot open its disk yet. Until ctx ends
 // or retry is closed, every request gets a 503. Only /readyz says why.
 func ServeRecovering(ctx context.Context, cfg *config.Config, retry <-chan struct{}, why func() error, log *slog.Logger) error {
+	handler, err := recoveringHandler(cfg, why, log)
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
@@ -22,13 +30,52 @@ func ServeRecovering(ctx context.Context, cfg *config.Config, retry <-chan struc
 		case <-ctx.Done():
 		}
 	}()
-	s := &server{log: log}
-	return serve(ctx, cfg, log, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return serve(ctx, cfg, log, handler)
+}
+
+func recoveringHandler(cfg *config.Config, why func() error, log *slog.Logger) (http.Handler, error) {
+	chain, err := roster.OpenChain(vfs.NewMem(), cfg.Roster)
+	if err != nil {
+		return nil, err
+	}
+	s := &server{cfg: cfg, log: log}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		cause := errors.New("see /readyz")
 		if r.URL.Path == "/readyz" {
 			cause = cmp.Or(why(), errors.New("opening the disk"))
 		}
-		w.Header().Set("Connection", "close")
 		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cause))
-	}))
+	})
+	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
+		buffer := takeBuffer()
+		defer returnBuffer(buffer)
+		asked, err := parseSearch(w, r, buffer)
+		if err != nil {
+			return err
+		}
+		return asked.reply(w, nobodyAsked(chain.Current(), cfg.Archive, asked.Explain), buffer)
+	})
+	for _, pattern := range []string{"GET /search", "POST /search", "GET /collections/{archive}/items"} {
+		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close")
+		mux.ServeHTTP(w, r)
+	}), nil
+}
+
+// nobodyAsked is the refusal of a node that has no links, and knows only the roster that it was set up with.
+func nobodyAsked(known *roster.Roster, self string, explain bool) *planner.Result {
+	c := planner.Coverage{Status: planner.Refused, Members: len(known.Members), Eligible: len(known.Members), AsOf: time.Now().UTC(), RosterInDoubt: true}
+	for _, m := range known.Members {
+		missing := planner.Missing{Archive: m.Archive, Reason: planner.Unreachable}
+		if m.Archive == self {
+			missing.Reason = planner.Recovering
+		}
+		if c.Missing = append(c.Missing, missing); explain {
+			c.EligibleArchives = append(c.EligibleArchives, m.Archive)
+		}
+	}
+	return &planner.Result{Coverage: c, Refusal: "this node is recovering, and /readyz says why; ask another node"}
 }
