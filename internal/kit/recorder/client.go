@@ -23,20 +23,20 @@ func newClient() *http.Client {
 // send makes a request of call.Node and notes its fate in call. The header is nil if no whole reply came.
 func (r *recorder) send(ctx context.Context, client *http.Client, call *history.Call, method, path string, body []byte) (http.Header, []byte) {
 	call.Sent = r.log.Now()
-	resp, reply, err := r.roundTrip(ctx, client, call.Node, method, path, body)
+	status, header, reply, err := r.roundTrip(ctx, client, call.Node, method, path, body)
 	call.Done = r.log.Now()
 	var op *net.OpError
 	var network net.Error
 	switch {
 	case err == nil:
-		call.Status = resp.StatusCode
-		if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
+		call.Status = status
+		if date, err := http.ParseTime(header.Get("Date")); err == nil {
 			call.Date = history.Time(date.UnixMicro())
 		}
 		if !call.OK() {
 			call.Problem = excerpt(reply)
 		}
-		return resp.Header, reply
+		return header, reply
 	case errors.As(err, &op) && op.Op == "dial":
 		call.Failure = history.Unsent
 	case ctx.Err() != nil || errors.As(err, &network) && network.Timeout():
@@ -47,19 +47,19 @@ func (r *recorder) send(ctx context.Context, client *http.Client, call *history.
 	return nil, nil
 }
 
-func (r *recorder) roundTrip(ctx context.Context, client *http.Client, node int, method, path string, body []byte) (*http.Response, []byte, error) {
+func (r *recorder) roundTrip(ctx context.Context, client *http.Client, node int, method, path string, body []byte) (int, http.Header, []byte, error) {
 	req, err := http.NewRequestWithContext(ctx, method, r.nodes[node].URL+path, bytes.NewReader(body))
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, nil, err
 	}
 	req.Header.Set("Authorization", "Bearer "+r.nodes[node].Token)
 	resp, err := client.Do(req)
 	if err != nil {
-		return nil, nil, err
+		return 0, nil, nil, err
 	}
 	defer resp.Body.Close()
 	reply, err := io.ReadAll(resp.Body)
-	return resp, reply, err
+	return resp.StatusCode, resp.Header, reply, err
 }
 
 func excerpt(reply []byte) string { return string(reply[:min(len(reply), 200)]) }

@@ -1,0 +1,204 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/kit/history"
+)
+
+const ms = history.Millisecond
+
+func at(seconds float64) history.Time { return 1.8e15 + history.Time(seconds*1e6) }
+
+func call(node int, sent float64, status int) history.Call {
+	return history.Call{Node: node, Sent: at(sent), Done: at(sent) + 10*ms, Status: status, Date: at(float64(int(sent)))}
+}
+
+// story is an honest history of two archives, in which every check has something to judge.
+type story struct {
+	history.History
+	deletion                                        *history.Write
+	first, second, racing, later, watching, partial *history.Search
+}
+
+func (s *story) write(node int, sent float64, token string, ids ...string) *history.Write {
+	w := &history.Write{Call: call(node, sent, 200), Kind: history.Bulk, Token: token}
+	for _, id := range ids {
+		w.Records = append(w.Records, history.Record{ID: id, Start: int64(sent), End: int64(sent), Title: "dune " + id})
+	}
+	s.Writes = append(s.Writes, w)
+	return w
+}
+
+func (s *story) items(ids ...string) (items []history.Item) {
+	for _, id := range ids {
+		for _, w := range s.Writes {
+			if i := slices.IndexFunc(w.Records, func(r history.Record) bool { return r.ID == id }); i >= 0 {
+				items = append(items, history.Item{Archive: w.Node, ID: id, Digest: w.Records[i].Digest()})
+				break
+			}
+		}
+	}
+	return items
+}
+
+func (s *story) search(sent float64, ids ...string) *history.Search {
+	search := &history.Search{
+		Call: call(0, sent, 200), Query: history.Query{Phrases: []string{"dune"}}, Items: s.items(ids...),
+		Options:  history.Options{Limit: 10, Order: history.Newest, DeadlineMS: 750},
+		Coverage: &history.Coverage{Status: "complete", Ratio: 1, Members: 2, Eligible: 2, Asked: 2, Answered: 2, AsOf: time.UnixMicro(int64(at(sent - 5)))},
+	}
+	s.Searches = append(s.Searches, search)
+	return search
+}
+
+func (s *story) note(when float64, kind string) {
+	s.Faults = append(s.Faults, &history.Fault{At: at(when), Kind: kind, Archives: []string{"b"}, Copied: at(10)})
+}
+
+func newStory() *story {
+	s := &story{History: history.History{Run: history.Run{Archives: []string{"a", "b"}}}}
+	s.write(0, 1, "t1", "a1", "a2")
+	s.write(1, 2, "t2", "b1")
+	s.write(1, 40, "t3", "b2")
+	s.deletion = &history.Write{Call: call(0, 60.1, 204), Kind: history.Delete, Token: "t4", Records: []history.Record{{ID: "a2"}}}
+	s.deletion.Done = at(60.8)
+	s.Writes = append(s.Writes, s.deletion)
+	s.write(1, 80, "t5", "b3")
+
+	s.first, s.second = s.search(50, "b2", "b1"), s.search(51, "a1", "a2")
+	s.first.Options.Limit, s.first.Next, s.first.Options.Count, s.first.Matched = 2, true, true, new(4)
+	s.second.Options.Limit, s.second.Previous = 2, &s.items("b1")[0]
+	s.racing, s.later = s.search(60, "b2", "b1", "a1", "a2"), s.search(65, "b2", "b1", "a1")
+	s.racing.Done = at(60.7)
+	s.later.Options.Explain, s.later.Coverage.EligibleArchives = true, []string{"a", "b"}
+	s.watching = s.search(81, "b3")
+	s.watching.Query.IDs, s.watching.Options.After = []string{"b3"}, []string{"t5"}
+	s.Gets = []*history.Get{{Call: call(1, 70, 200), ID: "a1", Item: &s.items("a1")[0]}, {Call: call(1, 71, 404), ID: "a2"}}
+
+	s.note(90, history.OldDisk)
+	s.note(100, history.Restore)
+	s.partial = s.search(95, "a1")
+	c := s.partial.Coverage
+	c.Status, c.Ratio, c.Answered, c.Missing = "partial", 0.5, 1, []history.Missing{{Archive: "b", Reason: "recovering"}}
+	s.Polls = []*history.Poll{
+		{Call: call(0, 20, 200), Network: true, Versions: []int64{5, 5}},
+		{Call: call(0, 21, 200), Network: true, Versions: []int64{5, 6}},
+		{Call: call(1, 96, 503)},
+	}
+	for node := range 2 {
+		final := call(node, 110, 200)
+		final.Final = true
+		s.Polls = append(s.Polls, &history.Poll{Call: final}, &history.Poll{Call: final, Network: true, Connection: 1, Versions: []int64{7, 7}, Current: 2})
+		s.write(node, 110, "t6").Final = true
+		everything, own := s.search(110, "b3", "b2", "b1", "a1"), s.search(110)
+		everything.Call, own.Call, own.Query = final, final, history.Query{Archives: []int{node}, IDs: []string{"none"}}
+	}
+	return s
+}
+
+func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
+	caught := map[Check]bool{}
+	for name, c := range map[string]struct {
+		doctor func(*story)
+		want   []Check
+	}{
+		"honest":                    {func(*story) {}, nil},
+		"a saved record is not got": {func(s *story) { s.Gets[0].Status, s.Gets[0].Item = 404, nil }, []Check{Saved}},
+		"an asked node lacks one":   {func(s *story) { s.later.Items = s.items("b2", "a1") }, []Check{Saved}},
+		"a replaced version returns": {func(s *story) {
+			s.write(1, 80.5, "t7", "b3").Records[0].Title = "marsh"
+			s.Searches = s.Searches[:5]
+			s.Polls = s.Polls[:3]
+		}, []Check{Saved}},
+		"a deleted record returns":    {func(s *story) { s.later.Items = s.racing.Items }, []Check{Deleted}},
+		"a delete does not wait":      {func(s *story) { s.deletion.Done = at(60.2) }, []Check{DeletedInFlight}},
+		"an old write is hidden":      {func(s *story) { s.search(35, "a1", "a2") }, []Check{Lease}},
+		"a write before as_of is":     {func(s *story) { s.search(46).Query.IDs = []string{"b2"} }, []Check{AsOf}},
+		"a write after as_of may be":  {func(s *story) { s.search(44).Query.IDs = []string{"b2"} }, nil},
+		"as_of is too old":            {func(s *story) { s.later.Coverage.AsOf = time.UnixMicro(int64(at(34))) }, []Check{AsOf}},
+		"a token is ignored":          {func(s *story) { s.watching.Items = nil }, []Check{After}},
+		"partial is called complete":  {func(s *story) { s.partial.Coverage.Status = "complete" }, []Check{TrueCoverage}},
+		"min_coverage is not met":     {func(s *story) { s.partial.Options.MinCoverage = 0.7 }, []Check{TrueCoverage}},
+		"max_fanout is passed":        {func(s *story) { s.later.Options.MaxFanout = 1 }, []Check{TrueCoverage}},
+		"there is no coverage":        {func(s *story) { s.later.Coverage = nil }, []Check{TrueCoverage}},
+		"a dead node answers":         {func(s *story) { s.note(64, history.Down); s.note(66, history.Up) }, []Check{TrueCoverage}},
+		"the order is wrong":          {func(s *story) { slices.Reverse(s.later.Items) }, []Check{ExactPage}},
+		"a record is altered":         {func(s *story) { s.later.Items[0].Digest++ }, []Check{ExactPage}},
+		"a record is no match":        {func(s *story) { s.later.Query.Not = "b1" }, []Check{ExactPage}},
+		"a short page is not last":    {func(s *story) { s.later.Next = true }, []Check{ExactPage}},
+		"a page repeats a record":     {func(s *story) { s.second.Items, s.second.Next = s.items("b1", "a1"), true }, []Check{Paging}},
+		"a next link is lacking":      {func(s *story) { s.first.Next = false }, []Check{Lease}},
+		"the count is off":            {func(s *story) { *s.first.Matched++ }, []Check{Count}},
+		"a version falls":             {func(s *story) { s.Polls[1].Versions[1] = 4 }, []Check{ForwardOnly}},
+		"after a restart it may":      {func(s *story) { s.Polls[1].Versions[1], s.Polls[1].Connection = 4, 9 }, nil},
+		"but not the node's own":      {func(s *story) { s.Polls[1].Versions[0], s.Polls[1].Connection = 4, 9 }, []Check{OwnVersion}},
+		"a reply is late":             {func(s *story) { s.later.Done, s.later.Stalled = s.later.Sent+900*ms, 40*ms }, []Check{OnTime}},
+		"a stalled one may be":        {func(s *story) { s.later.Done, s.later.Stalled = s.later.Sent+900*ms, 60*ms }, nil},
+		"an old disk is ready":        {func(s *story) { s.Polls[2].Status = 200 }, []Check{OldDisk}},
+		"an old disk takes a write":   {func(s *story) { s.write(1, 97, "t7") }, []Check{OldDisk}},
+		"a member stays stale":        {func(s *story) { s.Polls[4].Current = 1 }, []Check{Heals}},
+		"a 503 may not have happened": {func(s *story) { s.write(0, 3, "", "a3").Status = 503 }, nil},
+		"or it may":                   {func(s *story) { s.write(0, 3, "", "a3").Status = 503; s.later.Items = s.items("b2", "a3", "b1", "a1") }, nil},
+		"but not in part": {func(s *story) {
+			s.write(0, 3, "", "a3", "a4").Status = 503
+			s.later.Items = s.items("b2", "a3", "b1", "a1")
+		}, []Check{Saved}},
+		"a lost write is not missed": {func(s *story) {
+			s.Faults[1].Kind, s.Searches = history.AcceptLoss, s.Searches[:7]
+			s.Polls, s.Searches[6].Items = s.Polls[:3], s.items("b1", "a1")
+			s.Polls = append(s.Polls, &history.Poll{Call: call(1, 101, 200)})
+			s.Searches[6].Options.After = []string{"t3"}
+		}, []Check{After}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			c.doctor(s)
+			slices.SortStableFunc(s.Writes, func(a, b *history.Write) int { return int(a.Sent - b.Sent) })
+			report, err := Judge(&s.History, false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Equal(report.Violated(), c.want) || name == "honest" && len(report.Unknown()) > 0 {
+				t.Errorf("want %q violated:\n%v", c.want, report)
+			}
+			for _, check := range c.want {
+				caught[check] = true
+			}
+		})
+	}
+	if len(caught) != len(Checks) {
+		t.Errorf("faults are planted only for %v", caught)
+	}
+}
+
+func TestNothingJudgedIsUnknown(t *testing.T) {
+	report, err := Judge(&history.History{Run: history.Run{Archives: []string{"a"}}}, false)
+	if err != nil || !slices.Equal(report.Unknown(), Checks) {
+		t.Errorf("%v\n%v", err, report)
+	}
+}
+
+func TestAsOfIsReadOnThePlannersOwnClock(t *testing.T) {
+	for _, skew := range []time.Duration{-7 * time.Minute, 7 * time.Minute} {
+		for _, c := range []struct {
+			sent float64
+			want []Check
+		}{{44, nil}, {47, []Check{AsOf}}} {
+			s := newStory()
+			s.search(c.sent).Query.IDs = []string{"b2"}
+			for _, search := range s.Searches {
+				search.Coverage.AsOf = search.Coverage.AsOf.Add(skew)
+			}
+			for _, call := range calls(&s.History) {
+				call.Date += history.Time(skew.Microseconds())
+			}
+			report, err := Judge(&s.History, true)
+			if err != nil || !slices.Equal(report.Violated(), c.want) {
+				t.Errorf("skew %v, sent at %g: %v\n%v", skew, c.sent, err, report)
+			}
+		}
+	}
+}
