@@ -41,6 +41,5 @@ func (c *clocks) asOf(s *history.Search) (earliest, latest history.Time, ok bool
 		return stated, stated, true
 	}
 	least, most := offset(&s.Call)
-	jumped := slices.ContainsFunc(c.jumps[s.Node], func(jump span) bool { return jump.from <= s.Done && s.Sent <= jump.to })
-	return stated - most, stated - least, s.Date != 0 && !jumped
+	return stated - most, stated - least, s.Date != 0 && !c.jumps[s.Node].touch(&s.Call)
 }

@@ -15,6 +15,11 @@ func (s spans) cover(call *history.Call) bool {
 	return slices.ContainsFunc(s, func(s span) bool { return s.from <= call.Sent && call.Done <= s.to })
 }
 
+// touch reports whether a span holds any part of the call.
+func (s spans) touch(call *history.Call) bool {
+	return slices.ContainsFunc(s, func(s span) bool { return s.from <= call.Done && call.Sent <= s.to })
+}
+
 func (s spans) end(at history.Time) {
 	for i := range s {
 		s[i].to = min(s[i].to, at)

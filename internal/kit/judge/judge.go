@@ -87,12 +87,12 @@ func (j *judge) expect(c Check, call *history.Call, holds bool, format string, a
 }
 
 // expectBy judges a reply that was due by some moment, unless a stall explains why it came later.
-func (j *judge) expectBy(c Check, s *history.Search, due history.Time, what string) {
-	if late := s.Done - due; late > 0 && late <= s.Stalled {
+func (j *judge) expectBy(c Check, s *history.Search, due, stalled history.Time, what string) {
+	if late := s.Done - due; late > 0 && late <= stalled {
 		j.report.Tallies[c].Excused++
 	} else {
 		j.expect(c, &s.Call, late <= 0, "the reply came %d ms after %s, with %d ms of stalls",
-			(late+grace)/history.Millisecond, what, s.Stalled/history.Millisecond)
+			(late+grace)/history.Millisecond, what, stalled/history.Millisecond)
 	}
 }
 

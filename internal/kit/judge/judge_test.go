@@ -113,8 +113,12 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 			s.Searches = s.Searches[:5]
 			s.Polls = s.Polls[:3]
 		}, []Check{Saved}},
-		"a deleted record returns":    {func(s *story) { s.later.Items = s.racing.Items }, []Check{Deleted}},
-		"a delete does not wait":      {func(s *story) { s.deletion.Done = at(60.2) }, []Check{DeletedInFlight}},
+		"a deleted record returns": {func(s *story) { s.later.Items = s.racing.Items }, []Check{Deleted}},
+		"a delete does not wait":   {func(s *story) { s.deletion.Done = at(60.2) }, []Check{DeletedInFlight}},
+		"a frozen planner keeps its page": {func(s *story) {
+			s.racing.Done, s.racing.Stalled = at(63), 3000*ms
+			s.Faults = append(s.Faults, &history.Fault{At: at(60.5), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(63), Kind: history.Up, Archives: []string{"a"}})
+		}, []Check{DeletedInFlight}},
 		"an old write is hidden":      {func(s *story) { s.search(35, "a1", "a2") }, []Check{Lease}},
 		"a write before as_of is":     {func(s *story) { s.search(46).Query.IDs = []string{"b2"} }, []Check{AsOf}},
 		"a write after as_of may be":  {func(s *story) { s.search(44).Query.IDs = []string{"b2"} }, nil},

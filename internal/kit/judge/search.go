@@ -54,7 +54,10 @@ func (j *judge) search(s *history.Search) {
 
 func (j *judge) onTime(s *history.Search) {
 	deadline := history.Time(s.Options.DeadlineMS) * history.Millisecond
-	j.expectBy(OnTime, s, s.Sent+deadline+grace, "the deadline")
+	j.expectBy(OnTime, s, s.Sent+deadline+grace, s.Stalled, "the deadline")
+	if s.Done > s.Sent+deadline+grace && !j.faults.down[s.Node].touch(&s.Call) {
+		j.report.Seen["late replies from a planner that no noted fault had stopped"]++
+	}
 	if s.Coverage != nil && slices.ContainsFunc(s.Coverage.Missing, func(m history.Missing) bool { return m.Reason == "timeout" }) {
 		j.report.Seen["searches that gave up on a node"]++
 	}
@@ -118,11 +121,15 @@ func (p *page) shows(k *key) bool {
 }
 
 // deletedInFlight judges a record whose delete overlapped the search. Only a reply that was already on its way
-// may arrive after the acknowledgement.
+// may arrive after the acknowledgement. Being frozen is no excuse: a planner that wakes late must return nothing.
 func (j *judge) deletedInFlight(p *page, v *version) {
+	stalled := p.Stalled
+	if j.faults.down[p.Node].touch(&p.Call) {
+		stalled = 0
+	}
 	for _, c := range v.key.changes {
 		if c.isDelete() && c.acked != never && c.acked > p.Sent && c.sent < p.Done && v.write.Failure == "" && v.write.Done < c.sent && !j.faults.lost(c.write, p.Done) {
-			j.expectBy(DeletedInFlight, p.Search, c.acked+grace, "the delete of "+v.ID+" was acknowledged")
+			j.expectBy(DeletedInFlight, p.Search, c.acked+grace, stalled, "the delete of "+v.ID+" was acknowledged")
 		}
 	}
 }

@@ -74,24 +74,29 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// watch measures how long a node stands still from now until the returned function is called, by asking it for
+// watch bounds how long a node stands still from now until the returned function is called, by asking it for
 // /readyz over and over. A ping is held up by whatever holds up a search from outside: a paused or starved node,
 // the network, or this process. A planner that merely waits too long for its peers answers pings at once.
 func (r *recorder) watch(ctx context.Context, node int) (stalled func() history.Time) {
 	const interval, noise = 25 * time.Millisecond, 5 * time.Millisecond
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan time.Duration)
-	due := time.Now().Add(interval)
+	last := time.Now()
 	go func() {
 		usual := time.Duration(r.quickest[node].Load()) * time.Microsecond
 		total := usual
-		for ; ctx.Err() == nil; due = time.Now().Add(interval) {
-			if sleep(ctx, time.Until(due)) {
+		// Every moment lies in one step, even if this goroutine first runs after the reply. A slow step counts
+		// whole, since the stall may have begun at any point of its interval.
+		for ended := false; !ended; {
+			if sleep(ctx, interval) {
 				r.send(ctx, r.client, &history.Call{Node: node}, http.MethodGet, "/readyz", nil)
 			}
-			if lost := time.Since(due) - usual; lost > noise {
-				total += lost
+			ended = ctx.Err() != nil
+			now := time.Now()
+			if step := now.Sub(last); step > interval+usual+noise {
+				total += step
 			}
+			last = now
 		}
 		result <- total
 	}()
