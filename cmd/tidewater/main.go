@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 		newSearchCommand(),
 		newExplainCommand(),
 		newStatusCommand(),
+		newImportCommand(),
+		newExportCommand(),
 		newServeCommand(),
 		newClusterCommand(),
 		newNodeCommand(),

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/exporter"
+)
+
+type exportOptions struct {
+	searchFlags
+	output, format string
+}
+
+func newExportCommand() *cobra.Command {
+	var o exportOptions
+	cmd := &cobra.Command{
+		Use:   "export [WORD...]",
+		Short: "Save every match of a search as GeoJSON or CSV",
+		Long: `Save every match of a search as GeoJSON or CSV.
+
+The words and flags are those of 'tidewater search'. If an archive that could
+match does not answer, nothing is written, unless --min-coverage is below 1.
+
+Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an error.`,
+		Example: `  tidewater export erosion --since 2022 -o erosion.csv
+  tidewater export --archive harbor -o harbor.geojson`,
+		RunE: func(cmd *cobra.Command, words []string) error {
+			return runExport(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	o.add(cmd)
+	f := cmd.Flags()
+	f.StringVarP(&o.output, "output", "o", "", "write this `file` instead of standard output")
+	f.StringVar(&o.format, "format", "", "geojson or csv (default csv for a file named *.csv, otherwise geojson)")
+	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
+	// An export would rather be whole than quick.
+	o.search.MinCoverage, o.deadline = 1, 10*time.Second
+	f.Lookup("min-coverage").DefValue, f.Lookup("deadline").DefValue = "1", "10s"
+	f.Lookup("deadline").Usage = "wait this long for archives to answer each page"
+	return cmd
+}
+
+func runExport(ctx context.Context, o *exportOptions, words []string, out, errOut io.Writer) error {
+	write := (*exporter.Result).WriteGeoJSON
+	switch {
+	case o.format == "csv" || o.format == "" && strings.EqualFold(filepath.Ext(o.output), ".csv"):
+		write = (*exporter.Result).WriteCSV
+	case o.format != "" && o.format != "geojson":
+		return fmt.Errorf("--format: %q is neither geojson nor csv", o.format)
+	}
+	search, err := o.build(ctx, words)
+	if err != nil {
+		return err
+	}
+	var result *exporter.Result
+	export := func(w io.Writer) error {
+		bar := newBar(errOut, -1, progressbar.OptionShowCount())
+		result, err = exporter.Fetch(ctx, o.node, search, func(records int) { _ = bar.Set(records) })
+		if _ = bar.Clear(); err != nil {
+			return printableError{err}
+		}
+		return errors.Join(write(result, w), result.Close())
+	}
+	if o.output == "" {
+		err = export(out)
+	} else {
+		err = replaceFile(o.output, export)
+	}
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(errOut, "Exported %s.\n", counted(result.Records, "record"))
+	if result.Partial {
+		return printableError{fmt.Errorf("%w%s", errPartial, exporter.ListMissing(result.Missing))}
+	}
+	return nil
+}
+
+// replaceFile leaves the file as it was unless write succeeds.
+func replaceFile(path string, write func(io.Writer) error) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file; leave out --output to write to standard output", path)
+	}
+	f, err := os.OpenFile(fmt.Sprintf("%s.%d.part", path, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

@@ -1,0 +1,163 @@
+// Package exporter saves every match of a search as GeoJSON or CSV.
+package exporter
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"tidewater/internal/client"
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+)
+
+// A page that is not complete is asked for this often, in case a node was only slow.
+const (
+	attempts   = 3
+	retryPause = 300 * time.Millisecond
+)
+
+// Result holds all the matches on disk. Nothing is written out until the last
+// page is in, so an export that fails leaves no file that looks whole.
+type Result struct {
+	Records int
+	// Partial is set if any page was, and Missing lists the archives that any page lacked.
+	Partial bool
+	Missing []planner.Missing
+
+	spool *os.File // one Feature a line
+}
+
+// Fetch pages through a search, and reports the number of records so far after each page.
+func Fetch(ctx context.Context, node client.Client, search client.Search, progress func(records int)) (*Result, error) {
+	spool, err := os.CreateTemp("", "tidewater-export-")
+	if err != nil {
+		return nil, err
+	}
+	r := &Result{spool: spool}
+	if err = os.Remove(spool.Name()); err == nil {
+		err = r.fetch(ctx, node, search, progress)
+	}
+	if err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Close releases the records.
+func (r *Result) Close() error { return r.spool.Close() }
+
+func (r *Result) fetch(ctx context.Context, node client.Client, search client.Search, progress func(int)) error {
+	search.Limit = query.MaxLimit
+	var lines bytes.Buffer
+	for more := true; more; more = search.Cursor != "" {
+		page, err := r.page(ctx, node, &search)
+		if err != nil {
+			return err
+		}
+		for _, feature := range page.Features {
+			if err := json.Compact(&lines, feature); err != nil {
+				return err
+			}
+			lines.WriteByte('\n')
+		}
+		if _, err := lines.WriteTo(r.spool); err != nil {
+			return err
+		}
+		r.Records, search.Cursor = r.Records+len(page.Features), page.Next
+		progress(r.Records)
+	}
+	return nil
+}
+
+// page asks for fewer records after a refusal, since a page of large ones may be too much for a node.
+func (r *Result) page(ctx context.Context, node client.Client, search *client.Search) (*client.Page, error) {
+	for attempt := 1; ; attempt++ {
+		page, err := node.Search(ctx, *search)
+		if err != nil {
+			return nil, err
+		}
+		refused, unforeseen := page.Coverage.Status == planner.Refused, !r.Partial
+		var missing []planner.Missing
+		for _, m := range page.Coverage.Missing {
+			if !slices.ContainsFunc(r.Missing, func(known planner.Missing) bool { return known.Archive == m.Archive }) {
+				missing, unforeseen = append(missing, m), true
+			}
+		}
+		switch {
+		case page.Coverage.Status == planner.Complete:
+			search.Limit = min(2*search.Limit, query.MaxLimit)
+			return page, nil
+		case attempt < attempts && (refused || unforeseen):
+			search.Limit = max(1, search.Limit/16)
+		case refused:
+			return nil, fmt.Errorf("refused, and nothing was written: %s%s", page.Refusal, ListMissing(page.Coverage.Missing))
+		default:
+			r.Partial, r.Missing = true, append(r.Missing, missing...)
+			search.Limit = min(2*search.Limit, query.MaxLimit)
+			return page, nil
+		}
+		select {
+		case <-time.After(retryPause):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// ListMissing names each archive and its reason, to end a message with.
+func ListMissing(missing []planner.Missing) (text string) {
+	for _, m := range missing {
+		text += fmt.Sprintf("; missing: %s (%s)", m.Archive, m.Reason)
+	}
+	return text
+}
+
+// each calls visit with every Feature, in the order of the search.
+func (r *Result) each(visit func(feature string) error) error {
+	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	lines := bufio.NewReaderSize(r.spool, 1<<16)
+	for range r.Records {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		if err := visit(line[:len(line)-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// WriteGeoJSON writes a FeatureCollection, whose coverage member says whether it is whole.
+func (r *Result) WriteGeoJSON(w io.Writer) error {
+	status := planner.Complete
+	if r.Partial {
+		status = planner.Partial
+	}
+	coverage, err := json.Marshal(map[string]any{"status": status, "missing": append([]planner.Missing{}, r.Missing...)})
+	if err != nil {
+		return err
+	}
+	out, separator := bufio.NewWriterSize(w, 1<<16), "\n"
+	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, coverage)
+	err = r.each(func(feature string) error {
+		_, err := fmt.Fprint(out, separator, feature)
+		separator = ",\n"
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(out, "\n]}\n")
+	return out.Flush()
+}

@@ -1,0 +1,232 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/record"
+	"tidewater/internal/sheet"
+)
+
+// feature is a converted row. Its id is apart, since it depends on the rows before.
+type feature struct {
+	id         string
+	derived    bool   // the id is a hash of the row
+	collection string // where an exported record came from
+	rest       []byte // the JSON after the id
+	undated    bool
+	unplaced   bool
+	err        error
+}
+
+func appendRecord(dst []byte, id string, rest []byte) []byte {
+	return append(appendString(append(dst, `{"id":`...), id), rest...)
+}
+
+// converter turns rows into features. Each goroutine has its own.
+type converter struct {
+	*Import
+	item    item
+	scratch []byte
+}
+
+func (c *converter) convert(r *row) (f feature) {
+	if f.err = c.item.read(r, c.format); f.err != nil {
+		return f
+	}
+	if f.err = c.readID(&f); f.err != nil {
+		return f
+	}
+	if f.err = c.writeRest(&f, r.size); f.err != nil {
+		return f
+	}
+	// A node refuses a whole batch for one bad record, so each is checked by the node's own rules.
+	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
+	_, f.err = record.Parse(c.scratch)
+	return f
+}
+
+func (c *converter) readID(f *feature) error {
+	it, l := &c.item, &c.layout
+	id := it.columns.get(l.id)
+	if own := it.members.get("id"); own.text != "" && !l.idNamed {
+		id = own
+	}
+	if f.collection = it.members.get("collection").text; f.collection == "" {
+		f.collection = it.columns.get("collection").text
+	}
+	switch f.id = id.text; {
+	case strings.IndexAny(id.json, "{[") == 0:
+		return fmt.Errorf("%s must be a string or a number", id.name)
+	case id.text != "" && strings.HasPrefix(id.json, `"`):
+		f.id = gjson.Parse(id.json).Str // with its spaces
+	case id.text == "" && l.idNamed:
+		return fmt.Errorf("%s is missing, and a record needs an id", l.id)
+	case id.text == "":
+		f.id, f.derived = c.hash(), true
+	}
+	return nil
+}
+
+// hash depends on the row's names and values alone: not on its place, the
+// order of its columns, or the flags. Changing it would double archives at their next import.
+func (c *converter) hash() string {
+	var sum xxh3.Uint128
+	for _, fs := range []fields{c.item.columns, c.item.members} {
+		for _, f := range fs {
+			if f.text == "" || f.name == "properties" {
+				continue
+			}
+			text := f.text
+			if strings.IndexAny(f.json, "{[") == 0 {
+				text = gjson.Get(text, "@ugly").Raw
+			}
+			c.scratch = append(append(append(c.scratch[:0], f.name...), 0), strings.ReplaceAll(text, "\r\n", "\n")...)
+			h := xxh3.Hash128(c.scratch)
+			sum.Hi, sum.Lo = sum.Hi+h.Hi, sum.Lo+h.Lo
+		}
+	}
+	b := sum.Bytes()
+	return hex.EncodeToString(b[:12])
+}
+
+func (c *converter) writeRest(f *feature, size int) error {
+	it, l := &c.item, &c.layout
+	times, undated, err := l.times.read(it.columns)
+	if err != nil {
+		return err
+	}
+	geometry, geometryFrom, err := l.geometry(it)
+	if err != nil {
+		return err
+	}
+	f.undated, f.unplaced = undated, geometry == ""
+	b := append(make([]byte, 0, size+size/2+256), `,"type":"Feature","geometry":`...)
+	if f.unplaced {
+		geometry = "null"
+	}
+	b = appendJSON(b, geometry)
+	for _, m := range it.members {
+		if !isOneOf(m.name, "id type geometry properties") && (m.name != "bbox" || geometryFrom[0] == "") {
+			b = appendJSON(appendKey(b, m.name), m.json)
+		}
+	}
+	b = append(b, `,"properties":{"datetime":`...)
+	if times[0] == "" {
+		b = append(b, "null"...)
+	} else {
+		b = appendString(b, times[0])
+	}
+	for i, t := range times[1:] {
+		if t != "" {
+			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
+		}
+	}
+	b = c.appendText(b)
+	b = c.appendTags(b, "keywords", l.keywords)
+	b = c.appendTags(b, "instruments", l.instruments)
+	f.rest = append(c.appendColumns(b, geometryFrom), "}}"...)
+	return nil
+}
+
+func (c *converter) appendText(b []byte) []byte {
+	columns, l := c.item.columns, &c.layout
+	b = appendProse(b, "title", columns.get(cmp.Or(l.title, "title")))
+	var text field
+	if len(l.text) == 0 {
+		text = columns.get("description")
+	}
+	for _, name := range l.text {
+		switch f := columns.get(name); {
+		case text.text == "" && (f.text != "" || name == "description"):
+			text = f
+		case !strings.Contains("\n\n"+text.text+"\n\n", "\n\n"+f.text+"\n\n") && f.text != "": // as in an exported table
+			text = field{text: text.text + "\n\n" + f.text}
+		}
+	}
+	return appendProse(b, "description", text)
+}
+
+func appendProse(b []byte, name string, f field) []byte {
+	switch {
+	case f.name == name && (strings.HasPrefix(f.json, `"`) || f.json == "null"):
+		return append(appendKey(b, name), f.json...)
+	case f.text != "":
+		return appendString(appendKey(b, name), f.text)
+	}
+	return b
+}
+
+func (c *converter) appendTags(b []byte, name, column string) []byte {
+	f := c.item.columns.get(cmp.Or(column, name))
+	if f.name == name && strings.HasPrefix(f.json, "[") {
+		return appendJSON(appendKey(b, name), f.json)
+	}
+	tags := sheet.SplitList(f.text)
+	if len(tags) == 0 {
+		return b
+	}
+	b = append(appendKey(b, name), '[')
+	for _, tag := range tags {
+		b = append(appendString(b, tag), ',')
+	}
+	return append(b[:len(b)-1], ']')
+}
+
+// appendColumns keeps every column that the record does not already hold under
+// its name or as its geometry. One whose name the record needs becomes source_NAME.
+func (c *converter) appendColumns(b []byte, geometryFrom [2]string) []byte {
+	l, isFeature := &c.layout, len(c.item.members) > 0
+	for _, f := range c.item.columns {
+		name, held := f.name, false
+		switch name {
+		case "datetime", "start_datetime", "end_datetime":
+			if held = name == l.times.start || name == l.times.end; !held && l.times.stac {
+				_, held = stacTimes(c.item.columns)
+			}
+		case "title":
+			held = name == cmp.Or(l.title, name)
+		case "description":
+			held = len(l.text) == 0 || slices.Contains(l.text, name)
+		case "keywords":
+			held = name == cmp.Or(l.keywords, name)
+		case "instruments":
+			held = name == cmp.Or(l.instruments, name)
+		default:
+			if isFeature || name == "" || name != geometryFrom[0] && name != geometryFrom[1] && (name != "id" || l.id != name) {
+				b = c.appendValue(appendKey(b, name), f)
+			}
+			continue
+		}
+		if !held && f.text != "" {
+			for name = "source_" + name; c.item.columns.get(name).name != ""; {
+				name = "source_" + name
+			}
+			b = c.appendValue(appendKey(b, name), f)
+		}
+	}
+	return b
+}
+
+func (c *converter) appendValue(b []byte, f field) []byte {
+	if f.json != "" {
+		return appendJSON(b, f.json)
+	}
+	number := f.text
+	if c.layout.decimalComma && len(number) <= maxDigits+2 {
+		if strings.Contains(number, ".") { // 1.234 may be a thousand or so
+			return appendString(b, f.text)
+		}
+		number = strings.Replace(number, ",", ".", 1)
+	}
+	if isPlainNumber(number) && f.name != c.layout.id {
+		return append(b, number...)
+	}
+	return appendString(b, f.text)
+}

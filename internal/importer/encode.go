@@ -1,0 +1,53 @@
+package importer
+
+import (
+	"strings"
+
+	"github.com/tidwall/pretty"
+)
+
+// maxDigits is what every JSON reader keeps of a number.
+const maxDigits = 15
+
+// isPlainNumber leaves out what is likelier a code than a quantity: 007, 1E5, or many digits.
+func isPlainNumber(text string) bool {
+	whole, fraction, hasPoint := strings.Cut(strings.TrimPrefix(text, "-"), ".")
+	return allDigits(whole) && len(whole) <= maxDigits && (whole[0] != '0' || len(whole) == 1) && (!hasPoint || allDigits(fraction))
+}
+
+func allDigits(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+}
+
+// appendKey begins a member that is not the first of its object.
+func appendKey(b []byte, name string) []byte { return append(appendString(append(b, ','), name), ':') }
+
+// appendString takes valid UTF-8. Unlike encoding/json, it allocates nothing and leaves <, > and & readable.
+func appendString(b []byte, text string) []byte {
+	const hex = "0123456789abcdef"
+	b = append(b, '"')
+	from := 0
+	for i := range len(text) {
+		c := text[i]
+		if c >= ' ' && c != '"' && c != '\\' {
+			continue
+		}
+		b, from = append(b, text[from:i]...), i+1
+		if short := strings.IndexByte("\"\\\n\r\t", c); short >= 0 {
+			b = append(b, '\\', `"\nrt`[short])
+		} else {
+			b = append(b, '\\', 'u', '0', '0', hex[c>>4], hex[c&15])
+		}
+	}
+	return append(append(b, text[from:]...), '"')
+}
+
+// appendJSON keeps a valid value on one line.
+func appendJSON(b []byte, value string) []byte {
+	at := len(b)
+	b = append(b, value...)
+	if strings.Contains(value, "\n") || strings.Contains(value, "\r") {
+		return b[:at+len(pretty.UglyInPlace(b[at:]))]
+	}
+	return b
+}

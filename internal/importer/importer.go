@@ -1,0 +1,146 @@
+// Package importer turns CSV, GeoJSON, NDJSON and STAC files into records.
+//
+// Open chooses the format and the columns from the start of a file. Run then
+// streams it: a format cuts the text into rows, converters make features of
+// them in parallel, and one goroutine settles their ids in the file's order.
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"tidewater/internal/when"
+)
+
+// Import is an open file, and the decisions about how to read it.
+type Import struct {
+	// Choices are those decisions, for the user to check.
+	Choices []Choice
+
+	options  Options
+	file     *os.File
+	size     int64
+	encoding encoding.Encoding
+	format   format
+	layout   layout
+}
+
+// Open prepares the import of a file. It fails if an option does not suit the
+// file, or if most of its first rows raise a question.
+func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
+	o.Text = slices.Clone(o.Text)
+	im := &Import{options: o, encoding: encoding.Nop}
+	if o.Encoding != "" {
+		if im.encoding, err = htmlindex.Get(o.Encoding); err != nil {
+			return nil, fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)
+		}
+	}
+	if im.file, im.size, err = openSeekable(path); err != nil {
+		return nil, err
+	}
+	if err := im.prepare(ctx); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", path, err), im.Close())
+	}
+	return im, nil
+}
+
+// Size is that of the file, in bytes.
+func (im *Import) Size() int64 { return im.size }
+
+// Close releases the file.
+func (im *Import) Close() error { return im.file.Close() }
+
+// openSeekable copies a pipe to disk, since the file is read more than once.
+func openSeekable(path string) (*os.File, int64, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+		return f, info.Size(), nil
+	}
+	defer f.Close()
+	copied, err := scratchFile()
+	if err != nil {
+		return nil, 0, err
+	}
+	size, err := io.Copy(copied, struct{ io.Reader }{f}) // so that a failure to read names the file
+	if err != nil {
+		return nil, 0, errors.Join(err, copied.Close())
+	}
+	return copied, size, nil
+}
+
+func (im *Import) prepare(ctx context.Context) (err error) {
+	if im.format, err = im.detectFormat(); err != nil {
+		return err
+	}
+	s, err := im.readSample(ctx)
+	if err != nil {
+		return err
+	}
+	if len(s.items) > 0 { // otherwise its rows will say what is wrong
+		if err := s.resolve(&im.options); err != nil {
+			return err
+		}
+	}
+	if err := im.chooseLayout(s); err != nil {
+		return err
+	}
+	times := &im.layout.times
+	order, needed := times.reader.Order, new(atomic.Bool)
+	if im.options.Order == when.Unknown {
+		order = sync.OnceValue(func() when.Order { return im.surveyOrder(ctx) })
+	}
+	times.reader.Order = func() when.Order {
+		needed.Store(true)
+		return order()
+	}
+	if err := im.firstQuestion(s); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
+	if needed.Load() {
+		times.orderNote = map[when.Order]string{when.DayFirst: "day first", when.MonthFirst: "month first"}[order()]
+	}
+	im.Choices = im.describe(s)
+	return nil
+}
+
+// surveyOrder reads the whole file for dates that prove an order, since its last row may contradict its first.
+func (im *Import) surveyOrder(ctx context.Context) (order when.Order) {
+	var it item
+	for r := range im.newPass().rows(im.format) {
+		if ctx.Err() != nil {
+			return when.Unknown
+		}
+		if it.read(&r, im.format) == nil {
+			order |= when.OrderOf(it.columns.value(im.layout.times.start)) | when.OrderOf(it.columns.value(im.layout.times.end))
+		}
+	}
+	return order
+}
+
+// firstQuestion asks once what would otherwise be asked about most rows.
+func (im *Import) firstQuestion(s *sample) (first error) {
+	questions := 0
+	for i, it := range s.items {
+		if _, _, err := im.layout.times.read(it.columns); isQuestion(err) {
+			if questions++; first == nil {
+				first = fmt.Errorf("line %d: %w. Nothing was loaded", s.lines[i], err)
+			}
+		}
+	}
+	if questions*2 <= len(s.items) {
+		return nil
+	}
+	return first
+}

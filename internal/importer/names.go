@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// The usual names of columns, as keys, best first. Row numbers such as fid are
+// not ids: a second file would replace the records of the first.
+const (
+	idNames = "id occurrenceid eventid recordid uuid guid globalid identifier catalognumber " +
+		"observationid sampleid incidentid reportid"
+	timeNames = "startdatetime begindatetime datetime eventdate startdate begindate datestart datebegin date timestamp " +
+		"starttime begintime start begin time eventtime observedat observedon observed observationdate " +
+		"sampledate surveydate opendate epoch"
+	clockNames = "time timeofday localtime starttime begintime"
+	endNames   = "enddatetime enddate dateend endtime end"
+	zoneNames  = "timezone tz cztimezone utcoffset"
+	lonNames   = "longitude decimallongitude lon lng long beginlon startlon startlongitude beginlongitude x"
+	latNames   = "latitude decimallatitude lat beginlat startlat startlatitude beginlatitude y"
+	shapeNames = "geometry footprintwkt wkt geom thegeom"
+	titleNames = "title name subject headline scientificname eventtype sitename stationname site station"
+	// These may end a longer name, as in EVENT_NARRATIVE.
+	textNames = "description narrative abstract summary remarks notes note comments comment details text " +
+		"samplingprotocol habitat vernacularname locality"
+	keywordNames    = "keywords keyword tags"
+	instrumentNames = "instruments instrument sensor"
+	allNames        = idNames + " " + timeNames + " " + endNames + " " + lonNames + " " + latNames + " " + shapeNames + " " +
+		titleNames + " " + textNames + " " + keywordNames + " year month day"
+)
+
+// key reduces "Latitude (°N)", "dwc:eventDate" and "lat_dd" to a usual name.
+func key(name string) string {
+	name = strings.ToLower(name)
+	if at := strings.IndexAny(name, "(["); at > 0 {
+		name = name[:at]
+	}
+	for _, prefix := range []string{"dwc:", "dcterms:", "dc:"} {
+		name = strings.TrimPrefix(name, prefix)
+	}
+	words := strings.FieldsFunc(name, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	for len(words) > 1 && isOneOf(words[len(words)-1], "dd deg degrees decimal wgs84 utc gmt local ms") {
+		words = words[:len(words)-1]
+	}
+	return strings.Join(words, "")
+}
+
+func isOneOf(word, names string) bool {
+	for name := range strings.SplitSeq(names, " ") {
+		if name == word {
+			return true
+		}
+	}
+	return false
+}
+
+// knownNames counts the cells that name a column, by a flag or by custom.
+func (o *Options) knownNames(cells []string) (n int) {
+	const longestName = 100
+	named := o.columns()
+	for _, cell := range cells {
+		if cell != "" && len(cell) <= longestName && (isOneOf(key(cell), allNames) ||
+			slices.ContainsFunc(named, func(c namedColumn) bool { return strings.EqualFold(*c.name, cell) })) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,115 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Columns are chosen by the first rows, up to either limit.
+const (
+	sampleRows  = 1000
+	sampleBytes = 4 << 20
+)
+
+type sample struct {
+	names []string // of columns, in the file's order
+	items []item   // the readable rows
+	lines []int    // where each starts
+}
+
+// readSample reads on past the limits while a property that a flag names is unseen.
+func (im *Import) readSample(ctx context.Context) (*sample, error) {
+	s, p, size := new(sample), im.newPass(), 0
+	t, isTable := im.format.(*table)
+	if isTable {
+		s.names = t.names
+	}
+	seen := map[string]bool{}
+	for r := range p.rows(im.format) {
+		full := len(s.items) == sampleRows || size > sampleBytes
+		if ctx.Err() != nil || full && (isTable || s.resolve(&im.options) == nil) {
+			break
+		}
+		var it item
+		if it.read(&r, im.format) != nil {
+			continue
+		}
+		if !full {
+			s.items, s.lines, size = append(s.items, it), append(s.lines, r.line), size+r.size
+		}
+		for _, f := range it.columns {
+			if !isTable && !seen[f.name] && len(seen) < sampleRows {
+				s.names, seen[f.name] = append(s.names, strings.Clone(f.name)), true
+			}
+		}
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return s, ctx.Err()
+}
+
+// resolve spells the columns that flags name as the file does.
+func (s *sample) resolve(o *Options) error {
+	for _, c := range o.columns() {
+		if *c.name == "" || slices.Contains(s.names, *c.name) {
+			continue
+		}
+		at := slices.IndexFunc(s.names, func(name string) bool { return strings.EqualFold(name, strings.TrimSpace(*c.name)) })
+		switch {
+		case at >= 0:
+			*c.name = s.names[at]
+		case c.flag == "id" && *c.name == "id" && s.hasMember("id"):
+			*c.name = ""
+		default:
+			return fmt.Errorf("--%s: there is no column %q; %s", c.flag, *c.name, s.listNames())
+		}
+	}
+	return nil
+}
+
+func (s *sample) listNames() string {
+	return fmt.Sprintf("the columns are: %.1000s", strings.Join(s.names, ", "))
+}
+
+func (s *sample) hasMember(name string) bool {
+	return slices.ContainsFunc(s.items, func(it item) bool { return it.members.get(name).text != "" })
+}
+
+func (s *sample) values(name string) (values []string) {
+	for _, it := range s.items {
+		if v := it.columns.value(name); v != "" {
+			values = append(values, v)
+		}
+	}
+	return values
+}
+
+// share returns how many of a column's values pass the test, from 0 to 1.
+func (s *sample) share(name string, test func(string) bool) float64 {
+	values, passed := s.values(name), 0
+	for _, v := range values {
+		if test(v) {
+			passed++
+		}
+	}
+	return float64(passed) / float64(max(1, len(values)))
+}
+
+// find returns the column with the best of these keys that suits, or "".
+func (s *sample) find(keys string, suits func(name string) bool) string {
+	for wanted := range strings.FieldsSeq(keys) {
+		for _, name := range s.names {
+			if key(name) == wanted && (suits == nil || suits(name)) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+func (s *sample) filter(suits func(name string) bool) []string {
+	return slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !suits(name) })
+}

@@ -1,0 +1,181 @@
+package importer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+)
+
+var (
+	errOpenQuote  = errors.New("a quoted cell is never closed")
+	errStrayQuote = errors.New(`a quote inside a quoted cell is not doubled (""); --loose-quotes takes such quotes as text`)
+)
+
+// table is the format of a CSV file and its kin.
+type table struct {
+	delimiter   byte
+	headerLine  int // its last line
+	header      []string
+	names       []string // distinct and not empty
+	least, most int      // cells in a row; most is 0 while the header is sought
+	looseQuotes bool
+}
+
+func (t *table) String() string {
+	return fmt.Sprintf("a table separated by %q, with its header on line %d", t.delimiter, t.headerLine)
+}
+
+func (t *table) fits(cells []string) bool {
+	return t.most == 0 || len(cells) >= t.least && len(cells) <= t.most
+}
+
+func (t *table) rows(text *bufio.Reader) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		s := tableScanner{table: t, text: text}
+		for range t.headerLine {
+			readLine(text)
+		}
+		for line := t.headerLine + 1; s.line(0) != ""; {
+			r, lines := s.next()
+			r.line, r.lastLine = line, line+lines-1
+			line += lines
+			s.ahead = s.ahead[lines:]
+			if filled(r.cells) == 0 && r.err == nil || t.most > 0 && slices.Equal(r.cells, t.header) {
+				continue
+			}
+			if r.err == nil && !t.fits(r.cells) {
+				r.err = fmt.Errorf("the row has %d cells and the header has %d", len(r.cells), len(t.header))
+			}
+			if !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+func filled(cells []string) (n int) {
+	for _, cell := range cells {
+		if cell != "" {
+			n++
+		}
+	}
+	return n
+}
+
+// tableScanner can look ahead by lines. encoding/csv cannot go back, so there
+// an unclosed quote takes the following rows with it.
+type tableScanner struct {
+	*table
+	text  *bufio.Reader
+	ahead []string
+}
+
+func (s *tableScanner) line(i int) string {
+	if i == len(s.ahead) {
+		line := readLine(s.text)
+		if line == "" {
+			return ""
+		}
+		s.ahead = append(s.ahead, line)
+	}
+	return s.ahead[i]
+}
+
+// next returns the next row and its number of lines. Valid CSV is always taken
+// as written. A broken row ends before the first line that starts a row.
+func (s *tableScanner) next() (r row, lines int) {
+	c, lines := s.split(0, func(c *splitter, _ int) bool { return c.stray })
+	if !s.valid(&c) {
+		c, lines = s.split(0, func(_ *splitter, line int) bool { return s.startsRow(line) })
+	}
+	r = row{cells: c.cells, size: c.size}
+	switch {
+	case c.size > maxRow && lines == 1:
+		r.cells, r.err = nil, errTooLong
+	case c.open:
+		r.err = errOpenQuote
+	case c.stray && !s.looseQuotes:
+		r.err = errStrayQuote
+	}
+	return r, lines
+}
+
+func (s *tableScanner) valid(c *splitter) bool { return !c.open && !c.stray && s.fits(c.cells) }
+
+// split reads a row from the given line on, until it ends or stops before a line.
+func (s *tableScanner) split(from int, stop func(c *splitter, line int) bool) (c splitter, lines int) {
+	c = splitter{delimiter: s.delimiter, cells: make([]string, 0, s.most)}
+	for at := from; ; {
+		c.feed(s.line(at))
+		if at++; !c.open || c.size > maxRow || s.line(at) == "" || stop(&c, at) {
+			return c, at - from
+		}
+	}
+}
+
+// startsRow reports whether a valid row starts at a line, or the line has the cells of one.
+func (s *tableScanner) startsRow(line int) bool {
+	c, _ := s.split(line, func(*splitter, int) bool { return true })
+	if !c.open {
+		return s.fits(c.cells)
+	}
+	if s.fits(append(c.cells, "")) {
+		return true
+	}
+	c, _ = s.split(line, func(c *splitter, _ int) bool { return c.stray })
+	return s.valid(&c)
+}
+
+// splitter cuts lines into trimmed cells. It follows RFC 4180, but allows
+// spaces around quotes and quotes in an unquoted cell.
+type splitter struct {
+	delimiter byte
+	cells     []string
+	size      int
+	open      bool   // inside a quoted cell
+	quoted    []byte // that cell so far
+	stray     bool   // a lone quote inside a quoted cell was taken as text
+}
+
+func (c *splitter) feed(line string) {
+	c.size += len(line)
+	for more := true; more; {
+		if !c.open {
+			if line, c.open = strings.CutPrefix(strings.TrimLeft(line, " "), `"`); !c.open {
+				end := strings.IndexByte(line, c.delimiter)
+				if more = end >= 0; !more {
+					end = len(line)
+				}
+				c.cells, line = append(c.cells, strings.TrimSpace(line[:end])), line[min(end+1, len(line)):]
+				continue
+			}
+		}
+		line, more = c.feedQuoted(line)
+	}
+}
+
+// feedQuoted reads up to and including the next quote.
+func (c *splitter) feedQuoted(line string) (rest string, more bool) {
+	text, rest, found := strings.Cut(line, `"`)
+	after := strings.TrimLeft(rest, " \r\n")
+	switch {
+	case !found:
+		c.quoted = append(c.quoted, line...)
+		return "", false
+	case after == "" || after[0] == c.delimiter:
+		if len(c.quoted) > 0 {
+			text, c.quoted = string(append(c.quoted, text...)), c.quoted[:0]
+		}
+		c.cells, c.open = append(c.cells, strings.TrimSpace(text)), false
+		return after[min(1, len(after)):], after != ""
+	case rest[0] == '"':
+		rest = rest[1:]
+	default:
+		c.stray = true
+	}
+	c.quoted = append(append(c.quoted, text...), '"')
+	return rest, true
+}
