@@ -52,7 +52,7 @@ func runDemo(ctx context.Context, o demoOptions, out, progress io.Writer) (err e
 	if err := showExample(ctx, c.Nodes, out, progress); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, "\nThe map is at %s/ and the nodes' folders are in %s\nPress Ctrl-C to stop the nodes and remove the folders.\n", c.Nodes[0].URL, c.Dir)
+	fmt.Fprintf(out, "\nThe map is at %s/map/ and the nodes' folders are in %s\nPress Ctrl-C to stop the nodes and remove the folders.\n", c.Nodes[0].URL, c.Dir)
 	<-ctx.Done()
 	return nil
 }

@@ -75,6 +75,7 @@ func (s *server) routes() map[string]methods {
 			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},
 		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
+		"/map/{file...}":      {"GET": read(s.mapPage)},
 		"/places":             {"GET": read(s.places)},
 		"/network":            {"GET": read(s.network)},
 		"/metrics":            {"GET": read(s.metrics)},

@@ -74,7 +74,7 @@ func TestCollectionsArePaged(t *testing.T) {
 func TestOpenAPIDescribesWhatIsServed(t *testing.T) {
 	document := gjson.ParseBytes(openAPIDocument)
 	paths := document.Get("paths").Map()
-	spelling := strings.NewReplacer("{$}", "", "{archive}", "{collectionId}", "{id...}", "{featureId}")
+	spelling := strings.NewReplacer("{$}", "", "{archive}", "{collectionId}", "{id...}", "{featureId}", "{file...}", "{file}")
 	for path, m := range new(server).routes() {
 		for method := range m {
 			if !paths[spelling.Replace(path)].Get(strings.ToLower(method)).Exists() {
@@ -145,4 +145,15 @@ func TestTLS(t *testing.T) {
 	if body, _ := io.ReadAll(resp.Body); gjson.GetBytes(body, "links.0.href").Str != root {
 		t.Errorf("links do not lead back over TLS: %s", body)
 	}
+}
+
+func TestOnlyBrowsersAreSentToTheMap(t *testing.T) {
+	f := start(t)
+	const browser = "text/html,application/xhtml+xml,*/*;q=0.8"
+	if got := f.call(200, "GET /", "", "Accept", browser).header.Get("Content-Type"); !strings.HasPrefix(got, "text/html") {
+		t.Errorf("a browser is led to %s", got)
+	}
+	f.want(f.call(200, "GET /?f=json", "", "Accept", browser), "type", `"Catalog"`)
+	f.want(f.call(200, "GET /", "", "Accept", "*/*"), "type", `"Catalog"`)
+	f.want(f.call(404, "GET /map/absent.js", ""), "code", `"NotFound"`)
 }

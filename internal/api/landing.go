@@ -31,6 +31,11 @@ var openAPIDocument []byte
 // those of their searches with every request.
 
 func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
+	w.Header().Set("Vary", "Accept")
+	if wantsPage(r) {
+		http.Redirect(w, r, "/map/", http.StatusFound)
+		return nil
+	}
 	base := baseURL(r)
 	return sendJSON(w, http.StatusOK, map[string]any{
 		"type":         "Catalog",
@@ -42,6 +47,7 @@ func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 		"links": []link{
 			{Rel: "self", Type: jsonType, Href: base + "/"},
 			{Rel: "root", Type: jsonType, Href: base + "/"},
+			{Rel: "alternate", Type: "text/html; charset=utf-8", Href: base + "/map/"},
 			{Rel: "conformance", Type: jsonType, Href: base + "/conformance"},
 			{Rel: "service-desc", Type: openAPIType, Href: base + "/api"},
 			{Rel: "data", Type: jsonType, Href: base + "/collections"},

@@ -1,0 +1,91 @@
+// The node's HTTP API, as docs/api.md describes it.
+import type { Feature, FeatureCollection, Geometry } from "geojson";
+
+export type Box = [west: number, south: number, east: number, north: number];
+
+export interface Missing {
+  archive: string;
+  reason: "budget" | "timeout" | "unreachable" | "busy" | "recovering" | "error";
+  stale?: boolean;
+}
+
+export interface Coverage {
+  status: "complete" | "partial" | "refused";
+  members: number;
+  eligible: number;
+  asked: number;
+  answered: number;
+  missing: Missing[];
+  as_of: string;
+  roster_in_doubt?: boolean;
+  ruled_out?: Record<string, number>;
+}
+
+export interface Item {
+  id: string;
+  collection: string;
+  geometry: Geometry | null;
+  properties: Record<string, unknown>;
+  assets?: unknown;
+}
+
+export interface Page {
+  features: Item[];
+  coverage: Coverage;
+  numberMatched?: number;
+  /** Why the search was refused. */
+  description?: string;
+  links: { rel: string; body?: { token: string } }[];
+}
+
+export interface Member {
+  archive: string;
+  fresh: boolean;
+  synced: boolean;
+  records: number;
+  bbox?: Box;
+  interval?: [string, string];
+  age_ms?: number;
+  pledge?: string;
+  link: "cold" | "up" | "down";
+  round_trip_ms?: number;
+  load_ms: number;
+}
+
+export interface Network {
+  archive: string;
+  members: Member[];
+}
+
+/** Outlasts the longest deadline, so that only a node that is frozen runs into it. */
+const patienceMs = 15_000;
+
+/** Resolves a path against the page, less any token in its address: fetch refuses those. */
+export function urlOf(path: string): string {
+  return new URL(path, location.origin + location.pathname).href;
+}
+
+export async function request<T>(path: string, init: RequestInit = {}): Promise<T> {
+  const signal = AbortSignal.any([AbortSignal.timeout(patienceMs), ...(init.signal ? [init.signal] : [])]);
+  const response = await fetch(urlOf(path), { ...init, signal }).catch(() => {
+    throw new Error("This node does not answer. Try again, or open the map of another node.");
+  });
+  const body = await response.json().catch(() => {
+    throw new Error(`The node's reply to ${path} could not be read (HTTP ${response.status}).`);
+  });
+  if (!response.ok && !body.coverage) throw new Error(body.description);
+  return body;
+}
+
+/** A refusal is a page too, since it has coverage. */
+export function search(body: object, signal: AbortSignal): Promise<Page> {
+  const headers = { "Content-Type": "application/json" };
+  return request("../search", { method: "POST", headers, body: JSON.stringify(body), signal });
+}
+
+export const network = () => request<Network>("../network");
+export const places = () => request<FeatureCollection<Geometry | null> | Feature<Geometry | null>>("../places");
+
+export function itemURL({ collection, id }: Item): string {
+  return urlOf(`../collections/${encodeURIComponent(collection)}/items/${encodeURIComponent(id)}`);
+}

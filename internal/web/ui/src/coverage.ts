@@ -1,0 +1,116 @@
+// The verdict on an answer, and the funnel from members to archives that answered.
+import type { Coverage, Missing, Page } from "./api";
+import { byId, type Child, fill, h } from "./dom";
+import { counted, duration, number } from "./format";
+
+const reasons: Record<Missing["reason"], string> = {
+  timeout: "did not answer in time",
+  unreachable: "could not be reached",
+  busy: "too busy to answer",
+  recovering: "recovering from the loss of a disk",
+  budget: "not asked, since the search is wider than this node's budget",
+  error: "failed to answer",
+};
+
+const proofs: Record<string, string> = {
+  empty: "as empty",
+  collections: "as not named",
+  pledge: "by pledge while silent",
+};
+
+export function showVerdict(kind: string, title: string, ...body: Child[]): void {
+  byId("coverage").dataset.status = kind;
+  fill(byId("verdict"), h("h2", "", title), h("div", "", ...body));
+}
+
+/** Shows a verdict that has no coverage behind it. */
+export function showNotice(kind: "idle" | "failed", title: string, text: string): void {
+  showVerdict(kind, title, h("p", "", text));
+  fill(byId("funnel"));
+}
+
+export interface Circumstances {
+  tookMs: number;
+  /** A page on the way to this one was partial, so paging may have passed over records. */
+  afterGap: boolean;
+  retry: () => void;
+}
+
+export function showCoverage({ coverage: c, description }: Page, { tookMs, afterGap, retry }: Circumstances): void {
+  const again = h("button", { type: "button", onclick: retry }, "Ask again and wait longer");
+  const gap =
+    afterGap && h("p", "", "An earlier page was partial, so records before this page may have been passed over.");
+  if (c.status === "refused") {
+    showVerdict("failed", "Search refused", h("p", "", description), missingList(c.missing), again);
+  } else if (c.status === "partial") {
+    const lacking = `${number(c.missing.length)} of ${counted(c.eligible, "eligible archive")}`;
+    const [is, it] = c.missing.length === 1 ? ["is", "It"] : ["are", "They"];
+    showVerdict(
+      "partial",
+      "Partial answer",
+      c.missing.length > 0 && h("p", "lead", `${lacking} ${is} missing. ${it} may hold more matches.`),
+      c.roster_in_doubt && h("p", "lead", "Too few members confirm the roster, so an archive may have joined unseen."),
+      missingList(c.missing),
+      gap,
+      again,
+    );
+  } else {
+    const claim = c.eligible > 0 ? "Every archive that could hold a match answered." : "No archive can hold a match.";
+    const timing = h("span", "aside", `${duration(tookMs)} · as of ${new Date(c.as_of).toJSON().slice(11, 19)} UTC`);
+    showVerdict(
+      gap ? "partial" : "complete",
+      gap ? "Complete page only" : "Complete answer",
+      h("p", "", claim, " ", timing),
+      gap,
+    );
+  }
+  fill(byId("funnel"), ...funnel(c));
+}
+
+/** Names every missing archive, grouped by the reason. Short groups go first, so that a long one cannot bury them. */
+function missingList(missing: Missing[]): Child {
+  const groups = new Map<string, string[]>();
+  for (const { archive, reason, stale } of missing) {
+    const why = reasons[reason] + (stale ? "; eligible only because its summary is out of date" : "");
+    if (!groups.has(why)) groups.set(why, []);
+    groups.get(why)!.push(archive);
+  }
+  const lines = [...groups]
+    .sort((a, b) => a[1].length - b[1].length)
+    .map(([why, archives]) =>
+      h(
+        "li",
+        "",
+        h(
+          "span",
+          "why",
+          `${why[0].toUpperCase()}${why.slice(1)}${archives.length > 1 ? ` (${number(archives.length)})` : ""}:`,
+        ),
+        ...archives.flatMap((a) => [" ", h("b", "", a)]),
+      ),
+    );
+  return lines.length > 0 && h("ul", { className: "missing", tabIndex: 0, ariaLabel: "Missing archives" }, ...lines);
+}
+
+function funnel(c: Coverage): HTMLElement[] {
+  const ruledOut = Object.entries(c.ruled_out ?? {})
+    .filter(([, n]) => n > 0)
+    .sort((a, b) => b[1] - a[1])
+    .map(([proof, n]) => `${number(n)} ${proofs[proof] ?? `by ${proof}`}`.replaceAll(" ", "\u00a0"));
+  const lost = (n: number, what: string) => n > 0 && h("strong", "", `${number(n)} ${what}`);
+  const stages: [string, number, Child][] = [
+    ["Members", c.members, "archives in the alliance"],
+    ["Eligible", c.eligible, ruledOut.length ? `Ruled out: ${ruledOut.join(", ")}` : "none ruled out"],
+    ["Asked", c.asked, lost(c.eligible - c.asked, "not asked") || "all that are eligible"],
+    ["Answered", c.answered, lost(c.asked - c.answered, "gave no answer") || "all that were asked"],
+  ];
+  // By the square root, so that 30 of 1,000 can still be seen.
+  const height = (n: number) => `${100 * Math.sqrt(Math.min(1, n / c.members))}%`;
+  return stages.map(([name, n, note], i) => {
+    const band = h("div", "band");
+    band.style.setProperty("--from", height(i < 2 ? c.members : c.eligible));
+    band.style.setProperty("--to", height(i < 1 ? c.members : c.eligible));
+    band.style.setProperty("--lost", n < c.eligible ? `max(12px, ${100 * (1 - n / c.eligible)}%)` : "0px");
+    return h("li", "", h("div", "figure", h("b", "", number(n)), " ", name), band, h("p", "", note));
+  });
+}

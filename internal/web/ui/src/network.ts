@@ -1,0 +1,97 @@
+// The network view: every member as this node sees it, refreshed while it is on screen.
+import * as api from "./api";
+import { boxShape } from "./area";
+import { byId, colour, fill, h } from "./dom";
+import { duration, messageOf, number, roughly } from "./format";
+import { frame } from "./map";
+import { MemberTable, stateOf, states } from "./members";
+import { Overlay } from "./overlay";
+
+const refreshMs = 3000;
+
+export class NetworkView {
+  private extents = new Overlay();
+  private chosen = new Overlay();
+  private table = new MemberTable((member) => this.choose(member));
+  private visit = new AbortController();
+  /** What the extents were drawn from. They change far less often than ages do. */
+  private drawn = "";
+
+  async show(): Promise<void> {
+    this.clear();
+    const { signal } = (this.visit = new AbortController());
+    do {
+      try {
+        const { members } = await api.network();
+        if (signal.aborted) return;
+        showHealth(members);
+        this.table.show(members);
+        this.showExtents(members);
+      } catch (error) {
+        byId("health").dataset.status = "failed";
+        fill(byId("health"), h("p", { role: "alert" }, `${messageOf(error)} What is shown is out of date.`));
+      }
+      // A hidden tab gets no frames, and so stops asking.
+      await new Promise((resume) => setTimeout(() => requestAnimationFrame(resume), refreshMs));
+    } while (!signal.aborted);
+  }
+
+  clear(): void {
+    this.visit.abort();
+    this.drawn = "";
+    this.extents.show([]);
+    this.chosen.show([]);
+  }
+
+  private showExtents(members: api.Member[]): void {
+    const key = members.map((m) => [m.archive, m.bbox, stateOf(m)]).join();
+    if (key === this.drawn) return;
+    const colours = Object.fromEntries(states.map((state) => [state, colour(state)]));
+    const faint = Math.max(0.12, Math.min(0.7, 4 / Math.sqrt(members.length))); // the more outlines, the fainter
+    const marks = members.flatMap((m) => {
+      const state = stateOf(m);
+      const isWide = m.bbox && m.bbox[2] - m.bbox[0] > 90;
+      const opacity = state !== "fresh" ? 1 : isWide ? faint / 3 : faint;
+      const style = {
+        color: colours[state],
+        weight: 1,
+        opacity,
+        fillOpacity: faint / 5,
+      };
+      const onClick = () => this.table.find(m.archive);
+      return m.bbox ? [{ geometry: boxShape(m.bbox), style, label: `${m.archive}: ${state}`, onClick }] : [];
+    });
+    if (!this.drawn) frame(marks.map(({ geometry }) => geometry));
+    this.extents.show(marks);
+    this.drawn = key;
+  }
+
+  private choose({ bbox }: api.Member): void {
+    const geometries = bbox ? [boxShape(bbox)] : [];
+    frame(geometries);
+    this.chosen.show(
+      geometries.map((geometry) => ({ geometry, style: { color: colour("ink"), weight: 3, fill: false } })),
+    );
+  }
+}
+
+function showHealth(members: api.Member[]): void {
+  const figure = (value: string, name: string, alarming = false) =>
+    h("div", alarming ? "figure alarming" : "figure", h("b", "", value), " ", name);
+  const stale = members.filter((m) => !m.fresh).length;
+  const cells = members.map((m) => h("i", { className: stateOf(m), title: `${m.archive}: ${stateOf(m)}` }));
+  byId("health").dataset.status = "";
+  fill(
+    byId("health"),
+    h(
+      "div",
+      "figures",
+      figure(number(members.length), "Members"),
+      figure(number(members.length - stale), "Fresh"),
+      figure(number(stale), "Stale", stale > 0),
+      figure(roughly(members.reduce((sum, m) => sum + m.records, 0)), "Records"),
+      figure(duration(members.reduce((most, m) => Math.max(most, m.load_ms), 0)), "Longest queue"),
+    ),
+    h("div", { className: members.length > 200 ? "cells many" : "cells", ariaHidden: "true" }, ...cells),
+  );
+}

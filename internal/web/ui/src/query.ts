@@ -1,0 +1,47 @@
+// Turns the fields of the form, which are also those of a link, into a search.
+import type { Geometry } from "geojson";
+
+/** Quotes each plain word, since words side by side are a phrase to the API. Twin of client.PlainWords. */
+export function plainWords(text: string): string {
+  return text.replace(/"[^"]*"?|[^\s(),"]+/g, (term) => {
+    if (/^(AND|OR|NOT)$|["*]/.test(term) || !/[\p{L}\p{N}]/u.test(term)) return term;
+    return term.startsWith("-") ? `-"${term.slice(1)}"` : `"${term}"`;
+  });
+}
+
+/** The first or last instant of a year, month or day in UTC. The node checks what is given as an instant. */
+export function instant(text: string, end: "first" | "last"): string {
+  if (text === "") return "..";
+  if (/^\d{4}-\d\d-\d\dT/i.test(text)) return text;
+  const date = new Date(text);
+  if (!/^\d{4}(-\d\d){0,2}$/.test(text) || !date.toJSON()?.startsWith(text)) {
+    throw new Error(`“${text}” is not a time such as 2022, 2022-03 or 2022-03-15.`);
+  }
+  if (end === "first") return date.toJSON();
+  if (text.length === "2022".length) date.setUTCMonth(11, 31);
+  if (text.length === "2022-03".length) date.setUTCMonth(date.getUTCMonth() + 1, 0);
+  return `${date.toJSON().slice(0, 10)}T23:59:59.999999Z`;
+}
+
+export function searchBody(fields: URLSearchParams, area: Geometry | undefined, deadlineMs: number): object {
+  const text = (name: string) => fields.get(name)?.trim() ?? "";
+  const list = (name: string) =>
+    text(name)
+      .split(/\s*,\s*/)
+      .filter(Boolean);
+  return {
+    q: plainWords(text("q")),
+    [fields.has("within") ? "within" : "intersects"]: area,
+    datetime: `${instant(text("since"), "first")}/${instant(text("until"), "last")}`,
+    instruments: list("instruments"),
+    keywords: list("keywords"),
+    collections: list("collections"),
+    sortby: text("sort") || "newest",
+    limit: Number(text("limit") || 25),
+    token: text("token"),
+    count: true,
+    explain: true,
+    min_coverage: 0, // a partial answer is shown, and marked
+    deadline_ms: deadlineMs,
+  };
+}

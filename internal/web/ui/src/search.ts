@@ -1,0 +1,191 @@
+// The search view. The address is its state: the form writes it, and show reads it.
+import * as api from "./api";
+import { type AreaField, areaFields, areaOf, boxShape, loadPlaces, type Places } from "./area";
+import { showCoverage, showNotice, showVerdict } from "./coverage";
+import { byId, colour, fill, h } from "./dom";
+import { Drawing } from "./draw";
+import { counted, messageOf, number } from "./format";
+import { frame } from "./map";
+import { type Mark, Overlay } from "./overlay";
+import { searchBody } from "./query";
+import { showRecords } from "./records";
+
+const deadlineMs = 2000;
+const longestDeadlineMs = 10_000;
+/** More outlines of missing archives than this would hide the records. */
+const mostOutlines = 20;
+
+/** The pages that led to this one. It is kept in the browser's history, since a cursor only goes forward. */
+export type Trail = { fields: string; partial: boolean }[];
+
+type Control = HTMLInputElement | HTMLSelectElement;
+
+export class SearchView {
+  private form = byId<HTMLFormElement>("form");
+  private area = new Overlay("behind");
+  private absent = new Overlay("behind");
+  private drawing = new Drawing((field, value) => this.setArea(field, value));
+  private running = new AbortController();
+  private loadedPlaces?: Promise<Places>;
+  /** The area that the map was last moved to, or that was drawn on it. Paging leaves the map alone. */
+  private framed = "";
+
+  constructor(private go: (fields: URLSearchParams, trail?: Trail) => void) {
+    this.form.onsubmit = (event) => {
+      event.preventDefault();
+      this.submit();
+    };
+    this.control("place").oninput = () => (this.control("bbox").value = this.control("polygon").value = "");
+    for (const name of ["sort", "limit", "within"]) this.control(name).onchange = () => this.submit();
+    byId("clear-area").onclick = () => this.setArea("place", "");
+    this.places().catch(() => {}); // a search that names a place tries again, and reports the error
+  }
+
+  show(fields: URLSearchParams, trail: Trail): void {
+    this.drawing.take();
+    this.fillForm(fields);
+    if (fields.size > 0) return void this.run(fields, trail, deadlineMs);
+    this.clear();
+    showNotice(
+      "idle",
+      "Search every archive at once",
+      "Type words, choose a place or draw an area. Each answer says here which archives it covers.",
+    );
+  }
+
+  /** Ends any search in flight, and takes the last one off the page. */
+  clear(): void {
+    this.running.abort();
+    this.drawing.take();
+    this.framed = "";
+    showRecords([]);
+    this.area.show([]);
+    this.outline([]);
+    byId("tally").textContent = "";
+    byId("results").ariaBusy = "false";
+    byId("previous").hidden = byId("next").hidden = true;
+  }
+
+  private control(name: string): Control {
+    return this.form.elements.namedItem(name) as Control;
+  }
+
+  private places(): Promise<Places> {
+    return (this.loadedPlaces ??= loadPlaces().then(
+      (places) => {
+        const names = [...places.values()].map(({ name }) => name).sort();
+        fill(byId("places"), ...names.map((value) => h("option", { value })));
+        return places;
+      },
+      (error) => {
+        this.loadedPlaces = undefined;
+        throw error;
+      },
+    ));
+  }
+
+  private fillForm(fields: URLSearchParams): void {
+    for (const control of this.form.querySelectorAll<Control>("[name]")) {
+      if (control.type === "checkbox") (control as HTMLInputElement).checked = fields.has(control.name);
+      else control.value = fields.get(control.name) ?? "";
+      if (fields.has(control.name)) control.closest("details")?.setAttribute("open", "");
+    }
+    const drawn = fields.has("bbox") ? "The drawn box" : fields.has("polygon") ? "The drawn polygon" : "Anywhere";
+    this.control("place").setAttribute("placeholder", drawn);
+    byId("clear-area").hidden = !areaFields.some((name) => fields.has(name));
+  }
+
+  private setArea(field: AreaField, value: string): void {
+    for (const name of areaFields) this.control(name).value = name === field ? value : "";
+    this.framed = areaFields.map((name) => this.control(name).value).join("|");
+    this.submit();
+  }
+
+  private submit(): void {
+    const fields = new URLSearchParams();
+    for (const [name, value] of new FormData(this.form)) {
+      const text = String(value).trim();
+      if (text || name === "q") fields.set(name, text); // an empty q tells a search of everything from none
+    }
+    this.go(fields);
+  }
+
+  private async run(fields: URLSearchParams, trail: Trail, deadline: number): Promise<void> {
+    this.running.abort();
+    const { signal } = (this.running = new AbortController());
+    byId("results").ariaBusy = "true";
+    showVerdict("waiting", "Searching…");
+    try {
+      const area = await areaOf(fields, () => this.places());
+      const began = performance.now();
+      const page = await api.search(searchBody(fields, area, deadline), signal);
+      signal.throwIfAborted();
+      const retry = () => this.run(fields, trail, longestDeadlineMs);
+      showCoverage(page, { tookMs: performance.now() - began, afterGap: trail.some((step) => step.partial), retry });
+      this.showPaging(page, fields, trail);
+      showRecords(page.features);
+      this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
+      const key = areaFields.map((name) => fields.get(name)).join("|");
+      if (!area || key !== this.framed) frame(area ? [area] : page.features.flatMap((item) => item.geometry ?? []));
+      this.framed = key;
+      byId("results").ariaBusy = "false";
+      void this.showAbsent(page.coverage.missing, signal);
+    } catch (error) {
+      if (signal.aborted) return;
+      this.clear();
+      showNotice("failed", "No answer", messageOf(error));
+    }
+  }
+
+  private showPaging(
+    { features, coverage, numberMatched, links }: api.Page,
+    fields: URLSearchParams,
+    trail: Trail,
+  ): void {
+    const partial = coverage.status !== "complete";
+    const before = Number(fields.get("from")) || 0;
+    const range = `${number(before + 1)}–${number(before + features.length)}`;
+    const total = `${partial ? "at least " : ""}${counted(numberMatched ?? 0, "record")}`;
+    const none = partial
+      ? "No records from the archives that answered"
+      : before
+        ? "No more records"
+        : "No records match";
+    byId("tally").textContent = coverage.status === "refused" ? "" : features.length ? `${range} of ${total}` : none;
+
+    const turn = (button: HTMLElement, to: URLSearchParams | undefined, trail: Trail) => {
+      if (!to && button === document.activeElement) byId("tally").focus();
+      button.hidden = !to;
+      button.onclick = () => to && this.go(to, trail);
+    };
+    const token = links.find(({ rel }) => rel === "next")?.body?.token;
+    const first = [...fields].filter(([name]) => name !== "token" && name !== "from");
+    const next = token
+      ? new URLSearchParams([...first, ["from", `${before + features.length}`], ["token", token]])
+      : undefined;
+    const previous = fields.has("token") ? new URLSearchParams(trail.at(-1)?.fields ?? first) : undefined;
+    turn(byId("next"), next, [...trail, { fields: `${fields}`, partial }]);
+    turn(byId("previous"), previous, trail.slice(0, -1));
+    byId("previous").textContent = trail.length > 0 ? "Previous" : "First page";
+  }
+
+  /** Outlines where the missing archives hold records. The banner is whole without this. */
+  private async showAbsent(missing: api.Missing[], signal: AbortSignal): Promise<void> {
+    this.outline([]);
+    if (missing.length === 0 || missing.length > mostOutlines) return;
+    const network = await api.network().catch(() => undefined);
+    if (!network || signal.aborted) return;
+    const names = new Set(missing.map(({ archive }) => archive));
+    const style = { color: colour("alarm"), weight: 1.5, dashArray: "6 5", fill: false };
+    this.outline(
+      network.members.flatMap(({ archive, bbox }) =>
+        bbox && names.has(archive) ? [{ geometry: boxShape(bbox), style, label: `${archive} is missing` }] : [],
+      ),
+    );
+  }
+
+  private outline(absent: Mark[]): void {
+    this.absent.show(absent);
+    byId("legend").hidden = absent.length === 0;
+  }
+}

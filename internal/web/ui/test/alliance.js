@@ -1,0 +1,113 @@
+// Starts and loads the cluster that .ci/map wrote, which also stops it.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { readFileSync, writeFileSync } from "node:fs";
+import { setTimeout } from "node:timers/promises";
+
+const { TIDEWATER = "", CLUSTER = "" } = process.env;
+assert(TIDEWATER && CLUSTER, "run this through .ci/map");
+
+/** @type {{archive: string, url: string, token: string, dir: string}[]} */
+export const nodes = JSON.parse(readFileSync(`${CLUSTER}/cluster.json`, "utf8")).nodes;
+/** The last node is private, and takes this. */
+export const readerToken = "a-token-for-readers-of-the-map";
+export const markup = `<img src="icon.svg" id="injected"><b>bold</b>`;
+
+/** @param {number} lon @param {number} lat */
+const at = (lon, lat) => ({ type: "Point", coordinates: [lon, lat] });
+
+/** @param {string} id @param {object | null} geometry @param {string} datetime @param {string} title @param {object} more */
+function record(id, geometry, datetime, title, more = {}) {
+  return { type: "Feature", id, geometry, properties: { datetime, title, ...more } };
+}
+
+/** Twenty surveys in the bay, one a year from 2005. @param {number} month */
+function surveys(month) {
+  return Array.from({ length: 20 }, (_, i) =>
+    record(
+      `s${i}`,
+      at(-76.2 + month / 20, 37.1 + i / 10),
+      `${2005 + i}-0${month}-15T12:00:00Z`,
+      `Erosion of bluff ${month}.${i}`,
+      {
+        instruments: [i % 4 ? "sonar" : "lidar"],
+      },
+    ),
+  );
+}
+
+const holdings = [
+  surveys(1),
+  surveys(2),
+  surveys(3),
+  [
+    record("west", at(179, -17), "2020-01-01T00:00:00Z", "Reef west"),
+    record("east", at(-179, -17), "2020-12-31T23:59:59.5Z", "Reef east"),
+  ],
+  [
+    {
+      ...record(`a/b?${markup}`, at(10, 54), "2020-01-01T00:00:00Z", markup, {
+        description: markup,
+        keywords: [markup],
+        [markup]: { markup },
+      }),
+      assets: {
+        script: { href: "javascript:void 0" },
+        blank: null,
+        report: { href: "https://example.org/report.pdf" },
+      },
+    },
+    record("nowhere", null, "2019-01-01T00:00:00Z", "Ledger"),
+  ],
+  Array.from({ length: 1000 }, (_, i) =>
+    record(`b${i}`, at(100 + (i % 40), -30 + i / 40), "2001-01-01T00:00:00Z", `Buoy ${i}`),
+  ),
+];
+
+function places() {
+  const ring = Array.from({ length: 3000 }, (_, i) => {
+    const [angle, reach] = [(2 * Math.PI * i) / 3000, 1 + (i % 2) / 50];
+    return [-76.1 + reach * 0.7 * Math.cos(angle), 38 + reach * 1.5 * Math.sin(angle)];
+  });
+  const geometry = { type: "Polygon", coordinates: [[...ring, ring[0]]] };
+  return { type: "FeatureCollection", features: [{ type: "Feature", properties: { name: "Bahía Larga" }, geometry }] };
+}
+
+export async function start() {
+  writeFileSync(`${CLUSTER}/places.geojson`, JSON.stringify(places()));
+  for (const node of nodes) {
+    const file = `${CLUSTER}/${node.dir}/tidewater.toml`;
+    let settings = readFileSync(file, "utf8").replace(/^places = .*/m, 'places = "../places.geojson"');
+    if (node === nodes.at(-1)) {
+      settings = settings.replace(/^public = .*/m, "public = false");
+      writeFileSync(`${CLUSTER}/${node.dir}/reader.tokens`, readerToken, { mode: 0o600 });
+    }
+    writeFileSync(file, settings);
+  }
+  execFileSync(TIDEWATER, ["cluster", "up", "--dir", CLUSTER]);
+  for (const [i, { url, archive, token }] of nodes.entries()) {
+    const body = holdings[i].map((r) => JSON.stringify(r)).join("\n");
+    const reply = await fetch(`${url}/collections/${archive}/bulk`, {
+      method: "POST",
+      headers: { Authorization: `Bearer ${token}` },
+      body,
+    });
+    assert(reply.ok, await reply.text());
+  }
+  await spread(Date.now());
+}
+
+/** Waits until the first node's eliminations hide nothing written before a moment. @param {number} written */
+async function spread(written) {
+  for (;;) {
+    const { coverage } = await (await fetch(`${nodes[0].url}/search?datetime=1000-01-01T00:00:00Z`)).json();
+    if (coverage.eligible === 0 && Date.parse(coverage.as_of) > written) return;
+    assert(Date.now() < written + 90_000, "the manifests did not spread");
+    await setTimeout(100);
+  }
+}
+
+/** @param {number} i @param {NodeJS.Signals} name */
+export function signal(i, name) {
+  process.kill(Number(readFileSync(`${CLUSTER}/${nodes[i].dir}/pid`, "utf8")), name);
+}

@@ -1,0 +1,238 @@
+// Uses the page as an analyst would. The tests share one cluster, and the last ones damage it.
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { chromium } from "playwright-core";
+import { markup, nodes, readerToken, signal, start } from "./alliance.js";
+
+/** @typedef {import("playwright-core").Page} Page */
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM,
+  args: ["--disable-gpu", "--disable-quic"],
+});
+before(start);
+after(() => browser.close());
+
+/**
+ * Runs a test on a new page, which must not throw, break its policy or ask any other host.
+ * @param {string} name @param {(page: Page) => Promise<void>} use @param {import("playwright-core").BrowserContextOptions} options
+ */
+function scenario(name, use, options = {}) {
+  test(name, async (t) => {
+    const page = await browser.newPage({ baseURL: nodes[0].url, viewport: { width: 1400, height: 900 }, ...options });
+    t.after(() => page.close());
+    /** @type {string[]} */
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("console", (message) => /Content.Security.Policy/.test(message.text()) && faults.push(message.text()));
+    page.on("request", (request) => /^(data:|http:..127\.0\.0\.1:)/.test(request.url()) || faults.push(request.url()));
+    await use(page);
+    assert.deepEqual(faults, []);
+  });
+}
+
+/** @param {Page} page @param {string} selector @param {string | RegExp} hasText */
+async function shows(page, selector, hasText) {
+  await page
+    .locator(selector, { hasText })
+    .first()
+    .waitFor()
+    .catch(async () => {
+      assert.fail(`${selector} lacks ${hasText}: ${await page.locator(`${selector}, #verdict`).allInnerTexts()}`);
+    });
+}
+
+/** @param {Page} page */
+const funnel = (page) => page.locator("#funnel .figure b").allInnerTexts();
+
+/** A point on the screen, by its offset from the centre of the map. @param {Page} page @returns {Promise<[number, number]>} */
+async function onMap(page, dx = 0, dy = 0) {
+  const box = await page.locator("#map").boundingBox();
+  assert(box);
+  return [box.x + box.width / 2 + dx, box.y + box.height / 2 + dy];
+}
+
+scenario("words, a place, dates and a tag narrow a search", async (page) => {
+  await page.goto("/");
+  await page.locator(".leaflet-tile-loaded").first().waitFor();
+  await page.getByLabel("Words", { exact: true }).fill("bluff erosion"); // not a phrase
+  await page.getByLabel("Place").fill("bahia larga");
+  await page.getByLabel("Since").fill("2020");
+  await page.getByLabel("Until").fill("2023-02");
+  await page.keyboard.press("Enter");
+  await shows(page, "#tally", "1–11 of 11 records");
+  await shows(page, "#verdict", "Complete answer");
+  assert.deepEqual(await funnel(page), ["6", "3", "3", "3"]);
+  await shows(page, "#funnel", /Ruled out: \d\sby/);
+  await page.locator("#more summary").click();
+  await page.getByLabel("Instruments").fill("lidar, radar");
+  await page.getByLabel("Order").selectOption("oldest");
+  await shows(page, "#tally", "1–3 of 3 records");
+  await shows(page, "#records li:first-child", "bluff 1.16");
+});
+
+scenario(
+  "pages turn both ways, and a link opens the same page",
+  async (page) => {
+    await page.goto("/map/#q=erosion");
+    await shows(page, "#tally", "1–25 of 60");
+    await page.locator("#next").click();
+    await shows(page, "#tally", "26–50 of 60");
+    const titles = await page.locator("#records .title").allTextContents();
+    await page.locator("#share").click();
+    await shows(page, "#share", "Copied");
+    const link = await page.evaluate(() => navigator.clipboard.readText());
+    await page.locator("#next").click();
+    await shows(page, "#tally", "51–60 of 60");
+    assert(await page.locator("#next").isHidden());
+    await page.locator("#previous").click();
+    await shows(page, "#tally", "26–50 of 60");
+    await page.goBack();
+    await shows(page, "#tally", "51–60 of 60");
+    await page.goto("about:blank");
+    await page.goto(link);
+    await shows(page, "#previous", "First page");
+    assert.deepEqual(await page.locator("#records .title").allTextContents(), titles);
+  },
+  { permissions: ["clipboard-read", "clipboard-write"] },
+);
+
+scenario("a box or a polygon may be drawn across the antimeridian", async (page) => {
+  await page.goto("/map/#q=reef&until=2020");
+  await shows(page, "#tally", "1–2 of 2");
+  await page.getByRole("button", { name: "Use this view" }).click();
+  await page.waitForURL(/bbox=17\d[^,]*,[^,]*,-17/);
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+
+  await page.getByRole("button", { name: "Draw box" }).click();
+  await page.mouse.move(...(await onMap(page, -440, -50)));
+  await page.mouse.down();
+  await page.mouse.move(...(await onMap(page, 40, 50)));
+  await page.mouse.up();
+  await shows(page, "#tally", "1–1 of 1");
+  await shows(page, "#records", "Reef west");
+
+  await page.getByRole("button", { name: "Draw polygon" }).click();
+  for (const [dx, dy] of [
+    [-40, 0],
+    [460, -80],
+    [460, 80],
+  ])
+    await page.mouse.click(...(await onMap(page, dx, dy)));
+  await page.keyboard.press("Enter");
+  await shows(page, "#records li:only-child", "Reef east");
+  await page.getByRole("button", { name: "Clear area" }).click();
+  await shows(page, "#tally", "1–2 of 2");
+});
+
+scenario(
+  "a box may be drawn with the keyboard alone",
+  async (page) => {
+    await page.goto("/map/#q=buoy");
+    await shows(page, "#tally", "of 1,000");
+    await page.getByRole("button", { name: "Draw box" }).press("Enter");
+    await page.keyboard.press("Space");
+    await page.keyboard.press("ArrowRight");
+    await page.locator(".leaflet-pan-anim").waitFor({ state: "detached" });
+    await page.keyboard.press("Space");
+    await page.waitForURL(/bbox=/);
+  },
+  { reducedMotion: "reduce" },
+);
+
+scenario("plain words are quoted as the command line quotes them", async (page) => {
+  const sent = page.waitForRequest("**/search");
+  await page.goto(`/map/#${new URLSearchParams({ q: 'salt-marsh -oil "sea wall" (a,b) OR eros* & NOT -"c d"' })}`);
+  assert.equal((await sent).postDataJSON().q, '"salt-marsh" -"oil" "sea wall" ("a","b") OR eros* & NOT -"c d"');
+});
+
+scenario("a record's text stays text", async (page) => {
+  await page.goto("/map/#q=bold");
+  await shows(page, "#records .title", markup);
+  await page.mouse.move(...(await onMap(page)));
+  await shows(page, ".leaflet-tooltip", markup);
+  await page.mouse.click(...(await onMap(page)));
+  await shows(page, ".particulars dt", markup);
+  assert.equal(await page.locator("#injected").count(), 0);
+  assert.deepEqual(await page.locator(".particulars a").allInnerTexts(), ["Whole record", "report"]);
+  const whole = await page.request.get((await page.getByText("Whole record").getAttribute("href")) ?? "");
+  assert.equal((await whole.json()).properties.title, markup);
+});
+
+scenario("bad input is explained, and leaves no old answer", async (page) => {
+  for (const [fields, message] of [
+    ["place=bahia", "Try Bahía Larga"],
+    ["since=2023-02-30", "is not a time"],
+    ["since=2024&until=2020", "the start is after the end"],
+    ["q=(oil", "q: "],
+    ["bbox=1,2,x,4", "not a list of degrees"],
+    ["q=oil&token=cut", "not from a next link"],
+  ]) {
+    await page.goto("/map/#q=ledger");
+    await shows(page, "#records", "no position");
+    await page.goto(`/map/#${fields}`);
+    await shows(page, "[data-status=failed] #verdict", message);
+    assert.equal(await page.locator("#records li, #funnel li").count(), 0);
+  }
+});
+
+scenario(
+  "1,000 records and the network fit a narrow screen",
+  async (page) => {
+    for (const [fields, last] of [
+      ["q=buoy&limit=1000", "#records li:nth-child(1000)"],
+      ["view=network", "#member-rows tr:nth-child(6)"],
+    ]) {
+      await page.goto(`/map/#${fields}`);
+      await page.locator(last).waitFor({ state: "attached" });
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 360);
+    }
+  },
+  { viewport: { width: 360, height: 740 } },
+);
+
+scenario(
+  "a private node's page takes a reader token as the password",
+  async (page) => {
+    assert.equal((await fetch(`${nodes[5].url}/map/`)).status, 401);
+    await page.goto(`${nodes[5].url}/#q=buoy&collections=a0005`);
+    await shows(page, "#tally", "of 1,000");
+  },
+  { httpCredentials: { username: "", password: readerToken } },
+);
+
+scenario("a paused node is named, and so is the gap that it left in paging", async (page) => {
+  signal(1, "SIGSTOP");
+  try {
+    await page.goto("/map/#q=erosion");
+    await shows(page, "[data-status=partial] #verdict", /Partial answer.*Did not answer in time: a0001/);
+    await shows(page, "#tally", "1–25 of at least 40");
+    assert.deepEqual(await funnel(page), ["6", "3", "3", "2"]);
+  } finally {
+    signal(1, "SIGCONT");
+  }
+  while (!(await fetch(`${nodes[0].url}/search?q=erosion`)).ok);
+  await page.locator("#next").click();
+  await shows(page, "[data-status=partial] #verdict", "An earlier page was partial");
+  await page.locator("#previous").click();
+  await shows(page, "#verdict", "Complete answer");
+});
+
+scenario("a killed node is named, and heads the network view", async (page) => {
+  signal(2, "SIGKILL");
+  await page.goto("/map/#q=erosion");
+  await shows(page, "[data-status=partial] #verdict", /Could not be reached.*a0002/);
+  await page.getByRole("link", { name: "Network" }).click();
+  await shows(page, "#member-rows tr:first-child", /a0002(unreachable|stale)/);
+  await page.getByLabel("Find an archive").fill("0005");
+  await page.locator("#member-rows tr:only-child a").click();
+  await shows(page, "#tally", "of 1,000");
+});
+
+scenario("the page says so when its own node dies", async (page) => {
+  await page.goto("/map/#q=reef");
+  await shows(page, "#tally", "1–2 of 2");
+  signal(0, "SIGKILL");
+  await page.getByRole("button", { name: "Search" }).click();
+  await shows(page, "[data-status=failed] #verdict", "This node does not answer");
+});
