@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log"
+	"runtime"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
 // tally sums the trials of one kind.
 type tally struct {
 	trials, holders, local, proved, asked, proofBytes float64
-	planning, proving, checking                       []time.Duration
+	cold, warm, proving, checking                     []time.Duration
 	replies                                           [][]byte
 }
 
@@ -42,10 +43,13 @@ var chill = make([]byte, 64<<20)
 
 func (ts *trials) report(nodes []*node) {
 	outlines, manifests := make([]manifest.Outline, len(nodes)), make([]*manifest.Manifest, len(nodes))
+	runtime.GC()
 	for i, n := range nodes {
-		outlines[i], manifests[i] = n.manifest.Outline(), n.manifest
+		// Copied as gossip would, so that they lie as close together as in a real node.
+		whole := must(n.manifest.AppendDelta(nil, manifest.AppendHave(nil, nil)))
+		outlines[i], manifests[i] = n.manifest.Outline(), must(manifest.Assemble(n.manifest.Head, nil, whole))
 	}
-	fmt.Println("| kind | hold a match | left locally | left by proofs | planning, cold | proving | checking | proofs, KB |")
+	fmt.Println("| kind | hold a match | left locally | left by proofs | planning, cold | warm | proving | checking | proofs, KB |")
 	var asked, holders float64
 	for _, kind := range kinds {
 		var sum tally
@@ -55,8 +59,8 @@ func (ts *trials) report(nodes []*node) {
 			}
 		}
 		asked, holders = asked+standard[kind]*sum.asked/sum.trials, holders+standard[kind]*sum.holders/sum.trials
-		fmt.Printf("| %s | %.1f | %.1f | %.1f | %d µs | %d µs | %d µs | %.0f |\n", kind, sum.holders/sum.trials,
-			sum.local/sum.trials, sum.proved/sum.trials, median(sum.planning).Microseconds(),
+		fmt.Printf("| %s | %.1f | %.1f | %.1f | %d µs | %d µs | %d µs | %d µs | %.0f |\n", kind, sum.holders/sum.trials,
+			sum.local/sum.trials, sum.proved/sum.trials, median(sum.cold).Microseconds(), median(sum.warm).Microseconds(),
 			median(sum.proving).Microseconds(), median(sum.checking).Microseconds(), sum.proofBytes/sum.trials/1e3)
 	}
 	fmt.Printf("standard mix, probing above %d: %.1f asked, %.1f hold a match, %.2fx\n", probeAbove, asked, holders, asked/holders)
@@ -69,22 +73,28 @@ func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, mani
 		sum.replies = make([][]byte, len(nodes))
 	}
 	replies := sum.replies
+	var probe *manifest.Probe
+	plan := func() time.Duration {
+		began := time.Now()
+		probe, left, provable = manifest.NewProbe(t.query), left[:0], provable[:0]
+		for i := range outlines {
+			if probe.Misses(&outlines[i]) != manifest.None {
+				continue
+			}
+			switch j := probe.Judge(manifests[i], ownGroup); {
+			case j.Provable:
+				provable = append(provable, manifests[i])
+			case j.Verdict != query.Never:
+				left = append(left, manifests[i])
+			}
+		}
+		return time.Since(began)
+	}
 	for i := 0; i < len(chill); i += 64 {
 		chill[i]++
 	}
-	began := time.Now()
-	probe := manifest.NewProbe(t.query)
-	for i := range outlines {
-		if probe.Misses(&outlines[i]) != manifest.None {
-			continue
-		}
-		switch j := probe.Judge(manifests[i], ownGroup); {
-		case j.Provable:
-			provable = append(provable, manifests[i])
-		case j.Verdict != query.Never:
-			left = append(left, manifests[i])
-		}
-	}
+	sum.cold = append(sum.cold, plan())
+	sum.warm = append(sum.warm, plan())
 	planned := time.Now()
 	groups := slices.Collect(slices.Chunk(provable, 32))
 	for i, group := range groups {
@@ -96,7 +106,7 @@ func (sum *tally) run(t *trial, nodes []*node, outlines []manifest.Outline, mani
 	for i, group := range groups {
 		check(probe.Check(group, replies[i], func(i int) { group[i] = nil }))
 	}
-	sum.planning, sum.proving = append(sum.planning, planned.Sub(began)), append(sum.proving, proved.Sub(planned))
+	sum.proving = append(sum.proving, proved.Sub(planned))
 	sum.checking = append(sum.checking, time.Since(proved))
 
 	left = append(left, slices.DeleteFunc(provable, func(m *manifest.Manifest) bool { return m == nil })...)

@@ -22,6 +22,9 @@ var seeds = flag.Int("seeds", 32, "how many histories TestNoMatchIsEliminated tr
 // record matches may be ruled out: by the owner from the moment it is applied,
 // or by any copy of a version with a beat later than its acknowledgement.
 func TestNoMatchIsEliminated(t *testing.T) {
+	if testing.Short() {
+		*seeds = 4
+	}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
