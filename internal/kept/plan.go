@@ -47,7 +47,7 @@ func (k *Keeper) refetchLimit() pace.Limit {
 	if k.small.Load() {
 		return pace.Limit{PerSecond: 1 << 20, Burst: 8 * k.cfg.Budget}
 	}
-	return pace.Limit{PerSecond: 8 << 10, Burst: 2 * min(k.cfg.Budget, int64(len(k.roster.Members))*perMember)}
+	return pace.Limit{PerSecond: 8 << 10, Burst: min(k.cfg.Budget, int64(len(k.roster.Members))*perMember)}
 }
 
 // afford reports whether a layer that is wanted may be fetched, and pays for it.
@@ -60,6 +60,16 @@ func (k *Keeper) sameGroup(a, b wire.NodeID) bool {
 	return manifest.Group(a, k.roster) == manifest.Group(b, k.roster)
 }
 
+// largestOptional bounds one owner's layers outside this node's group. In a large
+// alliance that loads its largest archives first, those would otherwise be the
+// smallest there are, and every member would fetch them only to drop them.
+func (k *Keeper) largestOptional() int64 {
+	if k.small.Load() {
+		return min(k.cfg.Budget, maxOwner)
+	}
+	return min(k.cfg.Budget, perMember)
+}
+
 // reconsider makes the choices that cannot wait for the next plan.
 func (k *Keeper) reconsider(id wire.NodeID) {
 	o := &k.owners[id]
@@ -69,7 +79,7 @@ func (k *Keeper) reconsider(id wire.NodeID) {
 		o.choice = skipped
 	case k.sameGroup(id, k.cfg.Self):
 		o.choice = duty
-	case o.size > k.cfg.Budget:
+	case o.size > k.largestOptional():
 		o.choice = skipped
 	case o.choice == duty:
 		o.choice = undecided
@@ -98,7 +108,7 @@ func (k *Keeper) replan() time.Duration {
 		}
 		if o.choice == duty {
 			duties += o.size
-		} else if o.size <= maxOwner {
+		} else if o.size <= k.largestOptional() {
 			others = append(others, id)
 		}
 	}

@@ -50,7 +50,13 @@ func (k *Keeper) listAll(round byte) (duties, others int64) {
 func TestALargeAllianceHoldsLittleOfEachMemberAndRefetchesSlowly(t *testing.T) {
 	k := lonely(t, view.New(rostertest.New(1000, 1).Roster))
 	duties, others := k.listAll(0)
-	if total := duties + others; duties == 0 || total > 32e6 || total < 31e6 {
+	var small int64
+	for id, o := range k.owners {
+		if o.size <= perMember && !k.sameGroup(wire.NodeID(id), k.cfg.Self) {
+			small += o.size
+		}
+	}
+	if duties == 0 || small == 0 || others != small || duties+others > 32e6 {
 		t.Errorf("it means to hold %d bytes of its group and %d of others", duties, others)
 	}
 
