@@ -109,8 +109,12 @@ func FuzzParseGeoJSON(f *testing.F) {
 		f.Add([]byte(randomJSON(rng, 5)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if s, err := ParseGeoJSON(data); err == nil && s.validate() != nil {
+		s, err := ParseGeoJSON(data)
+		if err == nil && s.validate() != nil {
 			t.Fatalf("parsed a shape that peers would refuse: %v", s.validate())
+		}
+		if string(AppendUnpacked(nil, s.AppendPacked(nil))) != string(s) {
+			t.Fatalf("packing changed %s", data)
 		}
 	})
 }

@@ -76,6 +76,9 @@ func (r *Region) Bounds() Box { return r.bounds }
 // Boxes returns the bounds of each part, which must not be changed.
 func (r *Region) Boxes() []Box { return r.boxes }
 
+// IsBox reports whether r is exactly its bounds.
+func (r *Region) IsBox() bool { return r.isBox }
+
 // Size is about the number of bytes that r keeps alive.
 func (r *Region) Size() int {
 	const boxSize, edgeSize = int(unsafe.Sizeof(Box{})), int(unsafe.Sizeof(edge{}))

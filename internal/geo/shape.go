@@ -134,9 +134,10 @@ func (p point) validate() error {
 }
 
 // Point returns the shape of one position, which must be in range.
-func Point(lon, lat float64) Shape {
-	return make(Shape, 0, positionSize).appendPosition(point{lon, lat})
-}
+func Point(lon, lat float64) Shape { return AppendPoint(make(Shape, 0, positionSize), lon, lat) }
+
+// AppendPoint is Point, into a buffer.
+func AppendPoint(dst Shape, lon, lat float64) Shape { return dst.appendPosition(point{lon, lat}) }
 
 // BoxShape returns the shape of a box. If west > east, the box crosses the
 // antimeridian and has two parts.

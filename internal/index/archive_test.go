@@ -18,6 +18,7 @@ import (
 type maker struct {
 	*rand.Rand
 	made int
+	bays []geo.Shape // areas that are asked for again and again
 }
 
 func newMaker(seed uint64) *maker { return &maker{Rand: rand.New(rand.NewPCG(seed, 1))} }
@@ -69,6 +70,18 @@ func (m *maker) area() geo.Shape {
 	}
 	size := 1 / float64(int(1)<<m.IntN(6))
 	return must(geo.BoxShape(max(x-size, -180), y-size, x, y))
+}
+
+func (m *maker) region() *geo.Region {
+	for len(m.bays) < 3 {
+		if area := m.area(); !must(geo.NewRegion(area)).IsBox() {
+			m.bays = append(m.bays, area)
+		}
+	}
+	if m.IntN(2) == 0 {
+		return must(geo.NewRegion(m.bays[m.IntN(len(m.bays))]))
+	}
+	return must(geo.NewRegion(m.area()))
 }
 
 func (m *maker) record() *record.Record {
@@ -143,10 +156,10 @@ func (m *maker) query(some []*record.Record) (*query.Query, query.Page) {
 		q.Span = m.span()
 	}
 	if m.IntN(3) == 0 {
-		q.Intersects = must(geo.NewRegion(m.area()))
+		q.Intersects = m.region()
 	}
 	if m.IntN(6) == 0 {
-		q.Within = must(geo.NewRegion(m.area()))
+		q.Within = m.region()
 	}
 	if m.IntN(6) == 0 {
 		q.Instruments, q.Keywords = m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)

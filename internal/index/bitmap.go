@@ -75,6 +75,16 @@ func (b Bitmap) countOf(docs []uint32) (n int) {
 	return n
 }
 
+// anyNear reports whether the set has a doc in the leaves of first to last.
+func (b Bitmap) anyNear(first, last uint32) bool {
+	for leaf := first / leafDocs; leaf <= last/leafDocs && b.count > 0; leaf++ {
+		if b.mask(leaf) != 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (b Bitmap) mask(leaf uint32) uint64 {
 	if i := int(leaf / bitmapPageLeaves); i < len(b.pages) && b.pages[i] != nil {
 		return b.pages[i][leaf%bitmapPageLeaves]

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/record"
 )
 
@@ -15,12 +13,13 @@ type builder struct {
 	out    pageWriter
 	layout layout
 
-	book  book
-	coder *coder // made on first use: a merge may have nothing to code
+	coder *coder
 	coded []byte
 
 	rows    rowWriter
 	leaves  []summary
+	spans   []record.Span // of the open leaf
+	ticks   []byte
 	ids     table
 	sortSum float64
 
@@ -28,44 +27,32 @@ type builder struct {
 	terms termWriter
 }
 
-// newBuilder starts a segment of exactly docs records. It borrows the phrase book
-// of like if that will do, and otherwise has sample feed the training of a new one.
-func newBuilder(w io.Writer, docs int, like *Segment, sample func(*trainer)) (*builder, error) {
+// newBuilder starts a segment of exactly those records. It borrows the phrase book
+// of like if that will do, and otherwise trains a new one.
+func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
+	docs := records.docs
 	if docs > MaxDocs {
 		return nil, fmt.Errorf("%d records are too many for one segment, which holds %d", docs, MaxDocs)
 	}
 	b := &builder{
 		out:    pageWriter{w: w, buf: make([]byte, 0, writeBytes+pageBytes)},
 		leaves: make([]summary, leaves(uint32(docs))),
+		ticks:  make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:    newTable(docs),
 	}
 	b.rows.out, b.lists.out, b.terms.out = &b.out, &b.out, &b.out
-	if l := &b.layout; like != nil && docs < retrainGrowth*int(like.layout.BookDocs) && like.bookIsSound() {
-		b.book, l.Phrases, l.BookDocs, l.BookHash = like.book(), like.layout.Phrases, like.layout.BookDocs, like.layout.BookHash
-	} else {
-		var t trainer
-		sample(&t)
-		var phrases int
-		b.book, phrases = t.book()
-		l.Phrases, l.BookDocs, l.BookHash = uint32(phrases), uint32(docs), xxh3.Hash(b.book)
+	if like != nil {
+		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
 	}
-	b.layout.Book = b.out.write(b.book)
+	if b.coder == nil {
+		b.coder, b.layout.BookInfo = train(records)
+	}
+	b.layout.Book = b.out.write(b.coder.book)
 	return b, nil
-}
-
-// bookIsSound keeps damage to an old segment from stopping new writes.
-func (s *Segment) bookIsSound() (sound bool) {
-	var err error
-	defer guard(&err, trapFaults())
-	s.book()
-	return true
 }
 
 // encode compresses a body. The result is valid until the next call.
 func (b *builder) encode(body, id []byte) []byte {
-	if b.coder == nil {
-		b.coder = newCoder(b.book, int(b.layout.Phrases))
-	}
 	b.coded = b.coder.encode(b.coded[:0], body, id)
 	return b.coded
 }
@@ -80,16 +67,27 @@ func (b *builder) addRow(r *row) uint32 {
 	b.ids.add(keyOf(r.id).hash, doc)
 	s := summarize(r)
 	b.leaves[doc>>leafBits].add(&s)
+	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
+		b.closeLeaf()
+	}
 	return doc
+}
+
+func (b *builder) closeLeaf() {
+	b.ticks, b.spans = appendTicks(b.ticks, b.spans, b.leaves[len(b.ticks)/tickBytes].spans), b.spans[:0]
 }
 
 // startTerms follows the last row.
 func (b *builder) startTerms() {
 	b.layout.MeanSort = record.Time(b.sortSum / float64(max(b.layout.Docs, 1)))
 	b.layout.Groups = b.rows.finish()
+	if len(b.spans) > 0 {
+		b.closeLeaf()
+	}
 	b.layout.Tree = writeTree(&b.out, b.leaves)
+	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.IDs = b.out.write(b.ids)
-	b.coder, b.leaves, b.ids = nil, nil, nil
+	b.coder, b.leaves, b.ticks, b.ids = nil, nil, nil, nil
 }
 
 // endTerm files the postings added to b.lists, if there are any, under term.

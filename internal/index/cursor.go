@@ -59,7 +59,14 @@ func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
 			docs = docs[:end]
 		}
 		n += int64(len(docs) - deleted.countOf(docs))
-		from = c.docs[c.n-1] + 1
+		// A whole block from which nothing is deleted need not be decoded.
+		for from = c.docs[c.n-1] + 1; c.next > 0 && c.next < len(c.skips)/skipBytes; c.next++ {
+			last := c.lastDoc(c.next)
+			if last >= to || deleted.anyNear(from, last) {
+				break
+			}
+			n, from = n+int64(c.pages.read(c.list.At+uint64(c.end(c.next-1)), 1)[0]), last+1
+		}
 	}
 	return n
 }

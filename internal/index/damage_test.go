@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -181,17 +182,42 @@ func readEverything(s *Segment, m *maker, records []*record.Record) []error {
 }
 
 func FuzzBodyCoding(f *testing.F) {
-	var t trainer
-	for _, r := range newMaker(8).records(300) {
-		t.add(r.JSON, []byte(r.ID))
+	records := newMaker(8).records(300)
+	for _, r := range records {
 		f.Add(r.JSON, []byte(r.ID))
 	}
 	f.Add([]byte(`{"a\",":"b","":[-0.001e7, " abcdefghijkl abcdefghijklm Z é",""":`), []byte("abc"))
-	book, phrases := t.book()
-	coder := newCoder(book, phrases)
+	sample := bodies{len(records), func(i int) (_, _ []byte) { return records[i].JSON, []byte(records[i].ID) }}
+	plain, _ := trainWith(sample, nil)
+	copying, _ := trainWith(sample, slices.Concat(records[0].JSON, records[1].JSON))
 	f.Fuzz(func(t *testing.T, body, id []byte) {
-		if got := book.decode(nil, coder.encode(nil, body, id), id); !bytes.Equal(got, body) {
-			t.Errorf("%q came back as %q", body, got)
+		for _, c := range []*coder{plain, copying} {
+			if got := c.book.decode([]byte("x"), c.encode(nil, body, id), id); !bytes.Equal(got[1:], body) {
+				t.Errorf("%q came back as %q", body, got)
+			}
 		}
 	})
+}
+
+// Records made from one pattern are stored well, also after records of another kind.
+func TestMachineMadeBodiesAreSmall(t *testing.T) {
+	m, a := newMaker(9), new(archive)
+	a.write(m.records(sampleDocs), nil)
+	records, plain := m.records(1000), 0
+	for _, r := range records {
+		scene := fmt.Sprintf("S2B_%X_T%dQ%dR", m.Uint64(), m.IntN(60), m.IntN(999))
+		for band := range 12 {
+			r.JSON = fmt.Appendf(r.JSON, `,"b%d":{"href":"https://example.org/l2a/v2/%s/B%[1]d.tif","type":"image/tiff; profile=cloud-optimized"}`, band, scene)
+		}
+		plain += len(r.JSON)
+	}
+	a.write(records, a.parts[0].Source.(*Segment))
+	s, coded := a.parts[1].Source.(*Segment), 0
+	checkDocs(t, s, a.records[1])
+	for doc := range s.layout.Docs {
+		coded += len(s.row(nil, doc).body)
+	}
+	if coded > plain/7 {
+		t.Errorf("%d bytes of bodies are stored in %d", plain, coded)
+	}
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// MaxDocs is the most records that one segment holds. It bounds the memory
-	// of a merge, at about 15 bytes a doc, whatever the size of the archive.
+	// of a merge, at about 17 bytes a doc, whatever the size of the archive.
 	MaxDocs = 1 << docBits
 	// Dropped stands in Merge's mapping for a doc that was left out.
 	Dropped = math.MaxUint32
@@ -31,6 +31,8 @@ const (
 	leafDocs = 1 << leafBits
 	// exhausted is greater than every doc and every leaf.
 	exhausted = math.MaxUint32
+	// allDocs is the mask of a whole leaf.
+	allDocs = math.MaxUint64
 )
 
 var (
@@ -97,7 +99,7 @@ func leaves(docs uint32) uint32 { return (docs + leafDocs - 1) >> leafBits }
 
 // docsOfLeaf is the mask of the docs that a source of that many docs has in leaf.
 func docsOfLeaf(docs, leaf uint32) uint64 {
-	return math.MaxUint64 >> (leafDocs - min(docs-leaf<<leafBits, leafDocs))
+	return allDocs >> (leafDocs - min(docs-leaf<<leafBits, leafDocs))
 }
 
 // bitOf is the mask of one doc within its leaf.

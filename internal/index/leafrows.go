@@ -69,17 +69,27 @@ func (l *leafRows) words(doc uint32) uint32 {
 }
 
 // head reads the start of a row.
-func (l *leafRows) head(doc uint32) (id []byte, shape geo.Shape, rest []byte) {
+func (l *leafRows) head(doc uint32) (id, packedShape, rest []byte) {
 	e := l.extent(doc)
 	id, rest = field(l.pages.read(e.At, e.Len))
-	shape, rest = field(rest)
-	return id, shape, rest
+	packedShape, rest = field(rest)
+	return id, packedShape, rest
 }
 
-// row leaves the shape empty if the locator is exact.
+// footprint reuses buf.
+func (l *leafRows) footprint(buf geo.Shape, doc uint32) geo.Shape {
+	if where, exact := l.locator(doc); exact {
+		lon, lat := where.point()
+		return geo.AppendPoint(buf[:0], lon, lat)
+	}
+	_, packed, _ := l.head(doc)
+	return geo.AppendUnpacked(buf[:0], packed)
+}
+
+// row leaves out the shape.
 func (l *leafRows) row(doc uint32) row {
 	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
-	r.id, r.shape, r.body = l.head(doc)
+	r.id, _, r.body = l.head(doc)
 	var before, after, words uint64
 	if l.reach(doc) != instant {
 		before, r.body = uvarint(r.body)
@@ -123,12 +133,11 @@ func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
 	return l.row(doc).span.Overlaps(span)
 }
 
-func (s *Segment) row(doc uint32) row {
+// row reuses buf for the shape.
+func (s *Segment) row(buf geo.Shape, doc uint32) row {
 	rows := s.rowsOf(doc >> leafBits)
 	r := rows.row(doc)
-	if where, exact := rows.locator(doc); exact {
-		r.shape = geo.Point(where.point())
-	}
+	r.shape = rows.footprint(buf, doc)
 	return r
 }
 

@@ -9,12 +9,14 @@ import (
 )
 
 const (
-	// batchDocs is how many candidates wait before they are looked at.
+	// batchDocs is how many candidates wait before they are looked at, until the page is full.
 	batchDocs = 64
 	// batchLeaves is the most leaves that they may be in.
 	batchLeaves = 24
 	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
 	lensDocs = 4
+	// tickDocs is the same for its ticks.
+	tickDocs = 3
 )
 
 // batch is leaves with docs that have the right terms. They go through the other
@@ -27,6 +29,7 @@ type batch struct {
 type pendingLeaf struct {
 	leafMask
 	doubts doubts
+	tested uint64 // the docs that came to the test of area
 	unsure uint64 // the docs of mask whose footprints must be read
 	sum    summary
 	rows   leafRows
@@ -37,7 +40,7 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
 	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
 	// A phrase must be checked before its cursors leave the leaf.
-	if b.docs >= batchDocs || b.n == batchLeaves || s.plan.root.hasPhrase {
+	if b.docs >= batchDocs && s.top.floor == noRank || b.n == batchLeaves || s.plan.root.hasPhrase {
 		s.flush()
 	}
 }
@@ -46,7 +49,12 @@ func (s *searcher) flush() {
 	pending, seg := s.batch.leaves[:s.batch.n], s.segment
 	s.batch.n, s.batch.docs = 0, 0
 	for i := range pending {
-		s.warmer.add(&seg.pages.body[seg.summaryAt(0, pending[i].leaf)])
+		p := &pending[i]
+		s.warmer.add(&seg.pages.body[seg.summaryAt(0, p.leaf)])
+		if at := seg.ticksAt(p.leaf); p.doubts&doubtTime != 0 && bits.OnesCount64(p.mask) >= tickDocs {
+			s.warmer.add(&seg.pages.body[at])
+			s.warmer.add(&seg.pages.body[at+leafDocs])
+		}
 	}
 	s.warmer.run()
 	for i := range pending {
@@ -71,24 +79,58 @@ func (s *searcher) flush() {
 	}
 }
 
-// screenLeaf goes by a leaf's summary, and reports whether its entries are needed.
-// If they are not, it has counted any matches and emptied the mask.
-func (s *searcher) screenLeaf(p *pendingLeaf) (ok bool) {
+// screenLeaf goes by a leaf's summary and ticks. It counts the matches that they
+// settle, leaves in the mask the docs whose entries are needed, and reports whether any are.
+func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	s.segment.summary(0, p.leaf, &p.sum)
-	p.doubts, ok = s.screen(&p.sum, p.doubts)
-	if ok && bits.OnesCount64(p.mask) >= lensDocs {
-		p.doubts, ok = s.relate(&p.sum, p.doubts)
-	}
-	if ok && p.doubts == 0 && !s.plan.root.hasPhrase {
-		s.countLive(p.leaf, p.mask)
-		ok = false
-	}
-	if p.unsure = 0; ok {
-		p.rows = s.segment.rowsOf(p.leaf)
-	} else {
+	var ok bool
+	if p.doubts, ok = s.screen(&p.sum, p.doubts); !ok {
 		p.mask = 0
 	}
-	return ok
+	open := uint64(allDocs) // the docs whose time or place on the page is in doubt
+	if p.doubts&^doubtArea == 0 {
+		open = 0
+	} else if bits.OnesCount64(p.mask) >= tickDocs {
+		open = s.screenTicks(p)
+	}
+	if p.doubts&doubtArea != 0 && bits.OnesCount64(p.mask) >= lensDocs {
+		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {
+			s.remember(p.leaf, allDocs, 0)
+			p.mask = 0
+		} else if p.doubts&doubtArea == 0 {
+			s.remember(p.leaf, allDocs, allDocs)
+		}
+	}
+	if p.doubts&doubtArea == 0 && !s.plan.root.hasPhrase && p.mask&^open != 0 {
+		s.countLive(p.leaf, p.mask&^open)
+		p.mask &= open
+	}
+	if p.tested, p.unsure = 0, 0; p.mask != 0 {
+		p.rows = s.segment.rowsOf(p.leaf)
+	}
+	return p.mask != 0
+}
+
+// screenTicks drops the docs that ticks rule out, and returns those that they leave in doubt.
+func (s *searcher) screenTicks(p *pendingLeaf) (open uint64) {
+	t := s.segment.ticks(p.leaf, &p.sum)
+	if p.doubts&doubtTime != 0 {
+		maybe, sure := t.overlap(s.query.Span)
+		if p.mask, open = p.mask&maybe, ^sure; p.mask&open == 0 {
+			p.doubts &^= doubtTime
+		}
+	}
+	switch {
+	case p.doubts&doubtPage == 0 || p.mask == 0:
+		return open
+	case s.order == query.Relevance || p.sum.traits&hasStray != 0:
+		return allDocs
+	}
+	wanted, _ := t.overlap(s.wantedSorts()) // each doc's span holds its sort time
+	if !s.counting {
+		p.mask &= wanted
+	}
+	return open | wanted
 }
 
 func (s *searcher) countLive(leaf uint32, mask uint64) {
@@ -115,6 +157,9 @@ func (s *searcher) narrow(p *pendingLeaf) {
 	}
 	if s.plan.root.hasPhrase {
 		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
+	}
+	if p.doubts&doubtArea != 0 {
+		p.tested = p.mask
 	}
 	if p.doubts&doubtIntersects != 0 {
 		s.narrowByArea(p, s.query.Intersects)
@@ -161,9 +206,10 @@ func (s *searcher) wantedSorts() record.Span {
 // settle tests the footprints still in doubt, and counts and ranks the matches.
 func (s *searcher) settle(p *pendingLeaf) {
 	p.mask &^= keep(p.leaf, p.mask&p.unsure, func(doc uint32) bool {
-		_, shape, _ := p.rows.head(doc)
-		return !s.inArea(shape, p.doubts)
+		s.shape = p.rows.footprint(s.shape, doc)
+		return !s.inArea(s.shape, p.doubts)
 	})
+	s.remember(p.leaf, p.tested, p.mask)
 	s.count += int64(bits.OnesCount64(p.mask))
 	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
 		doc := firstDoc(p.leaf, m)

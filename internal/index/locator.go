@@ -17,9 +17,8 @@ import (
 type locator uint64
 
 const (
-	pointUnits = 1e7
-	boxSteps   = 1 << 15 // in a degree: a power of two, so that scaling is exact
-	nowhere    = locator(math.MaxUint64)
+	boxSteps = 1 << 15 // in a degree: a power of two, so that scaling is exact
+	nowhere  = locator(math.MaxUint64)
 )
 
 // locate reports whether the locator is the whole footprint.
@@ -28,9 +27,10 @@ func locate(shape geo.Shape) (_ locator, exact bool) {
 		return nowhere, false
 	}
 	if lon, lat, ok := shape.AsPoint(); ok {
-		l := locator(uint32(int32(math.Round(lon*pointUnits)))) | locator(uint32(int32(math.Round(lat*pointUnits))))<<32
-		if x, y := l.point(); math.Float64bits(x) == math.Float64bits(lon) && math.Float64bits(y) == math.Float64bits(lat) {
-			return l, true
+		x, exactX := geo.InUnits(lon)
+		y, exactY := geo.InUnits(lat)
+		if exactX && exactY {
+			return locator(uint32(x)) | locator(uint32(y))<<32, true
 		}
 	}
 	b := shape.Bounds()
@@ -38,7 +38,7 @@ func locate(shape geo.Shape) (_ locator, exact bool) {
 }
 
 func (l locator) point() (lon, lat float64) {
-	return float64(int32(l)) / pointUnits, float64(int32(l>>32)) / pointUnits
+	return float64(int32(l)) / geo.Units, float64(int32(l>>32)) / geo.Units
 }
 
 func (l locator) box() (b geo.Box) {

@@ -43,7 +43,7 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 			inputs, docs = append(inputs, in), docs+kept
 		}
 	}
-	b, err := newBuilder(w, docs, like, func(t *trainer) { sampleBodies(t, inputs, sampleStride(docs)) })
+	b, err := newBuilder(w, bodiesOf(inputs, docs), like)
 	if err != nil {
 		return nil, err
 	}
@@ -57,21 +57,22 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 	return moved, b.finish()
 }
 
-func sampleBodies(t *trainer, inputs []*input, stride int) {
+// bodiesOf stands for the docs that a merge keeps. As it serves only for samples, it may give dropped ones.
+func bodiesOf(inputs []*input, docs int) bodies {
 	var body []byte
-	seen := 0
+	all := 0
 	for _, in := range inputs {
-		for doc, to := range in.moved {
-			if to == Dropped {
-				continue
-			}
-			if seen++; seen%stride == 0 {
-				r := in.Segment.row(uint32(doc))
-				body = in.book().decode(body[:0], r.body, r.id)
-				t.add(body, r.id)
-			}
-		}
+		all += in.Len()
 	}
+	return bodies{docs, func(i int) (_, id []byte) {
+		doc, rest := i*all/docs, inputs
+		for ; doc >= rest[0].Len(); rest = rest[1:] {
+			doc -= rest[0].Len()
+		}
+		r := rest[0].Segment.row(nil, uint32(doc))
+		body = rest[0].book().decode(body[:0], r.body, r.id)
+		return body, r.id
+	}}
 }
 
 // mergeRows interleaves the inputs' docs. Each input keeps its own order, which
@@ -89,7 +90,7 @@ func mergeRows(b *builder, inputs []*input, poll *poller) {
 			}
 		}
 		in := inputs[first]
-		if in.layout.BookHash != b.layout.BookHash {
+		if in.layout.BookInfo.Hash != b.layout.BookInfo.Hash {
 			body = in.book().decode(body[:0], in.row.body, in.row.id)
 			in.row.body = b.encode(body, in.row.id)
 		}
@@ -104,7 +105,7 @@ func mergeRows(b *builder, inputs []*input, poll *poller) {
 func (in *input) loadRow(doc uint32) bool {
 	for in.doc = doc; in.doc < in.layout.Docs; in.doc++ {
 		if in.moved[in.doc] != Dropped {
-			in.row = in.Segment.row(in.doc)
+			in.row = in.Segment.row(in.row.shape, in.doc)
 			in.place = placeOf(in.row.shape, in.row.sort)
 			return true
 		}

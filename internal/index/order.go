@@ -12,6 +12,8 @@ const (
 	eraBits = 45
 	// gridBits sets the cells of the curve: 2^16 a side, about 600 m by 300 m at the equator.
 	gridBits = 16
+	// Within a district of 2^7 cells a side, footprints over speckDegrees across come after the others.
+	districtBits, speckDegrees = 7, 0.003
 )
 
 // Sizes of footprint.
@@ -25,7 +27,9 @@ const (
 // place is a doc's position in a segment: by era, newest first, then by size of
 // footprint, then along a Hilbert curve, then newest first again. A page of the
 // newest seldom needs the older eras, a bay is a few runs of docs in each, and
-// one ocean-sized footprint does not widen the box of 63 points.
+// one ocean-sized footprint does not widen the box of 63 points. Where a
+// district has many docs, smaller footprints do not either; where it has few, one
+// leaf spans it whatever their order.
 //
 // Only speed depends on this order; no answer does.
 type place struct {
@@ -35,7 +39,8 @@ type place struct {
 
 func placeOf(shape geo.Shape, sort record.Time) place {
 	box, size := shape.Bounds(), uint64(small)
-	switch degrees := max(box.East-box.West, box.North-box.South); {
+	degrees := max(box.East-box.West, box.North-box.South)
+	switch {
 	case len(shape) == 0:
 		box, size = geo.World, absent
 	case degrees > 2:
@@ -46,7 +51,13 @@ func placeOf(shape geo.Shape, sort record.Time) place {
 	era := uint64(record.MaxTime>>eraBits - sort>>eraBits)
 	x := gridLine((box.West+box.East)/720 + 0.5)
 	y := gridLine((box.South+box.North)/360 + 0.5)
-	return place{(era<<2|size)<<(2*gridBits) | hilbert(x, y), sort}
+	cell := (era<<2|size)<<(2*gridBits) | hilbert(x, y)
+	const inDistrict = 1<<(2*districtBits) - 1
+	cell = cell&^inDistrict<<1 | cell&inDistrict
+	if degrees > speckDegrees {
+		cell |= inDistrict + 1
+	}
+	return place{cell, sort}
 }
 
 func (p place) compare(o place) int {

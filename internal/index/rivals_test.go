@@ -75,7 +75,7 @@ func compareBodies(b *testing.B, s *Segment, records []*record.Record) {
 		block          int
 		encode, decode func(dst, src, id []byte) []byte
 	}{
-		{"book", 1, newCoder(s.book(), int(s.layout.Phrases)).encode, s.book().decode},
+		{"book", 1, s.coder().encode, s.book().decode},
 		{"s2-1", 1, func(_, src, _ []byte) []byte { return fast.Encode(nil, src) }, func(dst, src, _ []byte) []byte { return must(fast.Decode(dst, src)) }},
 		{"zstd-1", 1, enzstd, unzstd},
 		{"zstd-16", 16, enzstd, unzstd},

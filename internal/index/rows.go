@@ -19,7 +19,7 @@ import (
 //	entry: | back u32 | sort i64 | exact bit, reach u7 | length u8 | locator |
 //	row:   | id | footprint | before, after | words | coded body |
 //
-// The id and footprint each follow their length. Before and after (the span,
+// The id and the packed footprint each follow their length. Before and after (the span,
 // from the sort time) are there only if reach is not 0, and words only if
 // length is 255. The numbers in a row are uvarints.
 const (
@@ -61,6 +61,7 @@ type rowWriter struct {
 	start   uint64 // of the open group's rows
 	entries []byte // of the open group; until it closes, `back` counts forward from start
 	groups  []byte // the offset of each closed group
+	packed  []byte
 }
 
 func (w *rowWriter) add(r *row) {
@@ -70,13 +71,13 @@ func (w *rowWriter) add(r *row) {
 	reach := r.reach()
 	w.entries = le.AppendUint64(le.AppendUint32(w.entries, uint32(w.out.offset()-w.start)), uint64(r.sort))
 	where, exact := locate(r.shape)
-	flags, shape := reach, r.shape
-	if exact {
-		flags, shape = reach|exactBit, nil
+	flags := reach | exactBit
+	if w.packed = w.packed[:0]; !exact {
+		flags, w.packed = reach, r.shape.AppendPacked(w.packed)
 	}
 	w.entries = le.AppendUint64(append(w.entries, flags, byte(min(r.words, longText))), uint64(where))
 
-	b := appendField(appendField(w.out.buf, r.id), shape)
+	b := appendField(appendField(w.out.buf, r.id), w.packed)
 	if reach != instant {
 		b = binary.AppendUvarint(b, uint64(r.sort-r.span.Start))
 		b = binary.AppendUvarint(b, uint64(r.span.End-r.sort))

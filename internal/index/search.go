@@ -45,6 +45,8 @@ type searcher struct {
 	batch   batch
 	warmer  warmer
 	lens    geo.Lens
+	memo    *memo // nil until memoLeaves leaves were near the outline
+	near    int   // leaves so far
 
 	// For Relevance.
 	weights query.Weights
@@ -55,6 +57,7 @@ type searcher struct {
 	queue     []candidate // parts, in the order of searching
 	scratch   cursor
 	term      []byte
+	shape     geo.Shape
 	positions [2][]uint32
 }
 
@@ -98,7 +101,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 }
 
 func (s *searcher) release() {
-	s.query, s.poll.stop, s.binder, s.segment, s.top.parts = nil, nil, nil, nil, nil
+	s.query, s.poll.stop, s.binder, s.segment, s.memo, s.top.parts = nil, nil, nil, nil, nil, nil
 	s.warmer.lines = s.warmer.lines[:0] // damage may have cut its run short
 	searchers.Put(s)
 }

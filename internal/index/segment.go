@@ -17,6 +17,7 @@ import (
 //	| groups of rows    |   |  rows.go: ids, footprints, times and bodies
 //	| group offsets     |   |
 //	| tree              |   |  tree.go: a box and a time range over runs of docs
+//	| ticks             |   |  ticks.go: roughly when each doc is
 //	| id table          |  body  table.go
 //	| postings, terms   |   |  postings.go, terms.go
 //	| term keys, blocks |   |
@@ -30,7 +31,7 @@ import (
 //	+-------------------+
 const (
 	// Version is the segment format that this package reads and writes.
-	Version = 1
+	Version = 2
 
 	magic     = "TWSG"
 	tailBytes = 12
@@ -40,14 +41,13 @@ const (
 type layout struct {
 	Body      uint64 // length in bytes
 	Docs      uint32
-	BookDocs  uint32 // size of the segment for which the phrase book was trained
-	Phrases   uint32 // in the phrase book
-	BookHash  uint64
+	BookInfo  bookInfo
 	Words     int64
 	MeanSort  record.Time
 	Book      extent
 	Groups    extent
 	Tree      extent
+	Ticks     extent
 	IDs       extent
 	TermKeys  extent
 	TermIndex extent
@@ -75,21 +75,23 @@ func readFooter(data []byte) (l layout, rest []byte, err error) {
 	if _, err := binary.Decode(footer, le, &l); err != nil {
 		return l, nil, err
 	}
-	if l.Docs > MaxDocs || l.Phrases > maxPhrases || l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
+	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
 		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
 	}
 	return l, rest, nil
 }
 
 // Segment is an immutable index over mapped bytes. Its heap is a bit for each
-// 4 KiB of the file.
+// 4 KiB of the file, and its memos.
 type Segment struct {
 	root        summary
 	pages       pages
 	layout      layout
 	levels      levels
 	bookChecked atomic.Bool
+	lent        atomic.Pointer[coder] // once a new segment has borrowed the book
 	size        int64
+	memos       memos
 }
 
 // Open reads a segment's footer. The segment refers to data from then on.
@@ -197,9 +199,11 @@ func (s *Segment) IDs(deleted Bitmap, yield func(id []byte)) error {
 
 func (s *Segment) liveRows(deleted Bitmap, yield func(row)) (err error) {
 	defer guard(&err, trapFaults())
+	var r row
 	for doc := range s.layout.Docs {
 		if !deleted.Has(doc) {
-			yield(s.row(doc))
+			r = s.row(r.shape, doc)
+			yield(r)
 		}
 	}
 	return nil

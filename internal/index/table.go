@@ -32,13 +32,17 @@ func (t table) add(hash, value uint32) {
 // leads yields the values that may have been filed under hash in the table at t.
 func (p *pages) leads(t extent, hash uint32) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		at := home(hash, t.Len)
-		for range t.Len / 4 {
-			slot := p.uint32(t.At + at)
-			if slot == 0 || slot&^valueMask == fingerprint(hash) && !yield(slot&valueMask) {
-				return
+		// Slots are read a cache line's worth at a time, since a miss passes about eight.
+		at, want := home(hash, t.Len), fingerprint(hash)
+		for seen := uint64(0); seen < t.Len; {
+			slots := p.read(t.At+at, min(cacheLine, t.Len-at))
+			seen, at = seen+uint64(len(slots)), at+uint64(len(slots))
+			for ; len(slots) >= 4; slots = slots[4:] {
+				if slot := le.Uint32(slots); slot == 0 || slot&^valueMask == want && !yield(slot&valueMask) {
+					return
+				}
 			}
-			if at += 4; at == t.Len {
+			if at == t.Len {
 				at = 0
 			}
 		}

@@ -1,111 +1,141 @@
 package index
 
 import (
-	"bytes"
 	"cmp"
+	"iter"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
 	// A book is trained on a sample of at most this many records and bytes.
 	sampleDocs  = 16 << 10
 	sampleBytes = 8 << 20
-	// A book is handed on until a segment is this many times larger than the one
-	// that it was trained for, so it follows the archive at a constant cost a record.
+	// A book from a smaller sample is handed on until a segment is this many times larger.
 	retrainGrowth = 4
+	// trialDocs is how many records show how well a book suits a segment.
+	trialDocs = 31
+	// passageDocs is the most bodies that become passages, and one in passageShare the most of a segment's.
+	passageDocs, passageShare = 64, 128
 )
 
-type pieceKind int
-
-const (
-	phrasePiece pieceKind = iota
-	digitsPiece
-	idPiece
-)
-
-func isDigit(c byte) bool  { return c-'0' < 10 }
-func isLetter(c byte) bool { return (c|0x20)-'a' < 26 || c >= 0x80 }
-
-// nextPiece cuts the next piece off a body: the record's id, a run of digits, a
-// word with the space before it, or the punctuation and member names up to the
-// next value. Any cut is lossless; these make pieces that recur.
-func nextPiece(b, id []byte) (kind pieceKind, n int) {
-	switch {
-	case len(id) > 2 && b[0] == id[0] && bytes.HasPrefix(b, id):
-		return idPiece, len(id)
-	case isDigit(b[0]):
-		for n = 1; n < len(b) && isDigit(b[n]); {
-			n++
-		}
-		return digitsPiece, n
-	case startsWord(b):
-		for n = 1; n < len(b) && isLetter(b[n]); {
-			n++
-		}
-		return phrasePiece, n
-	}
-	for n < len(b) && !isDigit(b[n]) && !startsWord(b[n:]) {
-		if b[n] == '"' && (n > 0 && (b[n-1] == ',' || b[n-1] == '{')) {
-			n += memberNameLen(b[n+1:])
-		}
-		n++
-	}
-	return phrasePiece, n
+// bookInfo describes a phrase book.
+type bookInfo struct {
+	Phrases  uint32
+	Passages uint32 // bytes
+	Docs     uint32 // in the segment for which it was trained
+	Cost     uint32 // of a sample of that segment
+	Hash     uint64
 }
 
-func startsWord(b []byte) bool {
-	return isLetter(b[0]) || b[0] == ' ' && len(b) > 1 && isLetter(b[1])
+// bodies is the records of a segment to be.
+type bodies struct {
+	docs int
+	// at returns the i'th, which is valid until the next call.
+	at func(i int) (body, id []byte)
 }
 
-// memberNameLen is the length up to and with the next quote, if a colon follows it, or else 0.
-func memberNameLen(b []byte) int {
-	if end := bytes.IndexByte(b, '"') + 1; end > 0 && end < len(b) && b[end] == ':' {
-		return end
-	}
-	return 0
-}
-
-// trainer counts the pieces of a sample of bodies.
-type trainer struct {
-	pieces lexicon
-	counts []uint32 // of each piece
-	bytes  int
-}
-
-// sampleStride is how many docs to step over between samples.
-func sampleStride(docs int) int { return docs/sampleDocs + 1 }
-
-func (t *trainer) add(body, id []byte) {
-	if t.bytes += len(body); t.bytes > sampleBytes {
-		return
-	}
-	for len(body) > 0 {
-		kind, n := nextPiece(body, id)
-		if kind == phrasePiece && n <= maxPhrase {
-			i := t.pieces.intern(keyOf(body[:n]))
-			if int(i) == len(t.counts) {
-				t.counts = append(t.counts, 0)
+// sample yields at most n bodies, evenly spread, with their ids.
+func (b bodies) sample(n int) iter.Seq2[[]byte, []byte] {
+	return func(yield func(body, id []byte) bool) {
+		n, size := min(n, b.docs), 0
+		for i := 0; i < n && size < sampleBytes; i++ {
+			// A prime step visits all in a scattered order, so a sample cut short is still spread.
+			body, id := b.at((2*(i*104729%n) + 1) * b.docs / (2 * n))
+			if size += len(body); !yield(body, id) {
+				return
 			}
-			t.counts[i]++
 		}
-		body = body[n:]
 	}
 }
 
-// book returns the phrases that recur, commonest first, so that those in most
-// use have the short codes and share cache lines.
-func (t *trainer) book() (b book, phrases int) {
-	var kept []uint32
-	for piece, count := range t.counts {
-		if count > 1 {
-			kept = append(kept, uint32(piece))
+// cost is how many bytes the coder makes of 1,024 of the bodies'.
+func (c *coder) cost(b bodies) uint32 {
+	var coded []byte
+	plain := 1
+	for body, id := range b.sample(trialDocs) {
+		coded, plain = c.encode(coded, body, id), plain+len(body)
+	}
+	return uint32(len(coded) * 1024 / plain)
+}
+
+// lend returns the coder of s if its book will do for b. Damage to an old
+// segment must not stop new writes, so it only means that the book will not.
+func (s *Segment) lend(b bodies) *coder {
+	info := s.layout.BookInfo
+	if info.Docs < sampleDocs && b.docs >= retrainGrowth*int(info.Docs) {
+		return nil
+	}
+	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {
+		return c
+	}
+	return nil
+}
+
+// coder returns nil if the book is damaged.
+func (s *Segment) coder() *coder {
+	var err error
+	defer guard(&err, trapFaults())
+	if s.lent.Load() == nil {
+		s.lent.Store(newCoder(s.book(), s.layout.BookInfo))
+	}
+	return s.lent.Load()
+}
+
+// train makes a book for b, with passages only if they save a fifth: they make coding slower.
+func train(b bodies) (*coder, bookInfo) {
+	c, info := trainWith(b, nil)
+	var text []byte
+	for body := range b.sample(min(passageDocs, b.docs/passageShare+1)) {
+		text = append(text, body[:min(len(body), maxPassages-len(text))]...)
+	}
+	trial := *c
+	if trial.passages = indexPassages(text); b.docs > 1 && trial.cost(b) < info.Cost*4/5 {
+		return trainWith(b, text)
+	}
+	return c, info
+}
+
+func trainWith(b bodies, passages []byte) (*coder, bookInfo) {
+	var phrases lexicon
+	var counts []uint32
+	from := indexPassages(passages)
+	for body, id := range b.sample(sampleDocs) {
+		for p := range pieces(body, id, from) {
+			if p.kind == phrasePiece && p.n <= maxPhrase {
+				i := phrases.intern(keyOf(body[p.at:][:p.n]))
+				if int(i) == len(counts) {
+					counts = append(counts, 0)
+				}
+				counts[i]++
+			}
 		}
 	}
-	slices.SortFunc(kept, func(a, b uint32) int { return cmp.Or(cmp.Compare(t.counts[b], t.counts[a]), cmp.Compare(a, b)) })
-	kept = kept[:min(len(kept), maxPhrases)]
-	b = make(book, len(kept)*slotBytes)
-	for i, piece := range kept {
-		text := t.pieces.text(piece)
+	kept := commonest(counts)
+	book := append(bookOf(&phrases, kept), passages...)
+	info := bookInfo{Phrases: uint32(len(kept)), Passages: uint32(len(passages)), Docs: uint32(b.docs), Hash: xxh3.Hash(book)}
+	c := newCoder(book, info)
+	info.Cost = c.cost(b)
+	return c, info
+}
+
+// commonest returns the phrases that recur, so ordered that those in most use
+// have the short codes and share cache lines.
+func commonest(counts []uint32) (kept []uint32) {
+	for phrase, count := range counts {
+		if count > 1 {
+			kept = append(kept, uint32(phrase))
+		}
+	}
+	slices.SortFunc(kept, func(a, b uint32) int { return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a, b)) })
+	return kept[:min(len(kept), maxPhrases)]
+}
+
+func bookOf(phrases *lexicon, kept []uint32) book {
+	b := make(book, len(kept)*slotBytes)
+	for i, phrase := range kept {
+		text := phrases.text(phrase)
 		b[i*slotBytes+slotBytes-1] = byte(len(text))
 		if len(text) < slotBytes {
 			copy(b[i*slotBytes:], text)
@@ -114,5 +144,5 @@ func (t *trainer) book() (b book, phrases int) {
 			b = append(b, text...)
 		}
 	}
-	return b, len(kept)
+	return b
 }

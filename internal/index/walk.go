@@ -14,7 +14,7 @@ func (seg *Segment) search(s *searcher) {
 	if !ok || !s.bind(seg, seg.layout.Docs) {
 		return
 	}
-	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
+	s.segment, s.memo, s.near, s.batch.n, s.batch.docs = seg, nil, 0, 0, 0
 	if s.order == query.Relevance {
 		s.scorers = slices.Grow(s.scorers[:0], len(s.scored))[:len(s.scored)]
 		for i, word := range s.scored {
@@ -61,15 +61,43 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
 		}
-		switch mask := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil); {
+		mask, d := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil), d
+		if mask != 0 && d&doubtArea != 0 {
+			mask, d = s.recall(leaf, mask, d)
+		}
+		switch {
 		case mask == 0:
-		case d == 0 && !root.hasPhrase:
-			s.countLive(leaf, mask)
-		default:
+		case d != 0:
 			s.enqueue(leaf, mask, d)
+		case root.hasPhrase:
+			s.countLive(leaf, root.mask(leaf, mask, s))
+		default:
+			s.countLive(leaf, mask)
 		}
 	}
 	return leaf
+}
+
+// recall applies what earlier searches of the same area found out about a leaf.
+func (s *searcher) recall(leaf uint32, mask uint64, d doubts) (uint64, doubts) {
+	if s.near++; s.near == memoLeaves {
+		s.memo = s.segment.memoOf(s.query.Intersects, s.query.Within)
+	}
+	if s.memo == nil {
+		return mask, d
+	}
+	known, inside := s.memo.recall(leaf)
+	if mask&^known == 0 {
+		d &^= doubtArea
+	}
+	return mask & (inside | ^known), d
+}
+
+// remember is for later searches. A search that was stopped may have cut tests short.
+func (s *searcher) remember(leaf uint32, tested, inside uint64) {
+	if s.memo != nil && tested != 0 && s.poll.err == nil {
+		s.memo.note(leaf, tested, inside)
+	}
 }
 
 func (seg *Segment) bind(c *condition, s *searcher) {

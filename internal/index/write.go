@@ -14,11 +14,7 @@ import (
 // its phrase book lets later merges copy bodies without recoding them.
 func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32, err error) {
 	defer guard(&err, trapFaults())
-	b, err := newBuilder(w, len(records), like, func(t *trainer) {
-		for i := 0; i < len(records); i += sampleStride(len(records)) {
-			t.add(records[i].JSON, []byte(records[i].ID))
-		}
-	})
+	b, err := newBuilder(w, bodies{len(records), func(i int) (body, id []byte) { return records[i].JSON, []byte(records[i].ID) }}, like)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/tidwall/gjson"
 )
 
 const example = `{"type": "Feature", "id": "r-17", "geometry": {"type": "Point", "coordinates": [-76.3, 37.10]},
@@ -82,7 +83,7 @@ func TestRefusals(t *testing.T) {
 		strings.Replace(example, "r-17", `\ud800`, 1):                                                          "surrogate",
 		strings.Replace(example, "r-17", strings.Repeat("x", MaxIDSize+1), 1):                                  "longer",
 		strings.Replace(example, "toe", strings.Repeat("x", MaxSize), 1):                                       "larger",
-		with(`"n":`+strings.Repeat("[", 1<<20), noon):                                                          "depth",
+		with(`"n":`+strings.Repeat("[", 1<<20), noon):                                                          "deep",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%.100s: got %v, want %q", text, err, cause)
@@ -165,6 +166,9 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if json.Valid(data) != gjson.ValidBytes(data) && !nestsTooDeep(data) {
+			t.Fatalf("the validators disagree on %q", data)
+		}
 		if r, err := Parse(data); err == nil {
 			checkRoundTrip(t, data, r)
 		}
