@@ -2,13 +2,8 @@ package importer
 
 import (
 	"cmp"
-	"encoding/hex"
-	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
-	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
@@ -50,50 +45,6 @@ func (c *converter) convert(r *row) (f feature) {
 	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
 	_, f.err = record.Parse(c.scratch)
 	return f
-}
-
-func (c *converter) readID(f *feature) error {
-	it, l := &c.item, &c.layout
-	id := it.columns.get(l.id)
-	if own := it.members.get("id"); own.text != "" && !l.idNamed {
-		id = own
-	}
-	if f.collection = it.members.get("collection").text; f.collection == "" {
-		f.collection = it.columns.get("collection").text
-	}
-	switch f.id = id.text; {
-	case strings.IndexAny(id.json, "{[") == 0:
-		return fmt.Errorf("%s must be a string or a number", id.name)
-	case id.text != "" && strings.HasPrefix(id.json, `"`):
-		f.id = gjson.Parse(id.json).Str // with its spaces
-	case id.text == "" && l.idNamed:
-		return fmt.Errorf("%s is missing, and a record needs an id", l.id)
-	case id.text == "":
-		f.id, f.derived = c.hash(), true
-	}
-	return nil
-}
-
-// hash depends on the row's names and values alone: not on its place, the
-// order of its columns, or the flags. Changing it would double archives at their next import.
-func (c *converter) hash() string {
-	var sum xxh3.Uint128
-	for _, fs := range []fields{c.item.columns, c.item.members} {
-		for _, f := range fs {
-			if f.text == "" || f.name == "properties" {
-				continue
-			}
-			text := f.text
-			if strings.IndexAny(f.json, "{[") == 0 {
-				text = gjson.Get(text, "@ugly").Raw
-			}
-			c.scratch = append(append(append(c.scratch[:0], f.name...), 0), strings.ReplaceAll(text, "\r\n", "\n")...)
-			h := xxh3.Hash128(c.scratch)
-			sum.Hi, sum.Lo = sum.Hi+h.Hi, sum.Lo+h.Lo
-		}
-	}
-	b := sum.Bytes()
-	return hex.EncodeToString(b[:12])
 }
 
 func (c *converter) writeRest(f *feature, size int) error {

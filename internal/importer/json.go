@@ -16,11 +16,17 @@ const jsonSpace = " \t\r\n\x1e\ufeff"
 
 var errCutShort = errors.New("the JSON is cut short, or its brackets do not match")
 
-// startsJSON takes neither "[Draft] Harbor log" nor a table with one cell of
-// JSON for JSON, but allows for a broken first line.
+// startsJSON allows for a broken first line, and for a title such as "[Draft] Harbor log".
 func startsJSON(head string) bool {
 	inside := strings.TrimLeft(head[1:], jsonSpace)
-	return head[0] == '{' || head[0] == '[' && strings.IndexAny(inside, "{]") == 0 || hasObjectLine(head)
+	_, second, _ := strings.Cut(head, "\n")
+	return opensObject(head) || head[0] == '[' && strings.IndexAny(inside, "{]") == 0 || opensObject(second) || hasObjectLine(head)
+}
+
+// opensObject does not hold for a GUID in braces.
+func opensObject(text string) bool {
+	inside, ok := strings.CutPrefix(text, "{")
+	return ok && strings.IndexAny(strings.TrimLeft(inside, jsonSpace), `"}`) == 0
 }
 
 func hasObjectLine(head string) bool {
