@@ -143,7 +143,7 @@ type collector struct {
 }
 
 func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- []byte) error {
-	defer c.ids.close() //nolint:errcheck // nothing depends on the scratch file
+	defer c.ids.close()
 	var batch []byte
 	for chunk := range chunks {
 		<-chunk.converted
