@@ -211,7 +211,8 @@ scenario("a paused node is named, and so is the gap that it left in paging", asy
   } finally {
     signal(1, "SIGCONT");
   }
-  while (!(await fetch(`${nodes[0].url}/search?q=erosion`)).ok);
+  const patience = AbortSignal.timeout(60_000);
+  while (!(await fetch(`${nodes[0].url}/search?q=erosion`, { signal: patience })).ok);
   await page.locator("#next").click();
   await shows(page, "[data-status=partial] #verdict", "An earlier page was partial");
   await page.locator("#previous").click();
