@@ -15,7 +15,7 @@ const (
 	// layerRatio is the least that a layer is larger than the next. A higher one
 	// means fewer proofs, and more for keepers to fetch.
 	layerRatio = 8
-	// Prefixes and ids may each take the room of freeKeys and an eighth of the
+	// Prefixes and ids may each take the room of freeKeys or an eighth of the
 	// words, which bounds what keepers must hold of the largest archives.
 	freeKeys = 1 << 19
 )
@@ -81,7 +81,7 @@ func (v *vocabulary) countMissing(snap Snapshot) (int, error) {
 		return 0, err
 	}
 	terms, ids, prefixes := kinds[termKind].Count(), kinds[idKind].Count(), 0
-	room := freeKeys + terms/8
+	room := max(freeKeys, terms/8)
 	if afresh && ids > room {
 		v.gaps, ids = v.gaps|gapIDs, 0
 	}
