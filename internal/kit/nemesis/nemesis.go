@@ -99,6 +99,7 @@ func (n *nemesis) round(ctx context.Context, dice *rand.Rand, length time.Durati
 			n.seal(take(1, func(node int) bool { return !Roams(node) })[0], wait),
 			n.pause(take((len(n.Nodes)+9)/10, anyNode)),
 			n.crash(take(1, anyNode)),
+			n.ambush(take(2, anyNode), length),
 			n.flap(take(1, anyNode), dice.Uint64(), length))
 		if cut := n.partition(dice); partitions {
 			faults = append(faults, cut)

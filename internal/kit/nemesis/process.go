@@ -122,6 +122,24 @@ func (n *nemesis) flap(nodes []cluster.Node, seed uint64, length time.Duration) 
 	}
 }
 
+// ambush keeps pausing the first node, and the second once it has searches that wait for the first. It wakes
+// them past those searches' deadlines, with pages in hand whose records may have been deleted since.
+func (n *nemesis) ambush(pair []cluster.Node, length time.Duration) fault {
+	return func(func()) error {
+		for end := time.Now().Add(length); time.Now().Before(end); time.Sleep(time.Second) {
+			var second error
+			first := n.pause(pair[:1])(func() {
+				time.Sleep(300 * time.Millisecond)
+				second = n.pause(pair[1:])(func() { time.Sleep(2500 * time.Millisecond) })
+			})
+			if err := errors.Join(first, second); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
 // seal closes an archive, lets that become known, and keeps its node dead. It comes back open.
 func (n *nemesis) seal(node cluster.Node, wait func(time.Duration)) fault {
 	return func(hold func()) error {

@@ -37,6 +37,10 @@ func (r *recorder) write(ctx context.Context, w *history.Write) {
 	}
 }
 
+func (r *recorder) delete(ctx context.Context, archive int, id string) {
+	r.write(ctx, &history.Write{Call: history.Call{Node: archive}, Kind: history.Delete, Records: []history.Record{{ID: id}}})
+}
+
 func (r *recorder) get(ctx context.Context, node, archive int, id string) {
 	g := &history.Get{Call: history.Call{Node: node}, Archive: archive, ID: id}
 	_, reply := r.send(ctx, r.client, &g.Call, http.MethodGet, r.collection(archive)+"/items/"+id, nil)

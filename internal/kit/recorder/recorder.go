@@ -29,6 +29,7 @@ type recorder struct {
 	archives []string
 	log      *history.Log
 	client   *http.Client
+	clients  sync.WaitGroup
 	mark     string         // a keyword of all records and searches, which keeps the cluster's other records out
 	quickest []atomic.Int64 // each node's shortest round trip, in microseconds
 
@@ -53,13 +54,12 @@ func Record(ctx context.Context, nodes []cluster.Node, config Config, log *histo
 		}
 	}
 
-	var clients sync.WaitGroup
 	load, stop := context.WithCancel(ctx)
-	clients.Go(func() { r.offer(load, &clients, 1, r.Writes, func(dice *rand.Rand) { r.writeAndRead(ctx, dice) }) })
-	clients.Go(func() { r.offer(load, &clients, 2, r.Searches, func(dice *rand.Rand) { r.read(ctx, dice) }) })
+	r.clients.Go(func() { r.offer(load, 1, r.Writes, func(dice *rand.Rand) { r.writeAndRead(ctx, dice) }) })
+	r.clients.Go(func() { r.offer(load, 2, r.Searches, func(dice *rand.Rand) { r.read(ctx, dice) }) })
 	interval := max(time.Second/2, time.Duration(len(nodes))*time.Second/100)
 	for _, p := range pollers {
-		clients.Go(func() {
+		r.clients.Go(func() {
 			for dice := r.dice(3, p.node); sleep(load, interval/2+time.Duration(dice.Int64N(int64(interval)))); {
 				p.poll(ctx, dice.IntN(2) == 0, false)
 			}
@@ -67,7 +67,7 @@ func Record(ctx context.Context, nodes []cluster.Node, config Config, log *histo
 	}
 	err := during()
 	stop()
-	clients.Wait()
+	r.clients.Wait()
 	if err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ func Record(ctx context.Context, nodes []cluster.Node, config Config, log *histo
 	healing, cancel := context.WithTimeout(ctx, r.Healing)
 	defer cancel()
 	for _, p := range pollers {
-		clients.Go(func() { p.audit(healing) })
+		r.clients.Go(func() { p.audit(healing) })
 	}
-	clients.Wait()
+	r.clients.Wait()
 	return ctx.Err()
 }
 
@@ -86,14 +86,14 @@ func (r *recorder) dice(stream, n int) *rand.Rand {
 }
 
 // offer starts acts at random moments, whether or not earlier ones have ended.
-func (r *recorder) offer(ctx context.Context, clients *sync.WaitGroup, stream int, rate float64, act func(*rand.Rand)) {
+func (r *recorder) offer(ctx context.Context, stream int, rate float64, act func(*rand.Rand)) {
 	for n, due := 0, time.Now(); ; n++ {
 		dice := r.dice(stream, n)
 		due = due.Add(time.Duration(dice.ExpFloat64() / rate * float64(time.Second)))
 		if !sleep(ctx, time.Until(due)) {
 			return
 		}
-		clients.Go(func() { act(dice) })
+		r.clients.Go(func() { act(dice) })
 	}
 }
 
@@ -126,8 +126,20 @@ func (r *recorder) read(ctx context.Context, dice *rand.Rand) {
 	}
 }
 
+// lookFor searches for a record of a write. If the search drags on, as when it waits for a paused node, the
+// record is often deleted under it.
 func (r *recorder) lookFor(ctx context.Context, dice *rand.Rand, w *history.Write, after bool) *history.Search {
-	s := history.Search{Query: newQuery(dice, w)}
+	record := pick(dice, w.Records...)
+	if dice.IntN(2) == 0 {
+		open, ended := context.WithCancel(ctx)
+		defer ended()
+		r.clients.Go(func() {
+			if sleep(open, 50*time.Millisecond) {
+				r.delete(ctx, w.Node, record.ID)
+			}
+		})
+	}
+	s := history.Search{Query: newQuery(dice, w.Node, record)}
 	if s.Options = newOptions(dice, s.Query); after && w.Token != "" {
 		s.Options.After = []string{w.Token}
 	}
@@ -146,7 +158,7 @@ func (r *recorder) raceDelete(ctx context.Context, dice *rand.Rand, s *history.S
 	var racing sync.WaitGroup
 	racing.Go(again)
 	sleep(ctx, time.Duration(dice.Int64N(int64(s.Done-s.Sent)+1))*time.Microsecond)
-	r.write(ctx, &history.Write{Call: history.Call{Node: victim.Archive}, Kind: history.Delete, Records: []history.Record{{ID: victim.ID}}})
+	r.delete(ctx, victim.Archive, victim.ID)
 	again()
 	racing.Wait()
 }

@@ -66,9 +66,8 @@ func (r *recorder) newWrite(dice *rand.Rand) *history.Write {
 	return w
 }
 
-// newQuery returns conditions that a record of the write meets, or met.
-func newQuery(dice *rand.Rand, w *history.Write) (q history.Query) {
-	record := pick(dice, w.Records...)
+// newQuery returns conditions that a record of an archive meets.
+func newQuery(dice *rand.Rand, archive int, record history.Record) (q history.Query) {
 	words := strings.Fields(record.Title)
 	around := func(reach float64) []float64 {
 		if p := record.Point; p != nil {
@@ -96,7 +95,7 @@ func newQuery(dice *rand.Rand, w *history.Write) (q history.Query) {
 	case 12:
 		q.IDs = []string{record.ID}
 	case 13:
-		q.Archives = []int{w.Node}
+		q.Archives = []int{archive}
 	case 14:
 		q.Phrases = words[2:]
 	}
