@@ -28,6 +28,7 @@ func (r *Region) Covers(s Shape) bool {
 	// Whatever sticks out is a stretch of an edge of inner, or an area that
 	// lies beside an edge of one of the two.
 	inner := prepare(s)
+	inner.meter = r.meter
 	for _, e := range inner.edges {
 		if !r.coversAlong(inner, e.segment) {
 			return false
@@ -81,9 +82,14 @@ func (r *Region) coversAlong(inner *Region, s segment) bool {
 	}
 	have, changes := r.trace(s, nil)
 	need, changes := inner.trace(s, changes)
-	slices.SortFunc(changes, func(a, b change) int { return a.at.Cmp(b.at) })
+	slices.SortFunc(changes, func(a, b change) int {
+		if r.stopped(1) {
+			return 0
+		}
+		return a.at.Cmp(b.at)
+	})
 	for i, c := range changes {
-		if (i == 0 || c.at.Cmp(changes[i-1].at) != 0) && !have.covers(need) {
+		if r.stopped(1) || (i == 0 || c.at.Cmp(changes[i-1].at) != 0) && !have.covers(need) {
 			return false
 		}
 		c.apply()

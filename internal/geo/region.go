@@ -67,6 +67,14 @@ func outlinesBox(e []edge) bool {
 	return (b == p && d == q) || (b == q && d == p)
 }
 
+// Metered returns a copy of r whose tests end soon after m says stop, and from then on
+// mean nothing. Comparing two shapes with many long edges takes quadratic time.
+func (r *Region) Metered(m Meter) Region {
+	metered := *r
+	metered.meter = m
+	return metered
+}
+
 // Shape returns the shape of r, which must not be changed.
 func (r *Region) Shape() Shape { return r.shape }
 
@@ -163,7 +171,9 @@ func (r *Region) boundaryMeets(s Shape, box Box) bool {
 		}
 	}
 	// With no edges touching, each path of r is wholly in s or wholly out.
-	return slices.ContainsFunc(r.starts, func(p point) bool { return box.has(p) && s.encloses(p) })
+	return slices.ContainsFunc(r.starts, func(p point) bool {
+		return box.has(p) && (r.stopped(len(s)/positionSize) || s.encloses(p))
+	})
 }
 
 func (r *Region) edgeTouches(s segment) bool {

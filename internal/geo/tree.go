@@ -17,7 +17,14 @@ type tree struct {
 	// levels[0] has a box for every fanout edges, and each further level one
 	// for every fanout boxes of the level before.
 	levels [][]Box
+	meter  Meter // may be nil
 }
+
+// Meter is told of work as it is done, in edges looked at. Once it has said
+// stop, it must always say so.
+type Meter func(edges int) (stop bool)
+
+func (t *tree) stopped(edges int) bool { return t.meter != nil && t.meter(edges) }
 
 func newTree(edges []edge) tree {
 	t := tree{edges: edges}
@@ -44,7 +51,7 @@ func group(n int, box func(int) Box) []Box {
 func (t *tree) near(b Box) iter.Seq[[]edge] {
 	return func(yield func([]edge) bool) {
 		for leaf := t.next(b, 0); leaf < len(t.levels[0]); leaf = t.next(b, leaf+1) {
-			if !yield(t.edges[leaf*fanout : min((leaf+1)*fanout, len(t.edges))]) {
+			if t.stopped(fanout) || !yield(t.edges[leaf*fanout:min((leaf+1)*fanout, len(t.edges))]) {
 				return
 			}
 		}

@@ -162,10 +162,10 @@ func (s *searcher) narrow(p *pendingLeaf) {
 		p.tested = p.mask
 	}
 	if p.doubts&doubtIntersects != 0 {
-		s.narrowByArea(p, s.query.Intersects)
+		s.narrowByArea(p, &s.intersects)
 	}
 	if p.doubts&doubtWithin != 0 {
-		s.narrowByArea(p, s.query.Within)
+		s.narrowByArea(p, &s.within)
 	}
 }
 

@@ -35,6 +35,9 @@ type searcher struct {
 	poll     poller
 	plan     plan
 	top      collector
+	// The query's regions, metered by poll.
+	intersects, within geo.Region
+	meter              geo.Meter
 
 	// The source being searched.
 	part    int32
@@ -61,7 +64,11 @@ type searcher struct {
 	positions [2][]uint32
 }
 
-var searchers = sync.Pool{New: func() any { return new(searcher) }}
+var searchers = sync.Pool{New: func() any {
+	s := new(searcher)
+	s.meter = s.poll.spend
+	return s
+}}
 
 // Search finds the live docs of parts that match q, and returns the page that p
 // asks for. Archive, their owner, is only compared with p.After. Stop, if not
@@ -71,6 +78,12 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 	defer s.release()
 	defer guard(&err, trapFaults())
 	s.query, s.order, s.counting, s.count, s.poll = q, p.Order, p.Count, 0, poller{stop: stop}
+	if q.Intersects != nil {
+		s.intersects = q.Intersects.Metered(s.meter)
+	}
+	if q.Within != nil {
+		s.within = q.Within.Metered(s.meter)
+	}
 	s.plan.compile(q)
 	s.top.reset(parts, archive, p)
 	if p.Order == query.Relevance {
@@ -166,13 +179,13 @@ func (s *searcher) screen(sum *summary, d doubts) (doubts, bool) {
 }
 
 func (s *searcher) mayLieIn(box geo.Box, d doubts) bool {
-	return (d&doubtIntersects == 0 || s.query.Intersects.Bounds().Intersects(box)) &&
-		(d&doubtWithin == 0 || s.query.Within.Bounds().Intersects(box))
+	return (d&doubtIntersects == 0 || s.intersects.Bounds().Intersects(box)) &&
+		(d&doubtWithin == 0 || s.within.Bounds().Intersects(box))
 }
 
 // relate is like screen, for the tests against the outline of a region.
 func (s *searcher) relate(sum *summary, d doubts) (doubts, bool) {
-	for doubt, region := range [...]*geo.Region{s.query.Intersects, s.query.Within} {
+	for doubt, region := range [...]*geo.Region{&s.intersects, &s.within} {
 		if doubt := doubtIntersects << doubt; d&doubt != 0 {
 			switch relation := region.Relate(sum.box); {
 			case relation == geo.Outside:
@@ -189,6 +202,6 @@ func (s *searcher) relate(sum *summary, d doubts) (doubts, bool) {
 func (s *searcher) inArea(shape geo.Shape, d doubts) bool {
 	const bytesPerStep = 16 // a vertex; one footprint may have thousands
 	return !s.poll.spend(len(shape)/bytesPerStep) &&
-		(d&doubtIntersects == 0 || s.query.Intersects.Intersects(shape)) &&
-		(d&doubtWithin == 0 || s.query.Within.Covers(shape))
+		(d&doubtIntersects == 0 || s.intersects.Intersects(shape)) &&
+		(d&doubtWithin == 0 || s.within.Covers(shape))
 }

@@ -186,6 +186,32 @@ func TestStop(t *testing.T) {
 	}
 }
 
+// comb is a ring of long, slanting teeth, whose boxes all overlap.
+func comb(teeth int, shift float64) geo.Shape {
+	ring := fmt.Appendf(nil, `{"type":"Polygon","coordinates":[[[%v,0]`, shift)
+	for i := range teeth {
+		x := shift + float64(i)/(1<<16)
+		ring = fmt.Appendf(ring, `,[%v,40],[%v,0]`, x+40, x+1.0/(1<<16))
+	}
+	return must(geo.ParseGeoJSON(fmt.Appendf(ring, `,[%v,-1],[%[1]v,0]]]}`, shift)))
+}
+
+// Each of these compares billions of pairs of edges if it is not stopped.
+func TestStopCutsShortOneComparisonOfShapes(t *testing.T) {
+	const teeth = 40_000
+	a := new(archive)
+	a.write([]*record.Record{{ID: "a", Shape: comb(teeth, 0)}}, nil)
+	for _, q := range []*query.Query{
+		{Span: record.AllTime, Intersects: must(geo.NewRegion(comb(teeth, 1)))},
+		{Span: record.AllTime, Within: must(geo.NewRegion(comb(teeth, 0)))},
+	} {
+		polls := 0
+		if _, err := Search(a.parts, "", q, query.Page{Count: true}, func() bool { polls++; return polls > 500 }); !errors.Is(err, ErrStopped) {
+			t.Errorf("after %d polls: %v", polls, err)
+		}
+	}
+}
+
 func TestTooManyBroadPrefixesAreRefused(t *testing.T) {
 	const size = 1100 * leafDocs
 	records := make([]*record.Record, size)

@@ -12,8 +12,8 @@ const (
 	// A book is trained on a sample of at most this many records and bytes.
 	sampleDocs  = 16 << 10
 	sampleBytes = 8 << 20
-	// A book from a smaller sample is handed on until a segment is this many times larger.
-	retrainGrowth = 4
+	// A book from fewer than youngDocs records is handed on only until a segment is retrainGrowth times larger.
+	youngDocs, retrainGrowth = sampleDocs / 2, 4
 	// trialDocs is how many records show how well a book suits a segment.
 	trialDocs = 31
 	// passageDocs is the most bodies that become passages, and one in passageShare the most of a segment's.
@@ -64,7 +64,7 @@ func (c *coder) cost(b bodies) uint32 {
 // segment must not stop new writes, so it only means that the book will not.
 func (s *Segment) lend(b bodies) *coder {
 	info := s.layout.BookInfo
-	if info.Docs < sampleDocs && b.docs >= retrainGrowth*int(info.Docs) {
+	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) {
 		return nil
 	}
 	if c := s.coder(); c != nil && c.cost(b) <= info.Cost*3/2 {

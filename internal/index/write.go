@@ -18,14 +18,18 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	if err != nil {
 		return nil, err
 	}
+	// Terms and bodies each have a pass, since the tables of both would not fit in the CPU's cache.
+	order, terms := byPlace(records), newInverter(records)
+	words := make([]uint32, len(records))
+	for doc, i := range order {
+		words[i] = terms.add(uint32(doc), records[i])
+	}
 	docs = make([]uint32, len(records))
-	terms := newInverter(records)
 	var id []byte
-	for doc, i := range byPlace(records) {
+	for _, i := range order {
 		r := records[i]
 		id = append(id[:0], r.ID...)
-		words := terms.add(uint32(doc), r)
-		docs[i] = b.addRow(&row{id, r.Shape, r.Sort, r.Span, words, b.encode(r.JSON, id)})
+		docs[i] = b.addRow(&row{id, r.Shape, r.Sort, r.Span, words[i], b.encode(r.JSON, id)})
 	}
 	terms.write(b)
 	return docs, b.finish()
@@ -56,6 +60,7 @@ func newInverter(records []*record.Record) *inverter {
 	}
 	v := &inverter{occurrences: make([]occurrence, 0, size)}
 	v.terms.reserve(size / 4)
+	v.terms.ends, v.terms.arena = make([]uint32, 0, size/3), make([]byte, 0, 3*size)
 	return v
 }
 
