@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"tidewater/internal/answer"
 	"tidewater/internal/ask"
@@ -63,7 +64,8 @@ type Member struct {
 	Planner   *planner.Planner
 	Answerer  *answer.Answerer
 
-	cfg Config
+	cfg    Config
+	tidyAt atomic.Int64 // on the monotonic clock
 }
 
 // Open reads a member's disk. Nothing happens until its tasks are run.

@@ -25,6 +25,8 @@ const (
 	Idle = time.Hour
 	// retryAfter spaces attempts at work that failed, as on a full disk.
 	retryAfter = 2 * time.Second
+	// tidyAfter is how long the store must have needed no flush or merge before it is tidied.
+	tidyAfter = 3 * time.Second
 )
 
 // Run does one step of a task, and returns how long until its next step is due.
@@ -38,11 +40,24 @@ func (m *Member) Run(task Task) time.Duration {
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
 		return m.next("summarising", more, errors.Join(err, m.Witness.Maintain()))
 	case Compacting:
-		more, err := m.Store.Maintain()
-		return m.next("compacting", more, err)
+		return m.compact()
 	default:
 		return m.next("answering", m.Answerer.Serve(), nil)
 	}
+}
+
+func (m *Member) compact() time.Duration {
+	more, err := m.Store.Maintain()
+	now := m.cfg.Clock().Mono
+	if more {
+		m.tidyAt.Store(int64(now + tidyAfter))
+	} else if err == nil {
+		if wait := time.Duration(m.tidyAt.Load()) - now; wait > 0 {
+			return wait
+		}
+		more, err = m.Store.Tidy()
+	}
+	return m.next("compacting", more, err)
 }
 
 func (m *Member) next(doing string, more bool, err error) time.Duration {

@@ -12,7 +12,13 @@ const (
 // Maintain does one flush or merge, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later.
-func (s *Store) Maintain() (more bool, err error) {
+func (s *Store) Maintain() (more bool, err error) { return s.maintain(growth) }
+
+// Tidy is Maintain for when writes have paused: it merges far more readily, which
+// during a load would rewrite each record many times over.
+func (s *Store) Tidy() (more bool, err error) { return s.maintain(tidyGrowth) }
+
+func (s *Store) maintain(factor float64) (more bool, err error) {
 	if s.enter() != nil {
 		return false, nil
 	}
@@ -27,7 +33,7 @@ func (s *Store) Maintain() (more bool, err error) {
 			return false, err
 		}
 	}
-	more, err = s.merge(s.pickDue)
+	more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
 	if errors.Is(err, ErrStopped) {
 		return false, nil
 	}

@@ -11,6 +11,9 @@ const (
 	// growth is how many times larger than its largest input a merge's output must
 	// be, so a record is rewritten about log(archive) / log(growth) times.
 	growth = 6
+	// tidyGrowth takes its place once writes have paused. Each segment costs every
+	// search a few cache misses, and small ones take half as much disk again.
+	tidyGrowth = 4.0 / 3
 	// A segment is rewritten alone once one record in wasteShare is deleted.
 	wasteShare = 3
 	// crowd is the number of segments waiting for a merge at which writers lend a hand.
@@ -51,12 +54,12 @@ func total(chosen []candidate) (sum int) {
 // of Maintain is always free for flushes soon.
 func (s *Store) longMerge() int { return s.limits.segment / 16 }
 
-func (s *Store) pickDue(idle []candidate) []candidate {
+func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
 	most := s.limits.segment
 	if s.long {
 		most = s.longMerge()
 	}
-	if chosen := s.limits.tier(idle, most, growth); len(chosen) > 0 {
+	if chosen := s.limits.tier(idle, most, factor); len(chosen) > 0 {
 		return chosen
 	}
 	for i, c := range idle {
@@ -69,7 +72,7 @@ func (s *Store) pickDue(idle []candidate) []candidate {
 
 // tier returns the longest run of smallest segments, of at most most records, that
 // is worth merging: it grows by factor, or doubles and reaches its final size.
-func (l limits) tier(idle []candidate, most, factor int) (chosen []candidate) {
+func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candidate) {
 	var records, weight int
 	for i, c := range idle {
 		if records += c.live; records > most {
@@ -77,7 +80,7 @@ func (l limits) tier(idle []candidate, most, factor int) (chosen []candidate) {
 		}
 		size := max(c.live, l.tiny)
 		weight += size
-		if weight >= factor*size || l.full(records) && weight >= 2*size {
+		if float64(weight) >= factor*float64(size) || l.full(records) && weight >= 2*size {
 			chosen = idle[:i+1]
 		}
 	}

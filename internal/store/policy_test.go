@@ -8,7 +8,7 @@ import (
 
 // simulate adds segments of one size under the merge policy, and returns how often
 // a record was rewritten and the mean number of segments while the archive last doubled.
-func simulate(factor, step, records int) (rewrites, segments float64) {
+func simulate(factor float64, step, records int) (rewrites, segments float64) {
 	var idle []candidate
 	var rewritten, samples int
 	for n := step; n <= records; n += step {
@@ -30,6 +30,14 @@ func simulate(factor, step, records int) (rewrites, segments float64) {
 	return float64(rewritten) / float64(records), segments / float64(samples)
 }
 
+func TestTidyLeavesFewSegments(t *testing.T) {
+	rewrites, segments := simulate(tidyGrowth, 1000, 1_000_000)
+	if rewrites > 15 || segments > 4 {
+		t.Errorf("tidied after every flush: %.1f rewrites, %.1f segments", rewrites, segments)
+	}
+	t.Log(rewrites, segments)
+}
+
 // With -v this prints the trade between rewriting and segments for other factors.
 func TestMergePolicyKeepsRewritesAndSegmentsFew(t *testing.T) {
 	for _, c := range []struct {
@@ -41,9 +49,9 @@ func TestMergePolicyKeepsRewritesAndSegmentsFew(t *testing.T) {
 		{1000, 50_000_000, 5, 32},
 		{10_000, 50_000_000, 4, 32},
 	} {
-		for _, factor := range []int{2, 4, growth, 8, 12} {
+		for _, factor := range []float64{2, 4, growth, 8, 12} {
 			rewrites, segments := simulate(factor, c.step, c.records)
-			t.Logf("%d by %d, growth %d: %.1f rewrites, %.1f segments", c.records, c.step, factor, rewrites, segments)
+			t.Logf("%d by %d, growth %v: %.1f rewrites, %.1f segments", c.records, c.step, factor, rewrites, segments)
 			if factor == growth && (rewrites > c.rewrites || segments > c.segments) {
 				t.Errorf("want at most %v rewrites and %v segments", c.rewrites, c.segments)
 			}
