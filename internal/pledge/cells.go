@@ -15,8 +15,8 @@ const (
 	perDegree = 8
 	columns   = 360 * perDegree
 	rows      = 180 * perDegree
-	// maxRuns bounds a pledge at 16 KiB in memory and about 6 KiB encoded.
-	maxRuns = 2048
+	// maxRuns bounds a pledge at 32 KiB in memory and about 14 KiB encoded.
+	maxRuns = 4096
 )
 
 // Cells is an immutable set of grid cells.

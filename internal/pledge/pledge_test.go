@@ -65,10 +65,15 @@ func TestPadding(t *testing.T) {
 	}{
 		{"null geometry", func() { sketch.Add(nil) }, 0},
 		{"the first record", func() { sketch.Add(geo.Point(0, 0)) }, 9},
-		{"a stray", func() { sketch.Add(geo.Point(10.1, 10.1)) }, 10},
-		{"a second record near it", func() { sketch.Add(geo.Point(10.8, 10.8)) }, 19},
-		{"a leap", func() { sketch.Advance(sketch.Cells(), geo.Point(50, 50)) }, 19},
-		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(0.3, 0)) }, 13*13 + 10},
+		{"a second beside it", func() { sketch.Add(geo.Point(0.13, 0)) }, 12},
+		{"a stray", func() { sketch.Add(geo.Point(10.1, 10.1)) }, 13},
+		{"a leap", func() { sketch.Advance(sketch.Cells(), geo.Point(50, 50)) }, 13},
+		{"work all over", func() {
+			for i := range 2 * compact {
+				sketch.Add(geo.Point(float64(i/2), 40))
+			}
+		}, 3 + compact},
+		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(0.3, 0)) }, 13*13 + 1 + compact},
 	} {
 		if step.do(); sketch.Size() != step.size {
 			t.Errorf("after %s: %d cells, want %d", step.name, sketch.Size(), step.size)
@@ -80,14 +85,14 @@ func TestManyStraysStaySmall(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
 	var sketch Sketch
 	var strays []geo.Shape
-	for i := range 5000 {
+	for i := range 3 * maxRuns {
 		strays = append(strays, geo.Point(rng.Float64()*360-180, rng.Float64()*180-90))
 		sketch.Add(strays[i])
 	}
 	encoded := (&Pledge{Kind: Area, Cells: sketch.Cells()}).Append(nil)
 	r := wire.NewReader(encoded)
 	p := Read(&r)
-	if err := r.Done(); err != nil || len(encoded) > 8<<10 {
+	if err := r.Done(); err != nil || len(encoded) > 4*maxRuns {
 		t.Fatalf("%d bytes, error %v", len(encoded), err)
 	}
 	for _, s := range strays {

@@ -9,34 +9,65 @@ import (
 	"tidewater/internal/geo"
 )
 
-// Sketch gathers footprints into the area to pledge. The first footprint in a
-// square degree may be a stray, and adds only its own cell. Any later one shows that the
-// archive works there, and brings its eight neighbours. The zero value is empty.
+// compact is the most square degrees that an archive may work in and still be padded.
+// One that is spread wider lies near most bays, and its padding would reach into them.
+const compact = 32
+
+// Sketch gathers footprints into the area to pledge. A footprint alone in its square
+// degree may be a stray, and adds only its own cell. Two show that the archive works
+// there, and each brings its eight neighbours. The zero value is empty.
 type Sketch struct {
-	area   roaring.Bitmap
-	hit    roaring.Bitmap // square degrees that held a small footprint
-	padded roaring.Bitmap // cells whose neighbours are in the area
+	area        roaring.Bitmap
+	dots        roaring.Bitmap // cells that held a whole footprint
+	once, twice roaring.Bitmap // square degrees, by how many such footprints they held at least
 }
 
-// Add widens the sketch to cover a footprint, and reports whether it did not cover it before.
+func squareOf(cell uint32) uint32 { return cell/columns/perDegree*360 + cell%columns/perDegree }
+
+// Add widens the sketch to cover a footprint, and reports whether that breaks new ground.
 func (k *Sketch) Add(s geo.Shape) (grew bool) {
 	s.Boxes(func(box geo.Box) bool {
 		b := blockOf(box)
+		if b.west != b.east || b.south != b.north {
+			grew = fill(&k.area, b) || grew
+			return true
+		}
 		cell, _ := b.row(b.south)
-		switch {
-		case b.west != b.east || b.south != b.north:
-			grew = k.fill(b) || grew
-		case k.padded.Contains(cell):
-		case k.hit.CheckedAdd(uint32(b.south/perDegree*360+b.west/perDegree)) && !k.area.IsEmpty():
-			grew = k.area.CheckedAdd(cell) || grew
-		default:
-			grew = grew || !k.area.Contains(cell)
-			k.padded.Add(cell)
-			k.fill(b.pad(1))
+		if square := squareOf(cell); !k.once.CheckedAdd(square) {
+			k.twice.Add(square)
+		}
+		if k.dots.CheckedAdd(cell) {
+			grew = grew || !k.touches(b.pad(1))
+			k.area.Add(cell)
 		}
 		return true
 	})
 	return grew
+}
+
+func (k *Sketch) touches(b block) bool {
+	for y := b.south; y <= b.north; y++ {
+		if from, to := b.row(y); k.area.IntersectsWithInterval(uint64(from), uint64(to)) {
+			return true
+		}
+	}
+	return false
+}
+
+// padded returns the area with its padding. An archive's only footprint is no stray.
+func (k *Sketch) padded() *roaring.Bitmap {
+	area := k.area.Clone()
+	if k.twice.GetCardinality() > compact {
+		return area
+	}
+	k.dots.Iterate(func(cell uint32) bool {
+		if k.twice.Contains(squareOf(cell)) || k.once.GetCardinality() == 1 {
+			x, y := int(cell%columns), int(cell/columns)
+			fill(area, block{x, y, x, y}.pad(1))
+		}
+		return true
+	})
+	return area
 }
 
 // stride is three quarters of a degree, in cells.
@@ -47,7 +78,7 @@ const stride = perDegree * 3 / 4
 func (k *Sketch) Advance(c Cells, s geo.Shape) {
 	s.Boxes(func(box geo.Box) bool {
 		if b := blockOf(box); !c.covers(b) && c.meets(b.pad(stride), func(_, _ uint32) bool { return true }) {
-			k.fill(b.pad(stride))
+			fill(&k.area, b.pad(stride))
 		}
 		return true
 	})
@@ -56,12 +87,13 @@ func (k *Sketch) Advance(c Cells, s geo.Shape) {
 // Merge widens the sketch to cover another.
 func (k *Sketch) Merge(other *Sketch) {
 	k.area.Or(&other.area)
-	k.hit.Or(&other.hit)
-	k.padded.Or(&other.padded)
+	k.dots.Or(&other.dots)
+	k.once.Or(&other.once)
+	k.twice.Or(&other.twice)
 }
 
 // Size returns the number of cells sketched.
-func (k *Sketch) Size() uint64 { return k.area.GetCardinality() }
+func (k *Sketch) Size() uint64 { return k.padded().GetCardinality() }
 
 // Include widens the sketch to cover c.
 func (k *Sketch) Include(c Cells) {
@@ -74,19 +106,21 @@ func (b block) pad(n int) block {
 	return block{max(b.west-n, 0), max(b.south-n, 0), min(b.east+n, columns-1), min(b.north+n, rows-1)}
 }
 
-func (k *Sketch) fill(b block) (grew bool) {
-	before := k.Size()
+func fill(area *roaring.Bitmap, b block) (grew bool) {
 	for y := b.south; y <= b.north; y++ {
 		from, to := b.row(y)
-		k.area.AddRange(uint64(from), uint64(to))
+		if area.CardinalityInRange(uint64(from), uint64(to)) < uint64(to-from) {
+			area.AddRange(uint64(from), uint64(to))
+			grew = true
+		}
 	}
-	return k.Size() > before
+	return grew
 }
 
 // Cells returns the sketched area. If that has too many runs, the narrowest gaps between them are filled in.
 func (k *Sketch) Cells() Cells {
 	var edges []uint32
-	k.area.Iterate(func(cell uint32) bool {
+	k.padded().Iterate(func(cell uint32) bool {
 		if n := len(edges); n > 0 && edges[n-1] == cell {
 			edges[n-1]++
 		} else {
