@@ -22,7 +22,7 @@ import (
 var (
 	records   = flag.Int64("records", 0, "measure with a corpus of this many records, over -members archives")
 	writeRate = flag.Float64("writes", 10, "records written a second for each member, while measuring")
-	hopDelay  = flag.Duration("hop", 3*time.Second, "the delay on each hop of slowed gossip")
+	hopDelay  = flag.Duration("hop", 2*time.Second, "the delay on each hop of slowed gossip")
 )
 
 const (

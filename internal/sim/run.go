@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"io"
 	"slices"
 	"time"
@@ -136,7 +137,9 @@ func (w *World) checkHealing(c *clients, f *faults) {
 		if reason := w.unvouched(planner); reason != "" {
 			return reason
 		}
-		return w.incomplete(planner)
+		// A roster that has only just arrived may yet make its node wait.
+		w.Advance(taskDelay)
+		return cmp.Or(w.unready(), w.incomplete(planner))
 	})
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
