@@ -1,0 +1,60 @@
+# Recovery: knowing that a disk is current
+
+## The problem
+
+An old disk is consistent with itself. After a delete it may even match the network's manifest. The evidence has to be somewhere else,
+and leaving it there must not put a network round trip or a second sync into each write.
+
+## What is compared
+
+| candidate | what it misses |
+| --- | --- |
+| The write sequence | After accept-loss the numbers are used again, so another history can be "ahead". |
+| Incarnation and sequence, as a pair | A copy taken before an idle restart looks old, though it lacks nothing. |
+| **Whether the disk's lineage holds the write** | Nothing that we know of. |
+
+The lineage lists each process that could write, and the sequence that it found. A write is named by the incarnation that made it. The same list answers for `after`
+tokens, so a lost write is not reported as held when its number comes round again. It grows by about 25 bytes a start.
+
+## Where the evidence is
+
+| place | catches | cost for each write |
+| --- | --- | --- |
+| The mark, beside the key | Any rollback of the data folder, but for the last 10 s before a power loss | One overwrite of 128 bytes, no sync |
+| Witnesses | A rolled-back machine | A signed report: at once from a quiet node, else at most once a second at 1,000 members |
+
+Both use slots that divide a sector, and are synced by the one timer that an idle node has. Syncing the mark with each write would double the syncs, to catch a
+power loss together with a rollback that no witness heard of.
+
+A witness is three registers for each owner, each keeping the highest value: the claim of an incarnation, the progress, and the newest pledge's number and witnesses.
+The owner signs all three, and checks a signature only when an echo is news to it. So one bad witness can withhold evidence, but cannot invent a loss or a rival.
+A witness is told no progress until it has echoed the claim, or the new process would overwrite the evidence against it.
+
+## Forgotten pledges
+
+A disk can have every write and an older pledge. A pledge that it has forgotten may have been committed, or abandoned at a minority, and the node cannot tell which.
+It does what Paxos does, with the incarnation as the ballot: it finishes the highest one that a majority shows, with the same witnesses. Not knowing its area,
+it then replaces it with one that allows anything, and narrows after a scan. A pledge commits only at majorities of both the old and the new witnesses, so the new ones hold the evidence too.
+
+An empty disk starts from the witnesses that the roster's hash gives, and follows the chain from them. If they are long gone, it asks eight other members a second; any signed header moves it on.
+
+## Who may vote
+
+After a mass restart every witness is recovering, so they must reply before they are checked. One whose mark shows that its state is old says so, and does not count toward the majority.
+That alone would deadlock an alliance of two with one wiped disk, so an answer from every witness is enough too: there is nobody else to ask.
+
+With a majority in, a node waits up to 0.5 s more for witnesses whose link is not down. Reports are not acknowledged before a write is, so one witness may be alone in knowing. A later echo still stops the node.
+
+## Newcomers
+
+"More than half of the previous roster" is not enough when rosters are signed in a row. If ten join three, the tenth has its majority among the other nine.
+Checking every step of the chain works, but a dead founder could block it for ever. Instead only members count that are admitted themselves, which they show by publishing a pledge.
+By induction, any planner with an older roster is then in doubt.
+
+Removed members leave the count, here and among witnesses, so that removing the dead unblocks the living. That trusts the steward not to remove
+most of a partition's members, or three witnesses of one node, while they run on and cannot hear of it.
+
+## What we had wrong
+
+The [simulation](simulation.md) found four mistakes here: a roster lost with the data folder, two deadlocks between resets and admissions, and unchecked writes on a wiped machine.
+Reading the accept-loss command found a fifth. Giving up a damaged segment loses old records while the sequence stays, so their tokens still counted as held. Such a loss now empties the lineage.

@@ -1,0 +1,70 @@
+# Simulation: the real code under a seed
+
+## The choice
+
+| option | verdict |
+| --- | --- |
+| A model of the protocol | Checks the idea. Most of the bugs below were in the joints between packages, where a model has nothing. |
+| Real processes under faults | Needed too, but one lease takes 30 real seconds, and a failure does not replay. |
+| **`member.Member` in one goroutine, over a virtual clock, network and disk** | About 0.09 s of CPU for two minutes of an alliance of up to ten, and a seed replays byte for byte. |
+
+It cannot see races between goroutines, since each call runs whole, and it has no mirror, TLS, HTTP or lying member. Other tests have those.
+
+The model keeps every value that each id was given, with the time of its acknowledgement. A node that answered must show what it had when the search began, and one
+that was ruled out must have had no match before `as_of`. Stores are audited at each start, and pledges all the time. When the faults end the alliance must heal within 150 s,
+since "always maybe" and "never ready" break no other rule. Each seed draws a few of 19 kinds of fault.
+
+The model excuses what [the manual](../docs/pledges.md#old-and-empty-disks) lists as unseen, and is lenient around it. Only one node in a seed has its whole machine rolled back. Writes that
+its mark lacks must be missed only if every witness had 12 calm seconds to store them, and no other node was restored or removed.
+
+## Bugs found
+
+| seed | what happened | fix | story |
+| --- | --- | --- | --- |
+| 12 | With a round trip longer than the time left, the planner slept through its deadline | No wait ends past it | `found-late-answer` |
+| 1200, 2897 | The roster lived in the data folder. A wiped member fell back to its first roster, was half of that, and called answers complete | The roster lives beside the key, and a recovering planner does not count itself | `found-wiped-founder` |
+| 1457 | After accept-loss a node waited for a new pledge, that for a reset, that for newcomers, and they for the node's manifest | A pledge of anything needs no successor | `found-loss-during-reset` |
+| 160, 224 | A reset hid an admission that had not settled, and the two waited for each other | They settle apart | `found-reset-before-admission` |
+| 263, 1295, 1598 | A wiped machine set to `anything` took writes unchecked, outside an area that planners still trusted | The mark must show that the setting was `anything` before | `found-wiped-and-set-to-anything` |
+| log of 1295 | An unchecked disk told a client that a record did not exist | It answers 503 | `found-absent-on-unchecked-disk` |
+
+Any change of code gives a seed another history, so the stories are what guards these.
+
+## Does it notice?
+
+After the first three fixes, 6,000 seeds passed. We then planted 13 faults, one at a time, and found the seeds nearly blind to pledges: their windows last milliseconds,
+and a wrong pledge shows only if its owner then stays dead for a lease while someone searches that spot. So faults and writes now follow witness messages,
+two compound faults were added, and pledges are audited directly. That found the last three bugs above.
+
+| planted fault | seeds of 800 that fail, before | after | a story fails |
+| --- | --- | --- | --- |
+| The planner ignores a witness's newer number | 2 | 196 | yes |
+| A restarted witness vouches unconfirmed | 0 | 1 | yes |
+| One witness commits a pledge | 0 | 67 | yes |
+| A pending pledge does not bind | 0 | 76 | no |
+| The mark is ignored | 6 | 8 | yes |
+| Witnesses' write sequence is ignored | 120 | 83 | yes |
+| A forgotten pledge is not taken up | 24 | 47 | yes |
+| Newcomers count toward each other's majority | 0 | 0 | yes |
+| A newcomer does not wait | 1 | 9 | yes |
+| A widening does not stop the beats | 603 | 52 | no |
+| A delete does not wait for searches | 708 | 662 | yes |
+| A beat's age is by the wall clock alone | 3 | 10 | yes |
+| A lost write's token counts as held | 32 | 49 | yes |
+
+Neither seeds nor stories catch all 13 alone. The harder mix also lost some reach: its frequent pledges make new versions, which hide a missed widening.
+
+## Cost
+
+At 200 nodes, checking signatures was 66% of the CPU. Each head is now checked once for all nodes. One seed with 1,000 nodes then took 2 minutes and 7.4 GB, on a shared machine, and passed.
+
+## Slow gossip
+
+`TestMeasureSlowGossip` has 200 nodes, 400,000 records and 10 records written a second per node, and delays each hop of gossip once the network is up. Spread is the time for a version to reach 99% of members.
+
+| delay a hop | spread | nodes asked for a bay, against 2.9 | ratio |
+| --- | --- | --- | --- |
+| 2 s | 22 s | 3.2 | 1.13 |
+| 3 s | 36 s | 5.9 | 2.07 |
+
+The target is at most 2 at a spread of 20 s. Past the lease, pledges are what keeps the fan-out from reaching every node. This has not been run at 1,000 nodes.
