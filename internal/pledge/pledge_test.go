@@ -75,8 +75,8 @@ func TestPadding(t *testing.T) {
 		}, 3 + compact},
 		{"a step past the edge", func() { sketch.Advance(sketch.Cells(), geo.Point(0.3, 0)) }, 13*13 + 1 + compact},
 	} {
-		if step.do(); sketch.Size() != step.size {
-			t.Errorf("after %s: %d cells, want %d", step.name, sketch.Size(), step.size)
+		if step.do(); sketch.padded().GetCardinality() != step.size {
+			t.Errorf("after %s: %d cells, want %d", step.name, sketch.padded().GetCardinality(), step.size)
 		}
 	}
 }

@@ -92,8 +92,11 @@ func (k *Sketch) Merge(other *Sketch) {
 	k.twice.Or(&other.twice)
 }
 
-// Size returns the number of cells sketched.
-func (k *Sketch) Size() uint64 { return k.padded().GetCardinality() }
+// Overstates reports whether more than a quarter of the sketched cells lie outside another sketch.
+func (k *Sketch) Overstates(other *Sketch) bool {
+	area := k.padded()
+	return area.AndCardinality(other.padded())*4 < area.GetCardinality()*3
+}
 
 // Include widens the sketch to cover c.
 func (k *Sketch) Include(c Cells) {

@@ -49,7 +49,7 @@ func (w *Witness) Maintain() error {
 		return fmt.Errorf("scan footprints for the pledge: %w", err)
 	}
 	// A small gain is not worth a pledge, nor the padding that roaming has earned.
-	if !g.whole || found.Size() < g.sketch.Size()*3/4 {
+	if !g.whole || g.sketch.Overstates(&found) {
 		g.sketch, g.shrunk, g.whole = found, g.whole, true
 		w.cfg.Wake()
 	}
