@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"time"
 	"sync/atomic"
 
 	"tidewater/internal/answer"
@@ -36,6 +37,8 @@ type Config struct {
 	Home, Data vfs.FS
 	Net        wire.Net
 	Clock      clock.Clock
+	// Lag returns how long messages have lately waited for this process to read them.
+	Lag func() time.Duration
 	// Entropy seeds hash chains and random choices.
 	Entropy   io.Reader
 	Pledge    pledge.Kind
@@ -125,7 +128,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		m.Answerer.Inherit(cfg.Clock())
 	}
 	m.Planner = planner.New(planner.Config{
-		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Rand: newRand(),
+		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
 	})
 	return m, nil
 }

@@ -57,7 +57,7 @@ func (n *Node) writeSearchMetrics(s sheet) {
 	s.counter("search_hedges_total", plans.Hedges.Load())
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
-	s.gauge("search_ask_rate_limit", n.member.Planner.AskRate())
+	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
 	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
 	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
 	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())

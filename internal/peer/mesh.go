@@ -60,6 +60,7 @@ type Mesh struct {
 	// congestion is how much longer than the network alone recent dials took.
 	congestion atomic.Int64
 	readers    *readers
+	lag        lag
 	counters
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
+	"time"
 
 	"tidewater/internal/wire"
 )
@@ -62,9 +63,12 @@ func (c *conn) drain(r *reader) error {
 	}
 	for {
 		held := copy(r.raw[:], s.unread)
-		n, more, err := readNow(r.fd, r.raw[held:])
+		n, more, arrived, err := readNow(r.fd, r.raw[held:])
 		if err != nil {
 			return err
+		}
+		if arrived != 0 {
+			c.link.mesh.lag.add(time.Now().UnixMicro(), arrived)
 		}
 		s.unread = r.raw[:held+n]
 		if err := c.handleRecords(r); err != nil {

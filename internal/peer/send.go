@@ -12,7 +12,7 @@ const (
 	// message waits behind no more than this and the kernel's unsentLimit.
 	burstSize = 32 << 10
 	// sendsPerRoundTripReading spreads the cost of asking the kernel.
-	sendsPerRoundTripReading = 16
+	sendsPerRoundTripReading = 4
 )
 
 // burst is scratch space for one write.

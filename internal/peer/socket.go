@@ -103,7 +103,7 @@ func (s *socket) awaitRecord() error {
 	var n int
 	var failure error
 	err := s.raw.Read(func(fd uintptr) bool {
-		n, _, failure = readNow(fd, s.unread[held:cap(s.unread)])
+		n, _, _, failure = readNow(fd, s.unread[held:cap(s.unread)])
 		return n > 0 || failure != nil
 	})
 	s.unread = s.unread[:held+n]

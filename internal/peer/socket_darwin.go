@@ -19,18 +19,19 @@ func tune(fd uintptr) {
 func shareSourcePorts(_, _ string, _ syscall.RawConn) error { return nil }
 
 // readNow reads what has arrived, which may be nothing. more is false when
-// another read would find neither data nor the end of the stream.
-func readNow(fd uintptr, p []byte) (n int, more bool, err error) {
+// another read would find neither data nor the end of the stream. macOS does not
+// say when a stream's data arrived.
+func readNow(fd uintptr, p []byte) (n int, more bool, arrived int64, err error) {
 	n, err = unix.Read(int(fd), p)
 	switch {
 	case errors.Is(err, unix.EAGAIN):
-		return 0, false, nil
+		return 0, false, 0, nil
 	case err != nil:
-		return 0, false, err
+		return 0, false, 0, err
 	case n == 0:
-		return 0, false, io.EOF
+		return 0, false, 0, io.EOF
 	}
-	return n, true, nil
+	return n, true, 0, nil
 }
 
 // writeNow writes what the kernel has room for, which may be nothing.

@@ -26,6 +26,7 @@ func tune(fd uintptr) {
 	setOption(fd, unix.IPPROTO_TCP, tcpRTOMaxMS, 1000)
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
+	setOption(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
 }
 
 // shareSourcePorts leaves the choice of port to connect. Otherwise binding a
@@ -40,11 +41,12 @@ func setOption(fd, level, name uintptr, value int32) {
 
 // readNow reads what has arrived, which may be nothing. more is false when
 // another read would find neither data nor the end of the stream: TCP_INQ has
-// the kernel say so with the data, which saves that read.
-func readNow(fd uintptr, p []byte) (n int, more bool, err error) {
-	var control struct {
+// the kernel say so with the data, which saves that read. arrived is when the
+// kernel took the data in, in microseconds since 1970, or zero if it does not say.
+func readNow(fd uintptr, p []byte) (n int, more bool, arrived int64, err error) {
+	var control [2]struct {
 		unix.Cmsghdr
-		waiting int32
+		value unix.Timeval // or a count of bytes, in the low half of Sec
 	}
 	vector := unix.Iovec{Base: &p[0]}
 	vector.SetLen(len(p))
@@ -53,13 +55,17 @@ func readNow(fd uintptr, p []byte) (n int, more bool, err error) {
 	got, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, fd, uintptr(unsafe.Pointer(&header)), 0)
 	switch {
 	case errno == unix.EAGAIN:
-		return 0, false, nil
+		return 0, false, 0, nil
 	case errno != 0:
-		return 0, false, errno
+		return 0, false, 0, errno
 	case got == 0:
-		return 0, false, io.EOF
+		return 0, false, 0, io.EOF
 	}
-	return int(got), control.Type != unix.TCP_CM_INQ || control.waiting > 0, nil
+	queue := &control[0]
+	if stamp := queue; stamp.Level == unix.SOL_SOCKET && stamp.Type == unix.SCM_TIMESTAMP {
+		arrived, queue = stamp.value.Nano()/1000, &control[1]
+	}
+	return int(got), queue.Type != unix.TCP_CM_INQ || int32(queue.value.Sec) > 0, arrived, nil
 }
 
 // writeNow writes what the kernel has room for, which may be nothing.

@@ -23,7 +23,6 @@ const (
 type event struct {
 	from     wire.NodeID
 	reply    ask.Reply
-	at       time.Duration
 	linkDown bool
 }
 
@@ -47,21 +46,6 @@ type calls struct {
 	nextExpiry time.Duration
 	frame      []byte
 	spare      []event
-	// slowest is the longest round trip to a node that was asked.
-	slowest time.Duration
-	// timed counts first replies on warm links, and quickest is the least time that
-	// one of them took beyond its round trip and its owner's queue.
-	timed    int
-	quickest time.Duration
-}
-
-// delay estimates the queueing that every ask suffers, as opposed to that at one
-// busy node. It is negative if the search showed nothing about it.
-func (c *calls) delay() time.Duration {
-	if c.timed == 0 {
-		return -1
-	}
-	return c.quickest
 }
 
 // post hands an event to the search. The caller holds planner.mu.
@@ -83,7 +67,6 @@ func (s *Search) send(now time.Duration, to wire.NodeID, subject int, silent boo
 	if len(s.calls.list) == 0 || c.expires < s.calls.nextExpiry {
 		s.calls.nextExpiry = c.expires
 	}
-	s.calls.slowest = max(s.calls.slowest, link.RTT)
 	s.calls.list = append(s.calls.list, c)
 	if !s.transmit(now, &c) {
 		s.fail(now, len(s.calls.list)-1, Unreachable)
@@ -105,9 +88,9 @@ func (s *Search) patience(now time.Duration, id wire.NodeID, link wire.Link, sil
 	case link.State == wire.Down && silent:
 		return now
 	case link.State == wire.Down, peer.stalled:
-		return now + reviveWait + 2*link.RTT
+		return now + reviveWait + 2*link.RTT + 6*s.lag
 	case link.State == wire.Up && silent && !peer.heardLately(now):
-		return now + s.req.Deadline/4 + 2*link.RTT
+		return now + s.req.Deadline/4 + 2*link.RTT + 6*s.lag
 	}
 	return never
 }
@@ -134,12 +117,6 @@ func (s *Search) receive(now time.Duration, e *event) {
 		return
 	}
 	c := &s.calls.list[index]
-	if !c.cold && c.to != s.planner.cfg.Self {
-		late := max(e.at-c.sent-c.rtt-time.Duration(e.reply.Load)*time.Millisecond, 0)
-		if s.calls.timed++; s.calls.timed == 1 || late < s.calls.quickest {
-			s.calls.quickest = late
-		}
-	}
 	switch e.reply.Status {
 	case ask.OK:
 		if err := s.onReply(c, &e.reply); err != nil {

@@ -23,8 +23,8 @@ func (s *Search) choose(now time.Duration) {
 	}
 	allowed := 0
 	if want >= need {
-		allowed = s.planner.budget.take(now, need, want)
-		s.report.overloaded = allowed < need
+		allowed = s.planner.budget.take(now, s.lag, need, want)
+		s.report.overloaded = allowed == 0 && want > 0
 	}
 	if allowed == len(s.targets) {
 		return

@@ -34,3 +34,31 @@ func TestTightFanoutFavoursYieldAndSpreads(t *testing.T) {
 		t.Errorf("%d members were chosen, the largest %d times in %d", len(chosen), large, searches)
 	}
 }
+
+func TestCongestionRefusesBroadSearchesFirst(t *testing.T) {
+	w := crowd(t)
+	broad, one := w.request("dune", 20), w.request("dune", 20)
+	broad.MinCoverage, one.MinCoverage, one.Query.Collections = 1, 1, []string{"a0007"}
+	completed := func(req Request, tries int) (n int) {
+		for range tries {
+			if r, _ := w.search(req); r.Coverage.Status == Complete {
+				n++
+			} else if r.Coverage.Asked > 0 {
+				t.Fatalf("refused after asking %d", r.Coverage.Asked)
+			}
+		}
+		return n
+	}
+	w.lag = broadLag + 1
+	if broad, narrow := completed(broad, 20), completed(one, 300); broad != 2 || narrow != 300 {
+		t.Errorf("congested: %d of 20 broad searches and %d of 300 narrow ones completed", broad, narrow)
+	}
+	w.lag = narrowLag + 1
+	if narrow := completed(one, 300); narrow < 20 || narrow > 60 {
+		t.Errorf("overloaded: %d of 300 narrow searches completed", narrow)
+	}
+	w.lag = 0
+	if broad := completed(broad, 20); broad != 20 {
+		t.Errorf("at once afterwards: %d of 20 broad searches completed", broad)
+	}
+}

@@ -23,7 +23,7 @@ func (s *Search) account() Result {
 		Members:       len(s.roster.Members),
 		Eligible:      len(s.targets) + len(s.report.strangers),
 		Missing:       []Missing{},
-		AsOf:          time.UnixMicro(s.start.Add(-s.lag).Wall).UTC(),
+		AsOf:          time.UnixMicro(s.start.Add(-s.oldest).Wall).UTC(),
 		RosterInDoubt: !s.closed && 2*s.confirmed < len(s.roster.Members),
 	}
 	for i := range s.targets {

@@ -51,7 +51,7 @@ func (s *Search) confirm(t *target, e *view.Entry) {
 		return
 	}
 	if !t.silent {
-		s.lag = max(s.lag, s.start.Age(e.Vouched))
+		s.oldest = max(s.oldest, s.start.Age(e.Vouched))
 		if t.confirms = e.RosterNumber <= s.roster.Number; t.confirms {
 			s.confirmed++
 		}
@@ -74,7 +74,7 @@ func (s *Search) judge(state *view.State, e *view.Entry, t *target) (eligible bo
 		if !ok {
 			return true
 		}
-		s.lag = max(s.lag, s.start.Age(asOf))
+		s.oldest = max(s.oldest, s.start.Age(asOf))
 		if p.RulesOut(s.req.Query) {
 			s.report.pledged(t.id)
 			return false

@@ -47,6 +47,7 @@ type world struct {
 	members *rostertest.Alliance
 	mail    []letter
 	probes  int
+	lag     time.Duration
 }
 
 func newWorld(t *testing.T, n int, seed uint64) *world {
@@ -57,6 +58,7 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	}
 	w.planner = New(Config{
 		View: w.view, Layers: ownGroup{w}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
+		Lag: func() time.Duration { return w.lag },
 		JudgeSelf: func(p *manifest.Probe) (manifest.Judgement, bool) {
 			if pub := w.owners[0].pub; pub != nil {
 				return pub.JudgeSelf(p), true

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
@@ -30,7 +31,9 @@ type Config struct {
 	// JudgeSelf judges this node by its live summary. It reports false while the
 	// node does not know that its disk is current.
 	JudgeSelf func(*manifest.Probe) (manifest.Judgement, bool)
-	Rand      *rand.Rand
+	// Lag returns how long messages have lately waited for this process to read them.
+	Lag  func() time.Duration
+	Rand *rand.Rand
 }
 
 // Stats counts searches and what they cost.
@@ -79,7 +82,7 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if s := p.searches[reply.ID>>callBits]; s != nil {
-		s.post(event{from: from, reply: reply, at: now.Mono})
+		s.post(event{from: from, reply: reply})
 	}
 	return nil
 }

@@ -105,7 +105,7 @@ func (s *Search) beginProbing(now time.Duration) {
 	if p.open == 0 {
 		return
 	}
-	if !s.planner.budget.takeAll(now, p.open) {
+	if s.planner.budget.take(now, s.lag, p.open, p.open) == 0 {
 		p.open = 0
 		return
 	}
@@ -133,7 +133,7 @@ func (s *Search) askKeeper(now time.Duration, group int) {
 	}
 	q.keepers = append(q.keepers, keeper)
 	q.waiting++
-	q.hedgeAt = now + rtt + rtt/4 + hedgeAfter + 2*s.planner.budget.delay()
+	q.hedgeAt = now + rtt + rtt/4 + hedgeAfter + 6*s.lag
 	s.probes.sent++
 	s.send(now, keeper, group, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
 }

@@ -62,6 +62,7 @@ type Search struct {
 
 	start    clock.Instant
 	deadline time.Duration
+	lag      time.Duration // of this process, at the start
 	phase    phase
 	query    []byte // encoded
 	calls    calls
@@ -73,8 +74,8 @@ type Search struct {
 	confirmed int
 	// closed: the search names only known members, so newcomers cannot matter.
 	closed bool
-	// lag is the age, at the start, of the oldest beat that the search relies on.
-	lag time.Duration
+	// oldest is the age, at the start, of the oldest beat that the search relies on.
+	oldest time.Duration
 
 	report  report
 	probes  probes
@@ -89,6 +90,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
 	s := &Search{planner: p, req: req, wake: wake, start: now, deadline: now.Mono + req.Deadline}
+	s.lag = p.cfg.Lag()
 	p.register(s)
 	s.probe = manifest.NewProbe(req.Query)
 	s.query = req.Query.Append(nil)
@@ -129,6 +131,5 @@ func (s *Search) Finish(now clock.Instant) Result {
 	if now.Mono > s.deadline+ask.Grace {
 		s.abandon()
 	}
-	s.planner.budget.observe(now.Mono, s.calls.delay())
 	return s.account()
 }

@@ -43,7 +43,7 @@ func (s *Search) beginAsking(now time.Duration) {
 	}
 	// Leave a little of the deadline for writing the reply.
 	w.ends = s.deadline - min(s.req.Deadline/32, 15*time.Millisecond)
-	round := slowest + turnaround
+	round := slowest + turnaround + 2*s.lag
 	w.fetchAt = min(max(min(now+round, w.ends-round), now+slowest), w.ends)
 	w.insureAt = max(min(w.fetchAt+round, w.ends-round), w.fetchAt)
 	w.changed = true
