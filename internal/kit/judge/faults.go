@@ -41,7 +41,7 @@ type faults struct {
 
 func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}}
-	copied := map[int]history.Time{}
+	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
 		for _, name := range note.Archives {
 			a := slices.Index(h.Archives, name)
@@ -51,7 +51,7 @@ func readFaults(h *history.History) *faults {
 			case history.Up:
 				f.down[a].end(note.At)
 			case history.OldDisk:
-				copied[a] = note.Copied
+				swapped[a] = *note
 				lacked := func(w *history.Write) bool { return w.Node == a && w.OK() && w.Sent > note.Copied && w.Done < note.At }
 				if !h.Mirrors && slices.ContainsFunc(h.Writes, lacked) {
 					f.old[a] = append(f.old[a], span{note.At, never})
@@ -60,7 +60,14 @@ func readFaults(h *history.History) *faults {
 				f.old[a].end(note.At)
 			case history.AcceptLoss:
 				f.old[a].end(note.At)
-				l := loss{a, copied[a], note.At, never}
+				// A copy that lacked nothing is the current disk. The node goes on writing to it, and loses nothing.
+				wentOn := func(w *history.Write) bool {
+					return w.Node == a && w.OK() && w.Sent > swapped[a].At && w.Done < note.At
+				}
+				if slices.ContainsFunc(h.Writes, wentOn) {
+					continue
+				}
+				l := loss{a, swapped[a].Copied, note.At, never}
 				for _, p := range h.Polls {
 					if p.Node == a && !p.Network && p.OK() && p.Sent > note.At {
 						l.ready = min(l.ready, p.Done)

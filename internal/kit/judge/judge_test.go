@@ -119,6 +119,10 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 			s.racing.Done, s.racing.Stalled = at(63), 3000*ms
 			s.Faults = append(s.Faults, &history.Fault{At: at(60.5), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(63), Kind: history.Up, Archives: []string{"a"}})
 		}, []Check{DeletedInFlight}},
+		"a stalled client reads an earlier page late": {func(s *story) {
+			s.racing.Done, s.racing.Stalled = at(63), 3000*ms
+			s.Faults = append(s.Faults, &history.Fault{At: at(59), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(60.05), Kind: history.Up, Archives: []string{"a"}})
+		}, nil},
 		"an old write is hidden":      {func(s *story) { s.search(35, "a1", "a2") }, []Check{Lease}},
 		"a write before as_of is":     {func(s *story) { s.search(46).Query.IDs = []string{"b2"} }, []Check{AsOf}},
 		"a write after as_of may be":  {func(s *story) { s.search(44).Query.IDs = []string{"b2"} }, nil},
@@ -150,6 +154,13 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 			s.write(0, 3, "", "a3", "a4").Status = 503
 			s.later.Items = s.items("b2", "a3", "b1", "a1")
 		}, []Check{Saved}},
+		"a copy that lacks nothing loses nothing": {func(s *story) {
+			s.Faults[0].Copied, s.Faults[1].Kind = at(85), history.AcceptLoss
+			s.write(1, 97, "t7", "b4")
+			s.Searches = s.Searches[:6]
+			s.search(115, "b4", "b3", "b2", "b1", "a1")
+			s.Polls = append(s.Polls[:3], &history.Poll{Call: call(1, 101, 200)})
+		}, nil},
 		"a lost write is not missed": {func(s *story) {
 			s.Faults[1].Kind, s.Searches = history.AcceptLoss, s.Searches[:7]
 			s.Polls, s.Searches[6].Items = s.Polls[:3], s.items("b1", "a1")
