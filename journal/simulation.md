@@ -58,6 +58,8 @@ Neither seeds nor stories catch all 13 alone. The harder mix also lost some reac
 
 At 200 nodes, checking signatures was 66% of the CPU. Each head is now checked once for all nodes. One seed with 1,000 nodes then took 2 minutes and 7.4 GB, on a shared machine, and passed.
 
+At commit 7c1f7f0, 4,000 new seeds (200,000 to 203,999) passed. The run of 100,000 is still to be made: a first attempt was stopped within its first 10,000, with one alarm that was the model's own.
+
 ## Slow gossip
 
 `TestMeasureSlowGossip` has 200 nodes, 400,000 records and 10 records written a second per node, and delays each hop of gossip once the network is up. Spread is the time for a version to reach 99% of members.
