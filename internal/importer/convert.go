@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tidewater/internal/record"
 	"tidewater/internal/sheet"
@@ -41,10 +42,21 @@ func (c *converter) convert(r *row) (f feature) {
 	if f.err = c.writeRest(&f, r.size); f.err != nil {
 		return f
 	}
-	// A node refuses a whole batch for one bad record, so each is checked by the node's own rules.
+	if c.surelyValid(r, &f) {
+		return f
+	}
+	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.
 	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
 	_, f.err = record.Parse(c.scratch)
 	return f
+}
+
+// surelyValid holds for a small record that is made only of cells that were
+// checked as they were read. It spares most rows of a table a second parse,
+// which would cost as much as all the rest.
+func (c *converter) surelyValid(r *row, f *feature) bool {
+	return r.cells != nil && c.item.columns.value(c.layout.shape) == "" && len(f.rest) < record.MaxSize/2 &&
+		len(f.id) <= record.MaxIDSize && !strings.ContainsRune(f.id, utf8.RuneError)
 }
 
 func (c *converter) writeRest(f *feature, size int) error {

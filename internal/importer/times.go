@@ -140,6 +140,7 @@ var stacTimeNames = [...]string{"datetime", "start_datetime", "end_datetime"}
 
 // stacTimes returns the values of stacTimeNames, if they are valid and enough.
 func stacTimes(columns fields) (times [3]string, ok bool) {
+	var parsed [3]record.Time
 	for i, name := range stacTimeNames {
 		f := columns.get(name)
 		if f.text == "" && (f.json == "" || f.json == "null") {
@@ -149,18 +150,25 @@ func stacTimes(columns fields) (times [3]string, ok bool) {
 		if err != nil {
 			return times, false
 		}
-		if times[i] = f.text; f.json == "" {
+		if times[i], parsed[i] = f.text, t; f.json == "" {
 			times[i] = t.String()
 		}
 	}
-	return times, times[0] != "" || times[1] != "" && times[2] != ""
+	if times[1] != "" && times[2] != "" {
+		return times, parsed[1] <= parsed[2]
+	}
+	return times, times[0] != ""
 }
 
 // read returns the values of stacTimeNames for a row.
 func (t *timeLayout) read(columns fields) (times [3]string, undated bool, err error) {
 	if t.stac {
-		if times, ok := stacTimes(columns); ok {
-			return times, false, nil
+		stac, ok := stacTimes(columns)
+		if ok {
+			return stac, false, nil
+		}
+		if stac[1] != "" && stac[2] != "" {
+			return times, false, errors.New("start_datetime is after end_datetime")
 		}
 	}
 	name := t.start
