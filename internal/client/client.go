@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -38,6 +39,9 @@ func (c Client) do(ctx context.Context, method, path string, body []byte) (http.
 		req.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	resp, err := http.DefaultClient.Do(req)
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return nil, nil, context.Canceled
+	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("no node answered; check that one is running at %s, or give another --url: %w", c.URL, err)
 	}

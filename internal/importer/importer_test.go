@@ -131,6 +131,7 @@ var files = []struct {
 		"properties.[start_datetime,end_datetime]", `["1979-08-30T05:05:00Z","1979-08-31T18:00:00Z"]`, nil},
 	{"STAC's times", "datetime,start_datetime,end_datetime\n2020-01-01T01:00:00+01:00,,\n2020-01-01T00:00:00Z,2021-01-01T00:00:00Z,2020-01-01T00:00:00Z\n", Options{},
 		"properties.datetime", "2020-01-01T00:00:00Z", []string{"is after"}},
+	{"data that looks like a header", "seen,kind,part\n2020-01-01,a,b\n2020-01-02,Note,End\n", Options{}, "properties.kind", "a|Note", nil},
 	{"long id", "id,date\n" + strings.Repeat("a", record.MaxIDSize+1) + ",2020\n", Options{}, "id", "", []string{"longer"}},
 	{"year, month, day", "year,month,day\n2020,2,3\n2021,,\n", Options{}, "properties.end_datetime", "2020-02-03T23:59:59.999999Z|2021-12-31T23:59:59.999999Z", nil},
 	{"degrees and minutes", "date,Latitude (N),site,lon_dd\n2020,37°30'S,a,W 76 15.0\n", Options{}, "geometry.coordinates", "[-76.25,-37.5]", nil},

@@ -55,7 +55,8 @@ func isOneOf(word, names string) bool {
 	return false
 }
 
-// knownNames counts the cells that name a column, by a flag or by custom.
+// knownNames counts the cells that name a column, by a flag or by custom. A
+// row with a date in it is data, whatever else it says.
 func (o *Options) knownNames(cells []string) (n int) {
 	const longestName = 100
 	named := o.columns()
@@ -64,6 +65,9 @@ func (o *Options) knownNames(cells []string) (n int) {
 			slices.ContainsFunc(named, func(c namedColumn) bool { return strings.EqualFold(*c.name, cell) })) {
 			n++
 		}
+	}
+	if n > 0 && slices.ContainsFunc(cells, isDate) {
+		return 0
 	}
 	return n
 }

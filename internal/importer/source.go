@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -50,7 +51,8 @@ type pass struct {
 
 func (im *Import) newPass() *pass {
 	p := &pass{file: io.NewSectionReader(im.file, 0, im.size)}
-	p.text = bufio.NewReaderSize(transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder())), headSize)
+	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
+	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.size)))
 	return p
 }
 

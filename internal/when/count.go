@@ -71,6 +71,11 @@ func isCompactDate(text string) bool {
 	return (len(text) == 8 || len(text) == 14) && leadingDigits(text) == len(text) && text[:4] >= "1500" && text[:4] <= "2100"
 }
 
+func isDay(compact string) bool {
+	_, err := time.Parse("20060102", compact)
+	return err == nil
+}
+
 func (r Reader) readCount(text string) (t record.Time, isCount bool, err error) {
 	count, ok := parseCount(text)
 	if !ok {
@@ -80,6 +85,8 @@ func (r Reader) readCount(text string) (t record.Time, isCount bool, err error) 
 	switch {
 	case r.Unit != "":
 		unit = r.Unit
+	case r.Usual != "" && isCompactDate(text) && !isDay(text[:8]): // the summer of 1970, in seconds
+		unit = r.Usual
 	case isCompactDate(text) || len(text) == 4 && leadingDigits(text) == 4:
 		return 0, false, nil
 	case r.Usual != "" && (unit == "" || unit.micros() > r.Usual.micros()): // a moment near 1970
