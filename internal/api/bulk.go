@@ -20,11 +20,8 @@ import (
 const chunkSize = 64 << 10
 
 func (s *server) bulk(w http.ResponseWriter, r *http.Request) error {
-	body := http.MaxBytesReader(w, r.Body, maxUploadSize)
-	ops, err := readLines(body)
+	ops, err := readLines(http.MaxBytesReader(w, r.Body, maxUploadSize))
 	if err != nil {
-		// Many clients read no reply until they have sent everything.
-		_, _ = io.Copy(io.Discard, body)
 		return err
 	}
 	if len(ops) == 0 {

@@ -88,10 +88,15 @@ func parseInterval(text string) (record.Span, error) {
 	start, errStart := parseEnd(from, record.MinTime)
 	end, errEnd := parseEnd(to, record.MaxTime)
 	err := cmp.Or(errStart, errEnd)
-	if err == nil && start > end {
+	switch {
+	case err != nil:
+	case start > record.MaxTime || end < record.MinTime:
+		err = errors.New("it lies outside the years 1 to 9999")
+	case start > end:
 		err = errors.New("the start is after the end")
 	}
-	return record.Span{Start: start, End: end}, err
+	// A client's earliest or latest time may lie just outside once its zone is applied.
+	return record.Span{Start: max(start, record.MinTime), End: min(end, record.MaxTime)}, err
 }
 
 func parseEnd(text string, open record.Time) (record.Time, error) {
@@ -101,7 +106,7 @@ func parseEnd(text string, open record.Time) (record.Time, error) {
 	if sign := len(text) - len("+01:00"); sign > 0 && text[sign] == ' ' { // a + that was not escaped in a URL
 		text = text[:sign] + "+" + text[sign+1:]
 	}
-	return record.ParseTime(text)
+	return record.ParseBound(text)
 }
 
 // parseRegion takes valid JSON, or nothing.

@@ -52,7 +52,7 @@ func (p params) options() (req planner.Request, err error) {
 func (p params) page(q *query.Query) (query.Page, error) {
 	limit, errLimit := p.integer("limit", defaultLimit, 1)
 	count, errCount := p.flag("count")
-	order, errOrder := parseOrder(p["sortby"])
+	order, errOrder := parseOrder(p["sortby"], len(q.Collections) == 1)
 	page := query.Page{Order: order, Limit: min(limit, query.MaxLimit), Count: count}
 	switch err := cmp.Or(errLimit, errCount, errOrder); {
 	case err != nil:
@@ -65,21 +65,25 @@ func (p params) page(q *query.Query) (query.Page, error) {
 	return page, nil
 }
 
-func parseOrder(keys []string) (query.Order, error) {
+var orders = map[string]query.Order{
+	"-datetime": query.Newest, "newest": query.Newest,
+	"+datetime": query.Oldest, "datetime": query.Oldest, "oldest": query.Oldest,
+	"-relevance": query.Relevance, "relevance": query.Relevance,
+}
+
+// parseOrder takes further keys only if they say how ties are broken anyway.
+func parseOrder(keys []string, oneArchive bool) (query.Order, error) {
 	if len(keys) == 0 {
 		return query.Newest, nil
 	}
 	// A + that was not escaped in a URL arrives as a space.
-	switch strings.Replace(strings.TrimSpace(strings.Join(keys, ",")), "properties.", "", 1) {
-	case "-datetime", "newest":
-		return query.Newest, nil
-	case "+datetime", "datetime", "oldest":
-		return query.Oldest, nil
-	case "-relevance", "relevance":
-		return query.Relevance, nil
+	order, known := orders[strings.Replace(strings.TrimSpace(keys[0]), "properties.", "", 1)]
+	ties := strings.NewReplacer("+", "", " ", "").Replace(strings.Join(keys[1:], ","))
+	if known && (ties == "" || ties == "collection" || ties == "collection,id" || ties == "id" && oneArchive) {
+		return order, nil
 	}
-	return 0, badRequest("sortby: %.80q is not supported; give one of -datetime (newest first), +datetime (oldest first) or -relevance (best first)",
-		strings.Join(keys, ","))
+	return 0, badRequest("sortby: %.80q is not supported; give -datetime (newest first), +datetime (oldest first) or -relevance (best first), "+
+		"and then at most +collection,+id", strings.Join(keys, ","))
 }
 
 // integer reads a whole number. One too large to matter counts as math.MaxInt32.

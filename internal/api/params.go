@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/query"
 )
 
 // form is how a parameter is written in a JSON body. In a URL, the forms from
@@ -153,15 +156,12 @@ func (f form) read(v gjson.Result) ([]string, error) {
 	case f == texts || f == list:
 		return readStrings(v, "")
 	case f == numbers && v.IsArray():
-		values := []string{}
-		for _, n := range v.ForEach {
-			values = append(values, n.Raw)
-		}
-		if len(values) > 0 {
-			return values, nil
+		values, err := readList(v, func(n gjson.Result) (string, error) { return n.Raw, nil })
+		if len(values) > 0 || err != nil {
+			return values, err
 		}
 	case f == sortKeys:
-		return readSortKeys(v)
+		return readList(v, readSortKey)
 	case f == fieldSets && v.IsObject():
 		include, errInclude := readStrings(v.Get("include"), "")
 		exclude, errExclude := readStrings(v.Get("exclude"), "-")
@@ -173,32 +173,45 @@ func (f form) read(v gjson.Result) ([]string, error) {
 	}[f])
 }
 
-var errNotStrings = errors.New("must be a list of strings")
-
-func readStrings(v gjson.Result, prefix string) (values []string, err error) {
-	if v.IsObject() {
-		return nil, errNotStrings
+// readList takes a lone value as a list of one. It stops at the limit, since the
+// entries of a long list take many times the memory of its text.
+func readList(v gjson.Result, read func(gjson.Result) (string, error)) (values []string, err error) {
+	switch {
+	case v.Type == gjson.Null:
+		return nil, nil
+	case !v.IsArray():
+		value, err := read(v)
+		return []string{value}, err
 	}
-	for _, s := range v.Array() {
-		if s.Type != gjson.String {
-			return nil, errNotStrings
+	for _, entry := range v.ForEach {
+		if len(values) == query.MaxList {
+			return nil, fmt.Errorf("has more than %d entries", query.MaxList)
 		}
-		values = append(values, prefix+s.Str)
+		value, err := read(entry)
+		if err != nil {
+			return nil, err
+		}
+		values = append(values, value)
 	}
 	return values, nil
 }
 
-func readSortKeys(v gjson.Result) (keys []string, err error) {
-	for _, key := range v.Array() {
-		sign, ok := map[string]string{"": "", "asc": "+", "desc": "-"}[key.Get("direction").String()]
-		switch {
-		case key.Type == gjson.String:
-			keys = append(keys, key.Str)
-		case key.IsObject() && ok:
-			keys = append(keys, sign+key.Get("field").Str)
-		default:
-			return nil, errors.New(`must be a list such as [{"field": "properties.datetime", "direction": "desc"}]`)
+func readStrings(v gjson.Result, prefix string) ([]string, error) {
+	return readList(v, func(s gjson.Result) (string, error) {
+		if s.Type != gjson.String {
+			return "", errors.New("must be a list of strings")
 		}
+		return prefix + s.Str, nil
+	})
+}
+
+func readSortKey(key gjson.Result) (string, error) {
+	sign, ok := map[string]string{"": "", "asc": "+", "desc": "-"}[key.Get("direction").String()]
+	switch {
+	case key.Type == gjson.String:
+		return key.Str, nil
+	case key.IsObject() && ok:
+		return sign + key.Get("field").Str, nil
 	}
-	return keys, nil
+	return "", errors.New(`must be a list such as [{"field": "properties.datetime", "direction": "desc"}]`)
 }

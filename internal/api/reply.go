@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -41,8 +42,22 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
 	}
 	body, _ := json.Marshal(p) // strings always encode
+	if r.ContentLength >= 0 && r.ContentLength < drainedByServer {
+		send(w, p.status, jsonType, body)
+		return
+	}
+	// Many clients read no reply until they have sent everything, and would see only a
+	// broken pipe. So the reply leaves at once, and the rest of the request is thrown away.
+	control := http.NewResponseController(w)
+	_ = control.EnableFullDuplex() // each of these fails only if the client has left
+	w.Header().Set("Connection", "close")
 	send(w, p.status, jsonType, body)
+	_ = control.Flush()
+	_, _ = io.Copy(io.Discard, r.Body)
 }
+
+// drainedByServer is how much of an unread request net/http discards by itself.
+const drainedByServer = 256 << 10
 
 func send(w http.ResponseWriter, status int, contentType string, body []byte) {
 	w.Header()["Content-Type"] = []string{contentType}

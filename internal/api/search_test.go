@@ -38,6 +38,8 @@ var searches = []struct{ url, body, want string }{
 	{"datetime=2004-01-01T00:00:00Z", `{"datetime":"2004-01-01T00:00:00Z","filter":null}`, "r4"},
 	{"ids=r1&ids=r2&collections=all&q=", `{"ids":["r1","r2"],"collections":["a0000"],"keywords":[]}`, "r2,r1"},
 	{"sortby=+properties.datetime&limit=2", `{"sortby":[{"field":"datetime","direction":"asc"}],"limit":2}`, "r0,r1"},
+	{"sortby=-datetime,+collection,id&limit=1", `{"sortby":["-datetime",{"field":"id","direction":"asc"}],"collections":"a0000","limit":1}`, "r9"},
+	{"datetime=2009-01-01T00:00:00Z/9999-12-31T23:59:59-05:00", `{"datetime":"0001-01-01T00:00:00+01:00/","limit":1}`, "r9"},
 	{"collections=nobody", `{"collections":["nobody"]}`, ""},
 }
 
@@ -77,7 +79,8 @@ func TestBadSearchesNameTheirCause(t *testing.T) {
 		"q=(a", "q=a&q=b", "bbox=1,2,3", "bbox=0,5,1,4", "bbox=0,0,181,1", "bbox=NaN,0,1,1", "bbox=0,0,1,1&intersects=" + url.QueryEscape(triangle),
 		"intersects=%7B", "within=null", "datetime=2020", "datetime=..", "datetime=2021-01-01T00:00:00Z/2020-01-01T00:00:00Z",
 		"limit=0", "limit=1.5", "limit=NaN", "deadline_ms=10001", "max_fanout=-1", "min_coverage=NaN", "min_coverage=2", "count=maybe",
-		"sortby=title", "sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=1", "fields=,", "f=html",
+		"sortby=title", "sortby=%2Brelevance&q=a", "sortby=-datetime,-collection", "datetime=0000-01-01T00:00:00Z",
+		"sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=1", "fields=,", "f=html",
 		"ids=" + strings.Repeat("a,", 10_000),
 	} {
 		name, _, _ := strings.Cut(bad, "=")

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
-	"time"
 
 	jsonpatch "github.com/evanphx/json-patch/v5"
 	"github.com/tidwall/gjson"
@@ -16,35 +15,7 @@ import (
 	"tidewater/internal/witness"
 )
 
-const (
-	writeHeader = "Tidewater-Write"
-	// maxUploadSize is the most that one write may carry. The budget has room
-	// for two such, since that is what an upload of unknown length counts as.
-	maxUploadSize = 256 << 20
-	uploadBudget  = 2*maxUploadSize + 16*record.MaxSize
-	uploadTime    = 15 * time.Minute
-)
-
-// admitUpload waits for room in memory, and gives a slow line time to deliver.
-func (s *server) admitUpload(w http.ResponseWriter, r *http.Request) (release func(), err error) {
-	size := r.ContentLength
-	switch encoding := r.Header.Get("Content-Encoding"); {
-	case encoding != "" && encoding != "identity":
-		return nil, problemf(http.StatusUnsupportedMediaType, "send the body without a Content-Encoding")
-	case size > maxUploadSize:
-		return nil, tooLarge(maxUploadSize)
-	case size < 0:
-		size = maxUploadSize
-	}
-	control, deadline := http.NewResponseController(w), time.Now().Add(uploadTime)
-	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline.Add(time.Minute))); err != nil {
-		return nil, err
-	}
-	if err := s.uploads.Acquire(r.Context(), size); err != nil {
-		return nil, notAcknowledged(err)
-	}
-	return func() { s.uploads.Release(size) }, nil
-}
+const writeHeader = "Tidewater-Write"
 
 func notAcknowledged(err error) error {
 	return problemf(http.StatusServiceUnavailable, "not acknowledged, try again: %v", err)

@@ -36,9 +36,18 @@ func (s Span) Contains(o Span) bool { return s.Start <= o.Start && o.End <= s.En
 // Union returns the shortest span around both.
 func (s Span) Union(o Span) Span { return Span{min(s.Start, o.Start), max(s.End, o.End)} }
 
-// ParseTime reads an RFC 3339 date and time. Digits beyond microseconds are
-// dropped, and a leap second is the last microsecond of its minute.
+// ParseTime is ParseBound for a time that a record can have.
 func ParseTime(text string) (Time, error) {
+	t, err := ParseBound(text)
+	if err == nil && (t < MinTime || t > MaxTime) {
+		return 0, fmt.Errorf("%.50q is outside the years 1 to 9999", text)
+	}
+	return t, err
+}
+
+// ParseBound reads any RFC 3339 date and time. Digits beyond microseconds are
+// dropped, and a leap second is the last microsecond of its minute.
+func ParseBound(text string) (Time, error) {
 	const afterSeconds = len("2006-01-02T15:04:05")
 	// The time package would take a one-digit hour or a comma.
 	if len(text) <= afterSeconds || text[13] != ':' || text[afterSeconds] == ',' {
@@ -58,11 +67,7 @@ func ParseTime(text string) (Time, error) {
 	if offset := s[len(s)-5:]; err != nil || (s[len(s)-1] != 'Z' && (offset[:2] > "23" || offset[3:] > "59")) {
 		return 0, notATime(text)
 	}
-	t := TimeOf(parsed)
-	if t < MinTime || t > MaxTime {
-		return 0, fmt.Errorf("%.50q is outside the years 1 to 9999", text)
-	}
-	return t, nil
+	return TimeOf(parsed), nil
 }
 
 func notATime(text string) error {
