@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/datadir"
 	"tidewater/internal/mirror"
@@ -33,7 +32,7 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	release, err := cluster.Claim(dir)
+	release, err := claim(dir)
 	if err != nil {
 		return err
 	}

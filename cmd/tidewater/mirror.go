@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/api"
-	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/mirror"
 	"tidewater/internal/roster"
@@ -64,7 +63,7 @@ func serveMirror(ctx context.Context, dir string, logTo io.Writer) error {
 	if err != nil {
 		return err
 	}
-	release, err := cluster.Claim(dir)
+	release, err := claimToServe(dir)
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/backup"
-	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/vfs"
 )
@@ -37,7 +36,7 @@ func runRestore(dir, from string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	release, err := cluster.Claim(dir)
+	release, err := claim(dir)
 	if err != nil {
 		return err
 	}

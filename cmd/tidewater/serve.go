@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/api"
-	"tidewater/internal/cluster"
 	"tidewater/internal/config"
 	"tidewater/internal/mirror"
 	"tidewater/internal/node"
@@ -41,7 +40,7 @@ func serve(ctx context.Context, dir string, logTo io.Writer) error {
 	if err != nil {
 		return err
 	}
-	release, err := cluster.Claim(dir)
+	release, err := claimToServe(dir)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,9 @@ import (
 // pid file it is never stale, and a copy of the folder does not inherit it.
 const lockFile = "lock"
 
+// ErrClaimed reports a folder that another process has.
+var ErrClaimed = errors.New("a node is already running")
+
 // Claim takes a node's folder for this process and writes its pid file. It
 // fails if another process has the folder.
 func Claim(dir string) (release func(), err error) {
@@ -28,7 +31,7 @@ func Claim(dir string) (release func(), err error) {
 	err = unix.FcntlFlock(lock.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
 	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
 		pid, _ := holder(lock, dir)
-		err = fmt.Errorf("a node is already running in %s as process %d: stop it first", dir, pid)
+		err = fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
 	}
 	if err == nil {
 		err = os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644)

@@ -28,7 +28,7 @@ type Launcher struct {
 // Start runs a node in the background with its output in its log file, and
 // returns its process id without waiting for it to be ready.
 func (l Launcher) Start(dir string) (pid int, err error) {
-	if err := awaitFreePorts(dir); err != nil {
+	if err := AwaitFreePorts(dir); err != nil {
 		return 0, err
 	}
 	log, err := os.OpenFile(filepath.Join(dir, config.LogFile), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -56,9 +56,9 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	return pid, cmd.Process.Release()
 }
 
-// awaitFreePorts keeps another program's port from passing for a ready node.
+// AwaitFreePorts keeps another program's port from passing for a ready node.
 // It waits a little, since a killed node's ports outlast its lock.
-func awaitFreePorts(dir string) error {
+func AwaitFreePorts(dir string) error {
 	addrs, err := listens(dir)
 	if err != nil {
 		return err

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tidewater/internal/cluster"
+)
+
+// claim takes a node's folder. A process that has just been killed keeps it until
+// the kernel has freed its memory, so the command that follows a kill waits a little.
+func claim(dir string) (release func(), err error) {
+	const patience, poll = 3 * time.Second, 10 * time.Millisecond
+	if release, err = cluster.Claim(dir); errors.Is(err, cluster.ErrClaimed) {
+		fmt.Fprintln(os.Stderr, "Waiting for the process in", dir, "to end.")
+	}
+	for began := time.Now(); errors.Is(err, cluster.ErrClaimed) && time.Since(began) < patience; {
+		time.Sleep(poll)
+		release, err = cluster.Claim(dir)
+	}
+	return release, err
+}
+
+// claimToServe also waits for the ports, which a killed process gives up last.
+func claimToServe(dir string) (release func(), err error) {
+	if release, err = claim(dir); err == nil {
+		_ = cluster.AwaitFreePorts(dir) // listening reports a port that stays taken
+	}
+	return release, err
+}
