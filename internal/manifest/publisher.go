@@ -206,6 +206,17 @@ func (p *Publisher) JudgeSelf(probe *Probe) Judgement { return probe.judge(p.liv
 // Version returns the newest version signed, or 0.
 func (p *Publisher) Version() Version { return Version(p.version.Load()) }
 
+// Covering returns the first version that covers every write so far. It may be
+// the next to be signed, and never decreases.
+func (p *Publisher) Covering() Version {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.due >= widened {
+		return p.Version() + 1
+	}
+	return p.Version()
+}
+
 // Layer returns one of the node's own layers, or nil.
 func (p *Publisher) Layer(owner wire.NodeID, root Digest) *Layer {
 	if served := p.served.Load(); served != nil && owner == p.cfg.Self {

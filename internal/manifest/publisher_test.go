@@ -53,6 +53,17 @@ func TestBeatsComeOnlyWhileTheVersionCovers(t *testing.T) {
 	}
 }
 
+func TestCoveringNamesTheVersionThatWillHoldAWrite(t *testing.T) {
+	o := among(1000)
+	for i := range 8 {
+		o.write(notes(fmt.Sprint("x", i), 1))
+		covering, m := o.Covering(), o.run(time.Second).Manifest
+		if covers := !ruledOut(t, wordQuery(fmt.Sprintf("x%d0", i)), m, o); covers != (m.Version >= covering) || o.Covering() < covering {
+			t.Errorf("write %d: version %d covers it: %v; Covering went from %d to %d", i, m.Version, covers, covering, o.Covering())
+		}
+	}
+}
+
 func TestPaceOfVersions(t *testing.T) {
 	for _, c := range []struct {
 		members      int

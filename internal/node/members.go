@@ -13,7 +13,8 @@ import (
 // Member is one member of the roster as this node sees it.
 type Member struct {
 	Archive string
-	// Version is the newest manifest version seen, or zero. It never decreases.
+	// Version is the newest manifest version seen, or zero. It never decreases. For
+	// the node itself it is the one that others must hold to know of all its writes.
 	Version uint64
 	Fresh   bool
 	// Synced: this node holds all of that version that it means to fetch.
@@ -36,7 +37,7 @@ type Member struct {
 // Members lists the roster.
 func (n *Node) Members() []Member {
 	var members []Member
-	now, self := n.clock(), n.member.Self.ID
+	now, self, covering := n.clock(), n.member.Self.ID, n.member.Publisher.Covering()
 	n.member.View.Read(func(state *view.State) {
 		members = make([]Member, len(state.Roster.Members))
 		for i, rm := range state.Roster.Members {
@@ -53,7 +54,7 @@ func (n *Node) Members() []Member {
 				}
 			}
 			if rm.ID == self {
-				m.Version = max(m.Version, n.member.Witness.Status().Incarnation<<24)
+				m.Version = max(m.Version, uint64(covering), n.member.Witness.Status().Incarnation<<24)
 				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
 			}
 			members[i] = m
