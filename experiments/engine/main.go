@@ -30,6 +30,7 @@ var (
 	kinds    = flag.String("kinds", "standard,absent,bay,outline,area,rare,phrase,prefix,ids,sea,everywhere,common-phrase,relevance,paging", "what to time")
 	queries  = flag.Int("queries", 2000, "asks of each kind")
 	cold     = flag.Bool("cold", false, "empty the CPU's caches before each query")
+	tidy     = flag.Bool("tidy", true, "first merge as a node does once writes pause")
 	profile  = flag.String("profile", "", "write a CPU profile to this file")
 )
 
@@ -76,6 +77,15 @@ func run() error {
 	if stores[0].Seq() == 0 {
 		if err := load(stores, c); err != nil {
 			return err
+		}
+	}
+	for i := 0; *tidy && i < len(stores); {
+		more, err := stores[i].Tidy()
+		if err != nil {
+			return err
+		}
+		if !more {
+			i++
 		}
 	}
 	var segments, size int64

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"math/bits"
 	"slices"
 	"sort"
 )
@@ -141,8 +142,13 @@ func (c *cursor) decodeBlock(block []byte, floor uint32) {
 // called once for each doc, and never for a tag.
 func (c *cursor) rawPositions() []byte {
 	b := c.positions
-	for ; c.passed < c.i; c.passed++ {
-		b = b[positionsLen(b):]
+	for c.passed < c.i {
+		// Eight numbers of one byte each are passed at once: an even one ends a doc.
+		if c.i-c.passed > 8 && len(b) >= 8 && le.Uint64(b)&byteTops == 0 {
+			b, c.passed = b[8:], c.passed+bits.OnesCount64(eachByte&^le.Uint64(b))
+		} else {
+			b, c.passed = b[positionsLen(b):], c.passed+1
+		}
 	}
 	n := positionsLen(b)
 	c.positions = b[n:]

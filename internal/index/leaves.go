@@ -175,7 +175,7 @@ func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
 		HasPoint(lon, lat float64) bool
 		Relate(geo.Box) geo.Relation
 	} = region
-	if bits.OnesCount64(p.mask) >= lensDocs {
+	if bits.OnesCount64(p.mask) >= lensDocs && !region.IsBox() {
 		s.lens.Focus(region, p.sum.box)
 		area = &s.lens
 	}
