@@ -71,7 +71,8 @@ func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
 }
 
 // tier returns the longest run of smallest segments, of at most most records, that
-// is worth merging: it grows by factor, or doubles and reaches its final size.
+// is worth merging: it grows by factor, or doubles and reaches its final size. A
+// full segment stays as it is for good, so none is made with much room to spare.
 func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candidate) {
 	var records, weight int
 	for i, c := range idle {
@@ -80,7 +81,8 @@ func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candi
 		}
 		size := max(c.live, l.tiny)
 		weight += size
-		if float64(weight) >= factor*float64(size) || l.full(records) && weight >= 2*size {
+		if !l.full(records) && float64(weight) >= factor*float64(size) ||
+			records > l.segment/8*7 && float64(weight) >= min(factor, 2)*float64(size) {
 			chosen = idle[:i+1]
 		}
 	}
