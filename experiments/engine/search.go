@@ -2,8 +2,10 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -26,7 +28,7 @@ type ask struct {
 }
 
 // timeKind times asks with the reading of their hits' bodies, without and then
-// with a count. An untimed pass first maps and checks the pages.
+// with a count. A first pass, with a count, also maps and checks the pages and fills the memos.
 func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 	m, err := mix.New(c, cmp.Or(variants[kind], kind), *seed)
 	if err != nil {
@@ -48,11 +50,15 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 			return err
 		}
 		for _, snap := range snaps {
+			if len(snaps) == 1 || kind == "absent" {
+				asks = append(asks, ask{snap, q})
+				continue
+			}
 			result, err := snap.Search(q, query.Page{}, nil)
 			if err != nil {
 				return err
 			}
-			if result.More || len(snaps) == 1 || kind == "absent" {
+			if result.More {
 				asks = append(asks, ask{snap, q})
 			}
 		}
@@ -66,12 +72,14 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 		case "paging":
 			page.Limit = query.MaxLimit
 		}
+		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("pass", [...]string{"first", "page", "count"}[pass])))
 		times, matches, err := timePass(asks, page, kind == "paging", *cold && pass > 0)
+		pprof.SetGoroutineLabels(context.Background())
 		if err != nil {
 			return err
 		}
 		if pass == 0 {
-			fmt.Printf("matches p50 %8d p99 %8d", percentile(matches, 50), percentile(matches, 99))
+			fmt.Printf("matches p50 %8d | first p50 %6.0f p99 %6.0f", percentile(matches, 50), percentile(times, 50), percentile(times, 99))
 		} else {
 			fmt.Printf(" | count %-5v µs mean %6.0f p50 %6.0f p99 %6.0f", count, mean(times), percentile(times, 50), percentile(times, 99))
 		}

@@ -126,12 +126,16 @@ func (c *cursor) decodeShort() {
 func (c *cursor) decodeBlock(block []byte, floor uint32) {
 	n, width := int(block[0]), uint(block[1]%32)
 	size := (uint(n)*width + 7) / 8
-	// A padded copy lets every gap be read with one unconditional load.
-	var packed [512 + 8]byte
-	copy(packed[:], block[2:2+size])
+	// Eight bytes to spare let every gap be read with one unconditional load.
+	packed := block[2:]
+	if uint(len(packed)) < size+8 {
+		var padded [512 + 8]byte
+		copy(padded[:], packed)
+		packed = padded[:]
+	}
 	doc, at, mask := floor-1, uint(0), uint32(1)<<width-1
 	for i := range c.docs[:n] {
-		doc += uint32(le.Uint64(packed[at/8%512:])>>(at%8))&mask + 1
+		doc += uint32(le.Uint64(packed[at/8:at/8+8])>>(at%8))&mask + 1
 		c.docs[i] = doc
 		at += width
 	}

@@ -51,7 +51,7 @@ func (s *searcher) flush() {
 	for i := range pending {
 		p := &pending[i]
 		s.warmer.add(&seg.pages.body[seg.summaryAt(0, p.leaf)])
-		if at := seg.ticksAt(p.leaf); p.doubts&doubtTime != 0 && bits.OnesCount64(p.mask) >= tickDocs {
+		if at := seg.ticksAt(p.leaf); p.doubts&^doubtArea != 0 && bits.OnesCount64(p.mask) >= tickDocs {
 			s.warmer.add(&seg.pages.body[at])
 			s.warmer.add(&seg.pages.body[at+leafDocs])
 		}
@@ -69,7 +69,7 @@ func (s *searcher) flush() {
 			continue
 		}
 		s.narrow(p)
-		for m := p.mask & p.unsure; m != 0; m &= m - 1 {
+		for m := p.mask&p.unsure | s.tied(p); m != 0; m &= m - 1 {
 			s.warmer.add(&seg.pages.body[p.rows.extent(firstDoc(p.leaf, m)).At])
 		}
 	}
@@ -167,6 +167,18 @@ func (s *searcher) narrow(p *pendingLeaf) {
 	if p.doubts&doubtWithin != 0 {
 		s.narrowByArea(p, &s.within)
 	}
+}
+
+// tied returns the docs whose ids will be read to break a tie with either end of the page.
+// Where records have dates and no times, there are thousands.
+func (s *searcher) tied(p *pendingLeaf) uint64 {
+	if p.doubts&doubtPage == 0 || s.order == query.Relevance {
+		return 0
+	}
+	return keep(p.leaf, p.mask, func(doc uint32) bool {
+		rank := s.order.Rank(p.rows.sort(doc))
+		return rank == s.top.floor || rank == s.top.ceiling
+	})
 }
 
 // narrowByArea goes by the docs' locators, and notes those that settle nothing.

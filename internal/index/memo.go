@@ -1,18 +1,22 @@
 package index
 
 import (
+	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
-	"tidewater/internal/geo"
+	"tidewater/internal/query"
 )
 
 const (
-	// memoLeaves is how many leaves of a segment a search finds near its outline before it uses a memo.
-	memoLeaves     = 16
-	memoPageLeaves = 64
-	// A segment's memos take a byte a doc at most, and this many more.
+	// A search looks for memos once it has found recallDocs candidates near its
+	// outline, and makes one for a segment that has noteDocs of them.
+	recallDocs, noteDocs = 128, 1024
+	memoPageLeaves       = 32
+	// Before it gets another, a segment's memos are cut to a byte a doc and this many more.
 	memoSpareBytes = 16 << 10
 )
 
@@ -20,8 +24,9 @@ const (
 // Records crowd along the very shores that bays are cut from, so a count may test
 // millions of them; but the same bays are asked for all day, and a segment never changes.
 type memo struct {
-	owner *memos
 	pages []atomic.Pointer[memoPage]
+	bytes atomic.Int64
+	used  uint64 // when, by the clock of its memos
 }
 
 // memoPage has, for each leaf, the docs that were tested and those that passed.
@@ -40,44 +45,63 @@ func (m *memo) recall(leaf uint32) (known, inside uint64) {
 func (m *memo) note(leaf uint32, known, inside uint64) {
 	slot := &m.pages[leaf/memoPageLeaves]
 	if slot.Load() == nil && slot.CompareAndSwap(nil, new(memoPage)) {
-		m.owner.bytes.Add(int64(unsafe.Sizeof(memoPage{})))
+		m.bytes.Add(int64(unsafe.Sizeof(memoPage{})))
 	}
 	l := &slot.Load()[leaf%memoPageLeaves]
 	l.inside.Or(inside)
 	l.known.Or(known)
 }
 
-// memos is those of one segment. When they grow too large, all are forgotten.
+// memos is those of one segment.
 type memos struct {
-	mu      sync.Mutex
-	byShape [2]map[string]*memo // for intersects, and for within
-	bytes   atomic.Int64
+	mu    sync.Mutex
+	all   [2]map[string]*memo // by shape: for intersects, and for within
+	clock uint64
 }
 
-// memoOf returns the memo for a search's area, or nil if that is not worth one.
-func (s *Segment) memoOf(intersects, within *geo.Region) *memo {
-	region, test := intersects, 0
-	if intersects == nil {
-		region, test = within, 1
+// memoOf returns the memo for a search's area, or nil. It makes one if asked to, and if that is worth it.
+func (s *Segment) memoOf(q *query.Query, create bool) *memo {
+	region, test := q.Intersects, 0
+	if region == nil {
+		region, test = q.Within, 1
 	}
 	pages := leaves(s.layout.Docs)/memoPageLeaves + 1
 	size, most := int64(len(region.Shape()))+8*int64(pages), int64(s.layout.Docs)+memoSpareBytes
 	// A box is quickly tested, and seldom drawn twice.
-	if intersects != nil && within != nil || region.IsBox() || size > most/4 {
+	if q.Intersects != nil && q.Within != nil || region.IsBox() || size > most/4 {
 		return nil
 	}
-	all := &s.memos
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if all.byShape[0] == nil || all.bytes.Load() > most {
-		all.byShape = [2]map[string]*memo{{}, {}}
-		all.bytes.Store(0)
-	}
-	m := all.byShape[test][string(region.Shape())]
+	ms := &s.memos
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	m := ms.all[test][string(region.Shape())]
 	if m == nil {
-		m = &memo{all, make([]atomic.Pointer[memoPage], pages)}
-		all.byShape[test][string(region.Shape())] = m
-		all.bytes.Add(size)
+		if !create {
+			return nil
+		}
+		ms.trim(most - size)
+		if ms.all[test] == nil {
+			ms.all[test] = map[string]*memo{}
+		}
+		m = &memo{pages: make([]atomic.Pointer[memoPage], pages)}
+		m.bytes.Store(size)
+		ms.all[test][string(region.Shape())] = m
 	}
+	ms.clock++
+	m.used = ms.clock
 	return m
+}
+
+// trim forgets the memos that have gone unused for longest, until the rest fit.
+func (ms *memos) trim(most int64) {
+	byUse := slices.AppendSeq(slices.Collect(maps.Values(ms.all[0])), maps.Values(ms.all[1]))
+	slices.SortFunc(byUse, func(a, b *memo) int { return cmp.Compare(b.used, a.used) })
+	for _, last := range byUse {
+		if most -= last.bytes.Load(); most < 0 {
+			for _, byShape := range ms.all {
+				maps.DeleteFunc(byShape, func(_ string, m *memo) bool { return m.used <= last.used })
+			}
+			return
+		}
+	}
 }

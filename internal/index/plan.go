@@ -154,6 +154,31 @@ func (c *condition) bind(b binder, s *searcher) bool {
 
 func (c *condition) bindSet(docs set) { c.set, c.listed, c.none = docs, false, len(docs) == 0 }
 
+// mostDocs bounds how many of the bound segment's docs meet c.
+func (c *condition) mostDocs(all uint32) uint32 {
+	if c.none {
+		return 0
+	}
+	switch c.op {
+	case opAnd, opPhrase:
+		for _, kid := range c.kids {
+			all = kid.mostDocs(all)
+		}
+	case opOr:
+		sum := uint32(0)
+		for _, kid := range c.kids {
+			sum = min(sum+kid.mostDocs(all), all)
+		}
+		return sum
+	case opTerm:
+		return min(c.cursor.list.docs, all)
+	case opPrefix, opIDs, opTags:
+		return min(uint32(len(c.set))*leafDocs, all)
+	case opNot:
+	}
+	return all
+}
+
 // seek returns a leaf, at or after the given one, before which no doc meets c.
 // Calls of seek and mask must never go back to an earlier leaf.
 func (c *condition) seek(leaf uint32) uint32 {

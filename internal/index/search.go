@@ -48,8 +48,11 @@ type searcher struct {
 	batch   batch
 	warmer  warmer
 	lens    geo.Lens
-	memo    *memo // nil until memoLeaves leaves were near the outline
-	near    int   // leaves so far
+	memo    *memo // nil if there is none, or it was not yet sought
+	sought  bool
+	// Candidates near the outline so far, in this segment and in all.
+	near, nearInAll int
+	spacing         uint32 // at least how many docs there are for each with the right terms
 
 	// For Relevance.
 	weights query.Weights
@@ -77,7 +80,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 	s := searchers.Get().(*searcher)
 	defer s.release()
 	defer guard(&err, trapFaults())
-	s.query, s.order, s.counting, s.count, s.poll = q, p.Order, p.Count, 0, poller{stop: stop}
+	s.query, s.order, s.counting, s.count, s.nearInAll, s.poll = q, p.Order, p.Count, 0, 0, poller{stop: stop}
 	if q.Intersects != nil {
 		s.intersects = q.Intersects.Metered(s.meter)
 	}

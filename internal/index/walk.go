@@ -2,10 +2,15 @@ package index
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 
 	"tidewater/internal/query"
 )
+
+// seekDocs is the most docs with the right terms that a run may be expected to
+// have, if it is to be worth asking the postings whether it has any.
+const seekDocs = 4
 
 // search walks the tree in doc order, in step with the postings: each skips
 // ahead over what the other has ruled out. Tests go from cheap to dear.
@@ -14,7 +19,9 @@ func (seg *Segment) search(s *searcher) {
 	if !ok || !s.bind(seg, seg.layout.Docs) {
 		return
 	}
-	s.segment, s.memo, s.near, s.batch.n, s.batch.docs = seg, nil, 0, 0, 0
+	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
+	s.memo, s.sought, s.near = nil, false, 0
+	s.spacing = seg.layout.Docs / max(s.plan.root.mostDocs(seg.layout.Docs), 1)
 	if s.order == query.Relevance {
 		s.scorers = slices.Grow(s.scorers[:0], len(s.scored))[:len(s.scored)]
 		for i, word := range s.scored {
@@ -28,17 +35,26 @@ func (seg *Segment) search(s *searcher) {
 // walk searches the leaves in [leaf, end) by way of their summaries on one
 // level. It returns a leaf, at or after end, before which nothing more matches.
 func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
-	if level == 0 || above == 0 {
+	// Where most leaves have the terms and only the page is wanted, summaries rule out more than postings.
+	if level < 0 || above == 0 || level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance) {
 		return s.walkLeaves(leaf, end, above)
 	}
+	shift := level * fanBits
+	for i := leaf >> shift; i<<shift < end; i++ {
+		s.warmer.add(&s.segment.pages.body[s.segment.summaryAt(level, i)])
+	}
+	s.warmer.run()
 	var sum summary
-	for shift := level * fanBits; leaf < end && s.poll.err == nil; {
+	for leaf < end && s.poll.err == nil {
 		next := min((leaf>>shift+1)<<shift, end)
 		s.segment.summary(level, leaf>>shift, &sum)
 		d, ok := s.screen(&sum, above)
-		if ok {
-			if leaf = s.plan.root.seek(leaf); leaf >= next {
-				continue
+		if ok && level > 0 {
+			// A seek may decode a block, which is wasted where the terms are sure to occur.
+			if s.spacing*seekDocs >= leafDocs<<shift {
+				if leaf = s.plan.root.seek(leaf); leaf >= next {
+					continue
+				}
 			}
 			d, ok = s.relate(&sum, d)
 		}
@@ -80,8 +96,12 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 
 // recall applies what earlier searches of the same area found out about a leaf.
 func (s *searcher) recall(leaf uint32, mask uint64, d doubts) (uint64, doubts) {
-	if s.near++; s.near == memoLeaves {
-		s.memo = s.segment.memoOf(s.query.Intersects, s.query.Within)
+	if s.memo == nil {
+		before, docs := s.near, bits.OnesCount64(mask)
+		s.near, s.nearInAll = before+docs, s.nearInAll+docs
+		if create := before < noteDocs && s.near >= noteDocs; create || !s.sought && s.nearInAll >= recallDocs {
+			s.memo, s.sought = s.segment.memoOf(s.query, create), true
+		}
 	}
 	if s.memo == nil {
 		return mask, d
