@@ -96,7 +96,7 @@ func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
 	switch err := s.node.SubmitRoster(entry.Bytes()); {
 	case errors.Is(err, roster.ErrForged):
 		return problemf(http.StatusForbidden, "%v", err)
-	case errors.Is(err, roster.ErrFork), errors.Is(err, roster.ErrGap):
+	case errors.Is(err, roster.ErrFork), errors.Is(err, roster.ErrGap), errors.Is(err, roster.ErrUnsettled):
 		return problemf(http.StatusConflict, "%v", err)
 	case err != nil:
 		return badRequest("%v", err)

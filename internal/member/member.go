@@ -9,8 +9,9 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"time"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"tidewater/internal/answer"
 	"tidewater/internal/ask"
@@ -67,8 +68,9 @@ type Member struct {
 	Planner   *planner.Planner
 	Answerer  *answer.Answerer
 
-	cfg    Config
-	tidyAt atomic.Int64 // on the monotonic clock
+	submitting sync.Mutex
+	cfg        Config
+	tidyAt     atomic.Int64 // on the monotonic clock
 }
 
 // Open reads a member's disk. Nothing happens until its tasks are run.

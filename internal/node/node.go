@@ -199,5 +199,13 @@ func (n *Node) Archive() string { return n.member.Self.Archive }
 // Chain returns the rosters that the node has stored.
 func (n *Node) Chain() *roster.Chain { return n.chain }
 
-// SubmitRoster stores and spreads a steward's signed step.
-func (n *Node) SubmitRoster(entry []byte) error { return n.member.Gossip.Submit(entry) }
+// SubmitRoster stores and spreads a steward's signed step. It waits a little for
+// the one before to settle, which the steward may have seen first at another node.
+func (n *Node) SubmitRoster(entry []byte) error {
+	const patience, poll = 3 * time.Second, 100 * time.Millisecond
+	for began := time.Now(); ; time.Sleep(poll) {
+		if err := n.member.Submit(entry); !errors.Is(err, roster.ErrUnsettled) || time.Since(began) > patience {
+			return err
+		}
+	}
+}

@@ -21,9 +21,6 @@ import (
 // KeyFile is the name of the key in a steward's folder, beside config.RosterFile.
 const KeyFile = "steward.key"
 
-// ErrUnsettled refuses a step while too few members are known to store the one before.
-var ErrUnsettled = errors.New("is not yet known to be stored by more than half of the members")
-
 // Init makes a steward's folder with a new key.
 func Init(dir string) (ed25519.PublicKey, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
@@ -112,7 +109,7 @@ func (b *Book) save() error { return vfs.WriteFile(vfs.OS(b.dir), config.RosterF
 // never signs two steps under one number.
 func (b *Book) Sign(step roster.Step) error {
 	if !b.settled {
-		return fmt.Errorf("roster %d %w: run `tidewater steward submit` first", b.Roster.Number, ErrUnsettled)
+		return fmt.Errorf("roster %d %w: run `tidewater steward submit` first", b.Roster.Number, roster.ErrUnsettled)
 	}
 	key, err := readKey(b.dir)
 	if err != nil {

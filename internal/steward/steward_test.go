@@ -63,7 +63,7 @@ func TestAStepWaitsForMoreThanHalfToStoreTheLast(t *testing.T) {
 	// The removed member's word does not count.
 	node.numbers = map[string]uint64{"a0000": 2, "a0001": 2, "a0002": 1, "a0003": 2}
 	submitErr, signErr := open(t, dir).Submit(t.Context(), node, 0), open(t, dir).Sign(reset)
-	if !errors.Is(submitErr, ErrUnsettled) || !errors.Is(signErr, ErrUnsettled) || node.chain.Current().Number != 2 {
+	if !errors.Is(submitErr, roster.ErrUnsettled) || !errors.Is(signErr, roster.ErrUnsettled) || node.chain.Current().Number != 2 {
 		t.Fatalf("with half storing the step: %v; %v", submitErr, signErr)
 	}
 	node.numbers["a0002"] = 2

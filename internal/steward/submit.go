@@ -39,14 +39,14 @@ func (b *Book) Submit(ctx context.Context, node Node, patience time.Duration) er
 		if err != nil {
 			return err
 		}
-		lagging, settled := tally(before, b.Roster, numbers)
+		lagging, settled := roster.Tally(before, b.Roster, func(m roster.Member) bool { return numbers[m.Archive] >= b.Roster.Number })
 		if settled {
 			b.settled = true
 			return b.save()
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("the node has roster %d, but it %w: submit again when more of these %d are running: %.300s",
-				b.Roster.Number, ErrUnsettled, len(lagging), strings.Join(lagging, ", "))
+				b.Roster.Number, roster.ErrUnsettled, len(lagging), strings.Join(lagging, ", "))
 		}
 	}
 }
@@ -78,25 +78,4 @@ func (b *Book) exchange(ctx context.Context, node Node) error {
 		}
 	}
 	return nil
-}
-
-// tally says whether another roster may follow next, and who is not yet known to store it.
-//
-// A planner trusts its roster while half of the members show no newer one. So
-// once more than half of those before store next, no planner can miss it. A
-// removed member cannot be heard from, and an alliance of two would never
-// settle its removal; but when all who remain store next, no planner lags either.
-func tally(before, next *roster.Roster, numbers map[string]uint64) (lagging []string, settled bool) {
-	storing := 0
-	for _, m := range before.Members {
-		if _, remains := next.ByID(m.ID); !remains {
-			continue
-		}
-		if numbers[m.Archive] >= next.Number {
-			storing++
-		} else {
-			lagging = append(lagging, m.Archive)
-		}
-	}
-	return lagging, 2*storing > len(before.Members) || len(lagging) == 0
 }

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/config"
+)
+
+func TestANodeRefusesAStepBeforeTheLastHasSettled(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	c.Settle()
+	c.Pause(1)
+	c.Pause(2)
+	// A steward who wrongly notes the first step as settled can sign a second.
+	clustertest.MustRun(t, "steward", "reset-witnesses", "--dir", c.Dir, "a0001")
+	path := filepath.Join(c.Dir, config.RosterFile)
+	file, err := os.ReadFile(path)
+	check(t, err)
+	check(t, os.WriteFile(path, fmt.Appendf(file, "Roster 2 is settled.\n"), 0o600))
+	clustertest.MustRun(t, "steward", "reset-witnesses", "--dir", c.Dir, "a0002")
+
+	submit := []string{"steward", "submit", "--dir", c.Dir, "--url", c.Nodes[0].URL}
+	wantFailure(t, exitFailure, "roster 2 is not yet known", submit...)
+	c.Resume(1)
+	c.Resume(2)
+	clustertest.Eventually(t, "both steps are taken", func() bool { return clustertest.Run(t, submit...).Code == 0 })
+}
