@@ -6,25 +6,26 @@ import (
 	"tidewater/internal/wire"
 )
 
-// Limits on what waits to be sent, in bytes.
+// Limits on what waits to be sent, in bytes, for each kind of message on each link.
 const (
-	// laneReserve is every lane's own, whatever other peers have queued.
-	laneReserve = 16 << 10
-	// Beyond it a lane takes up to laneLimit, while all together hold under sharedLimit.
-	laneLimit   = 4 << 20
+	// queueReserve is always there, whatever other peers have queued.
+	queueReserve = 16 << 10
+	// Beyond it a kind takes up to queueLimit, while all together hold under sharedLimit.
+	queueLimit  = 4 << 20
 	sharedLimit = 32 << 20
-	// An empty lane takes one message of any size, while all together hold under hardLimit.
+	// One message of any size is taken if none of its kind waits, while all together hold under hardLimit.
 	hardLimit = 4 * wire.MaxBody
+	// So is an answer behind up to answerLimit of others. A page may take megabytes, and
+	// losing one costs its search the whole deadline; a paused peer asks for no more.
+	answerLimit = wire.MaxBody
 	// messageCost is charged on top of a body, so that empty ones count too.
 	messageCost = 64
 )
 
 // backlog is what one link has yet to send. A nil one is empty.
 type backlog struct {
-	lanes [laneCount]struct {
-		messages []message
-		size     int
-	}
+	lanes [laneCount][]message
+	held  [len(laneOf)]int // by kind
 }
 
 type message struct {
@@ -37,33 +38,33 @@ type message struct {
 func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 	held := 0
 	if b != nil {
-		held = b.lanes[laneOf[kind]].size
+		held = b.held[kind]
 	}
 	cost := length + messageCost
 	total += int64(cost)
-	return held+cost <= laneReserve || held+cost <= laneLimit && total <= sharedLimit || held == 0 && total <= hardLimit
+	anySize := held == 0 || kind == wire.Answer && held <= answerLimit
+	return held+cost <= queueReserve || held+cost <= queueLimit && total <= sharedLimit || anySize && total <= hardLimit
 }
 
 // push queues a copy of body, and returns its cost.
 func (b *backlog) push(kind wire.Kind, body []byte) int {
 	lane, cost := &b.lanes[laneOf[kind]], len(body)+messageCost
-	lane.messages = append(lane.messages, message{kind, bytes.Clone(body), cost})
-	lane.size += cost
+	*lane = append(*lane, message{kind, bytes.Clone(body), cost})
+	b.held[kind] += cost
 	return cost
 }
 
 // appendFrame appends the next frame of the most urgent lane, if there is one.
 // freed is the cost of the message, if that frame ends it.
 func (b *backlog) appendFrame(dst []byte) (frame []byte, freed int) {
-	for i := range b.lanes {
-		lane := &b.lanes[i]
-		if len(lane.messages) == 0 {
+	for i, lane := range b.lanes {
+		if len(lane) == 0 {
 			continue
 		}
-		first := &lane.messages[0]
+		first := &lane[0]
 		if frame, first.rest = appendFrame(dst, first.kind, first.rest); len(first.rest) == 0 {
-			freed, *first = first.cost, message{}
-			lane.messages, lane.size = lane.messages[1:], lane.size-freed
+			b.held[first.kind] -= first.cost
+			freed, *first, b.lanes[i] = first.cost, message{}, lane[1:]
 		}
 		return frame, freed
 	}
@@ -71,8 +72,8 @@ func (b *backlog) appendFrame(dst []byte) (frame []byte, freed int) {
 }
 
 func (b *backlog) size() (total int) {
-	for i := range b.lanes {
-		total += b.lanes[i].size
+	for _, held := range b.held {
+		total += held
 	}
 	return total
 }

@@ -126,7 +126,7 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	took := node.Send(1, wire.Answer, nil) && node.Send(1, wire.Gossip, nil)
 	node.reaches(t, other)
 	paused.paused.Unlock()
-	if !took || queued > laneLimit {
+	if !took || queued > queueLimit {
 		t.Fatalf("with %d bytes of bulk queued, other lanes took a message: %v", queued, took)
 	}
 	var last delivery
@@ -135,6 +135,19 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	}
 	if last.kind != wire.Bulk {
 		t.Errorf("kind %d arrived after all the bulk", last.kind)
+	}
+}
+
+func TestLargeAnswersQueueUpAndLeaveRoomForAsks(t *testing.T) {
+	var b backlog
+	page, pages := make([]byte, 3<<20), 0
+	for ; b.hasRoom(wire.Answer, len(page), int64(b.size())); pages++ {
+		if b.push(wire.Answer, page); !b.hasRoom(wire.Ask, 100, int64(b.size())) {
+			t.Fatalf("an ask is dropped behind %d pages", pages+1)
+		}
+	}
+	if pages < 20 || b.size() > answerLimit+len(page)+messageCost {
+		t.Errorf("%d pages were queued, in %d bytes", pages, b.size())
 	}
 }
 

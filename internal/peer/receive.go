@@ -14,7 +14,7 @@ const (
 	// link may hold one message of the largest size and a little more, while
 	// all links together hold under assemblyLimit.
 	assemblyReserve   = 64 << 10
-	linkAssemblyLimit = wire.MaxBody + laneLimit
+	linkAssemblyLimit = wire.MaxBody + queueLimit
 	assemblyLimit     = 4 * wire.MaxBody
 )
 
