@@ -187,23 +187,34 @@ func (s *Segment) Terms(deleted Bitmap, yield func(term []byte)) (err error) {
 	return nil
 }
 
-// Footprints implements Source.
+// Footprints implements Source. Of a point at an instant it reads only the entry.
 func (s *Segment) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error {
-	return s.liveRows(deleted, func(r row) { yield(r.shape, r.span) })
+	var shape geo.Shape
+	return s.liveDocs(deleted, func(rows *leafRows, doc uint32) {
+		span := record.Span{Start: rows.sort(doc), End: rows.sort(doc)}
+		if rows.reach(doc) != instant {
+			span = rows.row(doc).span
+		}
+		shape = rows.footprint(shape, doc)
+		yield(shape, span)
+	})
 }
 
 // IDs implements Source.
 func (s *Segment) IDs(deleted Bitmap, yield func(id []byte)) error {
-	return s.liveRows(deleted, func(r row) { yield(r.id) })
+	return s.liveDocs(deleted, func(rows *leafRows, doc uint32) {
+		id, _, _ := rows.head(doc)
+		yield(id)
+	})
 }
 
-func (s *Segment) liveRows(deleted Bitmap, yield func(row)) (err error) {
+func (s *Segment) liveDocs(deleted Bitmap, yield func(rows *leafRows, doc uint32)) (err error) {
 	defer guard(&err, trapFaults())
-	var r row
-	for doc := range s.layout.Docs {
-		if !deleted.Has(doc) {
-			r = s.row(r.shape, doc)
-			yield(r)
+	var rows leafRows
+	for leaf := range leaves(s.layout.Docs) {
+		rows = s.rowsOf(leaf)
+		for m := docsOfLeaf(s.layout.Docs, leaf) &^ deleted.mask(leaf); m != 0; m &= m - 1 {
+			yield(&rows, firstDoc(leaf, m))
 		}
 	}
 	return nil
