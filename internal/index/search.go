@@ -103,6 +103,7 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 		}
 	}
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
+	s.warmTerms(parts)
 	for _, next := range s.queue {
 		s.part, s.deleted = next.part, parts[next.part].Deleted
 		if parts[next.part].Source.search(s); s.poll.err != nil {
@@ -114,6 +115,20 @@ func Search(parts []Part, archive string, q *query.Query, p query.Page, stop fun
 		result.Count = s.count
 	}
 	return result, nil
+}
+
+// warmTerms fetches together the slots that each segment would otherwise wait for in turn.
+func (s *searcher) warmTerms(parts []Part) {
+	const mostConditions = 4
+	for _, part := range parts {
+		seg, ok := part.Source.(*Segment)
+		for _, c := range s.plan.pool[:min(s.plan.used, mostConditions)] {
+			if ok && c.op == opTerm {
+				s.warmer.add(&seg.pages.body[seg.layout.TermTable.At+home(c.key.hash, seg.layout.TermTable.Len)])
+			}
+		}
+	}
+	s.warmer.run()
 }
 
 func (s *searcher) release() {
