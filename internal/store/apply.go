@@ -49,7 +49,7 @@ type request struct {
 // Apply makes ops happen in order, all or none, and returns the batch's sequence
 // number once it is durable and visible. After ErrExists or ErrNotFound nothing
 // has changed. After any other error the batch is not visible, but a restart may
-// find it. No ops make no batch.
+// find it, until a later batch has had one of those three outcomes. No ops make no batch.
 func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
@@ -145,10 +145,13 @@ func (s *Store) commitLocked(group []*request) {
 		}
 	}
 	var err error
-	if frame != nil {
-		if err = s.appendLocked(frame); err == nil {
-			s.carryOutLocked(plan)
+	if frame == nil {
+		// A refusal says what the store holds, which a restart must not change by finding a failed batch.
+		if err = s.log.Settle(); err != nil {
+			err = fmt.Errorf("discard a failed write from the log: %w", err)
 		}
+	} else if err = s.appendLocked(frame); err == nil {
+		s.carryOutLocked(plan)
 	}
 	for _, req := range group {
 		if err != nil { // even a refusal may have rested on a batch that is now lost

@@ -57,6 +57,24 @@ func TestARefusedBatchDoesNotTakeTheNextOnesPlace(t *testing.T) {
 	wantState(t, mustOpen(t, disk), m)
 }
 
+func TestWhatARefusalSaysSurvivesARestart(t *testing.T) {
+	for _, size := range []int{1, 30} { // logged, and in bulk
+		disk, s, m, r := dueForFlush(t)
+		ops := upserts(r, "refused", size)
+		refuseInDoubt(t, disk, s, ops)
+		remove := []Op{{Kind: Delete, ID: ops[0].Record.ID}}
+		failing(disk, func(vfs.Op, string) bool { return true })
+		if _, err := s.Apply(remove); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("while the log may hold the record, its delete got %v", err)
+		}
+		disk.SetHook(nil)
+		if _, err := s.Apply(remove); !errors.Is(err, ErrNotFound) {
+			t.Fatalf("got %v", err)
+		}
+		wantState(t, mustOpen(t, disk), m)
+	}
+}
+
 func TestARefusedBulkKeepsItsSegmentWhileTheLogMayNameIt(t *testing.T) {
 	disk, s, m, r := dueForFlush(t)
 	ops := upserts(r, "refused", 30)
