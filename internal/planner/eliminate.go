@@ -20,6 +20,13 @@ func (s *Search) eliminate(state *view.State) {
 	named := s.namedMembers()
 	writes := s.writesToSee()
 	s.probes.groups = s.planner.groupsOf(s.roster)
+	var read *witness.Pledges // only once a member is found silent
+	pledges := func() witness.Pledges {
+		if read == nil {
+			read = new(witness.ReadPledges(state, s.start))
+		}
+		return *read
+	}
 	for _, id := range s.probes.groups.ids {
 		e := &state.Entries[id]
 		t := target{id: id, manifest: e.Manifest, silent: !e.Fresh(s.start)}
@@ -29,7 +36,7 @@ func (s *Search) eliminate(state *view.State) {
 		switch {
 		case named != nil && !named[id]:
 			s.report.notNamed(id)
-		case s.judge(state, e, &t):
+		case s.judge(pledges, e, &t):
 			s.report.eligible(id, &t)
 			member, _ := s.roster.ByID(id)
 			t.archive = member.Archive
@@ -59,7 +66,7 @@ func (s *Search) confirm(t *target, e *view.Entry) {
 }
 
 // judge reports whether a member stays eligible.
-func (s *Search) judge(state *view.State, e *view.Entry, t *target) (eligible bool) {
+func (s *Search) judge(pledges func() witness.Pledges, e *view.Entry, t *target) (eligible bool) {
 	if t.id == s.planner.cfg.Self {
 		j, current := s.planner.cfg.JudgeSelf(s.probe)
 		t.silent = !current
@@ -70,7 +77,7 @@ func (s *Search) judge(state *view.State, e *view.Entry, t *target) (eligible bo
 		return true
 	}
 	if t.silent {
-		p, asOf, ok := witness.Standing(state, t.id, s.start)
+		p, asOf, ok := pledges().Of(t.id)
 		if !ok {
 			return true
 		}

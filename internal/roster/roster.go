@@ -42,6 +42,7 @@ type Roster struct {
 	alliance Digest
 	last     Digest // of the entry that made this roster
 	removed  []ed25519.PublicKey
+	sizes    []int32 // of each earlier roster, from the first
 
 	// Indexes into Members. They hold no pointers, so the collector skips them.
 	byID      []int32 // -1 for a removed member

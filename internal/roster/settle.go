@@ -23,5 +23,30 @@ func Tally(before, next *Roster, stores func(Member) bool) (lagging []string, se
 			lagging = append(lagging, m.Archive)
 		}
 	}
-	return lagging, 2*storing > len(before.Members) || len(lagging) == 0
+	return lagging, superseded(len(before.Members), storing, len(lagging))
+}
+
+func superseded(size, ahead, lagging int) bool { return 2*ahead > size || lagging == 0 }
+
+// Supersedes reports whether Tally's rule holds for each roster from first up to, but not
+// including, end: no member of r can then trust any of them. stores gives the highest
+// roster that a member is known to store. Each roster is held to its own size, since
+// members removed later may run on, unaware, and confirm it to a planner that lags.
+func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool {
+	// By roster: how many of r's members it admitted, and how many are known to store no later one.
+	type count struct{ admitted, stopped int }
+	counts := make([]count, r.Number+1)
+	for i := range r.Members {
+		m := &r.Members[i]
+		counts[m.Admitted].admitted++
+		counts[min(max(stores(m), m.Admitted), r.Number)].stopped++
+	}
+	var remain, lagging int
+	for n := uint64(1); n < end; n++ {
+		remain, lagging = remain+counts[n].admitted, lagging+counts[n].stopped
+		if n >= first && !superseded(int(r.sizes[n-1]), remain-lagging, lagging) {
+			return false
+		}
+	}
+	return true
 }

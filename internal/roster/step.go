@@ -68,6 +68,7 @@ func (r *Roster) Next(signed []byte) (*Roster, error) {
 	}
 	next := *r
 	next.Number, next.last = e.number, sha256.Sum256(signed)
+	next.sizes = append(slices.Clip(r.sizes), int32(len(r.Members)))
 	if err := next.apply(s); err != nil {
 		return nil, err
 	}

@@ -99,10 +99,10 @@ func (n *Node) auditPledges() {
 	}
 	w, now := n.world, n.process.clock()
 	n.process.View.Read(func(v *view.State) {
+		pledges := witness.ReadPledges(v, now)
 		for _, owner := range w.members() {
-			p, asOf, ok := witness.Standing(v, owner.ID, now)
-			// A planner that has missed a reset relies on its doubt about the roster instead.
-			if !ok || p.Kind != pledge.Area || owner.unheard || owner.unbound() {
+			p, asOf, ok := pledges.Of(owner.ID)
+			if !ok || p.Kind != pledge.Area || owner.unbound() {
 				continue
 			}
 			for _, id := range owner.ids {

@@ -170,12 +170,13 @@ func (w *World) incomplete(n *Node) string {
 func (w *World) unvouched(planner *Node) (reason string) {
 	members := w.members()
 	planner.process.View.Read(func(v *view.State) {
+		pledges := witness.ReadPledges(v, planner.process.clock())
 		for _, n := range members {
 			want := n.Setting
 			if len(members) <= pledge.MaxWitnesses || want == pledge.Area && n.process.Store.Seq() == 0 {
 				continue
 			}
-			if p, _, ok := witness.Standing(v, n.ID, planner.process.clock()); !ok || p.Kind != want {
+			if p, _, ok := pledges.Of(n.ID); !ok || p.Kind != want {
 				reason = planner.Archive + " holds no usable pledge of " + n.Archive
 			}
 		}

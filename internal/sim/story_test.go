@@ -273,7 +273,7 @@ func (s *story) status(n *Node, why bool) {
 // pledge prints the pledge by which planner could judge n.
 func (s *story) pledge(n, planner *Node) {
 	planner.process.View.Read(func(v *view.State) {
-		p, _, ok := witness.Standing(v, n.ID, planner.process.clock())
+		p, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(n.ID)
 		if !ok {
 			s.printf("pledge n%d: none usable", n.ID)
 			return

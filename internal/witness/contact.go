@@ -75,7 +75,7 @@ func (w *Witness) tally(witnesses []wire.NodeID, agrees func(*contact) bool) (ag
 }
 
 // majority reports whether more than half of the witnesses agree. If so many were
-// removed that none could, all that remain will do: no planner counts the others.
+// removed that none could, all that remain will do; but see released.
 func (w *Witness) majority(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
 	agreed, members := w.tally(witnesses, agrees)
 	return agreed > len(witnesses)/2 || agreed == members

@@ -73,10 +73,24 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) }
 	if w.state.Pending.p == nil {
 		w.propose(now)
-	} else if w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, stored) }) {
+	} else if w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, stored) }) && w.released(now, stored) {
 		w.commit(now)
 		w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
 	}
+}
+
+// released reports whether no planner can go on judging by the committed pledge. If most of its witnesses
+// were removed, they may still be vouching for it to a planner that has not heard, until that doubts its roster.
+func (w *Witness) released(now clock.Instant, stored func(*contact) bool) bool {
+	own := w.state.Own.p
+	if len(own.Witnesses) < pledge.MaxWitnesses || own.Kind == pledge.Anything && w.trusted() {
+		return true // it rules nothing out
+	}
+	if agreed, _ := w.tally(own.Witnesses, stored); agreed > len(own.Witnesses)/2 || w.stored(w.roster.Number) {
+		return true
+	}
+	w.dueBy(now.Mono + admissionPoll)
+	return false
 }
 
 func (w *Witness) signHeader(now clock.Instant) {

@@ -20,14 +20,46 @@ func entry(v *view.State, id wire.NodeID) *view.Entry {
 	return &v.Entries[id]
 }
 
-// Standing returns the pledge by which a silent node may be judged now: every
+// Pledges says by which pledges one view may judge silent nodes at one moment.
+type Pledges struct {
+	view *view.State
+	now  clock.Instant
+	// current is set if half of the roster showed no newer one, as of currentAt.
+	current   bool
+	currentAt clock.Instant
+}
+
+// ReadPledges passes over the view once, and is valid while that is held. A view whose roster may
+// be old gives no pledge: a later roster may have reset or removed the witnesses that it counts on.
+func ReadPledges(v *view.State, now clock.Instant) Pledges {
+	ps := Pledges{view: v, now: now, currentAt: now}
+	need := (len(v.Roster.Members) + 1) / 2
+	for i := 0; i < len(v.Entries) && need > 0; i++ {
+		if e := &v.Entries[i]; e.RosterNumber <= v.Roster.Number && e.Fresh(now) {
+			ps.currentAt = ps.older(ps.currentAt, e.Vouched)
+			need--
+		}
+	}
+	ps.current = need == 0
+	return ps
+}
+
+func (ps Pledges) older(a, b clock.Instant) clock.Instant {
+	if ps.now.Age(a) > ps.now.Age(b) {
+		return a
+	}
+	return b
+}
+
+// Of returns the pledge by which a silent node may be judged: every
 // write that it acknowledged before asOf is inside it. That holds while a majority of
 // the pledge's witnesses are fresh and hold nothing newer, since any majority that
 // stored a newer one shares a witness with them.
-func Standing(v *view.State, id wire.NodeID, now clock.Instant) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
+func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
+	v, now := ps.view, ps.now
 	member, ok := v.Roster.ByID(id)
 	m := entry(v, id).Manifest
-	if !ok || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+	if !ok || !ps.current || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
 		return nil, asOf, false
 	}
 	p = m.Standing.Own
@@ -46,5 +78,5 @@ func Standing(v *view.State, id wire.NodeID, now clock.Instant) (p *pledge.Pledg
 		return nil, asOf, false
 	}
 	slices.SortFunc(vouched, func(a, b clock.Instant) int { return cmp.Compare(now.Age(a), now.Age(b)) })
-	return p, vouched[need-1], true
+	return p, ps.older(vouched[need-1], ps.currentAt), true
 }
