@@ -191,7 +191,12 @@ func (n *Node) failed(err error) {
 
 // Ready returns nil once the node answers for its records and has heard from the
 // network, and until then says what it is waiting for.
-func (n *Node) Ready() error { return n.member.Ready() }
+func (n *Node) Ready() error {
+	if err := n.member.Ready(); err != nil || n.mesh.Introduced() {
+		return err
+	}
+	return errors.New("connecting to the other members")
+}
 
 // Archive returns the name of the node's own archive.
 func (n *Node) Archive() string { return n.member.Self.Archive }

@@ -59,6 +59,7 @@ type Mesh struct {
 	dials, accepts gate
 	// congestion is how much longer than the network alone recent dials took.
 	congestion atomic.Int64
+	introduced atomic.Bool
 	readers    *readers
 	lag        lag
 	counters

@@ -79,6 +79,18 @@ func TestIdleLinksAreWarmed(t *testing.T) {
 	})
 }
 
+func TestAMeshIsIntroducedOnceItHasTriedEveryMember(t *testing.T) {
+	a := newAlliance(t, 5) // of which one never starts
+	nodes := []*testNode{start(t, a, 0), start(t, a, 1), start(t, a, 2), start(t, a, 3)}
+	last := nodes[3]
+	eventually(t, "it is introduced", last.Introduced)
+	for id := range wire.NodeID(3) {
+		if l := last.linkTo(id); !l.dialing() && l.state() != wire.Up {
+			t.Errorf("member %d has not been dialled", id)
+		}
+	}
+}
+
 func TestDeadPeerIsReportedAndComesBack(t *testing.T) {
 	a := newAlliance(t, 2)
 	survivor, victim := start(t, a, 0), start(t, a, 1)

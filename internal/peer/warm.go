@@ -20,6 +20,8 @@ const (
 	maxCongestion     = 500 * time.Millisecond
 	// With this many dials under way the warmer waits, leaving the gate to those that carry a message.
 	maxWarmDials = 16
+	// introduceWithin bounds the wait for Introduced, since a large cold mesh warms slowly.
+	introduceWithin = 3 * time.Second
 )
 
 func (m *Mesh) noteHandshake(took, roundTrip time.Duration) {
@@ -32,7 +34,12 @@ func (m *Mesh) warmPause() time.Duration {
 	return min(congestion*congestion/warmScale, warmFactor*congestion)
 }
 
+// Introduced reports whether this process has had its chance to connect to every
+// member. Until then, some may take it to be down still, and not wait for its answers.
+func (m *Mesh) Introduced() bool { return m.introduced.Load() }
+
 func (m *Mesh) warmAll() {
+	defer time.AfterFunc(introduceWithin, func() { m.introduced.Store(true) }).Stop()
 	for {
 		select {
 		case <-m.joined:
@@ -41,10 +48,30 @@ func (m *Mesh) warmAll() {
 		}
 		// A member that misses the first pass may just be starting, and is not yet called down.
 		m.warmPass(true)
+		m.awaitDials()
+		m.introduced.Store(true)
 		for m.Stats().Cold > 0 && sleep(m.ctx, time.Second) {
 			m.warmPass(false)
 		}
 	}
+}
+
+// awaitDials lets the dials under way finish, but for those that a paused peer holds up.
+func (m *Mesh) awaitDials() {
+	began := time.Now()
+	for _, l := range m.table.Load().links {
+		for l != nil && l.dialing() && time.Since(began) < gateHold {
+			if !sleep(m.ctx, gateHold/25) {
+				return
+			}
+		}
+	}
+}
+
+func (l *link) dialing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.attempt != nil
 }
 
 // warmPass dials each cold link once, in random order so that few dials cross.
