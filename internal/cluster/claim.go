@@ -34,6 +34,7 @@ func Claim(dir string) (release func(), err error) {
 		err = fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
 	}
 	if err == nil {
+		_ = os.Remove(pidFile) // a stale one; on a full disk its room is needed
 		err = os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644)
 	}
 	if err == nil {
