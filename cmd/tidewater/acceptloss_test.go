@@ -30,6 +30,7 @@ func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {
 		}
 		return strings.Contains(err.Error(), "accept-loss")
 	})
+	wantFailure(t, exitFailure, "accept-loss", "cluster", "up", "--dir", c.Dir, "--wait", "1h")
 	c.Stop(0)
 	clustertest.MustRun(t, "accept-loss", "--dir", c.Folder(0))
 	c.Up()

@@ -24,8 +24,8 @@ type starting struct {
 }
 
 // Up starts those of the nodes that are not running, and waits until all are
-// ready. It gives up when one exits, or when none has become ready for as long
-// as patience, and then leaves the others running.
+// ready. It gives up when one exits, when none has become ready for as long as
+// patience, or when all that are left need their operator. It leaves the others running.
 func (c *Cluster) Up(ctx context.Context, l Launcher, nodes []Node, patience time.Duration) error {
 	waiting := make([]starting, len(nodes))
 	for i, n := range nodes {
@@ -53,13 +53,16 @@ func (c *Cluster) Up(ctx context.Context, l Launcher, nodes []Node, patience tim
 			return nil
 		case len(waiting) < before:
 			progress = time.Now()
-		case time.Since(progress) > patience:
+		case time.Since(progress) > patience, !slices.ContainsFunc(waiting, mayRecover):
 			return notReady(waiting, len(nodes))
 		}
 		// The more nodes are starting, the less CPU there is to spare for asking them.
 		time.Sleep(pollInterval + time.Duration(len(waiting))*time.Millisecond)
 	}
 }
+
+// mayRecover is false for a node that has found its disk old or damaged.
+func mayRecover(s starting) bool { return !strings.Contains(s.why, "accept-loss") }
 
 // keepRunning is called each round, since a node that was running at first may have been dying.
 func (s *starting) keepRunning(l Launcher) error {
