@@ -85,5 +85,5 @@ antimeridian; and nothing about a write in the up to 30 s between `as_of` and th
 A closed loop sends less when the cluster stalls, and so hides the stall. This one sends on a Poisson schedule and times
 from the scheduled moment. While the clock runs it reads only the `coverage` member of a reply; sampled replies are kept
 as bytes and parsed afterwards. At 4,000 bay searches a second it used 0.86 cores with 24 threads, 0.69 with 4 and 0.67
-with 2 (one 4 s run each; a repeat with 24 gave 0.85), so it keeps to a few threads. Two fifths of that is the kernel,
+with 2 (one 4 s run each; 0.85 with 4 under a profiler), so it keeps to a few threads. Two fifths of that is the kernel,
 and a tenth is drawing the searches.

@@ -1,0 +1,63 @@
+# Side by side with OpenSearch
+
+The aim was ten times OpenSearch's goodput on one node and across 30 archives, and twice its records per CPU second in
+less disk. At commit 68b581c the one-node aim is met, the 30-archive aim is missed, and ingest falls just short.
+
+3 million records of seed 90210, the standard mix, 8 cores for the servers. Rates are the highest that passed: 99% of
+the answers complete within 750 ms, 99% of the writes acknowledged, none wrong. Each figure is from one run.
+
+| | OpenSearch 3.5 | Tidewater | ratio | aim |
+| --- | --: | --: | --: | --: |
+| One node, searches a second | 330 | 4,727 | 14.3 | 10 |
+| The same without writes | 700 | 11,200 | 16.0 | |
+| 30 archives, searches a second | 256 | 2,026 | **7.9** | 10 |
+| The same without writes | 300 | 7,200 | 24.0 | |
+| One node, records per CPU second, merges included | 7,480 | 14,863 | **1.99** | 2 |
+| One node, bytes a record | 408 (324 after a forced merge) | 231 | | less |
+| 30 archives, records per CPU second | 3,216 | 18,965 | 5.9 | |
+| 30 archives, bytes a record | 350 (345) | **427** | | less |
+| 30 archives, anonymous memory a process | 1,109 MiB (800 of heap, as we set it) | 16 MiB | | |
+
+The next rates up, which failed, were 363 and 288 for OpenSearch, and 5,252 and 2,251 for Tidewater. The oracle checked
+about 1,000 answers at each rate with writes and 300 without, and found none wrong on either side.
+
+## What stops each side
+
+- **OpenSearch** runs out of CPU: 11 ms a search on one node without writes, and 27 ms across 30, where every archive
+  is asked although about two hold a match.
+- **Tidewater on one node** is stopped by writes, not searches. At 5,252 searches a second (26,000 records) it used 6.3
+  cores and its searches' p99 was 40 ms, but writes queued until the driver's 4,096 connections were taken.
+  At 6,302 they took over 2 s.
+- **Tidewater on 30** fails with 5.4 of 8 cores in use: searches are refused for `budget`, and p99 sits at the deadline.
+  We have not profiled this. One archive takes about a third of the writes and each process has one thread, which is
+  where we would look first. Nor have we looked into the disk figure; commit logs that are not yet flushed are the
+  likely cause.
+
+## Method
+
+```sh
+OPENSEARCH=$PWD/os SEED=90210 SERVER_CPUS=0-7 DRIVER_CPUS=8-15 bench/opensearch.sh one 1 3000000
+OPENSEARCH=$PWD/os SEED=90210 SETUP_CPUS=2-31 DRIVER_CPUS=0-1 WARM_SECONDS=290 bench/opensearch.sh ccs 30 3000000
+```
+
+The machines were 32-core virtual AMD EPYCs with nothing else of ours on them, except that Tidewater's two runs went
+at once on disjoint cores. Its driver had 8 cores and OpenSearch's 2. OpenSearch's 30-archive run was on a second machine
+of the same kind. Trials last 10 s with writes and 4 s without, so a rate here is a peak, not one shown to be sustained.
+Writes go at five records a search, so the faster side's corpus grows more while it is measured.
+
+OpenSearch has one shard an archive, sorted in page order; filter context only; `track_total_hits` only with a count;
+no norms, and no index or doc values that the mix does not use; an fsync for each request, as Tidewater has; no refresh
+during the load; and `ccs_minimize_roundtrips`. The heap is 16 GiB on one node and 800 MiB on each of 30. Three things
+favour it: a forced merge before the searches that is not charged to ingest, a refresh only every 5 s, and an oracle that
+lets it show a deleted record for 30 s. Against it, its ingest figure includes the JVM's compiling, which dominates
+with 30 small JVMs; read the one-node row. We did not try other collectors or several shards on the one node.
+
+## What went wrong on the way
+
+- **Cold JVMs would have flattered us tenfold.** We planned three minutes of warm-up for the 30 JVMs. On 8 cores they
+  began at 14 to 30 searches a second and 350 ms of CPU each, and compiler threads still had about half of the CPU after
+  seven minutes. After 18 minutes they had 9%, and a search cost 23 ms. So the script can lend the JVMs more cores
+  until they are warm: the run above had about 8,000 CPU seconds, and ended at 27 ms. It was still gaining slowly. At
+  the best cost that we ever saw, OpenSearch would reach about 350 a second, and the 30-archive ratio would be 5.8.
+- **A shared machine gave nonsense.** With other work on its cores, OpenSearch passed 219 a second on 30 archives, and
+  got only 2 to 4 of its 8 cores on one node. We dropped those runs.
