@@ -179,6 +179,7 @@ func (s *story) doAt(n *Node, c command) {
 		"set":      func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
 		"remove":   func() { s.Remove(n, c.second[0]) },
 		"reset":    func() { s.Reset(n, c.second[0]) },
+		"submit":   func() { s.Submit(n) },
 		"status":   func() { s.status(n, c.has("why")) },
 		"pledge":   func() { s.pledge(n, c.second[0]) },
 		"write":    func() { s.send(n, c, s.puts(c)...) },

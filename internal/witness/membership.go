@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/view"
@@ -118,16 +119,12 @@ func (w *Witness) watch(now clock.Instant) {
 	w.nextWatch = now.Mono + watchEvery
 	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
 	_, _ = w.mark.file.sync(), w.keeper.heard.sync()
-	if w.phase != checked || !w.begun() {
+	if w.phase != checked || !w.begun() || w.outversioned(now) {
 		return
 	}
 	own, written := w.state.Own.p, w.reporter.position()
 	w.successors, w.wishedAt = nil, 0
 	w.cfg.View.Read(func(v *view.State) {
-		if newest := entry(v, w.cfg.Self).Newest.Incarnation(); newest > w.incarnation {
-			w.fence(newest)
-			return
-		}
 		var kept []wire.NodeID
 		for _, c := range w.contacts {
 			e, heard := entry(v, c.id), c.last.stamps[progress]
@@ -150,6 +147,22 @@ func (w *Witness) watch(now clock.Instant) {
 	})
 	w.gate.settle()
 	w.considerScan()
+}
+
+// outversioned acts on a version of this node's that another process signed, and that hides this one's.
+func (w *Witness) outversioned(now clock.Instant) bool {
+	var newest manifest.Version
+	w.cfg.View.Read(func(v *view.State) { newest = entry(v, w.cfg.Self).Newest })
+	switch {
+	case newest.Incarnation() > w.incarnation:
+		w.fence(newest.Incarnation())
+	case newest.Incarnation() == w.incarnation && newest > w.cfg.Publisher.Version():
+		// The machine was rolled back, and no witness could say that this incarnation had been used.
+		w.claimIncarnation(now, w.incarnation+1)
+	default:
+		return false
+	}
+	return true
 }
 
 // chooseSuccessors fills the free places with members that are fresh. A silent witness stays if there is no other.

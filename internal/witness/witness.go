@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/store"
@@ -31,6 +32,7 @@ import (
 type Publisher interface {
 	Start(incarnation uint64)
 	Halt()
+	Version() manifest.Version
 	SetStanding(pledge.Standing)
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/geo"
+	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
 	"tidewater/internal/record"
 	"tidewater/internal/roster/rostertest"
@@ -40,6 +41,7 @@ type testNode struct {
 }
 
 func (*testNode) Start(uint64)                    {}
+func (*testNode) Version() manifest.Version       { return 0 }
 func (*testNode) Halt()                           {}
 func (n *testNode) SetStanding(s pledge.Standing) { n.standing = s }
 func (*testNode) Link(wire.NodeID) wire.Link      { return wire.Link{} }
