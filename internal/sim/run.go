@@ -14,6 +14,8 @@ import (
 
 const (
 	maxMembers = 10
+	// maxSmallEvents is about four times what the busiest runs of a small alliance need.
+	maxSmallEvents = 150_000
 	// healLimit is how long an alliance may take to be whole again once its faults have ended.
 	healLimit = 150 * time.Second
 )
@@ -21,11 +23,13 @@ const (
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
 // suffers faults under load, and must then heal. The world's Err says whether it kept its promises.
 func Run(seed uint64, members int, log io.Writer) *World {
+	var maxEvents uint64
 	if members == 0 {
+		maxEvents = maxSmallEvents
 		members = []int{1, 2, 3, 4, 5, 6, 6, 6, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
 	w := New(seed, members)
-	w.Log = log
+	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
 	for _, n := range w.Nodes {

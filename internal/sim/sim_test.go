@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -29,7 +30,10 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
-				if err := Run(*firstSeed+i, *members, log).Err(); err != nil {
+				// A loop within one event escapes the world's own bound.
+				slow := time.AfterFunc(time.Minute, func() { t.Logf("seed %d is still running", *firstSeed+i) })
+				err := Run(*firstSeed+i, *members, log).Err()
+				if slow.Stop(); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+i, err)
 				}
@@ -42,7 +46,7 @@ func TestSeeds(t *testing.T) {
 
 // A seed plays another history once the code has changed, so each bug also has a story: testdata/found-*.
 func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{12, 160, 224, 263, 1200, 1295, 1457, 1598, 2897, 348743, 371927, 372026, 377332} {
+	for _, seed := range []uint64{12, 160, 224, 263, 1200, 1295, 1457, 1598, 2897, 348743, 352288, 371927, 372026, 377332} {
 		if err := Run(seed, 0, nil).Err(); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}

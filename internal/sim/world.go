@@ -38,6 +38,7 @@ type World struct {
 	now       time.Duration
 	events    events
 	scheduled uint64
+	maxEvents uint64 // if set, turns a run that would never end into a failure
 	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
 	heads     map[string]*manifest.Head        // those verified, by key and bytes
 	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
@@ -171,7 +172,9 @@ func (w *World) chance(p float64) bool { return w.rng.Float64() < p }
 
 // after schedules do. If it belongs to a process, it dies and pauses with it.
 func (w *World) after(d time.Duration, p *process, do func()) {
-	w.scheduled++
+	if w.scheduled++; w.scheduled == w.maxEvents {
+		w.violate("the run was given up after %d events, with %d nodes and %d rosters", w.scheduled, len(w.Nodes), w.alliance.Roster.Number)
+	}
 	heap.Push(&w.events, &event{at: w.now + d, order: w.scheduled, process: p, do: do})
 }
 
