@@ -48,11 +48,13 @@ With a majority in, a node waits up to 0.5 s more for witnesses whose link is no
 ## Newcomers
 
 "More than half of the previous roster" is not enough when rosters are signed in a row. If ten join three, the tenth has its majority among the other nine.
-Checking every step of the chain works, but a dead founder could block it for ever. Instead only members count that are admitted themselves, which they show by publishing a pledge.
-By induction, any planner with an older roster is then in doubt.
+So every earlier roster must be superseded: more than half of its members store a later one, or all of them that remain do. The second clause lets a steward unblock the living by removing the dead.
+A member that publishes a pledge has done this for the rosters before its own admission, so the count starts there.
 
-Removed members leave the count, here and among witnesses, so that removing the dead unblocks the living. That trusts the steward not to remove
-most of a partition's members, or three witnesses of one node, while they run on and cannot hear of it.
+The first version counted one majority, among admitted members that remain. It trusted the steward not to remove members that run on and cannot hear of it.
+But a removed member never hears of it, since its links are refused, and three seeds showed such members confirming an old roster. The same holds for
+removed witnesses, so a node that has lost most of them that way waits for the same condition before it leaves its pledge.
+The price: once half of a roster is removed, one member that never stored a later one blocks newcomers until it returns or is removed too.
 
 ## What we had wrong
 

@@ -28,7 +28,30 @@ its mark lacks must be noticed only if every witness had 12 calm seconds to stor
 | 263, 1295, 1598 | A wiped machine set to `anything` took writes unchecked, outside an area that planners still trusted | The mark must show that the setting was `anything` before | `found-wiped-and-set-to-anything` |
 | log of 1295 | An unchecked disk told a client that a record did not exist | It answers 503 | `found-absent-on-unchecked-disk` |
 
+The first long run found five more seeds in about 67,000. Each needs two or three rare events to meet.
+
+| seed | what happened | fix | story |
+| --- | --- | --- | --- |
+| 348743 | A write's sync failed, and so did cutting it from the log. Its delete was told "no such record", and a restart brought it back | A refusal too waits until the log is clean | `store.TestWhatARefusalSaysSurvivesARestart` |
+| 371927, 372026, 377332 | A newcomer counted its majority among the members that remained. Removed ones ran on, and made up half of an old roster for a planner that lagged | Every earlier roster must be superseded, each by its own size | `found-removed-member-confirms` |
+| the same cause | Removed witnesses went on vouching for a pledge that its owner had replaced with the help of the rest | That commit waits until all earlier rosters are superseded | `found-removed-witnesses-vouch` |
+| the same cause | A planner that had missed a reset ruled a node out by its old pledge, and did not list it as missing | No pledge counts unless half of the roster confirms it | `found-reset-unheard` |
+| 352288 | A rolled-back founder used an incarnation twice. The network held a later version of it, and ignored the new ones. No answer was wrong, but it never healed | A node that meets such a version takes a new incarnation | `found-incarnation-used-twice` |
+
+The two rows without a seed came from asking who else relies on a removed member falling silent. Both stories gave wrong answers before the fix.
+The audit of pledges had excused every node whose witnesses were ever reset, which hid the second. That excuse is gone.
+
+Two neighbours remain. Two histories of one incarnation that stop at the very same version hide each other until the next one, at most 51 minutes later, which costs asks.
+And a node that loses its disk while most of its witnesses are removed may forget a pledge that only they held.
+
 Any change of code gives a seed another history, so the stories are what guards these.
+
+## Seeds that never end
+
+Four of ten ranges of 10,000 seeds did not finish. We suspected a loop in a node. In the one that we traced, seed 355840, it was the generator of faults.
+Each witness message starts a write or a fault with a chance of 0.1 over the number of *founders*. With few founders and many newcomers,
+each admission or reset causes more than one more. That run reached 72 nodes and 377 rosters, and left alone its process took 38 GB.
+A small run now fails by name after 150,000 events; the busiest of 7,000 others needed 36,389.
 
 ## Does it notice?
 

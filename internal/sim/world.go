@@ -38,7 +38,7 @@ type World struct {
 	now       time.Duration
 	events    events
 	scheduled uint64
-	maxEvents uint64 // if set, turns a run that would never end into a failure
+	maxEvents uint64                           // if set, turns a run that would never end into a failure
 	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
 	heads     map[string]*manifest.Head        // those verified, by key and bytes
 	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
