@@ -25,7 +25,7 @@ type runOptions struct {
 	keepGoing           bool
 	settle              time.Duration
 	share               string
-	avoid               []string
+	avoid, near         []string
 	deadline, maxFanout int
 }
 
@@ -60,6 +60,7 @@ or a blend such as standard:99,everything:1.`,
 	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
 	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
+	flags.StringSliceVar(&o.near, "near", nil, "send searches only to the nodes of these hosts")
 	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that are down or will be paused")
 	flags.StringVar(&o.share, "share", "0/1", "as driver K of N, send an Nth of one rate and save a log for `tidebench report`")
 	return cmd
@@ -105,6 +106,11 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	if len(o.near) > 0 {
+		if err := d.AskOnly(o.near); err != nil {
+			return err
+		}
+	}
 	if err := d.Settle(cmd.Context(), o.settle); err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type Driver struct {
 	ledger  *testbed.Ledger
 	clients []*client
 	usable  []int // the nodes that get requests, in order
+	asked   []int // those of them that get searches
 }
 
 // Open prepares to drive a cluster. Options are as for engine.For, and archives to avoid get no requests.
@@ -45,6 +47,7 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 	if len(d.usable) == 0 || len(d.usable)+len(avoid) != len(cluster.Nodes) {
 		return nil, fmt.Errorf("the archives to avoid must be distinct members, and not all of them: %v", avoid)
 	}
+	d.asked = d.usable
 	err := cluster.RequireRunning(d.usable)
 	if err != nil {
 		return nil, err
@@ -59,6 +62,18 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 		return nil, err
 	}
 	return d, nil
+}
+
+// AskOnly sends searches to the nodes of some hosts, as analysts use a node near them. Writes still go everywhere.
+func (d *Driver) AskOnly(hosts []string) error {
+	d.asked = slices.DeleteFunc(slices.Clone(d.usable), func(number int) bool {
+		address, err := url.Parse(d.cluster.Nodes[number].URL)
+		return err != nil || !slices.Contains(hosts, address.Hostname())
+	})
+	if len(d.asked) == 0 {
+		return fmt.Errorf("no node's url names one of the hosts %v", hosts)
+	}
+	return nil
 }
 
 // Settle waits until the load has been over for some time. For the length of a lease, an answer may rightly
@@ -104,7 +119,7 @@ func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) engine.Glan
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		err := d.clients[d.usable[dice.Below(len(d.usable))]].do(x, request, searchTimeout)
+		err := d.clients[d.asked[dice.Below(len(d.asked))]].do(x, request, searchTimeout)
 		if err == nil {
 			break
 		}
