@@ -20,6 +20,8 @@ const (
 	exitInterrupted = 130
 )
 
+const errorPrefix = "tidewater: "
+
 const rootHelp = `Tidewater searches many independent archives at once, and says how much of
 the alliance each answer covers. Try it with: tidewater demo
 
@@ -63,7 +65,7 @@ func main() {
 	if err == nil {
 		return
 	}
-	fmt.Fprintln(os.Stderr, "tidewater:", err)
+	fmt.Fprintln(os.Stderr, errorPrefix+err.Error())
 	if !understood {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		os.Exit(exitUsage)

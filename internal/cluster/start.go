@@ -21,7 +21,8 @@ type Launcher struct {
 	Binary string
 	// Neighbours is the number of nodes that share this machine.
 	Neighbours int
-	// Janitor, if set, ends the nodes along with this process. Otherwise they outlive it.
+	// Janitor, if set, ends the nodes along with this process. Otherwise they outlive it,
+	// in its session.
 	Janitor *Janitor
 }
 
@@ -43,12 +44,15 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	cores := runtime.GOMAXPROCS(0)
 	procs := min(max(2*cores/max(l.Neighbours, 1), 1), cores)
 	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", procs)}, os.Environ()...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if l.Janitor != nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: l.Janitor.cmd.Process.Pid}
 	}
 	forking.Lock()
 	defer forking.Unlock()
+	if procs == 1 {
+		defer slackenTimers()()
+	}
 	if err := cmd.Start(); err != nil {
 		return 0, err
 	}
