@@ -22,6 +22,7 @@ type Publisher interface {
 	manifest.Layers
 	Tick(clock.Instant) (manifest.Release, time.Duration)
 	SetSpread(time.Duration)
+	SetCrowded(bool)
 	SetRoster(*roster.Roster)
 }
 
@@ -155,13 +156,15 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	g.nextTick = now.Mono + min(wait, g.nextDue()-now.Mono)
 	wait = g.nextTick - now.Mono
 	var spread time.Duration
+	crowded := g.stats.Versions-g.versionsBefore > crowdedRound
 	if newRound {
-		spread = g.spread.estimate()
+		spread, g.versionsBefore = g.spread.estimate(), g.stats.Versions
 	}
 	g.mu.Unlock()
 
 	if newRound {
 		g.cfg.Publisher.SetSpread(spread)
+		g.cfg.Publisher.SetCrowded(crowded)
 	}
 	return min(wait, g.keeper.Tick(now.Mono))
 }

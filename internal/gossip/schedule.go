@@ -16,6 +16,8 @@ const (
 	never     = time.Duration(math.MaxInt64)
 	// sweepEvery is how long a link takes to repeat a notice of every origin.
 	sweepEvery = time.Minute
+	// crowdedRound is the versions in a slow round beyond which owners keep strictly to their pace.
+	crowdedRound = 40
 )
 
 // haste says which allowance may send a frame before its round.
@@ -42,6 +44,8 @@ type schedule struct {
 	nextPull    time.Duration
 	nextTick    time.Duration // as last promised to the caller
 	idle, hasty pace.Bucket
+	// versionsBefore is how many had been accepted when this slow round began.
+	versionsBefore uint64
 }
 
 // onRound returns the first tick of a round that comes after t.

@@ -64,6 +64,7 @@ type Publisher struct {
 	roster   uint64
 	members  int
 	spread   time.Duration
+	crowded  bool
 
 	signer
 	upkeep
@@ -188,6 +189,13 @@ func (p *Publisher) SetSpread(d time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.spread = d
+}
+
+// SetCrowded tells the publisher whether members have many versions to check already.
+func (p *Publisher) SetCrowded(crowded bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.crowded = crowded
 }
 
 // change runs apply under the lock, and asks for a version as soon as it says.

@@ -15,6 +15,7 @@ const (
 	// minGap is the least time between two versions, whatever they say.
 	minGap = 500 * time.Millisecond
 	// burst is how many widenings a quiet node publishes before it counts as busy.
+	// In a crowded network it is one.
 	burst = 3
 	// A busy node signs once in perMember times the roster's size, within these
 	// bounds, so that every member checks about 25 signatures a second or as few
@@ -130,7 +131,11 @@ func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time
 	}
 	pace := p.paceLocked()
 	wait := minGap - age
-	if p.due != urgent {
+	switch {
+	case p.due == urgent:
+	case p.crowded:
+		wait = max(wait, pace-age)
+	default:
 		wait = max(wait, min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age))
 	}
 	if wait > 0 && p.release.Manifest != nil {
