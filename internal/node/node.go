@@ -42,6 +42,7 @@ type Node struct {
 
 	wake    [member.Tasks]chan struct{}
 	runners [member.Tasks]int
+	threads threads
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
@@ -125,10 +126,8 @@ func (n *Node) runTask(ctx context.Context, task member.Task) {
 	timer := time.NewTimer(member.Idle)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		switch wait := n.member.Run(task); {
+		switch wait := n.step(task); {
 		case wait <= 0:
-			// Let the links be read, so that gossip is handled and the queue sees every waiting ask.
-			runtime.Gosched()
 			continue
 		case wait < member.Idle:
 			timer.Reset(wait)
@@ -157,6 +156,17 @@ func (n *Node) logStatus(ctx context.Context) {
 		}
 		wait(ctx, n.statusMoved, member.Idle)
 	}
+}
+
+func (n *Node) step(task member.Task) time.Duration {
+	if task == member.Summarising || task == member.Compacting {
+		return n.threads.background(func() time.Duration { return n.member.Run(task) })
+	}
+	wait := n.member.Run(task)
+	if task == member.Answering && wait == 0 {
+		n.threads.queued(n.member.Answerer.Load())
+	}
+	return wait
 }
 
 func (n *Node) wakeTask(task member.Task) { notify(n.wake[task]) }
