@@ -34,6 +34,7 @@ func newBench(t *testing.T, ids ...string) *bench {
 	b := &bench{t: t, store: st, current: true, now: clock.Instant{Mono: time.Hour}}
 	b.Answerer = New(Config{
 		Store: st, Net: b, Workers: 1, Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
+		Lag:     func() time.Duration { return 0 },
 		Current: func([]ask.Write) bool { return b.current },
 		Clock: func() clock.Instant {
 			if b.onClock != nil {

@@ -24,6 +24,8 @@ type Config struct {
 	Layers manifest.Layers
 	Net    wire.Net
 	Clock  clock.Clock
+	// Lag returns how long messages have lately waited for this process to read them.
+	Lag func() time.Duration
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and the given ones in particular.
 	Current func([]ask.Write) bool
@@ -92,7 +94,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 		return nil
 	}
 	a.Stats.Shed.Add(1)
-	reply := ask.Reply{ID: j.ID, Status: ask.Busy, Load: 255, Roster: a.cfg.Roster()}
+	reply := ask.Reply{ID: j.ID, Status: ask.Busy, Load: 255, Lag: ask.Millis(a.cfg.Lag()), Roster: a.cfg.Roster()}
 	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 	return nil
 }
@@ -107,7 +109,7 @@ func (a *Answerer) Serve() (more bool) {
 	}
 	s := a.scratch.Get().(*scratch)
 	start := a.cfg.Clock().Mono
-	reply := ask.Reply{ID: j.ID, Load: uint8(min(max(start-j.arrived, 0).Milliseconds(), 255))}
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.arrived), Lag: ask.Millis(a.cfg.Lag())}
 	reply.Status, reply.Payload = a.answer(&j, start, s)
 	reply.Roster = a.cfg.Roster()
 	s.frame = reply.Append(s.frame[:0])

@@ -63,7 +63,8 @@ func (q *queue) push(j job) bool {
 	}
 	// Each turn of this flow comes after one turn of every other.
 	ahead := min(q.asks, (len(f.jobs)+1)*len(q.waiting))
-	if q.wait(ahead) > j.Budget || len(f.jobs) >= maxFlowAsks ||
+	// Half the budget is left for the reply's way back, and for a second round.
+	if q.wait(ahead) > j.Budget/2 || len(f.jobs) >= maxFlowAsks ||
 		f.bytes+len(j.Payload) > maxFlowBytes || q.bytes+len(j.Payload) > maxQueueBytes {
 		return false
 	}

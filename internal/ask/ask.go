@@ -88,24 +88,29 @@ type Reply struct {
 	Status Status
 	// Load is the wait in the node's queue in milliseconds, up to 255.
 	Load uint8
+	// Lag is how long messages wait before the node reads them, likewise.
+	Lag uint8
 	// Roster is the highest roster number that the node has stored.
 	Roster  uint64
 	Payload []byte
 }
 
+// Millis rounds a wait for Load and Lag.
+func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 255)) }
+
 // Append encodes r:
 //
-//	id:8 | status:1 | load:1 | roster:uvarint | payload
+//	id:8 | status:1 | load:1 | lag:1 | roster:uvarint | payload
 func (r *Reply) Append(dst []byte) []byte {
 	dst = binary.LittleEndian.AppendUint64(dst, r.ID)
-	dst = binary.AppendUvarint(append(dst, byte(r.Status), r.Load), r.Roster)
+	dst = binary.AppendUvarint(append(dst, byte(r.Status), r.Load, r.Lag), r.Roster)
 	return append(dst, r.Payload...)
 }
 
 // ParseReply decodes a reply. Its payload aliases body.
 func ParseReply(body []byte) (Reply, error) {
 	in := wire.NewReader(body)
-	r := Reply{ID: in.Uint64(), Status: Status(in.Byte()), Load: in.Byte(), Roster: in.Uvarint()}
+	r := Reply{ID: in.Uint64(), Status: Status(in.Byte()), Load: in.Byte(), Lag: in.Byte(), Roster: in.Uvarint()}
 	r.Payload = in.Take(in.Len())
 	return r, in.Done()
 }

@@ -122,7 +122,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
-		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Current: m.holds,
+		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
 		Roster:  func() uint64 { return cfg.Chain.Current().Number },
 		Workers: cfg.Workers, Wake: waker(Answering), Failed: cfg.Failed,
 	})

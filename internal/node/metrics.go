@@ -58,6 +58,7 @@ func (n *Node) writeSearchMetrics(s sheet) {
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
+	s.gauge("network_lag_seconds", n.member.Planner.Lag(n.clock().Mono).Seconds())
 	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
 	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
 	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/pace"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
@@ -61,7 +62,7 @@ type Mesh struct {
 	congestion atomic.Int64
 	introduced atomic.Bool
 	readers    *readers
-	lag        lag
+	lag        pace.Mean
 	counters
 }
 
@@ -78,7 +79,7 @@ func New(cfg Config) (*Mesh, error) {
 		return nil, errors.New("this node's key is not in the roster")
 	}
 	m := &Mesh{
-		cfg: cfg, self: self.ID, process: rand.Uint64(), joined: make(chan struct{}, 1),
+		cfg: cfg, self: self.ID, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
 		dials: newGate(), accepts: newGate(), readers: newReaders(),
 	}
 	var err error

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"runtime"
-	"time"
 
 	"tidewater/internal/wire"
 )
@@ -68,7 +67,7 @@ func (c *conn) drain(r *reader) error {
 			return err
 		}
 		if arrived != 0 {
-			c.link.mesh.lag.add(time.Now().UnixMicro(), arrived)
+			c.link.mesh.noteArrival(arrived)
 		}
 		s.unread = r.raw[:held+n]
 		if err := c.handleRecords(r); err != nil {

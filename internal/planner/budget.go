@@ -10,11 +10,15 @@ import (
 const (
 	// narrow is the most asks of a search that does not count as broad.
 	narrow = 64
-	// A planner whose messages wait this long to be read takes the network to be
-	// congested. Broad searches give way first, and that keeps the lag below the
-	// limit for narrow ones.
-	broadLag  = 50 * time.Millisecond
-	narrowLag = 110 * time.Millisecond
+	// lagMemory is the time over which other members' reports of their lag are averaged.
+	lagMemory = 500 * time.Millisecond
+)
+
+var (
+	// The network is congested when messages wait this long to be read. Broad
+	// searches give way first, and that keeps the lag below the limit for narrow ones.
+	broadLag  = 40 * time.Millisecond
+	narrowLag = 80 * time.Millisecond
 )
 
 var (
@@ -31,6 +35,10 @@ type budget struct {
 	mu               sync.Mutex
 	broad, congested pace.Bucket
 }
+
+// Lag returns how long messages have lately waited to be read, here or at the
+// members asked. Those are mostly the popular ones, which run short of CPU first.
+func (p *Planner) Lag(now time.Duration) time.Duration { return max(p.cfg.Lag(), p.lags.At(now)) }
 
 // take returns how many asks may be sent: between need and want, or none.
 func (b *budget) take(now, lag time.Duration, need, want int) int {

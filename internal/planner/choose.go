@@ -23,7 +23,12 @@ func (s *Search) choose(now time.Duration) {
 	}
 	allowed := 0
 	if want >= need {
-		allowed = s.planner.budget.take(now, s.lag, need, want)
+		lag := max(s.lag, s.planner.Lag(now))
+		if s.probes.cutShort && lag > broadLag/2 {
+			// Asking everyone whom the keepers were too slow to rule out would feed the congestion.
+			lag = never
+		}
+		allowed = s.planner.budget.take(now, lag, need, want)
 		s.report.overloaded = allowed == 0 && want > 0
 	}
 	if allowed == len(s.targets) {

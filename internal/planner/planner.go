@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
 )
@@ -51,6 +52,7 @@ type Planner struct {
 	cfg    Config
 	peers  peers
 	budget budget
+	lags   pace.Mean // as other members report them
 	groups atomic.Pointer[groups]
 
 	mu sync.Mutex // guards the rest, cfg.Rand, and every search's inbox
@@ -68,7 +70,7 @@ const (
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
-	return &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), searches: map[uint64]*Search{}}
+	return &Planner{cfg: cfg, lags: pace.Mean{Memory: lagMemory}, serial: cfg.Rand.Uint64() >> (callBits + 1), searches: map[uint64]*Search{}}
 }
 
 // Receive takes a reply to an ask.
@@ -78,6 +80,7 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 		return fmt.Errorf("answer: %w", err)
 	}
 	p.peers.heard(from, now.Mono, reply.Load)
+	p.lags.Add(now.Mono, time.Duration(reply.Lag)*time.Millisecond)
 	reply.Payload = bytes.Clone(reply.Payload)
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -65,6 +65,8 @@ type probes struct {
 	open      int
 	sent      int
 	ends      time.Duration
+	// cutShort: probes that would have paid were not allowed, or did not come back in time.
+	cutShort bool
 }
 
 func (p *probes) sample(id, self wire.NodeID, j manifest.Judgement) {
@@ -106,7 +108,7 @@ func (s *Search) beginProbing(now time.Duration) {
 		return
 	}
 	if s.planner.budget.take(now, s.lag, p.open, p.open) == 0 {
-		p.open = 0
+		p.open, p.cutShort = 0, true
 		return
 	}
 	for g := range p.inquiries {
@@ -206,6 +208,7 @@ func (s *Search) stepProbing(now time.Duration) (next time.Duration) {
 			return next
 		}
 	}
+	p.cutShort = p.cutShort || p.open > len(p.inquiries)/4
 	s.dropProven()
 	s.choose(now)
 	s.beginWeighing(now)

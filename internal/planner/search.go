@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"tidewater/internal/ask"
@@ -62,7 +63,7 @@ type Search struct {
 
 	start    clock.Instant
 	deadline time.Duration
-	lag      time.Duration // of this process, at the start
+	lag      time.Duration // of the network, at the start
 	phase    phase
 	query    []byte // encoded
 	calls    calls
@@ -82,7 +83,16 @@ type Search struct {
 	weights weights
 	wave    wave
 	result  Result
+	scratch *scratch
 }
+
+// scratch is the lists that a broad search would otherwise have to grow to a thousand items.
+type scratch struct {
+	targets []target
+	calls   []call
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 // Start begins a search. The caller then calls Step, at once and whenever wake
 // is called, until it is done. wake must not block.
@@ -90,8 +100,10 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
 	s := &Search{planner: p, req: req, wake: wake, start: now, deadline: now.Mono + req.Deadline}
-	s.lag = p.cfg.Lag()
+	s.lag = p.Lag(now.Mono)
 	p.register(s)
+	s.scratch = scratches.Get().(*scratch)
+	s.targets, s.calls.list = s.scratch.targets, s.scratch.calls
 	s.probe = manifest.NewProbe(req.Query)
 	s.query = req.Query.Append(nil)
 	p.cfg.View.Read(s.eliminate)
@@ -131,5 +143,10 @@ func (s *Search) Finish(now clock.Instant) Result {
 	if now.Mono > s.deadline+ask.Grace {
 		s.abandon()
 	}
-	return s.account()
+	result := s.account()
+	clear(s.targets)
+	clear(s.calls.list)
+	*s.scratch = scratch{s.targets[:0], s.calls.list[:0]}
+	scratches.Put(s.scratch)
+	return result
 }

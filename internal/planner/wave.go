@@ -11,6 +11,8 @@ const (
 	maxRounds = 4
 	// spareBodies is how many records past its winners a node is asked for again.
 	spareBodies = 2
+	// distant is a round trip that an analyst would notice.
+	distant = 50 * time.Millisecond
 	// turnaround is the time allowed for a node's work and queue in one round.
 	turnaround = 100 * time.Millisecond
 )
@@ -49,12 +51,11 @@ func (s *Search) beginAsking(now time.Duration) {
 	w.changed = true
 
 	bodies := firstBodies(n, s.req.Page.Limit)
-	if w.ends-now < 2*slowest+turnaround/2 {
-		bodies = s.req.Page.Limit // there is no time for a second round
+	if w.ends-now < 2*slowest+turnaround/2 || n <= narrow && slowest > distant {
+		bodies = s.req.Page.Limit // a second round would not fit, or would cost more than the bytes
 	}
 	search := ask.Search{Bodies: bodies, Page: s.req.Page, Query: s.query}
 	payload := search.Append(nil)
-	s.calls.list = append(make([]call, 0, len(s.calls.list)+n+4), s.calls.list...)
 	for i := range s.targets {
 		if t := &s.targets[i]; t.reason == "" {
 			s.askTarget(now, i, bodies, ask.Request{Broad: n > narrow, Payload: payload})
