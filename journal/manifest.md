@@ -98,6 +98,18 @@ so keepers fetch nothing. The price is a scan. An archive of over 2 million reco
 anything" until the scan ends: 3.7 s for the words and ids of 50 million records from memory, plus the store's own time
 to yield them and the footprints, which was not measured. At 3 billion records that would be minutes.
 
+## A layer can change after it was checked
+
+Layers were at first checked against their root once, when mapped. A file cut short later ended the process, and a flipped bit
+was believed in either direction: a cleared one hid a word from a planner, and a set one let the owner skip listing a new word
+that its keepers' sound copies lacked. So "has" and "lacks" are now two questions, and a damaged page answers no to both.
+
+Checking a page up its Merkle tree needs no memory, but takes a dozen SHA-256 sums a look-up. Checking on first touch, as the index
+does, misses damage after that touch, and a small layer is all touched within seconds. We keep 4 bytes of checksum on the heap for each
+64 mapped (1 MiB for the default 16 MiB of kept layers), and check at every look-up. On a busy shared machine a look-up went from 17 to 47 ns
+in a cached layer, and from about 110 to 280 ns in one of 16 MB (`BenchmarkLacks`). `BenchmarkWiden` went from 4.8 to 6.7 µs a record, one run each.
+Only the page that answers is checked, so a changed digest of the tree shows when the layer is next copied; until then its proofs fail, which costs asks.
+
 ## The test of safety
 
 `TestNoMatchIsEliminated` runs seeded histories: writes split at `Widen` and `Apply`, refused writes, bulk loads, mass

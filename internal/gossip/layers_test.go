@@ -2,11 +2,14 @@ package gossip
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/kept"
 	"tidewater/internal/manifest"
+	"tidewater/internal/query"
+	"tidewater/internal/record"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -187,4 +190,40 @@ func TestKeepingNeverSyncsAndOutlivesAFailingDisk(t *testing.T) {
 	}
 	broken = false
 	n.within(time.Minute, "catching up", n.converged)
+}
+
+func TestLayersThatRotWhileInUseHideNothingAndAreReplaced(t *testing.T) {
+	n := stocked(t, 6, 16<<20, oneLarge)
+	n.run(15 * time.Second)
+	owner, keeper := n.nodes[0], n.nodes[1]
+	for _, disk := range []*vfs.Mem{owner.summary.(*vfs.Mem), keeper.disk} {
+		for _, name := range disk.Names() {
+			data, _ := vfs.ReadFile(disk, name)
+			for bit := 8 * 256; bit < 8*len(data); bit += 7 {
+				_ = disk.FlipBit(name, uint64(bit))
+			}
+		}
+	}
+	judge := func(word string) (byOwner, byKeeper bool) {
+		p := manifest.NewProbe(&query.Query{Text: &query.Text{Op: query.Word, Words: []string{word}}, Span: record.AllTime})
+		return owner.pub.JudgeSelf(p).Verdict == query.Never, p.Judge(keeper.entry(owner.id).Manifest, keeper.Layers()).Verdict == query.Never
+	}
+	findsAll := func() bool {
+		for i := 1; i <= owner.written; i += 97 {
+			if byOwner, byKeeper := judge(fmt.Sprintf("%dw0", i)); byOwner || byKeeper {
+				return false
+			}
+		}
+		return true
+	}
+	if byOwner, byKeeper := judge("absent"); byOwner || byKeeper || !findsAll() {
+		t.Fatal("a damaged page was believed")
+	}
+	n.within(30*time.Second, "the repair", func() bool {
+		byOwner, byKeeper := judge("absent")
+		return byOwner && byKeeper
+	})
+	if !findsAll() {
+		t.Error("the repair lost a word")
+	}
 }

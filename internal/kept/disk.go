@@ -163,16 +163,20 @@ func (k *Keeper) finish(f *fetch) (held bool, err error) {
 	return err == nil, err
 }
 
-// tidy drops the copies whose time is up, and moves those on the heap, or in
-// packs that are small or mostly dead, to a new pack.
+// tidy drops the copies whose time is up, fetches the damaged ones again, and moves
+// those on the heap, or in packs that are small or mostly dead, to a new pack.
 func (k *Keeper) tidy() {
 	if k.now > leftoverFor {
 		k.leftover = nil
 	}
 	expired := func(c copyOf) bool { return c.until != 0 && c.until <= k.now }
+	damaged := func(c copyOf) bool { return c.layer.Damaged() }
 	for i := range k.owners {
-		if id := wire.NodeID(i); slices.ContainsFunc(k.copies(id), expired) {
-			k.edit(id, func(copies []copyOf) []copyOf { return slices.DeleteFunc(copies, expired) })
+		id := wire.NodeID(i)
+		k.drop(id, expired)
+		if k.drop(id, damaged) {
+			k.stats.Rejected++
+			k.pursue(id)
 		}
 	}
 	if len(k.leftover) > 0 { // it is not yet known which packs are dead
@@ -187,6 +191,15 @@ func (k *Keeper) tidy() {
 		}
 		return p.live == 0
 	})
+}
+
+// drop forgets some of an owner's copies, and reports whether there were any.
+func (k *Keeper) drop(id wire.NodeID, unwanted func(copyOf) bool) bool {
+	found := slices.ContainsFunc(k.copies(id), unwanted)
+	if found {
+		k.edit(id, func(copies []copyOf) []copyOf { return slices.DeleteFunc(copies, unwanted) })
+	}
+	return found
 }
 
 func (k *Keeper) worthMerging() (merged []*pack) {

@@ -89,7 +89,10 @@ func openPack(fs vfs.FS, name string) (*pack, []slot, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	slots, err := readPack(mapping.Bytes())
+	var slots []slot
+	if !vfs.Touch(func() { slots, err = readPack(mapping.Bytes()) }) {
+		err = vfs.ErrCorrupt
+	}
 	if err != nil {
 		return nil, nil, errors.Join(err, mapping.Close())
 	}

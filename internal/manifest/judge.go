@@ -93,7 +93,7 @@ func (p *Probe) lacksAll(list filter.List, set keySet) bool {
 // notIn returns those of the keys in set that a layer lacks.
 func (p *Probe) notIn(l *Layer, set keySet) keySet {
 	for i := range set.all() {
-		if l.Has(p.keys[i]) {
+		if !l.Lacks(p.keys[i]) {
 			set &^= 1 << i
 		}
 	}

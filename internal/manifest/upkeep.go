@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/clock"
@@ -98,6 +99,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return buildCells, 0
 	case !p.wordsBuilt.done:
 		return restoreWords, 0
+	case slices.ContainsFunc(p.words.layers, ownLayer.Damaged):
+		return narrowWords, 0 // which reads only the store
 	case wordsLost:
 		return foldWords, p.untilCalmLocked(now)
 	case grown:

@@ -116,7 +116,11 @@ func (f folder) digest(name string) (Digest, error) {
 	if err != nil {
 		return Digest{}, err
 	}
-	return Digest{int64(len(m.Bytes())), xxh3.Hash128(m.Bytes()).Bytes()}, m.Close()
+	var d Digest
+	if !vfs.Touch(func() { d = Digest{int64(len(m.Bytes())), xxh3.Hash128(m.Bytes()).Bytes()} }) {
+		err = fmt.Errorf("%s is unreadable: %w", name, vfs.ErrCorrupt)
+	}
+	return d, errors.Join(err, m.Close())
 }
 
 func (f folder) read(at Chunk) ([]byte, error) {

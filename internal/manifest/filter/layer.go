@@ -6,6 +6,9 @@ package filter
 import (
 	"math"
 	"runtime"
+	"sync/atomic"
+
+	"tidewater/internal/vfs"
 )
 
 const (
@@ -28,8 +31,10 @@ type Ref struct {
 // Level 1, the digests of single pages, is cheaper to recompute than to store.
 // The root is the checksum, and the manifest that names it gives the format.
 type Layer struct {
-	ref  Ref
-	data []byte // may be unmapped once the Layer is garbage, hence the KeepAlives
+	ref     Ref
+	data    []byte // may fault, and be unmapped once the Layer is garbage: use it under read
+	sums    []uint32
+	damaged atomic.Bool
 }
 
 // Open checks every byte of data against ref, and reports whether they agree.
@@ -38,11 +43,14 @@ func Open(ref Ref, data []byte, release func()) (*Layer, bool) {
 	if release == nil {
 		release = func() {}
 	}
-	if ref.Pages == 0 || len(data) != ref.Size() || !treeMatches(ref, data) {
+	l, matches := &Layer{ref: ref, data: data}, false
+	if ref.Pages > 0 && len(data) == ref.Size() {
+		vfs.Touch(func() { l.sums, matches = checksums(data), treeMatches(ref, data) })
+	}
+	if !matches {
 		release()
 		return nil, false
 	}
-	l := &Layer{ref: ref, data: data}
 	runtime.AddCleanup(l, func(release func()) { release() }, release)
 	return l, true
 }
@@ -50,20 +58,33 @@ func Open(ref Ref, data []byte, release func()) (*Layer, bool) {
 // Ref returns the layer's name.
 func (l *Layer) Ref() Ref { return l.ref }
 
-// Has reports whether k may have been added.
+// Has reports whether every copy of the layer is sure to pass k.
 func (l *Layer) Has(k Key) bool {
-	has := k.in(l.data[k.page(l.ref.Pages)*PageSize:])
-	runtime.KeepAlive(l)
-	return has
+	passes, sound := l.lookUp(k)
+	return sound && passes
 }
 
-// AppendChunk appends those of the n bytes from offset that the layer has.
+// Lacks reports whether k is sure not to have been added. Of a damaged page,
+// neither Has nor Lacks is true.
+func (l *Layer) Lacks(k Key) bool {
+	passes, sound := l.lookUp(k)
+	return sound && !passes
+}
+
+// AppendChunk appends those of the n bytes from offset that the layer has, or
+// none if they are damaged.
 func (l *Layer) AppendChunk(dst []byte, offset, n int) []byte {
 	if offset < 0 || offset > len(l.data) || n < 0 {
 		return dst
 	}
-	dst = append(dst, l.data[offset:offset+min(n, len(l.data)-offset)]...)
-	runtime.KeepAlive(l)
+	end := offset + min(n, len(l.data)-offset)
+	l.read(func() bool {
+		if !l.intact(offset, end) {
+			return false
+		}
+		dst = append(dst, l.data[offset:end]...)
+		return true
+	})
 	return dst
 }
 

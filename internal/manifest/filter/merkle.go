@@ -2,7 +2,6 @@ package filter
 
 import (
 	"crypto/sha256"
-	"runtime"
 
 	"tidewater/internal/wire"
 )
@@ -80,8 +79,16 @@ func treeMatches(ref Ref, data []byte) bool {
 }
 
 // AppendProof appends the page that answers for k, then the digests of its
-// siblings at each level from the bottom up.
+// siblings at each level from the bottom up. Damage makes a proof that fails.
 func (l *Layer) AppendProof(dst []byte, k Key) []byte {
+	l.read(func() bool {
+		dst = l.appendProof(dst, k)
+		return true
+	})
+	return dst
+}
+
+func (l *Layer) appendProof(dst []byte, k Key) []byte {
 	width, at := int(l.ref.Pages), k.page(l.ref.Pages)
 	dst = append(dst, l.data[at*PageSize:][:PageSize]...)
 	for i, to := family(at/arity, width); i < to; i++ {
@@ -97,7 +104,6 @@ func (l *Layer) AppendProof(dst []byte, k Key) []byte {
 		dst = append(dst, level[(at+1)*digestSize:to*digestSize]...)
 		level = level[width*digestSize:]
 	}
-	runtime.KeepAlive(l)
 	return dst
 }
 
