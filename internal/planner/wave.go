@@ -12,7 +12,7 @@ const (
 	// spareBodies is how many records past its winners a node is asked for again.
 	spareBodies = 2
 	// distant is a round trip that an analyst would notice.
-	distant = 50 * time.Millisecond
+	distant = 120 * time.Millisecond
 	// turnaround is the time allowed for a node's work and queue in one round.
 	turnaround = 100 * time.Millisecond
 )
