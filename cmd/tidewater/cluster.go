@@ -6,11 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"os/exec"
-	"slices"
-	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -28,7 +23,6 @@ type clusterOptions struct {
 	spec     cluster.Spec
 	host     string
 	patience time.Duration
-	detached bool
 }
 
 func newClusterCommand() *cobra.Command {
@@ -44,12 +38,7 @@ Its nodes are public: with --hosts, anyone who reaches them can search.`,
 		Long: `Starts the nodes that are not running, and waits until all are ready. Makes the
 cluster first if the folder is new. With several hosts, run it on all of them
 at once: a node is not ready until most of its witnesses have answered.`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if !o.detached {
-				return runDetached(cmd.Context(), cmd.OutOrStdout())
-			}
-			return runClusterUp(cmd.Context(), o, cmd.OutOrStdout())
-		},
+		RunE: func(cmd *cobra.Command, _ []string) error { return runClusterUp(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
 	down := &cobra.Command{
 		Use: "down", Short: "Stop the nodes on this machine", Args: cobra.NoArgs,
@@ -68,9 +57,7 @@ at once: a node is not ready until most of its witnesses have answered.`,
 	up.Flags().IntVar(&o.spec.Nodes, "nodes", 0, fmt.Sprintf("number of nodes of a new cluster (default %d)", defaultClusterSize))
 	up.Flags().StringVar(&o.host, "host", "", "start only the nodes of this host")
 	up.Flags().DurationVar(&o.patience, "wait", defaultPatience, "give up when no node has become ready for this long")
-	up.Flags().BoolVar(&o.detached, "detached", false, "")
-	cobra.CheckErr(up.Flags().MarkHidden("detached"))
-	return newGroupCommand("cluster", "Run a test network of many nodes", create, up, down)
+	return newGroupCommand("cluster", "Run a test network of many nodes", create, up, down, newLaunchCommand())
 }
 
 func runClusterInit(o clusterOptions, out io.Writer) error {
@@ -80,23 +67,6 @@ func runClusterInit(o clusterOptions, out io.Writer) error {
 	}
 	_, err = fmt.Fprintf(out, "Wrote %d nodes. Start them with: tidewater cluster up --dir %s\n", len(c.Nodes), o.dir)
 	return err
-}
-
-// runDetached repeats this command in a new session, which all its nodes then share.
-// Linux divides CPU between sessions first. With a session for each node, 1,000
-// busy nodes would leave a shell or a client a thousandth of the machine.
-func runDetached(ctx context.Context, out io.Writer) error {
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	var said strings.Builder
-	cmd := exec.CommandContext(ctx, binary, slices.Concat(os.Args[1:], []string{"--detached"})...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, &said, &syscall.SysProcAttr{Setsid: true}
-	if err = cmd.Run(); said.Len() > 0 {
-		err = errors.New(strings.TrimSpace(strings.TrimPrefix(said.String(), errorPrefix)))
-	}
-	return cmp.Or(ctx.Err(), err)
 }
 
 func runClusterUp(ctx context.Context, o clusterOptions, out io.Writer) error {
@@ -119,12 +89,7 @@ func runClusterUp(ctx context.Context, o clusterOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	binary, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	processes := append(c.Mirrors(o.host), nodes...)
-	if err := c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(processes)}, processes, o.patience); err != nil {
+	if err := launchInSessions(ctx, o, len(c.Mirrors(o.host))+len(nodes)); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "%d nodes are ready after %.1f s. The first is at %s\n", len(nodes), time.Since(began).Seconds(), nodes[0].URL)
