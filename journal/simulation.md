@@ -52,6 +52,7 @@ Four of ten ranges of 10,000 seeds did not finish. We suspected a loop in a node
 Each witness message starts a write or a fault with a chance of 0.1 over the number of *founders*. With few founders and many newcomers,
 each admission or reset causes more than one more. That run reached 72 nodes and 377 rosters, and left alone its process took 38 GB.
 A small run now fails by name after 150,000 events; the busiest of 7,000 others needed 36,389.
+At commit ecd3b3b, of the 6,000 seeds from 356,000, one was given up so (357120) and the rest passed.
 
 ## Does it notice?
 
