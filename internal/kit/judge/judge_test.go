@@ -123,6 +123,10 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 			s.racing.Done, s.racing.Date, s.racing.Stalled = at(63.1), at(63), 3000*ms
 			s.Faults = append(s.Faults, &history.Fault{At: at(61), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(63), Kind: history.Up, Archives: []string{"a"}})
 		}, []Check{DeletedInFlight}},
+		"a stalled client reads the page of a planner that is still frozen": {func(s *story) {
+			s.racing.Done, s.racing.Stalled = at(63), 3000*ms
+			s.Faults = append(s.Faults, &history.Fault{At: at(60.5), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(64), Kind: history.Up, Archives: []string{"a"}})
+		}, nil},
 		"a stalled client reads an earlier page late": {func(s *story) {
 			s.racing.Done, s.racing.Stalled = at(63), 3000*ms
 			s.Faults = append(s.Faults, &history.Fault{At: at(59), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(60.05), Kind: history.Up, Archives: []string{"a"}})

@@ -123,12 +123,14 @@ func (p *page) shows(k *key) bool {
 // deletedInFlight judges a record whose delete overlapped the search. Only a reply that was already on its way
 // may arrive after the acknowledgement. A planner that wakes late must return nothing, so being frozen
 // is no excuse: neither at that moment, nor at any other if the reply's Date shows that it was written later.
+// But one that is still frozen when the reply is read had sent it before.
 func (j *judge) deletedInFlight(p *page, v *version) {
 	for _, c := range v.key.changes {
 		if c.isDelete() && c.acked != never && c.acked > p.Sent && c.sent < p.Done && v.write.Failure == "" && v.write.Done < c.sent && !j.faults.lost(c.write, p.Done) {
 			stalled := p.Stalled
 			down, writtenLater := j.faults.down[p.Node], j.clocks == nil && p.Date > c.acked+grace
-			if down.cover(&history.Call{Sent: c.acked, Done: c.acked}) || down.touch(&p.Call) && writtenLater {
+			woke := down.cover(&history.Call{Sent: c.acked, Done: c.acked}) && !down.cover(&history.Call{Sent: c.acked, Done: p.Done + 1})
+			if woke || down.touch(&p.Call) && writtenLater {
 				stalled = 0
 			}
 			j.expectBy(DeletedInFlight, p.Search, c.acked+grace, stalled, "the delete of "+v.ID+" was acknowledged")
