@@ -77,4 +77,63 @@ Seeds 1 and 2 had two rounds and the rest six. Only the last six had the sharper
 In several, `Date` shows that the node had replied most of a second before the recorder read it. We think that single threads were starved
 while others passed the pings, but have not shown that for all. One more failed `.ci/promises`, at a load of about 280. Most excuses are the
 machine's too. In nine short runs at a load of 20 to 100, eight on the builds above that were broken elsewhere, no reply was late without a
-stall to cover it. The check needs a quiet machine. Skewed clocks have so far been tried only on a doctored history.
+stall to cover it. The check needs a quiet machine.
+
+## Power loss, wrong clocks and a replaced disk
+
+**The run on separate machines has not been made**, since none could be had. Links between real machines, and lateness on a quiet
+one, remain untested. What follows stood in for it, on four to six shared cores of a 32-core AMD EPYC virtual machine with a load average of 200 to 580.
+
+Thirty nodes ran in ten groups of three, each group with its own ext4 image and clock. A power cut killed a group and went on from a copy of
+the image as it then was; an unsynced file was gone after every cut. That tears no block. The clock was an offset built into `time.Now`.
+Each run took four minutes, with `record` and `judge --own-clocks`:
+
+- Three power cuts of one group, and one of all ten.
+- Three pauses of a tenth of the nodes, for 40, 8 and 35 s.
+- Three partitions of 42 s: a fifth, three tenths one way, and half.
+- Clocks from 15 minutes slow to 7 fast, set while running and across a restart.
+- One group's disk replaced by an empty one. It then accepted the loss, or caught up from its mirrors.
+
+Seed 7 ran twice without mirrors, and seed 8 twice with them. In each of the latter, the shell that started the run hung up one paused group,
+which made that pause a crash of 25 s or two minutes.
+
+| check | judged | excused | violations |
+| --- | --- | --- | --- |
+| saved | 597,527 | 0 | 0 |
+| deleted | 58,190 | 0 | 0 |
+| deleted in flight | 3,053 | 32 | 0 |
+| no false elimination, 30 s | 141,054 | 0 | 0 |
+| no false elimination, as_of | 167,338 | 0 | 0 |
+| after | 46,853 | 0 | 0 |
+| true coverage | 118,171 | 0 | 0 |
+| exact page | 409,416 | 0 | 0 |
+| paging | 113,219 | 0 | 0 |
+| count | 26,365 | 0 | 0 |
+| forward only | 851,460 | 0 | 0 |
+| forward only, own | 28,712 | 0 | 0 |
+| on time | 112,496 | 5,675 | 11 |
+| old disk | 11,841 | 0 | 0 |
+| heals | 120 | 0 | 54 |
+
+**`heals` failed at 27 nodes in each of the first two runs**, because our schedule never set the clocks right. Each node saw as stale exactly
+those whose clocks were behind its own. That is the [design](freshness.md), and `gossip.TestAnOwnerWithASlowClockIsSilent` keeps it, but the
+manual did not mention it and now does. The other two runs differ by setting the clocks right 20 s before the end, and every node healed.
+
+**`on time` is still not settled.** The 11 violations fell within 4 s of one run, at ten planners, while another cluster was starting on
+the same machine. We have not shown that starvation was the cause.
+
+`.ci/promises` passed on six shared cores. On two, its first half failed by the false alarm below, and the second, run by hand, held.
+
+## A second look at the false alarms
+
+By someone who had not written the corrections.
+
+| correction | as strict as before? |
+| --- | --- |
+| The meter as an upper bound | **No.** A ping that is 5 ms slow now counts for 30, even in the middle of a wait, where it delays nothing. In the four runs above, 90 to 99% of the searches that took over 500 ms and were on time had 50 ms of stalls, enough to excuse a planner that waits 150 ms too long. On a busy machine `held` therefore says little: 2,415 of 114,818 replies from running planners were late. Not mended. Counting only stalls before the first ping returns and after the deadline would be tighter, and needs a quiet machine to try. |
+| A copy that lacks nothing | Yes. Every write must then survive, and a node that goes on from a copy that does lack one still fails `old disk`. |
+| Deletes in flight | **No.** A planner frozen just after the acknowledgement could write the record seconds later, and be excused. It no longer is if its `Date` shows that, unless clocks are the nodes' own. |
+
+**A fourth false alarm changed the judge again.** Three records were read 108 to 361 ms after their deletes were acknowledged. Their planner was
+frozen from 300 ms before the acknowledgements until after the reads, so it had sent them before. A stall is now an excuse in just that case, and the same
+history was judged again. Both changes have a doctored history in `judge_test.go`.
