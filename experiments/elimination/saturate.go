@@ -43,6 +43,8 @@ func (l lexicon) IDs(_ uint64, yield func([]byte)) error {
 	return nil
 }
 
+func (l lexicon) Dated(term, id func([]byte, uint64)) error { return datedFirst(l, term, id) }
+
 func (l lexicon) Footprints(_ uint64, yield func(geo.Shape, record.Span)) error {
 	yield(geo.Point(0, 0), record.AllTime)
 	return nil

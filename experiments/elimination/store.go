@@ -2,6 +2,7 @@ package main
 
 import (
 	"tidewater/internal/geo"
+	"tidewater/internal/manifest"
 	"tidewater/internal/record"
 )
 
@@ -54,4 +55,14 @@ func (s store) Footprints(since uint64, yield func(geo.Shape, record.Span)) erro
 		yield(r.Shape, r.Span)
 	}
 	return nil
+}
+
+func (s store) Dated(term, id func([]byte, uint64)) error { return datedFirst(s, term, id) }
+
+// datedFirst dates everything to the first write, which is always safe.
+func datedFirst(s manifest.Snapshot, term, id func([]byte, uint64)) error {
+	if id != nil {
+		_ = s.IDs(0, func(text []byte) { id(text, 1) })
+	}
+	return s.Terms(0, func(text []byte) { term(text, 1) })
 }

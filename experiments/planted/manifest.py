@@ -29,7 +29,7 @@ FAULTS = [
      "\t\tp.serveLocked()\n\t\tif d.layer", "\t\tif d.words != nil {\nd.words.covered = p.words.covered\n}\np.serveLocked()\nif d.layer"),
     ("Builder cache: a word that passes by chance skips its prefixes", "vocabulary.go",
      "\tv.addKey(k)\n\t// Even", "\tif v.layers.has(k) {\nreturn\n}\nv.addKey(k)\n// Even"),
-    ("Builder cache: the checkpoint is trusted", "checkpoint.go", "= v, 0, min(", "= v, d.since, min("),
+    ("Builder cache: the checkpoint is trusted", "fold.go", "min(v.layers[i].through, max(written, 1)-1)", "max(v.layers[i].through, written)"),
     ("Zero-width range: ends do not count", "cells/search.go", "c.t0 <= s.t1 && s.t0 <= c.t1", "c.t0 <= s.t1 && s.t0 < c.t1"),
     ("Zero-width range: edges do not count", "cells/cell.go", "(x1-w.x0)|", "(x1-w.x0-1)|"),
     ("Rounding: a cell's north edge is cut down", "cells/cell.go", "(float64(c.y1)+1)", "float64(c.y1)"),

@@ -65,8 +65,7 @@ func (p *Publisher) checkpoint(layers stack) error {
 
 // restore gives a draft the layers of the checkpoint, if they can be read, so that
 // keepers need fetch nothing after a restart. The store may have been replaced
-// since, so they are taken to cover nothing: the draft catches up from the first
-// write, and so lists whatever they lack.
+// since, so they cover nothing until a survey has shown it.
 func (p *Publisher) restore(d *draft) bool {
 	body, err := vfs.Load(p.cfg.FS, checkpointName, checkpointFormat)
 	if err != nil {
@@ -87,7 +86,7 @@ func (p *Publisher) restore(d *draft) bool {
 	if r.Done() != nil {
 		return false
 	}
-	d.words, d.since, d.built.store.removed = v, 0, min(removed, d.built.store.removed)
+	d.words, d.built.store.removed = v, min(removed, d.built.store.removed)
 	return true
 }
 

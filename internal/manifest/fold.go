@@ -103,18 +103,45 @@ func (v *vocabulary) eachMissing(snap Snapshot, visit func(kind int, k filter.Ke
 			visit(kind, k)
 		}
 	}
-	err := eachTerm(snap, v.layers.through(), func(term string) {
-		try(termKind, termKey(term))
-		if tagGap(term) != 0 {
-			v.addTag(term)
-			return
-		}
-		for size := minPrefix; size <= min(len(term)-1, v.prefix); size++ {
-			try(size, prefixKey(term, size))
-		}
-	})
+	err := eachTerm(snap, v.layers.through(), func(term string) { v.eachKey(term, try) })
 	if v.gaps&gapIDs == 0 {
 		err = errors.Join(err, eachID(snap, v.layers.through(), func(id string) { try(idKind, idKey(id)) }))
 	}
 	return err
+}
+
+// eachKey visits the keys that a layer has for a term, and lists the term if it is a tag.
+func (v *vocabulary) eachKey(term string, visit func(kind int, k filter.Key)) {
+	visit(termKind, termKey(term))
+	if tagGap(term) != 0 {
+		v.addTag(term)
+		return
+	}
+	for size := minPrefix; size <= min(len(term)-1, v.prefix); size++ {
+		visit(size, prefixKey(term, size))
+	}
+}
+
+// survey finds out how far v's layers cover a snapshot, by trying all its keys, and lists the tags.
+func (v *vocabulary) survey(snap Snapshot) error {
+	for i := range v.layers {
+		v.layers[i].through = snap.Seq()
+	}
+	var written uint64
+	try := func(_ int, k filter.Key) {
+		for i := 0; i < len(v.layers) && !v.layers[i].Has(k); i++ {
+			v.layers[i].through = min(v.layers[i].through, max(written, 1)-1)
+		}
+	}
+	var tryID func([]byte, uint64)
+	if v.gaps&gapIDs == 0 {
+		tryID = func(id []byte, seq uint64) {
+			written = seq
+			try(idKind, idKey(lent(id)))
+		}
+	}
+	return snap.Dated(func(term []byte, seq uint64) {
+		written = seq
+		v.eachKey(lent(term), try)
+	}, tryID)
 }

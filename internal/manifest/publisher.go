@@ -27,6 +27,9 @@ type Snapshot interface {
 	Terms(since uint64, yield func(term []byte)) error
 	IDs(since uint64, yield func(id []byte)) error
 	Footprints(since uint64, yield func(geo.Shape, record.Span)) error
+	// Dated yields all terms, and all ids unless id is nil, each with a sequence number.
+	// While its record lives, every scan since a lower number yields it too.
+	Dated(term, id func(text []byte, seq uint64)) error
 	Release()
 }
 

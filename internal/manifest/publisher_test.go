@@ -205,6 +205,37 @@ func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	}
 }
 
+// watched notes the first write of each scan of terms.
+type watched struct {
+	manifest.Snapshot
+	scans *[]uint64
+}
+
+func (w watched) Terms(since uint64, yield func([]byte)) error {
+	*w.scans = append(*w.scans, since)
+	return w.Snapshot.Terms(since, yield)
+}
+
+func TestAFoldAfterARestartScansOnlyWhatTheLayersLack(t *testing.T) {
+	o := newOwner()
+	o.write(notes("old", 60_000))
+	o.settle()
+	o.write(notes("late", 1)) // only among the newest keys, which a restart forgets
+	var scans []uint64
+	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &scans} }
+	o.open(2)
+	o.write(notes("new", 2100))
+	m := o.settle()
+	if len(m.Layers()) != 2 || slices.Min(scans) != 1 {
+		t.Errorf("%d layers, after scans since %v", len(m.Layers()), scans)
+	}
+	for _, word := range []string{"old7", "late0", "new7"} {
+		if ruledOut(t, wordQuery(word), m, o) {
+			t.Errorf("%q is lost", word)
+		}
+	}
+}
+
 func TestADamagedCheckpointCostsOnlyARebuild(t *testing.T) {
 	for file := range 2 {
 		o, _ := harbour()

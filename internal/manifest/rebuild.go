@@ -42,7 +42,10 @@ func (p *Publisher) prepare(next job, snap Snapshot, now time.Duration) (err err
 		err = snap.Footprints(0, b.Add)
 		d.cells = new(b.Finish())
 	case restoreWords:
-		if !p.restore(d) {
+		if p.restore(d) {
+			err = d.words.survey(snap)
+			d.since = d.words.layers.through()
+		} else {
 			err = p.fold(d, snap, &vocabulary{})
 		}
 	case narrowWords:
@@ -139,9 +142,11 @@ func (p *Publisher) catchUp(d *draft) error {
 
 // eachTerm and eachID lend the store's bytes as strings, which visit must not keep.
 func eachTerm(snap Snapshot, since uint64, visit func(string)) error {
-	return snap.Terms(since, func(b []byte) { visit(unsafe.String(unsafe.SliceData(b), len(b))) })
+	return snap.Terms(since, func(b []byte) { visit(lent(b)) })
 }
 
 func eachID(snap Snapshot, since uint64, visit func(string)) error {
-	return snap.IDs(since, func(b []byte) { visit(unsafe.String(unsafe.SliceData(b), len(b))) })
+	return snap.IDs(since, func(b []byte) { visit(lent(b)) })
 }
+
+func lent(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }

@@ -67,6 +67,11 @@ func (r racing) Terms(since uint64, yield func([]byte)) error {
 	return r.Snapshot.Terms(since, yield)
 }
 
+func (r racing) Dated(term, id func([]byte, uint64)) error {
+	defer r.meanwhile()
+	return r.Snapshot.Dated(term, id)
+}
+
 func (r racing) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
 	defer r.meanwhile()
 	return r.Snapshot.Footprints(since, yield)

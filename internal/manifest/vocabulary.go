@@ -22,7 +22,7 @@ type ownLayer struct {
 	*Layer
 	keys int // about how many it was made for
 	// This layer and those before it pass every key of the live records that were
-	// written up to this sequence number.
+	// written up to this sequence number, or at least of all that a scan since it may leave out.
 	through uint64
 }
 

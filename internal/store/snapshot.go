@@ -205,6 +205,22 @@ func (snap *Snapshot) IDs(since uint64, yield func(id []byte)) error {
 	return snap.eachPart(since, func(p index.Part) error { return p.Source.IDs(p.Deleted, yield) })
 }
 
+// Dated yields all terms, and all ids unless id is nil, each with the last batch in its
+// part. That never falls in a flush or merge, so a scan since any earlier batch yields it too.
+func (snap *Snapshot) Dated(term, id func(text []byte, seq uint64)) error {
+	for i, p := range snap.parts {
+		seq := snap.origins[i].newest
+		err := p.Source.Terms(p.Deleted, func(text []byte) { term(text, seq) })
+		if err == nil && id != nil {
+			err = p.Source.IDs(p.Deleted, func(text []byte) { id(text, seq) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return snap.err
+}
+
 func (snap *Snapshot) eachPart(since uint64, visit func(index.Part) error) error {
 	for i, part := range snap.parts {
 		if snap.origins[i].newest > since {

@@ -112,3 +112,14 @@ func (s snapshot) IDs(since uint64, yield func([]byte)) error {
 func (s snapshot) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
 	return s.each(since, func(r *record.Record) { yield(r.Shape, r.Span) })
 }
+
+func (s snapshot) Dated(term, id func([]byte, uint64)) error {
+	for i, r := range s.rows {
+		one := snapshot{rows: s.rows[i : i+1]}
+		_ = one.Terms(0, func(text []byte) { term(text, r.seq) })
+		if id != nil {
+			id([]byte(r.ID), r.seq)
+		}
+	}
+	return nil
+}
