@@ -60,17 +60,19 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	}
 	bytes, upsertsOnly, err := measure(ops)
 	if err == nil {
-		err = s.catchUp()
+		err = s.thinOut()
 	}
 	if err != nil {
 		return 0, err
 	}
 	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment {
-		seq, err = s.applyBulk(ops)
+		if err = s.makeRoom(); err == nil {
+			seq, err = s.applyBulk(ops)
+		}
 	} else {
 		seq, err = s.applyLogged(&request{ops: ops, bytes: bytes, done: make(chan struct{})})
 	}
-	if s.flushDue(1) || slices.ContainsFunc(s.current.Load().parts, wasteful) {
+	if s.flushDue() || slices.ContainsFunc(s.current.Load().parts, wasteful) {
 		s.wake()
 	}
 	return seq, err
@@ -95,8 +97,8 @@ func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
 	return bytes, upsertsOnly, nil
 }
 
-// applyLogged queues a batch. Whichever writer gets the turn commits all that
-// queued during the last sync, so that they share the next.
+// applyLogged queues a batch. Whichever writer leads commits all that queued
+// during the last sync, so that they share the next.
 func (s *Store) applyLogged(req *request) (uint64, error) {
 	s.queueMu.Lock()
 	s.queue = append(s.queue, req)
@@ -105,13 +107,24 @@ func (s *Store) applyLogged(req *request) (uint64, error) {
 		select {
 		case <-req.done:
 			return req.seq, req.err
-		case s.turn <- struct{}{}:
+		case s.leading <- struct{}{}:
 			if !req.finished() {
-				s.commitLocked(s.takeGroup())
+				s.lead()
 			}
-			s.unlock()
+			<-s.leading
 		}
 	}
+}
+
+// lead commits the next group.
+func (s *Store) lead() {
+	if err := s.makeRoom(); err != nil {
+		finish(s.takeGroup(), err)
+		return
+	}
+	s.lock()
+	defer s.unlock()
+	s.commitLocked(s.takeGroup())
 }
 
 func (req *request) finished() bool {
@@ -127,7 +140,7 @@ func (s *Store) takeGroup() []*request {
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
 	n := 0
-	for bytes := 0; n < len(s.queue) && bytes < s.limits.buffer; n++ {
+	for bytes := 0; n < len(s.queue) && bytes < s.limits.bulk; n++ {
 		bytes += s.queue[n].bytes
 	}
 	group := s.queue[:n]
@@ -153,6 +166,10 @@ func (s *Store) commitLocked(group []*request) {
 	} else if err = s.appendLocked(frame); err == nil {
 		s.carryOutLocked(plan)
 	}
+	finish(group, err)
+}
+
+func finish(group []*request, err error) {
 	for _, req := range group {
 		if err != nil { // even a refusal may have rested on a batch that is now lost
 			req.seq, req.err = 0, err

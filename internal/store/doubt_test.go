@@ -43,7 +43,7 @@ func dueForFlush(t *testing.T) (*vfs.Mem, *Store, model, *rand.Rand) {
 	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
 	s := mustOpen(t, disk)
 	var m model
-	for !s.flushDue(1) {
+	for !s.flushDue() {
 		m.apply(t, s, upserts(r, "r", 3))
 	}
 	return disk, s, m, r

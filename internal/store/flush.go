@@ -79,7 +79,7 @@ func (s *Store) freeze() error {
 
 func (s *Store) freezeBufferLocked() {
 	next := s.draft()
-	s.frozenAt, s.frozen = next.seq, next.parts[len(next.parts)-1].Source.(*index.View)
+	s.frozenAt, s.frozen = next.seq, next.openBuffer()
 	s.buffer = index.NewBuffer()
 	next.addBuffer(s.buffer)
 	s.publish(next)

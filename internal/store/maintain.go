@@ -23,7 +23,7 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		return false, nil
 	}
 	defer s.working.RUnlock()
-	if s.flushDue(1) && s.flushing.TryLock() {
+	if s.flushDue() && s.flushing.TryLock() {
 		defer s.flushing.Unlock()
 		err = s.flush()
 		return err == nil, err
@@ -40,39 +40,63 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 	return more, err
 }
 
-// flushDue reports whether at least factor flushes' worth of writes need the log.
-func (s *Store) flushDue(factor int) bool {
+// flushDue reports whether a flush's worth of writes need the log.
+func (s *Store) flushDue() bool {
 	snap := s.current.Load()
+	return snap.bufferBytes() >= s.limits.buffer || s.unflushed(snap, 1)
+}
+
+// backlogged reports whether writers must wait. A buffer that is being flushed
+// does not count, so that the next one fills meanwhile.
+func (s *Store) backlogged() bool {
+	snap := s.current.Load()
+	return snap.openBuffer().Bytes() >= s.limits.backlog || s.unflushed(snap, backlogFactor)
+}
+
+// unflushed reports whether the bulk batches or the log are that many flushes' worth.
+func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
 	bulks := 0
 	for i, o := range snap.origins {
 		if o.segment != nil && !snap.listed(i) {
 			bulks++
 		}
 	}
-	return bulks >= factor || snap.bufferBytes() >= factor*s.limits.buffer ||
-		s.logSize.Load() >= int64(factor*logFactor*s.limits.buffer)
+	return bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.limits.buffer)
 }
 
-// catchUp is the backpressure: when Maintain falls behind, the writer flushes or
-// merges before it writes. So heap, replay time and the number of segments are
-// bounded whatever the caller's goroutines do, and a disk that cannot take the
+// makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer
+// flushes or merges before it writes. So heap, replay time and the number of segments
+// are bounded whatever the caller's goroutines do, and a disk that cannot take the
 // work refuses the write.
-func (s *Store) catchUp() (err error) {
-	if s.flushDue(backlogFactor) {
-		s.counters.stalls.Add(1)
-		s.flushing.Lock()
-		if s.flushDue(backlogFactor) {
-			err = s.flush()
-		}
-		s.flushing.Unlock()
-		s.wake()
+func (s *Store) makeRoom() (err error) {
+	if !s.backlogged() {
+		return nil
 	}
-	if err == nil && s.crowded(s.current.Load()) {
-		var merged bool
-		if merged, err = s.merge(s.pickSmallest); merged {
-			s.counters.stalls.Add(1)
-			s.wake()
-		}
+	s.counters.stalls.Add(1)
+	defer s.wake()
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.frozen != nil && s.backlogged() {
+		err = s.flush()
+	}
+	// A full buffer is only frozen, so that writes go on while Maintain flushes it.
+	if err == nil && s.current.Load().openBuffer().Bytes() >= s.limits.backlog {
+		err = s.freeze()
+	}
+	if err == nil && s.backlogged() {
+		err = s.flush()
+	}
+	return err
+}
+
+func (s *Store) thinOut() error {
+	if !s.crowded(s.current.Load()) {
+		return nil
+	}
+	merged, err := s.merge(s.pickSmallest)
+	if merged {
+		s.counters.stalls.Add(1)
+		s.wake()
 	}
 	return err
 }

@@ -25,7 +25,7 @@ func open(cfg Config, l limits) (*Store, error) {
 }
 
 func newStore(cfg Config, l limits) *Store {
-	s := &Store{cfg: cfg, limits: l, turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
+	s := &Store{cfg: cfg, limits: l, leading: make(chan struct{}, 1), turn: make(chan struct{}, 1), buffer: index.NewBuffer()}
 	empty := &Snapshot{archive: cfg.Archive}
 	empty.addBuffer(s.buffer)
 	s.publish(empty)

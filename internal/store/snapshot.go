@@ -125,6 +125,10 @@ func (snap *Snapshot) find(id string) (place, error) {
 
 func live(part index.Part) int { return part.Source.Len() - part.Deleted.Len() }
 
+func (snap *Snapshot) openBuffer() *index.View {
+	return snap.parts[len(snap.parts)-1].Source.(*index.View)
+}
+
 func (snap *Snapshot) bufferBytes() (sum int) {
 	for _, part := range snap.parts {
 		if view, ok := part.Source.(*index.View); ok {

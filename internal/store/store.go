@@ -42,16 +42,17 @@ type Config struct {
 // limits are the sizes that shape the files. Tests shrink them.
 type limits struct {
 	buffer  int // bytes of heap at which buffered records become a segment
+	backlog int // the same, at which writers wait; a flush takes eight syncs whatever its size
 	bulk    int // bytes of JSON from which a batch becomes a segment at once
 	spill   int // deletions from a segment that the catalogue carries itself
 	segment int // most records in a segment
 	tiny    int // segments with fewer records count as this large
 }
 
-var standardLimits = limits{buffer: 1 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, tiny: 1024}
+var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, tiny: 1024}
 
 // Store is one archive's records. It is safe for concurrent use.
-// Locks nest in this order: working, flushing, saving, turn, queueMu.
+// Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
 type Store struct {
 	cfg      Config
 	limits   limits
@@ -71,8 +72,13 @@ type Store struct {
 
 	saving sync.Mutex
 
+	// leading is held by the writer that commits the next group. It is a channel so
+	// that a writer can wait for either the lead or its result. The others do not
+	// wait for the turn, where thousands of them would keep a flush out for seconds.
+	leading chan struct{}
+
 	// turn is the lock on changing the current snapshot and the fields below. It
-	// is a channel so that a writer can wait for either the lock or its result.
+	// is a channel, so it is taken in order of arrival.
 	turn    chan struct{}
 	buffer  *index.Buffer
 	log     *commitlog.Writer
