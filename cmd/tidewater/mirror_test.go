@@ -15,16 +15,16 @@ import (
 	"tidewater/internal/config"
 )
 
-// ledger writes to the first node of a cluster, and remembers what was acknowledged.
+// ledger writes to one node of a cluster, and remembers what was acknowledged.
 type ledger struct {
 	t       *testing.T
-	cluster *clustertest.Cluster
+	archive string
 	node    client.Client
 	live    map[string]bool
 }
 
-func newLedger(t *testing.T, c *clustertest.Cluster) *ledger {
-	return &ledger{t, c, client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}, map[string]bool{}}
+func newLedger(t *testing.T, n cluster.Node) *ledger {
+	return &ledger{t, n.Archive, client.Client{URL: n.URL, Token: n.Token}, map[string]bool{}}
 }
 
 func (l *ledger) tryWrite(prefix string, n int) error {
@@ -33,7 +33,7 @@ func (l *ledger) tryWrite(prefix string, n int) error {
 		lines = fmt.Appendf(lines, `{"type":"Feature","id":"%s%d","geometry":{"type":"Point","coordinates":[-76,37]},`+
 			`"properties":{"datetime":"2023-04-02T09:30:00Z","title":"erosion"}}`+"\n", prefix, i)
 	}
-	_, err := l.node.Bulk(l.t.Context(), "a0000", lines)
+	_, err := l.node.Bulk(l.t.Context(), l.archive, lines)
 	return err
 }
 
@@ -45,7 +45,7 @@ func (l *ledger) write(prefix string, n int) {
 }
 
 func (l *ledger) item(method, id string) int {
-	request, err := http.NewRequestWithContext(l.t.Context(), method, l.node.URL+"/collections/a0000/items/"+id, nil)
+	request, err := http.NewRequestWithContext(l.t.Context(), method, l.node.URL+"/collections/"+l.archive+"/items/"+id, nil)
 	check(l.t, err)
 	request.Header.Set("Authorization", "Bearer "+l.node.Token)
 	request.Close = true
@@ -97,7 +97,7 @@ func TestAMirrorBringsEverythingBack(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
-	l, mirror := newLedger(t, c), c.Mirrors("")[:1]
+	l, mirror := newLedger(t, c.Nodes[0]), c.Mirrors("")[:1]
 	data, mirrorData := filepath.Join(c.Folder(0), config.DataDir), filepath.Join(c.NodeDir(mirror[0]), config.DataDir)
 	stopMirror := func() {
 		_, err := c.Down(mirror)
@@ -148,7 +148,7 @@ func TestAMirrorBringsEverythingBack(t *testing.T) {
 func TestBackupAndRestore(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 3)
-	l, dir := newLedger(t, c), c.Folder(0)
+	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	first, second := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
 	l.write("bulk", 3000)
 	l.delete("bulk7")

@@ -6,7 +6,7 @@ import "errors"
 type Temporary struct {
 	*Cluster
 	Launcher Launcher
-	ports    Ports
+	Ports    Ports
 }
 
 // NewTemporary writes a cluster into a temporary folder, without starting it.
@@ -17,8 +17,8 @@ func NewTemporary(binary string, spec Spec) (*Temporary, error) {
 		return nil, err
 	}
 	t := &Temporary{Launcher: Launcher{Binary: binary, Neighbours: spec.Nodes, Janitor: janitor}}
-	if t.ports, err = ReservePorts(spec.ports(), spec.BasePort); err == nil {
-		spec.BasePort = t.ports.Base
+	if t.Ports, err = ReservePorts(spec.ports(), spec.BasePort); err == nil {
+		spec.BasePort = t.Ports.Base
 		t.Cluster, err = Init(janitor.Dir, spec)
 	}
 	if err != nil {
@@ -32,6 +32,6 @@ func (t *Temporary) Close() (err error) {
 	if t.Cluster != nil {
 		_, err = t.Down(t.Processes())
 	}
-	t.ports.Release()
+	t.Ports.Release()
 	return errors.Join(err, t.Launcher.Janitor.Close())
 }

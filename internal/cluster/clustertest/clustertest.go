@@ -109,6 +109,10 @@ func New(t testing.TB, spec cluster.Spec) *Cluster {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return adopt(t, temporary)
+}
+
+func adopt(t testing.TB, temporary *cluster.Temporary) *Cluster {
 	c := &Cluster{temporary, t}
 	t.Cleanup(func() {
 		if t.Failed() {
