@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tidewater/experiments/mixquery"
 	"tidewater/internal/geo"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
@@ -46,7 +47,7 @@ func newTrials(c *corpus.Corpus) *trials {
 			if kind == "bay, no words" {
 				drawn.Words = nil
 			}
-			t := &trial{kind: kind, query: translate(drawn), holders: make([]atomic.Bool, c.Archives)}
+			t := &trial{kind: kind, query: must(mixquery.Translate(drawn)), holders: make([]atomic.Bool, c.Archives)}
 			ts.file(t, drawn)
 		}
 	}
@@ -79,34 +80,6 @@ func eachDegree(b geo.Box, visit func([2]int)) {
 			visit([2]int{int(x), int(y)})
 		}
 	}
-}
-
-func translate(drawn *mix.Query) *query.Query {
-	q := &query.Query{Span: record.AllTime, IDs: drawn.IDs}
-	if text := drawn.Text(); text != "" {
-		q.Text = must(query.ParseText(text))
-	}
-	if drawn.Area != nil {
-		q.Intersects = must(geo.NewRegion(must(geo.ParseGeoJSON(drawn.AppendArea(nil)))))
-	}
-	if drawn.Within {
-		q.Intersects, q.Within = nil, q.Intersects
-	}
-	if drawn.From != mix.Dawn {
-		q.Span.Start = record.Time(drawn.From * 1e6)
-	}
-	if drawn.To != mix.Dusk {
-		q.Span.End = record.Time(drawn.To * 1e6)
-	}
-	for i, name := range corpus.Instruments {
-		if drawn.Instruments&(1<<i) != 0 {
-			q.Instruments = append(q.Instruments, record.InstrumentTerm(name))
-		}
-	}
-	if drawn.Keyword != 0 {
-		q.Keywords = []string{record.KeywordTerm(drawn.Keyword.String())}
-	}
-	return q
 }
 
 func (ts *trials) findHolders(archive int, records []*record.Record) {

@@ -10,11 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/geo"
+	"tidewater/experiments/mixquery"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 	"tidewater/internal/store"
 )
 
@@ -45,7 +44,7 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 		if kind == "outline" {
 			drawn.Area = roughen(drawn.Area, 3000)
 		}
-		q, err := translate(drawn)
+		q, err := mixquery.Translate(drawn)
 		if err != nil {
 			return err
 		}
@@ -143,40 +142,4 @@ func roughen(ring corpus.Ring, vertices int) (rough corpus.Ring) {
 		}
 	}
 	return append(rough, rough[0])
-}
-
-func translate(m *mix.Query) (q *query.Query, err error) {
-	q = &query.Query{Span: record.AllTime, IDs: m.IDs}
-	if m.From != mix.Dawn {
-		q.Span.Start = record.Time(m.From * 1e6)
-	}
-	if m.To != mix.Dusk {
-		q.Span.End = record.Time(m.To * 1e6)
-	}
-	for i, name := range corpus.Instruments {
-		if m.Instruments&(1<<i) != 0 {
-			q.Instruments = append(q.Instruments, record.InstrumentTerm(name))
-		}
-	}
-	if m.Keyword != 0 {
-		q.Keywords = []string{record.KeywordTerm(m.Keyword.String())}
-	}
-	if text := m.Text(); text != "" {
-		if q.Text, err = query.ParseText(text); err != nil {
-			return nil, err
-		}
-	}
-	if m.Area == nil {
-		return q, nil
-	}
-	shape, err := geo.ParseGeoJSON(m.AppendArea(nil))
-	if err != nil {
-		return nil, err
-	}
-	if m.Within {
-		q.Within, err = geo.NewRegion(shape)
-	} else {
-		q.Intersects, err = geo.NewRegion(shape)
-	}
-	return q, err
 }
