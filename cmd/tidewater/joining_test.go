@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -8,6 +9,9 @@ import (
 )
 
 func TestJoiningGuide(t *testing.T) {
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip("the guide uses curl")
+	}
 	t.Parallel()
 	dir, output := runGuide(t, "joining.md",
 		"status;", "status --url http://127.0.0.1:7700;",
