@@ -47,10 +47,13 @@ func (f *faults) strike(n *Node) {
 	pick(f.World, f.kinds)(n)
 }
 
+// maxMeddledRosters ends a chain reaction: each step makes witness messages, and those make more steps.
+const maxMeddledRosters = 64
+
 // meddle writes or strikes in the middle of whatever n is doing.
 func (f *faults) meddle(n *Node) {
 	switch {
-	case f.calm:
+	case f.calm || f.alliance.Roster.Number > maxMeddledRosters:
 	case f.chance(0.8):
 		f.clients.leap(n)
 	default:
