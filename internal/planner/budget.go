@@ -10,24 +10,25 @@ import (
 const (
 	// narrow is the most asks of a search that does not count as broad.
 	narrow = 64
+	// narrowLag is how long messages may wait to be read before the network counts
+	// as too congested for a narrow search. The limit falls with the breadth of a
+	// search, to broadLag: it waits for the slowest of more nodes, and costs more.
+	// So broad searches give way first, and that keeps the lag low for the rest.
+	narrowLag = 60 * time.Millisecond
+	broadLag  = 15 * time.Millisecond
 	// lagMemory is the time over which other members' reports of their lag are averaged.
 	lagMemory = 500 * time.Millisecond
 )
 
-var (
-	// The network is congested when messages wait this long to be read. Broad
-	// searches give way first, and that keeps the lag below the limit for narrow ones.
-	broadLag  = 40 * time.Millisecond
-	narrowLag = 80 * time.Millisecond
-)
+// broadAsks bounds what a stream of broad searches through one planner can cost
+// the others, before their lag shows it.
+var broadAsks = pace.Limit{PerSecond: 50_000, Burst: 100_000}
 
-var (
-	// broadAsks bounds what a stream of broad searches through one planner can
-	// cost the others, which that planner's own lag may not show.
-	broadAsks = pace.Limit{PerSecond: 50_000, Burst: 100_000}
-	// congestedAsks lets an occasional search through, however congested the network.
-	congestedAsks = pace.Limit{PerSecond: 10, Burst: 200}
-)
+// congestedAsks is one planner's share of the asks that an alliance allows itself
+// however congested it is, so that an occasional search still gets through.
+func congestedAsks(members int) pace.Limit {
+	return pace.Limit{PerSecond: max(5_000/int64(members), 1), Burst: max(100_000/int64(members), narrow)}
+}
 
 // budget is the asks that a planner allows itself. It keeps no memory of
 // congestion, so all is normal as soon as the lag is.
@@ -40,14 +41,15 @@ type budget struct {
 // members asked. Those are mostly the popular ones, which run short of CPU first.
 func (p *Planner) Lag(now time.Duration) time.Duration { return max(p.cfg.Lag(), p.lags.At(now)) }
 
-// take returns how many asks may be sent: between need and want, or none.
-func (b *budget) take(now, lag time.Duration, need, want int) int {
-	limit, bucket := congestedAsks, &b.congested
+// afford returns how many asks may be sent at the given lag: between need and want, or none.
+func (s *Search) afford(now, lag time.Duration, need, want int) int {
+	b := &s.planner.budget
+	limit, bucket := broadAsks, &b.broad
 	switch {
-	case want <= narrow && lag <= narrowLag:
+	case lag > max(narrowLag*narrow/time.Duration(max(want, narrow)), broadLag):
+		limit, bucket = congestedAsks(len(s.roster.Members)), &b.congested
+	case want <= narrow:
 		return want
-	case lag <= broadLag:
-		limit, bucket = broadAsks, &b.broad
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()

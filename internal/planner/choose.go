@@ -24,11 +24,11 @@ func (s *Search) choose(now time.Duration) {
 	allowed := 0
 	if want >= need {
 		lag := max(s.lag, s.planner.Lag(now))
-		if s.probes.cutShort && lag > broadLag/2 {
+		if s.probes.cutShort && lag > broadLag {
 			// Asking everyone whom the keepers were too slow to rule out would feed the congestion.
 			lag = never
 		}
-		allowed = s.planner.budget.take(now, lag, need, want)
+		allowed = s.afford(now, lag, need, want)
 		s.report.overloaded = allowed == 0 && want > 0
 	}
 	if allowed == len(s.targets) {

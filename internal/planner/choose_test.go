@@ -49,12 +49,12 @@ func TestCongestionRefusesBroadSearchesFirst(t *testing.T) {
 		}
 		return n
 	}
-	w.lag = broadLag + 1
-	if broad, narrow := completed(broad, 20), completed(one, 300); broad != 2 || narrow != 300 {
-		t.Errorf("congested: %d of 20 broad searches and %d of 300 narrow ones completed", broad, narrow)
+	w.lag = narrowLag
+	if broad, narrow := completed(broad, 40), completed(one, 300); broad != 15 || narrow != 300 {
+		t.Errorf("congested: %d of 40 broad searches and %d of 300 narrow ones completed", broad, narrow)
 	}
 	w.lag = narrowLag + 1
-	if narrow := completed(one, 300); narrow < 20 || narrow > 60 {
+	if narrow := completed(one, 300); narrow < 50 || narrow > 120 {
 		t.Errorf("overloaded: %d of 300 narrow searches completed", narrow)
 	}
 	w.lag = 0

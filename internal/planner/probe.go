@@ -107,7 +107,7 @@ func (s *Search) beginProbing(now time.Duration) {
 	if p.open == 0 {
 		return
 	}
-	if s.planner.budget.take(now, s.lag, p.open, p.open) == 0 {
+	if s.afford(now, s.lag, p.open, p.open) == 0 {
 		p.open, p.cutShort = 0, true
 		return
 	}
