@@ -95,6 +95,27 @@ func TestPaceOfVersions(t *testing.T) {
 	}
 }
 
+func TestACrowdedNetworkAllowsNoBurstAndStrainStretchesThePace(t *testing.T) {
+	for _, c := range []struct {
+		crowded, strained bool
+		spread            time.Duration
+		want              int
+	}{{false, false, 0, 9}, {true, false, 0, 7}, {true, true, 0, 4}, {true, true, 20 * time.Second, 10}} {
+		o := among(1000)
+		o.SetCrowded(c.crowded)
+		o.SetStrained(c.strained)
+		o.SetSpread(c.spread)
+		before := o.run(time.Minute).Manifest.Version
+		for i := range 590 {
+			o.write(notes(fmt.Sprint("w", i, "x"), 1))
+			o.run(100 * time.Millisecond)
+		}
+		if got := int(o.Version() - before); got != c.want {
+			t.Errorf("%+v: %d versions in a minute", c, got)
+		}
+	}
+}
+
 func TestALinkIsNeverReleasedEarly(t *testing.T) {
 	o := newOwner()
 	rng := rand.New(rand.NewPCG(1, 1))

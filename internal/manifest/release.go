@@ -159,7 +159,11 @@ func (p *Publisher) paceLocked() time.Duration {
 	if p.Version()&lastCounter > lastCounter/2 {
 		pace = maxPace // the rest of the counter then lasts for years
 	}
-	return max(min(pace, maxPace, Lease-BeatEvery-p.spread), minPace)
+	if pace = min(pace, maxPace); p.strained {
+		// Checking versions is the largest cost that does not fall when searches are refused.
+		pace += pace * 2 / 3
+	}
+	return max(min(pace, Lease-BeatEvery-p.spread), minPace)
 }
 
 // signLocked signs the live summary. It covers at least the writes that store

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/datadir"
 	"tidewater/internal/gossip"
 	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
 	"tidewater/internal/planner"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
@@ -70,6 +71,7 @@ type Member struct {
 
 	submitting sync.Mutex
 	cfg        Config
+	strain     pace.Mean
 	tidyAt     atomic.Int64 // on the monotonic clock
 }
 
@@ -87,7 +89,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	newRand := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
-	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg}
+	m := &Member{strain: pace.Mean{Memory: strainMemory}, Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg}
 	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting)})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
