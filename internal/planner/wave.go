@@ -26,8 +26,9 @@ const (
 type wave struct {
 	pending int  // targets with an ask on its way
 	changed bool // replies have come or gone since the last merge
-	// From fetchAt, winners are fetched without waiting for stragglers. From
-	// insureAt, so are those that would win if every open ask failed.
+	// From fetchAt, winners are fetched without waiting for stragglers. At
+	// insureAt, just once, so are those that would win if every open ask failed.
+	// Both are as late as can be, since most of what they fetch is wasted.
 	fetchAt, insureAt time.Duration
 	insured           bool
 	ends              time.Duration
@@ -46,7 +47,7 @@ func (s *Search) beginAsking(now time.Duration) {
 	// Leave a little of the deadline for writing the reply.
 	w.ends = s.deadline - min(s.req.Deadline/32, 15*time.Millisecond)
 	round := slowest + turnaround + 2*s.lag
-	w.fetchAt = min(max(min(now+round, w.ends-round), now+slowest), w.ends)
+	w.fetchAt = min(max(w.ends-2*round, min(now+round, w.ends-round), now+slowest), w.ends)
 	w.insureAt = max(min(w.fetchAt+round, w.ends-round), w.fetchAt)
 	w.changed = true
 
@@ -116,9 +117,6 @@ func (s *Search) stepAsking(now time.Duration) (next time.Duration) {
 		s.conclude()
 		return now
 	}
-	if !w.insured && now >= w.insureAt {
-		w.insured, w.changed = true, true
-	}
 	for w.changed && (w.pending == 0 || now >= w.fetchAt) {
 		w.changed = false
 		page := s.merge(func(t *target) bool { return t.answered })
@@ -126,11 +124,14 @@ func (s *Search) stepAsking(now time.Duration) (next time.Duration) {
 			s.result, s.phase = page.result(), done
 			return now
 		}
-		if w.insured {
-			s.fetch(now, s.merge(func(t *target) bool { return t.answered && !t.pending }))
-		}
+	}
+	if !w.insured && now >= w.insureAt {
+		w.insured = true
+		s.fetch(now, s.merge(func(t *target) bool { return t.answered && !t.pending }))
 	}
 	switch {
+	case w.changed && now >= w.fetchAt:
+		return now
 	case now < w.fetchAt:
 		return w.fetchAt
 	case !w.insured:

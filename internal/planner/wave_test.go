@@ -83,6 +83,21 @@ func TestNodeThatStopsBetweenRoundsIsTheOnlyOneMissing(t *testing.T) {
 	wantMissing(t, r, Partial, "a0007 timeout")
 }
 
+func TestStragglersDoNotSetOffWavesOfFetches(t *testing.T) {
+	w := crowd(t)
+	w.owners[5].paused = true
+	w.search(w.request("dune", 30))
+	if n := w.planner.Stats.Refetches.Load(); n > 11 {
+		t.Errorf("%d nodes were asked again, and 11 had winners", n)
+	}
+	w = crowd(t)
+	w.owners[7].before = func(round int) { w.owners[7].paused = round == 2 }
+	w.search(w.request("dune", 20))
+	if n := w.planner.Stats.Refetches.Load(); n > 21 {
+		t.Errorf("%d nodes were asked again, to stand in for one", n)
+	}
+}
+
 func TestStoppedNodeCostsOneDeadline(t *testing.T) {
 	w := crowd(t)
 	w.owners[5].paused = true
