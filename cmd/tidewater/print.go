@@ -38,6 +38,8 @@ func printableJSON(data []byte) []byte {
 		switch {
 		case r < ' ': // valid only as white space
 			out = append(out, ' ')
+		case r <= '~':
+			out = append(out, byte(r))
 		case steersTerminal(r):
 			out = fmt.Appendf(out, `\u%04x`, r)
 		default:

@@ -62,10 +62,11 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 		if err != nil {
 			return err
 		}
+		pages, left = append(pages, page), left-len(page.Features)
 		if o.json {
 			fmt.Fprintf(out, "%s\n", printableJSON(page.JSON))
+			page.JSON, page.Features = nil, nil // a million records would take gigabytes
 		}
-		pages, left = append(pages, page), left-len(page.Features)
 		search.Cursor, search.Count = page.Next, false
 	}
 	if !o.json {
