@@ -26,7 +26,7 @@ checksums. Its corpus and machine were not those below, so its figures do not co
 `go run ./experiments/engine` loads the benchmark corpus into real stores, and times searches together with the reading of their
 hits' bodies. `go test -bench . ./internal/index` compares codecs. The machine was a virtual AMD EPYC with 32 cores, **shared and
 overloaded** (load average 20 to 500). Variants ran side by side, and repeats still differed by up to 40%, so smaller gaps mean
-nothing. Figures under "Where it stands" are thread CPU time; the comparisons of orders are wall time.
+nothing. Figures in the tables of results are thread CPU time; the comparisons of orders are wall time.
 
 ## The shape of it
 
@@ -52,8 +52,15 @@ In the prototype, reading 20 bodies from zstd blocks was 40% of a broad query. W
 Twenty bodies from blocks would take 450 µs, over the whole budget for p50. s2 is as quick as the book, but would take a record
 to about 310 bytes. A new segment borrows the largest one's book, so a merge mostly copies bodies.
 
-The book loses badly on machine-made Items, whose long URLs it cuts into many pieces: they take 6.6 times the space of zstd blocks.
-Each segment also carries its own copy of the book, about 310 KB, which is a fifth of a segment of 5,000 records.
+That first book lost badly on machine-made Items, whose long URLs it cut into many pieces: they took 6.6 times the space of zstd
+blocks. So a book may now end in **passages**, a few whole bodies, and a body may copy from those or from its own earlier text. The
+Items fell from 714 bytes to **196** (write 8.6 µs, read 2.1; s2 took 6.9 and 1.2 in that run), plus 17 for their share of the
+passages. That is about level with zstd on single records, and still twice zstd blocks, which copy from the neighbouring tile.
+Passages are kept only if they save a fifth on a sample, so prose does not pay for the search for copies.
+
+A book used to be trained again each time segments grew fourfold, which recoded most records twice for no gain. Now a book from
+8,000 records is handed on until a sample of the new records codes 1.5 times worse. That also catches an archive whose kind of
+record changes. Each segment still carries its own copy of the book, about 310 KB.
 
 ## Terms and postings: not vellum, not roaring
 
@@ -111,7 +118,7 @@ Profiles of the first version (ad9bde0) had their hot spots on the first load fr
 - **A trap:** segments were searched in order of their latest time, and one date mistyped by a century makes any segment the latest.
   They now go by their mean.
 
-## Where it stands
+## The first round's result
 
 At 7bdbb95, with one archive that is asked every query. CPU µs, p50 / p99, with pages mapped and checked beforehand. There were 3,000
 asks of each kind; at the two larger sizes, 300 for area, sea, everywhere and paging, and 300 and 100 for common phrases.
@@ -146,11 +153,133 @@ each ask, the mix takes 49 / 436 at 100,000 records, and an absent word 11 µs.
 Of a large segment's 220 bytes a record, bodies are 105, postings with positions 57, entries 22, footprints that are not exact
 points about 14, ids and their table 14, and the dictionary 4.
 
-**Both p99 targets at 50 million records are missed.** The tail is searches of an area with no words, and counts over a sea or
-everywhere. In a profile of area searches, about half the time goes to testing docs in leaves that the outline crosses: this corpus
-puts millions of records along the very shores that bays are cut from, and each of 28 segments and each era has its own crossing.
-Counting a common word decodes every posting, at about 2 ns each. A count of a common phrase reads positions for every doc that has
-all its words, and took up to 2.4 s; the deadline stops it.
+Both p99 targets at 50 million records were missed. The tail was searches of an area with no words, and counts over a sea or
+everywhere. About half their time went to testing docs in leaves that the outline crosses.
 
-What we would try next: bitmap blocks for dense words, as roaring's figures suggest; full segments of 4 million docs, where the
-merge policy now stops near 2 million; and a classing of footprint sizes that applies only where records are dense.
+## The second round: crowded shores
+
+Seeds 71 to 77 were used for tuning, and 78 and 79 for the results. Seed 78 was picked as an archive with times, in order, as most
+are. The load average was mostly 150 to 550, other jobs shared our cores, and each figure is one run.
+
+**No order of docs avoids the tests.** We sorted 3 million records of a 50-million archive in twelve ways, and counted the leaves
+that an area search must open. Records lie within a few kilometres of the shore, and the outline runs down the middle of them.
+
+| order | leaves across the outline | leaves across a bound of time |
+| --- | --: | --: |
+| as it was | 1,161 | 124 |
+| a finer grid | 1,158 | 124 |
+| **footprints over 300 m apart from the rest, within each 0.7° district** | 837 | 152 |
+| four such classes | 881 | 148 |
+| four classes, eras of 4.5 years | 610 | 487 |
+| four classes, no eras | 574 | 1,151 |
+
+At 50 million that still leaves millions of point tests for the busiest bay, which no faster loop brings under 15 ms. So:
+
+- **Memos.** A segment never changes and named bays recur, so each segment remembers which docs it found in or out of an outline,
+  as two bits a doc. A count in a known bay is then a popcount. This does nothing for an outline's first search, which is why the
+  table below has a column for the first pass. *The first version failed:* it made a memo for every outline and dropped all when
+  full, so quiet bays kept flushing the busy one, and area counts stayed at a p99 of 170 to 220 ms. Making one only after 1,024
+  candidates, and dropping the least recently used, gave 48 ms (measured together with the change to seeking, below).
+- **Ticks.** Two bytes a doc place its span within its leaf's. A bound of time, or the page's last hit, then rules out most docs
+  from two cache lines where the entries take 22. Packing footprints as differences paid for the bytes.
+- **Seeking only where a term may be absent.** Each era's end makes tree nodes that span the world, and the walk decoded a block
+  of a dense tag at every one.
+- **Summaries before postings** when terms are dense and no count is wanted: area searches went from a p99 of 11.6 ms to 6.0.
+- **Counting a block by its header** when nothing near it is deleted. We chose this over bitmap blocks, which we did not build,
+  since it needs no new format. It fades as deletes spread, and does not help a tag within a bay.
+- **No gain that we could show:** fetching a node's children together, and the rows of tied docs together. An archive with dates
+  and no times still takes 3.4 ms for a common word everywhere, against 0.5, since thousands of ids tie for the page.
+
+### Fewer segments
+
+The merge policy called a segment final once it was half of the most that fits, so a load left 22 segments of 2.1 million records,
+no two of which could merge. Final segments must now be seven eighths full: 17 segments in all, from 24.
+
+A small node's load ended with five segments, each with its own book and dictionary. Now, three seconds after the last flush or
+merge, a node merges whatever grows by a third. On 20 archives of 2 million records in all, with the caches emptied before each ask:
+
+| | segments | bytes a record | standard mix, mean µs without / with a count | absent word |
+| --- | --: | --: | --: | --: |
+| as loaded | 108 | 250 | 125 / 190 | 31 |
+| tidied | 21 | 233 | 97 / 130 | 21 |
+
+It costs a tenth of the CPU of such a load. A node that flushes more often than every three seconds never tidies; one that trickles
+rewrites each record about ten times on the way to a million.
+
+### Ingest
+
+The profile through HTTP is flat: parsing 17%, coding bodies 17%, inverting 15%, merging postings 8%, the manifest 7%. Validating
+with gjson in place of encoding/json took about 1 µs off parsing's 6. Comparing phrases as two words, and finding word ends eight
+bytes at a time, showed no clear gain: the lookups wait for memory. Ticks, packing and tidying spent about what was saved.
+
+Small writes cost about 1.9 ms a request on 12 real nodes. The store is a quarter of that (the log's sync 7%, flushes 9%), and the
+rest is HTTP, the manifest and the witnesses. We changed nothing there.
+
+At 26,000 records a second in small batches, one node took seconds to acknowledge while cores stood idle. Stack samples showed the
+flush waiting for the store's lock behind thousands of writers, who had all passed the backpressure together. Now one writer leads
+and makes room. That bounds the buffer: 240,000 records from 2,000 writers make 36 flushes, not 5 (`experiments/store/crowd`).
+**It did not raise the peak rate:** 47,000 to 57,000 a second against 43,000 to 67,000 in process, and about 20,000 through HTTP
+either way. The leader is the limit, with about a third of its time each in finding ids, adding to the buffer and syncing.
+
+## Where it stands
+
+In process: `go run ./experiments/engine -dir D -records N -seed 78 -tidy=false -queries 3000 -kinds standard,...` on stores loaded
+through HTTP. CPU µs, p50 / p99; 300 asks for area, sea and everywhere, 100 for common phrases and paging, and 1,000 for the other
+kinds below them. The same asks are run three times. The first pass counts, and also maps and checks pages and fills the memos, so
+the later ones are **a best case for the memos**.
+
+| | 5 million | 50 million | 50 million, with a count | the same, first pass | target |
+| --- | --: | --: | --: | --: | --: |
+| standard mix | 45 / 262 | 235 / 2,215 | 482 / **16,990** | 639 / **25,232** | 300 / 3,000; 1,500 / 15,000 |
+| absent word | 1 / 3 | 3 / 10 | 3 / 11 | 4 / 25 | 30 |
+| bay | 43 / 218 | 253 / 1,638 | 469 / 5,366 | 476 / 5,106 | |
+| area, no words | 118 / 620 | 435 / 4,594 | 1,484 / 33,632 | 3,769 / 234,645 | |
+| sea | 65 / 341 | 433 / 3,135 | 6,212 / 12,449 | 8,750 / 18,271 | |
+| everywhere | 64 / 122 | 528 / 1,157 | 1,658 / 11,233 | 1,853 / 6,333 | |
+| bay of 3,000 vertices | | 253 / 1,491 | 580 / 7,209 | 715 / 20,139 | |
+| bay, by relevance | | 497 / 10,751 | 481 / 9,577 | 553 / 15,325 | |
+| rare phrase | | 36 / 307 | 34 / 297 | 94 / 983 | |
+| prefix | | 156 / 1,707 | 158 / 2,909 | 251 / 2,721 | |
+| common phrase | | 4,364 / 73,043 | 28,419 / 2,210,675 | 29,084 / 1,665,280 | |
+| a page of 1,000 | | 5,130 / 7,578 | 16,471 / 18,537 | | |
+
+With a count, the mix takes 55 / 1,579 at 5 million. At 50 million a run beside this one, one small commit earlier, gave a p99 of
+14,672: the target is within the noise, and not shown to be met.
+
+Through HTTP, on one real node pinned to two cores: `tidebench load --seed 78 --batch 10000`, then `tidebench run --duration 12s`
+with 1,000 records written a second.
+
+| | 5 million | 50 million | target |
+| --- | --: | --: | --: |
+| records a CPU second, on six cores, with the merges after the load | 33,200 | **25,100** | 27,000 |
+| bytes a record | 216 | 217 | 247 |
+| at 1,000 searches a second: p50 / p99 ms | | 2.6 / 40 | |
+| at 1,500 | | 4.9 / 125 | |
+| at 2,000 | 1.2 / 10 | 86 / 528, and **3.4% refused** | 2,000 |
+| cores used at 2,000 | 1.0 | 1.94 | |
+| anonymous memory at 2,000, MiB | 35 | 206 | 1,024 |
+| restart: ready, s | 0.05 | 0.13 | 5 |
+| restart: cells, then words, are narrow again, s | 2.4, 3.8 | 22, 32 | |
+| answers checked, and wrong | 995, 0 | 137, 0 (at 500 a second) | |
+
+Ingest follows the machine's load more than our changes: another load of 5 million gave 26,000. Twenty nodes with 2 million records
+gave 31,900 and **256** bytes, logs included; with 1 million, 25,300 and 260. Others' filters, which a node also keeps, are not counted.
+
+Other paths at 50 million, one request at a time, median ms: get by id 0.6, one write 1.8, one delete 0.9, a common word oldest
+first 11. In the busiest bay drawn with 3,000 vertices, a word of rank about 100 takes 9.5, and 84 with a count. Prefixes of three
+letters take 52 and of one 360. A common word everywhere by relevance takes **674**, and a count of a very common phrase **812**, up
+to 3,700. `tidewater search --json` paged a million records in 45 s and kept every page in memory. It now takes 22 s (on the
+smaller node) and 30 MB, and nearly all of that time is the client's own.
+
+**Two things that only the real process showed.**
+
+The first runs at 50 million gave a goodput under 200. After a restart, the manifest took its saved filters to cover nothing, so
+each fold read every term again, at 39% of the node's CPU. Now one survey at the start finds how far each filter covers the store.
+The runs in the table also have changes to the queue of asks, so the gain is not all this one's.
+
+When the page cache ran short, 4,398 major faults read 33 GB of an 11 GB store, since that disk reads ahead 8 MB, and the node
+answered almost nothing. `MADV_RANDOM` would stop that, but would slow merges, scans and a cold start. We have not tried it, so
+**a store much larger than memory is unmeasured**, and will need it.
+
+**What we would try next:** bitmap blocks for dense tags; skipping blocks by their best score, for relevance; a saved table of cells,
+so that a restart need not read every footprint; and finding ids before the store's lock is taken.

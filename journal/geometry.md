@@ -77,5 +77,6 @@ sampled points, by a seeded test and a fuzzer.
 
 ## What remains
 
-Two shapes of many long edges whose boxes all overlap cost the product of their sizes, and one such test cannot be interrupted.
-The limit of 100,000 vertices is the only bound on it.
+Two shapes of many long edges whose boxes all overlap cost the product of their sizes. At first one such test could not be
+interrupted. Now every walk of a region's edges reports to a meter, and ends once the search's deadline has passed. So such a
+search holds a core until its deadline and is refused; it still cannot be answered.

@@ -80,21 +80,22 @@ the real rule on made-up sizes (`go test -v -run Policy ./internal/store`):
 
 | *g* | 100,000 records by 1,000 | 5 million by 10,000 | 50 million by 1,000 |
 | --- | --- | --- | --- |
-| 2 | 3.3; 3.7 | 4.1; 4.9 | 6.5; 14.6 |
-| 4 | 2.2; 5.0 | 3.2; 6.8 | 4.9; 25.3 |
-| **6** | 1.6; 6.8 | 2.5; 8.5 | 4.0; 24.5 |
-| 8 | 1.5; 7.3 | 2.6; 9.2 | 3.7; 29.3 |
-| 12 | 1.0; 11.3 | 2.1; 12.0 | 3.3; 27.4 |
+| 2 | 3.3; 3.7 | 4.5; 4.9 | 6.5; 14.6 |
+| 4 | 2.2; 5.0 | 3.1; 7.3 | 4.8; 18.4 |
+| **6** | 1.6; 6.8 | 2.5; 9.9 | 4.1; 20.5 |
+| 8 | 1.5; 7.3 | 2.5; 9.7 | 3.7; 23.2 |
+| 12 | 1.0; 11.3 | 2.2; 11.8 | 3.7; 26.4 |
 
 We chose 6 before making the table, and it gave no reason to move: 8 saves almost no rewriting, and 4 saves two segments
 for a quarter more. In a large archive the count comes from the limit of 4 million records a segment, whatever *g* is.
+Two later changes, filling final segments and tidying when writes pause, are in [engine.md](engine.md#fewer-segments).
 A segment is also rewritten alone once a third of it is deleted.
 
 We planned to cut large merges by time, and did not. A segment is already ordered by era inside, and an archive with one
 date on millions of records cannot be cut at all. We never measured what cutting would gain.
 
-Backpressure by waiting would need a goroutine to wait for, and the simulation has none. So a writer that finds four
-flushes' worth of backlog, or a crowd of 32 segments, does the work itself. Long merges take turns, which leaves the second
+Backpressure by waiting would need a goroutine to wait for, and the simulation has none. So a writer that finds 12 MiB
+buffered, four flushes' worth of log or bulks, or a crowd of 32 segments, does the work itself. Long merges take turns, which leaves the second
 maintainer free for flushes.
 
 ## One store, from 0.5 to 50 million records
