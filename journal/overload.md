@@ -56,8 +56,8 @@ None of this shows on separate machines, but it decided the figures on one.
 
 ## Where the CPU goes
 
-At 1,300 searches a second with writes, 22.6 cores, by a system-wide profile. Caches are always cold, since each process
-runs for a fraction of a millisecond at a time: an ask that takes 15 µs in a warm index takes about 60 here.
+At 1,300 searches a second with writes, 22.6 cores, by a system-wide profile whose parts are grouped roughly. Caches are always cold, since each process
+runs for a fraction of a millisecond at a time.
 
 | share | |
 | --: | --- |

@@ -27,7 +27,7 @@ biased, since the extra ones are those of the smallest archives.
   history checker found it. The second reply now replaces the count too.
 - **Insuring again and again.** If a winner stops between the rounds, the runners-up's records are needed, so the planner
   fetches those that would win if every open ask failed. But those asks were then open too, and each reply set off another wave. On a
-  loaded machine a sample of planners made 11 second asks a search in place of 1.2. It now insures once, as late as it can.
+  loaded machine a sample of planners made 9 second asks a search in place of 1.2. It now insures once, as late as it can.
 - **Sleeping past the deadline** when a round trip was longer than the time left. The simulation found it.
 - **Keeping only a member's newest `after` token.** A later incarnation may have lost an earlier one's writes, so one token
   of each is sent.
