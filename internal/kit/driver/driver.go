@@ -35,7 +35,7 @@ type Driver struct {
 func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, error) {
 	d := &Driver{cluster: cluster}
 	for number, node := range cluster.Nodes {
-		c, err := newClient(node)
+		c, err := newClient(node, len(cluster.Nodes))
 		if err != nil {
 			return nil, err
 		}
