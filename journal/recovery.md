@@ -45,6 +45,34 @@ That alone would deadlock an alliance of two with one wiped disk, so an answer f
 
 With a majority in, a node waits up to 0.5 s more for witnesses whose link is not down. Reports are not acknowledged before a write is, so one witness may be alone in knowing. A later echo still stops the node.
 
+## When the witnesses are gone
+
+"An answer from every witness is enough" counted only those still in the roster. With none left it was true at once. No seed showed this, as the model
+excuses a loss once any member is removed. We wrote stories from reasoning, and each of these left out an acknowledged record:
+
+| story | what happened |
+| --- | --- |
+| `removed-witnesses-hold-the-pledge` | The one witness that remained had missed the pledge. The removed ones vouched for it to a planner that lagged. |
+| `removed-witnesses-were-replaced` | A wiped machine knew only its first witnesses, all removed. It asked nobody, while five live ones vouched for its pledge. |
+| `disk-founder-among-others` | The same for a founder, whose first pledge has no witnesses. |
+| `disk-anything-not-yet-pledged` | The mark allowed unchecked writes once the setting was `anything`, before the pledge was. An old data folder then forgot the area. |
+
+The mark now waits for the pledge. For the other three:
+
+| option | verdict |
+| --- | --- |
+| Wait until older rosters are superseded | Cures only the first. |
+| Be strict only if the mark shows a loss | A rolled-back machine shows none. |
+| Ask a majority of the roster | Only three members need hold a pledge, so that can miss them all. |
+| **Ask every member, and have each show the current roster** | Whoever holds a later pledge is heard, and no planner still counts removed witnesses. |
+
+The price: a sound node that was down while most of its witnesses were removed needs every member to answer once, or a steward's reset.
+In a large alliance that will usually be the reset. Each member that is asked saves one small record.
+
+Three cases cannot be closed, and the stories `unseen-*` show them. In each the folder, and all that the node hears, are those of a sound restart: of a crew at sea,
+of a lone node, or on the small side of a partition. To refuse the one is to refuse the other. Never narrowing a pledge that was once set to `anything` would
+close the first, but that node would then spoil every search whenever it is down, for good.
+
 ## Newcomers
 
 "More than half of the previous roster" is not enough when rosters are signed in a row. If ten join three, the tenth has its majority among the other nine.

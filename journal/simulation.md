@@ -41,8 +41,8 @@ The first long run found five more seeds in about 67,000. Each needs two or thre
 The two rows without a seed came from asking who else relies on a removed member falling silent. Both stories gave wrong answers before the fix.
 The audit of pledges had excused every node whose witnesses were ever reset, which hid the second. That excuse is gone.
 
-Two neighbours remain. Two histories of one incarnation that stop at the very same version hide each other until the next one, at most 51 minutes later, which costs asks.
-And a node that loses its disk while most of its witnesses are removed may forget a pledge that only they held.
+One neighbour remains. Two histories of one incarnation that stop at the very same version hide each other until the next one, at most 51 minutes later, which costs asks.
+Another, a lost disk whose witnesses were removed, proved real: see [recovery](recovery.md#when-the-witnesses-are-gone).
 
 Any change of code gives a seed another history, so the stories are what guards these.
 

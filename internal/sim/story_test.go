@@ -180,6 +180,8 @@ func (s *story) doAt(n *Node, c command) {
 		"remove":   func() { s.Remove(n, c.second[0]) },
 		"reset":    func() { s.Reset(n, c.second[0]) },
 		"submit":   func() { s.Submit(n) },
+		"handover": func() { n.seed = s.alliance.Seed }, // a copy of today's roster file
+		"await":    func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
 		"status":   func() { s.status(n, c.has("why")) },
 		"pledge":   func() { s.pledge(n, c.second[0]) },
 		"write":    func() { s.send(n, c, s.puts(c)...) },

@@ -21,7 +21,6 @@ type contact struct {
 	// claimed is set once it has echoed this process's claim. Until then it is told
 	// nothing else, which would overwrite what it has to say about the disk.
 	claimed bool
-	sure    bool    // and it had no reason to doubt its own memory
 	last    message // its latest echo with that claim
 	heardAt time.Duration
 
@@ -40,11 +39,20 @@ func (w *Witness) contact(id wire.NodeID) *contact {
 	return nil
 }
 
-// meet keeps a contact for each member that is a witness of the committed or the pending pledge.
+// meet keeps a contact for each member that is a witness of the committed or the pending pledge,
+// or for every other member while the node is canvassing.
 func (w *Witness) meet(now clock.Instant) {
 	ids := w.state.Own.p.Witnesses
 	if pending := w.state.Pending.p; pending != nil {
 		ids = slices.Concat(ids, pending.Witnesses)
+	}
+	if w.canvassing() {
+		ids = nil
+		for i := range w.roster.Members {
+			if id := w.roster.Members[i].ID; id != w.cfg.Self {
+				ids = append(ids, id)
+			}
+		}
 	}
 	var contacts []*contact
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
@@ -95,8 +103,10 @@ func (w *Witness) sendTells(now clock.Instant) {
 	if w.phase == checking || w.state.Pending.p != nil {
 		longest = retryMost
 	}
+	canvassing := w.canvassing()
 	for _, c := range w.contacts {
 		behind := w.header.exists() && (!c.last.confirmed || !c.last.stamps[header].same(w.header))
+		behind = behind || canvassing && !w.canvassed(c)
 		if c.claimed && !c.poked && !behind {
 			c.wait = 0
 			continue

@@ -37,7 +37,7 @@ type markValues struct {
 type reservation struct {
 	incarnation uint64
 	missing     position // a write that the disk was found to lack, at this start or an earlier one
-	unbound     uint64   // 1 if the setting was anything when the witnesses last answered
+	unbound     uint64   // 1 if setting and pledge were both anything when the disk was last known to be current
 }
 
 // openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.

@@ -86,6 +86,9 @@ func (w *Witness) recheck(now clock.Instant) {
 	if w.phase <= checked {
 		w.phase, w.header, w.checkingSince, w.stragglersBy = checking, stamp{}, now.Mono, 0
 	}
+	if w.state.Own.p != nil {
+		w.meet(now)
+	}
 }
 
 // expect stops the node unless its disk holds the write at p.
@@ -136,9 +139,6 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if !c.claimed || m.nonce != c.last.nonce {
 			c.wait = 0
 		}
-		// A witness of a pledge that knows of none has lost its disk, or has been away all along.
-		blank := !h.exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
-		c.sure = c.sure || !m.doubt && !blank
 		c.claimed, c.poked, c.last, c.heardAt = true, false, *m, now.Mono
 	}
 }
@@ -160,26 +160,53 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
 	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
 	s.TrustedFrom, w.dirty = h.Major+1, true
-	w.meet(now)
 	w.recheck(now)
 }
 
 // answered reports whether enough witnesses have spoken: a majority that trust their own memory, or else all.
 func (w *Witness) answered(witnesses []wire.NodeID) bool {
 	heard, members := w.tally(witnesses, func(c *contact) bool { return c.claimed })
-	return heard == members || w.majority(witnesses, func(c *contact) bool { return c.sure })
+	return heard == members || w.majority(witnesses, w.sure)
 }
+
+// sure reports whether a witness has spoken, with no reason to doubt its memory. One
+// that knows of no pledge, though one was made, has lost its disk or has been away all along.
+func (w *Witness) sure(c *contact) bool {
+	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
+	return c.claimed && !c.last.doubt && !blank
+}
+
+// canvassing reports whether the check needs every other member. Once most witnesses of a pledge are
+// removed, or if it has none, a later one may have been committed that none of the rest has heard of.
+func (w *Witness) canvassing() bool {
+	return w.phase == checking && !w.jointly(func(witnesses []wire.NodeID) bool {
+		members := 0
+		for _, id := range witnesses {
+			if _, member := w.roster.ByID(id); member {
+				members++
+			}
+		}
+		return members > 0 && 2*members >= len(witnesses)
+	})
+}
+
+// canvassed reports whether a member has said what it holds, and no longer takes the word of removed witnesses.
+func (w *Witness) canvassed(c *contact) bool { return c.claimed && c.last.roster >= w.roster.Number }
 
 func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.phase == checking {
 		switch {
+		case w.canvassing() && slices.ContainsFunc(w.contacts, func(c *contact) bool { return !w.canvassed(c) }):
 		case !w.jointly(w.answered):
 			w.askOthers(now)
 		case !w.awaitStragglers(now):
 			w.phase, w.nextWatch = checked, now.Mono
-			if w.unbound = 0; w.cfg.Setting == pledge.Anything {
-				w.unbound = 1
-			}
+			w.meet(now)
+		}
+	}
+	if w.phase == checked {
+		if w.unbound = 0; w.cfg.Setting == pledge.Anything && w.pledgesAnything() {
+			w.unbound = 1
 		}
 	}
 	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
@@ -211,6 +238,11 @@ func (w *Witness) askOthers(now clock.Instant) {
 			w.cfg.Net.Send(id, wire.Witness, question)
 		}
 	}
+}
+
+// pledgesAnything reports whether no planner can rule this node out while it is silent, now or by a pending pledge.
+func (w *Witness) pledgesAnything() bool {
+	return w.admitted() && w.trusted() && w.state.Own.p.Kind == pledge.Anything && w.newestPledge().Kind == pledge.Anything
 }
 
 // writesUnchecked reports whether the node may take writes although no majority has answered yet.

@@ -122,13 +122,19 @@ func (w *Witness) describeLoss() string {
 
 func (w *Witness) describeWait() string {
 	var silent []string
+	canvassing := w.canvassing()
 	for _, c := range w.contacts {
-		if m, ok := w.roster.ByID(c.id); ok && !c.claimed {
+		if m, ok := w.roster.ByID(c.id); ok && (!c.claimed || canvassing && !w.canvassed(c)) {
 			silent = append(silent, m.Archive)
 		}
 	}
 	if len(silent) == 0 {
 		return "recovering: waiting for this node's witnesses to store its pledge"
+	}
+	if canvassing {
+		return fmt.Sprintf("recovering: too few of this node's witnesses are members, so it is waiting for every member to confirm that its disk is current; "+
+			"%d not heard yet, such as %s. If they are gone for good, a steward can remove them or reset this node's witnesses",
+			len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", "))
 	}
 	return "recovering: waiting for a majority of this node's witnesses to confirm that its disk is current; not heard yet: " +
 		strings.Join(silent, ", ") + ". If they are gone for good, a steward can remove them or reset this node's witnesses"
