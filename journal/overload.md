@@ -25,13 +25,31 @@ varied by a factor of two within the hour. Trust the directions.
 | The wait of the planner's own messages, from the kernel's arrival stamps; limits 50 and 110 ms | ce80ae0 | Needs no traffic and no round trips, but is blind to cause 4: 77% of the searches still timed out. |
 | The greater of that and the mean that replies report; 40 and 80 ms | 730cf53 | At 2,500 a second: goodput 1,389, p50 436 ms, 20% timeouts. |
 | The same; 12 and 30 ms | | Goodput 1,846, p50 102 ms, 2% timeouts. But at 1,400 a second it refused 5%, and 30 ms is normal for 50 processes on 2 cores. |
-| **The same; 60 ms, falling with breadth to 15** | 792a558 | Chosen. Small alliances never reach the low limits. |
+| **The same; 60 ms, falling with breadth to 20** | | Chosen. At 15, refusals were five times the timeouts near capacity. Small alliances never reach the low limits. |
 
 The rule keeps no state but a half-second mean, so there is nothing to recover from. Refusing broad searches first is also
 the cheapest way out: 5% of the searches make half of the asks.
 
 Two more loops close the others. An owner has no burst while the network carries over 40 versions a second. And a node that has been
 short of CPU for some seconds stretches its pace from 9 s to 15, which misses the 12 s aim for new words just then and keeps the 30 s promise.
+
+## Everything at once
+
+At 85% of capacity, each second's p99 ranged from 52 to 853 ms, and the runnable threads swung between 30 and 900. We took that for the
+noise of a shared machine for half an hour. It was the nodes keeping step. Archives that began writing together had the same pace, so
+their versions came in a wave every 9 s. And 1,000 like heaps, filled by the same gossip, were collected together.
+
+In a crowded network each owner now publishes in a slot of its own, and `cluster up` gives each node of a crowd a different `GOGC`. Both
+went in together, so their shares are not known. On 32 cores, one run each:
+
+| searches a second | good before | p99 ms before | good after | p99 ms after |
+| --: | --: | --: | --: | --: |
+| 1,400, as writes begin | 99.4% | 407 | 99.3% | 453 |
+| 1,700 | 98.1% | 680 | 99.96% | 139 |
+| 2,000 | 96.4% | 753 | 99.6% | 334 |
+| 2,300 | 93.3% | 798 | 98.6% | 543 |
+
+The first wave remains, since a quiet node publishes at once.
 
 ## The owner's queue
 

@@ -3,6 +3,7 @@ package cluster
 import (
 	"bytes"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -26,6 +27,9 @@ type Launcher struct {
 	Janitor *Janitor
 }
 
+// crowd is the number of nodes on one machine beyond which their garbage collections are staggered.
+const crowd = 256
+
 // Start runs a node in the background with its output in its log file, and
 // returns its process id without waiting for it to be ready.
 func (l Launcher) Start(dir string) (pid int, err error) {
@@ -43,7 +47,12 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	// own environment comes later in the list, and so wins.
 	cores := runtime.GOMAXPROCS(0)
 	procs := min(max(2*cores/max(l.Neighbours, 1), 1), cores)
-	cmd.Env = append([]string{fmt.Sprint("GOMAXPROCS=", procs)}, os.Environ()...)
+	cmd.Env = []string{fmt.Sprint("GOMAXPROCS=", procs)}
+	if l.Neighbours > crowd {
+		// Such nodes' heaps are alike and fill with the same gossip, so they would all collect at once.
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOGC=", 50+rand.N(50)))
+	}
+	cmd.Env = append(cmd.Env, os.Environ()...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if l.Janitor != nil {
 		cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: l.Janitor.cmd.Process.Pid}

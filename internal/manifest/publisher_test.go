@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
 )
 
 func among(members int) *owner {
@@ -100,7 +101,7 @@ func TestACrowdedNetworkAllowsNoBurstAndStrainStretchesThePace(t *testing.T) {
 		crowded, strained bool
 		spread            time.Duration
 		want              int
-	}{{false, false, 0, 9}, {true, false, 0, 7}, {true, true, 0, 4}, {true, true, 20 * time.Second, 10}} {
+	}{{false, false, 0, 9}, {true, false, 0, 7}, {true, true, 0, 5}, {true, true, 20 * time.Second, 11}} {
 		o := among(1000)
 		o.SetCrowded(c.crowded)
 		o.SetStrained(c.strained)
@@ -113,6 +114,28 @@ func TestACrowdedNetworkAllowsNoBurstAndStrainStretchesThePace(t *testing.T) {
 		if got := int(o.Version() - before); got != c.want {
 			t.Errorf("%+v: %d versions in a minute", c, got)
 		}
+	}
+}
+
+func TestNodesThatBecomeBusyTogetherPublishApart(t *testing.T) {
+	var inSecond [9]int
+	for id := range wire.NodeID(45) {
+		o := newOwner()
+		o.cfg.Self = id
+		o.open(2)
+		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
+		o.SetCrowded(true)
+		first := o.run(0).Manifest
+		o.write(notes("w", 1))
+		for second := range inSecond {
+			if o.run(time.Second).Manifest != first {
+				inSecond[second]++
+				break
+			}
+		}
+	}
+	if slices.Min(inSecond[:]) < 3 || slices.Max(inSecond[:]) > 7 {
+		t.Errorf("45 versions fell into the pace's nine seconds as %v", inSecond)
 	}
 }
 

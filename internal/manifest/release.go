@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -134,7 +135,7 @@ func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time
 	switch {
 	case p.due == urgent:
 	case p.crowded:
-		wait = max(wait, pace-age)
+		wait = max(wait, min(pace-age, p.untilSlotLocked(now, pace)))
 	default:
 		wait = max(wait, min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age))
 	}
@@ -150,6 +151,16 @@ func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time
 	}
 	p.due = current
 	return BeatEvery
+}
+
+// untilSlotLocked returns how long until this node's first slot after its last
+// version. Members' slots are spread evenly over the pace. Otherwise archives
+// that became busy together would publish together, for as long as they stayed busy.
+func (p *Publisher) untilSlotLocked(now clock.Instant, pace time.Duration) time.Duration {
+	_, phase := math.Modf(float64(p.cfg.Self) * math.Phi)
+	period := pace.Microseconds()
+	into := (p.signedAt.Wall + int64(phase*float64(period))) % period
+	return time.Duration(p.signedAt.Wall+period-into-now.Wall) * time.Microsecond
 }
 
 // paceLocked returns the time between a busy node's versions. The old version's

@@ -15,7 +15,7 @@ const (
 	// search, to broadLag: it waits for the slowest of more nodes, and costs more.
 	// So broad searches give way first, and that keeps the lag low for the rest.
 	narrowLag = 60 * time.Millisecond
-	broadLag  = 15 * time.Millisecond
+	broadLag  = 20 * time.Millisecond
 	// lagMemory is the time over which other members' reports of their lag are averaged.
 	lagMemory = 500 * time.Millisecond
 )
