@@ -54,6 +54,8 @@ const maxMeddledRosters = 64
 func (f *faults) meddle(n *Node) {
 	switch {
 	case f.calm || f.alliance.Roster.Number > maxMeddledRosters:
+	case f.maxEvents > 0 && f.scheduled > f.maxEvents/2:
+		// Leaps breed likewise. Stopping them lets the run end and be judged, in place of being given up.
 	case f.chance(0.8):
 		f.clients.leap(n)
 	default:
