@@ -1,7 +1,21 @@
 # Side by side with OpenSearch
 
 The aim was ten times OpenSearch's goodput on one node and across 30 archives, and twice its records per CPU second in
-less disk. At commit 68b581c the one-node aim is met, the 30-archive aim is missed, and ingest falls just short.
+less disk. The first comparison missed the 30-archive aim. The cause was ours: a worker that yielded after each ask
+([overload.md](overload.md)). With that mended, Tidewater's side was run again on the same corpus and number of cores, once, on a shared
+machine of the same kind. OpenSearch's was not, so these ratios are across machines and the two sides did not take turns.
+
+| | OpenSearch 3.5 | Tidewater, 7f7e497 | ratio |
+| --- | --: | --: | --: |
+| One node, searches a second | 330 | 5,851 | 17.7 |
+| The same without writes | 700 | 20,800 | 30 |
+| 30 archives, searches a second | 256 | 4,001 | 15.6 |
+| The same without writes | 300 | 12,800 | 43 |
+| One node, records per CPU second | 7,480 | 26,802 | 3.6 |
+| One node, bytes a record | 408 (324 after a forced merge) | 255 | |
+| 30 archives, bytes a record | 350 (345) | **352**, with others' filters | |
+
+## The first comparison, at 68b581c
 
 3 million records of seed 90210, the standard mix, 8 cores for the servers. Rates are the highest that passed: 99% of
 the answers complete within 750 ms, 99% of the writes acknowledged, none wrong. Each figure is from one run.
@@ -58,6 +72,6 @@ with 30 small JVMs; read the one-node row. We did not try other collectors or se
   began at 14 to 30 searches a second and 350 ms of CPU each, and compiler threads still had about half of the CPU after
   seven minutes. After 18 minutes they had 9%, and a search cost 23 ms. So the script can lend the JVMs more cores
   until they are warm: the run above had about 8,000 CPU seconds, and ended at 27 ms. It was still gaining slowly. At
-  the best cost that we ever saw, OpenSearch would reach about 350 a second, and the 30-archive ratio would be 5.8.
+  the best cost that we ever saw, OpenSearch would reach about 350 a second, and the 30-archive ratio would be 5.8, or 11.4 against the later run.
 - **A shared machine gave nonsense.** With other work on its cores, OpenSearch passed 219 a second on 30 archives, and
   got only 2 to 4 of its 8 cores on one node. We dropped those runs.
