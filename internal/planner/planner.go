@@ -9,7 +9,9 @@ package planner
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -94,8 +96,9 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 func (p *Planner) LinkDown(peer wire.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, s := range p.searches {
-		s.post(event{from: peer, linkDown: true})
+	// In order, so that a simulation replays exactly.
+	for _, serial := range slices.Sorted(maps.Keys(p.searches)) {
+		p.searches[serial].post(event{from: peer, linkDown: true})
 	}
 }
 
