@@ -73,7 +73,7 @@ Seeds 1 and 2 had two rounds and the rest six. Only the last six had the sharper
 | old disk | 153,822 | 0 | 0 |
 | heals | 495 | 0 | 0 |
 
-**`on time` is not settled.** In each of the 23 violations the meter also saw at least 340 ms of stalls, but not enough to cover the delay.
+**These runs do not settle `on time`.** In each of the 23 violations the meter also saw at least 340 ms of stalls, but not enough to cover the delay.
 In several, `Date` shows that the node had replied most of a second before the recorder read it. We think that single threads were starved
 while others passed the pings, but have not shown that for all. One more failed `.ci/promises`, at a load of about 280. Most excuses are the
 machine's too. In nine short runs at a load of 20 to 100, eight on the builds above that were broken elsewhere, no reply was late without a
@@ -81,8 +81,7 @@ stall to cover it. The check needs a quiet machine.
 
 ## Power loss, wrong clocks and a replaced disk
 
-**The run on separate machines has not been made**, since none could be had. Links between real machines, and lateness on a quiet
-one, remain untested. What follows stood in for it, on four to six shared cores of a 32-core AMD EPYC virtual machine with a load average of 200 to 580.
+Before [separate machines](#on-separate-machines) could be had, this stood in for them, on four to six shared cores of a 32-core AMD EPYC virtual machine with a load average of 200 to 580.
 
 Thirty nodes ran in ten groups of three, each group with its own ext4 image and clock. A power cut killed a group and went on from a copy of
 the image as it then was; an unsynced file was gone after every cut. That tears no block. The clock was an offset built into `time.Now`.
@@ -119,7 +118,7 @@ which made that pause a crash of 25 s or two minutes.
 those whose clocks were behind its own. That is the [design](freshness.md), and `gossip.TestAnOwnerWithASlowClockIsSilent` keeps it, but the
 manual did not mention it and now does. The other two runs differ by setting the clocks right 20 s before the end, and every node healed.
 
-**`on time` is still not settled.** The 11 violations fell within 4 s of one run, at ten planners, while another cluster was starting on
+**Nor do these settle `on time`.** The 11 violations fell within 4 s of one run, at ten planners, while another cluster was starting on
 the same machine. We have not shown that starvation was the cause.
 
 `.ci/promises` passed on six shared cores. On two, its first half failed by the false alarm below, and the second, run by hand, held.
@@ -137,3 +136,61 @@ By someone who had not written the corrections.
 **A fourth false alarm changed the judge again.** Three records were read 108 to 361 ms after their deletes were acknowledged. Their planner was
 frozen from 300 ms before the acknowledgements until after the reads, so it had sent them before. A stall is now an excuse in just that case, and the same
 history was judged again. Both changes have a doctored history in `judge_test.go`.
+
+A second reader checked these two changes. The new excuse is sound: `down` is noted after the signal has taken effect and `up` before the
+node runs, so a planner inside one such span wrote nothing. The check is still weaker than the promise in three ways, none mended:
+
+- Only a noted fault voids an excuse. In a run of `record` without `down` notes, a paused planner may return a deleted record and be excused.
+- `--own-clocks` ignores `Date` here, although the judge bounds each node's offset for `as_of`.
+- `Date` has whole seconds, so a reply written up to 1.1 s after the acknowledgement may not show as later.
+
+All three end in the `excused` column, so a run with 0 there is not weakened by them.
+
+## On separate machines
+
+Sixteen nodes ran on four virtual machines, and the recorder on a fifth. Each had 2 AMD EPYC cores and 8 GiB, and ran nothing else.
+A power cut killed a machine's processes without closing their connections, and dropped what they had not synced.
+Each run took four minutes, with `record` and `judge --own-clocks`:
+
+- Power cuts of one machine, three times, and of all four at once.
+- One machine, a quarter of the nodes, paused for 38 s, and another for 6 s.
+- Two partitions of 40 s: one machine from the rest, and two from two, one way.
+- One clock 5 minutes slow, across a restart too, and one 7 minutes fast. Both were set right after 130 s.
+- One machine's disk lost, after which its nodes refused to become ready until they accepted the loss.
+
+Seed 7 ran at commit 071dbea, and that machine was replaced by a new one. This took 50 s, so the loss was accepted 17 s after the load had ended,
+within the time allowed for healing. Seed 8 ran at 0f7b420, after further fixes to the witnesses, and there the folders were emptied. There were no other runs.
+
+| check | judged, seed 7 | judged, seed 8 | excused | violations |
+| --- | --- | --- | --- | --- |
+| saved | 169,154 | 191,632 | 0 | 0 |
+| deleted | 14,993 | 16,777 | 0 | 0 |
+| deleted in flight | 619 | 670 | 0 | 0 |
+| no false elimination, 30 s | 35,767 | 42,577 | 0 | 0 |
+| no false elimination, as_of | 44,455 | 48,842 | 0 | 0 |
+| after | 11,327 | 11,726 | 0 | 0 |
+| true coverage | 28,872 | 31,008 | 0 | 0 |
+| exact page | 106,600 | 117,661 | 0 | 0 |
+| paging | 36,331 | 45,031 | 0 | 0 |
+| count | 6,614 | 7,549 | 0 | 0 |
+| forward only | 55,040 | 55,344 | 0 | 0 |
+| forward only, own | 3,488 | 3,507 | 0 | 0 |
+| on time | 27,559 | 29,762 | 2,559 | 0 |
+| old disk | 41,472 | 30,543 | 0 | 0 |
+| heals | 16 | 16 | 0 | 0 |
+
+**`on time` held, except just after a pause.** 6,953 searches gave up on a node, and neither partitions nor power cuts made a reply late.
+But 84 replies from running planners missed the limit:
+
+| replies over 100 ms past the deadline, all excused | seed 7 | seed 8 |
+| --- | --- | --- |
+| The planner was itself paused | 1,247 | 1,228 |
+| Sent within 2 s after a pause, to the machine that had woken | 35 | 18 |
+| Sent within 2 s after the long pause, to another machine | 31 | 0 |
+| At any other time | 0 | 0 |
+| The latest from a running planner, past its deadline | 802 ms | 411 ms |
+| All replies from running planners | 27,584 | 29,744 |
+
+A machine that wakes from the long pause finds about 1,000 searches waiting, and the recorder gets all their replies and pings at once. We take that for the cause, but
+have not separated the nodes' share of the delay from the recorder's. The meter excuses far less here than on the busy machine: 10% of the searches that took
+over 500 ms had 50 ms of stalls, against over 90%.

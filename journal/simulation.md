@@ -82,7 +82,25 @@ Neither seeds nor stories catch all 13 alone. The harder mix also lost some reac
 
 At 200 nodes, checking signatures was 66% of the CPU. Each head is now checked once for all nodes. One seed with 1,000 nodes then took 2 minutes and 7.4 GB, on a shared machine, and passed.
 
-At commit 7c1f7f0, 4,000 new seeds (200,000 to 203,999) passed. The run of 100,000 is still to be made: a first attempt was stopped within its first 10,000, with one alarm that was the model's own.
+## 100,000 seeds
+
+Seeds 300,000 to 399,999 ran twice, on virtual machines of 4 AMD EPYC cores. A pass took about three core-hours. **No seed broke a rule about
+answers or saved data, but neither pass was clean.** Each seed below replays at its commit with `go test ./internal/sim -run 'TestSeeds$' -seed N -seeds 1`.
+
+| commit | passed | given up | failed |
+| --- | --- | --- | --- |
+| 071dbea | 99,995 | 301488, 311664, 363488 | 333840, 374272 |
+| 0f7b420 | 99,998 | none | 339608, 385680 |
+
+Between the two, the generator learnt to stop following witness messages after 75,000 events. A second reader found that as strict: no check or limit
+changed, a run that stays below that count has the same history, and one that was given up is now judged. The witnesses' code changed too,
+which gives seeds other histories, so the first two failures are not fixed by being absent from the second pass. **All four are open, and none has a story yet.**
+
+| seed | what happened | cost |
+| --- | --- | --- |
+| 339608 | Three of six members were removed, and each of the rest had to replace a pledge that it no longer trusted. Each pending pledge was stored by all its remaining witnesses, but waited to be released until the others' manifests showed the new roster, which never happened while they were recovering too. | A deadlock: no member became ready. |
+| 374272, 385680 | A founder's whole folder went back to when it was the only member. It then knows no peer, [as the manual says](../docs/pledges.md#old-and-empty-disks), until it is handed the roster. The simulated steward picks a member at random every 2 s, and reached it only as the 150 s ran out. | Healing was late. |
+| 333840 | A founder that was rolled back over and over used an incarnation twice. A relay's delta was refused as forged, most likely because it was applied to a version of the other history. | An honest peer is counted as a bad one. |
 
 ## Slow gossip
 
