@@ -7,37 +7,38 @@ manifest's alone.
 
 ## 1,000 processes on one machine
 
-| commit | highest passing rate, each run | over baseline | ready | links warm |
+| commit | highest passing rate, each run | median | ready | links warm |
 | --- | --- | --- | --- | --- |
-| `baseline` | 350, 350, 350 | | 23, 29, 25 s | 61, 74, 65 s |
-| f101a44 | none: 1,500 failed three times, and nothing lower was timed | | 15, 15, 15 s | 45, 43, 45 s |
-| 73f4b0d | 2,000, 1,500 | 5.7x, 4.3x | 13, 14 s | 43, 42 s |
+| `baseline` | 420, 500, none (350 failed) | 420 | 26, 24, 25 s | 64, 62, 63 s |
+| 6cce6ec | 2,400, 2,400, 1,500 | 2,400 | 16, 16, 17 s | 43, 41, 45 s |
 
-The steps are coarse: the baseline's limit lies between 350 and 500, and its first run nearly passed 500.
+The medians differ by **5.7x**, and the best runs by **4.8x**. The steps are coarse and the runs vary. The baseline's
+second run passed the top of its ladder, so its limit in that run may be higher; in its third, nothing below 350 was timed.
 
-Against the targets, 73f4b0d misses a highest rate of 3,000, misses a p99 of 250 ms at 2,000 a second (441 and
-595 ms), and reaches 5x in one run of two. It meets 80 MiB a process (71 at most) and 90 s to be ready. The targets
-are for 100 million records and ten minutes; these runs had **30 million records and 10 s a rate**.
+Against the targets, 6cce6ec misses a highest rate of 3,000. It meets a p99 of 250 ms at 2,000 a second in two runs of
+three (184, 137 and 631 ms), and 5x by the medians but not against the baseline's best run. It meets 80 MiB a process
+(75 at most) and 90 s to be ready. The targets are for 100 million records and ten minutes; these runs had
+**30 million records and 10 s a rate**.
 
 ### Method
 
 A 32-core AMD EPYC virtual machine ran nothing else. The nodes had 30 cores. The baseline puts each node in a session
 of its own, which lets Linux's autogroups starve the driver, so two cores were kept free on both sides. The driver
-sent at most 7 ms late at p99.
+sent at most 5 ms late at p99.
 
-The corpus had seed 7041, and the mix was `standard` with its writes. Each run started the network anew, with the
-page cache left as it was, waited for warm links, and sent 15 s of untimed load at half its first rate. Each side kept
-its data, and so the writes of its earlier runs. `baseline` and f101a44 took turns, both under f101a44's driver.
-73f4b0d ran afterwards, alone, on a fresh machine of the same kind, with time for only two runs.
+The two commits took turns, the baseline first, both under 6cce6ec's driver. The corpus had seed 91573, and the mix was
+`standard` with its writes. Each run started the network anew, with the page cache left as it was, waited for warm
+links, sent 15 s of untimed load at half its first rate, and climbed until a rate failed. Each side kept its data, and
+so the writes of its earlier runs.
 
 ```sh
 go build -o bin/ ./cmd/...
-export SEED=7041 NODE_CPUS=0-29 WARM_SECONDS=15    # for the baseline, also TIDEWATER=its/bin/tidewater
+export SEED=91573 NODE_CPUS=0-29 WARM_SECONDS=15    # for the baseline, also TIDEWATER=its/bin/tidewater
 env -u NODE_CPUS bench/one-box.sh load net 1000 30000000
-bench/one-box.sh run net 1000 1500 2000 2500 3000
+bench/one-box.sh run net 1500 2000 2400 2800 3200   # for the baseline, 350 420 500
 ```
 
-Loading took 178 s for the baseline, 95 s for f101a44 and 110 s for 73f4b0d.
+Loading the records took 167 s for the baseline and 103 s for 6cce6ec.
 
 ### Every rate of every run
 
@@ -45,42 +46,49 @@ A rate in bold failed. Every upsert was acknowledged. Times are in ms, and memor
 
 | commit | run | rate | goodput | good% | p50 | p99 | asked | wrong | cores | MiB, mean / max | refused: timeout, budget |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `baseline` | 1 | 100 | 97 | 100 | 10.3 | 46 | 245.1 | 0 of 163 | 10.2 | 78 / 86 | |
-| | | 200 | 203 | 100 | 13.5 | 72 | 237.9 | 0 of 212 | 16.5 | 78 / 86 | |
-| | | 350 | 343 | 100 | 36.7 | 243 | 243.2 | 0 of 180 | 23.6 | 79 / 92 | |
-| | | **500** | 498 | 98.65 | 177.9 | 745 | 246.3 | 0 of 199 | 28.6 | 80 / 98 | 63, 0 |
-| | 2 | 100 | 94 | 100 | 12.7 | 59 | 249.0 | 0 of 197 | 11.6 | 78 / 87 | |
-| | | 200 | 200 | 100 | 21.8 | 116 | 245.8 | 0 of 202 | 18.9 | 78 / 87 | |
-| | | 350 | 351 | 100 | 73.9 | 511 | 234.5 | 0 of 218 | 26.9 | 79 / 90 | |
-| | | **500** | 89 | 18.03 | 776.8 | 1,280 | 224.5 | 0 of 182 | 29.7 | 81 / 100 | 3,810, 182 |
-| | 3 | 100 | 99 | 100 | 12.1 | 49 | 239.9 | 0 of 201 | 11.2 | 78 / 88 | |
-| | | 200 | 193 | 100 | 13.7 | 70 | 234.6 | 0 of 158 | 16.6 | 78 / 88 | |
-| | | 350 | 351 | 100 | 39.1 | 155 | 239.2 | 0 of 230 | 24.4 | 79 / 90 | |
-| | | **500** | 351 | 68.43 | 609.6 | 878 | 235.2 | 0 of 199 | 29.6 | 81 / 98 | 1,516, 12 |
-| f101a44 | 1 | **1,500** | 1,320 | 87.44 | 91.1 | 1,116 | 28.4 | 0 of 189 | 26.4 | 42 / 57 | 1,166, 440 |
-| | 2 | **1,500** | 1,442 | 95.43 | 21.7 | 874 | 32.5 | 0 of 189 | 25.4 | 43 / 63 | 418, 163 |
-| | 3 | **1,500** | 1,404 | 93.63 | 12.9 | 922 | 30.0 | 0 of 197 | 24.9 | 44 / 58 | 545, 249 |
-| 73f4b0d | 1 | 1,000 | 1,016 | 99.99 | 2.8 | 51 | 34.1 | 0 of 185 | 18.6 | 40 / 50 | 0, 1 |
-| | | 1,500 | 1,492 | 99.77 | 6.2 | 334 | 33.5 | 0 of 199 | 23.4 | 42 / 57 | 8, 26 |
-| | | 2,000 | 1,993 | 99.41 | 13.7 | 441 | 31.4 | 0 of 194 | 26.6 | 45 / 71 | 19, 96 |
-| | | **2,500** | 2,433 | 97.71 | 34.2 | 705 | 27.8 | 0 of 204 | 28.6 | 48 / 65 | 183, 367 |
-| | 2 | 1,000 | 996 | 99.99 | 2.8 | 46 | 34.7 | 0 of 193 | 18.4 | 42 / 54 | 0, 1 |
-| | | 1,500 | 1,479 | 99.95 | 5.1 | 134 | 34.4 | 0 of 192 | 23.2 | 45 / 57 | 0, 7 |
-| | | **2,000** | 1,982 | 98.56 | 15.7 | 595 | 29.8 | 0 of 225 | 26.8 | 48 / 65 | 89, 192 |
+| `baseline` | 1 | 350 | 360 | 100 | 51.1 | 199 | 244.3 | 0 of 227 | 25.4 | 79 / 88 | |
+| | | 420 | 421 | 100 | 62.3 | 338 | 247.4 | 0 of 230 | 26.8 | 80 / 96 | |
+| | | **500** | 494 | 98.41 | 199.1 | 751 | 250.1 | 0 of 200 | 28.8 | 82 / 98 | 67, 1 |
+| | 2 | 350 | 349 | 100 | 40.1 | 310 | 253.9 | 0 of 198 | 24.5 | 79 / 91 | |
+| | | 420 | 418 | 99.81 | 66.4 | 619 | 249.0 | 0 of 204 | 26.5 | 80 / 97 | 8, 0 |
+| | | 500 | 491 | 99.80 | 123.9 | 611 | 249.2 | 0 of 230 | 28.2 | 82 / 98 | 10, 0 |
+| | 3 | **350** | 348 | 98.39 | 54.3 | 739 | 252.9 | 0 of 204 | 25.5 | 79 / 94 | 56, 0 |
+| 6cce6ec | 1 | 1,500 | 1,512 | 99.97 | 4.9 | 99 | 34.4 | 0 of 178 | 24.0 | 41 / 51 | 0, 4 |
+| | | 2,000 | 1,979 | 99.95 | 9.5 | 184 | 32.8 | 0 of 190 | 27.2 | 44 / 54 | 0, 8 |
+| | | 2,400 | 2,432 | 99.55 | 31.5 | 403 | 32.3 | 0 of 228 | 29.2 | 46 / 58 | 29, 77 |
+| | | **2,800** | 2,584 | 92.41 | 104.3 | 788 | 24.9 | 0 of 191 | 29.6 | 49 / 70 | 1,161, 870 |
+| | 2 | 1,500 | 1,499 | 99.99 | 4.2 | 84 | 34.5 | 0 of 179 | 23.5 | 44 / 55 | 0, 1 |
+| | | 2,000 | 2,013 | 99.98 | 9.5 | 137 | 32.9 | 0 of 171 | 27.4 | 46 / 58 | 0, 5 |
+| | | 2,400 | 2,377 | 99.79 | 25.5 | 306 | 32.8 | 0 of 192 | 29.2 | 49 / 63 | 3, 46 |
+| | | **2,800** | 2,724 | 97.37 | 85.9 | 742 | 28.4 | 0 of 203 | 29.6 | 51 / 75 | 287, 428 |
+| | 3 | 1,500 | 1,516 | 99.97 | 6.1 | 98 | 33.7 | 0 of 210 | 24.9 | 45 / 60 | 0, 4 |
+| | | **2,000** | 1,969 | 97.97 | 45.0 | 631 | 29.5 | 0 of 234 | 29.1 | 48 / 70 | 101, 299 |
 
-Searches are sent at random moments, so goodput can exceed the rate. The host kept the machine's CPUs waiting for
-14 s in all during the baseline's second run, and for under 3 s in each other run.
+Searches are sent at random moments, so goodput can exceed the rate.
 
 ### What the runs show
 
-- The baseline asks about 240 nodes a search, and the full manifest about 33.
-- f101a44 failed with cores to spare. It ran all nodes in one session, which 730cf53 changed. Other changes to pacing
-  and admission came before 73f4b0d too, and its ladder began lower, so these runs cannot say which helped most.
-- At 73f4b0d's failing rates, the broad searches fail. `bay` and `area` were 100% good, to the nearest percent, while
-  `everywhere` was 52% and 71% good, `sea` 78% and 84%, and `prefix` 92% and 96%.
-- The trouble comes in bursts: within one failing rate, a second's p99 ranged from 52 to 798 ms.
-- In the 3 s after the warm-up, with no load, the baseline used 2.2 to 3.3 cores, f101a44 5.4 to 6.1, and 73f4b0d
-  4.3 to 4.6. That includes work left over from the writes, so it is not the cost of an idle network.
+- The baseline asks about 250 nodes a search, and the full manifest about 33.
+- 6cce6ec fails when its cores run out: every failing rate used over 29 of the 30.
+- Both sides did worst in their third run, and the cause is not known. The host kept the machine's CPUs waiting for
+  8 s in all during 6cce6ec's third run, against 1 to 2 s in each other run, the baseline's third included. Each side
+  also carried two runs' writes by then.
+- In the 3 s after the warm-up, with no load, the baseline used 4.4 to 4.8 cores and 6cce6ec 7.5 to 8.3. That
+  includes work left over from the writes, so it is not the cost of an idle network.
+
+## Earlier runs at 1,000 processes
+
+These had the same method and size, with seed 7041 and other steps. No checked answer was wrong.
+
+| commit | highest passing rate, each run | notes |
+| --- | --- | --- |
+| `baseline` | 350, 350, 350 | The next step, 500, was 99%, 18% and 68% good, just failing in the first run. |
+| f101a44 | none | Took turns with the baseline. 1,500 failed three times, and nothing lower was timed. |
+| 73f4b0d | 2,000, 1,500 | Ran alone, on another machine of the same kind. p99 at 2,000 was 441 and 595 ms. |
+
+f101a44 failed with cores to spare. It ran all nodes in one session, which 730cf53 changed, among other changes to
+pacing and admission. At 73f4b0d's failing rates, it was the broad searches that failed (`everywhere`, `sea` and
+`prefix`), in bursts.
 
 ## The baseline at 100 processes
 
