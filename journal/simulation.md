@@ -112,3 +112,9 @@ which gives seeds other histories, so the first two failures are not fixed by be
 | 3 s | 36 s | 5.9 | 2.07 |
 
 The target is at most 2 at a spread of 20 s. Past the lease, pledges are what keeps the fan-out from reaching every node. This has not been run at 1,000 nodes.
+
+## A sequence number used twice
+
+Seed 422646265: an append to the log failed but reached the file, the folder was copied, and the next write took the same sequence
+number. Restored, the copy passed for holding that acknowledged write. A new incarnation after each failure would have stopped a node with a
+full disk from answering, so an empty batch now takes the failed one's number. Four tests of the store had expected the number to be reused.

@@ -149,6 +149,10 @@ func (s *Store) takeGroup() []*request {
 }
 
 func (s *Store) commitLocked(group []*request) {
+	if err := s.skipFailedLocked(); err != nil {
+		finish(group, err)
+		return
+	}
 	plan := newPlan(s.current.Load())
 	var frame []byte
 	for _, req := range group {
@@ -163,7 +167,7 @@ func (s *Store) commitLocked(group []*request) {
 		if err = s.log.Settle(); err != nil {
 			err = fmt.Errorf("discard a failed write from the log: %w", err)
 		}
-	} else if err = s.appendLocked(frame); err == nil {
+	} else if err = s.appendLocked(frame, plan.seq); err == nil {
 		s.carryOutLocked(plan)
 	}
 	finish(group, err)
@@ -178,7 +182,28 @@ func finish(group []*request, err error) {
 	}
 }
 
-func (s *Store) appendLocked(frame []byte) error {
+// skipFailedLocked gives the sequence numbers of failed batches to empty ones. A copy of
+// the disk may hold a failed batch, and would pass for holding a later one of the same number.
+func (s *Store) skipFailedLocked() error {
+	plan := newPlan(s.current.Load())
+	var frame []byte
+	for plan.seq < s.offered {
+		plan.seq++
+		frame = appendEntry(frame, plan.seq, nil, nil)
+	}
+	if frame == nil {
+		return nil
+	}
+	if err := s.appendLocked(frame, plan.seq); err != nil {
+		return err
+	}
+	s.carryOutLocked(plan)
+	return nil
+}
+
+// appendLocked logs a frame whose last batch is seq.
+func (s *Store) appendLocked(frame []byte, seq uint64) error {
+	s.offered = seq
 	if err := s.log.Append(frame); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}

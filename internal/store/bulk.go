@@ -35,10 +35,13 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 	defer s.unlock()
 	var replaced [][]uint32
 	if err == nil {
+		err = s.skipFailedLocked()
+	}
+	if err == nil {
 		replaced, err = rivals.in(s.current.Load())
 	}
 	if err == nil {
-		err = s.appendLocked(appendEntry(nil, s.Seq()+1, seg, nil))
+		err = s.appendLocked(appendEntry(nil, s.Seq()+1, seg, nil), s.Seq()+1)
 	}
 	if err != nil {
 		if s.log.Settle() == nil { // otherwise the log may name the file after all

@@ -53,6 +53,7 @@ func TestARefusedBatchDoesNotTakeTheNextOnesPlace(t *testing.T) {
 	disk, s, m, r := dueForFlush(t)
 	refuseInDoubt(t, disk, s, upserts(r, "refused", 1))
 	failFlush(t, disk, s)
+	m.seq++ // the refused batch's number is not used again
 	m.apply(t, s, upserts(r, "acknowledged", 1))
 	wantState(t, mustOpen(t, disk), m)
 }
@@ -71,6 +72,7 @@ func TestWhatARefusalSaysSurvivesARestart(t *testing.T) {
 		if _, err := s.Apply(remove); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("got %v", err)
 		}
+		m.seq++ // an empty batch has taken the refused one's number
 		wantState(t, mustOpen(t, disk), m)
 	}
 }

@@ -40,12 +40,16 @@ func TestCrashAtEveryStep(t *testing.T) {
 					}
 				}
 				ops := randomBatch(r)
-				next, want := allowed[0].after(ops)
-				allowed = append(allowed, next)
+				skipped := allowed[0] // once empty batches have taken the numbers of failed ones
+				skipped.seq = max(skipped.seq, s.offered)
+				next, want := skipped.after(ops)
+				allowed = append(allowed, skipped, next)
 				if _, err := s.Apply(ops); err == nil && want == nil {
 					allowed = []model{next}
 				} else if !errors.Is(err, syscall.EIO) && !errors.Is(err, want) {
 					t.Fatalf("got %v, want %v", err, want)
+				} else if s.Seq() == skipped.seq {
+					allowed[0] = skipped
 				}
 				for range r.IntN(3) {
 					if _, err := s.Maintain(); !errors.Is(err, syscall.EIO) {
@@ -82,6 +86,7 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 		wantState(t, mustOpen(t, disk.Crash(seed)), m)
 
 		disk.SetCapacity(0)
+		m.seq = max(m.seq, s.offered) // a refused batch's number is not used again
 		m.apply(t, s, upserts(r, "later", 3))
 		settle(t, s)
 		wantState(t, mustOpen(t, disk.Crash(seed)), m)

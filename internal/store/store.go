@@ -54,6 +54,9 @@ var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10,
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
 type Store struct {
+	// offered is the last sequence number given to the log, which may have failed to take it. lock guards it.
+	offered uint64
+
 	cfg      Config
 	limits   limits
 	current  atomic.Pointer[Snapshot] // replaced only with the turn
