@@ -41,7 +41,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 				}
 				ops := randomBatch(r)
 				skipped := allowed[0] // once empty batches have taken the numbers of failed ones
-				skipped.seq = max(skipped.seq, s.offered)
+				skipped.skipFailed(t, s)
 				next, want := skipped.after(ops)
 				allowed = append(allowed, skipped, next)
 				if _, err := s.Apply(ops); err == nil && want == nil {
@@ -65,6 +65,15 @@ func TestCrashAtEveryStep(t *testing.T) {
 	}
 }
 
+// skipFailed passes over the number of a batch that the log failed to take. With one writer there is at most one.
+func (m *model) skipFailed(t *testing.T, s *Store) {
+	t.Helper()
+	if s.offered > m.seq+1 {
+		t.Fatalf("after batch %d the store would skip to %d", m.seq, s.offered)
+	}
+	m.seq = max(m.seq, s.offered)
+}
+
 func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 	for seed := range uint64(8) {
 		disk, m := filled(t, seed)
@@ -86,7 +95,7 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 		wantState(t, mustOpen(t, disk.Crash(seed)), m)
 
 		disk.SetCapacity(0)
-		m.seq = max(m.seq, s.offered) // a refused batch's number is not used again
+		m.skipFailed(t, s)
 		m.apply(t, s, upserts(r, "later", 3))
 		settle(t, s)
 		wantState(t, mustOpen(t, disk.Crash(seed)), m)

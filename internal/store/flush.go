@@ -65,7 +65,7 @@ func (s *Store) freeze() error {
 	s.lock()
 	defer s.unlock()
 	if s.nextLog != nil {
-		// A refused frame must not outlive the log: the next one reuses its number.
+		// A refused frame must not outlive the log: the next one has its number, and is empty.
 		if err := s.log.Settle(); err != nil {
 			return err
 		}
