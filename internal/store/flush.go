@@ -13,10 +13,8 @@ import (
 // flush turns the buffer into a segment and lists it, and any bulk batches, in
 // the catalogue. Writes go on into a new buffer. The caller holds flushing.
 func (s *Store) flush() error {
-	if s.frozen == nil {
-		if err := s.freeze(); err != nil {
-			return err
-		}
+	if err := s.freeze(); err != nil {
+		return err
 	}
 	if err := s.flushFrozen(); err != nil {
 		return err
@@ -56,7 +54,12 @@ func (s *Store) flushFrozen() error {
 }
 
 // freeze closes the buffer to writes, and the log too unless it is still small.
+// It does nothing while an earlier buffer is frozen, whose records a second one would
+// displace before any segment held them. The caller holds flushing.
 func (s *Store) freeze() error {
+	if s.frozen != nil {
+		return nil
+	}
 	if s.nextLog != nil || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
 		if err := s.prepareLog(); err != nil {
 			return err
