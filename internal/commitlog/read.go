@@ -2,6 +2,7 @@ package commitlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -30,14 +31,26 @@ func Read(data []byte, yield func(payload []byte) error) (Extent, error) {
 			return extent, checkTail(data, start)
 		case start > 0:
 			err = yield(payload)
-		case !bytes.Equal(payload, header()):
-			err = fmt.Errorf("header %q is not that of a log of format %d", payload, Format)
+		default:
+			err = checkHeader(payload)
 		}
 		if err != nil {
 			return extent, err
 		}
 		extent, start = Extent{Last: int64(start) * sectorSize, End: int64(end) * sectorSize}, end
 	}
+}
+
+// checkHeader accepts the first frame of a log of this format.
+func checkHeader(payload []byte) error {
+	rest, ok := bytes.CutPrefix(payload, []byte(magic))
+	if !ok || len(rest) < 2 {
+		return fmt.Errorf("%q is not the header of a log: %w", payload, vfs.ErrCorrupt)
+	}
+	if got := int(binary.LittleEndian.Uint16(rest)); got != Format {
+		return vfs.FormatError("the log", got, Format)
+	}
+	return nil
 }
 
 // readFrame decodes the frame at sector start. It ends at start if it is absent or torn.

@@ -29,7 +29,7 @@ func Save(fs FS, name string, format uint16, body []byte) error {
 }
 
 // Load returns the body that Save stored. The error matches fs.ErrNotExist for
-// an absent file and ErrCorrupt for a damaged one; another format is neither.
+// an absent file, ErrCorrupt for a damaged one and ErrNewerFormat for a later version's.
 func Load(fs FS, name string, format uint16) ([]byte, error) {
 	data, err := ReadFile(fs, name)
 	if err != nil {
@@ -39,7 +39,7 @@ func Load(fs FS, name string, format uint16) ([]byte, error) {
 		return nil, err
 	}
 	if got := binary.LittleEndian.Uint16(data[len(savedMagic):]); got != format {
-		return nil, fmt.Errorf("%s has format %d, and this version of Tidewater reads format %d", name, got, format)
+		return nil, FormatError(name, int(got), int(format))
 	}
 	return slices.Clip(data[savedHead : len(data)-savedTail]), nil
 }
