@@ -38,6 +38,8 @@ type Net interface {
 type Link struct {
 	State LinkState
 	RTT   time.Duration // smoothed; zero until measured
+	// Unsupported says that the link is Down because the two releases share no version of it.
+	Unsupported bool
 }
 
 // LinkState says whether messages are likely to get through.
