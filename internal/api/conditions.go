@@ -49,6 +49,9 @@ func (p params) query() (q *query.Query, err error) {
 	if !slices.Contains(p["collections"], everyArchive) {
 		q.Collections = distinct(p["collections"])
 	}
+	if q.ExcludeCollections = distinct(p["exclude_collections"]); slices.Contains(q.ExcludeCollections, everyArchive) {
+		return nil, badRequest("exclude_collections: %q would leave nothing to search", everyArchive)
+	}
 	if size := listSize(q.Instruments) + listSize(q.Keywords) + listSize(q.IDs); size > maxListsSize {
 		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
 	}

@@ -39,7 +39,7 @@ const cursorParam = "token"
 
 var forms = map[string]form{
 	"q": texts, "bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
-	"instruments": list, "keywords": list, "collections": list, "ids": list,
+	"instruments": list, "keywords": list, "collections": list, "exclude_collections": list, "ids": list,
 	"limit": number, "sortby": sortKeys, "fields": fieldSets, "count": boolean, cursorParam: text,
 	"deadline_ms": number, "max_fanout": number, "min_coverage": number,
 	"after": list, "explain": boolean, "why": list,

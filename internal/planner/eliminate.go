@@ -146,17 +146,21 @@ func (s *Search) rulesOut(t *target, j manifest.Judgement) bool {
 // namedMembers returns, by ID, whether the query's collections allow a member,
 // or nil if they allow all.
 func (s *Search) namedMembers() []bool {
-	names := s.req.Query.Collections
-	if len(names) == 0 {
+	names, excluded := s.req.Query.Collections, s.req.Query.ExcludeCollections
+	if len(names)+len(excluded) == 0 {
 		return nil
 	}
-	named := make([]bool, s.roster.Slots())
-	s.closed = !slices.ContainsFunc(names, func(name string) bool { return !s.isMember(name) })
-	for _, name := range names {
-		if member, ok := s.roster.ByArchive(name); ok {
-			named[member.ID] = true
+	named := slices.Repeat([]bool{len(names) == 0}, s.roster.Slots())
+	s.closed = len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !s.isMember(name) })
+	mark := func(archives []string, searched bool) {
+		for _, archive := range archives {
+			if member, ok := s.roster.ByArchive(archive); ok {
+				named[member.ID] = searched
+			}
 		}
 	}
+	mark(names, true)
+	mark(excluded, false)
 	return named
 }
 
@@ -176,7 +180,7 @@ func (s *Search) writesToSee() map[wire.NodeID][]ask.Write {
 	for _, token := range s.req.After {
 		member, ok := s.roster.ByArchive(token.Archive)
 		if !ok {
-			if names := s.req.Query.Collections; len(names) == 0 || slices.Contains(names, token.Archive) {
+			if s.req.Query.Searches(token.Archive) {
 				s.report.strangers = append(s.report.strangers, token.Archive)
 			}
 			continue

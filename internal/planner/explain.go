@@ -41,7 +41,7 @@ func (r *report) note(id wire.NodeID, text string) {
 
 func (r *report) notNamed(id wire.NodeID) {
 	r.counts.Collections++
-	r.note(id, "ruled out: the search names other collections")
+	r.note(id, "ruled out: the search leaves this collection out")
 }
 
 func (r *report) pledged(id wire.NodeID) {

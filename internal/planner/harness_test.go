@@ -239,7 +239,7 @@ func (w *world) search(req Request) (r Result, took time.Duration) {
 		w.t.Fatalf("after %v: %+v", took, c)
 	}
 	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
-		return c.Status == Refused || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
+		return c.Status == Refused || !req.Query.Searches(o.archive) || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
 	})
 	want := scan(req.Query, req.Page.After, present...)
 	if r.More != (len(want) > req.Page.Limit) || !slices.EqualFunc(r.Hits, want[:min(len(want), req.Page.Limit)], func(a, b Hit) bool {

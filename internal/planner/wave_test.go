@@ -259,3 +259,19 @@ func TestAWithheldPageIsCoveredLikeThatOfAPlannerThatWakesLate(t *testing.T) {
 		t.Errorf("%d of %d records, and %+v for %+v", len(withheld.Hits), len(found.Hits), withheld.Coverage, late.Coverage)
 	}
 }
+
+func TestExcludedArchivesAreNotEligible(t *testing.T) {
+	w := crowd(t)
+	w.owners[7].paused = true
+	req := w.request("dune", 20)
+	req.Query.ExcludeCollections, req.MinCoverage = []string{"a0000", "a0007", "newcomer"}, 1
+	req.After = []Token{{"a0007", 1, 1}, {"newcomer", 1, 1}}
+	r, _ := w.search(req)
+	if wantMissing(t, r, Complete); r.Coverage.Eligible != len(w.owners)-2 || r.Coverage.RuledOut.Collections != 2 {
+		t.Errorf("%+v", r.Coverage)
+	}
+	req.Query.Collections = []string{"a0007", "a0008"}
+	if r, _ := w.search(req); r.Coverage.Eligible != 1 {
+		t.Errorf("named and excluded: %+v", r.Coverage)
+	}
+}

@@ -28,6 +28,13 @@ type Query struct {
 	// Instruments and Keywords are terms from record.InstrumentTerm and record.KeywordTerm.
 	Instruments, Keywords []string
 	Collections, IDs      []string
+	// ExcludeCollections names archives that are not searched, even if Collections names them too.
+	ExcludeCollections []string
+}
+
+// Searches reports whether q covers an archive.
+func (q *Query) Searches(archive string) bool {
+	return anyOf(q.Collections, archive) && !slices.Contains(q.ExcludeCollections, archive)
 }
 
 // Op is the kind of a node of a Text.
