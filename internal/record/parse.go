@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -15,7 +14,6 @@ import (
 	"github.com/tidwall/pretty"
 
 	"tidewater/internal/geo"
-	"tidewater/internal/words"
 )
 
 // parser holds the members of one Feature, and buffers that outlive it.
@@ -30,35 +28,73 @@ type feature struct {
 	kind, id, geometry, bbox, properties, links, assets gjson.Result
 	datetime, start, end                                gjson.Result
 	title, description, keywords, instruments           gjson.Result
+	marks, source                                       gjson.Result
+	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
 }
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
 
-// Parse reads one Feature. The record shares no memory with data.
-// Logs are replayed through it, so it must go on accepting all that a release has stored.
+// Parse reads a Feature that is to be written, and refuses what this release
+// does not store. The record shares no memory with data.
 func Parse(data []byte) (*Record, error) {
-	if len(data) > MaxSize {
-		return nil, errTooLarge
-	}
-	if !utf8.Valid(data) {
-		return nil, errors.New("the record is not valid UTF-8")
-	}
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	p.feature, p.others = feature{}, p.others[:0]
-	if NestsTooDeep(data) {
-		return nil, fmt.Errorf("the record nests more than %d deep", MaxNesting)
-	}
-	if !gjson.ValidBytes(data) { // six times as quick as encoding/json, which only says why
-		return nil, fmt.Errorf("the record is not valid JSON: %w", json.Compact(new(bytes.Buffer), data))
+	if err := checkJSON(data); err != nil {
+		return nil, err
 	}
 	p.buffer = pretty.UglyInPlace(append(p.buffer[:0], data...))
-	if err := p.split(gjson.Parse(string(p.buffer))); err != nil {
+	r, err := p.read(string(p.buffer))
+	if err == nil {
+		err = p.checkNew(r)
+	}
+	if err == nil {
+		err = p.writeBody(r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// ParseStored reads a stored body, and keeps a copy of it unchanged as the record's JSON.
+// It accepts all that any release has stored, so a new rule belongs in checkNew.
+func ParseStored(body []byte) (*Record, error) {
+	p, _ := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	if err := checkJSON(body); err != nil {
+		return nil, err
+	}
+	r, err := p.read(string(body))
+	if err != nil {
+		return nil, err
+	}
+	r.JSON = bytes.Clone(body)
+	return r, nil
+}
+
+func checkJSON(data []byte) error {
+	switch {
+	case len(data) > MaxSize:
+		return errTooLarge
+	case !utf8.Valid(data):
+		return errors.New("the record is not valid UTF-8")
+	case NestsTooDeep(data):
+		return fmt.Errorf("the record nests more than %d deep", MaxNesting)
+	case !gjson.ValidBytes(data): // six times as quick as encoding/json, which only says why
+		return fmt.Errorf("the record is not valid JSON: %w", json.Compact(new(bytes.Buffer), data))
+	}
+	return nil
+}
+
+// read fills in all of a record but its JSON.
+func (p *parser) read(text string) (*Record, error) {
+	p.feature, p.others = feature{}, p.others[:0]
+	if err := p.split(gjson.Parse(text)); err != nil {
 		return nil, err
 	}
 	r := new(Record)
 	for _, step := range []func(*parser, *Record) error{
-		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText, (*parser).writeBody,
+		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText,
 	} {
 		if err := step(p, r); err != nil {
 			return nil, err
@@ -116,7 +152,10 @@ func (p *parser) split(root gjson.Result) error {
 	for key, value := range p.properties.ForEach {
 		if member := p.property(key.Str); member != nil {
 			if err := setOnce(member, key.Str, value); err != nil {
-				return err
+				if !strings.HasPrefix(key.Str, ownPrefix) {
+					return err
+				}
+				p.repeated = key.Str
 			}
 		}
 	}
@@ -167,6 +206,10 @@ func (f *feature) property(name string) *gjson.Result {
 		return &f.keywords
 	case "instruments":
 		return &f.instruments
+	case TextProperty:
+		return &f.marks
+	case SourceProperty:
+		return &f.source
 	}
 	return nil
 }
@@ -203,10 +246,7 @@ func (p *parser) readShape(r *Record) (err error) {
 	if r.Shape, p.heights, err = geo.WithHeights(p.geometry); err != nil {
 		return fmt.Errorf("geometry: %w", err)
 	}
-	if p.bbox.Type == gjson.Null {
-		return nil
-	}
-	return r.Shape.CheckBBox(p.bbox)
+	return nil
 }
 
 func (p *parser) readTime(r *Record) error {
@@ -239,56 +279,4 @@ func optionalTime(name string, v gjson.Result) (t Time, present bool, err error)
 		return 0, false, fmt.Errorf("%s: %w", name, err)
 	}
 	return t, true, nil
-}
-
-func (p *parser) readText(r *Record) error {
-	p.buffer = p.buffer[:0]
-	for i, field := range [...]*gjson.Result{&p.title, &p.description} {
-		if field.Type != gjson.Null && field.Type != gjson.String {
-			return fmt.Errorf("%s must be a string", [...]string{"title", "description"}[i])
-		}
-		p.addField(field.Str)
-	}
-	var room [16]string
-	tags, ok := appendStrings(room[:0], p.keywords)
-	if !ok {
-		return errors.New("keywords must be a list of strings")
-	}
-	keywords := len(tags)
-	if tags, ok = appendStrings(tags, p.instruments); !ok {
-		return errors.New("instruments must be a list of strings")
-	}
-	for i, tag := range tags {
-		if i < keywords {
-			p.addField(tag)
-			tags[i] = KeywordTerm(tag)
-		} else {
-			tags[i] = InstrumentTerm(tag)
-		}
-	}
-	slices.Sort(tags)
-	r.Tags = append(r.Tags, slices.Compact(tags)...)
-	r.Text = string(bytes.TrimSuffix(p.buffer, []byte{'\n'}))
-	return nil
-}
-
-func (p *parser) addField(text string) {
-	before := len(p.buffer)
-	if p.buffer = words.Append(p.buffer, text); len(p.buffer) > before {
-		p.buffer = append(p.buffer, '\n')
-	}
-}
-
-// appendStrings takes a list of strings, or a lone string as a list of one.
-func appendStrings(dst []string, list gjson.Result) ([]string, bool) {
-	if list.Type == gjson.Null {
-		return dst, true
-	}
-	for _, v := range list.ForEach {
-		if v.Type != gjson.String {
-			return nil, false
-		}
-		dst = append(dst, v.Str)
-	}
-	return dst, !list.IsObject()
 }

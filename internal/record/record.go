@@ -4,6 +4,7 @@ package record
 
 import (
 	"iter"
+	"strings"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/words"
@@ -11,10 +12,21 @@ import (
 
 // Limits on one record.
 const (
-	MaxSize   = 4 << 20 // bytes of JSON, as written and as stored
-	MaxIDSize = 1024
+	MaxSize       = 4 << 20 // bytes of JSON, as written and as stored
+	MaxIDSize     = 1024
+	MaxSourceSize = 1024
 	// MaxNesting keeps one record from making a whole page too deep for a client to read.
 	MaxNesting = 64
+)
+
+// Properties that have a meaning of our own. They are stored and returned like any other.
+const (
+	ownPrefix = "tidewater:"
+	// TextProperty lists the names of further properties that count as text. Each
+	// of their strings, alone or in a list, is a field. Other values are passed over.
+	TextProperty = ownPrefix + "text"
+	// SourceProperty names what the record was imported from.
+	SourceProperty = ownPrefix + "source"
 )
 
 // Record is one Feature of an archive.
@@ -26,9 +38,9 @@ type Record struct {
 	// Text is the folded words, with ' ' between words and '\n' between fields
 	// or keywords. It has no empty word or field.
 	Text string
-	// Tags are distinct terms from InstrumentTerm and KeywordTerm.
+	// Tags are distinct terms from InstrumentTerm, KeywordTerm and SourceTerm, sorted.
 	Tags []string
-	// JSON is the stored body. Parsing it gives the same record again.
+	// JSON is the stored body. ParseStored makes the same record of it again.
 	JSON []byte
 }
 
@@ -37,6 +49,21 @@ func InstrumentTerm(tag string) string { return "\x01" + words.FoldTag(tag) }
 
 // KeywordTerm is the term under which a whole keyword is indexed. No word can equal it.
 func KeywordTerm(tag string) string { return "\x02" + words.FoldTag(tag) }
+
+const sourceMark = "\x03"
+
+// SourceTerm is the term under which a source is indexed, exactly as it is written. No word can equal it.
+func SourceTerm(source string) string { return sourceMark + source }
+
+// Source returns the value of SourceProperty, or "" if the record has none.
+func (r *Record) Source() string {
+	for _, tag := range r.Tags {
+		if source, ok := strings.CutPrefix(tag, sourceMark); ok {
+			return source
+		}
+	}
+	return ""
+}
 
 // Words yields the words of the text in order, repeats included.
 func (r *Record) Words() iter.Seq[string] {

@@ -63,6 +63,32 @@ func TestParse(t *testing.T) {
 	}
 }
 
+func TestMarkedTextAndSource(t *testing.T) {
+	r := parse(t, with("", noon+`,"title":"Spill","fuel":"Diesel oil","n":5,"o":{"a":"no"},"tags":["a b",7,"c"],"other":"no",`+
+		`"tidewater:text":["tags","fuel","fuel","n","o","title","absent"],"tidewater:source":"Log 1"`))
+	if r.Text != "spill\ndiesel oil\na b\nc" || r.Source() != "Log 1" || !slices.Equal(r.Tags, []string{SourceTerm("Log 1")}) {
+		t.Errorf("got %+v", r)
+	}
+	if source := parse(t, example).Source(); source != "" {
+		t.Errorf("a record without a source has %q", source)
+	}
+}
+
+func TestWhatEarlierReleasesStoredIsReadButNotWritten(t *testing.T) {
+	for _, body := range []string{
+		with("", noon+`,"tidewater:text":{"a":1}`),
+		with("", noon+`,"tidewater:source":5`),
+		with("", noon+`,"tidewater:source":"a","tidewater:source":"b"`),
+	} {
+		if r, err := ParseStored([]byte(body)); err != nil || string(r.JSON) != body {
+			t.Errorf("stored %s: %v", body, err)
+		}
+		if _, err := Parse([]byte(body)); err == nil {
+			t.Errorf("%s may be written", body)
+		}
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	for text, cause := range map[string]string{
 		`[]`:                                     "object",
@@ -148,6 +174,9 @@ func checkRoundTrip(t *testing.T, data []byte, r *Record) {
 	t.Helper()
 	if diff := cmp.Diff(r, parse(t, string(r.JSON))); diff != "" || !ValidBody(r.JSON) {
 		t.Fatalf("the stored body %s is not the same record: %s", r.JSON, diff)
+	}
+	if stored, err := ParseStored(r.JSON); err != nil || !cmp.Equal(r, stored) {
+		t.Fatalf("the stored body %s is read as %+v, %v", r.JSON, stored, err)
 	}
 	written, item := decode(t, data), decode(t, AppendItem(nil, r.JSON, "harbor", r.ID, "http://node"))
 	bbox, _ := item["bbox"].([]any)

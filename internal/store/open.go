@@ -109,7 +109,7 @@ func (s *Store) redo(e entry) error {
 			ops[i] = Op{Kind: Delete, ID: string(c.data)}
 			continue
 		}
-		r, err := record.Parse(c.data)
+		r, err := record.ParseStored(c.data)
 		if err != nil {
 			return fmt.Errorf("batch %d: %w", e.seq, err)
 		}
