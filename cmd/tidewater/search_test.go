@@ -61,5 +61,6 @@ func TestSearchExplainAndStatus(t *testing.T) {
 
 	c.Kill(1)
 	expect(exitPartial, "missing: a0001", search...)
+	expect(0, "Records: 1.\nComplete", append(search, "--exclude-archive", "a0001")...)
 	expect(exitFailure, "REFUSED", append(search, "--min-coverage", "1")...)
 }

@@ -48,6 +48,7 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 	f.StringSliceVar(&o.search.Instruments, "instrument", nil, "the record has any of these instruments")
 	f.StringSliceVar(&o.search.Keywords, "keyword", nil, "the record has any of these keywords")
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
+	f.StringSliceVar(&o.search.Exclude, "exclude-archive", nil, "leave these archives out")
 	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
 	f.StringSliceVar(&o.search.After, "after", nil, "see the writes of these Tidewater-Write `tokens`")
 	f.DurationVar(&o.deadline, "deadline", 0, "wait this long for archives to answer (default 750ms)")
@@ -88,14 +89,15 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 
 // warnOfUnknownArchives keeps a mistyped name from passing for an archive with no matches.
 func (o *searchFlags) warnOfUnknownArchives(ctx context.Context) {
-	if len(o.search.Collections) == 0 {
+	names := slices.Concat(o.search.Collections, o.search.Exclude)
+	if len(names) == 0 {
 		return
 	}
 	network, err := o.node.Network(ctx)
 	if err != nil {
 		return // the search will say what is wrong
 	}
-	for _, name := range o.search.Collections {
+	for _, name := range names {
 		if name != "all" && !slices.ContainsFunc(network.Members, func(m client.Member) bool { return m.Archive == name }) {
 			fmt.Fprintf(os.Stderr, "No member is named %q; 'tidewater status' lists them.\n", name)
 		}

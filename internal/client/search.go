@@ -23,6 +23,7 @@ type Search struct {
 	Instruments []string        `json:"instruments,omitempty"`
 	Keywords    []string        `json:"keywords,omitempty"`
 	Collections []string        `json:"collections,omitempty"`
+	Exclude     []string        `json:"exclude_collections,omitempty"`
 	IDs         []string        `json:"ids,omitempty"`
 	Limit       int             `json:"limit,omitzero"`
 	SortBy      string          `json:"sortby,omitzero"`

@@ -5,7 +5,7 @@ export type Box = [west: number, south: number, east: number, north: number];
 
 export interface Missing {
   archive: string;
-  reason: "budget" | "timeout" | "unreachable" | "busy" | "recovering" | "error";
+  reason: "budget" | "timeout" | "unreachable" | "busy" | "recovering" | "unsupported" | "error";
   stale?: boolean;
 }
 

@@ -9,6 +9,7 @@ const reasons: Record<Missing["reason"], string> = {
   busy: "too busy to answer",
   recovering: "recovering from the loss of a disk",
   budget: "not asked, since the search is wider than this node's budget",
+  unsupported: "runs a version that cannot answer this search",
   error: "failed to answer",
 };
 
@@ -21,6 +22,10 @@ const proofs: Record<string, string> = {
 export function showVerdict(kind: string, title: string, ...body: Child[]): void {
   byId("coverage").dataset.status = kind;
   fill(byId("verdict"), h("h2", "", title), h("div", "", ...body));
+  // On a narrow screen the verdict scrolls out of sight, and this stays.
+  const reminder = byId("reminder");
+  reminder.textContent = `${title}: see why`;
+  reminder.onclick = () => byId("coverage").scrollIntoView();
 }
 
 /** Shows a verdict that has no coverage behind it. */

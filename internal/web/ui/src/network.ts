@@ -78,7 +78,8 @@ export class NetworkView {
 function showHealth(members: api.Member[]): void {
   const figure = (value: string, name: string, alarming = false) =>
     h("div", alarming ? "figure alarming" : "figure", h("b", "", value), " ", name);
-  const stale = members.filter((m) => !m.fresh).length;
+  const count = (state: (typeof states)[number]): number => members.filter((m) => stateOf(m) === state).length;
+  const [stale, unreachable, syncing] = [count("stale"), count("unreachable"), count("syncing")];
   const cells = members.map((m) => h("i", { className: stateOf(m), title: `${m.archive}: ${stateOf(m)}` }));
   byId("health").dataset.status = "";
   fill(
@@ -87,7 +88,9 @@ function showHealth(members: api.Member[]): void {
       "div",
       "figures",
       figure(number(members.length), "Members"),
-      figure(number(members.length - stale), "Fresh"),
+      figure(number(count("fresh")), "Fresh"),
+      syncing > 0 && figure(number(syncing), "Syncing"),
+      unreachable > 0 && figure(number(unreachable), "Unreachable", true),
       figure(number(stale), "Stale", stale > 0),
       figure(roughly(members.reduce((sum, m) => sum + m.records, 0)), "Records"),
       figure(duration(members.reduce((most, m) => Math.max(most, m.load_ms), 0)), "Longest queue"),

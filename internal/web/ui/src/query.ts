@@ -23,19 +23,24 @@ function instant(text: string, end: "first" | "last"): string {
   return `${date.toJSON().slice(0, 10)}T23:59:59.999999Z`;
 }
 
+/** The entries of a field that is a list with commas. */
+export function listOf(fields: URLSearchParams, name: string): string[] {
+  const entries = (fields.get(name) ?? "").split(",");
+  return entries.map((entry) => entry.trim()).filter(Boolean);
+}
+
 export function searchBody(fields: URLSearchParams, area: Geometry | undefined, deadlineMs: number): object {
   const text = (name: string) => fields.get(name)?.trim() ?? "";
-  const list = (name: string) =>
-    text(name)
-      .split(/\s*,\s*/)
-      .filter(Boolean);
+  const list = (name: string): string[] => listOf(fields, name);
+  const interval = `${instant(text("since"), "first")}/${instant(text("until"), "last")}`;
   return {
     q: plainWords(text("q")),
     [fields.has("within") ? "within" : "intersects"]: area,
-    datetime: `${instant(text("since"), "first")}/${instant(text("until"), "last")}`,
+    datetime: interval === "../.." ? undefined : interval,
     instruments: list("instruments"),
     keywords: list("keywords"),
     collections: list("collections"),
+    exclude_collections: list("exclude_collections"),
     sortby: text("sort") || "newest",
     limit: Number(text("limit") || 25),
     token: text("token"),

@@ -1,5 +1,6 @@
 // The search view. The address is its state: the form writes it, and show reads it.
 import * as api from "./api";
+import { checkArchives } from "./archives";
 import { type AreaField, areaFields, areaOf, boxShape, loadPlaces, type Places } from "./area";
 import { showCoverage, showNotice, showVerdict } from "./coverage";
 import { byId, colour, fill, h } from "./dom";
@@ -7,7 +8,7 @@ import { Drawing } from "./draw";
 import { counted, messageOf, number } from "./format";
 import { frame } from "./map";
 import { type Mark, Overlay } from "./overlay";
-import { searchBody } from "./query";
+import { listOf, searchBody } from "./query";
 import { showRecords } from "./records";
 
 const deadlineMs = 2000;
@@ -15,8 +16,11 @@ const longestDeadlineMs = 10_000;
 /** More outlines of missing archives than this would hide the records. */
 const mostOutlines = 20;
 
-/** The pages that led to this one. It is kept in the browser's history, since a cursor only goes forward. */
-export type Trail = { fields: string; partial: boolean }[];
+/** The fields of a link that say which page it is. "gap" means that a page on the way to it was partial. */
+const pagingFields = ["from", "gap", "token"];
+
+/** The fields of the pages that led to this one. It is kept in the browser's history, since a cursor only goes forward. */
+export type Trail = string[];
 
 type Control = HTMLInputElement | HTMLSelectElement;
 
@@ -118,10 +122,13 @@ export class SearchView {
     try {
       const area = await areaOf(fields, () => this.places());
       const began = performance.now();
-      const page = await api.search(searchBody(fields, area, deadline), signal);
+      const [page] = await Promise.all([
+        api.search(searchBody(fields, area, deadline), signal),
+        checkArchives([...listOf(fields, "collections"), ...listOf(fields, "exclude_collections")]),
+      ]);
       signal.throwIfAborted();
       const retry = () => this.run(fields, trail, longestDeadlineMs);
-      showCoverage(page, { tookMs: performance.now() - began, afterGap: trail.some((step) => step.partial), retry });
+      showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features);
       this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
@@ -159,12 +166,14 @@ export class SearchView {
       button.onclick = () => to && this.go(to, trail);
     };
     const token = links.find(({ rel }) => rel === "next")?.body?.token;
-    const first = [...fields].filter(([name]) => name !== "token" && name !== "from");
+    const first = [...fields].filter(([name]) => !pagingFields.includes(name));
+    // The token is last, so a link that is cut short cannot lose the gap and keep its place.
+    const gap = partial || fields.has("gap") ? [["gap", "1"]] : [];
     const next = token
-      ? new URLSearchParams([...first, ["from", `${before + features.length}`], ["token", token]])
+      ? new URLSearchParams([...first, ["from", `${before + features.length}`], ...gap, ["token", token]])
       : undefined;
-    const previous = fields.has("token") ? new URLSearchParams(trail.at(-1)?.fields ?? first) : undefined;
-    turn(byId("next"), next, [...trail, { fields: `${fields}`, partial }]);
+    const previous = fields.has("token") ? new URLSearchParams(trail.at(-1) ?? first) : undefined;
+    turn(byId("next"), next, [...trail, `${fields}`]);
     turn(byId("previous"), previous, trail.slice(0, -1));
     byId("previous").textContent = trail.length > 0 ? "Previous" : "First page";
   }

@@ -146,6 +146,15 @@ scenario("plain words are quoted as the command line quotes them", async (page) 
   assert.equal((await sent).postDataJSON().q, '"salt-marsh" -"oil" "sea wall" ("a","b") OR eros* & NOT -"c d"');
 });
 
+scenario("an archive may be left out", async (page) => {
+  await page.goto("/map/#q=erosion");
+  await page.locator("#more summary").click();
+  await page.getByLabel("Except archives").fill("a0001, a0002");
+  await page.keyboard.press("Enter");
+  await shows(page, "#tally", "1–20 of 20 records");
+  await shows(page, "#verdict", "Complete answer");
+});
+
 scenario("a record's text stays text", async (page) => {
   await page.goto("/map/#q=bold");
   await shows(page, "#records .title", markup);
@@ -166,6 +175,8 @@ scenario("bad input is explained, and leaves no old answer", async (page) => {
     ["since=2024&until=2020", "the start is after the end"],
     ["q=(oil", "q: "],
     ["bbox=1,2,x,4", "not a list of degrees"],
+    ["q=erosion&collections=a0000,a001", "No member is named “a001”"],
+    ["q=erosion&exclude_collections=A0001", "Try a0001"],
     ["q=oil&token=cut", "not from a next link"],
   ]) {
     await page.goto("/map/#q=ledger");
@@ -215,7 +226,18 @@ scenario("a paused node is named, and so is the gap that it left in paging", asy
   while (!(await fetch(`${nodes[0].url}/search?q=erosion`, { signal: patience })).ok);
   await page.locator("#next").click();
   await shows(page, "[data-status=partial] #verdict", "An earlier page was partial");
+  const link = page.url();
   await page.locator("#previous").click();
+  await shows(page, "#verdict", "Complete answer");
+
+  await page.goto("about:blank");
+  await page.goto(link);
+  await shows(page, "[data-status=partial] #verdict", "An earlier page was partial");
+  await page.getByRole("link", { name: "Network" }).click();
+  await shows(page, "#health", "Members");
+  await page.getByRole("link", { name: "Search", exact: true }).click();
+  await shows(page, "[data-status=partial] #verdict", "An earlier page was partial");
+  await page.getByRole("button", { name: "First page" }).click();
   await shows(page, "#verdict", "Complete answer");
 });
 
@@ -225,10 +247,34 @@ scenario("a killed node is named, and heads the network view", async (page) => {
   await shows(page, "[data-status=partial] #verdict", /Could not be reached.*a0002/);
   await page.getByRole("link", { name: "Network" }).click();
   await shows(page, "#member-rows tr:first-child", /a0002(unreachable|stale)/);
+  await shows(page, "#health", /1 (Unreachable|Stale)/);
+  assert.doesNotMatch(await page.locator("#health").innerText(), /6\sFresh/);
   await page.getByLabel("Find an archive").fill("0005");
   await page.locator("#member-rows tr:only-child a").click();
   await shows(page, "#tally", "of 1,000");
 });
+
+scenario(
+  "on a phone, a partial answer's warning is in sight wherever the page is scrolled",
+  async (page) => {
+    await page.goto("/map/#q=erosion&sort=oldest");
+    await shows(page, "#tally", "of at least 40");
+    for (const share of [0, 0.3, 1]) {
+      const atFoot = await page.evaluate((share) => {
+        scrollTo(0, share * document.documentElement.scrollHeight);
+        return document.elementFromPoint(innerWidth / 2, innerHeight - 10)?.textContent;
+      }, share);
+      assert.match(atFoot ?? "", /^Partial answer/);
+    }
+    await page.locator("#reminder").click();
+    const top = (await page.locator("#verdict").boundingBox())?.y ?? -1;
+    assert(top > -1 && top < 300, `the verdict is at ${top}`);
+    await page.goto("/map/#q=reef");
+    await shows(page, "#verdict", "Complete answer");
+    assert(await page.locator("#reminder").isHidden());
+  },
+  { viewport: { width: 360, height: 640 } },
+);
 
 scenario("the page says so when its own node dies", async (page) => {
   await page.goto("/map/#q=reef");
