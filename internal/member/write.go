@@ -44,7 +44,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	widened := m.Publisher.Widen(records)
 	seq, applied := m.Store.Apply(ops)
 	widened()
-	if (errors.Is(applied, store.ErrNotFound) || errors.Is(applied, store.ErrExists)) && !m.Witness.Status().Answers {
+	if store.Refused(applied) && !m.Witness.Status().Answers {
 		return Ack{}, witness.ErrRecovering // the disk may be old, so it proves nothing about an id
 	}
 	if errors.Is(applied, store.ErrNotFound) {

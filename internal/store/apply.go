@@ -25,6 +25,10 @@ type Op struct {
 	Kind   OpKind
 	ID     string
 	Record *record.Record
+	// If is an optional condition on the record that the op finds.
+	If Condition
+	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
+	MayBeAbsent bool
 }
 
 func (op Op) id() string {
@@ -48,9 +52,9 @@ type request struct {
 }
 
 // Apply makes ops happen in order, all or none, and returns the batch's sequence
-// number once it is durable and visible. After ErrExists or ErrNotFound nothing
+// number once it is durable and visible. After an error that is Refused, nothing
 // has changed. After any other error the batch is not visible, but a restart may
-// find it, until a later batch has had one of those three outcomes. No ops make no batch.
+// find it, until a later batch has succeeded or been refused. No ops make no batch.
 func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
@@ -66,7 +70,7 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment {
+	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment && !conditionsChain(ops) {
 		if err = s.makeRoom(); err == nil {
 			seq, err = s.applyBulk(ops)
 		}
@@ -101,7 +105,7 @@ func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
 // applyLogged queues a batch. Whichever writer leads commits all that queued
 // during the last sync, so that they share the next.
 func (s *Store) applyLogged(req *request) (uint64, error) {
-	if err := s.look(req.ids); err != nil {
+	if err := s.look(req.ids, req.ops); err != nil {
 		return 0, err
 	}
 	s.queueMu.Lock()

@@ -10,7 +10,11 @@ import (
 // applyBulk writes a large batch straight into a segment, and logs only its name.
 // Nearly all the work needs no lock, so batches side by side use a core each.
 func (s *Store) applyBulk(ops []Op) (uint64, error) {
-	records := lastOfEachID(ops)
+	ops = lastOfEachID(ops)
+	records := make([]*record.Record, len(ops))
+	for i, op := range ops {
+		records[i] = op.Record
+	}
 	snap := s.Snapshot()
 	seg, err := s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
 		_, err := index.Write(w, records, like)
@@ -22,11 +26,8 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 	}
 	defer seg.release()
 
-	var rivals sighting
-	for _, r := range records {
-		rivals.seek(r.ID)
-	}
-	err = s.look(&rivals)
+	rivals := sightingOf(ops)
+	err = s.look(rivals, ops)
 
 	s.lock()
 	defer s.unlock()
@@ -37,11 +38,16 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		err = rivals.moveTo(s.current.Load())
 	}
 	if err == nil {
+		err = rivals.checkAll(ops)
+	}
+	if err == nil {
 		err = s.appendLocked(appendEntry(nil, s.Seq()+1, seg, nil), s.Seq()+1)
 	}
 	if err != nil {
-		if s.log.Settle() == nil { // otherwise the log may name the file after all
+		if unsettled := s.log.Settle(); unsettled == nil { // otherwise the log may name the file after all
 			s.discard(fileName(seg.file, segmentSuffix))
+		} else if Refused(err) {
+			err = unsettled
 		}
 		return 0, err
 	}
@@ -58,16 +64,16 @@ func (s *Store) attachLocked(seg *segment, replaced [][]uint32) {
 	s.publish(next)
 }
 
-func lastOfEachID(ops []Op) []*record.Record {
-	records := make([]*record.Record, 0, len(ops))
+func lastOfEachID(ops []Op) []Op {
+	last := make([]Op, 0, len(ops))
 	at := make(map[string]int, len(ops))
 	for _, op := range ops {
 		if i, seen := at[op.Record.ID]; seen {
-			records[i] = op.Record
+			last[i] = op
 			continue
 		}
-		at[op.Record.ID] = len(records)
-		records = append(records, op.Record)
+		at[op.Record.ID] = len(last)
+		last = append(last, op)
 	}
-	return records
+	return last
 }

@@ -135,7 +135,7 @@ func (s *Store) redoBulk(e entry) error {
 	if err != nil {
 		return err
 	}
-	if err = s.look(&rivals); err == nil {
+	if err = s.look(&rivals, nil); err == nil {
 		s.attachLocked(seg, rivals.byPart())
 	}
 	return err

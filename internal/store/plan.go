@@ -43,8 +43,22 @@ func (p *plan) add(ops []Op, ids *sighting) error {
 			return fmt.Errorf("%q: %w", id, ErrExists)
 		case old.live:
 			killed = append(killed, old)
-		case (op.Kind == Replace || op.Kind == Delete) && !p.lenient:
+		case op.Kind == Delete && (op.MayBeAbsent || p.lenient):
+			continue
+		case op.Kind == Replace || op.Kind == Delete:
 			return fmt.Errorf("%q: %w", id, ErrNotFound)
+		}
+		var err error
+		switch {
+		case !ok:
+			err = ids.check(i, op)
+		case old.live: // the plan itself adds that record
+			err = op.check(added[int(old.doc)-p.base.parts[buffer].Source.Len()].JSON)
+		default:
+			err = op.check(nil)
+		}
+		if err != nil {
+			return err
 		}
 		touched[id] = place{buffer, uint32(p.base.parts[buffer].Source.Len() + len(added)), op.Kind != Delete}
 		if op.Kind != Delete {

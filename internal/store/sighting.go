@@ -12,11 +12,14 @@ type sighting struct {
 	parts  []index.Part // only to tell them apart: their files may be gone
 	keys   []index.Key
 	places []place
+	// met says of each id that the record in its place has met the condition of its op.
+	met  []bool
+	body []byte // a buffer
 }
 
 // seek adds an id, before the first move.
 func (s *sighting) seek(id string) {
-	s.keys, s.places = append(s.keys, index.NewKey(id)), append(s.places, place{})
+	s.keys, s.places, s.met = append(s.keys, index.NewKey(id)), append(s.places, place{}), append(s.met, false)
 }
 
 // sightingOf has not moved yet.
@@ -28,11 +31,15 @@ func sightingOf(ops []Op) *sighting {
 	return s
 }
 
-// look moves a sighting to the current snapshot, without the turn.
-func (s *Store) look(ids *sighting) error {
+// look moves a sighting to the current snapshot and tries the conditions of its ops, without the turn.
+func (s *Store) look(ids *sighting, ops []Op) error {
 	snap := s.Snapshot()
 	defer snap.Release()
-	return ids.moveTo(snap)
+	if err := ids.moveTo(snap); err != nil {
+		return err
+	}
+	_ = ids.checkAll(ops) // only a check with the turn can refuse a batch
+	return nil
 }
 
 // moveTo brings s up to a later snapshot. Sources never change, and a deleted doc stays so.
@@ -41,7 +48,7 @@ func (s *sighting) moveTo(snap *Snapshot) error {
 		if at.live {
 			at.part = snap.partOf(s.parts[at.part].Source)
 			at.live = at.part >= 0 && !snap.parts[at.part].Deleted.Has(at.doc)
-			s.places[i] = at
+			s.places[i], s.met[i] = at, s.met[i] && at.live
 		}
 	}
 	for p, part := range snap.parts {
@@ -50,7 +57,7 @@ func (s *sighting) moveTo(snap *Snapshot) error {
 		}
 		err := part.Source.LookupAll(s.keys, func(i int, doc uint32) {
 			if !part.Deleted.Has(doc) {
-				s.places[i] = place{p, doc, true}
+				s.places[i], s.met[i] = place{p, doc, true}, false
 			}
 		})
 		if err != nil {
