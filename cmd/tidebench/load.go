@@ -34,11 +34,13 @@ func newLoadCommand() *cobra.Command {
 	o.register(cmd)
 	flags := cmd.Flags()
 	flags.Int64Var(&o.spec.Records, "records", 1_000_000, "records in the whole cluster")
+	flags.StringVar(&o.spec.Name, "corpus", corpus.Standard, "field, with the traits of real collections, or the tidier standard")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
 	flags.StringVar(&o.host, "host", "", "load only the nodes whose url names this host")
 	flags.IntVar(&o.Batch, "batch", 2000, "records a request")
+	flags.IntVar(&o.AtOnce, "at-once", (runtime.GOMAXPROCS(0)+2)/3, "archives being loaded at one time; 0 is all, which is slower")
 	flags.IntVar(&o.Connections, "connections", 2*runtime.GOMAXPROCS(0), "requests in flight")
-	flags.IntVar(&o.PerArchive, "per-archive", 3, "the most requests in flight to one node")
+	flags.IntVar(&o.PerArchive, "per-archive", 4, "the most requests in flight to one node")
 	flags.BoolVar(&o.quiet, "quiet", false, "show no progress bar")
 	return cmd
 }
@@ -59,8 +61,8 @@ func (r loadResult) String() string {
 }
 
 func (o *loadOptions) run(cmd *cobra.Command) error {
-	if min(o.Batch, o.Connections, o.PerArchive) < 1 {
-		return errors.New("--batch, --connections and --per-archive must be at least 1")
+	if min(o.Batch, o.Connections, o.PerArchive) < 1 || o.AtOnce < 0 {
+		return errors.New("--batch, --connections and --per-archive must be at least 1, and --at-once at least 0")
 	}
 	cluster, err := testbed.Open(o.dir)
 	if err != nil {

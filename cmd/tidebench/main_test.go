@@ -39,12 +39,12 @@ func measure[Result any](t *testing.T, dir, line string) (result Result) {
 }
 
 func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
-	const run = "run --rate 100 --settle 0s --warmup 0s --duration 1s --mix standard:7,ids,common-phrase,everything"
+	const run = "run --rate 100 --settle 0s --warmup 0s --duration 1s --mix field:7,bay,ids,common-phrase,everything"
 	c := clustertest.Start(t, 4)
 	if _, err := tidebench(t, c.Dir, run); err == nil || !strings.Contains(err.Error(), "tidebench load") {
 		t.Errorf("a run before the load gave %v", err)
 	}
-	if got := measure[loadResult](t, c.Dir, "load --records 4000 --batch 300 --quiet"); got.Records != 4000 {
+	if got := measure[loadResult](t, c.Dir, "load --corpus field --records 4000 --batch 300 --quiet"); got.Records != 4000 {
 		t.Errorf("loaded %+v", got)
 	}
 	if got := measure[driver.Report](t, c.Dir, run+" --seed 1"); got.All.Checked < 50 || got.All.Complete == 0 || got.Upserts.Acked == 0 {
@@ -55,6 +55,10 @@ func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
 	}
 
 	// Two drivers share a run with a node down, over the writes of the runs before.
+	baseline := filepath.Join(t.TempDir(), "baseline")
+	if got := measure[driver.Report](t, c.Dir, run+" --seed 2 --save "+baseline); got.Counted["all"].Sent+got.Uncounted["all"].Sent != got.All.Sent {
+		t.Errorf("baseline:\n%v", &got)
+	}
 	c.Kill(3)
 	for _, line := range []string{run, "load --records 4000", "fresh"} {
 		if _, err := tidebench(t, c.Dir, line); err == nil || !strings.Contains(err.Error(), "a0003 is not running") {
@@ -70,8 +74,8 @@ func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
 	if got := measure[driver.Report](t, c.Dir, "report --faults "+logs+"0 "+logs+"1"); got.All.Checked < 50 || got.All.Partial == 0 {
 		t.Errorf("shared run:\n%v", &got)
 	}
-	got := measure[driver.Report](t, c.Dir, "report --faults --down a0003 "+logs+"0 "+logs+"1")
-	if o := got.Outage; o.Bays == 0 || o.Ideal == 0 || o.Ideal == 1 {
+	got := measure[driver.Report](t, c.Dir, "report --faults --down a0003 --baseline "+baseline+" "+logs+"0 "+logs+"1")
+	if o := got.Outage; o.Compared == 0 || o.Ideal == 0 || o.Ideal == 1 {
 		t.Errorf("outage:\n%v", &got)
 	}
 	if _, err := tidebench(t, c.Dir, "report "+logs+"0"); err == nil {

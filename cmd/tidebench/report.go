@@ -14,6 +14,7 @@ import (
 type judging struct {
 	common
 	standard driver.Standard
+	baseline []string
 }
 
 func (j *judging) register(cmd *cobra.Command) {
@@ -21,9 +22,17 @@ func (j *judging) register(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.DurationVar(&j.standard.Limit, "limit", 750*time.Millisecond, "the latency of a good answer")
 	flags.BoolVar(&j.standard.Partial, "faults", false, "search with min_coverage 0, and count partial answers as good")
-	flags.StringSliceVar(&j.standard.Down, "down", nil, "archives that are stopped before or during the run, and stay down: compare with an ideal planner")
+	flags.StringSliceVar(&j.standard.Down, "down", nil, "archives that are stopped before or during the run, and stay down")
+	flags.StringSliceVar(&j.baseline, "baseline", nil, "with --down, compare with these saved logs of the same --seed with every node up")
 	flags.DurationVar(&j.standard.DownFrom, "down-from", 0, "compare only from this long into the timed part, such as 30s after the last is stopped")
 	flags.DurationVar(&j.standard.ClockSlack, "clock-slack", 0, "how far apart the clocks of drivers and nodes may be")
+}
+
+func (j *judging) readBaseline() (err error) {
+	if len(j.baseline) > 0 {
+		j.standard.Baseline, err = driver.MergeLogs(j.baseline)
+	}
+	return err
 }
 
 // judge prints the report of a run.
@@ -51,6 +60,9 @@ func newReportCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			cluster, err := testbed.Open(j.dir)
 			if err != nil {
+				return err
+			}
+			if err := j.readBaseline(); err != nil {
 				return err
 			}
 			log, err := driver.MergeLogs(paths)

@@ -24,7 +24,7 @@ type runOptions struct {
 	refine              int
 	keepGoing           bool
 	settle              time.Duration
-	share               string
+	share, save         string
 	avoid, near         []string
 	deadline, maxFanout int
 }
@@ -41,18 +41,18 @@ when 99% of the answers are good, 99% of the writes to running nodes are acknowl
 answer is wrong. Rates are tried in order until one fails.
 
 Mixes: ` + strings.Join(mix.Names(), ", ") + `,
-or a blend such as standard:99,everything:1.`,
+or a blend such as field:99,everything:1.`,
 		Example: "  tidebench run --dir net --rate 500,1000,2000,4000 --refine 2",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
 	o.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&o.plan.Mix, "mix", "standard", "the searches to send")
+	flags.StringVar(&o.plan.Mix, "mix", "", "the searches to send (default: the mix that is named as the corpus is)")
 	flags.Float64SliceVar(&o.rates, "rate", []float64{100}, "searches a second")
 	flags.IntVar(&o.refine, "refine", 0, "further runs that halve the gap between the highest passing rate and the failing one")
 	flags.BoolVar(&o.keepGoing, "keep-going", false, "try every rate, also after one fails")
-	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search, in batches of 1, 5, 10, 25 or 50")
+	flags.Float64Var(&o.plan.Writes, "writes", 5, "records written for each search")
 	flags.DurationVar(&o.plan.Warmup, "warmup", 5*time.Second, "untimed load before each rate")
 	flags.DurationVar(&o.settle, "settle", 30*time.Second, "start no sooner after the load, as answers may rightly lack it until then")
 	flags.DurationVar(&o.plan.Duration, "duration", 20*time.Second, "timed load at each rate")
@@ -62,6 +62,7 @@ or a blend such as standard:99,everything:1.`,
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
 	flags.StringSliceVar(&o.near, "near", nil, "send searches only to the nodes of these hosts")
 	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that are down already")
+	flags.StringVar(&o.save, "save", "", "save the last rate's log in this file, for a later --baseline")
 	flags.StringVar(&o.share, "share", "0/1", "as driver K of N, send an Nth of one rate and save a log for `tidebench report`")
 	return cmd
 }
@@ -89,7 +90,7 @@ func (o *runOptions) check(cmd *cobra.Command) (options string, err error) {
 	if o.maxFanout > 0 {
 		options += fmt.Sprintf(`,"max_fanout":%d`, o.maxFanout)
 	}
-	return options, nil
+	return options, o.readBaseline()
 }
 
 func (o *runOptions) run(cmd *cobra.Command) (err error) {
@@ -130,6 +131,11 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 		log, err := o.offer(cmd, d, rate)
 		if err != nil {
 			return false, err
+		}
+		if o.save != "" {
+			if err := log.Save(o.save); err != nil {
+				return false, err
+			}
 		}
 		o.plan.Seed++ // so that no cache has seen the next rate's searches
 		return o.judge(cmd, cluster, log)

@@ -69,8 +69,9 @@ type timedWrite struct {
 
 func schedule(c *corpus.Corpus, length time.Duration, rate float64) [][]timedWrite {
 	writes := make([][]timedWrite, c.Archives)
-	writer := must(mix.New(c, "standard", c.Seed)).Writer(0, 1)
-	for at := time.Duration(0); at < length; at += time.Duration(mix.RecordsPerWrite / rate * 1e9) {
+	m := must(mix.New(c, c.Name, c.Seed))
+	writer := m.Writer(0, 1)
+	for at := time.Duration(0); at < length; at += time.Duration(m.RecordsPerWrite() / rate * 1e9) {
 		w := writer.Next(corpus.Present*1e6 + at.Microseconds())
 		writes[w.Versions[0].Archive] = append(writes[w.Versions[0].Archive], timedWrite{at, w})
 	}

@@ -117,7 +117,7 @@ func (l *loaded) keepWriting(writer *mix.Writer) {
 		write := n.Write(ops...)
 		l.writes = append(l.writes, write)
 	}
-	gap := mix.RecordsPerWrite / (*writeRate * float64(len(l.Nodes)))
+	gap := l.mix.RecordsPerWrite() / (*writeRate * float64(len(l.Nodes)))
 	l.after(time.Duration(gap*float64(time.Second)), nil, func() { l.keepWriting(writer) })
 }
 

@@ -18,13 +18,16 @@ const (
 // Reach says how an archive's records are spread.
 type Reach uint8
 
-// The reaches, with their shares of the archives.
+// The reaches.
 const (
-	Local     Reach = iota // 62%: four neighbouring bays
-	Regional               // 26%: forty bays of one coast, and ten elsewhere
-	Worldwide              // 8%: sixty bays of one coast, and five hundred elsewhere
-	Roaming                // 4%: a ship that moves on to the next bay every ten days
+	Local     Reach = iota // four neighbouring bays
+	Regional               // forty bays of one coast, and ten elsewhere
+	Worldwide              // sixty bays of one coast, and five hundred elsewhere
+	Roaming                // a ship that moves on to the next bay every ten days
 )
+
+// standardReaches are the weights of the reaches.
+var standardReaches = []float64{Local: 62, Regional: 26, Worldwide: 8, Roaming: 4}
 
 // Archive describes one member's records.
 type Archive struct {
@@ -42,6 +45,11 @@ type Archive struct {
 	instruments [4]uint8
 	idPrefix    string // empty for ids that look random
 	idKey       uint64
+
+	// The rest is of the Field corpus alone.
+	subjects                  []int // the main one first
+	stations                  []holding
+	misplaceRate, misdateRate float64
 }
 
 // A holding is what an archive keeps about one bay.
@@ -57,9 +65,12 @@ const standingHoldings = 4
 const chesapeakeArchives = 3
 
 func (c *Corpus) newArchive(number int, size int64) Archive {
-	d := NewDice(c.Seed, uint64(number))
+	d, reaches := NewDice(c.Seed, uint64(number)), standardReaches
+	if c.field {
+		reaches = fieldReaches
+	}
 	a := Archive{
-		Size: size, Reach: Reach(NewLottery([]float64{62, 26, 8, 4}).Draw(&d)), Live: d.Chance(0.75), Home: c.busyBay(&d),
+		Size: size, Reach: Reach(NewLottery(reaches).Draw(&d)), Live: d.Chance(0.75), Home: c.busyBay(&d),
 		from: Present - 7*year - int64(d.Below(40*year)), to: Present,
 		shuffled: d.Chance(0.2), datesOnly: d.Chance(0.15), patchShare: 0.04, idKey: d.Uint64(),
 	}
@@ -83,6 +94,10 @@ func (c *Corpus) newArchive(number int, size int64) Archive {
 		a.idPrefix = Word(1000+number).String() + "-"
 	}
 	c.settle(&a, &d)
+	if c.field {
+		a.addHabits(&d)
+		c.addStations(&a, &d)
+	}
 	return a
 }
 

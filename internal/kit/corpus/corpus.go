@@ -6,14 +6,22 @@
 package corpus
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
 )
 
+// The names of the corpora. Each has a mix of the same name.
+const (
+	Field    = "field"    // with the traits of real collections
+	Standard = "standard" // tidier, and so kinder to summaries
+)
+
 // Spec names a corpus.
 type Spec struct {
+	Name     string `json:"name"` // Standard if empty
 	Seed     uint64 `json:"seed"`
 	Archives int    `json:"archives"`
 	Records  int64  `json:"records"` // in all archives together
@@ -26,6 +34,7 @@ type Corpus struct {
 	Members []Archive
 	busiest []int // indexes of Bays
 	ranks   Lottery
+	field   bool // Name is Field
 }
 
 // sizeSigma gives the largest of 1,000 archives about 5% of the records.
@@ -36,9 +45,12 @@ func New(spec Spec) (*Corpus, error) {
 	if spec.Archives < 1 || spec.Records < int64(spec.Archives) {
 		return nil, fmt.Errorf("%d records in %d archives: a corpus needs an archive, and a record for each", spec.Records, spec.Archives)
 	}
+	if spec.Name = cmp.Or(spec.Name, Standard); spec.Name != Field && spec.Name != Standard {
+		return nil, fmt.Errorf("no corpus is named %q: choose %s or %s", spec.Name, Field, Standard)
+	}
 	dice := NewDice(spec.Seed)
 	rng := rand.New(&dice)
-	c := &Corpus{Spec: spec, ranks: ranks()}
+	c := &Corpus{Spec: spec, ranks: ranks(), field: spec.Name == Field}
 	c.Bays, c.busiest = layBays()
 	named := slices.Clone(c.busiest)
 	for _, bay := range rng.Perm(len(c.Bays)) {

@@ -21,6 +21,7 @@ type Record struct {
 	Version
 	Start, End  int64 // equal for an instant
 	Bay         int   // where the archive meant to put it
+	Subject     int   // 0 in the Standard corpus
 	Footprint   Footprint
 	Words       []Word // the title, then the description, then one for each keyword
 	Description int    // where in Words it starts
@@ -28,7 +29,7 @@ type Record struct {
 	Instruments uint32 // a bit for each of Instruments
 }
 
-// Mistakes and oddities, per record.
+// Mistakes and oddities, per record. The first two are of the Standard corpus.
 const (
 	strayPlaceRate = 2e-6
 	strayDateRate  = 1e-5
@@ -40,6 +41,9 @@ const (
 func (c *Corpus) Fill(r *Record, v Version) {
 	a, d := &c.Members[v.Archive], c.Locate(r, v)
 	c.fillWords(r, &d)
+	if c.field {
+		c.addFieldWords(r, a, &d)
+	}
 	r.Instruments = 0
 	for range (d.Below(5) + 2) / 3 {
 		r.Instruments |= 1 << a.instruments[d.Below(1+d.Below(len(a.instruments)))]
@@ -51,35 +55,26 @@ func (c *Corpus) Locate(r *Record, v Version) Dice {
 	d := NewDice(c.Seed, uint64(v.Archive), v.Index, uint64(v.Stamp))
 	a := &c.Members[v.Archive]
 	r.Version = v
-	c.fillOccasion(r, a, &d)
+	if c.field {
+		c.fillFieldOccasion(r, a, &d)
+	} else {
+		c.fillOccasion(r, a, &d)
+	}
 	c.fillFootprint(r, a, &d)
 	return d
 }
 
-// fillOccasion chooses the bay and the time. Archives grow, so recent years hold more.
+// fillOccasion chooses the bay and the time of a Standard record.
 func (c *Corpus) fillOccasion(r *Record, a *Archive, d *Dice) {
 	h := a.holdings[a.lottery.Draw(d)]
 	if r.Index >= uint64(a.Size) {
 		r.Start = int64(r.Index/1e6) - int64(d.Below(3600))
-		if h.to < Present && !d.Chance(0.01) { // a finished campaign is seldom taken up again
-			h = a.holdings[d.Below(standingHoldings)]
-		}
+		h = a.current(h, d)
 	} else {
-		age := (float64(r.Index) + d.Float()) / float64(a.Size)
-		if a.shuffled {
-			age = d.Float()
-		}
-		r.Start = a.from + int64(math.Sqrt(age)*float64(a.to-a.from)) - int64(d.Below(7*Day))
-		if r.Start < h.from || r.Start > h.to { // campaigns are filed out of order
-			r.Start = h.from + int64(d.Below(int(h.to-h.from)))
-		}
+		r.Start = a.loadedTime(r.Index, h, d)
 	}
-	r.Bay = h.bay
-	if a.Reach == Roaming {
-		const legs = 12
-		leg := r.Start / (10 * Day)
-		cruise := NewDice(a.idKey, uint64(leg/legs))
-		r.Bay = (c.busyBay(&cruise) + int(leg%legs)) % len(c.Bays)
+	if r.Bay = h.bay; a.Reach == Roaming {
+		r.Bay = c.portOfCall(a, r.Start)
 	}
 	if a.datesOnly {
 		r.Start -= r.Start % Day
@@ -87,6 +82,40 @@ func (c *Corpus) fillOccasion(r *Record, a *Archive, d *Dice) {
 	if d.Chance(strayDateRate) { // a cleared clock, a spreadsheet's day zero, or a mistyped century
 		r.Start = [...]int64{0, -2208988800, r.Start - 400*year, r.Start + 100*year}[d.Below(4)]
 	}
+	r.fillInterval(d)
+}
+
+// loadedTime draws the time of a loaded record of a holding. Archives grow, so recent years hold more.
+func (a *Archive) loadedTime(index uint64, h holding, d *Dice) int64 {
+	age := (float64(index) + d.Float()) / float64(a.Size)
+	if a.shuffled {
+		age = d.Float()
+	}
+	t := a.from + int64(math.Sqrt(age)*float64(a.to-a.from)) - int64(d.Below(7*Day))
+	if t < h.from || t > h.to { // campaigns are filed out of order
+		t = h.from + int64(d.Below(int(h.to-h.from)))
+	}
+	return t
+}
+
+// current returns the holding for a record made today. A finished campaign is seldom taken up again.
+func (a *Archive) current(h holding, d *Dice) holding {
+	if h.to < Present && !d.Chance(0.01) {
+		return a.holdings[d.Below(standingHoldings)]
+	}
+	return h
+}
+
+// portOfCall returns the bay that a roaming archive is in at a time.
+func (c *Corpus) portOfCall(a *Archive, t int64) int {
+	const legs = 12
+	leg := t / (10 * Day)
+	cruise := NewDice(a.idKey, uint64(leg/legs))
+	return (c.busyBay(&cruise) + int(leg%legs)) % len(c.Bays)
+}
+
+// fillInterval makes the record's time end at r.Start, and now and then begin earlier.
+func (r *Record) fillInterval(d *Dice) {
 	r.End = r.Start
 	if d.Chance(intervalRate) {
 		r.Start -= int64(60+d.Below(60)) << d.Below(19) // a minute to a year
@@ -97,7 +126,10 @@ func (c *Corpus) fillFootprint(r *Record, a *Archive, d *Dice) {
 	f := &r.Footprint
 	f.Parts, f.Points = f.Parts[:0], f.Points[:0]
 	p := c.Bays[r.Bay].spot(d)
-	if d.Chance(strayPlaceRate) { // another bay, a lost fix, or a lost sign
+	switch {
+	case c.field && d.Chance(a.misplaceRate):
+		p = c.misplaced(p, d)
+	case !c.field && d.Chance(strayPlaceRate): // another bay, a lost fix, or a lost sign
 		p = [...]Point{c.Bays[d.Below(len(c.Bays))].spot(d), {}, {-p.X, p.Y}}[d.Below(3)]
 	}
 	size := float64(int(1)<<d.Below(7)) * 0.0004 // 40 m to 3 km

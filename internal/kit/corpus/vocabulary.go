@@ -7,8 +7,8 @@ import (
 	"sync"
 )
 
-// Word is a rank in the vocabulary that all archives share (1 is the commonest), or a label: a sample code
-// or the like that one record alone holds. Different Words have different spellings.
+// Word is a rank in the vocabulary that all archives share (1 is the commonest), a place name, or a label:
+// a sample code or the like that one record alone holds. Different Words have different spellings.
 type Word uint64
 
 // Frequencies follow Zipf's law up to the knee and fall faster after it, without end, which gives a Heaps
@@ -20,6 +20,7 @@ const (
 	wordsPerRecord = 25
 	labelRate      = 0.06
 	labelBit       = 1 << 63
+	placeBit       = 1 << 62
 )
 
 // ranks draws a rank up to the knee, or 0 for the tail.
@@ -45,6 +46,12 @@ func NewLabel(d *Dice) Word { return Word(labelBit | d.Uint64()>>6) }
 // IsLabel reports whether w is a label and so has no rank.
 func (w Word) IsLabel() bool { return w&labelBit != 0 }
 
+// PlaceName returns the name by which records of the Field corpus mention a bay.
+func PlaceName(bay int) Word { return Word(placeBit | bay) }
+
+// IsPlaceName reports whether w names a bay and so has no rank.
+func (w Word) IsPlaceName() bool { return w&placeBit != 0 }
+
 // RankSeen returns the rank of the word that the whole corpus is expected to hold this many times.
 func (c *Corpus) RankSeen(times float64) Word {
 	rank := float64(c.Records) * wordsPerRecord / totalWeight / times
@@ -64,6 +71,8 @@ func (w Word) Append(dst []byte) []byte {
 	case w.IsLabel():
 		n &^= labelBit
 		return strconv.AppendUint(append(dst, 'a'+byte(n%26), '0'+byte(n/26%10)), n/260, 36)
+	case w.IsPlaceName():
+		return append((w - placeBit + knee).Append(dst), "haven"...)
 	case n <= uint64(len(english)):
 		return append(dst, english[n-1]...)
 	}

@@ -27,10 +27,12 @@ type Log struct {
 
 // Outcome is what became of one search.
 type Outcome struct {
-	Delay, Latency  time.Duration // from the moment it was due until it was sent, and until it came back
-	Second          int32         // of the run in which it was due
-	Eligible, Asked int32
-	Status          uint8
+	Delay, Latency    time.Duration // from the moment it was due until it was sent, and until it came back
+	Second            int32         // of the run in which it was due
+	Eligible, Asked   int32
+	Outranked, Probes int32
+	Status            uint8
+	Count, Explain    bool // as the query had them; Probes is known only with Explain
 }
 
 // The values of Outcome.Status.
@@ -58,7 +60,8 @@ type WriteOutcome struct {
 // Sample is a reply that was kept for the oracle. Its moments are microseconds since 1970.
 type Sample struct {
 	Query        *mix.Query
-	Second       int32 // of the run in which it was due
+	Number       uint64 // of the query in its mix
+	Second       int32  // of the run in which it was due
 	Began, Ended int64
 	Reply        []byte
 }
@@ -75,9 +78,9 @@ func (l *Log) note(trouble string) {
 	l.Troubles[trouble]++
 }
 
-const logFormat = "tidebench log 1"
+const logFormat = "tidebench log 2"
 
-// Save writes the log of one driver among several.
+// Save writes the log of one driver.
 //
 //	gzip, with its CRC-32, whose comment is logFormat: the Log in gob encoding
 func (l *Log) Save(path string) error {

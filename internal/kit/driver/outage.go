@@ -2,26 +2,30 @@ package driver
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
-	"tidewater/internal/kit/corpus"
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/kit/oracle"
 	"tidewater/internal/kit/testbed"
 )
 
-// Outage says what the nodes that were down cost. It holds the checked bay searches against an ideal
-// planner, which needs exactly the archives with any record in the bay.
+// Outage says what the nodes that were down cost. All but its first two fields describe the checked searches that
+// the baseline run has too. The ideal is to complete those for which no such node was eligible in the baseline.
 type Outage struct {
 	Down     int     `json:"down"`
 	Writes   int     `json:"writes"` // requests that found their node down
-	Bays     int     `json:"bay_searches"`
+	Compared int     `json:"compared"`
 	Complete float64 `json:"complete"`
 	Ideal    float64 `json:"ideal"`
-	Ratio    float64 `json:"ratio"`
-	// Spoiled counts, by archive, the searches that lacked it although the ideal planner completes them.
+	Ratio    float64 `json:"ratio"` // of those two; outranking can lift it above 1
+	// IdealComplete is the share of the ideal's own searches that were complete.
+	IdealComplete float64 `json:"ideal_complete"`
+	// Spoiled counts, by archive, the ideal's searches that lacked it.
 	Spoiled map[string]int `json:"spoiled"`
 }
 
@@ -51,34 +55,48 @@ func toRunningNodes(writes []WriteOutcome, down []int) []WriteOutcome {
 	})
 }
 
-func (u *Outage) compare(o *oracle.Oracle, down []int, bays []judged, from time.Duration) {
-	bays = slices.DeleteFunc(slices.Clone(bays), func(j judged) bool { return time.Duration(j.Second)*time.Second < from })
-	if u.Bays, u.Spoiled = len(bays), map[string]int{}; len(bays) == 0 {
-		return
+func (u *Outage) compare(sample map[string][]judged, standard Standard) error {
+	if standard.Baseline == nil {
+		return nil
 	}
-	areas, last := make([]corpus.Ring, len(bays)), int64(0)
-	for i, j := range bays {
-		areas[i], last = j.Query.Area, max(last, j.Began)
+	needed := map[uint64]bool{} // by the query's number: one of the archives was eligible
+	for _, s := range standard.Baseline.Samples {
+		eligible := gjson.GetBytes(s.Reply, "coverage.eligible_archives").Array()
+		needed[s.Number] = slices.ContainsFunc(eligible, func(archive gjson.Result) bool { return slices.Contains(standard.Down, archive.Str) })
 	}
-	var complete, ideal int
-	for i, needed := range o.Occupied(areas, down, last) {
-		if bays[i].coverage.Status == oracle.Complete {
-			complete++
+	var complete, ideal, both int
+	u.Spoiled = map[string]int{}
+	for _, j := range slices.Concat(slices.Collect(maps.Values(sample))...) {
+		needs, known := needed[j.Number]
+		if !known || time.Duration(j.Second)*time.Second < standard.DownFrom {
+			continue
 		}
-		if !needed {
-			ideal++
-			for _, m := range bays[i].coverage.Missing {
+		u.Compared++
+		done := 0
+		if j.coverage.Status == oracle.Complete {
+			done = 1
+		}
+		if complete += done; !needs {
+			ideal, both = ideal+1, both+done
+			for _, m := range j.coverage.Missing {
 				u.Spoiled[m.Archive]++
 			}
 		}
 	}
-	u.Complete, u.Ideal, u.Ratio = ratio(complete, u.Bays), ratio(ideal, u.Bays), ratio(complete, ideal)
+	if u.Compared == 0 {
+		return errors.New("the baseline has none of this run's checked searches: give both the same seed")
+	}
+	u.Complete, u.Ideal, u.Ratio, u.IdealComplete = ratio(complete, u.Compared), ratio(ideal, u.Compared), ratio(complete, ideal), ratio(both, ideal)
+	return nil
 }
 
 // String returns a few lines for people.
 func (u *Outage) String() string {
-	text := fmt.Sprintf("%d nodes down: %d more write requests found them so. Of %d checked bay searches %.1f%% were complete, ideal %.1f%%, ratio %.3f\n",
-		u.Down, u.Writes, u.Bays, 100*u.Complete, 100*u.Ideal, u.Ratio)
+	text := fmt.Sprintf("%d nodes down: %d more write requests found them so\n", u.Down, u.Writes)
+	if u.Compared > 0 {
+		text += fmt.Sprintf("of %d searches in the baseline too, %.1f%% were complete, ideal %.1f%%, ratio %.3f; of the ideal's own, %.1f%%\n",
+			u.Compared, 100*u.Complete, 100*u.Ideal, u.Ratio, 100*u.IdealComplete)
+	}
 	worst := slices.SortedFunc(maps.Keys(u.Spoiled), func(a, b string) int { return cmp.Or(u.Spoiled[b]-u.Spoiled[a], cmp.Compare(a, b)) })
 	for _, archive := range worst[:min(len(worst), 5)] {
 		text += fmt.Sprintf("%8d x spoiled by %s\n", u.Spoiled[archive], archive)

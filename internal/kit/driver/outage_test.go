@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
 	"tidewater/internal/kit/oracle"
 )
 
@@ -23,24 +21,29 @@ func TestOnlyWritesThatFoundTheirNodeDownAreExcused(t *testing.T) {
 	}
 }
 
-func TestOutageIsHeldAgainstWhoHoldsARecordInTheBay(t *testing.T) {
-	c, err := corpus.New(corpus.Spec{Seed: 1, Archives: 3, Records: 3000})
-	if err != nil {
-		t.Fatal(err)
+func TestOutageIsHeldAgainstWhoWasEligibleInTheBaseline(t *testing.T) {
+	baseline := &Log{}
+	for number, eligible := range []string{`"a"`, `"a","b"`, `"b"`, `"a"`, `"c"`, ``, `"a"`} {
+		baseline.Samples = append(baseline.Samples, Sample{Number: uint64(number), Reply: []byte(`{"coverage":{"eligible_archives":[` + eligible + `]}}`)})
 	}
-	home, pole := c.Bays[c.Chesapeake()].Outline, corpus.Box{Min: corpus.At(0, 88), Max: corpus.At(1, 89)}.Ring()
-	search := func(second int32, area corpus.Ring, missing ...oracle.Missing) judged {
-		j := judged{Sample: &Sample{Query: &mix.Query{Area: area}, Second: second, Began: 5}}
+	search := func(number uint64, second int32, missing ...oracle.Missing) judged {
+		j := judged{Sample: &Sample{Number: number, Second: second}}
 		if j.coverage.Missing = missing; len(missing) == 0 {
 			j.coverage.Status = oracle.Complete
 		}
 		return j
 	}
 	b, other := oracle.Missing{Archive: "b"}, oracle.Missing{Archive: "c"}
-	bays := []judged{search(0, pole, b), search(1, home, b), search(1, pole, b), search(1, pole, b, other), search(2, pole), search(2, pole)}
+	tooEarly, outranked, unpaired := search(0, 0, b), search(2, 1), search(99, 2)
+	sample := map[string][]judged{"bay": {tooEarly, search(1, 1, b), outranked, search(3, 1, b)}, "pan": {search(4, 1, b, other), search(5, 2), search(6, 2), unpaired}}
+	standard := Standard{Down: []string{"b"}, DownFrom: time.Second, Baseline: baseline}
 	var u Outage
-	u.compare(oracle.New(c, []string{"a", "b", "c"}, 1, nil), []int{1}, bays, time.Second)
-	if u.Bays != 5 || u.Complete != 0.4 || u.Ideal != 0.8 || u.Ratio != 0.5 || !maps.Equal(u.Spoiled, map[string]int{"b": 2, "c": 1}) {
-		t.Errorf("got %+v", u)
+	err := u.compare(sample, standard)
+	if err != nil || u.Compared != 6 || u.Complete != 0.5 || u.Ideal != 4.0/6 || u.Ratio != 0.75 || u.IdealComplete != 0.5 ||
+		!maps.Equal(u.Spoiled, map[string]int{"b": 2, "c": 1}) {
+		t.Errorf("got %+v, %v", u, err)
+	}
+	if new(Outage).compare(map[string][]judged{"pan": {unpaired}}, standard) == nil {
+		t.Error("a baseline of other searches was accepted")
 	}
 }

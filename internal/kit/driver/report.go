@@ -21,13 +21,19 @@ type Standard struct {
 	// all down from DownFrom into its timed part.
 	Down     []string
 	DownFrom time.Duration
+	// Baseline, if not nil, is a run of the same searches with every node up.
+	Baseline *Log
 }
 
 // passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
 const passShare = 0.99
 
+// allKinds stands for every kind of search together.
+const allKinds = "all"
+
 // Report is the result of one run. Shares are of 1.
 type Report struct {
+	Corpus   string  `json:"corpus"`
 	Mix      string  `json:"mix"`
 	Seed     uint64  `json:"seed"`
 	Nodes    int     `json:"nodes"`
@@ -36,15 +42,18 @@ type Report struct {
 	Duration float64 `json:"seconds"`
 	Passed   bool    `json:"passed"`
 	// Goodput is good answers a second, less the share that the sample shows to be wrong.
-	Goodput  float64             `json:"goodput"`
-	All      Searches            `json:"all"`
-	Kinds    map[string]Searches `json:"kinds"`
-	Timeline []Second            `json:"timeline"`
-	Upserts  Writes              `json:"upserts"`
-	Deletes  Writes              `json:"deletes"`
-	Outage   *Outage             `json:"outage,omitempty"`
-	Troubles map[string]int      `json:"troubles"`
-	Wrong    []Wrong             `json:"wrong"`
+	Goodput float64             `json:"goodput"`
+	All     Searches            `json:"all"`
+	Kinds   map[string]Searches `json:"kinds"`
+	// Uncounted and Counted split each kind, and "all", by whether the search asked for a count.
+	Uncounted map[string]Searches `json:"uncounted"`
+	Counted   map[string]Searches `json:"counted"`
+	Timeline  []Second            `json:"timeline"`
+	Upserts   Writes              `json:"upserts"`
+	Deletes   Writes              `json:"deletes"`
+	Outage    *Outage             `json:"outage,omitempty"`
+	Troubles  map[string]int      `json:"troubles"`
+	Wrong     []Wrong             `json:"wrong"`
 
 	Processes   int     `json:"processes"` // nodes on the drivers' machines, which the next three describe
 	NodeCores   float64 `json:"node_cores"`
@@ -56,17 +65,19 @@ type Report struct {
 
 // Searches describes the searches of one kind, or of all.
 type Searches struct {
-	Sent     int     `json:"sent"`
-	Good     float64 `json:"good"`
-	Complete float64 `json:"complete"`
-	Partial  float64 `json:"partial"`
-	Refused  float64 `json:"refused"`
-	Failed   float64 `json:"failed"`
-	Latency  Spread  `json:"latency"`
-	Eligible float64 `json:"mean_eligible"`
-	Asked    float64 `json:"mean_asked"`
+	Sent      int     `json:"sent"`
+	Good      float64 `json:"good"`
+	Complete  float64 `json:"complete"`
+	Partial   float64 `json:"partial"`
+	Refused   float64 `json:"refused"`
+	Failed    float64 `json:"failed"`
+	Latency   Spread  `json:"latency"`
+	Eligible  float64 `json:"mean_eligible"`
+	Asked     float64 `json:"mean_asked"`
+	Outranked float64 `json:"mean_outranked"`
 
 	// The rest is of the sample alone.
+	Probes    float64 `json:"mean_probes"`
 	Checked   int     `json:"checked"`
 	Wrong     int     `json:"wrong"`
 	WithMatch float64 `json:"with_match"`
@@ -140,21 +151,26 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 	r := &Report{
 		Mix: log.Plan.Mix, Seed: log.Plan.Seed, Nodes: len(cluster.Nodes), Rate: log.Plan.Rate, Duration: seconds,
 		Kinds: map[string]Searches{}, Troubles: log.Troubles, Upserts: sumWrites(writes, false), Deletes: sumWrites(writes, true),
+		Uncounted: map[string]Searches{}, Counted: map[string]Searches{},
 		Processes: len(log.AnonMiB), NodeCores: log.NodeCPU / seconds, DriverCores: log.DriverCPU / seconds,
 	}
-	o, sample, err := r.judge(cluster, log.Samples, standard.ClockSlack)
+	sample, err := r.judge(cluster, log.Samples, standard.ClockSlack)
 	if err != nil {
 		return nil, err
 	}
 	if len(down) > 0 {
 		r.Outage = &Outage{Down: len(down), Writes: len(log.Writes) - len(writes)}
-		r.Outage.compare(o, down, sample["bay"], standard.DownFrom)
+		if err := r.Outage.compare(sample, standard); err != nil {
+			return nil, err
+		}
 	}
 	for kind, outcomes := range log.Searches {
 		r.Kinds[kind] = standard.sum(outcomes, sample[kind])
+		r.Uncounted[kind], r.Counted[kind] = standard.split(outcomes, sample[kind])
 	}
-	all := slices.Concat(slices.Collect(maps.Values(log.Searches))...)
-	r.All = standard.sum(all, slices.Concat(slices.Collect(maps.Values(sample))...))
+	all, allJudged := slices.Concat(slices.Collect(maps.Values(log.Searches))...), slices.Concat(slices.Collect(maps.Values(sample))...)
+	r.All = standard.sum(all, allJudged)
+	r.Uncounted[allKinds], r.Counted[allKinds] = standard.split(all, allJudged)
 	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong, r.All.Checked))
 	acked := r.Upserts.Acked*float64(r.Upserts.Sent) + r.Deletes.Acked*float64(r.Deletes.Sent)
 	r.Passed = r.All.Good >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(writes))
@@ -174,23 +190,23 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 	return r, nil
 }
 
-// judge returns the oracle, if there are samples, and its verdicts by kind of query. It lists the first wrong answers in r.
-func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (*oracle.Oracle, map[string][]judged, error) {
+// judge returns the verdicts by kind of query. It lists the first wrong answers in r.
+func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (map[string][]judged, error) {
 	const listed = 20
 	c, loaded, err := cluster.Corpus()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if r.Records = c.Records; len(samples) == 0 {
-		return nil, nil, nil
+	if r.Corpus, r.Records = c.Name, c.Records; len(samples) == 0 {
+		return nil, nil
 	}
 	api, err := engine.For(cluster, c, "")
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	changes, err := cluster.Changes()
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	searches, unreadable := make([]oracle.Search, len(samples)), make([]error, len(samples))
 	for i, s := range samples {
@@ -209,16 +225,28 @@ func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Du
 			r.Wrong = append(r.Wrong, Wrong{verdict.Wrong.Error(), string(api.Search(nil, q).Body), string(samples[i].Reply)})
 		}
 	}
-	return o, byKind, nil
+	return byKind, nil
+}
+
+// split sums up the searches without a count, and those with one.
+func (s Standard) split(outcomes []Outcome, sample []judged) (uncounted, counted Searches) {
+	part := func(count bool) Searches {
+		return s.sum(slices.DeleteFunc(slices.Clone(outcomes), func(o Outcome) bool { return o.Count != count }),
+			slices.DeleteFunc(slices.Clone(sample), func(j judged) bool { return j.Query.Count != count }))
+	}
+	return part(false), part(true)
 }
 
 func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
 	var statuses [refused + 1]int
-	var good, eligible, asked int
+	var good, eligible, asked, outranked, probes, explained int
 	n, latencies := len(outcomes), make([]time.Duration, len(outcomes))
 	for i, o := range outcomes {
 		statuses[o.Status]++
-		latencies[i], eligible, asked = o.Latency, eligible+int(o.Eligible), asked+int(o.Asked)
+		latencies[i], eligible, asked, outranked = o.Latency, eligible+int(o.Eligible), asked+int(o.Asked), outranked+int(o.Outranked)
+		if o.Explain && o.Status != failed {
+			probes, explained = probes+int(o.Probes), explained+1
+		}
 		if o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial) {
 			good++
 		}
@@ -228,6 +256,7 @@ func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
 		Complete: ratio(statuses[complete], n), Partial: ratio(statuses[partial], n),
 		Refused: ratio(statuses[refused], n), Failed: ratio(statuses[failed], n),
 		Eligible: ratio(eligible, n-statuses[failed]), Asked: ratio(asked, n-statuses[failed]),
+		Outranked: ratio(outranked, n-statuses[failed]), Probes: ratio(probes, explained),
 	}
 	var answers, withMatch, holders, sampleAsked int
 	for _, j := range sample {

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -18,7 +19,7 @@ import (
 
 // Plan describes one run at one rate.
 type Plan struct {
-	Mix              string
+	Mix              string // the corpus's own if empty
 	Seed             uint64
 	Rate             float64 // searches a second, of all drivers together
 	Writes           float64 // records for each search
@@ -42,6 +43,7 @@ type run struct {
 // Run sends searches and writes at random moments that do not depend on the replies, and times each from the
 // moment it was due. It returns when all have come back or timed out.
 func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
+	plan.Mix = cmp.Or(plan.Mix, d.corpus.Name)
 	m, err := mix.New(d.corpus, plan.Mix, plan.Seed)
 	if err != nil {
 		return nil, err
@@ -76,11 +78,15 @@ func (r *run) arrivals(ctx context.Context, rate float64, dice *corpus.Dice, arr
 	}
 }
 
+// sendSearches draws the timed searches from a stream of their own, so that a seed repeats them after any warm-up.
 func (r *run) sendSearches(ctx context.Context) error {
-	dice := corpus.NewDice(r.Seed, uint64(r.Share), 2)
+	dice, timed := corpus.NewDice(r.Seed, uint64(r.Share), 2), corpus.NewDice(r.Seed, uint64(r.Share), 4)
 	sampleShare := float64(r.Sample) / (r.Rate * r.Duration.Seconds())
 	return r.arrivals(ctx, r.Rate, &dice, func(due time.Time) {
-		number, sampled := dice.Uint64(), dice.Chance(sampleShare)
+		number, sampled := dice.Uint64(), false
+		if !due.Before(r.from) {
+			number, sampled = timed.Uint64(), timed.Chance(sampleShare)
+		}
 		r.group.Go(func() error {
 			r.timeSearch(number, due, sampled)
 			return nil
@@ -92,6 +98,7 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	x := exchanges.Get().(*exchange)
 	defer exchanges.Put(x)
 	q, began := r.mix.Query(number), time.Now()
+	q.Explain = sampled
 	glance := r.search(x, q, corpus.NewDice(number))
 	ended := time.Now()
 	if due.Before(r.from) {
@@ -100,6 +107,7 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	outcome := Outcome{
 		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due),
 		Status: uint8(slices.Index(statuses, glance.Status) + 1), Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
+		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -108,13 +116,13 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 		r.log.note("search " + statusNames[outcome.Status] + ": " + glance.Reason)
 	}
 	if sampled && outcome.Status != failed {
-		r.log.Samples = append(r.log.Samples, Sample{q, outcome.Second, began.UnixMicro(), ended.UnixMicro(), slices.Clone(x.response.Body())})
+		r.log.Samples = append(r.log.Samples, Sample{q, number, outcome.Second, began.UnixMicro(), ended.UnixMicro(), slices.Clone(x.response.Body())})
 	}
 }
 
 func (r *run) sendWrites(ctx context.Context) error {
 	dice, writer := corpus.NewDice(r.Seed, uint64(r.Share), 3), r.mix.Writer(r.Share, r.Shares)
-	return r.arrivals(ctx, r.Rate*r.Writes/mix.RecordsPerWrite, &dice, func(due time.Time) {
+	return r.arrivals(ctx, r.Rate*r.Writes/r.mix.RecordsPerWrite(), &dice, func(due time.Time) {
 		w := writer.Next(due.UnixMicro())
 		if _, usable := slices.BinarySearch(r.usable, w.Versions[0].Archive); usable {
 			r.group.Go(func() error { return r.timeWrite(w, due) })

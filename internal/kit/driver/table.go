@@ -20,17 +20,23 @@ func (r *Report) String() string {
 	if r.Passed {
 		verdict = "passed"
 	}
-	fmt.Fprintf(&text, "%s mix at %.0f a second for %.0f s, %d nodes, %d records, seed %d: goodput %.0f, %s\n",
-		r.Mix, r.Rate, r.Duration, r.Nodes, r.Records, r.Seed, r.Goodput, verdict)
+	fmt.Fprintf(&text, "%s mix at %.0f a second for %.0f s, %d nodes, %d %s records, seed %d: goodput %.0f, %s\n",
+		r.Mix, r.Rate, r.Duration, r.Nodes, r.Records, r.Corpus, r.Seed, r.Goodput, verdict)
 
 	rows := "kind\tsent\tgood%\tcomplete%\tpartial%\trefused%\tfailed%\tp50 ms\tp99 ms\tmax ms\teligible\tasked\t" +
 		"checked\twrong\tmatch%\tholders\tasked/holder\t\n"
 	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
 		rows += r.Kinds[kind].row(kind)
 	}
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
-	_, _ = fmt.Fprint(table, rows, r.All.row("all")) // a Builder takes everything
-	_ = table.Flush()
+	writeTable(&text, rows+r.All.row(allKinds))
+
+	const costs = "asked\tprobes\teligible\toutranked\tcomplete%\t"
+	rows = "kind\tno count: sent\t" + costs + "count: sent\t" + costs + "\n"
+	for _, kind := range append(slices.Sorted(maps.Keys(r.Kinds)), allKinds) {
+		rows += kind + "\t" + r.Uncounted[kind].costs() + r.Counted[kind].costs() + "\n"
+	}
+	writeTable(&text, rows)
+	fmt.Fprintf(&text, "requests a search: %.1f, and %.1f with no count\n", r.All.requests(), r.Uncounted[allKinds].requests())
 
 	text.WriteString(r.Upserts.line("upserts") + r.Deletes.line("deletes"))
 	if r.Outage != nil {
@@ -49,6 +55,18 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "WRONG: %.600s\n  for %.300s\n", wrong.Why, wrong.Query)
 	}
 	return text.String()
+}
+
+func writeTable(text *strings.Builder, rows string) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = fmt.Fprint(table, rows) // a Builder takes everything
+	_ = table.Flush()
+}
+
+func (s Searches) requests() float64 { return s.Asked + s.Probes }
+
+func (s Searches) costs() string {
+	return fmt.Sprintf("%d\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t", s.Sent, s.Asked, s.Probes, s.Eligible, s.Outranked, 100*s.Complete)
 }
 
 func (s Searches) row(kind string) string {

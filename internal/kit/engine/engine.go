@@ -24,6 +24,8 @@ const jsonType, linesType = "application/json", "application/x-ndjson"
 type Glance struct {
 	Status          string // of the coverage, or empty for a reply that has none
 	Eligible, Asked int
+	Outranked       int
+	Probes          int    // 0 unless the search had explain
 	Reason          string // why it is not complete
 }
 

@@ -47,12 +47,12 @@ func TestGlanceTakesNoBadReplyForAGoodOne(t *testing.T) {
 		reply  string
 		want   Glance
 	}{
-		{"", 200, `{"features":[],"coverage":{"status":"complete","eligible":2,"asked":2}}`, Glance{oracle.Complete, 2, 2, ""}},
-		{"", 503, `{"coverage":{"status":"refused","eligible":2,"asked":1,"missing":[{"reason":"busy"}]}}`, Glance{oracle.Refused, 2, 1, "busy"}},
+		{"", 200, `{"features":[],"coverage":{"status":"complete","eligible":2,"asked":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, ""}},
+		{"", 503, `{"coverage":{"status":"refused","eligible":2,"asked":1,"missing":[{"reason":"busy"}]}}`, Glance{oracle.Refused, 2, 1, 0, 0, "busy"}},
 		{"", 200, `{"coverage":{"status":"refused"}}`, Glance{Reason: "the coverage says refused"}},
 		{"", 500, `{"coverage":{"status":"complete"}}`, Glance{Reason: "the coverage says complete"}},
 		{"", 400, `{"description":"no such parameter"}`, Glance{Reason: "no such parameter"}},
-		{"opensearch", 200, `{"_shards":{"successful":2}}`, Glance{oracle.Complete, 2, 2, ""}},
+		{"opensearch", 200, `{"_shards":{"successful":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, ""}},
 		{"opensearch", 200, `{"_shards":{"successful":1}}`, Glance{Reason: "a shard did not answer"}},
 		{"opensearch", 429, `{"error":{"root_cause":[{"type":"rejected"}]}}`, Glance{Reason: "rejected"}},
 	} {

@@ -71,7 +71,7 @@ func (o *openSearch) Search(buffer []byte, q *mix.Query) Request {
 	}
 	return Request{http.MethodPost, path, jsonType, fmt.Appendf(buffer,
 		`{"size":%d,"track_total_hits":%t,"sort":[{"start":"desc"},"collection","id"],"query":{"bool":{"filter":[%s]}}}`,
-		mix.Limit, q.Count, strings.Join(filters(q), ","))}
+		q.PageSize(), q.Count, strings.Join(filters(q), ","))}
 }
 
 func filters(q *mix.Query) (all []string) {

@@ -49,9 +49,11 @@ func (*tidewater) Glance(status int, reply []byte) Glance {
 		return Glance{Reason: gjson.GetBytes(reply, "description").Str}
 	}
 	g := Glance{
-		Status:   gjson.GetBytes(coverage, "status").Str,
-		Eligible: int(gjson.GetBytes(coverage, "eligible").Int()),
-		Asked:    int(gjson.GetBytes(coverage, "asked").Int()),
+		Status:    gjson.GetBytes(coverage, "status").Str,
+		Eligible:  int(gjson.GetBytes(coverage, "eligible").Int()),
+		Asked:     int(gjson.GetBytes(coverage, "asked").Int()),
+		Outranked: int(gjson.GetBytes(coverage, "outranked").Int()),
+		Probes:    int(gjson.GetBytes(coverage, "probes").Int()),
 	}
 	if refused := g.Status == oracle.Refused; refused && status != http.StatusServiceUnavailable || !refused && status != http.StatusOK {
 		return Glance{Reason: "the coverage says " + g.Status}

@@ -25,6 +25,7 @@ import (
 type Options struct {
 	Archives    []int // the numbers of those to load
 	Batch       int   // records a request
+	AtOnce      int   // the most archives being loaded at one time, or 0 for all
 	Connections int   // in all
 	PerArchive  int   // the most connections to one node
 	// Progress is told of each acknowledged batch, by many goroutines at once.
@@ -36,10 +37,11 @@ const patience = 2 * time.Minute
 
 type loader struct {
 	Options
-	cluster *testbed.Cluster
-	corpus  *corpus.Corpus
-	engine  engine.Engine
-	client  *http.Client
+	cluster  *testbed.Cluster
+	corpus   *corpus.Corpus
+	engine   engine.Engine
+	client   *http.Client
+	inFlight chan struct{} // holds a token for each batch being made or sent
 }
 
 // Run loads archives of the corpus into their nodes, and notes the corpus in the cluster's folder.
@@ -57,19 +59,16 @@ func Run(ctx context.Context, cluster *testbed.Cluster, c *corpus.Corpus, option
 	}
 	l := &loader{options, cluster, c, api, &http.Client{Transport: &http.Transport{
 		MaxIdleConnsPerHost: options.PerArchive, MaxIdleConns: options.Connections, DisableCompression: true,
-	}}}
+	}}, make(chan struct{}, options.Connections)}
 	defer l.client.CloseIdleConnections()
 	if err := l.toEach(ctx, api.BeforeLoad); err != nil {
 		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(l.Connections)
+	group.SetLimit(cmp.Or(l.AtOnce, -1))
 	bySize := func(a, b int) int { return cmp.Compare(c.Members[b].Size, c.Members[a].Size) }
 	for _, archive := range slices.SortedFunc(slices.Values(l.Archives), bySize) {
-		var taken atomic.Int64
-		for range min(int64(l.PerArchive), 1+c.Members[archive].Size/int64(l.Batch)) {
-			group.Go(func() error { return l.feed(groupCtx, archive, &taken) })
-		}
+		group.Go(func() error { return l.loadArchive(groupCtx, archive) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -97,6 +96,15 @@ func (l *loader) toEach(ctx context.Context, requests func(archive int) []engine
 	return group.Wait()
 }
 
+func (l *loader) loadArchive(ctx context.Context, archive int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	var taken atomic.Int64
+	for range min(int64(l.PerArchive), 1+l.corpus.Members[archive].Size/int64(l.Batch)) {
+		group.Go(func() error { return l.feed(ctx, archive, &taken) })
+	}
+	return group.Wait()
+}
+
 // feed sends batches of an archive until all of its records are taken.
 func (l *loader) feed(ctx context.Context, archive int, taken *atomic.Int64) error {
 	var write mix.Write
@@ -109,10 +117,13 @@ func (l *loader) feed(ctx context.Context, archive int, taken *atomic.Int64) err
 		if len(write.Versions) == 0 {
 			return nil
 		}
+		l.inFlight <- struct{}{}
 		// The transport may still be reading a body after an early reply, so each has its own buffer.
 		request := l.engine.Write(make([]byte, 0, room), write)
 		room = cap(request.Body)
-		if err := l.insist(ctx, archive, request, func(status int, reply []byte) bool { return l.engine.Acknowledged(write, status, reply) }); err != nil {
+		err := l.insist(ctx, archive, request, func(status int, reply []byte) bool { return l.engine.Acknowledged(write, status, reply) })
+		<-l.inFlight
+		if err != nil {
 			return err
 		}
 		l.Progress(len(write.Versions))

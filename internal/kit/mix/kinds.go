@@ -23,6 +23,12 @@ var kinds = map[string]func(*drawing){
 	"sea":           (*drawing).sea,
 	"everywhere":    (*drawing).commonWord,
 	"everything":    func(*drawing) {},
+	"subject":       (*drawing).subject,
+	"place":         (*drawing).place,
+	"pan":           (*drawing).pan,
+	"known":         (*drawing).known,
+	"pair":          (*drawing).pair,
+	"latest":        (*drawing).latest,
 }
 
 const (
@@ -137,7 +143,7 @@ func (d *drawing) findRare() int {
 	least, at := d.corpus.RankSeen(rareTimes), 0
 	d.find(&d.all, func(r *corpus.Record) bool {
 		words := r.Words[r.Description : r.Keywords-1]
-		at = r.Description + slices.Index(words, slices.Max(words))
+		at = r.Description + rarest(words)
 		return r.Words[at] >= least
 	})
 	return at

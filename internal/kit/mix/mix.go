@@ -12,9 +12,10 @@ import (
 
 // recipes are the named blends.
 var recipes = map[string]string{
-	"standard": "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
-	"heavy":    "wide:95,sea:5",
-	"storm":    "coast:80,standard:20",
+	corpus.Field:    "subject:60,pan:10,area:6,place:5,known:4,rare:6,prefix:2,phrase:2,pair:1,sea:2,latest:2",
+	corpus.Standard: "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
+	"heavy":         "wide:95,sea:5",
+	"storm":         "coast:80,standard:20",
 }
 
 // Names lists the blends, then the single kinds.
@@ -22,13 +23,25 @@ func Names() []string {
 	return append(slices.Sorted(maps.Keys(recipes)), slices.Sorted(maps.Keys(kinds))...)
 }
 
-const (
-	countShare  = 0.3
-	stormRadius = 4 // degrees around Chesapeake Bay
-)
+const stormRadius = 4 // degrees around Chesapeake Bay
+
+// habits are what the users of one corpus do whatever the kind of query.
+type habits struct {
+	countShare float64
+	limits     []int // equally likely; nil for the one Limit
+	batchSizes []int // equally likely, for a request that is no delete
+	// Shares of the records written. The rest are inserted.
+	deleteShare, replaceShare float64
+}
+
+var habitsOf = map[string]habits{
+	corpus.Field:    {0.1, fieldLimits, fieldBatchSizes(), 0.01, 0.06},
+	corpus.Standard: {0.3, nil, []int{1, 5, 10, 25, 50}, 0.03, 0.12},
+}
 
 // Mix is an immutable blend of kinds of query, with the writes that go with it.
 type Mix struct {
+	habits
 	corpus *corpus.Corpus
 	seed   uint64
 	shares map[string]float64 // by kind; they add up to 1
@@ -47,7 +60,7 @@ type region struct {
 
 // New returns a mix by one of its Names, or a blend with weights such as "standard:99,everything:1".
 func New(c *corpus.Corpus, recipe string, seed uint64) (*Mix, error) {
-	m := &Mix{corpus: c, seed: seed, shares: map[string]float64{}}
+	m := &Mix{habits: habitsOf[c.Name], corpus: c, seed: seed, shares: map[string]float64{}}
 	if err := m.add(recipe, 1); err != nil {
 		return nil, err
 	}
@@ -113,7 +126,10 @@ func newRegion(c *corpus.Corpus, holds func(bay int) bool) region {
 // Query returns the nth search of the mix.
 func (m *Mix) Query(n uint64) *Query {
 	d := drawing{Mix: m, Dice: corpus.NewDice(m.seed, n)}
-	d.q = &Query{Kind: m.kinds[m.blend.Draw(&d.Dice)], Count: d.Chance(countShare), From: Dawn, To: Dusk}
+	d.q = &Query{Kind: m.kinds[m.blend.Draw(&d.Dice)], Count: d.Chance(m.countShare), From: Dawn, To: Dusk}
+	if m.limits != nil {
+		d.q.Limit = m.limits[d.Below(len(m.limits))]
+	}
 	kinds[d.q.Kind](&d)
 	return d.q
 }

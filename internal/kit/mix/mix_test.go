@@ -90,9 +90,9 @@ func TestWritesHaveTheirSharesAndUniqueStamps(t *testing.T) {
 			}
 		}
 	}
-	wantShare(t, "records a request", len(stamps), requests, RecordsPerWrite)
-	wantShare(t, "deletes", deletes, len(stamps), deleteShare)
-	wantShare(t, "replacements", len(stamps)-inserts-deletes, len(stamps), replaceShare)
+	wantShare(t, "records a request", len(stamps), requests, m.RecordsPerWrite())
+	wantShare(t, "deletes", deletes, len(stamps), 0.03)
+	wantShare(t, "replacements", len(stamps)-inserts-deletes, len(stamps), 0.12)
 }
 
 func BenchmarkStandardQuery(b *testing.B) {

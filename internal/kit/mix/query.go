@@ -2,6 +2,7 @@
 package mix
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -9,7 +10,7 @@ import (
 	"tidewater/internal/kit/corpus"
 )
 
-// Limit is the page size of every search.
+// Limit is the page size of a Query that names none.
 const Limit = 20
 
 // Open ends of a Query's time.
@@ -20,19 +21,23 @@ const (
 
 // Query is one search. Every condition that is set must hold.
 type Query struct {
-	Kind        string
-	Words       []corpus.Word
-	Phrase      bool // Words are adjacent and in order
-	Prefix      string
-	Area        corpus.Ring
-	IsBox       bool  // Area is the Ring of a Box
-	Within      bool  // the whole footprint must lie in Area
-	From, To    int64 // seconds since 1970, ends included
-	Instruments uint32
-	Keyword     corpus.Word
-	IDs         []string
-	Count       bool
+	Kind           string
+	Words          []corpus.Word
+	Phrase         bool // Words are adjacent and in order
+	Prefix         string
+	Area           corpus.Ring
+	IsBox          bool  // Area is the Ring of a Box
+	Within         bool  // the whole footprint must lie in Area
+	From, To       int64 // seconds since 1970, ends included
+	Instruments    uint32
+	Keyword        corpus.Word
+	IDs            []string
+	Limit          int
+	Count, Explain bool
 }
+
+// PageSize returns the most records that the query's page may have.
+func (q *Query) PageSize() int { return cmp.Or(q.Limit, Limit) }
 
 // Text returns the q parameter.
 func (q *Query) Text() string {
@@ -61,7 +66,7 @@ func (q *Query) AppendIDs(dst []byte) []byte {
 
 // AppendJSON appends the body of a POST /search, with any further members, each led by a comma.
 func (q *Query) AppendJSON(dst []byte, members string) []byte {
-	dst = strconv.AppendInt(append(dst, `{"limit":`...), Limit, 10)
+	dst = strconv.AppendInt(append(dst, `{"limit":`...), int64(q.PageSize()), 10)
 	if text := q.Text(); text != "" {
 		dst = strconv.AppendQuote(append(dst, `,"q":`...), text)
 	}
@@ -77,7 +82,10 @@ func (q *Query) AppendJSON(dst []byte, members string) []byte {
 	}
 	if q.From != Dawn || q.To != Dusk {
 		dst = appendEnd(append(dst, `,"datetime":"`...), q.From)
-		dst = append(appendEnd(append(dst, '/'), q.To), '"')
+		if q.To != q.From {
+			dst = appendEnd(append(dst, '/'), q.To)
+		}
+		dst = append(dst, '"')
 	}
 	if q.Instruments != 0 {
 		dst = corpus.AppendInstruments(append(dst, `,"instruments":`...), q.Instruments)
@@ -90,6 +98,9 @@ func (q *Query) AppendJSON(dst []byte, members string) []byte {
 	}
 	if q.Count {
 		dst = append(dst, `,"count":true`...)
+	}
+	if q.Explain {
+		dst = append(dst, `,"explain":true`...)
 	}
 	return append(append(dst, members...), '}')
 }

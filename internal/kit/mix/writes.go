@@ -8,18 +8,17 @@ type Write struct {
 	Delete   bool
 }
 
-// batchSizes are equally likely.
-var batchSizes = [...]int{1, 5, 10, 25, 50}
+// remembered is how many of an archive's latest inserts may be replaced or deleted.
+const remembered = 64
 
-const (
-	meanBatch = 18.2
-	// Of the records written, 3% are deleted, 12% replaced and the rest inserted.
-	deleteShare, replaceShare = 0.03, 0.12
-	// RecordsPerWrite is the mean size of a Write.
-	RecordsPerWrite = 1 / (deleteShare + (1-deleteShare)/meanBatch)
-	// remembered is how many of an archive's latest inserts may be replaced or deleted.
-	remembered = 64
-)
+// RecordsPerWrite returns the mean size of a Write.
+func (m *Mix) RecordsPerWrite() float64 {
+	var sum int
+	for _, size := range m.batchSizes {
+		sum += size
+	}
+	return 1 / (m.deleteShare + (1-m.deleteShare)*float64(len(m.batchSizes))/float64(sum))
+}
 
 // Writer draws writes to live archives, in proportion to their size. It is for one goroutine.
 type Writer struct {
@@ -46,15 +45,15 @@ func (w *Writer) Next(now int64) Write {
 	}
 	archive := in.archives[in.writers.Draw(&w.dice)]
 	w.stamp = max(w.stamp, now-now%w.shares+w.share)
-	if w.dice.Chance(deleteShare * RecordsPerWrite) {
+	if w.dice.Chance(w.mix.deleteShare * w.mix.RecordsPerWrite()) {
 		return Write{Versions: []corpus.Version{w.version(archive, w.existing(archive))}, Delete: true}
 	}
 	var write Write
 	replaced := map[uint64]bool{}
 	recent := w.recent[archive]
-	for range batchSizes[w.dice.Below(len(batchSizes))] {
+	for range w.mix.batchSizes[w.dice.Below(len(w.mix.batchSizes))] {
 		index := w.existing(archive)
-		if replaced[index] || !w.dice.Chance(replaceShare/(1-deleteShare)) {
+		if replaced[index] || !w.dice.Chance(w.mix.replaceShare/(1-w.mix.deleteShare)) {
 			index = uint64(w.stamp)
 			recent = append(recent, index)
 		}

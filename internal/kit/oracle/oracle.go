@@ -83,24 +83,6 @@ func (o *Oracle) Judge(searches []Search) []Verdict {
 	return verdicts
 }
 
-// Occupied reports, for each area, whether one of the archives surely held a record in it at a moment.
-func (o *Oracle) Occupied(areas []corpus.Ring, archives []int, at int64) []bool {
-	var searches []Search
-	places, everyone := make([]int, len(areas)), slices.Repeat([]bool{true}, len(o.names))
-	for i, area := range areas {
-		if places[i] = slices.IndexFunc(searches, func(s Search) bool { return slices.Equal(s.Query.Area, area) }); places[i] < 0 {
-			places[i] = len(searches)
-			q := &mix.Query{Area: area, From: mix.Dawn, To: mix.Dusk}
-			searches = append(searches, Search{Query: q, Began: at, Ended: at, Answer: Answer{AsOf: at}, missing: everyone})
-		}
-	}
-	found, occupied := o.scan(searches, slices.Values(archives)), make([]bool, len(areas))
-	for i, place := range places {
-		occupied[i] = count(found[place].holders) > 0
-	}
-	return occupied
-}
-
 // Matches calls visit, from many goroutines, with each record that matches a query once all changes are made.
 func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.Record)) {
 	searches, nobody := make([]Search, len(queries)), make([]bool, len(o.names))
@@ -128,8 +110,9 @@ func (o *Oracle) judge(s *Search, found *tally) error {
 	if err != nil {
 		return err
 	}
+	// An outranked archive is not missing, so any record of it that belongs on the page is found lacking here.
 	for _, p := range found.first {
-		if !slices.Contains(page, p) && (len(page) < mix.Limit || p.compare(page[len(page)-1]) < 0) {
+		if !slices.Contains(page, p) && (len(page) < s.Query.PageSize() || p.compare(page[len(page)-1]) < 0) {
 			return fmt.Errorf("the page of %d lacks %v", len(page), p)
 		}
 	}
@@ -138,15 +121,37 @@ func (o *Oracle) judge(s *Search, found *tally) error {
 		return fmt.Errorf("there is no next page, yet %d records match", found.sure)
 	case s.Query.Count && (s.Count < max(found.sure, int64(len(page))) || s.Count > found.sure+found.unsure):
 		return fmt.Errorf("the count is %d, but %d records match and %d more may", s.Count, found.sure, found.unsure)
-	case count(found.holders)-len(s.Coverage.Missing) > s.Coverage.Answered:
+	case count(found.holders)-len(s.Coverage.Missing) > s.Coverage.Answered+s.Coverage.Outranked:
 		return fmt.Errorf("%d archives hold a match, but %d were eligible", count(found.holders), s.Coverage.Eligible)
+	}
+	return o.checkEligible(s, found.holders)
+}
+
+// checkEligible checks the list that comes with explain: it names each eligible archive, and so every holder.
+func (o *Oracle) checkEligible(s *Search, holders []bool) error {
+	if s.Coverage.EligibleArchives == nil {
+		return nil
+	}
+	listed := make([]bool, len(o.names))
+	for _, archive := range s.Coverage.EligibleArchives {
+		if number, ok := o.numbers[archive]; ok {
+			listed[number] = true
+		}
+	}
+	if count(listed) != s.Coverage.Eligible {
+		return fmt.Errorf("%d archives are eligible, but %d are listed", s.Coverage.Eligible, count(listed))
+	}
+	for number, name := range o.names {
+		if !listed[number] && (holders[number] || s.missing[number]) {
+			return fmt.Errorf("%s holds a match or is missing, but is not listed as eligible", name)
+		}
 	}
 	return nil
 }
 
 // checkItems checks that every item may be on the page, and their order.
 func (o *Oracle) checkItems(s *Search) (page []position, err error) {
-	if len(s.Items) > mix.Limit {
+	if len(s.Items) > s.Query.PageSize() {
 		return nil, fmt.Errorf("the page has %d records", len(s.Items))
 	}
 	for i, item := range s.Items {

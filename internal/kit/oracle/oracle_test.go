@@ -41,7 +41,7 @@ type twin struct {
 }
 
 var theTwin = sync.OnceValue(func() *twin {
-	c, _ := corpus.New(corpus.Spec{Seed: 5, Archives: 8, Records: 6000})
+	c, _ := corpus.New(corpus.Spec{Name: corpus.Field, Seed: 5, Archives: 8, Records: 6000})
 	w := &twin{corpus: c}
 	for number := range c.Members {
 		w.names = append(w.names, fmt.Sprintf("a%04d", number))
@@ -118,12 +118,12 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 		}
 	}
 	n := len(w.names)
-	coverage := Coverage{Complete, float64(n-len(missing)) / float64(n), n, n, n, n - len(missing), nil}
+	coverage := Coverage{Status: Complete, Ratio: float64(n-len(missing)) / float64(n), Members: n, Eligible: n, Asked: n, Answered: n - len(missing)}
 	for _, archive := range missing {
 		coverage.Status, coverage.Missing = Partial, append(coverage.Missing, Missing{archive, "timeout"})
 	}
-	page := slices.Clone(all[:min(len(all), mix.Limit)])
-	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) <= mix.Limit, int64(len(all)), asOf, coverage}}, all
+	page := slices.Clone(all[:min(len(all), q.PageSize())])
+	return Search{Query: q, Began: began, Ended: ended, Answer: Answer{page, len(all) <= q.PageSize(), int64(len(all)), asOf, coverage}}, all
 }
 
 func everything() *mix.Query { return &mix.Query{From: mix.Dawn, To: mix.Dusk, Count: true} }
@@ -218,18 +218,23 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 		"not as it was": func(s *Search) {
 			s.Items[0].Feature = bytes.Replace(s.Items[0].Feature, []byte(`"title":"`), []byte(`"title":"x`), 1)
 		},
-		"the count is":         func(s *Search) { s.Count-- },
-		"no next page":         func(s *Search) { s.Last = true },
-		"called complete":      withhold,
-		"no archive that":      func(s *Search) { withhold(s); s.Coverage.Status = Partial },
-		"an unknown reason":    func(s *Search) { withhold(s); s.Coverage.Missing[0].Reason = "tired" },
-		"but missing are":      func(s *Search) { s.Coverage.Answered-- },
-		"cannot be":            func(s *Search) { s.Coverage.Members++ },
-		"the ratio is":         func(s *Search) { s.Coverage.Ratio = 0.9 },
-		"the status is":        func(s *Search) { s.Coverage.Status = "fine" },
-		"a refusal has":        func(s *Search) { s.Coverage.Status = Refused },
-		"as_of is":             func(s *Search) { s.AsOf = began - Lease - 1 },
-		"hold a match, but 1 ": func(s *Search) { s.Coverage.Eligible, s.Coverage.Asked, s.Coverage.Answered = 1, 1, 1 },
+		"the count is":             func(s *Search) { s.Count-- },
+		"no next page":             func(s *Search) { s.Last = true },
+		"called complete":          withhold,
+		"no archive that":          func(s *Search) { withhold(s); s.Coverage.Status = Partial },
+		"an unknown reason":        func(s *Search) { withhold(s); s.Coverage.Missing[0].Reason = "tired" },
+		"but missing are":          func(s *Search) { s.Coverage.Answered-- },
+		"cannot be":                func(s *Search) { s.Coverage.Members++ },
+		"the ratio is":             func(s *Search) { s.Coverage.Ratio = 0.9 },
+		"the status is":            func(s *Search) { s.Coverage.Status = "fine" },
+		"a refusal has":            func(s *Search) { s.Coverage.Status = Refused },
+		"as_of is":                 func(s *Search) { s.AsOf = began - Lease - 1 },
+		"archives, but 1 answered": func(s *Search) { s.Coverage.Eligible, s.Coverage.Asked, s.Coverage.Answered = 1, 1, 1 },
+		"hold a match, but": func(s *Search) {
+			n := archivesOf(s.Items)
+			s.Coverage.Eligible, s.Coverage.Asked, s.Coverage.Answered = n, n, n
+		},
+		"but 7 are listed": func(s *Search) { s.Coverage.EligibleArchives = w.names[1:] },
 	} {
 		s, _ := w.answer(q)
 		plant(&s)
@@ -281,17 +286,21 @@ func TestWritesShowAsTheirTimingAllows(t *testing.T) {
 
 // BenchmarkMixes also reports how many archives truly match at full size.
 func BenchmarkMixes(b *testing.B) {
-	c, _ := corpus.New(corpus.Spec{Seed: 1, Archives: 1000, Records: 1e8})
-	for _, name := range []string{"standard", "heavy"} {
+	for _, name := range []string{corpus.Field, corpus.Standard} {
 		b.Run(name, func(b *testing.B) {
+			c, _ := corpus.New(corpus.Spec{Name: name, Seed: 1, Archives: 1000, Records: 1e8})
 			m, _ := mix.New(c, name, 1)
 			searches := make([]Search, 2000)
 			for i := range searches {
 				searches[i].Query = m.Query(uint64(i))
 			}
+			var names []string
+			for number := range c.Archives {
+				names = append(names, fmt.Sprint(number))
+			}
 			var verdicts []Verdict
 			for b.Loop() {
-				verdicts = New(c, make([]string, c.Archives), -1, nil).Judge(searches)
+				verdicts = New(c, names, -1, nil).Judge(searches)
 			}
 			sent, holders, matched := map[string]float64{}, map[string]float64{}, map[string]float64{}
 			for i, verdict := range verdicts {

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
 )
 
 // A position is a record's place in the order of a page.
@@ -28,6 +27,7 @@ func (p position) String() string {
 
 // A tally is what a scan found for one search. Only holders looks at the archives that were missing.
 type tally struct {
+	limit        int
 	sure, unsure int64
 	first        []position // the first page of the sure matches
 	holders      []bool     // by archive: it has a sure match
@@ -36,7 +36,7 @@ type tally struct {
 func (t *tally) place(p position) {
 	at, _ := slices.BinarySearchFunc(t.first, p, position.compare)
 	t.first = slices.Insert(t.first, at, p)
-	t.first = t.first[:min(len(t.first), mix.Limit)]
+	t.first = t.first[:min(len(t.first), t.limit)]
 }
 
 func (t *tally) add(o *tally) {
@@ -77,7 +77,7 @@ func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
 	for i := range scanners {
 		s := &scanner{Oracle: o, searches: searches, sieve: sieve, tallies: make([]tally, len(searches)), tried: make([]uint64, len(searches))}
 		for j := range s.tallies {
-			s.tallies[j].holders = make([]bool, len(o.names))
+			s.tallies[j] = tally{limit: searches[j].Query.PageSize(), holders: make([]bool, len(o.names))}
 		}
 		scanners[i] = s
 		scanning.Go(func() {
@@ -152,7 +152,7 @@ func (s *scanner) try(version *life) {
 			search.visit(r)
 		default:
 			t.sure++
-			if len(t.first) < mix.Limit || r.Start >= t.first[mix.Limit-1].time {
+			if len(t.first) < t.limit || r.Start >= t.first[t.limit-1].time {
 				t.place(position{r.Start, s.names[r.Archive], archive.ID(r.Index)})
 			}
 		}

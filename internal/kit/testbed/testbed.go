@@ -3,6 +3,7 @@
 package testbed
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -93,8 +94,11 @@ func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded time.Time, err error) {
 // SetCorpus notes a corpus as its loading starts and ends. A load may be repeated, but the oracle could not
 // account for one corpus over another, nor for a load that undoes later writes.
 func (c *Cluster) SetCorpus(spec corpus.Spec) error {
-	before := spec
-	if err := readJSON(c.Path(corpusFile), &before); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	spec.Name = cmp.Or(spec.Name, corpus.Standard)
+	before := corpus.Spec{Name: corpus.Standard} // for a file that names none
+	if err := readJSON(c.Path(corpusFile), &before); errors.Is(err, fs.ErrNotExist) {
+		before = spec
+	} else if err != nil {
 		return err
 	}
 	ledgers, err := c.ledgers()
@@ -102,8 +106,8 @@ func (c *Cluster) SetCorpus(spec corpus.Spec) error {
 		return err
 	}
 	if before != spec || len(ledgers) > 0 {
-		return fmt.Errorf("the cluster holds %d records of seed %d and the writes of %d runs; load a new one, or remove %s if you have emptied it",
-			before.Records, before.Seed, len(ledgers), c.Path(""))
+		return fmt.Errorf("the cluster holds %d %s records of seed %d and the writes of %d runs; load a new one, or remove %s if you have emptied it",
+			before.Records, before.Name, before.Seed, len(ledgers), c.Path(""))
 	}
 	data, err := json.Marshal(contents{spec, time.Now()})
 	if err != nil {
