@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"tidewater/internal/commitlog"
 	"tidewater/internal/index"
 	"tidewater/internal/record"
+	"tidewater/internal/vfs"
 )
 
 // flush turns the buffer into a segment and lists it, and any bulk batches, in
@@ -22,16 +24,22 @@ func (s *Store) flush() error {
 	return s.save()
 }
 
+// flushFrozen turns the oldest frozen buffer into a segment. The caller holds flushing.
 func (s *Store) flushFrozen() error {
 	snap := s.Snapshot()
 	defer snap.Release()
-	input := snap.parts[snap.partOf(s.frozen)]
-	moved := make([]uint32, s.frozen.Len())
+	at := snap.frozen()
+	input, batches := snap.parts[at], snap.origins[at]
+	if batches.after != snap.flushed {
+		return fmt.Errorf("segments end at batch %d, and the oldest buffer follows batch %d: %w", snap.flushed, batches.after, vfs.ErrCorrupt)
+	}
+	view := input.Source.(*index.View)
+	moved := make([]uint32, view.Len())
 	var seg *segment
 	if live(input) > 0 {
 		var err error
 		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
-			return writeBuffer(w, s.frozen, input.Deleted, like, moved)
+			return writeBuffer(w, view, input.Deleted, like, moved)
 		})
 		if err != nil {
 			return err
@@ -40,24 +48,24 @@ func (s *Store) flushFrozen() error {
 	}
 
 	s.lock()
+	defer s.unlock()
 	next := s.draft()
-	next.flushed = s.frozenAt
-	s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg)
-	for len(s.logs) > 1 { // the last was begun when the buffer froze
-		s.retireLocked(fileName(s.logs[0], logSuffix))
-		s.logs = s.logs[1:]
+	next.flushed = batches.until
+	if err := s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
+		return err
 	}
-	s.unlock()
-	s.frozen = nil
+	for len(s.logEnds) > 0 && s.logEnds[0] <= next.flushed {
+		s.retireLocked(fileName(s.logs[0], logSuffix))
+		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
+	}
 	s.counters.flushes.Add(1)
 	return nil
 }
 
 // freeze closes the buffer to writes, and the log too unless it is still small.
-// It does nothing while an earlier buffer is frozen, whose records a second one would
-// displace before any segment held them. The caller holds flushing.
+// It does nothing while an earlier buffer is frozen, which bounds the heap. The caller holds flushing.
 func (s *Store) freeze() error {
-	if s.frozen != nil {
+	if s.current.Load().frozen() >= 0 {
 		return nil
 	}
 	if s.nextLog != nil || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
@@ -72,7 +80,6 @@ func (s *Store) freeze() error {
 		if err := s.log.Settle(); err != nil {
 			return err
 		}
-		_ = s.log.Close() // all of it is synced
 		s.useLog(s.nextLog)
 		s.nextLog = nil
 	}
@@ -82,7 +89,7 @@ func (s *Store) freeze() error {
 
 func (s *Store) freezeBufferLocked() {
 	next := s.draft()
-	s.frozenAt, s.frozen = next.seq, next.openBuffer()
+	next.origins[len(next.origins)-1].until = next.seq
 	s.buffer = index.NewBuffer()
 	next.addBuffer(s.buffer)
 	s.publish(next)
@@ -110,7 +117,12 @@ func (s *Store) prepareLog() error {
 	return s.save()
 }
 
+// useLog ends the log in use, if any, and sends later batches to the next of logs.
 func (s *Store) useLog(log *commitlog.Writer) {
+	if s.log != nil {
+		_ = s.log.Close() // all of it is synced
+		s.logEnds = append(s.logEnds, s.Seq())
+	}
 	s.log = log
 	s.logSize.Store(log.Size())
 }

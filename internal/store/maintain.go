@@ -11,7 +11,8 @@ const (
 
 // Maintain does one flush or merge, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
-// meanwhile. After an error nothing is lost: call again later.
+// meanwhile. After an error nothing is lost: call again later. Each damaged segment
+// that the store finds is returned once, as vfs.ErrCorrupt.
 func (s *Store) Maintain() (more bool, err error) { return s.maintain(growth) }
 
 // Tidy is Maintain for when writes have paused: it merges far more readily, which
@@ -27,6 +28,9 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		defer s.flushing.Unlock()
 		err = s.flush()
 		return err == nil, err
+	}
+	if err := s.reportDamage(); err != nil {
+		return false, err
 	}
 	if s.unsaved.Load() {
 		if err := s.save(); err != nil {
@@ -76,7 +80,7 @@ func (s *Store) makeRoom() (err error) {
 	defer s.wake()
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
-	if s.frozen != nil && s.backlogged() {
+	if s.current.Load().frozen() >= 0 && s.backlogged() {
 		err = s.flush()
 	}
 	// A full buffer is only frozen, so that writes go on while Maintain flushes it.

@@ -1,13 +1,17 @@
 package store
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"slices"
 
 	"tidewater/internal/index"
+	"tidewater/internal/vfs"
 )
 
-// merge rewrites as one segment those that pick chooses, and reports whether it did.
+// merge rewrites as one segment those that pick chooses, and reports whether it did,
+// or found one of them damaged, which no later merge then takes.
 // Only the choice and the final swap hold the turn.
 func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	s.lock()
@@ -41,9 +45,12 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	s.lock()
 	s.claimLocked(snap, chosen, long, false)
 	if err == nil {
-		s.swapLocked(s.draft(), inputs, moved, seg)
+		err = s.swapLocked(s.draft(), inputs, moved, seg)
 	}
 	s.unlock()
+	if errors.Is(err, vfs.ErrCorrupt) && s.findDamage(snap, chosen) {
+		return true, nil
+	}
 	if err != nil {
 		return false, err
 	}
@@ -64,7 +71,9 @@ func (s *Store) claimLocked(snap *Snapshot, chosen []candidate, long, claimed bo
 
 // swapLocked publishes the draft with seg, or nothing if it is nil, in place of
 // inputs. What was deleted from them since seg was begun is deleted from seg.
-func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, seg *segment) {
+// It changes nothing unless seg then has as many records as they do.
+func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, seg *segment) error {
+	var replaced []string
 	var newest uint64
 	var late []uint32
 	for i, input := range inputs {
@@ -78,7 +87,7 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 		}
 		newest = max(newest, next.origins[at].newest)
 		if old := next.origins[at].segment; old != nil {
-			s.retireLocked(append(old.spillFiles(), fileName(old.file, segmentSuffix))...)
+			replaced = append(append(replaced, old.spillFiles()...), fileName(old.file, segmentSuffix))
 		}
 		next.parts, next.origins = slices.Delete(next.parts, at, at+1), slices.Delete(next.origins, at, at+1)
 	}
@@ -86,6 +95,13 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 		next.addSegment(seg, newest)
 		next.kill(0, late...)
 	}
-	s.retireLocked()
+	if before, after := s.current.Load().Records(), next.Records(); after != before {
+		if seg != nil {
+			s.retireLocked(fileName(seg.file, segmentSuffix))
+		}
+		return fmt.Errorf("a new segment would leave %d of %d records, and was not used", after, before)
+	}
+	s.retireLocked(replaced...)
 	s.publish(next)
+	return nil
 }

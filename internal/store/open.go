@@ -71,6 +71,7 @@ func (s *Store) load(c *catalogue, names []string) error {
 	}
 	next := s.draft()
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
+	next.origins[0].after = c.flushed
 	for _, listed := range slices.Backward(c.segments) {
 		seg, spilled, err := listed.open(s.cfg.FS)
 		if err != nil {
@@ -155,9 +156,6 @@ func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
 		log, err := commitlog.Resume(s.cfg.FS, fileName(file, logSuffix), extents[i])
 		if err != nil {
 			return err
-		}
-		if s.log != nil {
-			_ = s.log.Close() // all of it is synced
 		}
 		s.useLog(log)
 	}

@@ -27,10 +27,11 @@ type candidate struct {
 }
 
 // candidatesLocked returns the listed segments that no merge has, smallest first.
+// A damaged one is left out until all its records are deleted, when no merge need read it.
 func (snap *Snapshot) candidatesLocked() []candidate {
 	var idle []candidate
 	for i, part := range snap.parts {
-		if snap.listed(i) && !snap.origins[i].segment.merging {
+		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && (!seg.damaged() || live(part) == 0) {
 			idle = append(idle, candidate{i, live(part), wasteful(part)})
 		}
 	}

@@ -16,6 +16,9 @@ type segment struct {
 	file    uint64
 	mapping vfs.Mapping
 	refs    atomic.Int32
+	// damage is set once the file has failed a check of every page.
+	damage   atomic.Pointer[error]
+	reported atomic.Bool // Maintain has returned damage
 
 	// The rest is guarded by the store's turn.
 	merging bool

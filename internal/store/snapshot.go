@@ -38,6 +38,8 @@ type Snapshot struct {
 type origin struct {
 	segment *segment // nil for a buffer
 	newest  uint64   // no record in the part was written later
+	// A buffer takes the batches that follow after, and once it is frozen none later than until.
+	after, until uint64
 }
 
 // Snapshot returns the current state, which the caller releases.
@@ -90,13 +92,13 @@ func (s *Store) publish(next *Snapshot) {
 // addSegment puts a segment into a draft, as its first part.
 func (snap *Snapshot) addSegment(seg *segment, newest uint64) {
 	snap.parts = slices.Insert(snap.parts, 0, index.Part{Source: seg.Segment})
-	snap.origins = slices.Insert(snap.origins, 0, origin{seg, newest})
+	snap.origins = slices.Insert(snap.origins, 0, origin{segment: seg, newest: newest})
 }
 
 // addBuffer gives a draft a new last part.
 func (snap *Snapshot) addBuffer(b *index.Buffer) {
 	snap.parts = append(snap.parts, index.Part{Source: b.View()})
-	snap.origins = append(snap.origins, origin{})
+	snap.origins = append(snap.origins, origin{after: snap.seq})
 }
 
 // kill deletes live docs from one part of a draft.
@@ -135,6 +137,11 @@ func live(part index.Part) int { return part.Source.Len() - part.Deleted.Len() }
 
 func (snap *Snapshot) openBuffer() *index.View {
 	return snap.parts[len(snap.parts)-1].Source.(*index.View)
+}
+
+// frozen returns the part that is the oldest buffer closed to writes, or -1.
+func (snap *Snapshot) frozen() int {
+	return slices.IndexFunc(snap.origins[:len(snap.origins)-1], func(o origin) bool { return o.segment == nil })
 }
 
 func (snap *Snapshot) bufferBytes() (sum int) {

@@ -6,6 +6,7 @@ import "sync/atomic"
 type Stats struct {
 	Records      int64 // live records
 	Segments     int
+	Damaged      int // segments that were found damaged
 	SegmentBytes int64
 	BufferBytes  int // heap held by records that are in no segment yet
 
@@ -35,6 +36,9 @@ func (s *Store) Stats() Stats {
 	}
 	snap.eachSegment(func(seg *segment) {
 		stats.Segments++
+		if seg.damaged() {
+			stats.Damaged++
+		}
 		stats.SegmentBytes += seg.Size()
 	})
 	return stats

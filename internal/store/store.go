@@ -3,11 +3,12 @@
 //
 // The files are a catalogue, logs, segments and lists of deleted records. The
 // catalogue names segments that hold every write up to some sequence number, and
-// the logs that hold the rest. The order of all writes follows from three rules:
+// the logs that hold the rest. The order of all writes follows from four rules:
 //
 //  1. A batch is in a synced log before any snapshot shows it.
 //  2. A file is synced, with its name, before a log or the catalogue names it.
 //  3. A file is removed only once a catalogue that does not need it is durable.
+//  4. A log is needed until segments hold every batch up to its last, with no gap.
 //
 // The store starts no goroutine and reads no clock.
 package store
@@ -66,8 +67,6 @@ type Store struct {
 	working sync.RWMutex
 
 	flushing sync.Mutex
-	frozenAt uint64            // the last write that the frozen buffer covers
-	frozen   *index.View       // set from the start of a flush until it succeeds
 	nextLog  *commitlog.Writer // the last of logs, if it is not in use yet
 
 	saving sync.Mutex
@@ -82,7 +81,8 @@ type Store struct {
 	turn    chan struct{}
 	buffer  *index.Buffer
 	log     *commitlog.Writer
-	logs    []uint64
+	logs    []uint64 // oldest first
+	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
 	offered uint64   // the last sequence number given to the log, which may have failed to take it
 	garbage []string // files to remove after the next save of the catalogue
 	long    bool     // a long merge is running
