@@ -100,7 +100,7 @@ func (b book) appendCopy(dst []byte, start int, coded []byte) (_, rest []byte) {
 		from, distance = b, distance-uint64(len(from))
 	}
 	if n > distance || uint64(len(dst)-start)+n > maxCopied {
-		panic(damage("a body copies too much"))
+		panic(malformed("a body copies too much"))
 	}
 	return append(dst, from[uint64(len(from))-distance:][:n]...), coded
 }

@@ -5,10 +5,11 @@ import (
 	"io"
 
 	"tidewater/internal/record"
+	"tidewater/internal/words"
 )
 
-// builder writes a segment's sections in order: the book, each row, then each
-// term with its postings. Write and Merge differ only in how they feed it.
+// builder writes a segment's sections in order: the book, each row, each term with
+// its postings, and the derived sections. Write and Merge differ only in how they feed it.
 type builder struct {
 	out    pageWriter
 	layout layout
@@ -23,8 +24,8 @@ type builder struct {
 	ids     table
 	sortSum float64
 
-	lists listWriter
-	terms termWriter
+	terms   dictionary
+	derived []SectionWriter // in the order of the list of that name
 }
 
 // newBuilder starts a segment of exactly those records. It borrows the phrase book
@@ -32,7 +33,7 @@ type builder struct {
 func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	docs := records.docs
 	if docs > MaxDocs {
-		return nil, fmt.Errorf("%d records are too many for one segment, which holds %d", docs, MaxDocs)
+		return nil, fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
 	}
 	b := &builder{
 		out:    pageWriter{w: w},
@@ -40,7 +41,10 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		ticks:  make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:    newTable(docs),
 	}
-	b.rows.out, b.lists.out, b.terms.out = &b.out, &b.out, &b.out
+	b.rows.out, b.terms = &b.out, newDictionary(&b.out)
+	for _, d := range derived {
+		b.derived = append(b.derived, d.Start(docs))
+	}
 	if like != nil {
 		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
 	}
@@ -90,17 +94,29 @@ func (b *builder) startTerms() {
 	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.IDs = b.out.write(b.ids)
 	b.coder, b.leaves, b.ticks, b.ids = nil, nil, nil, nil
+	b.endSection(recordsSection, recordsVersion)
 }
 
-// endTerm files the postings added to b.lists, if there are any, under term.
-func (b *builder) endTerm(term []byte) {
-	if l := b.lists.finish(); l.docs > 0 {
-		b.terms.add(term, l)
+// endSection lists what was written since the last section.
+func (b *builder) endSection(name string, version uint64) {
+	e := sectionEntry{name: name, version: version, required: name == recordsSection}
+	if n := len(b.layout.sections); n > 0 {
+		e.At = b.layout.sections[n-1].At + b.layout.sections[n-1].Len
 	}
+	e.Len = b.out.offset() - e.At
+	b.layout.sections = append(b.layout.sections, e)
 }
 
+// finish follows the last term.
 func (b *builder) finish() error {
-	b.terms.finish(&b.layout)
+	b.terms.finish(&b.layout.termsHead)
+	b.endSection(termsSection, words.Version)
+	for i, d := range derived {
+		if err := b.derived[i].Finish(&b.out); err != nil {
+			return fmt.Errorf("section %s: %w", d.Name, err)
+		}
+		b.endSection(d.Name, d.Version)
+	}
 	b.layout.Body = b.out.offset()
 	footer, err := b.layout.footer()
 	if err != nil {

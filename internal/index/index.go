@@ -38,6 +38,10 @@ const (
 var (
 	// ErrCorrupt means that a segment's bytes are not those that were written.
 	ErrCorrupt = fmt.Errorf("segment: %w", vfs.ErrCorrupt)
+	// ErrInternal means that this package went wrong on bytes that passed their checksums.
+	ErrInternal = errors.New("a bug in the index, and no damage to the disk")
+	// ErrTooLarge means that a segment would pass a limit of its format. Nothing usable was written.
+	ErrTooLarge = errors.New("too much for one segment")
 	// ErrStopped means that the caller's stop function ended the work early.
 	ErrStopped = errors.New("stopped before the end")
 	// ErrTooBroad means that a search would need too much memory.

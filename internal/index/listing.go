@@ -8,8 +8,11 @@ import (
 // In a segment of huddleDocs or more, a leaf that is at most huddleDegrees across is listed as one footprint.
 const huddleDocs, huddleDegrees = 1 << 16, 0.1
 
-// Terms implements Source. They come in ascending order.
+// Terms implements Source. They come in ascending order, unless the segment is Outdated.
 func (s *Segment) Terms(deleted Bitmap, yield func(term []byte)) (err error) {
+	if s.staleTerms {
+		return s.termsOfRecords(deleted, yield)
+	}
 	defer guard(&err, trapFaults())
 	var c cursor
 	r := s.scanner()

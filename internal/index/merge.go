@@ -2,7 +2,9 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 )
@@ -10,7 +12,10 @@ import (
 // input is one segment on its way through a merge.
 type input struct {
 	*reader
-	moved []uint32 // Dropped, or the new doc once it is known
+	moved []uint32 // Dropped, or the new doc once it is known; nil in a run, whose docs are the new ones
+
+	sections []*io.SectionReader // those of the derived sections that are built on, or nil
+	reparse  bool                // something must be derived from its records
 
 	doc   uint32 // the next old doc to copy
 	row   row
@@ -24,7 +29,7 @@ type input struct {
 
 // Merge writes a segment of the live docs of parts, whose sources must be segments.
 // moved[i][doc] is what became of a doc of parts[i]: its new number, or Dropped.
-// Like is as for Write, and stop as for Search.
+// Like is as for Write, and stop as for Search. Whatever is outdated in an input is derived anew.
 func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved [][]uint32, err error) {
 	defer guard(&err, trapFaults())
 	var inputs []*input
@@ -38,6 +43,8 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 		for doc := range p.Deleted.All() {
 			in.moved[doc] = Dropped
 		}
+		in.sections = reusableSections(s, p.Deleted.Len())
+		in.reparse = s.staleTerms || slices.Contains(in.sections, nil)
 		moved = append(moved, in.moved)
 		if kept := s.Len() - p.Deleted.Len(); kept > 0 {
 			inputs, docs = append(inputs, in), docs+kept
@@ -48,13 +55,31 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 		return nil, err
 	}
 	poll := poller{stop: stop}
-	mergeRows(b, slices.Clone(inputs), &poll)
+	runs := mergeRows(b, slices.Clone(inputs), &poll)
 	b.startTerms()
-	mergeTerms(b, inputs, &poll)
-	if poll.err != nil {
-		return nil, poll.err
+	current := slices.DeleteFunc(slices.Clone(inputs), func(in *input) bool { return in.staleTerms })
+	mergeTerms(b, append(current, runs...), &poll)
+	if err := cmp.Or(poll.err, b.out.err); err != nil {
+		return nil, err
+	}
+	if err := mergeSections(b, inputs); err != nil {
+		return nil, err
 	}
 	return moved, b.finish()
+}
+
+func mergeSections(b *builder, inputs []*input) error {
+	for _, in := range inputs {
+		for i, section := range in.sections {
+			if section == nil {
+				continue
+			}
+			if err := b.derived[i].Merge(section, in.moved); err != nil {
+				return fmt.Errorf("section %s: %w", derived[i].Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // bodiesOf stands for the docs that a merge keeps. As it serves only for samples, it may give dropped ones.
@@ -75,8 +100,9 @@ func bodiesOf(inputs []*input, docs int) bodies {
 }
 
 // mergeRows interleaves the inputs' docs. Each input keeps its own order, which
-// is what lets postings be merged as streams.
-func mergeRows(b *builder, inputs []*input, poll *poller) {
+// is what lets postings be merged as streams. It returns the runs that stand in for stale terms.
+func mergeRows(b *builder, inputs []*input, poll *poller) (runs []*input) {
+	anew := rederiver{builder: b}
 	for _, in := range inputs {
 		in.loadRow(0)
 	}
@@ -89,6 +115,14 @@ func mergeRows(b *builder, inputs []*input, poll *poller) {
 			}
 		}
 		in := inputs[first]
+		if in.reparse {
+			r, err := in.record(in.doc)
+			if err != nil {
+				poll.err = err
+				break
+			}
+			anew.add(in, r)
+		}
 		if in.layout.BookInfo.Hash != b.layout.BookInfo.Hash {
 			body = in.appendBody(body[:0], in.doc)
 			in.row.body = b.encode(body, &in.facts)
@@ -98,6 +132,8 @@ func mergeRows(b *builder, inputs []*input, poll *poller) {
 			inputs = slices.Delete(inputs, first, first+1)
 		}
 	}
+	anew.closeRun()
+	return anew.runs
 }
 
 // loadRow reads the first kept doc at or after doc, if there is one.
@@ -130,8 +166,8 @@ func mergeTerms(b *builder, inputs []*input, poll *poller) {
 			return
 		}
 		holders = leastTerm(holders[:0], inputs)
-		mergePostings(&b.lists, holders, heads)
-		b.endTerm(holders[0].terms.term)
+		mergePostings(&b.terms.lists, holders, heads)
+		b.terms.endTerm(holders[0].terms.term)
 	}
 }
 
@@ -184,12 +220,21 @@ func (in *input) nextPosting() uint32 {
 			if !c.load(0) {
 				return exhausted
 			}
-			for i, doc := range c.docs[:c.n] { // a block at once, so that the cache misses overlap
-				in.newDocs[i] = in.moved[doc]
-			}
+			in.renumber(c.docs[:c.n])
 		}
 		if doc := in.newDocs[c.i]; doc != Dropped {
 			return doc
 		}
+	}
+}
+
+// renumber sets newDocs for a whole block at once, so that the cache misses overlap.
+func (in *input) renumber(docs []uint32) {
+	if in.moved == nil {
+		copy(in.newDocs[:], docs)
+		return
+	}
+	for i, doc := range docs {
+		in.newDocs[i] = in.moved[doc]
 	}
 }

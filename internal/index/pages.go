@@ -1,12 +1,12 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime"
-	"runtime/debug"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -25,6 +25,9 @@ const (
 	// warmBytes is the most that is prefetched of one row, block or list.
 	warmBytes = 6 * cacheLine
 )
+
+// maxListBytes is the most that an offset of 32 bits may be. Tests lower it.
+var maxListBytes uint64 = math.MaxUint32
 
 var le = binary.LittleEndian
 
@@ -52,6 +55,22 @@ func (p *pageWriter) write(b []byte) extent {
 		p.spill()
 	}
 	return e
+}
+
+// Write implements io.Writer.
+func (p *pageWriter) Write(b []byte) (int, error) {
+	p.write(b)
+	return len(b), p.err
+}
+
+func (p *pageWriter) fail(err error) { p.err = cmp.Or(p.err, err) }
+
+// narrow returns n for a field of 32 bits. If n does not fit, the segment fails with ErrTooLarge.
+func (p *pageWriter) narrow(n uint64, what string) uint32 {
+	if n > maxListBytes {
+		p.fail(fmt.Errorf("%w: %s would take more than 4 GiB", ErrTooLarge, what))
+	}
+	return uint32(n)
 }
 
 // align pads to the start of a cache line.
@@ -91,6 +110,10 @@ type body struct {
 	bytes   []byte
 	sums    []byte
 	checked []atomic.Uint64 // a bit for each page
+}
+
+func newBody(bytes, sums []byte) body {
+	return body{bytes, sums, make([]atomic.Uint64, pageCount(uint64(len(bytes)))/64+1)}
 }
 
 func pageCount(bytes uint64) uint64 { return (bytes + pageBytes - 1) / pageBytes }
@@ -171,29 +194,6 @@ func (p *pages) isRecent(page uint64) bool {
 func (p *pages) uint32(at uint64) uint32 { return le.Uint32(p.read(at, 4)) }
 func (p *pages) uint64(at uint64) uint64 { return le.Uint64(p.read(at, 8)) }
 
-// damage unwinds from an inner loop to the nearest guard.
-type damage string
-
-// guard turns damage into ErrCorrupt at the package's edge:
-//
-//	defer guard(&err, trapFaults())
-//
-// A read of mapped memory can fail at any instruction (a bad sector, a file cut
-// short), so the inner loops cannot usefully return errors. Such a fault, and an
-// offset that points outside its section, arrive as runtime errors.
-func guard(err *error, trapped bool) {
-	debug.SetPanicOnFault(trapped)
-	switch cause := recover().(type) {
-	case nil:
-	case damage, runtime.Error:
-		*err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
-	default:
-		panic(cause)
-	}
-}
-
-func trapFaults() bool { return debug.SetPanicOnFault(true) }
-
 // uvarint reads a number from the front of b and returns the rest.
 func uvarint(b []byte) (uint64, []byte) {
 	if b[0] < 0x80 {
@@ -201,7 +201,7 @@ func uvarint(b []byte) (uint64, []byte) {
 	}
 	v, n := binary.Uvarint(b)
 	if n <= 0 {
-		panic(damage("a number is cut short"))
+		panic(malformed("a number is cut short"))
 	}
 	return v, b[n:]
 }

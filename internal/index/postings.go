@@ -86,7 +86,7 @@ func (w *listWriter) closeBlock() {
 	}
 	w.out.buf = append(b, w.positions...)
 	w.out.spill()
-	w.skips = le.AppendUint32(le.AppendUint32(w.skips, w.floor-1), uint32(w.out.offset()-w.list.At))
+	w.skips = le.AppendUint32(le.AppendUint32(w.skips, w.floor-1), w.out.narrow(w.out.offset()-w.list.At, "the postings of one term"))
 	w.gaps, w.positions = w.gaps[:0], w.positions[:0]
 }
 

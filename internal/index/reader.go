@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"slices"
 	"sync"
 
@@ -22,6 +23,7 @@ type reader struct {
 	// Of the last body read.
 	shape geo.Shape
 	facts facts
+	text  []byte // if it was parsed
 }
 
 // wary returns a reader that relies on no earlier check.
@@ -38,8 +40,8 @@ func (s *Segment) scanner() *reader {
 
 func (s *Segment) open(r *reading) contents { return r.of(s) }
 
-// confirm checks the pages that were used, if they may have changed since their last check.
-func (s *reader) confirm(now *vfs.Moment) (err error) {
+// confirm checks the pages that were used, if they may have changed since their last check, or are suspect.
+func (s *reader) confirm(now *vfs.Moment, suspect bool) (err error) {
 	if len(s.pages.used) == 0 {
 		return nil
 	}
@@ -47,7 +49,7 @@ func (s *reader) confirm(now *vfs.Moment) (err error) {
 	if cold := stamp != s.since; cold != s.cold.Load() {
 		s.cold.Store(cold)
 	}
-	if stamp == s.since {
+	if stamp == s.since && !suspect {
 		return nil
 	}
 	defer guard(&err, trapFaults())
@@ -93,8 +95,9 @@ func (r *reading) of(s *Segment) *reader {
 }
 
 func (r *reading) end(err *error) {
+	suspect := errors.Is(*err, ErrInternal) // a page that went bad unnoticed looks like a bug
 	for _, s := range r.readers[:r.n] {
-		if damaged := s.confirm(&r.now); damaged != nil {
+		if damaged := s.confirm(&r.now, suspect); damaged != nil {
 			s.forget()
 			*err = damaged
 		}

@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"math/bits"
 	"slices"
@@ -94,12 +93,9 @@ func (w *rowWriter) add(r *row) {
 }
 
 func (w *rowWriter) closeGroup() {
-	size := w.out.offset() - w.start
-	if size > math.MaxUint32 {
-		w.out.err = errors.New("1,024 records take more than 4 GiB")
-	}
+	size := w.out.narrow(w.out.offset()-w.start, "1,024 records")
 	for entry := range slices.Chunk(w.entries, entryBytes) {
-		le.PutUint32(entry, uint32(size)-le.Uint32(entry))
+		le.PutUint32(entry, size-le.Uint32(entry))
 	}
 	w.groups = le.AppendUint64(w.groups, w.out.write(le.AppendUint32(w.entries, 0)).At)
 	w.entries = w.entries[:0]

@@ -1,86 +1,11 @@
 package index
 
 import (
-	"encoding/binary"
-	"fmt"
 	"sync/atomic"
 
 	"tidewater/internal/record"
 	"tidewater/internal/vfs"
 )
-
-// A segment file. Numbers are little-endian, and checksums are CRC-32C.
-//
-//	+-------------------+  -+
-//	| phrase book       |   |  book.go
-//	| groups of rows    |   |  rows.go: ids, footprints, times and bodies
-//	| group offsets     |   |
-//	| tree              |   |  tree.go: a box and a time range over runs of docs
-//	| ticks             |   |  ticks.go: roughly when each doc is
-//	| id table          |  body  table.go
-//	| postings, terms   |   |  postings.go, terms.go
-//	| term keys, blocks |   |
-//	| term table        |   |
-//	+-------------------+  -+
-//	| page checksums    |  u32 for each 4 KiB of the body
-//	| layout            |  the struct below
-//	| checksum u32      |  of the layout
-//	| version u32       |
-//	| "TWSG"            |
-//	+-------------------+
-const (
-	// Version is the segment format that this package writes.
-	Version = 3
-	// oldestVersion differs only in that its books have no facts.
-	oldestVersion = 2
-
-	magic     = "TWSG"
-	tailBytes = 12
-)
-
-// layout says where everything is.
-type layout struct {
-	Body      uint64 // length in bytes
-	Docs      uint32
-	BookInfo  bookInfo
-	Words     int64
-	MeanSort  record.Time
-	Book      extent
-	Groups    extent
-	Tree      extent
-	Ticks     extent
-	IDs       extent
-	TermKeys  extent
-	TermIndex extent
-	TermTable extent
-}
-
-func (l *layout) footer() ([]byte, error) {
-	b, err := binary.Append(nil, le, l)
-	b = le.AppendUint32(b, checksum(b))
-	return append(le.AppendUint32(b, Version), magic...), err
-}
-
-func readFooter(data []byte) (l layout, rest []byte, err error) {
-	size := binary.Size(&l)
-	if len(data) < size+tailBytes || string(data[len(data)-len(magic):]) != magic {
-		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
-	}
-	rest, footer := data[:len(data)-size-tailBytes], data[len(data)-size-tailBytes:]
-	if version := le.Uint32(footer[size+4:]); version < oldestVersion || version > Version {
-		return l, nil, fmt.Errorf("%w, or from a newer program: format %d, not %d", ErrCorrupt, version, Version)
-	}
-	if checksum(footer[:size]) != le.Uint32(footer[size:]) {
-		return l, nil, fmt.Errorf("%w: its footer fails its checksum", ErrCorrupt)
-	}
-	if _, err := binary.Decode(footer, le, &l); err != nil {
-		return l, nil, err
-	}
-	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
-		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
-	}
-	return l, rest, nil
-}
 
 // Segment is an immutable index over mapped bytes. Its heap is a bit for each
 // 4 KiB of the file, a byte for every seven docs, its memos and its tallies.
@@ -91,6 +16,7 @@ type Segment struct {
 	body        body
 	stamp       atomic.Uint64 // of the mapping, before any of the checks that body has noted
 	layout      layout
+	staleTerms  bool // see stale.go
 	levels      levels
 	sieves      []sieve
 	bookChecked atomic.Bool           // spares a search the bits of its many pages
@@ -100,6 +26,7 @@ type Segment struct {
 }
 
 // Open reads a segment's footer. The segment refers to m from then on.
+// A file that only a later version can read is vfs.ErrNewerFormat.
 func Open(m vfs.Mapping) (_ *Segment, err error) {
 	defer guard(&err, trapFaults())
 	data, err := m.Scattered()
@@ -112,7 +39,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	}
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
 	s.stamp.Store(m.Stamp(new(vfs.Moment)))
-	s.body = body{rest[:l.Body:l.Body], rest[l.Body:], make([]atomic.Uint64, pageCount(l.Body)/64+1)}
+	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.sieves = make([]sieve, s.levels.start[s.levels.top]>>fanBits+uint32(s.levels.top)+1)
 	if l.Docs > 0 {
 		s.wary().summary(s.levels.top, 0, &s.root)
@@ -129,6 +56,14 @@ func (s *Segment) Verify() (err error) {
 
 // Size is the length of the file.
 func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
+
+// Fullness is the share that s takes of what one segment may hold, in bytes of postings or in
+// distinct terms. A merge of segments whose shares come to no more than 1 is within both limits.
+func (s *Segment) Fullness() float64 {
+	// The half to spare is for gaps, which widen as a merge spreads a list's docs out.
+	postings := 2 * float64(s.layout.section(termsSection).Len) / float64(maxListBytes)
+	return max(postings, float64(s.layout.TermKeys.Len/8)/maxTermBlocks)
+}
 
 // Len implements Source.
 func (s *Segment) Len() int { return int(s.layout.Docs) }

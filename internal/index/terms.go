@@ -2,7 +2,7 @@ package index
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"sort"
 
 	"tidewater/internal/wire"
@@ -18,6 +18,7 @@ import (
 const (
 	blockTerms      = 32
 	blockIndexBytes = 12
+	maxTermBlocks   = valueMask + 1
 )
 
 func sortKey[T string | []byte](term T) uint64 {
@@ -26,7 +27,24 @@ func sortKey[T string | []byte](term T) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-// termWriter writes the dictionary. Terms must come in ascending order, each
+// dictionary writes the terms section: each term's postings to lists, and then endTerm.
+type dictionary struct {
+	lists listWriter
+	termWriter
+}
+
+func newDictionary(out *pageWriter) dictionary {
+	return dictionary{listWriter{out: out}, termWriter{out: out}}
+}
+
+// endTerm files the postings added to d.lists, if there are any, under term.
+func (d *dictionary) endTerm(term []byte) {
+	if l := d.lists.finish(); l.docs > 0 {
+		d.add(term, l)
+	}
+}
+
+// termWriter writes the terms themselves. They must come in ascending order, each
 // right after its list.
 type termWriter struct {
 	out         *pageWriter
@@ -52,16 +70,17 @@ func (w *termWriter) add(term []byte, l list) {
 
 func (w *termWriter) closeBlock() {
 	e := w.out.write(w.block)
-	w.index = le.AppendUint32(le.AppendUint64(w.index, e.At), uint32(e.Len))
+	w.index = le.AppendUint32(le.AppendUint64(w.index, e.At), w.out.narrow(e.Len, "a block of terms"))
 	w.block = w.block[:0]
 }
 
-func (w *termWriter) finish(l *layout) {
+func (w *termWriter) finish(l *termsHead) {
 	if len(w.block) > 0 {
 		w.closeBlock()
 	}
-	if len(w.hashes)/blockTerms > valueMask {
-		w.out.err = errors.New("too many distinct terms for one segment")
+	if len(w.hashes) > maxTermBlocks*blockTerms {
+		w.out.fail(fmt.Errorf("%w: %d distinct terms", ErrTooLarge, len(w.hashes)))
+		return
 	}
 	t := newTable(len(w.hashes))
 	for i, hash := range w.hashes {

@@ -16,6 +16,10 @@ const seekDocs = 4
 // ahead over what the other has ruled out. Tests go from cheap to dear.
 func (seg *reader) search(s *searcher) {
 	d, ok := s.screen(&seg.root, s.allDoubts())
+	if ok && seg.staleTerms && s.plan.needsTerms() {
+		seg.searchRecords(s, d)
+		return
+	}
 	if !ok || !s.bind(seg, seg.layout.Docs) {
 		return
 	}

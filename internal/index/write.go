@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	if err != nil {
 		return nil, err
 	}
+	if size := termBytes(records); size > maxListBytes { // the inverter counts in 32 bits
+		return nil, fmt.Errorf("%w: %d bytes of text", ErrTooLarge, size)
+	}
 	// Terms and bodies each have a pass, since the tables of both would not fit in the CPU's cache.
 	order, terms := byPlace(records), newInverter(records)
 	words := make([]uint32, len(records))
@@ -30,9 +34,23 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 		r := records[i]
 		body, f := all.at(int(i))
 		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, words[i], b.encode(body, f)})
+		for _, section := range b.derived {
+			section.Add(docs[i], r)
+		}
 	}
-	terms.write(b)
+	b.startTerms()
+	terms.write(&b.terms)
 	return docs, b.finish()
+}
+
+func termBytes(records []*record.Record) (size uint64) {
+	for _, r := range records {
+		size += uint64(len(r.Text))
+		for _, tag := range r.Tags {
+			size += uint64(len(tag))
+		}
+	}
+	return size
 }
 
 func bodiesOfRecords(records []*record.Record) bodies {
@@ -92,7 +110,7 @@ func (v *inverter) add(doc uint32, r *record.Record) uint32 {
 	return words
 }
 
-func (v *inverter) write(b *builder) {
+func (v *inverter) write(b *dictionary) {
 	// A counting sort by term keeps each term's occurrences in order.
 	starts := make([]uint32, v.terms.len()+1)
 	for _, o := range v.occurrences {
@@ -108,7 +126,6 @@ func (v *inverter) write(b *builder) {
 		sorted[starts[o.term]] = use{o.doc, o.position}
 	}
 
-	b.startTerms()
 	var positions []uint32
 	var coded []byte
 	for _, t := range v.termOrder() {

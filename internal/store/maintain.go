@@ -9,7 +9,7 @@ const (
 	logFactor = 4
 )
 
-// Maintain does one flush or merge, if any is due, and reports whether to call it
+// Maintain does one flush, merge or rebuild, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is returned once, as vfs.ErrCorrupt.
@@ -38,6 +38,9 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		}
 	}
 	more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
+	if !more && err == nil {
+		more, err = s.rebuild()
+	}
 	if errors.Is(err, ErrStopped) {
 		return false, nil
 	}

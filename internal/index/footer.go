@@ -1,0 +1,262 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/record"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// A segment file is a body of sections, and a footer that lists them. Fixed-size
+// numbers are little-endian, and checksums are CRC-32C.
+//
+//	+----------------------+  -+
+//	| phrase book          |   |  book.go
+//	| groups of rows       |   |  rows.go: ids, footprints, times and bodies
+//	| group offsets        |  section "records"
+//	| tree                 |   |  tree.go: a box and a time range over runs of docs
+//	| ticks                |   |  ticks.go: roughly when each doc is
+//	| id table             |   |  table.go
+//	+----------------------+  -+
+//	| postings, terms      |   |  postings.go, terms.go
+//	| term keys, blocks    |  section "terms"
+//	| term table           |   |
+//	+----------------------+  -+
+//	| other sections       |  sections.go
+//	+----------------------+
+//	| page checksums       |  u32 for each 4 KiB of the body, which is all above
+//	| directory            |  wire fields: the body's length, and an entry for each section
+//	| directory length u32 |
+//	| checksum u32         |  of the directory, its length and the format
+//	| format u32           |
+//	| "TWSG"               |
+//	+----------------------+
+//
+// Every later format must end in the same way from the directory on, so that it can be told from damage.
+//
+// A section's name fixes how it is read, and its version says which code derived its content.
+// A reader skips a section that it does not know, unless that is marked as required.
+const (
+	// Version is the segment format that this package writes.
+	Version = 4
+
+	magic     = "TWSG"
+	tailBytes = 12 // from the checksum on
+
+	recordsSection, recordsVersion = "records", 1
+	// The version of termsSection is that of the tokenizer.
+	termsSection = "terms"
+)
+
+// The fields of the directory, and of each entry in it.
+const (
+	tagBody    = 1*wire.Field | wire.Number | wire.Required
+	tagSection = 2*wire.Field | wire.Blob | wire.Required
+
+	tagName     = 1*wire.Field | wire.Blob | wire.Required
+	tagVersion  = 2*wire.Field | wire.Number | wire.Required
+	tagRequired = 3*wire.Field | wire.Number | wire.Required
+	tagAt       = 4*wire.Field | wire.Number | wire.Required
+	tagLen      = 5*wire.Field | wire.Number | wire.Required
+	tagHead     = 6*wire.Field | wire.Blob | wire.Required
+)
+
+// layout says where everything is.
+type layout struct {
+	Body uint64 // length in bytes
+	recordsHead
+	termsHead
+	sections []sectionEntry
+}
+
+// sectionEntry is one section as the directory lists it.
+type sectionEntry struct {
+	name     string
+	version  uint64
+	required bool
+	extent
+}
+
+// recordsHead and termsHead are stored in their sections' entries, so that opening reads only the footer.
+type recordsHead struct {
+	Docs                           uint32
+	BookInfo                       bookInfo
+	MeanSort                       record.Time
+	Book, Groups, Tree, Ticks, IDs extent
+}
+
+type termsHead struct {
+	Words                          int64
+	TermKeys, TermIndex, TermTable extent
+}
+
+// head returns the struct that a section's entry stores, or nil.
+func (l *layout) head(name string) any {
+	switch name {
+	case recordsSection:
+		return &l.recordsHead
+	case termsSection:
+		return &l.termsHead
+	}
+	return nil
+}
+
+// section returns the entry with that name, or the zero one. No version is zero.
+func (l *layout) section(name string) sectionEntry {
+	if i := slices.IndexFunc(l.sections, func(e sectionEntry) bool { return e.name == name }); i >= 0 {
+		return l.sections[i]
+	}
+	return sectionEntry{}
+}
+
+// footer encodes what follows the page checksums.
+func (l *layout) footer() (b []byte, err error) {
+	b = wire.AppendUint(b, tagBody, l.Body)
+	for _, e := range l.sections {
+		entry := wire.AppendUint(wire.AppendBlob(nil, tagName, e.name), tagVersion, e.version)
+		entry = wire.AppendFlag(entry, tagRequired, e.required)
+		entry = wire.AppendUint(wire.AppendUint(entry, tagAt, e.At), tagLen, e.Len)
+		if head := l.head(e.name); head != nil {
+			encoded, err := binary.Append(nil, le, head)
+			if err != nil {
+				return nil, err
+			}
+			entry = wire.AppendBlob(entry, tagHead, encoded)
+		}
+		b = wire.AppendBlob(b, tagSection, entry)
+	}
+	return appendTail(b, Version), nil
+}
+
+func appendTail(directory []byte, format uint32) []byte {
+	b := le.AppendUint32(directory, uint32(len(directory)))
+	b = le.AppendUint32(b, footerSum(b, format))
+	return append(le.AppendUint32(b, format), magic...)
+}
+
+func footerSum(directory []byte, format uint32) uint32 {
+	return checksum(le.AppendUint32(slices.Clip(directory), format))
+}
+
+// readFooter returns a file's layout, and its body with the page checksums.
+func readFooter(data []byte) (l layout, rest []byte, err error) {
+	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
+		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
+	}
+	rest, tail := data[:len(data)-tailBytes], data[len(data)-tailBytes:]
+	sum, format := le.Uint32(tail), le.Uint32(tail[4:])
+	if format == 2 || format == 3 {
+		rest, err = l.readFixed(rest, sum)
+	} else {
+		rest, err = l.readTagged(rest, sum, format)
+	}
+	if err != nil {
+		return l, nil, err
+	}
+	outside := func(e sectionEntry) bool { return e.At > l.Body || e.Len > l.Body-e.At }
+	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || slices.ContainsFunc(l.sections, outside) ||
+		l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
+		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
+	}
+	return l, rest, nil
+}
+
+var errFooterSum = fmt.Errorf("%w: its footer fails its checksum", ErrCorrupt)
+
+// readTagged reads the directory that data ends with, and returns what is before it.
+func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ error) {
+	end := len(data) - 4
+	start := int64(end) - int64(le.Uint32(data[end:]))
+	if start < 0 || footerSum(data[start:], format) != sum {
+		return nil, errFooterSum
+	}
+	if format != Version {
+		return nil, vfs.FormatError("it", int(format), Version)
+	}
+	f := wire.NewFields(data[start:end])
+	for f.Next() {
+		switch f.Tag {
+		case tagBody:
+			l.Body = f.Uint()
+		case tagSection:
+			f.Check(l.readEntry(f.Blob()))
+		default:
+			f.Unknown()
+		}
+	}
+	switch err := f.Err(); {
+	case errors.Is(err, wire.ErrUnsupported):
+		return nil, fmt.Errorf("it has a section that this version cannot do without, and cannot read; %w", vfs.ErrNewerFormat)
+	case err != nil || l.section(recordsSection).version == 0:
+		return nil, fmt.Errorf("%w: its directory is malformed", ErrCorrupt)
+	}
+	return data[:start], nil
+}
+
+func (l *layout) readEntry(entry []byte) error {
+	var e sectionEntry
+	var encoded []byte
+	f := wire.NewFields(entry)
+	for f.Next() {
+		switch f.Tag {
+		case tagName:
+			e.name = string(f.Blob())
+		case tagVersion:
+			e.version = f.Uint()
+		case tagRequired:
+			e.required = f.Flag()
+		case tagAt:
+			e.At = f.Uint()
+		case tagLen:
+			e.Len = f.Uint()
+		case tagHead:
+			encoded = f.Blob()
+		default:
+			f.Unknown()
+		}
+	}
+	if e.required && (e.name != recordsSection || e.version != recordsVersion) {
+		return wire.ErrUnsupported
+	}
+	if head := l.head(e.name); head != nil && f.Err() == nil {
+		_, err := binary.Decode(encoded, le, head)
+		f.Check(err)
+	}
+	l.sections = append(l.sections, e)
+	return f.Err()
+}
+
+// fixedFooter is what formats 2 and 3 have in place of a directory and its length. Their checksum
+// covers nothing else. They have the same two sections, and the first tokenizer derived their terms.
+// Format 2 differs only in that its books have no facts.
+type fixedFooter struct {
+	Body                           uint64
+	Docs                           uint32
+	BookInfo                       bookInfo
+	Words                          int64
+	MeanSort                       record.Time
+	Book, Groups, Tree, Ticks, IDs extent
+	TermKeys, TermIndex, TermTable extent
+}
+
+// readFixed is readTagged for a fixedFooter.
+func (l *layout) readFixed(data []byte, sum uint32) (rest []byte, _ error) {
+	var f fixedFooter
+	start := len(data) - binary.Size(&f)
+	if start < 0 || checksum(data[start:]) != sum {
+		return nil, errFooterSum
+	}
+	_, err := binary.Decode(data[start:], le, &f)
+	terms := f.IDs.At + f.IDs.Len
+	*l = layout{
+		f.Body,
+		recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
+		termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
+		[]sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
+	}
+	return data[:start], err
+}

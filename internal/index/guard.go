@@ -1,0 +1,43 @@
+package index
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+)
+
+// These two unwind from an inner loop to the nearest guard.
+type (
+	// damage is a page that fails its checksum.
+	damage string
+	// malformed is bytes that passed their checksum and make no sense.
+	malformed string
+)
+
+// fault is the runtime's error for mapped memory that cannot be read. That of a nil pointer has no address.
+type fault interface {
+	runtime.Error
+	Addr() uintptr
+}
+
+// guard turns panics into errors at the package's edge:
+//
+//	defer guard(&err, trapFaults())
+//
+// A read of mapped memory can fail at any instruction (a bad sector, a file cut short), so
+// the inner loops cannot usefully return errors. Such a fault and a failed checksum are
+// ErrCorrupt. Anything else is ErrInternal, so that nobody gives up sound records for a bug.
+func guard(err *error, trapped bool) {
+	debug.SetPanicOnFault(trapped)
+	switch cause := recover().(type) {
+	case nil:
+	case damage, fault:
+		*err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
+	case malformed, runtime.Error:
+		*err = fmt.Errorf("%w: %v\n%s", ErrInternal, cause, debug.Stack())
+	default:
+		panic(cause)
+	}
+}
+
+func trapFaults() bool { return debug.SetPanicOnFault(true) }

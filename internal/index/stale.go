@@ -1,0 +1,91 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+)
+
+// A segment's terms are stale if another tokenizer derived them. Until a merge has rebuilt
+// them, whatever needs terms reads the records instead. Only the statistics for relevance
+// still come from the stale terms: they weigh matches, and never choose them.
+
+const (
+	// parseSteps is the work of parsing one record, in a poller's steps.
+	parseSteps = 32
+	// rememberedTerms bounds the memory that listing stale terms spends on leaving out repeats.
+	rememberedTerms = 1 << 20
+)
+
+// record parses a doc's stored body.
+func (s *reader) record(doc uint32) (*record.Record, error) {
+	s.text = s.appendBody(s.text[:0], doc)
+	r, err := record.ParseStored(s.text)
+	if err != nil {
+		return nil, fmt.Errorf("%w: the stored record %.80q cannot be read: %w", ErrInternal, s.id(doc), err)
+	}
+	return r, nil
+}
+
+// needsTerms reports whether any condition is settled by postings.
+func (p *plan) needsTerms() bool {
+	return slices.ContainsFunc(p.pool[:p.used], func(c *condition) bool { return c.op == opTerm || c.op == opPrefix || c.op == opTags })
+}
+
+// searchRecords is search without postings. It parses each record that the tree and its row leave in doubt.
+func (seg *reader) searchRecords(s *searcher, above doubts) {
+	var sum summary
+	for leaf := uint32(0); leaf < leaves(seg.layout.Docs) && !s.poll.step(); leaf++ {
+		seg.summary(0, leaf, &sum)
+		if _, ok := s.screen(&sum, above); !ok {
+			continue
+		}
+		seg.liveDocs(leaf, s.deleted, func(rows *leafRows, doc uint32) {
+			sort := rows.sort(doc)
+			wanted := s.counting || s.top.wants(s.ranks(record.Span{Start: sort, End: sort}))
+			if wanted && rows.overlaps(doc, s.query.Span) && !s.poll.spend(parseSteps) {
+				seg.searchRecord(s, doc)
+			}
+		})
+	}
+}
+
+func (seg *reader) searchRecord(s *searcher, doc uint32) {
+	r, err := seg.record(doc)
+	if err != nil {
+		s.poll.err = err
+		return
+	}
+	if !s.query.Match(r) {
+		return
+	}
+	s.count++
+	if s.order == query.Relevance {
+		s.top.offer(candidate{s.scoreRecord(r), s.part, doc})
+	} else {
+		s.top.offer(candidate{s.order.Rank(r.Sort), s.part, doc})
+	}
+}
+
+// termsOfRecords is Terms without postings. A term may come more than once.
+func (s *Segment) termsOfRecords(deleted Bitmap, yield func(term []byte)) error {
+	var seen lexicon
+	note := func(term string) {
+		if seen.len() == rememberedTerms {
+			seen = lexicon{}
+		}
+		if next := uint32(seen.len()); seen.intern(NewKey(term)) == next {
+			yield(seen.text(next))
+		}
+	}
+	return s.Records(deleted, func(_ uint32, r *record.Record) {
+		for _, tag := range r.Tags {
+			note(tag)
+		}
+		for word := range r.Words() {
+			note(word)
+		}
+	})
+}
