@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 )
 
 // reportAbsent counts the archives that pass each of some words that none holds. If the archives
@@ -16,8 +15,8 @@ func (a *alliance) reportAbsent(words int, seed uint64) {
 	dice := rand.New(rand.NewPCG(seed, 0))
 	counts, sum := make([]int, len(a.manifests)+1), 0
 	for range words {
-		text := &query.Text{Op: query.Word, Words: []string{fmt.Sprintf("%014x", dice.Uint64()>>8)}}
-		probe, passed := manifest.NewProbe(&query.Query{Text: text, Span: record.AllTime}), 0
+		text := &query.Query{Op: query.Word, Words: []string{fmt.Sprintf("%014x", dice.Uint64()>>8)}}
+		probe, passed := manifest.NewProbe(text), 0
 		for _, m := range a.manifests {
 			if !probe.Judge(m, a.layers).RuledOut() {
 				passed++

@@ -97,7 +97,7 @@ func tryCells(plans []jointPlan, cells []*jointCell, trials []trial) {
 	}
 	for _, t := range trials {
 		touched := slices.DeleteFunc(slices.Clone(cells), func(c *jointCell) bool {
-			return !c.span.Overlaps(t.query.Span) || t.query.Intersects.Relate(c.box) == geo.Outside
+			return !c.span.Overlaps(t.query.Split().Span) || t.query.Split().Intersects.Relate(c.box) == geo.Outside
 		})
 		for i := range plans {
 			if slices.ContainsFunc(touched, func(c *jointCell) bool { return plans[i].passes(c, t.drawn.Words) }) {

@@ -41,8 +41,8 @@ func saturate(c *corpus.Corpus) {
 	const tries = 1_000_000
 	wrong, dice := 0, corpus.NewDice(c.Seed, 99)
 	for range tries {
-		text := &query.Text{Op: query.Word, Words: []string{corpus.NewLabel(&dice).String()}}
-		if !pub.JudgeSelf(manifest.NewProbe(&query.Query{Text: text, Span: record.AllTime})).RuledOut() {
+		text := &query.Query{Op: query.Word, Words: []string{corpus.NewLabel(&dice).String()}}
+		if !pub.JudgeSelf(manifest.NewProbe(text)).RuledOut() {
 			wrong++
 		}
 	}

@@ -11,38 +11,35 @@ import (
 )
 
 // Translate returns what a node would parse from m.
-func Translate(m *mix.Query) (q *query.Query, err error) {
-	q = &query.Query{Span: record.AllTime, IDs: m.IDs}
+func Translate(m *mix.Query) (*query.Query, error) {
+	span := record.AllTime
 	if m.From != mix.Dawn {
-		q.Span.Start = record.Time(m.From * 1e6)
+		span.Start = record.Time(m.From * 1e6)
 	}
 	if m.To != mix.Dusk {
-		q.Span.End = record.Time(m.To * 1e6)
+		span.End = record.Time(m.To * 1e6)
 	}
+	var instruments, keywords []string
 	for i, name := range corpus.Instruments {
 		if m.Instruments&(1<<i) != 0 {
-			q.Instruments = append(q.Instruments, record.InstrumentTerm(name))
+			instruments = append(instruments, record.InstrumentTerm(name))
 		}
 	}
 	if m.Keyword != 0 {
-		q.Keywords = []string{record.KeywordTerm(m.Keyword.String())}
+		keywords = []string{record.KeywordTerm(m.Keyword.String())}
 	}
-	if text := m.Text(); text != "" {
-		if q.Text, err = query.ParseText(text); err != nil {
-			return nil, err
-		}
-	}
-	if m.Area == nil {
-		return q, nil
+	text, err := query.ParseText(m.Text())
+	q := query.All(query.AnyID(m.IDs...), text, query.AnyTag(instruments...), query.AnyTag(keywords...), query.Overlapping(span))
+	if err != nil || m.Area == nil {
+		return q, err
 	}
 	shape, err := geo.ParseGeoJSON(m.AppendArea(nil))
 	if err != nil {
 		return nil, err
 	}
+	region, err := geo.NewRegion(shape)
 	if m.Within {
-		q.Within, err = geo.NewRegion(shape)
-	} else {
-		q.Intersects, err = geo.NewRegion(shape)
+		return query.All(q, query.Inside(region)), err
 	}
-	return q, err
+	return query.All(q, query.Intersecting(region)), err
 }

@@ -107,7 +107,7 @@ func (s *survey) scan(archive int) {
 	}
 	s.pledges[archive] = pledge.Pledge{Kind: pledge.Area, Cells: sketch.Cells()}
 	for _, b := range s.bays {
-		b.pledged[archive] = !s.pledges[archive].RulesOut(&query.Query{Intersects: b.region})
+		b.pledged[archive] = !s.pledges[archive].RulesOut(query.Intersecting(b.region))
 	}
 }
 

@@ -86,7 +86,7 @@ func (b *bench) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
 var firstPage = query.Page{Limit: 10}
 
 func (b *bench) ask(from wire.NodeID, broad bool, bodies int) {
-	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{Span: record.AllTime}).Append(nil)}
+	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{}).Append(nil)}
 	req := ask.Request{Op: ask.OpSearch, Broad: broad, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
 	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
@@ -100,7 +100,7 @@ func (b *bench) search(bodies int) (ids []string) {
 	if err != nil {
 		b.t.Fatal(err)
 	}
-	for hit, ok := hits.Next(); ok; hit, ok = hits.Next() {
+	for _, hit := range hits.List {
 		ids = append(ids, string(hit.ID))
 	}
 	return ids

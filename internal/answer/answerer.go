@@ -41,7 +41,7 @@ type Config struct {
 
 // Stats counts asks by outcome.
 type Stats struct {
-	Answered, Cached, Shed, Failed atomic.Uint64
+	Answered, Cached, Shed, Unsupported, Failed atomic.Uint64
 }
 
 // Answerer answers other nodes' asks. It is safe for concurrent use.
@@ -82,6 +82,11 @@ func (a *Answerer) Deleted(now clock.Instant, id string, seq uint64) time.Durati
 // Receive queues an ask, or turns it away at once.
 func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
 	req, err := ask.ParseRequest(body)
+	if errors.Is(err, wire.ErrUnsupported) {
+		a.Stats.Unsupported.Add(1)
+		a.turnAway(from, ask.Reply{ID: req.ID, Status: ask.Unsupported})
+		return nil
+	}
 	if err != nil {
 		return fmt.Errorf("ask: %w", err)
 	}
@@ -95,9 +100,13 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 		return nil
 	}
 	a.Stats.Shed.Add(1)
-	reply := ask.Reply{ID: j.ID, Status: ask.Busy, Load: 255, Lag: ask.Millis(a.cfg.Lag()), Roster: a.cfg.Roster()}
-	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
+	a.turnAway(from, ask.Reply{ID: j.ID, Status: ask.Busy, Load: 255})
 	return nil
+}
+
+func (a *Answerer) turnAway(from wire.NodeID, reply ask.Reply) {
+	reply.Lag, reply.Roster = ask.Millis(a.cfg.Lag()), a.cfg.Roster()
+	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 }
 
 // Serve answers the next ask, if there is one, and reports whether more wait.
@@ -162,6 +171,9 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	case errors.Is(err, store.ErrStopped):
 		a.Stats.Shed.Add(1)
 		return ask.Busy, nil
+	case errors.Is(err, wire.ErrUnsupported):
+		a.Stats.Unsupported.Add(1)
+		return ask.Unsupported, nil
 	}
 	a.Stats.Failed.Add(1)
 	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.from, err))

@@ -59,7 +59,7 @@ func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
 		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
 	}
 	result := s.node.Search(r.Context(), planner.Request{
-		Query: &query.Query{Span: record.AllTime, Collections: []string{name}}, Page: query.Page{Limit: 1},
+		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
 		Deadline: defaultDeadlineMS * time.Millisecond, MinCoverage: 1,
 	})
 	if s.provesUnknown(&result, name) {

@@ -16,25 +16,28 @@ import (
 )
 
 // query reads the conditions of a search.
-func (p params) query() (q *query.Query, err error) {
-	q = new(query.Query)
-	if q.Text, err = query.ParseAny(p["q"]); err != nil {
+func (p params) query() (*query.Query, error) {
+	text, err := query.ParseAny(p["q"])
+	if err != nil {
 		return nil, badRequest("q: %v", err)
 	}
-	if q.Span, err = parseInterval(p.first("datetime")); err != nil {
+	span, err := parseInterval(p.first("datetime"))
+	if err != nil {
 		return nil, badRequest("datetime: %v", err)
 	}
-	if q.Intersects, err = parseRegion(p.first("intersects")); err != nil {
+	intersects, err := parseRegion(p.first("intersects"))
+	if err != nil {
 		return nil, badRequest("intersects: %v", err)
 	}
-	if q.Within, err = parseRegion(p.first("within")); err != nil {
+	within, err := parseRegion(p.first("within"))
+	if err != nil {
 		return nil, badRequest("within: %v", err)
 	}
 	if bbox := p["bbox"]; bbox != nil {
-		if q.Intersects != nil {
+		if intersects != nil {
 			return nil, badRequest("give either bbox or intersects, not both")
 		}
-		if q.Intersects, err = parseBox(bbox); err != nil {
+		if intersects, err = parseBox(bbox); err != nil {
 			return nil, badRequest("bbox: %v", err)
 		}
 	}
@@ -43,19 +46,23 @@ func (p params) query() (q *query.Query, err error) {
 			return nil, badRequest("%s: more than %d entries", name, query.MaxList)
 		}
 	}
-	q.Instruments = terms(p["instruments"], record.InstrumentTerm)
-	q.Keywords = terms(p["keywords"], record.KeywordTerm)
-	q.IDs = distinct(p["ids"])
-	if !slices.Contains(p["collections"], everyArchive) {
-		q.Collections = distinct(p["collections"])
-	}
-	if q.ExcludeCollections = distinct(p["exclude_collections"]); slices.Contains(q.ExcludeCollections, everyArchive) {
-		return nil, badRequest("exclude_collections: %q would leave nothing to search", everyArchive)
-	}
-	if size := listSize(q.Instruments) + listSize(q.Keywords) + listSize(q.IDs); size > maxListsSize {
+	instruments, keywords, ids := terms(p["instruments"], record.InstrumentTerm), terms(p["keywords"], record.KeywordTerm), distinct(p["ids"])
+	if size := listSize(instruments) + listSize(keywords) + listSize(ids); size > maxListsSize {
 		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
 	}
-	return q, nil
+	return query.All(query.AnyID(ids...), text, query.AnyTag(instruments...), query.AnyTag(keywords...),
+		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within)), nil
+}
+
+// archives reads which archives a search covers.
+func (p params) archives() (a query.Archives, err error) {
+	if !slices.Contains(p["collections"], everyArchive) {
+		a.Only = distinct(p["collections"])
+	}
+	if a.Except = distinct(p["exclude_collections"]); slices.Contains(a.Except, everyArchive) {
+		return a, badRequest("exclude_collections: %q would leave nothing to search", everyArchive)
+	}
+	return a, nil
 }
 
 // maxListsSize keeps the ask that goes to every eligible node in proportion.

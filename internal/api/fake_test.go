@@ -51,7 +51,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 		result.Weights = query.Weights{IDF: slices.Repeat([]float32{2.5}, len(req.Query.ScoredWords())), MeanWords: 7}
 	}
 	for _, r := range n.records {
-		if named := req.Query.Collections; !req.Query.Match(r) || (named != nil && !slices.Contains(named, "a0000")) {
+		if !req.Query.Match(r) || !req.Archives.Has("a0000") {
 			continue
 		}
 		result.Count++

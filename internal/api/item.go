@@ -32,14 +32,14 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 // find reads one record from its owner. A manifest may lag a write, so it is no
 // proof of absence: a token for no write at all makes the planner ask anyway.
 func (s *server) find(ctx context.Context, req planner.Request, archive, id string) (planner.Hit, error) {
-	req.Query = &query.Query{Span: record.AllTime, IDs: []string{id}}
+	req.Query = query.AnyID(id)
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
 	known := s.isCollection(archive)
 	if archive == everyArchive {
 		for _, m := range s.node.Chain().Current().Members {
 			req.After = append(req.After, planner.Token{Archive: m.Archive})
 		}
-	} else if req.Query.Collections = []string{archive}; known {
+	} else if req.Archives.Only = []string{archive}; known {
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
 	switch result := s.node.Search(ctx, req); {

@@ -49,15 +49,15 @@ func (p params) options() (req planner.Request, err error) {
 }
 
 // page reads which of the matches of q are wanted.
-func (p params) page(q *query.Query) (query.Page, error) {
+func (p params) page(q *query.Query, archives query.Archives) (query.Page, error) {
 	limit, errLimit := p.integer("limit", defaultLimit, 1)
 	count, errCount := p.flag("count")
-	order, errOrder := parseOrder(p["sortby"], len(q.Collections) == 1)
+	order, errOrder := parseOrder(p["sortby"], len(archives.Only) == 1)
 	page := query.Page{Order: order, Limit: min(limit, query.MaxLimit), Count: count}
 	switch err := cmp.Or(errLimit, errCount, errOrder); {
 	case err != nil:
 		return page, err
-	case order == query.Relevance && q.Text == nil:
+	case order == query.Relevance && !q.HasText():
 		return page, badRequest("sortby: relevance needs words in q")
 	case p.first(cursorParam) != "":
 		return resume(page, q, p.first(cursorParam))

@@ -92,7 +92,10 @@ func parseSearch(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer) (
 	if s.Query, err = p.query(); err != nil {
 		return nil, err
 	}
-	if s.Page, err = p.page(s.Query); err != nil {
+	if s.Archives, err = p.archives(); err != nil {
+		return nil, err
+	}
+	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
 		return nil, err
 	}
 	s.fields, err = parseFields(p["fields"])

@@ -18,7 +18,6 @@ import (
 
 	"tidewater/internal/planner"
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 )
 
 const triangle = `{"type":"Polygon","coordinates":[[[1,-1],[5,-1],[1,1],[1,-1]]]}`
@@ -153,7 +152,7 @@ func (n cannedNode) Search(context.Context, planner.Request) planner.Result { re
 func BenchmarkSearch(b *testing.B) {
 	f := start(b)
 	f.call(200, bulk, lines(30))
-	page := f.Search(b.Context(), planner.Request{Query: &query.Query{Span: record.AllTime}, Page: query.Page{Limit: 20}})
+	page := f.Search(b.Context(), planner.Request{Query: &query.Query{}, Page: query.Page{Limit: 20}})
 	handler := Handler(f.cfg, cannedNode{f.fakeNode, page}, slog.New(slog.DiscardHandler))
 	for _, vertices := range []int{0, 50, 3000} {
 		body := `{"q":"erosion AND bluff","datetime":"2022-01-01T00:00:00Z/..","limit":20,"count":true`

@@ -1,8 +1,11 @@
 // Package ask defines what a planner and the node that it asks say to each other.
+// Each message is a run of tagged fields. A parser's error is wire.ErrUnsupported
+// if a later release has added a field that may not be skipped.
 package ask
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"tidewater/internal/wire"
@@ -20,14 +23,14 @@ const (
 	maxWrites = 1024
 )
 
-// Op is what an ask wants done.
+// Op is what an ask wants done. A node answers Unsupported to one that it does not know.
 type Op uint8
 
 // The operations.
 const (
 	OpSearch Op = iota + 1 // payload: Search; reply: Hits
 	OpProve                // payload and reply: the manifest package's proofs of absence
-	OpStats                // payload: words; reply: Stats
+	OpStats                // payload: a query; reply: Stats
 )
 
 // Request is one ask.
@@ -46,30 +49,76 @@ type Request struct {
 // Write names one acknowledged write of an archive.
 type Write struct{ Incarnation, Seq uint64 }
 
-// Append encodes r:
-//
-//	id:8 | op:1 | broad:1 | budget µs:uvarint | n:uvarint | { incarnation:uvarint | seq:uvarint }... | payload
+// The fields of a request and of a reply.
+const (
+	tagID      = 1*wire.Field | wire.Number | wire.Required
+	tagPayload = 2*wire.Field | wire.Blob | wire.Required
+
+	tagOp     = 3*wire.Field | wire.Number | wire.Required
+	tagBroad  = 4*wire.Field | wire.Number
+	tagBudget = 5*wire.Field | wire.Number | wire.Required // in microseconds
+	tagAfter  = 6*wire.Field | wire.Blob | wire.Required   // one for each: incarnation:uvarint | seq:uvarint
+
+	tagStatus = 7*wire.Field | wire.Number | wire.Required
+	tagLoad   = 8*wire.Field | wire.Number
+	tagLag    = 9*wire.Field | wire.Number
+	tagRoster = 10*wire.Field | wire.Number | wire.Required
+)
+
+// Append encodes r.
 func (r *Request) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(dst, r.ID)
-	dst = wire.AppendBool(append(dst, byte(r.Op)), r.Broad)
-	dst = binary.AppendUvarint(dst, uint64(max(r.Budget, 0).Microseconds()))
-	dst = binary.AppendUvarint(dst, uint64(len(r.After)))
+	dst = wire.AppendFlag(wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op), tagBroad, r.Broad)
+	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	for _, w := range r.After {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, w.Incarnation), w.Seq)
+		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
+			return binary.AppendUvarint(binary.AppendUvarint(b, w.Incarnation), w.Seq)
+		})
 	}
-	return append(dst, r.Payload...)
+	return appendPayload(dst, r.Payload)
 }
 
-// ParseRequest decodes a request. Its payload aliases body.
-func ParseRequest(body []byte) (Request, error) {
-	in := wire.NewReader(body)
-	r := Request{ID: in.Uint64(), Op: Op(in.Byte()), Broad: in.Bool()}
-	r.Budget = time.Duration(in.Int(int(MaxDeadline.Microseconds()))) * time.Microsecond
-	for range in.Int(maxWrites) {
-		r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
+func appendPayload(dst, payload []byte) []byte {
+	if len(payload) == 0 {
+		return dst
 	}
-	r.Payload = in.Take(in.Len())
-	return r, in.Done()
+	return wire.AppendBlob(dst, tagPayload, payload)
+}
+
+// ParseRequest decodes a request. Its payload aliases body. One that is not supported still has its ID.
+func ParseRequest(body []byte) (r Request, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		switch f.Tag {
+		case tagID:
+			r.ID = f.Uint()
+		case tagOp:
+			if r.Op = Op(f.Uint()); f.Uint() > uint64(OpStats) {
+				f.Unknown()
+			}
+		case tagBroad:
+			r.Broad = f.Flag()
+		case tagBudget:
+			r.Budget = time.Duration(f.Bounded(int(MaxDeadline.Microseconds()))) * time.Microsecond
+		case tagAfter:
+			in := wire.NewReader(f.Blob())
+			r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
+			if in.Done() != nil || len(r.After) > maxWrites {
+				f.Fail()
+			}
+		case tagPayload:
+			r.Payload = payloadOf(&f)
+		default:
+			f.Unknown()
+		}
+	}
+	return r, f.Err()
+}
+
+func payloadOf(f *wire.Fields) []byte {
+	if len(f.Blob()) == 0 {
+		return nil
+	}
+	return f.Blob()
 }
 
 // Status says whether an ask was answered.
@@ -81,6 +130,7 @@ const (
 	Busy              // shed, or it could no longer meet its deadline
 	Recovering        // the node does not know that its disk is current
 	Failed
+	Unsupported // the node's release lacks something that the ask needs
 )
 
 // Reply answers one Request. Every request that arrives gets one, however late,
@@ -98,21 +148,36 @@ type Reply struct {
 }
 
 // Millis rounds a wait for Load and Lag.
-func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 255)) }
+func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), math.MaxUint8)) }
 
-// Append encodes r:
-//
-//	id:8 | status:1 | load:1 | lag:1 | roster:uvarint | payload
+// Append encodes r.
 func (r *Reply) Append(dst []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(dst, r.ID)
-	dst = binary.AppendUvarint(append(dst, byte(r.Status), r.Load, r.Lag), r.Roster)
-	return append(dst, r.Payload...)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagLag, r.Lag), tagRoster, r.Roster)
+	return appendPayload(dst, r.Payload)
 }
 
-// ParseReply decodes a reply. Its payload aliases body.
-func ParseReply(body []byte) (Reply, error) {
-	in := wire.NewReader(body)
-	r := Reply{ID: in.Uint64(), Status: Status(in.Byte()), Load: in.Byte(), Lag: in.Byte(), Roster: in.Uvarint()}
-	r.Payload = in.Take(in.Len())
-	return r, in.Done()
+// ParseReply decodes a reply. Its payload aliases body. One that is not supported still has its ID.
+func ParseReply(body []byte) (r Reply, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		small := uint8(min(f.Uint(), math.MaxUint8))
+		switch f.Tag {
+		case tagID:
+			r.ID = f.Uint()
+		case tagStatus:
+			r.Status = Status(small)
+		case tagLoad:
+			r.Load = small
+		case tagLag:
+			r.Lag = small
+		case tagRoster:
+			r.Roster = f.Uint()
+		case tagPayload:
+			r.Payload = payloadOf(&f)
+		default:
+			f.Unknown()
+		}
+	}
+	return r, f.Err()
 }

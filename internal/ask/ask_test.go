@@ -39,12 +39,11 @@ func FuzzHitsAreInOrder(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		last := query.Position{Rank: 9, Archive: "m", ID: "k"}
 		hits, err := ParseHits(data, "m", &query.Page{Limit: 3, After: new(last)})
-		for n := 1; err == nil; n++ {
-			hit, ok := hits.Next()
-			if !ok {
-				return
-			}
-			if hit.Position("m").Compare(last) <= 0 || n > 3 {
+		if err != nil {
+			return
+		}
+		for n, hit := range hits.List {
+			if hit.Position("m").Compare(last) <= 0 || n >= 3 {
 				t.Fatalf("hit %d, %+v, follows %+v", n, hit, last)
 			}
 			last = hit.Position("m")

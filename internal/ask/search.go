@@ -2,9 +2,10 @@ package ask
 
 import (
 	"bytes"
-	"encoding/binary"
+	"errors"
 
 	"tidewater/internal/query"
+	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )
 
@@ -16,26 +17,36 @@ type Search struct {
 	Query  []byte // as encoded by query.Query.Append
 }
 
-// Append encodes s:
-//
-//	bodies:uvarint | page | has floor:1 | floor:varint | query
+// The fields of a Search.
+const (
+	tagBodies = 1*wire.Field | wire.Number | wire.Required
+	tagPage   = 2*wire.Field | wire.Blob | wire.Required
+	tagQuery  = 3*wire.Field | wire.Blob | wire.Required
+)
+
+// Append encodes s.
 func (s *Search) Append(dst []byte) []byte {
-	dst = s.Page.Append(binary.AppendUvarint(dst, uint64(s.Bodies)))
-	if dst = wire.AppendBool(dst, s.Page.Floor != nil); s.Page.Floor != nil {
-		dst = binary.AppendVarint(dst, *s.Page.Floor)
-	}
-	return append(dst, s.Query...)
+	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
+	return wire.AppendBlob(dst, tagQuery, s.Query)
 }
 
 // ParseSearch decodes a search. Its query aliases payload.
-func ParseSearch(payload []byte) (Search, error) {
-	in := wire.NewReader(payload)
-	s := Search{Bodies: in.Int(query.MaxLimit), Page: query.ReadPage(&in)}
-	if in.Bool() {
-		s.Page.Floor = new(in.Varint())
+func ParseSearch(payload []byte) (s Search, err error) {
+	f := wire.NewFields(payload)
+	for f.Next() {
+		switch f.Tag {
+		case tagBodies:
+			s.Bodies = f.Bounded(query.MaxLimit)
+		case tagPage:
+			s.Page, err = query.ParsePage(f.Blob())
+			f.Check(err)
+		case tagQuery:
+			s.Query = payloadOf(&f)
+		default:
+			f.Unknown()
+		}
 	}
-	s.Query = in.Take(in.Len())
-	return s, in.Done()
+	return s, f.Err()
 }
 
 // Hit is one match. Body is empty if only the sort key was sent.
@@ -44,68 +55,89 @@ type Hit struct {
 	ID, Body []byte
 }
 
-// Hits is one archive's best matches, in page order. They stay encoded, since
-// a broad search receives thousands and reads past the first of very few.
-type Hits struct {
-	More  bool  // the archive has matches after these
-	Count int64 // all of its matches, if they were counted
-	list  wire.Reader
+// Position returns the hit's place in the order of the whole alliance.
+func (h *Hit) Position(archive string) query.Position {
+	return query.Position{Rank: h.Rank, Archive: archive, ID: string(h.ID)}
 }
 
-// AppendHits starts the reply to OpSearch, and AppendHit continues it:
-//
-//	more:1 | count:uvarint | { rank:8 | id:bytes | body:bytes }...
+// Hits is one archive's best matches, in page order.
+type Hits struct {
+	List  []Hit
+	More  bool  // the archive has matches after these, and not below the page's floor
+	Count int64 // all of its matches, if they were counted
+}
+
+// The fields of Hits. A rank begins a hit, and the fields up to the next rank belong to that hit.
+const (
+	tagMore  = 1*wire.Field | wire.Number | wire.Required
+	tagCount = 2*wire.Field | wire.Number | wire.Required
+	tagRank  = 3*wire.Field | wire.Number | wire.Required
+	tagHitID = 4*wire.Field | wire.Blob | wire.Required
+	tagBody  = 5*wire.Field | wire.Blob | wire.Required
+)
+
+// AppendHits starts the reply to OpSearch, and AppendHit continues it.
 func AppendHits(dst []byte, more bool, count int64) []byte {
-	return binary.AppendUvarint(wire.AppendBool(dst, more), uint64(count))
+	return wire.AppendUint(wire.AppendFlag(dst, tagMore, more), tagCount, count)
 }
 
 // AppendHit appends the next hit of a reply.
 func AppendHit(dst []byte, rank int64, id string, body []byte) []byte {
-	dst = binary.LittleEndian.AppendUint64(dst, uint64(rank))
-	return wire.AppendBytes(wire.AppendBytes(dst, id), body)
+	dst = wire.AppendBlob(wire.AppendInt(dst, tagRank, rank), tagHitID, id)
+	if len(body) == 0 {
+		return dst
+	}
+	return wire.AppendBlob(dst, tagBody, body)
 }
 
 // maxCount keeps a sum over any roster from overflowing.
 const maxCount = 1 << 42
 
-// ParseHits decodes archive's reply to a request for page. It checks that the
-// hits are in order and after the page's start, which merging relies on.
-func ParseHits(payload []byte, archive string, page *query.Page) (Hits, error) {
-	in := wire.NewReader(payload)
-	hits := Hits{More: in.Bool(), Count: int64(in.Int(maxCount))}
-	hits.list = in
-	n := 0
-	for last := (Hit{}); in.Len() > 0; n++ {
-		hit := readHit(&in)
-		switch {
-		case len(hit.ID) == 0:
-			in.Fail()
-		case n > 0 && (hit.Rank > last.Rank || hit.Rank == last.Rank && bytes.Compare(hit.ID, last.ID) <= 0):
-			in.Fail()
-		case n == 0 && page.After != nil && hit.Position(archive).Compare(*page.After) <= 0:
-			in.Fail()
+// ParseHits decodes archive's reply to a request for page. The hits alias payload.
+// It checks that they are in order and after the page's start, which merging relies on.
+func ParseHits(payload []byte, archive string, page *query.Page) (h Hits, err error) {
+	f := wire.NewFields(payload)
+	for f.Next() {
+		switch last := len(h.List) - 1; {
+		case f.Tag == tagMore:
+			h.More = f.Flag()
+		case f.Tag == tagCount:
+			h.Count = int64(f.Bounded(maxCount))
+		case f.Tag == tagRank && len(h.List) == page.Limit, (f.Tag == tagHitID || f.Tag == tagBody) && last < 0:
+			f.Fail()
+		case f.Tag == tagRank:
+			h.List = append(h.List, Hit{Rank: f.Int()})
+		case f.Tag == tagHitID:
+			h.List[last].ID = f.Blob()
+		case f.Tag == tagBody:
+			h.List[last].Body = f.Blob()
+		default:
+			f.Unknown()
 		}
-		last = hit
 	}
-	if n > page.Limit || hits.More && n < page.Limit {
-		in.Fail()
+	if err := f.Err(); err != nil {
+		return Hits{}, err
 	}
-	return hits, in.Done()
+	return h, h.check(archive, page)
 }
 
-// Next removes and returns the first hit. Copies of h are not affected.
-func (h *Hits) Next() (hit Hit, ok bool) {
-	if h.list.Len() == 0 {
-		return Hit{}, false
+func (h *Hits) check(archive string, page *query.Page) error {
+	for i := range h.List {
+		hit := &h.List[i]
+		if len(hit.ID) == 0 || len(hit.ID) > record.MaxIDSize {
+			return errors.New("an id is empty or too long")
+		}
+		if last := &h.List[max(i-1, 0)]; i > 0 && (hit.Rank > last.Rank || hit.Rank == last.Rank && bytes.Compare(hit.ID, last.ID) <= 0) {
+			return errors.New("the hits are out of order")
+		}
 	}
-	return readHit(&h.list), true
-}
-
-// Position returns the hit's place in the order of the whole alliance.
-func (h Hit) Position(archive string) query.Position {
-	return query.Position{Rank: h.Rank, Archive: archive, ID: string(h.ID)}
-}
-
-func readHit(in *wire.Reader) Hit {
-	return Hit{Rank: int64(in.Uint64()), ID: in.Bytes(), Body: in.Bytes()}
+	switch {
+	case len(h.List) > 0 && page.After != nil && h.List[0].Position(archive).Compare(*page.After) <= 0:
+		return errors.New("a hit belongs to an earlier page")
+	case h.More && len(h.List) < page.Limit:
+		return errors.New("the page is short, though there is more")
+	case page.Count && h.Count < int64(len(h.List)):
+		return errors.New("there are more hits than were counted")
+	}
+	return nil
 }

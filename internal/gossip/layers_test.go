@@ -11,7 +11,6 @@ import (
 	"tidewater/internal/manifest"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -246,7 +245,7 @@ func TestLayersThatRotWhileInUseHideNothingAndAreReplaced(t *testing.T) {
 		}
 	}
 	judge := func(word string) (byOwner, byKeeper bool) {
-		p := manifest.NewProbe(&query.Query{Text: &query.Text{Op: query.Word, Words: []string{word}}, Span: record.AllTime})
+		p := manifest.NewProbe(&query.Query{Op: query.Word, Words: []string{word}})
 		return owner.pub.JudgeSelf(p).RuledOut(), p.Judge(keeper.entry(owner.id).Manifest, keeper.Layers()).RuledOut()
 	}
 	findsAll := func() bool {

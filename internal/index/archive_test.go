@@ -131,8 +131,8 @@ func (m *maker) tags(term func(string) string) (tags []string) {
 	return slices.Compact(tags)
 }
 
-func (m *maker) text(depth int) *query.Text {
-	t := &query.Text{Op: query.Op(m.IntN(3 + 3*min(depth, 1)))}
+func (m *maker) text(depth int) *query.Query {
+	t := &query.Query{Op: []query.Op{query.Word, query.Phrase, query.Prefix, query.And, query.Or, query.Not}[m.IntN(3+3*min(depth, 1))]}
 	switch t.Op {
 	case query.Word, query.Prefix:
 		t.Words = []string{m.word()}
@@ -141,7 +141,7 @@ func (m *maker) text(depth int) *query.Text {
 			t.Words = append(t.Words, m.word())
 		}
 	case query.Not:
-		t.Kids = []*query.Text{m.text(depth - 1)}
+		t.Kids = []*query.Query{m.text(depth - 1)}
 	default:
 		for range 2 + m.IntN(2) {
 			t.Kids = append(t.Kids, m.text(depth-1))
@@ -151,30 +151,34 @@ func (m *maker) text(depth int) *query.Text {
 }
 
 func (m *maker) query(some []*record.Record) (*query.Query, query.Page) {
-	q := &query.Query{Span: record.AllTime}
+	var all []*query.Query
 	if m.IntN(4) > 0 {
-		q.Text = m.text(m.IntN(4))
+		all = append(all, m.text(m.IntN(4)))
 	}
 	if m.IntN(2) == 0 {
-		q.Span = m.span()
+		all = append(all, query.Overlapping(m.span()))
 	}
 	if m.IntN(3) == 0 {
-		q.Intersects = m.region()
+		all = append(all, query.Intersecting(m.region()))
 	}
 	if m.IntN(6) == 0 {
-		q.Within = m.region()
+		all = append(all, query.Inside(m.region()))
 	}
 	if m.IntN(6) == 0 {
-		q.Instruments, q.Keywords = m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)
+		instruments, keywords := m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)
 		for range m.IntN(2) * 2 * mostTagCursors {
-			q.Keywords = append(q.Keywords, record.KeywordTerm(m.word()))
+			keywords = append(keywords, record.KeywordTerm(m.word()))
 		}
+		all = append(all, query.AnyTag(instruments...), query.AnyTag(keywords...))
 	}
 	if m.IntN(12) == 0 {
+		var ids []string
 		for range 30 {
-			q.IDs = append(q.IDs, some[m.IntN(len(some))].ID, m.word())
+			ids = append(ids, some[m.IntN(len(some))].ID, m.word())
 		}
+		all = append(all, query.AnyID(ids...))
 	}
+	q := query.All(all...)
 	p := query.Page{Order: query.Order(m.IntN(3)), Limit: m.IntN(1 << m.IntN(8)), Count: m.IntN(2) == 0}
 	p.Weights.MeanWords = 6
 	for range q.ScoredWords() {
@@ -256,19 +260,7 @@ func (a *archive) liveIDs() (ids []string) {
 	return ids
 }
 
-func rankOf(r *record.Record, q *query.Query, p query.Page) int64 {
-	if p.Order != query.Relevance {
-		return p.Order.Rank(r.Sort)
-	}
-	words, scored := strings.Fields(r.Text), q.ScoredWords()
-	tf := make([]uint32, len(scored))
-	for _, word := range words {
-		if i := slices.Index(scored, word); i >= 0 {
-			tf[i]++
-		}
-	}
-	return p.Weights.Rank(tf, uint32(len(words)))
-}
+func rankOf(r *record.Record, q *query.Query, p query.Page) int64 { return p.Rank(r, q.ScoredWords()) }
 
 func Search(parts []Part, archive string, q *query.Query, p query.Page, stop func() bool) (r Result, err error) {
 	err = r.Search(parts, archive, q, p, Fetch{}, stop)
@@ -302,7 +294,7 @@ func (a *archive) scan(q *query.Query, p query.Page) (result Result) {
 func (a *archive) check(t *testing.T, q *query.Query, p query.Page, got Result) {
 	t.Helper()
 	if want := a.scan(q, p); !sameHits(got.Hits, want.Hits) || got.More != want.More || got.Count != want.Count {
-		t.Fatalf("query %+v, text %+v, page %+v:\n got %+v\nwant %+v", q, q.Text, p, got, want)
+		t.Fatalf("query %v, page %+v:\n got %+v\nwant %+v", q, p, got, want)
 	}
 }
 

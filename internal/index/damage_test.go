@@ -205,7 +205,7 @@ func TestFileCutWhileMapped(t *testing.T) {
 	if err := os.Truncate(path, 0); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Search([]Part{{Source: s}}, ownArchive, &query.Query{Span: record.AllTime}, query.Page{Limit: 1}, nil); !errors.Is(err, ErrCorrupt) {
+	if _, err := Search([]Part{{Source: s}}, ownArchive, &query.Query{}, query.Page{Limit: 1}, nil); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("Search: %v", err)
 	}
 }

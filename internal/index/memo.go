@@ -68,7 +68,7 @@ type memos struct {
 }
 
 // memoOf returns the memo for a search's area, or nil. It makes one if asked to, and if that is worth it.
-func (s *Segment) memoOf(q *query.Query, create bool) *memo {
+func (s *Segment) memoOf(q query.Parts, create bool) *memo {
 	region, test := q.Intersects, 0
 	if region == nil {
 		region, test = q.Within, 1

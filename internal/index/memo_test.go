@@ -22,10 +22,11 @@ func TestMemosChangeNoAnswer(t *testing.T) {
 			own := newMaker(seed)
 			for i := range 60 {
 				q, p := own.query(a.records[0])
-				q.Intersects, q.Within = must(geo.NewRegion(m.bays[i%len(m.bays)])), nil
+				parts, area := q.Split(), query.Intersecting(must(geo.NewRegion(m.bays[i%len(m.bays)])))
 				if own.IntN(2) == 0 {
-					q.Intersects, q.Within = nil, q.Intersects
+					area.Op = query.Within
 				}
+				q = query.All(append(parts.Rest, query.Overlapping(parts.Span), area)...)
 				p.Count = true
 				if got, want := must(Search(a.parts, ownArchive, q, p, nil)), a.scan(q, p); got.Count != want.Count {
 					t.Errorf("seed %d, search %d counts %d, want %d", seed, i, got.Count, want.Count)
@@ -48,7 +49,7 @@ func TestStoppedSearchLeavesNoFalseMemo(t *testing.T) {
 	}
 	file := a.write(records, nil)
 	triangle := must(geo.ParseGeoJSON([]byte(`{"type":"Polygon","coordinates":[[[0.5,0.5],[3,0],[3,3],[0.5,0.5]]]}`)))
-	q := &query.Query{Span: record.AllTime, Intersects: must(geo.NewRegion(triangle))}
+	q := query.Intersecting(must(geo.NewRegion(triangle)))
 	for polls, err := 1, ErrStopped; errors.Is(err, ErrStopped); polls += 7 {
 		parts, left := []Part{{Source: must(openBytes(file))}}, polls
 		_, err = Search(parts, ownArchive, q, query.Page{Count: true}, func() bool { left--; return left < 0 })
@@ -63,10 +64,10 @@ func TestMemosAreBoundedAndKeepWhatIsInUse(t *testing.T) {
 	a.write(m.records(100), nil)
 	s := a.parts[0].Source.(*Segment)
 	m.region()
-	busy := &query.Query{Intersects: must(geo.NewRegion(m.bays[0]))}
+	busy := query.Intersecting(must(geo.NewRegion(m.bays[0]))).Split()
 	first := s.memoOf(busy, true)
 	for range 1000 {
-		if made := s.memoOf(&query.Query{Within: must(geo.NewRegion(m.area()))}, true); made != nil {
+		if made := s.memoOf(query.Inside(must(geo.NewRegion(m.area()))).Split(), true); made != nil {
 			made.note(0, 1, 1)
 		}
 		if s.memoOf(busy, false) != first {

@@ -24,9 +24,9 @@ func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 	a.deleteSome(m)
 	for range 60 {
 		words := []string{word(), word(), word()}[:1+m.IntN(3)]
-		q := &query.Query{Span: record.AllTime, Text: &query.Text{Op: query.Phrase, Words: words}}
+		q := &query.Query{Op: query.Phrase, Words: words}
 		if len(words) == 1 {
-			q.Text.Op = query.Word
+			q.Op = query.Word
 		}
 		p := query.Page{Order: query.Order(m.IntN(3)), Limit: 5, Count: m.IntN(2) == 0, Weights: query.Weights{IDF: []float32{1, 2, 3}, MeanWords: 70}}
 		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))

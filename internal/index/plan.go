@@ -2,9 +2,11 @@ package index
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tidewater/internal/query"
+	"tidewater/internal/wire"
 )
 
 // op is the kind of a condition.
@@ -36,7 +38,7 @@ type condition struct {
 	byRarity  []*condition // the kids of a bound AND or phrase
 	key       Key          // of a term or prefix
 	anyOf     []string     // the ids or tags
-	text      *query.Text  // of a phrase
+	text      *query.Query // of a phrase
 	set       set
 	cursor    cursor
 }
@@ -70,25 +72,23 @@ func (c *condition) add(kid *condition) {
 	c.kids, c.hasPhrase = append(c.kids, kid), c.hasPhrase || kid.hasPhrase
 }
 
-func (p *plan) compile(q *query.Query) {
+// errUnindexed reports a query that has a place or a time among the Rest of its query.Parts.
+var errUnindexed = fmt.Errorf("a second place or time, or one under OR or NOT: %w", wire.ErrUnsupported)
+
+// compile prepares for the docs that meet all of some conditions.
+func (p *plan) compile(all []*query.Query) error {
 	p.used = 0
 	p.root = p.new(opAnd)
-	if len(q.IDs) > 0 {
-		p.root.add(p.anyOf(opIDs, q.IDs))
-	}
-	if q.Text != nil {
-		p.root.add(p.compileText(q.Text))
-	}
-	for _, tags := range [...][]string{q.Instruments, q.Keywords} {
-		if len(tags) > mostTagCursors {
-			p.root.add(p.anyOf(opTags, tags))
-		} else if len(tags) > 0 {
-			p.root.add(p.overTerms(opOr, tags))
+	for _, q := range all {
+		if q.Has(query.Intersects, query.Within, query.During) {
+			return errUnindexed
 		}
+		p.root.add(p.compileNode(q))
 	}
 	if len(p.root.kids) == 1 {
 		p.root = p.root.kids[0]
 	}
+	return nil
 }
 
 func (p *plan) keyed(op op, text string) *condition {
@@ -111,7 +111,7 @@ func (p *plan) overTerms(op op, terms []string) *condition {
 	return c
 }
 
-func (p *plan) compileText(t *query.Text) (c *condition) {
+func (p *plan) compileNode(t *query.Query) (c *condition) {
 	switch t.Op {
 	case query.Word:
 		return p.keyed(opTerm, t.Words[0])
@@ -120,6 +120,13 @@ func (p *plan) compileText(t *query.Text) (c *condition) {
 	case query.Phrase:
 		c = p.overTerms(opPhrase, t.Words)
 		c.text = t
+	case query.IDs:
+		return p.anyOf(opIDs, t.Words)
+	case query.Tags:
+		if len(t.Words) > mostTagCursors {
+			return p.anyOf(opTags, t.Words)
+		}
+		return p.overTerms(opOr, t.Words)
 	case query.And:
 		c = p.new(opAnd)
 	case query.Or:
@@ -128,7 +135,7 @@ func (p *plan) compileText(t *query.Text) (c *condition) {
 		c = p.new(opNot)
 	}
 	for _, kid := range t.Kids {
-		c.add(p.compileText(kid))
+		c.add(p.compileNode(kid))
 	}
 	return c
 }

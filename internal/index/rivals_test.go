@@ -156,7 +156,7 @@ func BenchmarkPostings(b *testing.B) {
 		var bitmaps [][]byte
 		for rank := first; rank < 2*first; rank++ {
 			word := corpus.Word(rank).String()
-			queries = append(queries, &query.Query{Span: record.AllTime, Text: must(query.ParseText(word + " AND " + corpus.Word(rank+1).String()))})
+			queries = append(queries, must(query.ParseText(word+" AND "+corpus.Word(rank+1).String())))
 			var c cursor
 			bitmap := roaring.New()
 			for c.reset(r, r.findTerm(NewKey(word))); c.load(0); {

@@ -35,7 +35,8 @@ type Result struct {
 
 // searcher is the state of one search. It is pooled, so a miss allocates nothing.
 type searcher struct {
-	query    *query.Query
+	whole    *query.Query
+	query    query.Parts // of whole
 	order    query.Order
 	counting bool
 	count    int64
@@ -94,11 +95,14 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	read := beginReading()
 	defer read.end(&err)
 	defer guard(&err, trapFaults())
-	s.query, s.order, s.counting, s.count, s.nearInAll, s.poll = q, p.Order, p.Count, 0, 0, poller{stop: stop}
+	s.whole, s.query = q, q.Split()
+	s.order, s.counting, s.count, s.nearInAll, s.poll = p.Order, p.Count, 0, 0, poller{stop: stop}
 	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
-	s.confine(&s.intersects, q.Intersects)
-	s.confine(&s.within, q.Within)
-	s.plan.compile(q)
+	s.confine(&s.intersects, s.query.Intersects)
+	s.confine(&s.within, s.query.Within)
+	if err := s.plan.compile(s.query.Rest); err != nil {
+		return err
+	}
 	if p.Order == query.Relevance {
 		s.start(q, p)
 	}
@@ -154,7 +158,8 @@ func (s *searcher) warmTerms() {
 
 func (s *searcher) release() {
 	clear(s.parts)
-	s.query, s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, nil, s.parts[:0]
+	s.whole, s.query = nil, query.Parts{}
+	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
 	searchers.Put(s)
 }
 
@@ -200,7 +205,7 @@ func (s *searcher) allDoubts() doubts {
 // screen applies the tests of a summary that take a few comparisons. It returns
 // the doubts that remain, and false if the docs need no further look.
 func (s *searcher) screen(sum *summary, d doubts) (doubts, bool) {
-	q := s.query
+	q := &s.query
 	if d&doubtPage != 0 && !s.top.wants(s.ranks(sum.sorts)) {
 		if d &^= doubtPage; !s.counting {
 			return d, false

@@ -190,7 +190,7 @@ func TestStop(t *testing.T) {
 		t.Errorf("Merge: %v", err)
 	}
 	many := slices.Repeat(a.parts, leafDocs)
-	if _, err := Search(many, ownArchive, &query.Query{Span: record.AllTime}, query.Page{Count: true}, stop); !errors.Is(err, ErrStopped) {
+	if _, err := Search(many, ownArchive, &query.Query{}, query.Page{Count: true}, stop); !errors.Is(err, ErrStopped) {
 		t.Errorf("Search: %v", err)
 	}
 }
@@ -211,8 +211,8 @@ func TestStopCutsShortOneComparisonOfShapes(t *testing.T) {
 	a := new(archive)
 	a.write([]*record.Record{{ID: "a", Shape: comb(teeth, 0)}}, nil)
 	for _, q := range []*query.Query{
-		{Span: record.AllTime, Intersects: must(geo.NewRegion(comb(teeth, 1)))},
-		{Span: record.AllTime, Within: must(geo.NewRegion(comb(teeth, 0)))},
+		query.Intersecting(must(geo.NewRegion(comb(teeth, 1)))),
+		query.Inside(must(geo.NewRegion(comb(teeth, 0)))),
 	} {
 		polls := 0
 		if _, err := Search(a.parts, "", q, query.Page{Count: true}, func() bool { polls++; return polls > 500 }); !errors.Is(err, ErrStopped) {
@@ -233,8 +233,8 @@ func TestTooManyBroadPrefixesAreRefused(t *testing.T) {
 	a := new(archive)
 	a.write(records, nil)
 	for prefixes, want := range map[int]error{100: nil, query.MaxWords: ErrTooBroad} {
-		text := &query.Text{Op: query.Or, Kids: slices.Repeat([]*query.Text{{Op: query.Prefix, Words: []string{"t"}}}, prefixes)}
-		if _, err := Search(a.parts, "", &query.Query{Text: text, Span: record.AllTime}, query.Page{}, nil); !errors.Is(err, want) {
+		text := &query.Query{Op: query.Or, Kids: slices.Repeat([]*query.Query{{Op: query.Prefix, Words: []string{"t"}}}, prefixes)}
+		if _, err := Search(a.parts, "", text, query.Page{}, nil); !errors.Is(err, want) {
 			t.Errorf("%d prefixes: %v, want %v", prefixes, err, want)
 		}
 	}

@@ -58,7 +58,7 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 		s.poll.err = err
 		return
 	}
-	if !s.query.Match(r) {
+	if !s.whole.Match(r) {
 		return
 	}
 	s.count++

@@ -38,8 +38,8 @@ func TestTalliesChangeNoAnswer(t *testing.T) {
 func TestStoppedCountLeavesNoTally(t *testing.T) {
 	m, a := newMaker(6), new(archive)
 	a.write(m.records(16_000), nil)
-	q := &query.Query{Span: record.AllTime, Intersects: m.region(), Within: m.region()}
-	q.Text = &query.Text{Op: query.Not, Kids: []*query.Text{{Op: query.Phrase, Words: []string{"a", "ab", "a"}}}}
+	q := query.All(query.Intersecting(m.region()), query.Inside(m.region()))
+	q = query.All(q, &query.Query{Op: query.Not, Kids: []*query.Query{{Op: query.Phrase, Words: []string{"a", "ab", "a"}}}})
 	p := query.Page{Count: true}
 	if _, err := Search(a.parts, ownArchive, q, p, func() bool { return true }); !errors.Is(err, ErrStopped) {
 		t.Fatal(err)

@@ -165,17 +165,7 @@ func (v *View) footprint(s *searcher, doc uint32) geo.Shape {
 	return v.records[doc].Shape
 }
 
-func (s *searcher) scoreRecord(r *record.Record) int64 {
-	clear(s.tf)
-	words := uint32(0)
-	for word := range r.Words() {
-		if i := slices.Index(s.scored, word); i >= 0 {
-			s.tf[i]++
-		}
-		words++
-	}
-	return s.weights.Rank(s.tf, words)
-}
+func (s *searcher) scoreRecord(r *record.Record) int64 { return s.weights.RankRecord(r, s.scored, s.tf) }
 
 func (v *View) bind(c *condition, s *searcher) {
 	v.buffer.mu.RLock()
@@ -198,5 +188,5 @@ func (v *View) bind(c *condition, s *searcher) {
 }
 
 func (v *View) withPhrase(c *condition, leaf uint32, mask uint64, _ *searcher) uint64 {
-	return keep(leaf, mask, func(doc uint32) bool { return c.text.Match(v.records[doc].Text) })
+	return keep(leaf, mask, func(doc uint32) bool { return c.text.Match(v.records[doc]) })
 }

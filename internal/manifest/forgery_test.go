@@ -190,7 +190,7 @@ func FuzzDeltas(f *testing.F) {
 
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()
-	absent := manifest.NewProbe(&query.Query{Span: record.AllTime, Text: textQuery("kelp* OR (seal AND erosion)").Text})
+	absent := manifest.NewProbe(textQuery("kelp* OR (seal AND erosion)"))
 	f.Add(absent.AppendRequest(nil, claimsOf(absent, m)))
 	f.Add(must(manifest.Prove(nil, absent.AppendRequest(nil, claimsOf(absent, m)), o)))
 	present := manifest.NewProbe(textQuery("kelp* OR (flooding AND erosion)"))

@@ -50,24 +50,24 @@ func TestWhatRulesOut(t *testing.T) {
 	} {
 		check(text, textQuery(text), manifest.Words)
 	}
-	all, home, away := record.AllTime, box(9.9, 49.9, 10.1, 50.1), box(10.5, 50, 11, 51)
+	home, away := box(9.9, 49.9, 10.1, 50.1), box(10.5, 50, 11, 51)
 	lidar, sonar := record.InstrumentTerm("lidar"), record.InstrumentTerm("sonar")
-	check("no condition", &query.Query{Span: all}, manifest.None)
-	check("home", &query.Query{Span: all, Intersects: home, Within: home}, manifest.None)
-	check("next bay", &query.Query{Span: all, Intersects: away}, manifest.Area)
-	check("within the next bay", &query.Query{Span: all, Intersects: home, Within: away}, manifest.Area)
-	check("other ocean", &query.Query{Span: all, Intersects: box(170, -10, -170, 10)}, manifest.Area)
-	check("later", &query.Query{Span: record.Span{Start: 11e14, End: record.MaxTime}}, manifest.Time)
-	check("home, earlier", &query.Query{Span: record.Span{End: 9e14}, Intersects: home}, manifest.Time)
-	check("one instrument of two", &query.Query{Span: all, Instruments: []string{sonar, lidar}}, manifest.None)
-	check("other instrument", &query.Query{Span: all, Instruments: []string{sonar}}, manifest.Tags)
-	check("an instrument as a keyword", &query.Query{Span: all, Keywords: []string{record.KeywordTerm("lidar")}}, manifest.Tags)
-	check("one id of two", &query.Query{Span: all, IDs: []string{"other", "survey-1207"}}, manifest.None)
-	check("other id", &query.Query{Span: all, IDs: []string{"survey-1307"}}, manifest.Words)
+	check("no condition", query.All(), manifest.None)
+	check("home", query.All(query.Intersecting(home), query.Inside(home)), manifest.None)
+	check("next bay", query.Intersecting(away), manifest.Area)
+	check("within the next bay", query.All(query.Intersecting(home), query.Inside(away)), manifest.Area)
+	check("other ocean", query.Intersecting(box(170, -10, -170, 10)), manifest.Area)
+	check("later", query.Overlapping(record.Span{Start: 11e14, End: record.MaxTime}), manifest.Time)
+	check("home, earlier", query.All(query.Overlapping(record.Span{End: 9e14}), query.Intersecting(home)), manifest.Time)
+	check("one instrument of two", query.AnyTag(sonar, lidar), manifest.None)
+	check("other instrument", query.AnyTag(sonar), manifest.Tags)
+	check("an instrument as a keyword", query.AnyTag(record.KeywordTerm("lidar")), manifest.Tags)
+	check("one id of two", query.AnyID("other", "survey-1207"), manifest.None)
+	check("other id", query.AnyID("survey-1307"), manifest.Words)
 
 	o = newOwner()
 	m = o.settle()
-	check("no records", &query.Query{Span: all}, manifest.Empty)
+	check("no records", query.All(), manifest.Empty)
 }
 
 func TestManyKeywordsBecomeKeys(t *testing.T) {
@@ -78,11 +78,11 @@ func TestManyKeywordsBecomeKeys(t *testing.T) {
 	o.write(records)
 	m := o.settle()
 	for tag, want := range map[string]bool{"2999": false, "3000": true} {
-		if got := ruledOut(t, &query.Query{Span: record.AllTime, Keywords: []string{record.KeywordTerm(tag)}}, m, o); got != want {
+		if got := ruledOut(t, query.AnyTag(record.KeywordTerm(tag)), m, o); got != want {
 			t.Errorf("keyword %s: ruled out is %v", tag, got)
 		}
 	}
-	p := manifest.NewProbe(&query.Query{Span: record.AllTime, Instruments: []string{record.InstrumentTerm("3")}})
+	p := manifest.NewProbe(query.AnyTag(record.InstrumentTerm("3")))
 	if j := p.Judge(m, kept{}); j.Cause != manifest.Tags || m.Size() > 2000 {
 		t.Errorf("an absent instrument gives %+v, from a manifest of %d bytes", j, m.Size())
 	}

@@ -38,7 +38,7 @@ func TestALargeArchive(t *testing.T) {
 	o := newOwner()
 	o.write([]*record.Record{note("survey-1", "tidewater")})
 	o.cfg.Snapshot = func() manifest.Snapshot { return large{o.store.Snapshot()} }
-	absent := []*query.Query{wordQuery("kelp"), textQuery("kelpy*"), {Span: record.AllTime, Intersects: box(0, 0, 1, 1)}}
+	absent := []*query.Query{wordQuery("kelp"), textQuery("kelpy*"), query.Intersecting(box(0, 0, 1, 1))}
 	for incarnation := range uint64(2) { // the second time from the checkpoint
 		o.open(2 + incarnation)
 		early, _ := o.Tick(o.now)
@@ -52,7 +52,7 @@ func TestALargeArchive(t *testing.T) {
 		}
 		for _, q := range []*query.Query{
 			textQuery("tidewate*"), textQuery("floodpla*"),
-			{Span: record.AllTime, IDs: []string{"survey-1"}}, {Span: record.AllTime, IDs: []string{id}},
+			query.AnyID("survey-1"), query.AnyID(id),
 		} {
 			if ruledOut(t, q, m, o) {
 				t.Errorf("%+v is ruled out", q)

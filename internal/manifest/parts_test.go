@@ -26,10 +26,10 @@ type noLayers struct{}
 
 func (noLayers) Layer(wire.NodeID, Digest) *Layer { return nil }
 
-var anyProbe = NewProbe(&query.Query{
-	Text: &query.Text{Op: query.Prefix, Words: []string{"erosion"}}, Span: record.Span{Start: 1, End: 2},
-	Instruments: []string{record.InstrumentTerm("lidar")}, IDs: []string{"r-1"},
-})
+var anyProbe = NewProbe(query.All(
+	&query.Query{Op: query.Prefix, Words: []string{"erosion"}}, query.Overlapping(record.Span{Start: 1, End: 2}),
+	query.AnyTag(record.InstrumentTerm("lidar")), query.AnyID("r-1"),
+))
 
 func TestAnotherMeaningRulesNothingOut(t *testing.T) {
 	for theirs, want := range map[uint64]Cause{meaning: Empty, meaning + 1: None} {

@@ -1,13 +1,15 @@
 package manifest
 
 import (
+	"slices"
+
 	"tidewater/internal/manifest/cells"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/query"
 )
 
 // Probe is a query prepared for judging many manifests: hashed and put on the
-// grid once. It is immutable. It leaves Collections to the planner.
+// grid once. It is immutable.
 type Probe struct {
 	// A match touches both regions, though perhaps with different parts of itself.
 	searches []cells.Search
@@ -22,7 +24,8 @@ type Probe struct {
 }
 
 // NewProbe prepares q.
-func NewProbe(q *query.Query) *Probe {
+func NewProbe(whole *query.Query) *Probe {
+	q := whole.Split()
 	p := &Probe{placed: q.Intersects != nil || q.Within != nil}
 	if q.Intersects != nil || !p.placed {
 		p.searches = append(p.searches, cells.NewSearch(q.Intersects, q.Span))
@@ -30,14 +33,23 @@ func NewProbe(q *query.Query) *Probe {
 	if q.Within != nil {
 		p.searches = append(p.searches, cells.NewSearch(q.Within, q.Span))
 	}
-	p.instruments = p.addList(q.Instruments, termKey)
-	p.keywords = p.addList(q.Keywords, termKey)
-	p.ids = p.addList(q.IDs, idKey)
-	var text need
-	if q.Text != nil {
-		text = p.addText(q.Text, false)
+	var text []*query.Query
+	for _, c := range q.Rest {
+		allOf := func(gap gaps) bool {
+			return c.Op == query.Tags && !slices.ContainsFunc(c.Words, func(term string) bool { return tagGap(term) != gap })
+		}
+		switch {
+		case allOf(gapInstruments) && p.instruments == 0:
+			p.instruments = p.addList(c.Words, termKey)
+		case allOf(gapKeywords) && p.keywords == 0:
+			p.keywords = p.addList(c.Words, termKey)
+		case c.Op == query.IDs && p.ids == 0:
+			p.ids = p.addList(c.Words, idKey)
+		default:
+			text = append(text, c)
+		}
 	}
-	p.need = join(false, text,
+	p.need = join(false, p.addText(query.All(text...), false),
 		need{any: true, keys: p.ids}, need{any: true, keys: p.keywords}, need{any: true, keys: p.instruments})
 	return p
 }
@@ -68,7 +80,7 @@ func (p *Probe) addList(list []string, key func(string) filter.Key) (set KeySet)
 
 // addText returns what an archive needs for some record to meet t, or if
 // negated, to fail it. Failing a word, phrase or prefix needs nothing.
-func (p *Probe) addText(t *query.Text, negated bool) (n need) {
+func (p *Probe) addText(t *query.Query, negated bool) (n need) {
 	switch {
 	case t.Op == query.Not:
 		return p.addText(t.Kids[0], !negated)

@@ -225,8 +225,8 @@ func TestDeletesNarrow(t *testing.T) {
 	m := o.run(30 * time.Second).Manifest
 	for name, q := range map[string]*query.Query{
 		"word":       wordQuery("far7"),
-		"area":       {Span: record.AllTime, Intersects: box(-71, -31, -69, -29)},
-		"instrument": {Span: record.AllTime, Instruments: far[0].Tags},
+		"area":       query.Intersecting(box(-71, -31, -69, -29)),
+		"instrument": query.AnyTag(far[0].Tags...),
 	} {
 		if !ruledOut(t, q, m, o) {
 			t.Errorf("the deleted records' %s is still there", name)

@@ -119,11 +119,11 @@ func claimsOf(p *manifest.Probe, m *manifest.Manifest) (claims []manifest.Claim)
 }
 
 func textQuery(text string) *query.Query {
-	return &query.Query{Text: must(query.ParseText(text)), Span: record.AllTime}
+	return query.All(must(query.ParseText(text)))
 }
 
 func wordQuery(word string) *query.Query {
-	return &query.Query{Text: &query.Text{Op: query.Word, Words: []string{word}}, Span: record.AllTime}
+	return &query.Query{Op: query.Word, Words: []string{word}}
 }
 
 func box(west, south, east, north float64) *geo.Region {
@@ -220,9 +220,9 @@ func (d dice) record(id string, words int) *record.Record {
 }
 
 // text returns a random tree whose leaves are mostly taken from words.
-func (d dice) text(words []string, depth int) *query.Text {
+func (d dice) text(words []string, depth int) *query.Query {
 	if depth > 0 && d.IntN(3) > 0 {
-		t := &query.Text{Op: pick(d, query.And, query.Or, query.Not)}
+		t := &query.Query{Op: pick(d, query.And, query.Or, query.Not)}
 		for len(t.Kids) == 0 || t.Op != query.Not && (len(t.Kids) < 2 || d.IntN(3) == 0) {
 			t.Kids = append(t.Kids, d.text(words, depth-1))
 		}
@@ -234,18 +234,18 @@ func (d dice) text(words []string, depth int) *query.Text {
 	i := d.IntN(len(words))
 	switch letters := []rune(words[i]); d.IntN(4) {
 	case 0:
-		return &query.Text{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
+		return &query.Query{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
 	case 1:
-		return &query.Text{Op: query.Phrase, Words: []string{words[i], words[(i+1)%len(words)]}}
+		return &query.Query{Op: query.Phrase, Words: []string{words[i], words[(i+1)%len(words)]}}
 	}
-	return &query.Text{Op: query.Word, Words: words[i : i+1]}
+	return &query.Query{Op: query.Word, Words: words[i : i+1]}
 }
 
 // queryNear returns a query that r is likely to match, and only just.
 func (d dice) queryNear(r *record.Record) *query.Query {
-	q := &query.Query{Span: record.AllTime}
+	q := query.Parts{Span: record.AllTime}
 	if d.IntN(2) == 0 {
-		q.Text = d.text(slices.Collect(r.Words()), d.IntN(5))
+		q.Rest = append(q.Rest, d.text(slices.Collect(r.Words()), d.IntN(5)))
 	}
 	if d.IntN(2) == 0 {
 		q.Span = pick(d, record.Span{Start: r.Span.End, End: record.MaxTime},
@@ -276,11 +276,11 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 	}
 	switch kind := d.IntN(8); {
 	case kind == 0 && len(r.Tags) > 0:
-		q.Instruments = others(r.Tags[0], record.InstrumentTerm)
+		q.Rest = append(q.Rest, query.AnyTag(others(r.Tags[0], record.InstrumentTerm)...))
 	case kind == 1 && len(r.Tags) > 1:
-		q.Keywords = others(r.Tags[1], record.KeywordTerm)
+		q.Rest = append(q.Rest, query.AnyTag(others(r.Tags[1], record.KeywordTerm)...))
 	case kind == 2:
-		q.IDs = others(r.ID, strings.ToUpper)
+		q.Rest = append(q.Rest, query.AnyID(others(r.ID, strings.ToUpper)...))
 	}
-	return q
+	return query.All(append(q.Rest, query.Overlapping(q.Span), query.Intersecting(q.Intersects), query.Inside(q.Within))...)
 }

@@ -128,6 +128,8 @@ func (s *Search) receive(now time.Duration, e *event) {
 		s.fail(now, index, Busy)
 	case ask.Recovering:
 		s.fail(now, index, Recovering)
+	case ask.Unsupported:
+		s.fail(now, index, Unsupported)
 	default:
 		s.fail(now, index, Failed)
 	}

@@ -43,7 +43,7 @@ func TestTightFanoutFavoursYieldAndSpreads(t *testing.T) {
 func TestCongestionRefusesBroadSearchesFirst(t *testing.T) {
 	w := crowd(t)
 	broad, one := w.request("dune", 20), w.request("dune", 20)
-	broad.MinCoverage, one.MinCoverage, one.Query.Collections = 1, 1, []string{"a0007"}
+	broad.MinCoverage, one.MinCoverage, one.Archives.Only = 1, 1, []string{"a0007"}
 	completed := func(req Request, tries int) (n int) {
 		for range tries {
 			if r, _ := w.search(req); r.Coverage.Status == Complete {
@@ -86,7 +86,7 @@ func TestAStarvedMemberIsSparedOnlyWhileOthersLagToo(t *testing.T) {
 	w.owners[7].alter = func(_ ask.Op, reply *ask.Reply) { reply.Load = 250 }
 	completed := func(archive string) (n int) {
 		req := w.request("dune", 20)
-		req.MinCoverage, req.Query.Collections = 1, []string{archive}
+		req.MinCoverage, req.Archives.Only = 1, []string{archive}
 		for range 200 {
 			if search := w.run(req); search.Finish(w.now).Coverage.Status == Complete {
 				n++
@@ -129,7 +129,7 @@ func TestUnderPressureTheCheapestSearchesGoThrough(t *testing.T) {
 			w.press()
 			req := w.request("dune", 20)
 			for _, o := range w.owners[:asks] {
-				req.Query.Collections = append(req.Query.Collections, o.archive)
+				req.Archives.Only = append(req.Archives.Only, o.archive)
 			}
 			if r := w.run(req).Finish(w.now); (r.Coverage.Status == Complete) != (asks <= most) {
 				t.Errorf("at a lag of %v, a search of %d is %s", lag, asks, r.Coverage.Status)

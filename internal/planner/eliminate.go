@@ -146,7 +146,7 @@ func (s *Search) rulesOut(t *target, j manifest.Judgement) bool {
 // namedMembers returns, by ID, whether the query's collections allow a member,
 // or nil if they allow all.
 func (s *Search) namedMembers() []bool {
-	names, excluded := s.req.Query.Collections, s.req.Query.ExcludeCollections
+	names, excluded := s.req.Archives.Only, s.req.Archives.Except
 	if len(names)+len(excluded) == 0 {
 		return nil
 	}
@@ -180,7 +180,7 @@ func (s *Search) writesToSee() map[wire.NodeID][]ask.Write {
 	for _, token := range s.req.After {
 		member, ok := s.roster.ByArchive(token.Archive)
 		if !ok {
-			if s.req.Query.Searches(token.Archive) {
+			if s.req.Archives.Has(token.Archive) {
 				s.report.strangers = append(s.report.strangers, token.Archive)
 			}
 			continue

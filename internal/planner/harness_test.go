@@ -161,7 +161,7 @@ func (w *world) decode(b []byte) *query.Query {
 func (o *owner) stats(q *query.Query) []byte {
 	stats := ask.Stats{Records: int64(len(o.records)), Words: int64(len(o.records))}
 	for _, word := range q.ScoredWords() {
-		holders := scan(&query.Query{Text: &query.Text{Words: []string{word}}, Span: record.AllTime}, nil, o)
+		holders := scan(&query.Query{Op: query.Word, Words: []string{word}}, nil, o)
 		stats.Holding = append(stats.Holding, int64(len(holders)))
 	}
 	return stats.Append(nil)
@@ -202,7 +202,7 @@ func (w *world) request(text string, limit int) Request {
 	parsed, err := query.ParseText(text)
 	must(w.t, err)
 	return Request{
-		Query: &query.Query{Text: parsed, Span: record.AllTime}, Page: query.Page{Limit: limit, Count: true},
+		Query: query.All(parsed), Page: query.Page{Limit: limit, Count: true},
 		Deadline: 750 * time.Millisecond, MaxFanout: -1, Explain: true,
 	}
 }
@@ -239,7 +239,7 @@ func (w *world) search(req Request) (r Result, took time.Duration) {
 		w.t.Fatalf("after %v: %+v", took, c)
 	}
 	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
-		return c.Status == Refused || !req.Query.Searches(o.archive) || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
+		return c.Status == Refused || !req.Archives.Has(o.archive) || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
 	})
 	want := scan(req.Query, req.Page.After, present...)
 	if r.More != (len(want) > req.Page.Limit) || !slices.EqualFunc(r.Hits, want[:min(len(want), req.Page.Limit)], func(a, b Hit) bool {

@@ -25,7 +25,7 @@ type page struct {
 // cursor is the unmerged rest of one reply.
 type cursor struct {
 	winner
-	rest ask.Hits
+	rest []ask.Hit
 }
 
 // compare orders the heads of two replies, which are of different archives.
@@ -51,11 +51,10 @@ func (s *Search) merge(pass func(*target) bool) page {
 		if !pass(t) {
 			continue
 		}
-		rest := t.hits
-		first, ok := rest.Next()
-		if !ok {
+		if len(t.hits.List) == 0 {
 			continue
 		}
+		first, rest := t.hits.List[0], t.hits.List[1:]
 		p.more = p.more || t.hits.More
 		c := cursor{winner{first, i, t.archive}, rest}
 		if len(heads) < limit {
@@ -73,8 +72,8 @@ func (s *Search) merge(pass func(*target) bool) page {
 		c := heads[0]
 		heads = slices.Delete(heads, 0, 1)
 		p.winners = append(p.winners, c.winner)
-		var ok bool
-		if c.Hit, ok = c.rest.Next(); ok {
+		if len(c.rest) > 0 {
+			c.Hit, c.rest = c.rest[0], c.rest[1:]
 			place(c)
 		}
 	}

@@ -11,7 +11,8 @@ import (
 
 // Request is one search.
 type Request struct {
-	Query *query.Query
+	Query    *query.Query
+	Archives query.Archives
 	// Page says which records are wanted. If it is ordered by relevance and has
 	// no weights, the planner fixes them and returns them in the result.
 	Page query.Page

@@ -59,6 +59,7 @@ const (
 	Unreachable Reason = "unreachable"
 	Busy        Reason = "busy"
 	Recovering  Reason = "recovering"
+	Unsupported Reason = "unsupported" // its release cannot answer this search
 	Failed      Reason = "error"
 )
 

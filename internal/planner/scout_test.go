@@ -20,9 +20,7 @@ func scouted(t *testing.T) (w *world, keys *int) {
 		o.alter = func(_ ask.Op, r *ask.Reply) {
 			hits, err := ask.ParseHits(r.Payload, o.archive, new(w.request("dune", 20).Page))
 			must(t, err)
-			for _, ok := hits.Next(); ok; _, ok = hits.Next() {
-				*keys++
-			}
+			*keys += len(hits.List)
 		}
 	}
 	return w, keys

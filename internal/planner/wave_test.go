@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/ask"
 	"tidewater/internal/query"
+	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )
 
@@ -185,7 +186,7 @@ func TestNewerRosterElsewhereForbidsComplete(t *testing.T) {
 	req.MinCoverage = 1
 	r, _ = w.search(req)
 	wantMissing(t, r, Refused)
-	req.Query.Collections = []string{"a0002"}
+	req.Archives.Only = []string{"a0002"}
 	r, _ = w.search(req)
 	wantMissing(t, r, Complete)
 }
@@ -195,7 +196,7 @@ func TestSilentNodeIsEligibleAndMarked(t *testing.T) {
 	w.add(1, "r", 0, "dune")
 	w.publish()
 	req := w.request("marsh", 5)
-	req.Query.Span.Start = 1e15
+	req.Query = query.All(req.Query, query.Overlapping(record.Span{Start: 1e15, End: record.MaxTime}))
 	if r, _ := w.search(req); r.Coverage.Eligible != 0 {
 		t.Errorf("with live beats: %+v", r.Coverage)
 	}
@@ -233,10 +234,11 @@ func TestAHugeQueryIsSentInSteps(t *testing.T) {
 	w := crowd(t)
 	w.owners[1].link.RTT = distant // so that nobody waits for scouts
 	req := w.request("dune", 20)
-	req.Query.IDs = []string{"r1"}
+	ids := []string{"r1"}
 	for i := range 300 {
-		req.Query.IDs = append(req.Query.IDs, fmt.Sprintf("x%01000d", i))
+		ids = append(ids, fmt.Sprintf("x%01000d", i))
 	}
+	req.Query = query.All(req.Query, query.AnyID(ids...))
 	s := w.planner.Start(w.now, req, func() {})
 	if wait, done := s.Step(w.now); wait != 0 || done || len(w.mail) == 0 || len(w.mail) > 4 {
 		t.Errorf("the first step sent %d asks, and says to wait %v", len(w.mail), wait)
@@ -264,13 +266,13 @@ func TestExcludedArchivesAreNotEligible(t *testing.T) {
 	w := crowd(t)
 	w.owners[7].paused = true
 	req := w.request("dune", 20)
-	req.Query.ExcludeCollections, req.MinCoverage = []string{"a0000", "a0007", "newcomer"}, 1
+	req.Archives.Except, req.MinCoverage = []string{"a0000", "a0007", "newcomer"}, 1
 	req.After = []Token{{"a0007", 1, 1}, {"newcomer", 1, 1}}
 	r, _ := w.search(req)
 	if wantMissing(t, r, Complete); r.Coverage.Eligible != len(w.owners)-2 || r.Coverage.RuledOut.Collections != 2 {
 		t.Errorf("%+v", r.Coverage)
 	}
-	req.Query.Collections = []string{"a0007", "a0008"}
+	req.Archives.Only = []string{"a0007", "a0008"}
 	if r, _ := w.search(req); r.Coverage.Eligible != 1 {
 		t.Errorf("named and excluded: %+v", r.Coverage)
 	}

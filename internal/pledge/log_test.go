@@ -63,14 +63,14 @@ func FuzzReadLog(f *testing.F) {
 	world := wholeWorld(f)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)
-		if p := ReadLog(&r); r.Done() == nil && p != nil && len(p.Cells.edges()) > 0 && p.RulesOut(&query.Query{Within: world}) {
+		if p := ReadLog(&r); r.Done() == nil && p != nil && len(p.Cells.edges()) > 0 && p.RulesOut(query.Inside(world)) {
 			t.Error("cells lie outside the world")
 		}
 	})
 }
 
 func TestUnreadableCellsRuleNothingOut(t *testing.T) {
-	if readLog(t, []byte{1, byte(Area), 0, 1, 1}).RulesOut(&query.Query{Within: wholeWorld(t)}) {
+	if readLog(t, []byte{1, byte(Area), 0, 1, 1}).RulesOut(query.Inside(wholeWorld(t))) {
 		t.Error("ruled out")
 	}
 }

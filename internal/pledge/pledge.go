@@ -63,7 +63,8 @@ func (p *Pledge) Allows(s geo.Shape) bool {
 // RulesOut reports whether the pledged area proves that no record matches q.
 func (p *Pledge) RulesOut(q *query.Query) bool {
 	misses := func(r *geo.Region) bool { return r != nil && !p.Cells.Touches(r) }
-	return p.Kind == Area && (misses(q.Intersects) || misses(q.Within))
+	parts := q.Split()
+	return p.Kind == Area && (misses(parts.Intersects) || misses(parts.Within))
 }
 
 // Append encodes the pledge, in unsigned varints:

@@ -41,7 +41,7 @@ func TestAreaNeverRulesOutAMatch(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			out := p.RulesOut(&query.Query{Intersects: region})
+			out := p.RulesOut(query.Intersecting(region))
 			if out {
 				ruledOut++
 			}
@@ -80,7 +80,7 @@ func TestVastFootprintIsPledgedByItsOutline(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			out := p.RulesOut(&query.Query{Intersects: region})
+			out := p.RulesOut(query.Intersecting(region))
 			if out && region.Intersects(ocean) {
 				t.Fatalf("%v is ruled out of %v", corners, region.Bounds())
 			}
@@ -152,7 +152,7 @@ func FuzzReadStanding(f *testing.F) {
 		if r.Done() != nil {
 			return
 		}
-		if s.Own != nil && len(s.Own.Cells.list) > 0 && s.Own.RulesOut(&query.Query{Within: region}) {
+		if s.Own != nil && len(s.Own.Cells.list) > 0 && s.Own.RulesOut(query.Inside(region)) {
 			t.Error("cells lie outside the world")
 		}
 		r = wire.NewReader(s.Append(nil))

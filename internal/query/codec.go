@@ -1,161 +1,194 @@
 package query
 
 import (
-	"encoding/binary"
-	"math"
+	"cmp"
+	"fmt"
 	"strings"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
+	"tidewater/internal/words"
 )
 
-// maxDepth bounds the trees that ParseAny makes: each level of nesting adds at
-// most an Or and an And.
-const maxDepth = 2*MaxNesting + 8
-
-// Append appends q, without its Collections, for a Decoder.
+// The fields of a query. All are required, since a condition is never skipped.
 //
-//	| start varint | end varint | intersects bytes | within bytes |
-//	| instruments list | keywords list | ids list | has text u8 | text |
-//	text: | op u8 | words list |  or  | op u8 | count uvarint | text ... |
+//	query: tokenizer | geometry | node
+//	node:  a field with the tag of its Op, which holds  word... | shape | start | end | node...
+//
+// The versions of the tokenizer and of the geometry are there if a node depends on them.
+const (
+	tagTokenizer = 1*wire.Field | wire.Number | wire.Required
+	tagGeometry  = 2*wire.Field | wire.Number | wire.Required
+	tagWord      = 3*wire.Field | wire.Blob | wire.Required
+	tagShape     = 4*wire.Field | wire.Blob | wire.Required
+	tagStart     = 5*wire.Field | wire.Number | wire.Required
+	tagEnd       = 6*wire.Field | wire.Number | wire.Required
+	tagFirstOp   = 12*wire.Field | wire.Blob | wire.Required
+)
+
+func (o Op) tag() wire.Tag { return tagFirstOp + wire.Tag(o)*wire.Field }
+
+func opOf(tag wire.Tag) (op Op, known bool) {
+	op = Op((tag - tagFirstOp) / wire.Field)
+	return op, op < ops && op.tag() == tag
+}
+
+// Bounds on a tree from a peer, beyond those of the API.
+const (
+	// Each level of nesting in a text adds at most an Or and an And.
+	maxDepth   = 2*MaxNesting + 8
+	maxNodes   = MaxTextSize
+	maxEntries = 4 * MaxList // in all lists together
+	maxRegions = 16
+)
+
+func (q *Query) needsTokenizer() bool { return q.Has(Word, Phrase, Prefix, Tags) }
+
+func (q *Query) needsGeometry() bool { return q.Has(Intersects, Within) }
+
+// Append appends q for a Decoder.
 func (q *Query) Append(dst []byte) []byte {
-	dst = binary.AppendVarint(binary.AppendVarint(dst, int64(q.Span.Start)), int64(q.Span.End))
-	dst = appendRegion(appendRegion(dst, q.Intersects), q.Within)
-	dst = appendList(appendList(appendList(dst, q.Instruments), q.Keywords), q.IDs)
-	if dst = wire.AppendBool(dst, q.Text != nil); q.Text != nil {
-		dst = q.Text.append(dst)
+	if q.needsTokenizer() {
+		dst = wire.AppendUint(dst, tagTokenizer, int(words.Version))
 	}
-	return dst
+	if q.needsGeometry() {
+		dst = wire.AppendUint(dst, tagGeometry, int(geo.Version))
+	}
+	return q.appendNode(dst)
 }
 
-func appendRegion(dst []byte, r *geo.Region) []byte {
-	if r == nil {
-		return wire.AppendBytes(dst, "")
-	}
-	return wire.AppendBytes(dst, r.Shape())
-}
-
-func appendList(dst []byte, list []string) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(list)))
-	for _, s := range list {
-		dst = wire.AppendBytes(dst, s)
-	}
-	return dst
-}
-
-func (t *Text) append(dst []byte) []byte {
-	if dst = append(dst, byte(t.Op)); t.Op <= Prefix {
-		return appendList(dst, t.Words)
-	}
-	dst = binary.AppendUvarint(dst, uint64(len(t.Kids)))
-	for _, k := range t.Kids {
-		dst = k.append(dst)
-	}
-	return dst
+func (q *Query) appendNode(dst []byte) []byte {
+	return wire.AppendNested(dst, q.Op.tag(), func(dst []byte) []byte {
+		for _, w := range q.Words {
+			dst = wire.AppendBlob(dst, tagWord, w)
+		}
+		if q.Region != nil {
+			dst = wire.AppendBlob(dst, tagShape, q.Region.Shape())
+		}
+		if q.Op == During {
+			dst = wire.AppendInt(wire.AppendInt(dst, tagStart, q.Span.Start), tagEnd, q.Span.End)
+		}
+		for _, kid := range q.Kids {
+			dst = kid.appendNode(dst)
+		}
+		return dst
+	})
 }
 
 // Decoder reads queries from peers, and remembers the regions that it has
 // prepared lately. The zero value is ready, and it is safe for concurrent use.
 type Decoder struct{ regions regionCache }
 
-// Decode reads what Append wrote. The query shares no memory with data.
+// Decode reads what Append wrote. The query shares no memory with data. The error is wire.ErrUnsupported
+// if this build lacks one of its conditions, or would read its words or its areas in another way.
 func (d *Decoder) Decode(data []byte) (*Query, error) {
-	r := wire.NewReader(data)
-	q := &Query{Span: record.Span{Start: record.Time(r.Varint()), End: record.Time(r.Varint())}}
-	intersects, within := r.Bytes(), r.Bytes()
-	q.Instruments, q.Keywords, q.IDs = readList(&r, MaxList), readList(&r, MaxList), readList(&r, MaxList)
-	if r.Bool() {
-		words := MaxWords
-		q.Text = readText(&r, maxDepth, &words)
+	var (
+		tokenizer, geometry uint64
+		root                Op
+		node                []byte
+		nodes               int
+	)
+	f := wire.NewFields(data)
+	for f.Next() {
+		switch op, isNode := opOf(f.Tag); {
+		case isNode:
+			root, node, nodes = op, f.Blob(), nodes+1
+		case f.Tag == tagTokenizer:
+			tokenizer = f.Uint()
+		case f.Tag == tagGeometry:
+			geometry = f.Uint()
+		default:
+			f.Unknown()
+		}
 	}
-	err := r.Done()
-	if err == nil && len(intersects) > 0 {
-		q.Intersects, err = d.regions.get(intersects)
+	switch {
+	case f.Err() != nil:
+		return nil, f.Err()
+	case tokenizer != 0 && tokenizer != words.Version, geometry != 0 && geometry != geo.Version:
+		return nil, fmt.Errorf("a query for tokenizer %d and geometry %d: %w", tokenizer, geometry, wire.ErrUnsupported)
+	case nodes != 1:
+		return nil, wire.ErrMalformed
 	}
-	if err == nil && len(within) > 0 {
-		q.Within, err = d.regions.get(within)
+	r := treeReader{cache: &d.regions}
+	q, err := r.read(root, node, maxDepth)
+	if err == nil && (tokenizer == 0 && q.needsTokenizer() || geometry == 0 && q.needsGeometry()) {
+		return nil, wire.ErrMalformed
 	}
-	if err != nil {
+	return q, err
+}
+
+// treeReader reads the nodes of one query, and counts what is limited for the whole tree.
+type treeReader struct {
+	cache                          *regionCache
+	nodes, words, entries, regions int
+}
+
+func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
+	if r.nodes++; depth == 0 || r.nodes > maxNodes {
+		return nil, wire.ErrMalformed
+	}
+	q := &Query{Op: op}
+	f := wire.NewFields(data)
+	for f.Next() {
+		switch kidOp, isNode := opOf(f.Tag); {
+		case isNode && op <= Not:
+			kid, err := r.read(kidOp, f.Blob(), depth-1)
+			f.Check(err)
+			q.Kids = append(q.Kids, kid)
+		case f.Tag == tagWord && Word <= op && op <= IDs:
+			f.Check(r.addWord(q, string(f.Blob())))
+		case f.Tag == tagShape && (op == Intersects || op == Within):
+			f.Check(r.setRegion(q, f.Blob()))
+		case f.Tag == tagStart && op == During:
+			q.Span.Start = record.Time(f.Int())
+		case f.Tag == tagEnd && op == During:
+			q.Span.End = record.Time(f.Int())
+		default:
+			f.Unknown()
+		}
+	}
+	if err := cmp.Or(f.Err(), q.checkSize()); err != nil {
 		return nil, err
 	}
 	return q, nil
 }
 
-func readList(r *wire.Reader, limit int) []string {
-	n := r.Int(min(limit, r.Len()))
-	if n == 0 {
-		return nil
+func (r *treeReader) addWord(q *Query, word string) error {
+	q.Words = append(q.Words, word)
+	if q.Op == Tags || q.Op == IDs {
+		r.entries++
+	} else if r.words++; word == "" || strings.ContainsFunc(word, func(c rune) bool { return c <= ' ' }) {
+		return wire.ErrMalformed
 	}
-	list := make([]string, n)
-	for i := range list {
-		list[i] = r.Text()
+	if r.words > MaxWords || r.entries > maxEntries {
+		return wire.ErrMalformed
 	}
-	return list
+	return nil
 }
 
-// readText spends words from a budget that the whole tree shares.
-func readText(r *wire.Reader, depth int, words *int) *Text {
-	t := &Text{Op: Op(r.Byte())}
-	if depth == 0 || t.Op > Not {
-		r.Fail()
-		return nil
+func (r *treeReader) setRegion(q *Query, shape geo.Shape) (err error) {
+	if r.regions++; r.regions > maxRegions {
+		return wire.ErrMalformed
 	}
-	if t.Op <= Prefix {
-		t.Words = readList(r, *words)
-		*words -= len(t.Words)
-		for _, w := range t.Words {
-			if w == "" || strings.ContainsFunc(w, func(c rune) bool { return c <= ' ' }) {
-				r.Fail()
-			}
-		}
-	} else {
-		for n := r.Int(*words); n > 0 && r.Err() == nil; n-- {
-			t.Kids = append(t.Kids, readText(r, depth-1, words))
-		}
-	}
-	if n, several := len(t.Words)+len(t.Kids), t.Op == Phrase || t.Op == And || t.Op == Or; n == 0 || (n > 1 && !several) {
-		r.Fail()
-	}
-	return t
+	q.Region, err = r.cache.get(shape)
+	return err
 }
 
-// Append appends p for ReadPage.
-//
-//	| order u8 | limit uvarint | count u8 | n uvarint | idf f32 bits uvarint ... | mean words likewise |
-//	| has after u8 | rank varint | archive bytes | id bytes |
-func (p Page) Append(dst []byte) []byte {
-	dst = wire.AppendBool(binary.AppendUvarint(append(dst, byte(p.Order)), uint64(p.Limit)), p.Count)
-	dst = binary.AppendUvarint(dst, uint64(len(p.Weights.IDF)))
-	for _, idf := range p.Weights.IDF {
-		dst = appendWeight(dst, idf)
+// checkSize checks that a node has as many words or kids as its kind takes.
+func (q *Query) checkSize() error {
+	n := len(q.Words) + len(q.Kids)
+	ok := true
+	switch q.Op {
+	case Not, Word, Prefix:
+		ok = n == 1
+	case Or, Phrase, Tags, IDs:
+		ok = n > 0
+	case Intersects, Within:
+		ok = q.Region != nil
 	}
-	dst = appendWeight(dst, p.Weights.MeanWords)
-	if dst = wire.AppendBool(dst, p.After != nil); p.After != nil {
-		dst = wire.AppendBytes(wire.AppendBytes(binary.AppendVarint(dst, p.After.Rank), p.After.Archive), p.After.ID)
+	if !ok {
+		return wire.ErrMalformed
 	}
-	return dst
-}
-
-// ReadPage reads what Page.Append wrote.
-func ReadPage(r *wire.Reader) Page {
-	p := Page{Order: Order(r.Int(int(Relevance))), Limit: r.Int(MaxLimit), Count: r.Bool()}
-	for range r.Int(min(MaxWords, r.Len())) {
-		p.Weights.IDF = append(p.Weights.IDF, readWeight(r))
-	}
-	p.Weights.MeanWords = readWeight(r)
-	if r.Bool() {
-		p.After = &Position{Rank: r.Varint(), Archive: r.Text(), ID: r.Text()}
-	}
-	return p
-}
-
-func appendWeight(dst []byte, w float32) []byte {
-	return binary.AppendUvarint(dst, uint64(math.Float32bits(w)))
-}
-
-// readWeight refuses NaN, negative weights, and any that could overflow a rank:
-// the bits of all three are above those of the limit.
-func readWeight(r *wire.Reader) float32 {
-	return math.Float32frombits(uint32(r.Int(int(math.Float32bits(1e7)))))
+	return nil
 }

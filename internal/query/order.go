@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 
 	"tidewater/internal/record"
@@ -57,6 +58,19 @@ func (w Weights) Rank(tf []uint32, words uint32) int64 {
 	return rank
 }
 
+// RankRecord scores a record for some scored words. It counts them in tf, which has a place for each.
+func (w Weights) RankRecord(r *record.Record, scored []string, tf []uint32) int64 {
+	clear(tf)
+	length := uint32(0)
+	for word := range r.Words() {
+		if i := slices.Index(scored, word); i >= 0 {
+			tf[i]++
+		}
+		length++
+	}
+	return w.Rank(tf, length)
+}
+
 // Position is the place of a record in an order.
 type Position struct {
 	Rank        int64
@@ -69,15 +83,4 @@ func (p Position) Compare(o Position) int {
 		return cmp.Compare(o.Rank, p.Rank)
 	}
 	return cmp.Or(strings.Compare(p.Archive, o.Archive), strings.Compare(p.ID, o.ID))
-}
-
-// Page says which of the matches are wanted.
-type Page struct {
-	Order   Order
-	Weights Weights
-	After   *Position // only matches that come later; nil for the first page
-	// Floor, if not nil, leaves out the matches that rank lower. Append does not encode it.
-	Floor *int64
-	Limit int
-	Count bool // count all matches, whatever After and Floor are
 }

@@ -18,13 +18,13 @@ import (
 //	not     = ("NOT" | "-") not | "(" or ")" | quoted | prefix* | word { word }
 //
 // Words that follow each other, or that punctuation joins, are a phrase.
-func ParseText(text string) (*Text, error) { return ParseAny([]string{text}) }
+func ParseText(text string) (*Query, error) { return ParseAny([]string{text}) }
 
 // ParseAny reads several texts, of which any may match. Blank ones are skipped.
-func ParseAny(texts []string) (*Text, error) {
+func ParseAny(texts []string) (*Query, error) {
 	var (
 		p    parser
-		kids []*Text
+		kids []*Query
 		size int
 	)
 	for _, text := range texts {
@@ -149,36 +149,36 @@ func (p *parser) scanTerm(term string) {
 
 func split(text string) []string { return strings.Fields(string(words.Append(nil, text))) }
 
-func join(op Op, kids []*Text) *Text {
+func join(op Op, kids []*Query) *Query {
 	if len(kids) == 1 {
 		return kids[0]
 	}
-	return &Text{Op: op, Kids: kids}
+	return &Query{Op: op, Kids: kids}
 }
 
-func (p *parser) or(depth int) *Text {
-	kids := []*Text{p.and(depth)}
+func (p *parser) or(depth int) *Query {
+	kids := []*Query{p.and(depth)}
 	for p.accept(or) {
 		kids = append(kids, p.and(depth))
 	}
 	return join(Or, kids)
 }
 
-func (p *parser) and(depth int) *Text {
-	kids := []*Text{p.not(depth)}
+func (p *parser) and(depth int) *Query {
+	kids := []*Query{p.not(depth)}
 	for p.accept(and) || (p.token.kind != end && p.token.kind != or && p.token.kind != shut) {
 		kids = append(kids, p.not(depth))
 	}
 	return join(And, kids)
 }
 
-func (p *parser) not(depth int) *Text {
+func (p *parser) not(depth int) *Query {
 	first := p.token
 	switch {
 	case depth > MaxNesting:
 		p.fail(fmt.Errorf("nested more than %d deep", MaxNesting))
 	case p.accept(not):
-		return &Text{Op: Not, Kids: []*Text{p.not(depth + 1)}}
+		return &Query{Op: Not, Kids: []*Query{p.not(depth + 1)}}
 	case p.accept(open):
 		inside := p.or(depth + 1)
 		if !p.accept(shut) {
@@ -189,11 +189,11 @@ func (p *parser) not(depth int) *Text {
 		p.fail(errors.New("a word is missing: each side of AND, OR or a comma needs one, as do NOT, quotes and parentheses"))
 	case p.accept(prefix):
 		last := len(first.words) - 1
-		start := &Text{Op: Prefix, Words: first.words[last:]}
+		start := &Query{Op: Prefix, Words: first.words[last:]}
 		if last == 0 {
 			return start
 		}
-		return join(And, []*Text{phrase(first.words[:last]), start})
+		return join(And, []*Query{phrase(first.words[:last]), start})
 	default:
 		for p.advance(); first.kind == bare && p.token.kind == bare; p.advance() {
 			first.words = append(first.words, p.token.words...)
@@ -203,9 +203,9 @@ func (p *parser) not(depth int) *Text {
 	return nil
 }
 
-func phrase(words []string) *Text {
+func phrase(words []string) *Query {
 	if len(words) == 1 {
-		return &Text{Op: Word, Words: words}
+		return &Query{Op: Word, Words: words}
 	}
-	return &Text{Op: Phrase, Words: words}
+	return &Query{Op: Phrase, Words: words}
 }

@@ -19,69 +19,100 @@ const (
 	MaxLimit    = 1000     // records on a page
 )
 
-// Query is a set of conditions that must all hold. A nil member sets none.
+// Query is a condition on a record, as a tree. The zero value matches every record.
+// A query is not changed once it is built, so trees may share their parts.
 type Query struct {
-	Text               *Text
-	Intersects, Within *geo.Region
-	// Span must be set; record.AllTime sets no condition.
-	Span record.Span
-	// Instruments and Keywords are terms from record.InstrumentTerm and record.KeywordTerm.
-	Instruments, Keywords []string
-	Collections, IDs      []string
-	// ExcludeCollections names archives that are not searched, even if Collections names them too.
-	ExcludeCollections []string
+	Op     Op
+	Words  []string // of a Word, Phrase, Prefix, Tags or IDs
+	Region *geo.Region
+	Span   record.Span
+	Kids   []*Query
 }
 
-// Searches reports whether q covers an archive.
-func (q *Query) Searches(archive string) bool {
-	return anyOf(q.Collections, archive) && !slices.Contains(q.ExcludeCollections, archive)
-}
-
-// Op is the kind of a node of a Text.
+// Op is the kind of a node of a Query.
 type Op uint8
 
-// The first three are leaves.
+// The kinds of node. Messages carry these numbers, so a new kind goes last.
 const (
-	Word   Op = iota // Words[0] is in the text
-	Phrase           // two or more Words follow each other within one field
-	Prefix           // some word starts with Words[0]
-	And              // all of two or more Kids
-	Or               // any of two or more Kids
-	Not              // not Kids[0]
+	And        Op = iota // all of Kids
+	Or                   // any of one or more Kids
+	Not                  // not Kids[0]
+	Word                 // Words[0] is among the folded words of the text
+	Phrase               // two or more Words follow each other within one field
+	Prefix               // some word starts with Words[0]
+	Tags                 // some tag is among Words, which are terms as in record.Record.Tags
+	IDs                  // the id is among Words
+	Intersects           // the footprint touches Region
+	Within               // the whole footprint lies in Region
+	During               // the record's time overlaps Span
+
+	ops
 )
 
-// Text is a condition on the folded words of a record.
-type Text struct {
-	Op    Op
-	Words []string
-	Kids  []*Text
+// All returns the query for records that meet every condition. It skips nil ones,
+// which the other constructors return when they are given nothing to test.
+func All(conditions ...*Query) *Query {
+	var kids []*Query
+	for _, c := range conditions {
+		switch {
+		case c == nil:
+		case c.Op == And:
+			kids = append(kids, c.Kids...)
+		default:
+			kids = append(kids, c)
+		}
+	}
+	if len(kids) == 1 {
+		return kids[0]
+	}
+	return &Query{Kids: kids}
 }
 
-// Match is the plain meaning of q, which indexes and summaries must agree
-// with. It ignores Collections, since a record does not know its archive.
+// AnyTag is the condition that a record has one of some terms among its Tags.
+func AnyTag(terms ...string) *Query { return unless(len(terms) == 0, Query{Op: Tags, Words: terms}) }
+
+// AnyID is the condition that a record has one of some ids.
+func AnyID(ids ...string) *Query { return unless(len(ids) == 0, Query{Op: IDs, Words: ids}) }
+
+// Intersecting is the condition that a footprint touches r.
+func Intersecting(r *geo.Region) *Query { return unless(r == nil, Query{Op: Intersects, Region: r}) }
+
+// Inside is the condition that a whole footprint lies in r.
+func Inside(r *geo.Region) *Query { return unless(r == nil, Query{Op: Within, Region: r}) }
+
+// Overlapping is the condition that a record's time overlaps s.
+func Overlapping(s record.Span) *Query {
+	return unless(s == record.AllTime, Query{Op: During, Span: s})
+}
+
+func unless(needless bool, q Query) *Query {
+	if needless {
+		return nil
+	}
+	return new(q)
+}
+
+// Match is the plain meaning of q, which indexes and summaries must agree with.
 func (q *Query) Match(r *record.Record) bool {
-	return q.Span.Overlaps(r.Span) &&
-		anyOf(q.IDs, r.ID) && anyOf(q.Instruments, r.Tags...) && anyOf(q.Keywords, r.Tags...) &&
-		(q.Text == nil || q.Text.Match(r.Text)) &&
-		(q.Intersects == nil || q.Intersects.Intersects(r.Shape)) &&
-		(q.Within == nil || q.Within.Covers(r.Shape))
-}
-
-func anyOf(wanted []string, have ...string) bool {
-	return len(wanted) == 0 || slices.ContainsFunc(have, func(s string) bool { return slices.Contains(wanted, s) })
-}
-
-// Match reports whether the Text of a record meets t.
-func (t *Text) Match(text string) bool {
-	switch t.Op {
+	switch q.Op {
 	case And:
-		return !slices.ContainsFunc(t.Kids, func(k *Text) bool { return !k.Match(text) })
+		return !slices.ContainsFunc(q.Kids, func(k *Query) bool { return !k.Match(r) })
 	case Or:
-		return slices.ContainsFunc(t.Kids, func(k *Text) bool { return k.Match(text) })
+		return slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.Match(r) })
 	case Not:
-		return !t.Kids[0].Match(text)
+		return !q.Kids[0].Match(r)
+	case Word, Phrase, Prefix:
+		return occurs(r.Text, strings.Join(q.Words, " "), q.Op == Prefix)
+	case Tags:
+		return slices.ContainsFunc(r.Tags, func(tag string) bool { return slices.Contains(q.Words, tag) })
+	case IDs:
+		return slices.Contains(q.Words, r.ID)
+	case Intersects:
+		return q.Region.Intersects(r.Shape)
+	case Within:
+		return q.Region.Covers(r.Shape)
 	default:
-		return occurs(text, strings.Join(t.Words, " "), t.Op == Prefix)
+		return q.Span.Overlaps(r.Span)
 	}
 }
 
@@ -99,23 +130,62 @@ func occurs(text, needle string, openEnded bool) bool {
 	}
 }
 
-// ScoredWords returns the distinct words that count for relevance, in the
-// order of their first use: those of words and phrases that are not negated.
-func (q *Query) ScoredWords() []string {
-	if q.Text == nil {
-		return nil
-	}
-	return q.Text.appendScored(nil, false)
+// Has reports whether any node of q is of one of the given kinds.
+func (q *Query) Has(kinds ...Op) bool {
+	return slices.Contains(kinds, q.Op) || slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.Has(kinds...) })
 }
 
-func (t *Text) appendScored(dst []string, negated bool) []string {
-	for _, w := range t.Words {
-		if !negated && t.Op != Prefix && !slices.Contains(dst, w) {
-			dst = append(dst, w)
+// HasText reports whether q has a condition on the words of a record.
+func (q *Query) HasText() bool { return q.Has(Word, Phrase, Prefix) }
+
+// Parts is a query taken apart for an index or a summary, which go by place and time first.
+// A record matches if it meets all of them.
+type Parts struct {
+	Span               record.Span // record.AllTime if the query sets none
+	Intersects, Within *geo.Region // nil if it sets none
+	// Rest is the other conditions. It has a place or a time only if that is
+	// under an Or or a Not, or is the second of its kind.
+	Rest []*Query
+}
+
+// Split takes q apart.
+func (q *Query) Split() Parts {
+	p := Parts{Span: record.AllTime}
+	p.add(q)
+	return p
+}
+
+func (p *Parts) add(q *Query) {
+	switch {
+	case q.Op == And:
+		for _, kid := range q.Kids {
+			p.add(kid)
+		}
+	case q.Op == During && p.Span == record.AllTime:
+		p.Span = q.Span
+	case q.Op == Intersects && p.Intersects == nil:
+		p.Intersects = q.Region
+	case q.Op == Within && p.Within == nil:
+		p.Within = q.Region
+	default:
+		p.Rest = append(p.Rest, q)
+	}
+}
+
+// ScoredWords returns the distinct words that count for relevance, in the
+// order of their first use: those of words and phrases that are not negated.
+func (q *Query) ScoredWords() []string { return q.appendScored(nil, false) }
+
+func (q *Query) appendScored(dst []string, negated bool) []string {
+	if !negated && (q.Op == Word || q.Op == Phrase) {
+		for _, w := range q.Words {
+			if !slices.Contains(dst, w) {
+				dst = append(dst, w)
+			}
 		}
 	}
-	for _, k := range t.Kids {
-		dst = k.appendScored(dst, negated != (t.Op == Not))
+	for _, k := range q.Kids {
+		dst = k.appendScored(dst, negated != (q.Op == Not))
 	}
 	return dst
 }

@@ -1,28 +1,18 @@
 package query
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/google/go-cmp/cmp"
-
-	"tidewater/internal/geo"
 	"tidewater/internal/record"
-	"tidewater/internal/wire"
 )
 
-func show(t *Text) string {
-	if t == nil {
+func show(q *Query) string {
+	if q == nil {
 		return ""
 	}
-	parts := slices.Clone(t.Words)
-	for _, k := range t.Kids {
-		parts = append(parts, show(k))
-	}
-	format := [...]string{Word: "%s", Phrase: `"%s"`, Prefix: "%s*", And: "and(%s)", Or: "or(%s)", Not: "not(%s)"}[t.Op]
-	return fmt.Sprintf(format, strings.Join(parts, " "))
+	return q.String()
 }
 
 var grammar = map[string]string{
@@ -64,7 +54,7 @@ func TestTextMatch(t *testing.T) {
 		"erosion": true, "eros": false, "eros*": true, "rosion*": false, "sea wall": true, "wall sea": false,
 		"survey fresh": false, "survey AND fresh": true, "erosion -wall": false, "oil, wall": true, "-oil": true,
 	} {
-		if tree, _ := ParseText(text); tree.Match("seas survey\nfresh erosion sea wall") != want {
+		if tree, _ := ParseText(text); tree.Match(&record.Record{Text: "seas survey\nfresh erosion sea wall"}) != want {
 			t.Errorf("%s: want %v", text, want)
 		}
 	}
@@ -72,7 +62,7 @@ func TestTextMatch(t *testing.T) {
 
 func TestScoredWords(t *testing.T) {
 	text, _ := ParseText("b a AND b AND c* AND NOT (d OR -e)")
-	if got := (&Query{Text: text}).ScoredWords(); !slices.Equal(got, []string{"b", "a", "e"}) {
+	if got := text.ScoredWords(); !slices.Equal(got, []string{"b", "a", "e"}) {
 		t.Error(got)
 	}
 }
@@ -92,29 +82,6 @@ func TestRank(t *testing.T) {
 	}
 }
 
-func example() *Query {
-	text, _ := ParseText(`eros* AND "sea wall" OR -oil`)
-	shape, _ := geo.BoxShape(170, 0, -170, 5)
-	region, _ := geo.NewRegion(shape)
-	return &Query{Text: text, Within: region, Span: record.AllTime, Keywords: []string{record.KeywordTerm("a")}, IDs: []string{"x", "y"}}
-}
-
-func TestCodec(t *testing.T) {
-	var d Decoder
-	first, err := d.Decode(example().Append(nil))
-	if diff := cmp.Diff(example(), first, cmp.Transformer("shape", func(r geo.Region) geo.Shape { return r.Shape() })); err != nil || diff != "" {
-		t.Fatal(err, diff)
-	}
-	if second, _ := d.Decode(example().Append(nil)); second.Within != first.Within {
-		t.Error("the region was prepared twice")
-	}
-	page := Page{Order: Relevance, Weights: Weights{[]float32{1.5}, 20}, After: &Position{-5, "a", "b"}, Limit: 20, Count: true}
-	r := wire.NewReader(page.Append(nil))
-	if diff := cmp.Diff(page, ReadPage(&r)); diff != "" || r.Done() != nil {
-		t.Error(diff, r.Err())
-	}
-}
-
 func FuzzParseText(f *testing.F) {
 	for text := range grammar {
 		f.Add(text)
@@ -126,26 +93,8 @@ func FuzzParseText(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if q, err := new(Decoder).Decode((&Query{Text: text}).Append(nil)); err != nil || show(q.Text) != show(text) {
+		if q, err := new(Decoder).Decode(All(text).Append(nil)); err != nil || text != nil && show(q) != show(All(text)) {
 			t.Fatalf("a peer would not read %s: %v", show(text), err)
-		}
-	})
-}
-
-func FuzzDecode(f *testing.F) {
-	f.Add(example().Append(nil))
-	f.Add(Page{After: &Position{}, Weights: Weights{IDF: []float32{1}}}.Append(nil))
-	rec := &record.Record{ID: "x", Shape: geo.Point(175, 1), Text: "sea wall", Tags: []string{record.KeywordTerm("a")}}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		r := wire.NewReader(data)
-		if rank := ReadPage(&r).Weights.Rank([]uint32{1, 0}, 0); rank < 0 {
-			t.Fatalf("rank %d", rank)
-		}
-		var d Decoder
-		if q, err := d.Decode(data); err == nil {
-			if again, err := d.Decode(q.Append(nil)); err != nil || again.Match(rec) != q.Match(rec) {
-				t.Fatalf("the query does not survive a second trip: %v", err)
-			}
 		}
 	})
 }

@@ -64,7 +64,7 @@ func (c *clients) write(n *Node) *Write {
 		ops = append(ops, store.Op{Kind: store.Delete, ID: id})
 		// A search that is in flight when the delete comes.
 		req := Ask("", nil, 0)
-		req.Query.IDs = []string{id}
+		req.Query = query.AnyID(id)
 		pick(c.World, c.Nodes).Search(req, nil)
 		c.Advance(c.upTo(2 * (c.Weather.Delay + c.Weather.Jitter)))
 	case c.chance(0.02):
@@ -122,7 +122,7 @@ func (c *clients) search(planner, owner *Node) {
 		req.MaxFanout = c.rng.IntN(4)
 	}
 	if c.chance(0.05) {
-		req.Query.Collections = []string{owner.Archive}
+		req.Archives.Only = []string{owner.Archive}
 	}
 	planner.Search(req, after)
 }

@@ -55,9 +55,8 @@ func (s *Search) judge(p *process) {
 
 // strangers returns the searched archives that a token names and the planner's roster does not.
 func (s *Search) strangers() (strangers []string) {
-	named := s.request.Query.Collections
 	for _, t := range s.request.After {
-		if _, known := s.roster.ByArchive(t.Archive); !known && (len(named) == 0 || slices.Contains(named, t.Archive)) {
+		if _, known := s.roster.ByArchive(t.Archive); !known && s.request.Archives.Has(t.Archive) {
 			strangers = append(strangers, t.Archive)
 		}
 	}
@@ -94,7 +93,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	if missing || !known && (c.RosterInDoubt || s.planner.rolledBack && len(s.roster.Members) == 1) {
 		return
 	}
-	if len(q.Collections) > 0 && !slices.Contains(q.Collections, n.Archive) {
+	if !s.request.Archives.Has(n.Archive) {
 		return
 	}
 	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !n.amnesic() && !slices.Contains(n.disk.writes, s.after) {

@@ -48,7 +48,7 @@ func newSurvey(t *testing.T, each func(archive int, r *record.Record)) *survey {
 		q := s.mix.Query(i)
 		region := must(geo.NewRegion(must(geo.ParseGeoJSON(q.AppendArea(nil)))))
 		span := record.Span{Start: record.Time(q.From * 1e6), End: record.AllTime.End}
-		s.queries = append(s.queries, &query.Query{Text: must(query.ParseText(q.Text())), Intersects: region, Span: span})
+		s.queries = append(s.queries, query.All(must(query.ParseText(q.Text())), query.Intersecting(region), query.Overlapping(span)))
 		bounds = append(bounds, region.Bounds())
 	}
 	for a, archive := range s.Members {
@@ -58,7 +58,7 @@ func newSurvey(t *testing.T, each func(archive int, r *record.Record)) *survey {
 			each(a, r)
 			box := r.Shape.Bounds()
 			for i, q := range s.queries {
-				if !holds[i] && bounds[i].Intersects(box) && q.Intersects.Intersects(r.Shape) {
+				if !holds[i] && bounds[i].Intersects(box) && q.Split().Intersects.Intersects(r.Shape) {
 					holds[i], s.holders[i] = true, append(s.holders[i], a)
 				}
 			}

@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/geo"
 	"tidewater/internal/planner"
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 	"tidewater/internal/roster"
 )
 
@@ -28,21 +27,18 @@ type Search struct {
 // Ask returns a request for the records with some words (unless "") within radius
 // degrees of a place (unless nil). It takes a partial answer.
 func Ask(text string, near *[2]float64, radius float64) planner.Request {
-	q := &query.Query{Span: record.AllTime}
-	var err error
-	if text != "" {
-		q.Text, err = query.ParseText(text)
-	}
+	var region *geo.Region
+	words, err := query.ParseText(text)
 	if near != nil && err == nil {
 		var box geo.Shape
 		if box, err = geo.BoxShape(near[0]-radius, near[1]-radius, near[0]+radius, near[1]+radius); err == nil {
-			q.Intersects, err = geo.NewRegion(box)
+			region, err = geo.NewRegion(box)
 		}
 	}
 	if err != nil {
 		panic(err)
 	}
-	return planner.Request{Query: q, Page: query.Page{Limit: 20}, Deadline: 750 * time.Millisecond, MaxFanout: -1}
+	return planner.Request{Query: query.All(words, query.Intersecting(region)), Page: query.Page{Limit: 20}, Deadline: 750 * time.Millisecond, MaxFanout: -1}
 }
 
 // Search sends the node a search that must see after, unless that is nil. The result is
@@ -85,13 +81,9 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 }
 
 func (s *Search) String() string {
-	q, c := s.request.Query, s.Coverage
-	text := fmt.Sprintf("since %v for %v", s.began, q.Text)
-	if q.Intersects != nil {
-		text += fmt.Sprintf(" in %v", q.Intersects.Bounds())
-	}
-	return text + fmt.Sprintf(" after %v: %s, eligible %v, missing %v, %d hits as of %v",
-		s.request.After, c.Status, c.EligibleArchives, c.Missing, len(s.Hits), s.asOf())
+	c := s.Coverage
+	return fmt.Sprintf("since %v for %v after %v: %s, eligible %v, missing %v, %d hits as of %v",
+		s.began, s.request.Query, s.request.After, c.Status, c.EligibleArchives, c.Missing, len(s.Hits), s.asOf())
 }
 
 // asOf returns the coverage's as_of in true time.

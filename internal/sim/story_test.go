@@ -237,7 +237,7 @@ func (s *story) search(n *Node, c command) *Search {
 		after = s.write
 	}
 	if c.has("of") {
-		req.Query.Collections = []string{c.options["of"]}
+		req.Archives.Only = []string{c.options["of"]}
 	}
 	if c.has("strict") {
 		req.MinCoverage = 1

@@ -105,7 +105,7 @@ func (m model) equal(o model) bool { return m.seq == o.seq && maps.Equal(m.bodie
 func read(snap *Snapshot) (model, error) {
 	m := model{snap.Seq(), map[string]string{}}
 	var found Result
-	err := snap.Search(&found, &query.Query{Span: record.AllTime}, query.Page{Limit: 1000, Count: true}, Fetch{Hits: 1000, Bytes: 1 << 30}, nil)
+	err := snap.Search(&found, &query.Query{}, query.Page{Limit: 1000, Count: true}, Fetch{Hits: 1000, Bytes: 1 << 30}, nil)
 	if err != nil {
 		return m, err
 	}
