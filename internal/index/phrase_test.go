@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 )
 
 // With so few words, whole leaves have them all, at positions on both sides of 64.

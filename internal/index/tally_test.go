@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tidewater/internal/query"
-	"tidewater/internal/record"
 )
 
 // The same queries are counted as docs are deleted, on older snapshots and rival ones too.

@@ -165,7 +165,9 @@ func (v *View) footprint(s *searcher, doc uint32) geo.Shape {
 	return v.records[doc].Shape
 }
 
-func (s *searcher) scoreRecord(r *record.Record) int64 { return s.weights.RankRecord(r, s.scored, s.tf) }
+func (s *searcher) scoreRecord(r *record.Record) int64 {
+	return s.weights.RankRecord(r, s.scored, s.tf)
+}
 
 func (v *View) bind(c *condition, s *searcher) {
 	v.buffer.mu.RLock()

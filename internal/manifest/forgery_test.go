@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tidewater/internal/manifest"
-	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )

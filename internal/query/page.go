@@ -3,7 +3,6 @@ package query
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
