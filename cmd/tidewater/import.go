@@ -5,28 +5,19 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
-	"strings"
-	"sync/atomic"
-	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
 	"tidewater/internal/importer"
 	"tidewater/internal/when"
 )
 
-// importWriters lets a node parse one batch while it saves another.
-const importWriters = 3
-
 type importOptions struct {
 	importer.Options
-	uploader             importer.Uploader
-	tokenFile            string
+	loadFlags
 	dayFirst, monthFirst bool
-	dryRun, print        bool
+	print                bool
 }
 
 func newImportCommand() *cobra.Command {
@@ -37,7 +28,10 @@ func newImportCommand() *cobra.Command {
 		Long: `Load a CSV, GeoJSON, NDJSON or STAC file into a node's archive.
 
 Columns with usual names are found without flags, and the choices are printed.
-Other columns are kept as properties. Importing a file again replaces its records.
+Other columns are kept as properties.
+
+Each record remembers its source. Importing a file again updates that source's
+records. A row that would change any other record needs --replace.
 
 Rows that cannot be read are listed with their line and cause, the rest are
 loaded, and the exit code is 1.`,
@@ -45,17 +39,20 @@ loaded, and the exit code is 1.`,
   tidewater import --token-file harbor/write.token --title vessel --text notes,berth log.csv`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if o.loads() {
+				if err := o.nameSource(args[0], cmd.Flags().Changed("source")); err != nil {
+					return err
+				}
+			}
 			return runImport(cmd.Context(), &o, args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringVar(&o.uploader.Node.URL, "url", "http://"+config.Defaults().Listen, "the archive's own node")
-	f.StringVar(&o.uploader.Node.Token, "token", "", "its write token")
-	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `file`, out of sight of other users")
-	f.BoolVar(&o.dryRun, "dry-run", false, "check every row and show the first record; needs no node")
+	o.add(cmd)
 	f.BoolVar(&o.print, "print", false, "print every record as a line of JSON, and load nothing")
 	f.StringVar(&o.ID, "id", "", "the `column` of ids")
+	f.StringVar(&o.IDPrefix, "id-prefix", "", "begin every id with this `text`, to keep it apart from those of other files")
 	f.StringVar(&o.Time, "time", "", "the `column` of dates or times")
 	f.StringVar(&o.TimeOfDay, "time-of-day", "", "the `column` of times of day that go with those dates")
 	f.StringVar(&o.End, "end", "", "the `column` of end dates or times")
@@ -74,12 +71,16 @@ loaded, and the exit code is 1.`,
 	f.StringVar(&o.Epoch, "epoch", "", "the `unit` of times that are numbers: s, ms, us, ns or excel (default by size)")
 	f.StringVar(&o.Encoding, "encoding", "", "the `name` of the file's encoding, such as windows-1252 (default UTF-8)")
 	f.BoolVar(&o.LooseQuotes, "loose-quotes", false, "take undoubled quotes inside a quoted cell as text")
-	f.DurationVar(&o.uploader.Patience, "retry-for", time.Minute, "keep trying this long while the node is busy or away")
 	cmd.MarkFlagsRequiredTogether("lon", "lat")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
-	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+	cmd.MarkFlagsMutuallyExclusive("print", "sync")
 	cmd.MarkFlagsOneRequired("token", "token-file", "dry-run", "print")
 	return cmd
+}
+
+// loads reports whether the import needs a node.
+func (o *importOptions) loads() bool {
+	return !o.print && (!o.load.DryRun || o.node.hasToken() || o.load.Sync)
 }
 
 func runImport(ctx context.Context, o *importOptions, path string, out, errOut io.Writer) error {
@@ -101,6 +102,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	for _, choice := range im.Choices {
 		printRow(table, choice.Part+":", choice.Source)
 	}
+	if o.loads() {
+		printRow(table, "source:", o.load.Source)
+	}
 	table.Flush()
 
 	bar := newBar(errOut, im.Size(), progressbar.OptionShowBytes(true))
@@ -113,53 +117,36 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 		Reject:   func(bad importer.BadRow) { warn(bad.String()) },
 		Progress: func(bytes int64) { _ = bar.Set64(bytes) },
 	}
+	if o.loads() {
+		r, err := o.run(ctx, im, output, report, warn)
+		if _ = bar.Clear(); err != nil {
+			return err
+		}
+		return o.report(report, &r)
+	}
 	var first []byte
-	var saved atomic.Int64
-	done := "Read %s; nothing was loaded"
-	switch {
-	case o.print:
-		output.Write = func(_ context.Context, lines []byte) error { return printLines(out, lines) }
-	case o.dryRun:
-		output.Write = func(_ context.Context, lines []byte) error {
-			if first == nil {
-				first, _, _ = bytes.Cut(lines, []byte("\n"))
-			}
-			return nil
+	output.Write = func(_ context.Context, lines []byte) error {
+		if o.print {
+			return printLines(out, lines)
 		}
-	default:
-		if err := o.connect(ctx, warn); err != nil {
-			return err
+		if first == nil {
+			first, _, _ = bytes.Cut(lines, []byte("\n"))
 		}
-		done, output.Writers = "Loaded %s into "+printable(o.uploader.Archive), importWriters
-		output.Write = func(ctx context.Context, lines []byte) error {
-			err := o.uploader.Write(ctx, lines)
-			if err == nil {
-				saved.Add(int64(bytes.Count(lines, []byte("\n"))))
-			}
-			return err
-		}
+		return nil
 	}
 	summary, err := im.Run(ctx, output)
-	_ = bar.Clear()
-	if err != nil {
-		return fmt.Errorf("stopped with %s acknowledged; it is safe to run the import again: %w", counted(int(saved.Load()), "record"), err)
+	if _ = bar.Clear(); err != nil {
+		return err
 	}
-	if first != nil {
-		fmt.Fprintf(report, "\nThe first record:\n%s\n", printableJSON(first))
-	}
-	return printSummary(report, done, summary)
+	printFirst(report, first)
+	fmt.Fprintf(report, "\nRead %s; nothing was loaded.\n", counted(summary.Records, "record"))
+	return printRowNotes(report, summary)
 }
 
-func (o *importOptions) connect(ctx context.Context, warn func(string)) error {
-	if o.tokenFile != "" {
-		token, err := os.ReadFile(o.tokenFile)
-		if err != nil {
-			return err
-		}
-		o.uploader.Node.Token = strings.TrimSpace(string(token))
+func printFirst(out io.Writer, record []byte) {
+	if record != nil {
+		fmt.Fprintf(out, "\nThe first record:\n%s\n", printableJSON(record))
 	}
-	o.uploader.Waiting = func(err error) { warn(fmt.Sprint("Trying again: ", err)) }
-	return o.uploader.Connect(ctx)
 }
 
 func printLines(out io.Writer, lines []byte) error {
@@ -171,21 +158,13 @@ func printLines(out io.Writer, lines []byte) error {
 	return err
 }
 
-func printSummary(out io.Writer, done string, s importer.Summary) error {
-	fmt.Fprintf(out, "\n"+done+".\n", counted(s.Records, "record"))
-	for _, note := range []struct {
-		count int
-		text  string
-	}{
+func printRowNotes(out io.Writer, s importer.Summary) error {
+	printNotes(out, []note{
 		{s.Unplaced, "without a position, which no search by area will find"},
 		{s.Undated, "dated by --undated"},
 		{s.Repeated, "equal to an earlier row, and kept apart from it"},
 		{s.Renamed, "given the id COLLECTION:ID, because another collection has the same id"},
-	} {
-		if note.count > 0 {
-			fmt.Fprintf(out, "  %d %s\n", note.count, note.text)
-		}
-	}
+	})
 	switch {
 	case s.Bad > 0:
 		return fmt.Errorf("%s could not be read; mend what is listed above, and import the file again", counted(s.Bad, "row"))

@@ -57,5 +57,5 @@ func TestImportAndExport(t *testing.T) {
 		t.Errorf("a refused export left %v", left)
 	}
 	expect(exitPartial, "missing: a0002", 0, "export", "--min-coverage", "0", "-o", path("all.csv"))
-	expect(0, "1500 given the id COLLECTION:ID", 0, "import", "--dry-run", path("all.csv"))
+	expect(0, "1500 given the id COLLECTION:ID", 0, "import", "--dry-run", "--replace", path("all.csv"))
 }

@@ -34,6 +34,7 @@ func newRootCommand() *cobra.Command {
 		newExplainCommand(),
 		newStatusCommand(),
 		newImportCommand(),
+		newDeleteCommand(),
 		newExportCommand(),
 		newServeCommand(),
 		newClusterCommand(),

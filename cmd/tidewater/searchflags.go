@@ -37,6 +37,16 @@ type searchFlags struct {
 
 func (o *searchFlags) add(cmd *cobra.Command) {
 	addNodeFlags(cmd, &o.node)
+	o.addConditions(cmd)
+	f := cmd.Flags()
+	f.StringSliceVar(&o.search.After, "after", nil, "see the writes of these Tidewater-Write `tokens`")
+	f.DurationVar(&o.deadline, "deadline", 0, "wait this long for archives to answer (default 750ms)")
+	f.IntVar(&o.maxFanout, "max-fanout", 0, "ask at most this many nodes")
+	f.Float64Var(&o.search.MinCoverage, "min-coverage", 0, "show nothing unless this share of the eligible archives answers")
+}
+
+// addConditions adds the flags that say what matches.
+func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
 	f.StringVar(&o.places, "places", "", "look --place up in this GeoJSON `file` instead of the node's own")
@@ -50,10 +60,6 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
 	f.StringSliceVar(&o.search.Exclude, "exclude-archive", nil, "leave these archives out")
 	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
-	f.StringSliceVar(&o.search.After, "after", nil, "see the writes of these Tidewater-Write `tokens`")
-	f.DurationVar(&o.deadline, "deadline", 0, "wait this long for archives to answer (default 750ms)")
-	f.IntVar(&o.maxFanout, "max-fanout", 0, "ask at most this many nodes")
-	f.Float64Var(&o.search.MinCoverage, "min-coverage", 0, "show nothing unless this share of the eligible archives answers")
 	cmd.MarkFlagsMutuallyExclusive("place", "area", "bbox")
 	_ = cmd.RegisterFlagCompletionFunc("place", o.completePlace) // fails only for a flag that does not exist
 }

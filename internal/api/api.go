@@ -25,6 +25,7 @@ type Node interface {
 	Search(context.Context, planner.Request) planner.Result
 	GiveWay(ctx context.Context, bytes int64) (done func(), err error)
 	Write(context.Context, []store.Op) (planner.Token, error)
+	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
 	Chain() *roster.Chain
@@ -66,14 +67,17 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 func (s *server) routes() map[string]methods {
 	read, write := s.forReaders, s.forWriter
 	return map[string]methods{
-		"/{$}":                         {"GET": read(s.landing)},
-		"/api":                         {"GET": read(s.openAPI)},
-		"/conformance":                 {"GET": read(s.conformance)},
-		"/search":                      {"GET": read(s.search), "POST": read(s.search)},
-		"/collections":                 {"GET": read(s.collections)},
-		"/collections/{archive}":       {"GET": read(s.collection)},
-		"/collections/{archive}/bulk":  {"POST": write(s.bulk)},
-		"/collections/{archive}/items": {"GET": read(s.search), "POST": write(s.create)},
+		"/{$}":                          {"GET": read(s.landing)},
+		"/api":                          {"GET": read(s.openAPI)},
+		"/conformance":                  {"GET": read(s.conformance)},
+		"/search":                       {"GET": read(s.search), "POST": read(s.search)},
+		"/collections":                  {"GET": read(s.collections)},
+		"/collections/{archive}":        {"GET": read(s.collection)},
+		"/collections/{archive}/bulk":   {"POST": write(s.bulk)},
+		"/collections/{archive}/import": {"POST": write(s.importLines)},
+		"/collections/{archive}/list":   {"POST": write(s.list)},
+		"/collections/{archive}/delete": {"POST": write(s.deleteListed)},
+		"/collections/{archive}/items":  {"GET": read(s.search), "POST": write(s.create)},
 		"/collections/{archive}/items/{id...}": {
 			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
 		},

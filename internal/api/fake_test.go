@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -89,6 +90,8 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (planner.Token, erro
 	}
 	return planner.Token{Archive: "a0000", Incarnation: 1, Seq: 2}, nil
 }
+
+func (*fakeNode) Snapshot() (*store.Snapshot, error) { return nil, errors.ErrUnsupported }
 
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {

@@ -29,6 +29,8 @@ func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op)
 		return problemf(http.StatusConflict, "%v; replace it with PUT or by bulk", err)
 	case errors.Is(err, store.ErrNotFound):
 		return noRecord(s.cfg.Archive, ops[0].ID)
+	case errors.Is(err, store.ErrChanged):
+		return err
 	case errors.Is(err, witness.ErrSealed):
 		return problemf(http.StatusForbidden, "%v", err)
 	case err != nil:

@@ -3,15 +3,20 @@ package importer
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/record"
 )
 
 func (c *converter) readID(f *feature) error {
 	it, l := &c.item, &c.layout
+	// An exported record names the source that it had, and this import gives it another.
+	it.columns = slices.DeleteFunc(it.columns, func(f field) bool { return f.name == record.SourceProperty })
 	id := it.columns.get(l.id)
 	if own := it.members.get("id"); own.text != "" && !l.idNamed {
 		id = own

@@ -242,6 +242,7 @@ func TestUploaderRetriesOnlyWhatMayPass(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		}
 		w.WriteHeader(status)
+		_, _ = w.Write([]byte("{}"))
 	}))
 	defer server.Close()
 	for _, c := range []struct {
@@ -253,7 +254,7 @@ func TestUploaderRetriesOnlyWhatMayPass(t *testing.T) {
 			statuses <- status
 		}
 		u := Uploader{Node: client.Client{URL: server.URL}, Archive: "a", Patience: c.patience, Waiting: func(error) {}}
-		if err := u.Write(t.Context(), []byte("{}")); (err == nil) != c.saved || len(statuses) > 0 {
+		if _, err := u.Import(t.Context(), []byte("{}"), false, false); (err == nil) != c.saved || len(statuses) > 0 {
 			t.Errorf("%v: %v, with %d replies left", c.replies, err, len(statuses))
 		}
 	}

@@ -16,6 +16,8 @@ type Options struct {
 	Title, Keywords, Instruments           string
 	Text                                   []string
 
+	IDPrefix string // begins every id
+
 	Zone      string // of times that name none; UTC if empty
 	Order     when.Order
 	FirstYear int

@@ -4,11 +4,8 @@ import (
 	"context"
 	"fmt"
 	"runtime"
-	"strconv"
 
 	"golang.org/x/sync/errgroup"
-
-	"tidewater/internal/record"
 )
 
 // A chunk of rows is converted by one goroutine, and a batch is one write.
@@ -70,10 +67,16 @@ type chunk struct {
 
 // Run reads the whole file. After an error, some of the records may have been written.
 func (im *Import) Run(ctx context.Context, out Output) (Summary, error) {
+	c := im.newCollector(out)
+	defer c.ids.close()
+	err := im.run(ctx, c, func(ctx context.Context, b *batch) error { return out.Write(ctx, b.lines) })
+	return c.summary, err
+}
+
+func (im *Import) run(ctx context.Context, c *collector, write func(context.Context, *batch) error) error {
 	// Reading stops if a write fails, and writing if a read fails.
 	group, ctx := errgroup.WithContext(ctx)
-	chunks, batches := make(chan *chunk, min(converters, runtime.GOMAXPROCS(0))), make(chan []byte)
-	c := collector{out: out}
+	chunks, batches := make(chan *chunk, min(converters, runtime.GOMAXPROCS(0))), make(chan *batch)
 	group.Go(func() error {
 		defer close(chunks)
 		return im.readChunks(ctx, group, chunks)
@@ -82,18 +85,17 @@ func (im *Import) Run(ctx context.Context, out Output) (Summary, error) {
 		defer close(batches)
 		return c.collect(ctx, chunks, batches)
 	})
-	for range out.Writers {
+	for range c.out.Writers {
 		group.Go(func() error {
 			for batch := range batches {
-				if err := out.Write(ctx, batch); err != nil {
+				if err := write(ctx, batch); err != nil {
 					return err
 				}
 			}
 			return nil
 		})
 	}
-	err := group.Wait()
-	return c.summary, err
+	return group.Wait()
 }
 
 func send[T any](ctx context.Context, to chan<- T, value T) error {
@@ -133,92 +135,4 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 		return p.err
 	}
 	return flush()
-}
-
-// collector gives no two records one id, so batches may be written in any order.
-type collector struct {
-	out     Output
-	ids     seen
-	summary Summary
-}
-
-func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- []byte) error {
-	defer c.ids.close()
-	var batch []byte
-	for chunk := range chunks {
-		<-chunk.converted
-		for i := range chunk.rows {
-			r, f := &chunk.rows[i], &chunk.features[i]
-			if f.err == nil {
-				if err := c.settleID(f, r.line); err != nil {
-					return err
-				}
-			}
-			if c.count(r, f); f.err == nil {
-				batch = append(appendRecord(batch, f.id, f.rest), '\n')
-			}
-		}
-		if len(batch) >= batchBytes {
-			if err := send(ctx, batches, batch); err != nil {
-				return err
-			}
-			batch = make([]byte, 0, batchBytes+batchBytes/4)
-		}
-		c.out.Progress(chunk.bytesRead)
-	}
-	if len(batch) == 0 {
-		return nil
-	}
-	return send(ctx, batches, batch)
-}
-
-// settleID numbers equal rows that have no id, and tells apart equal ids from
-// different collections. Any other repeat is a bad row.
-func (c *collector) settleID(f *feature, line int) error {
-	if f.derived {
-		before, err := c.ids.add("\xff"+f.id, 1, 1) // no id holds this byte
-		if before > 0 {
-			f.id += "-" + strconv.FormatUint(before+1, 10)
-			c.summary.Repeated++
-		}
-		if err != nil {
-			return err
-		}
-	}
-	first, err := c.ids.add(f.id, uint64(line), 0)
-	if err == nil && f.collection != "" {
-		var sameCollection uint64
-		sameCollection, err = c.ids.add(f.collection+"\xff"+f.id, uint64(line), 0)
-		if renamed := f.collection + ":" + f.id; err == nil && first > 0 && sameCollection == 0 && len(renamed) <= record.MaxIDSize {
-			f.id = renamed
-			if first, err = c.ids.add(f.id, uint64(line), 0); first == 0 {
-				c.summary.Renamed++
-			}
-		}
-	}
-	if first > 0 {
-		f.err = fmt.Errorf("duplicate id: the row on line %d has it too, and is the one loaded", first)
-	}
-	return err
-}
-
-func (c *collector) count(r *row, f *feature) {
-	if f.err != nil {
-		bad := BadRow{Line: r.line, LastLine: r.lastLine, Ordinal: r.ordinal, Cause: f.err}
-		if f.id != "" && !f.derived {
-			bad.Label = f.id
-		} else if len(r.cells) > 0 {
-			bad.Label = r.cells[0]
-		}
-		c.summary.Bad++
-		c.out.Reject(bad)
-		return
-	}
-	c.summary.Records++
-	if f.unplaced {
-		c.summary.Unplaced++
-	}
-	if f.undated {
-		c.summary.Undated++
-	}
 }

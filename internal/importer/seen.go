@@ -46,6 +46,12 @@ func (s *seen) add(key string, value, step uint64) (before uint64, err error) {
 	return before, nil
 }
 
+// has reports whether a key was added.
+func (s *seen) has(key string) bool {
+	h := xxh3.HashString128(key)
+	return s.used > 0 && binary.LittleEndian.Uint64(s.find(h.Hi, h.Lo&^valueMask)[8:]) != 0
+}
+
 func (s *seen) find(hi, lo uint64) []byte {
 	for at := hi * slotSize; ; at += slotSize {
 		slot := s.slots[at&uint64(len(s.slots)-1):][:slotSize]

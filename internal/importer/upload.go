@@ -5,16 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"tidewater/internal/client"
 	"tidewater/internal/clock"
+	"tidewater/internal/sources"
 )
 
 // attemptTimeout gives a batch time to cross a slow link.
 const attemptTimeout = 5 * time.Minute
 
-// Uploader writes batches to the archive of one node.
+// deleteBatch is how many records one request deletes. It is large, since each request may wait for the
+// searches that hold its records, and it keeps the longest ids within a request's limit.
+const deleteBatch = 100_000
+
+// Uploader changes the archive of one node.
 type Uploader struct {
 	Node client.Client
 	// Patience is how long to keep trying one request.
@@ -34,12 +40,49 @@ func (u *Uploader) Connect(ctx context.Context) error {
 	})
 }
 
-// Write returns once the node has acknowledged the lines. Repeating a bulk write is safe.
-func (u *Uploader) Write(ctx context.Context, lines []byte) error {
-	return u.retry(ctx, true, func(ctx context.Context) error {
-		_, err := u.Node.Bulk(ctx, u.Archive, lines)
+// Import returns once the node has acknowledged the lines. If it takes a second attempt,
+// what the first one wrote counts as unchanged.
+func (u *Uploader) Import(ctx context.Context, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
+	err = u.retry(ctx, true, func(ctx context.Context) (err error) {
+		result, err = u.Node.Import(ctx, u.Archive, lines, replace, dryRun)
 		return err
 	})
+	return result, err
+}
+
+// List visits every record of a selection.
+func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sources.Listed)) error {
+	for more := true; more; more = s.Cursor != "" {
+		var page sources.Listing
+		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+			page, err = u.Node.List(ctx, u.Archive, s)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, held := range page.Records {
+			visit(held)
+		}
+		s.Cursor = page.Next
+	}
+	return nil
+}
+
+// Delete removes the records that are still as they were listed. After an error, it counts those acknowledged.
+func (u *Uploader) Delete(ctx context.Context, records []sources.Version) (sum sources.Deletion, _ error) {
+	for part := range slices.Chunk(records, deleteBatch) {
+		var result sources.Deletion
+		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+			result, err = u.Node.Delete(ctx, u.Archive, part)
+			return err
+		})
+		if err != nil {
+			return sum, err
+		}
+		sum.Deleted, sum.Changed = sum.Deleted+result.Deleted, sum.Changed+result.Changed
+	}
+	return sum, nil
 }
 
 func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(context.Context) error) error {

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/config"
+	"tidewater/internal/importer"
+	"tidewater/internal/sources"
+)
+
+// writerFlags reach an archive's own node, for the commands that change its records.
+type writerFlags struct {
+	importer.Uploader
+	tokenFile string
+}
+
+func (o *writerFlags) add(cmd *cobra.Command) {
+	f := cmd.Flags()
+	f.StringVar(&o.Node.URL, "url", "http://"+config.Defaults().Listen, "the archive's own node")
+	f.StringVar(&o.Node.Token, "token", "", "its write token")
+	f.StringVar(&o.tokenFile, "token-file", "", "read the token from this `file`, out of sight of other users")
+	f.DurationVar(&o.Patience, "retry-for", time.Minute, "keep trying this long while the node is busy or away")
+	cmd.MarkFlagsMutuallyExclusive("token", "token-file")
+}
+
+func (o *writerFlags) hasToken() bool { return o.Node.Token != "" || o.tokenFile != "" }
+
+func (o *writerFlags) connect(ctx context.Context, warn func(string)) error {
+	if o.tokenFile != "" {
+		token, err := os.ReadFile(o.tokenFile)
+		if err != nil {
+			return err
+		}
+		o.Node.Token = strings.TrimSpace(string(token))
+	}
+	o.Waiting = func(err error) { warn(fmt.Sprint("Trying again: ", err)) }
+	return o.Connect(ctx)
+}
+
+// loadFlags say where an import's records go, and what they may displace.
+type loadFlags struct {
+	node writerFlags
+	load importer.Load
+}
+
+func (o *loadFlags) add(cmd *cobra.Command) {
+	o.node.add(cmd)
+	f := cmd.Flags()
+	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
+	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
+	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
+	f.BoolVar(&o.load.DryRun, "dry-run", false, "change nothing; check every row and, with a token, say what would change")
+}
+
+// nameSource is called before the file is opened, so that a pipe is not read in vain.
+func (o *loadFlags) nameSource(path string, given bool) (err error) {
+	if !given {
+		o.load.Source, err = importer.SourceOf(path)
+		return err
+	}
+	return importer.CheckSource(o.load.Source)
+}
+
+// run loads a file. It takes Reject and Progress from output.
+func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importer.Output, out io.Writer, warn func(string)) (importer.Report, error) {
+	if err := o.node.connect(ctx, warn); err != nil {
+		return importer.Report{}, err
+	}
+	l := o.load
+	l.Reject, l.Progress, l.Leaving = output.Reject, output.Progress, func(sources.Listed) {}
+	if l.DryRun {
+		l.Leaving = func(held sources.Listed) { printLeaving(out, held) }
+	}
+	r, err := im.Load(ctx, &o.node.Uploader, l)
+	if err != nil && !l.DryRun {
+		err = fmt.Errorf("stopped with %s acknowledged and %d deleted; it is safe to run the import again: %w", counted(r.Saved(), "record"), r.Deleted, err)
+	}
+	return r, err
+}
+
+func printLeaving(out io.Writer, held sources.Listed) {
+	fmt.Fprintln(out, printable(fmt.Sprintf("would delete  %s  %s  %s", minute(held.Datetime), held.ID, held.Title)))
+}
+
+// report prints what a load did, and returns an error if the archive does not now follow the file.
+func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
+	done := "Loaded"
+	if o.load.DryRun {
+		printFirst(out, r.First)
+		done = "Nothing was changed. An import would load"
+	}
+	fmt.Fprintf(out, "\n%s %s into %s: %d added, %d replaced, %d unchanged, %d deleted.\n",
+		done, counted(r.Saved(), "record"), printable(o.node.Archive), r.Added, r.Replaced, r.Unchanged, r.Deleted)
+	printNotes(out, []note{
+		{r.Adopted, "unchanged, and given this source"},
+		{r.Foreign, "unchanged, and left with another source; --replace gives them this one"},
+		{r.Changed, "not deleted, since they were written again meanwhile"},
+	})
+	errs := []error{printRowNotes(out, r.Summary)}
+	if r.Conflicts > 0 {
+		errs = append(errs, fmt.Errorf("%s would change records of another source or of none, and those were kept. If the rows are "+
+			"other records, add --id-prefix; if they are newer versions of those, add --replace", counted(r.Conflicts, "row")))
+	}
+	if r.Spared > 0 {
+		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))
+	}
+	return errors.Join(errs...)
+}
+
+// note is a line under a summary, which is left out if its count is 0.
+type note struct {
+	count int
+	text  string
+}
+
+func printNotes(out io.Writer, notes []note) {
+	for _, n := range notes {
+		if n.count > 0 {
+			fmt.Fprintf(out, "  %d %s\n", n.count, n.text)
+		}
+	}
+}

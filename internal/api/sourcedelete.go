@@ -1,0 +1,155 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/query"
+	"tidewater/internal/record"
+	"tidewater/internal/sources"
+	"tidewater/internal/store"
+)
+
+// A page of a listing ends at listRecords, or once its records' bodies come to listBytes.
+const (
+	listRecords = 20_000
+	listBytes   = 32 << 20
+	// listedTitle is how many characters of a title a listing shows.
+	listedTitle = 70
+)
+
+// selection is client.Selection as the node reads it.
+type selection struct {
+	Source string          `json:"source"`
+	Search json.RawMessage `json:"search"`
+	All    bool            `json:"all"`
+	Cursor string          `json:"token"`
+}
+
+// readStrictly refuses a member that into lacks, since a condition that is ignored would select too much.
+func readStrictly(w http.ResponseWriter, r *http.Request, limit int64, into any) error {
+	body, err := readBody(w, r, new(bytes.Buffer), limit)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return badRequest("%.200v", err)
+	}
+	return nil
+}
+
+// list replies with the versions of this archive's records that meet a selection. It reads only this node's disk.
+func (s *server) list(w http.ResponseWriter, r *http.Request) error {
+	var asked selection
+	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
+		return err
+	}
+	q, err := s.selected(&asked)
+	if err != nil {
+		return err
+	}
+	page := query.Page{Limit: listRecords}
+	if asked.Cursor != "" {
+		if page, err = resume(page, q, asked.Cursor); err != nil {
+			return err
+		}
+	}
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer snap.Release()
+	var found store.Result
+	if err := snap.Search(&found, q, page, store.Fetch{Hits: listRecords, Bytes: listBytes}, func() bool { return r.Context().Err() != nil }); err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, s.listing(&found))
+}
+
+func (s *server) selected(asked *selection) (*query.Query, error) {
+	p := params{}
+	if len(asked.Search) > 0 {
+		search, err := parseObject(asked.Search)
+		if err == nil {
+			err = p.addBody(search)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	another := func(archive string) bool { return archive != s.cfg.Archive }
+	if slices.ContainsFunc(p["collections"], another) || slices.Contains(p["exclude_collections"], s.cfg.Archive) {
+		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
+	}
+	q, err := p.query()
+	if err != nil {
+		return nil, err
+	}
+	if asked.Source != "" {
+		q = query.All(q, query.AnyTag(record.SourceTerm(asked.Source)))
+	}
+	if !asked.All && q.Op == query.And && len(q.Kids) == 0 {
+		return nil, badRequest("give a source or a condition, or else \"all\" (--all) to select the whole archive")
+	}
+	return q, nil
+}
+
+func (s *server) listing(found *store.Result) sources.Listing {
+	hits, more := found.Hits, found.More
+	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 {
+		hits, more = hits[:unread], true
+	}
+	page := sources.Listing{Records: make([]sources.Listed, len(hits))}
+	for i, hit := range hits {
+		properties := gjson.GetBytes(hit.Body, "properties")
+		title := []rune(properties.Get("title").Str)
+		page.Records[i] = sources.Listed{
+			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body)},
+			Datetime: record.Time(hit.Rank).String(), Title: string(title[:min(len(title), listedTitle)]),
+		}
+	}
+	if more {
+		last := hits[len(hits)-1]
+		page.Next = encodeCursor(query.Newest, query.Weights{}, query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID})
+	}
+	return page
+}
+
+// deleteListed deletes, in one write, those of the given records that have not changed since they were listed.
+func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		Records []sources.Version `json:"records"`
+	}
+	if err := readStrictly(w, r, maxUploadSize, &asked); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(asked.Records, func(v sources.Version) bool { return v.ID == "" || v.ETag == "" }) {
+		return badRequest("each of the records needs an id and an etag; nothing was deleted")
+	}
+	var result sources.Deletion
+	err := s.commitPlanned(w, r, func(snap *store.Snapshot) (ops []store.Op, _ error) {
+		for _, v := range asked.Records {
+			// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
+			same := func(stored []byte) bool { return stored == nil || record.ETag(stored) == v.ETag }
+			stored, _, err := snap.Get(v.ID)
+			if err != nil {
+				return nil, err
+			}
+			if same(stored) {
+				ops = append(ops, store.Op{Kind: store.Delete, ID: v.ID, If: same, MayBeAbsent: true})
+			}
+		}
+		result = sources.Deletion{Deleted: len(ops), Changed: len(asked.Records) - len(ops)}
+		return ops, nil
+	})
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, result)
+}

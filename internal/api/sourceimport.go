@@ -1,0 +1,124 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"tidewater/internal/record"
+	"tidewater/internal/sources"
+	"tidewater/internal/store"
+)
+
+// importLines writes records that name their source, one a line, and leaves out those that would
+// change a record of another source or of none. The rest are written all or nothing.
+func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
+	p := params(r.URL.Query())
+	replace, errReplace := p.flag("replace")
+	dryRun, errDryRun := p.flag("dry_run")
+	if err := cmp.Or(errReplace, errDryRun); err != nil {
+		return err
+	}
+	for name := range p {
+		if name != "replace" && name != "dry_run" {
+			return unsupported(name)
+		}
+	}
+	rows, err := s.readLines(http.MaxBytesReader(w, r.Body, maxUploadSize))
+	if err == nil {
+		err = checkImport(rows)
+	}
+	if err != nil {
+		return err
+	}
+	var result sources.Imported
+	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
+		ops, result, err = planImport(snap, rows, replace)
+		return ops, err
+	}
+	if dryRun {
+		_, err = s.planned(plan)
+	} else {
+		err = s.commitPlanned(w, r, plan)
+	}
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, result)
+}
+
+func checkImport(rows []store.Op) error {
+	ids := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		switch {
+		case row.Record == nil || row.Record.Source() == "":
+			return badRequest("%.200q is not a record with the property %s; nothing was written", row.ID, record.SourceProperty)
+		case ids[row.ID]:
+			return badRequest("two records have the id %.200q; nothing was written", row.ID)
+		}
+		ids[row.ID] = true
+	}
+	return nil
+}
+
+func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []store.Op, result sources.Imported, _ error) {
+	result.Conflicts = []sources.Conflict{}
+	for _, row := range rows {
+		stored, _, err := snap.Get(row.ID)
+		if err != nil {
+			return nil, result, err
+		}
+		rec := row.Record
+		switch sources.Judge(stored, rec, replace) {
+		case sources.Added:
+			result.Added++
+		case sources.Replaced:
+			result.Replaced++
+		case sources.Adopted:
+			result.Unchanged, result.Adopted = result.Unchanged+1, result.Adopted+1
+		case sources.Unchanged:
+			result.Unchanged++
+			continue
+		case sources.Foreign:
+			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
+			continue
+		case sources.Barred:
+			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: sources.Of(stored)})
+			continue
+		}
+		if !replace {
+			row.If = func(stored []byte) bool { return sources.Judge(stored, rec, false).Allowed() }
+		}
+		ops = append(ops, row)
+	}
+	return ops, result, nil
+}
+
+// A plan chooses ops by what a snapshot holds. Their conditions say what the choice rests on.
+type plan func(*store.Snapshot) ([]store.Op, error)
+
+func (s *server) planned(choose plan) ([]store.Op, error) {
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return nil, notAcknowledged(err)
+	}
+	defer snap.Release()
+	return choose(snap)
+}
+
+// planAttempts is how often a plan is made again because other writes came between it and its commit.
+const planAttempts = 8
+
+// commitPlanned commits even a plan of no ops, since what it found may not have been acknowledged yet.
+func (s *server) commitPlanned(w http.ResponseWriter, r *http.Request, choose plan) error {
+	for range planAttempts {
+		ops, err := s.planned(choose)
+		if err == nil {
+			err = s.put(w, r, ops...)
+		}
+		if !errors.Is(err, store.ErrChanged) {
+			return err
+		}
+	}
+	return notAcknowledged(errors.New("other writes keep changing these records"))
+}

@@ -1,0 +1,106 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tidewater/internal/client"
+	"tidewater/internal/sources"
+)
+
+// roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.
+// A sync deletes only when every row is accounted for by an id.
+type roll struct {
+	// doubt is about the first bad row that could stand for any record.
+	doubt error
+	// lastInDoubt is set if the last row so far could be the start of a longer one.
+	lastInDoubt bool
+	// cells is the most that any row has had.
+	cells int
+}
+
+func (l *roll) noteRow(r *row, f *feature) {
+	l.lastInDoubt = r.cells != nil && (f.err != nil || len(r.cells) < l.cells)
+	l.cells = max(l.cells, len(r.cells))
+}
+
+// unreadKey is the key in seen of a bad row's id. No id holds its first byte.
+func unreadKey(id string) string { return "\xfe" + id }
+
+// noteBad protects the record of a bad row.
+func (c *collector) noteBad(r *row, f *feature) error {
+	var why string
+	switch {
+	case f.id == "" || f.derived: // a derived id changes with any edit of the row
+		why = "has no id that could be read"
+	case errors.Is(f.err, errDuplicate):
+		why = "repeats an id, perhaps in place of its own"
+	case r.cells != nil && r.lastLine > r.line:
+		why = "spans lines, which may be other rows"
+	}
+	if why != "" {
+		if c.roll.doubt == nil {
+			c.roll.doubt = fmt.Errorf("the bad row on line %d %s", r.line, why)
+		}
+		return nil
+	}
+	_, err := c.ids.add(unreadKey(f.id), 1, 0)
+	if err == nil && f.collection != "" {
+		_, err = c.ids.add(unreadKey(f.collection+":"+f.id), 1, 0)
+	}
+	return err
+}
+
+// doubt says why a file that has been read to its end may have rows that were not seen.
+// Before is the file's state from before that reading.
+func (im *Import) doubt(c *collector, before fs.FileInfo) error {
+	info, err := im.file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.Size() != im.size || !info.ModTime().Equal(before.ModTime()):
+		return errors.New("the file changed while it was read")
+	case c.roll.doubt != nil:
+		return c.roll.doubt
+	case c.summary.Records+c.summary.Bad == 0:
+		return errors.New("the file has no rows; 'tidewater delete' empties a source")
+	case c.roll.lastInDoubt && !im.endsInLineBreak():
+		return errors.New("the file seems cut short, since its last row is incomplete and has no line break")
+	}
+	return nil
+}
+
+func (im *Import) endsInLineBreak() bool {
+	var tail [2]byte // a line break of UTF-16LE ends in a zero
+	_, err := im.file.ReadAt(tail[:], im.size-int64(len(tail)))
+	if tail[1] == 0 {
+		tail[1] = tail[0]
+	}
+	return err == nil && (tail[1] == '\n' || tail[1] == '\r')
+}
+
+// sync deletes the records of the source that no row of the file stands for.
+func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, report *Report) error {
+	var leaving []sources.Version
+	err := to.List(ctx, client.Selection{Source: l.Source}, func(held sources.Listed) {
+		switch {
+		case ids.has(held.ID) || ids.has(unreadKey(held.ID)):
+		case doubt != nil:
+			report.Spared, report.Doubt = report.Spared+1, doubt
+		default:
+			l.Leaving(held)
+			leaving = append(leaving, held.Version)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if l.DryRun {
+		report.Deleted = len(leaving)
+		return nil
+	}
+	report.Deletion, err = to.Delete(ctx, leaving)
+	return err
+}

@@ -1,0 +1,47 @@
+// Package sources keeps the records of different imports apart. It has the rule for what an
+// import may change, and the replies of the requests that import, list and delete by source.
+package sources
+
+// Imported says what became of the records of an import.
+type Imported struct {
+	Added     int `json:"added"`
+	Replaced  int `json:"replaced"`
+	Unchanged int `json:"unchanged"`
+	// Of the unchanged records, Adopted took the import's source, and Foreign kept another.
+	Adopted   int        `json:"adopted"`
+	Foreign   int        `json:"foreign"`
+	Conflicts []Conflict `json:"conflicts"`
+}
+
+// Conflict is a record that was not written, since it would change one of another source or of none.
+type Conflict struct {
+	ID     string `json:"id"`
+	Source string `json:"source"` // of the stored record
+}
+
+// Listing is one page of the records of a selection, newest first.
+type Listing struct {
+	Records []Listed `json:"records"`
+	Next    string   `json:"next,omitzero"` // empty on the last page
+}
+
+// Version is one state of a record.
+type Version struct {
+	ID   string `json:"id"`
+	ETag string `json:"etag"`
+}
+
+// Listed is a record's version, with enough for a person to know it by.
+type Listed struct {
+	Version
+	Datetime string `json:"datetime"`
+	Title    string `json:"title,omitzero"`
+}
+
+// Deletion says what became of the records that were to be deleted.
+type Deletion struct {
+	// Deleted includes those that were gone already.
+	Deleted int `json:"deleted"`
+	// Changed counts those that were kept, since they had been written since.
+	Changed int `json:"changed"`
+}
