@@ -72,7 +72,7 @@ func (b *bench) apply(op store.Op) uint64 {
 }
 
 func (b *bench) delete(id string) time.Duration {
-	return b.Deleted(b.now, id, b.apply(store.Op{Kind: store.Delete, ID: id}))
+	return b.Deleted(b.now, b.apply(store.Op{Kind: store.Delete, ID: id}), id)
 }
 
 func (b *bench) Link(wire.NodeID) wire.Link { return wire.Link{} }
@@ -112,7 +112,7 @@ func TestDeleteWaitsOnlyForSearchesThatHoldItsRecord(t *testing.T) {
 	if wait := b.delete("held"); wait < 750*time.Millisecond+ask.Grace || wait > time.Second {
 		t.Errorf("a record in a search's hands: wait %v", wait)
 	}
-	if wait := b.Deleted(b.now, "held", b.store.Seq()); wait < 750*time.Millisecond {
+	if wait := b.Deleted(b.now, b.store.Seq(), "held"); wait < 750*time.Millisecond {
 		t.Errorf("a retry: wait %v", wait)
 	}
 	if wait := b.delete("key only"); wait != 0 {
@@ -123,7 +123,7 @@ func TestDeleteWaitsOnlyForSearchesThatHoldItsRecord(t *testing.T) {
 	if wait := b.delete("later"); wait != 0 {
 		t.Errorf("after the search's deadline: wait %v", wait)
 	}
-	if b.Inherit(b.now); b.Deleted(b.now, "any", 0) < ask.MaxDeadline {
+	if b.Inherit(b.now); b.Deleted(b.now, 0, "any") < ask.MaxDeadline {
 		t.Error("after a start, a delete did not wait for the longest deadline")
 	}
 }

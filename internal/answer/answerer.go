@@ -73,12 +73,6 @@ func (a *Answerer) Inherit(now clock.Instant) {
 	a.handouts.inherited = now.Mono + longestHold
 }
 
-// Deleted registers that the store has lacked id since write sequence seq or
-// earlier. It returns how long to wait before telling a client so.
-func (a *Answerer) Deleted(now clock.Instant, id string, seq uint64) time.Duration {
-	return max(a.handouts.delete(hashID(id), seq, now.Mono)-now.Mono, 0)
-}
-
 // Receive queues an ask, or turns it away at once.
 func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
 	req, err := ask.ParseRequest(body)

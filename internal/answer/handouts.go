@@ -1,19 +1,19 @@
 package answer
 
 import (
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"tidewater/internal/ask"
+	"tidewater/internal/clock"
+	"tidewater/internal/idset"
 )
 
 const (
 	// A node that hands out 20,000 records a second fills most of these slots, and
 	// then most of its deletes wait one deadline. A collision costs only that wait.
 	handoutSlots = 1 << 14
-	deleteSlots  = 1 << 10
 	// handoutTick is the unit of handouts.until. Its 32 bits last for two years,
 	// and are compared as a difference, so wrapping costs one needless wait.
 	handoutTick = 16 * time.Millisecond
@@ -27,22 +27,40 @@ const (
 // after it is applied. Whichever comes second sees the other: either the delete
 // waits, or the search finds its snapshot outdated and reads again.
 type handouts struct {
-	mu      sync.Mutex
-	until   [handoutSlots]uint32 // by hash of id: when the last search that holds it is over
-	deleted [deleteSlots]uint64  // by hash of id: the write sequence of its last delete
+	mu    sync.Mutex
+	until [handoutSlots]uint32 // by hash of id: when the last search that holds it is over
+	// deletions are those that a running search may have missed, in order of registration.
+	deletions []deletion
+	// forgotten is the highest write sequence that has left deletions.
+	forgotten uint64
 	// inherited is when the searches answered by an earlier process are over.
 	inherited time.Duration
 }
 
-func hashID(id string) uint64 { return xxh3.HashString(id) }
+// deletion is the deletes of one batch.
+type deletion struct {
+	ids idset.Set
+	seq uint64
+	// latest is the highest seq of this and all before it, since batches register out of order.
+	latest uint64
+	at     time.Duration
+}
+
+func hashID(id string) uint64 { return idset.Hash(id) }
 
 // hand registers records read at write sequence seq for a search that ends at
-// deadline. It reports false if one of them may have been deleted since.
+// deadline. It reports false if one of them has been deleted since, or that can no longer be told.
 func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, id := range ids {
-		if h.deleted[id%deleteSlots] > seq {
+	if h.forget(now); seq < h.forgotten {
+		return false
+	}
+	for _, d := range slices.Backward(h.deletions) {
+		if d.latest <= seq {
+			break
+		}
+		if d.seq > seq && d.ids.HasAny(ids) {
 			return false
 		}
 	}
@@ -55,13 +73,40 @@ func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) b
 	return true
 }
 
-// delete registers that id is absent as of write sequence seq, and returns the
-// time from which no search can return it.
-func (h *handouts) delete(id, seq uint64, now time.Duration) time.Duration {
+// Deleted registers that the store has lacked ids since write sequence seq or
+// earlier. It returns how long to wait before telling a client so.
+func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Duration {
+	hashes := make([]uint64, len(ids))
+	for i, id := range ids {
+		hashes[i] = hashID(id)
+	}
+	return max(a.handouts.delete(idset.Of(hashes), seq, now.Mono)-now.Mono, 0)
+}
+
+// delete returns the time from which no search can return any of ids.
+func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Duration {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.deleted[id%deleteSlots] = max(h.deleted[id%deleteSlots], seq)
-	return max(heldUntil(h.until[id%handoutSlots], now), h.inherited)
+	h.forget(now)
+	latest := seq
+	if n := len(h.deletions); n > 0 {
+		latest = max(latest, h.deletions[n-1].latest)
+	}
+	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
+	until := h.inherited
+	for _, id := range ids {
+		until = max(until, heldUntil(h.until[id%handoutSlots], now))
+	}
+	return until
+}
+
+// forget drops the deletions that are older than any search.
+func (h *handouts) forget(now time.Duration) {
+	for len(h.deletions) > 0 && now-h.deletions[0].at > longestHold {
+		h.forgotten = max(h.forgotten, h.deletions[0].seq)
+		h.deletions[0] = deletion{}
+		h.deletions = h.deletions[1:]
+	}
 }
 
 // heldUntil decodes a slot. One that lies in the past gives zero.

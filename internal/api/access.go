@@ -77,14 +77,13 @@ func (s *server) allowOrigin(h http.Header, r *http.Request) {
 	}
 	h.Set("Access-Control-Allow-Origin", "*")
 	switch r.Method {
-	case http.MethodGet:
 	case http.MethodOptions:
 		h.Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
-		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+		h.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
 		h.Set("Access-Control-Max-Age", "3600")
 	default:
 		if r.Header.Get("Origin") != "" {
-			h.Set("Access-Control-Expose-Headers", writeHeader+", Location")
+			h.Set("Access-Control-Expose-Headers", writeHeader+", Location, ETag")
 		}
 	}
 }

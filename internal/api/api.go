@@ -9,11 +9,11 @@ import (
 	"runtime"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/VictoriaMetrics/metrics"
 
 	"tidewater/internal/config"
+	"tidewater/internal/member"
 	"tidewater/internal/node"
 	"tidewater/internal/planner"
 	"tidewater/internal/roster"
@@ -24,7 +24,7 @@ import (
 type Node interface {
 	Search(context.Context, planner.Request) planner.Result
 	GiveWay(ctx context.Context, bytes int64) (done func(), err error)
-	Write(context.Context, []store.Op) (planner.Token, error)
+	Write(context.Context, []store.Op) (member.Ack, error)
 	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
@@ -44,9 +44,7 @@ type server struct {
 	uploads, searches room
 	// parsers has a place for each core. More would only stand in line ahead of searches.
 	parsers chan struct{}
-	// patching is held exclusively from a PATCH's read to its write, and shared
-	// by the writes that it would otherwise undo.
-	patching sync.RWMutex
+	order   writeOrder
 }
 
 // A handler that returns an error has written nothing.

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"net/http"
 	"syscall"
 	"time"
@@ -31,20 +30,7 @@ func arrival(r *http.Request) time.Time {
 	return now.Add(-socketOf(r).quiet)
 }
 
-type arrivalKey struct{}
-
-// withArrival lets abandoned tell a request's age after its body has been read.
-func withArrival(r *http.Request) *http.Request {
-	return r.WithContext(context.WithValue(r.Context(), arrivalKey{}, arrival(r)))
-}
-
-// abandoned reports whether a request's client has given up on it.
-// A client that closes its sending half at once, and still listens, gets shortWait.
-func abandoned(r *http.Request) bool {
-	arrived, _ := r.Context().Value(arrivalKey{}).(time.Time)
-	return time.Since(arrived) >= shortWait && socketOf(r).hungUp
-}
-
+// shortWait is how long a request may lie in its socket before the node counts as having stood still.
 const shortWait = 100 * time.Millisecond
 
 // countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.

@@ -2,13 +2,11 @@ package api
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"os"
 	"regexp"
 	"strconv"
-	"sync"
 	"testing"
 	"time"
 
@@ -126,65 +124,50 @@ func TestAFullBacklogNeedsNoLargerTableOfDescriptors(t *testing.T) {
 	}
 }
 
-func sendWrite(t *testing.T, f *fixture, b *backlog, record int) *net.TCPConn {
+func sendWrite(t *testing.T, f *fixture, b *backlog, title string) *net.TCPConn {
 	t.Helper()
-	conn, body := join(t, b), feature(record)
+	conn, body := join(t, b), titled(1, title)
 	f.transmit(conn, fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", bulk, f.cfg.WriteToken, len(body), body))
 	return conn
 }
 
-func TestAWriteThatItsClientGaveUpCannotUndoALaterOne(t *testing.T) {
-	f, b := start(t), asleep(t)
-	given, patient := sendWrite(t, f, b, 1), sendWrite(t, f, b, 2)
-	time.Sleep(shortWait + 3*kernelTick) // the kernel's clock cannot be faked
-	_ = given.CloseWrite()
-	awaitState(t, given, unix.BPF_TCP_FIN_WAIT2)
-
-	wake(t, b, f.handler())
-	if got := [2]int{f.status(given), f.status(patient)}; got != [2]int{503, 200} {
-		t.Errorf("got %v", got)
+// The node wakes to two writes, and reads the older only once the newer is acknowledged.
+func TestAWriteThatLayInItsSocketCannotUndoALaterOne(t *testing.T) {
+	for name, giveUp := range map[string]func(*net.TCPConn){
+		"with no sign": func(*net.TCPConn) { time.Sleep(simultaneous + 3*kernelTick) }, // the kernel's clock cannot be faked
+		"at once": func(conn *net.TCPConn) {
+			_ = conn.CloseWrite()
+			awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
+		},
+	} {
+		f, b := start(t), asleep(t)
+		older := sendWrite(t, f, b, "older")
+		giveUp(older)
+		newer, handler, acknowledged := sendWrite(t, f, b, "newer"), f.handler(), make(chan struct{})
+		wake(t, b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.RemoteAddr == older.LocalAddr().String() {
+				<-acknowledged
+			}
+			handler.ServeHTTP(w, r)
+		}))
+		first := f.status(newer)
+		close(acknowledged)
+		if second := f.status(older); first != 200 || second != 503 {
+			t.Errorf("giving up %s: got %d and %d", name, first, second)
+		}
+		f.want(f.call(200, "GET"+items+"/r1", ""), "properties.title", `"newer n1"`)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if len(f.records) != 1 {
-		t.Errorf("%d records were written", len(f.records))
-	}
 }
 
-// slowBody calls meanwhile before each read.
-type slowBody struct {
-	io.ReadCloser
-	meanwhile func()
-}
-
-func (b slowBody) Read(p []byte) (int, error) {
-	b.meanwhile()
-	return b.ReadCloser.Read(p)
-}
-
-func TestNorCanOneThatItGaveUpWhileTheNodeWasReading(t *testing.T) {
+func TestAClientThatOnlyStopsSendingIsServed(t *testing.T) {
 	f, b := start(t), asleep(t)
-	conn, handler := sendWrite(t, f, b, 1), f.handler()
-	reading, gone := make(chan struct{}), make(chan struct{})
-	hold := sync.OnceFunc(func() {
-		close(reading)
-		<-gone
-	})
-	wake(t, b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r = r.WithContext(r.Context()) // a copy, since the server still uses its own body
-		r.Body = slowBody{r.Body, hold}
-		handler.ServeHTTP(w, r)
-	}))
-	<-reading
-	time.Sleep(shortWait)
+	conn := sendWrite(t, f, b, "only")
 	_ = conn.CloseWrite()
 	awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
-	close(gone)
-	status := f.status(conn)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if status != http.StatusServiceUnavailable || len(f.records) != 0 {
-		t.Errorf("got %d, and %d records were written", status, len(f.records))
+	time.Sleep(shortWait)
+	wake(t, b, f.handler())
+	if status := f.status(conn); status != 200 {
+		t.Error(status)
 	}
 }
 

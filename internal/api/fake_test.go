@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -19,6 +18,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/geo"
+	"tidewater/internal/member"
 	"tidewater/internal/node"
 	"tidewater/internal/planner"
 	"tidewater/internal/query"
@@ -29,7 +29,7 @@ import (
 	"tidewater/internal/vfs"
 )
 
-// fakeNode holds the archive a0000 in a map, and searches it by a scan.
+// fakeNode holds the archive a0000 in a store and in a map, and searches the map by a scan.
 type fakeNode struct {
 	mu      sync.Mutex
 	chain   *roster.Chain
@@ -37,6 +37,9 @@ type fakeNode struct {
 	last    planner.Request
 	trouble error // refuses everything
 	unready error
+	store   *store.Store
+
+	beforeWrite func([]store.Op)
 }
 
 func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result {
@@ -70,28 +73,34 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 
 func (*fakeNode) GiveWay(context.Context, int64) (func(), error) { return func() {}, nil }
 
-func (n *fakeNode) Write(_ context.Context, ops []store.Op) (planner.Token, error) {
+func (n *fakeNode) Write(_ context.Context, ops []store.Op) (member.Ack, error) {
+	if n.beforeWrite != nil {
+		n.beforeWrite(ops)
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.trouble != nil {
-		return planner.Token{}, n.trouble
+		return member.Ack{}, n.trouble
+	}
+	if _, err := n.store.Apply(ops); err != nil {
+		return member.Ack{}, err
 	}
 	for _, op := range ops {
-		switch _, exists := n.records[op.ID]; {
-		case exists && op.Kind == store.Insert:
-			return planner.Token{}, store.ErrExists
-		case !exists && (op.Kind == store.Replace || op.Kind == store.Delete):
-			return planner.Token{}, store.ErrNotFound
-		case op.Kind == store.Delete:
+		if op.Kind == store.Delete {
 			delete(n.records, op.ID)
-		default:
+		} else {
 			n.records[op.ID] = op.Record
 		}
 	}
-	return planner.Token{Archive: "a0000", Incarnation: 1, Seq: 2}, nil
+	return member.Ack{Token: planner.Token{Archive: "a0000", Incarnation: 1, Seq: 2}}, nil
 }
 
-func (*fakeNode) Snapshot() (*store.Snapshot, error) { return nil, errors.ErrUnsupported }
+func (n *fakeNode) Snapshot() (*store.Snapshot, error) {
+	if n.trouble != nil {
+		return nil, n.trouble
+	}
+	return n.store.Snapshot(), nil
+}
 
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {
@@ -124,6 +133,10 @@ func start(t testing.TB) *fixture {
 	f := &fixture{t: t, alliance: rostertest.New(5, 1), cfg: &config.Config{WriteToken: "secret"}}
 	f.fakeNode = &fakeNode{chain: f.alliance.Chain(vfs.NewMem()), records: map[string]*record.Record{}}
 	f.cfg.Archive = "a0000"
+	var err error
+	if f.store, err = store.Open(store.Config{FS: vfs.NewMem(), Archive: f.cfg.Archive}); err != nil {
+		t.Fatal(err)
+	}
 	srv := httptest.NewServer(f.handler())
 	t.Cleanup(srv.Close)
 	f.url = srv.URL

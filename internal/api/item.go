@@ -25,6 +25,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	w.Header().Set("ETag", record.ETag(hit.Body))
 	sendRecords(w, r, expires, record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r)))
 	return nil
 }

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/ask"
-	"tidewater/internal/planner"
+	"tidewater/internal/idset"
 	"tidewater/internal/record"
+	"tidewater/internal/store"
 )
 
 // patch applies a JSON merge patch (RFC 7396).
@@ -27,25 +27,49 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 	if patch.Get("geometry").Exists() && !patch.Get("bbox").Exists() { // the old box would be wrong
 		patch = gjson.Parse(`{"bbox":null,` + patch.Raw[1:])
 	}
-	rec, err := s.merge(w, r, patch)
+	id := r.PathValue("id")
+	var op store.Op
+	err = s.commitChosen(w, r, idset.Set{idset.Hash(id)}, func(snap *store.Snapshot) (_ []store.Op, err error) {
+		op, err = s.patched(snap, id, patch, precondition(r))
+		return []store.Op{op}, err
+	})
 	if err == nil {
-		s.sendRecord(w, r, http.StatusOK, rec)
+		s.sendRecord(w, r, http.StatusOK, op.Record)
 	}
 	return err
 }
 
-func (s *server) merge(w http.ResponseWriter, r *http.Request, patch gjson.Result) (*record.Record, error) {
-	s.patching.Lock()
-	defer s.patching.Unlock()
-	old, err := s.find(r.Context(), planner.Request{Deadline: ask.MaxDeadline, MaxFanout: -1}, s.cfg.Archive, r.PathValue("id"))
+// patched returns a write of the patched record, on condition that the stored one is still what was patched.
+func (s *server) patched(snap *store.Snapshot, id string, patch gjson.Result, wanted store.Condition) (store.Op, error) {
+	old, found, err := snap.Get(id)
 	if err != nil {
-		return nil, err
+		return store.Op{}, err
 	}
-	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(old.Body), patch), old.ID)
+	if !found || wanted != nil && !wanted(old) { // the store words the refusal, as for any write
+		return store.Op{Kind: store.Delete, ID: id, If: func([]byte) bool { return false }}, nil
+	}
+	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(old), patch), id)
 	if err != nil {
-		return nil, err
+		return op, err
 	}
-	return op.Record, s.commit(w, r, op)
+	op.If = func(stored []byte) bool { return bytes.Equal(stored, old) }
+	return op, checkTimes(op.Record, patch.Get("properties"))
+}
+
+// checkTimes refuses a patch that parts a record's datetime from its span by naming only some of the three.
+// The record would show one time, and be found under another.
+func checkTimes(rec *record.Record, changes gjson.Result) error {
+	named := 0
+	for _, name := range []string{"datetime", "start_datetime", "end_datetime"} {
+		if changes.Get(name).Exists() {
+			named++
+		}
+	}
+	if named == 0 || named == 3 || rec.Span.Contains(record.Span{Start: rec.Sort, End: rec.Sort}) {
+		return nil
+	}
+	return badRequest("datetime %v would lie outside start_datetime %v and end_datetime %v, which searches go by: "+
+		"patch all three, with null for any that should go", rec.Sort, rec.Span.Start, rec.Span.End)
 }
 
 // appendPatched keeps the text of whatever the patch leaves or brings, even

@@ -89,7 +89,11 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline.Add(time.Minute))); err != nil {
 		return err
 	}
-	r = withArrival(r)
+	if r.PathValue("id") == "" && precondition(r) != nil {
+		return badRequest("If-Match and If-None-Match apply only to the URL of one record")
+	}
+	r, leavePlace := s.withPlace(r)
+	defer leavePlace()
 	done, err := s.node.GiveWay(r.Context(), r.ContentLength)
 	if err != nil {
 		return notAcknowledged(err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/idset"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/sources"
@@ -133,7 +134,11 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 		return badRequest("each of the records needs an id and an etag; nothing was deleted")
 	}
 	var result sources.Deletion
-	err := s.commitPlanned(w, r, func(snap *store.Snapshot) (ops []store.Op, _ error) {
+	ids := make([]uint64, len(asked.Records))
+	for i, v := range asked.Records {
+		ids[i] = idset.Hash(v.ID)
+	}
+	err := s.commitChosen(w, r, idset.Of(ids), func(snap *store.Snapshot) (ops []store.Op, _ error) {
 		for _, v := range asked.Records {
 			// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
 			same := func(stored []byte) bool { return stored == nil || record.ETag(stored) == v.ETag }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 
 	"tidewater/internal/record"
@@ -37,9 +36,9 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		return ops, err
 	}
 	if dryRun {
-		_, err = s.planned(plan)
-	} else {
-		err = s.commitPlanned(w, r, plan)
+		_, err = s.choose(plan)
+	} else { // even with no ops, since what the plan found may not have been acknowledged yet
+		err = s.commitChosen(w, r, idsOf(rows), plan)
 	}
 	if err != nil {
 		return err
@@ -92,33 +91,4 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 		ops = append(ops, row)
 	}
 	return ops, result, nil
-}
-
-// A plan chooses ops by what a snapshot holds. Their conditions say what the choice rests on.
-type plan func(*store.Snapshot) ([]store.Op, error)
-
-func (s *server) planned(choose plan) ([]store.Op, error) {
-	snap, err := s.node.Snapshot()
-	if err != nil {
-		return nil, notAcknowledged(err)
-	}
-	defer snap.Release()
-	return choose(snap)
-}
-
-// planAttempts is how often a plan is made again because other writes came between it and its commit.
-const planAttempts = 8
-
-// commitPlanned commits even a plan of no ops, since what it found may not have been acknowledged yet.
-func (s *server) commitPlanned(w http.ResponseWriter, r *http.Request, choose plan) error {
-	for range planAttempts {
-		ops, err := s.planned(choose)
-		if err == nil {
-			err = s.put(w, r, ops...)
-		}
-		if !errors.Is(err, store.ErrChanged) {
-			return err
-		}
-	}
-	return notAcknowledged(errors.New("other writes keep changing these records"))
 }

@@ -2,52 +2,17 @@ package api
 
 import (
 	"bytes"
-	"errors"
 	"net/http"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/record"
 	"tidewater/internal/store"
-	"tidewater/internal/witness"
 )
 
-const writeHeader = "Tidewater-Write"
-
-func notAcknowledged(err error) error {
-	return problemf(http.StatusServiceUnavailable, "not acknowledged, try again: %v", err)
-}
-
-// commit writes ops, and on success sets the header that acknowledges them.
-func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
-	if abandoned(r) { // the client may have written something newer since
-		return notAcknowledged(errors.New("the client hung up first"))
-	}
-	token, err := s.node.Write(r.Context(), ops)
-	switch {
-	case errors.Is(err, store.ErrExists):
-		return problemf(http.StatusConflict, "%v; replace it with PUT or by bulk", err)
-	case errors.Is(err, store.ErrNotFound):
-		return noRecord(s.cfg.Archive, ops[0].ID)
-	case errors.Is(err, store.ErrChanged):
-		return err
-	case errors.Is(err, witness.ErrSealed):
-		return problemf(http.StatusForbidden, "%v", err)
-	case err != nil:
-		return notAcknowledged(err)
-	}
-	w.Header().Set(writeHeader, token.String())
-	return nil
-}
-
-// put is commit for writes that must not fall between a PATCH's read and write.
-func (s *server) put(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
-	s.patching.RLock()
-	defer s.patching.RUnlock()
-	return s.commit(w, r, ops...)
-}
-
+// sendRecord replies with a record that has just been written.
 func (s *server) sendRecord(w http.ResponseWriter, r *http.Request, status int, rec *record.Record) {
+	w.Header().Set("ETag", record.ETag(rec.JSON))
 	send(w, status, geoJSONType, record.AppendItem(nil, rec.JSON, s.cfg.Archive, rec.ID, baseURL(r)))
 }
 
@@ -68,7 +33,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return badRequest("%v", err)
 	}
-	if err := s.put(w, r, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec}); err != nil {
+	if err := s.commit(w, r, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec}); err != nil {
 		return err
 	}
 	w.Header().Set("Location", collectionURL(baseURL(r), s.cfg.Archive)+"/items/"+record.EscapeID(rec.ID))
@@ -96,7 +61,7 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 	if len(ops) == 0 {
 		return badRequest("the FeatureCollection has no features")
 	}
-	if err := s.put(w, r, ops...); err != nil {
+	if err := s.commit(w, r, ops...); err != nil {
 		return err
 	}
 	return sendWritten(w, http.StatusCreated, len(ops))
@@ -111,7 +76,8 @@ func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.put(w, r, op); err != nil {
+	op.If = precondition(r)
+	if err := s.commit(w, r, op); err != nil {
 		return err
 	}
 	s.sendRecord(w, r, http.StatusOK, op.Record)
@@ -138,7 +104,7 @@ func (s *server) replacement(body []byte, id string) (store.Op, error) {
 }
 
 func (s *server) delete(w http.ResponseWriter, r *http.Request) error {
-	err := s.commit(w, r, store.Op{Kind: store.Delete, ID: r.PathValue("id")})
+	err := s.commit(w, r, store.Op{Kind: store.Delete, ID: r.PathValue("id"), If: precondition(r)})
 	if err == nil {
 		w.WriteHeader(http.StatusNoContent)
 	}

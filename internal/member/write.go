@@ -29,8 +29,11 @@ type Ack struct {
 // first attempt is still waiting.
 func (m *Member) Write(ops []store.Op) (Ack, error) {
 	records := make([]*record.Record, 0, len(ops))
+	var deleted []string
 	for _, op := range ops {
-		if op.Kind != store.Delete {
+		if op.Kind == store.Delete {
+			deleted = append(deleted, op.ID)
+		} else {
 			records = append(records, op.Record)
 		}
 	}
@@ -58,10 +61,8 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		return Ack{}, err
 	}
 	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}}
-	for _, op := range ops {
-		if op.Kind == store.Delete {
-			ack.Wait = max(ack.Wait, m.Answerer.Deleted(now, op.ID, seq))
-		}
+	if len(deleted) > 0 {
+		ack.Wait = m.Answerer.Deleted(now, seq, deleted...)
 	}
 	return ack, applied
 }

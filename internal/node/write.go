@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/member"
-	"tidewater/internal/planner"
 	"tidewater/internal/store"
 	"tidewater/internal/witness"
 )
@@ -19,8 +18,8 @@ const (
 	longPledgeWait = time.Minute
 )
 
-// Write applies a batch, and returns once it may be acknowledged.
-func (n *Node) Write(ctx context.Context, ops []store.Op) (planner.Token, error) {
+// Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
+func (n *Node) Write(ctx context.Context, ops []store.Op) (member.Ack, error) {
 	began := time.Now()
 	for {
 		changed := n.nextChange()
@@ -30,17 +29,14 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (planner.Token, error)
 		}
 		if ack.Wait > 0 {
 			n.meters.deletesHeld.Inc()
-			if wait(ctx, nil, ack.Wait); ctx.Err() != nil {
-				return planner.Token{}, ctx.Err()
-			}
 		}
 		if err != nil {
 			n.meters.writesRefused.Inc()
-			return planner.Token{}, err
+			return ack, err
 		}
 		n.meters.written.Add(len(ops))
-		n.meters.writeSeconds.UpdateDuration(began)
-		return ack.Token, nil
+		n.meters.writeSeconds.Update((time.Since(began) + ack.Wait).Seconds())
+		return ack, nil
 	}
 }
 

@@ -1,0 +1,37 @@
+// Package idset holds the ids of a batch of writes compactly, to tell whether
+// another batch or a page has one of them.
+package idset
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Hash stands for an id. Two ids share one with a chance of one in 2^64.
+func Hash(id string) uint64 { return xxh3.HashString(id) }
+
+// Set is hashes of ids in ascending order.
+type Set []uint64
+
+// Of sorts hashes into a Set, in place.
+func Of(hashes []uint64) Set {
+	slices.Sort(hashes)
+	return hashes
+}
+
+// HasAny reports whether s has one of hashes, which may be in any order.
+func (s Set) HasAny(hashes []uint64) bool {
+	return slices.ContainsFunc(hashes, func(hash uint64) bool {
+		_, found := slices.BinarySearch(s, hash)
+		return found
+	})
+}
+
+// Overlaps reports whether the sets share an id.
+func (s Set) Overlaps(o Set) bool {
+	if len(s) < len(o) {
+		s, o = o, s
+	}
+	return s.HasAny(o)
+}
