@@ -56,10 +56,12 @@ type Coverage struct {
 	Status                             string
 	Ratio                              float64
 	Members, Eligible, Asked, Answered int
+	Outranked                          int       `json:",omitzero"`
 	Missing                            []Missing `json:",omitempty"`
 	AsOf                               time.Time `json:"as_of"`
 	InDoubt                            bool      `json:"roster_in_doubt,omitzero"`
 	EligibleArchives                   []string  `json:"eligible_archives,omitempty"`
+	OutrankedArchives                  []string  `json:"outranked_archives,omitempty"`
 }
 
 // Missing is an eligible archive that did not answer.

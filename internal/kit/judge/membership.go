@@ -22,9 +22,9 @@ func (j *judge) membership(p *page) {
 		}
 		if j.faults.gone[a].cover(&p.Call) && c.Status == "complete" {
 			counted := c.Members == len(j.Archives) && (!ofOthers || j.heardOfRemoval(p, a))
-			j.expect(Membership, &p.Call, p.parts[a] != answered && !counted, "%s counts long after its removal", j.Archives[a])
+			j.expect(Membership, &p.Call, p.parts[a] != answered && p.parts[a] != outranked && !counted, "%s counts long after its removal", j.Archives[a])
 		}
-		if p.parts[a] != answered && p.parts[a] != missing {
+		if p.parts[a] == untold || p.parts[a] == ruledOut {
 			p.parts[a] = stranger
 			unknown++
 		}

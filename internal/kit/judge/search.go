@@ -47,10 +47,30 @@ func (j *judge) search(s *history.Search) {
 			j.report.Seen["eliminations of a node down for over 30 s"]++
 		}
 	}
+	j.outranking(p)
 	j.membership(p)
 	j.tokens(p)
 	if !s.OK() || j.records(p) {
 		j.omissions(p)
+	}
+}
+
+// outranking judges the number of outranked archives: an eligible one that could not answer, and is not
+// missing, must be among them. What they hide is judged with the other omissions.
+func (j *judge) outranking(p *page) {
+	if p.Coverage.Outranked == 0 {
+		return
+	}
+	j.report.Seen["searches with outranked archives"]++
+	silent := 0
+	for a, part := range p.parts {
+		if part == outranked && (j.faults.down[a].cover(&p.Call) || j.faults.old[a].cover(&p.Call)) {
+			silent++
+		}
+	}
+	if silent > 0 {
+		j.report.Seen["searches that outranked a silent node"]++
+		j.expect(TrueCoverage, &p.Call, silent <= p.Coverage.Outranked, "%d could not answer, but %d are outranked", silent, p.Coverage.Outranked)
 	}
 }
 
@@ -141,7 +161,7 @@ func (j *judge) omissions(p *page) {
 		if part == missing || !p.OK() && part != ruledOut {
 			continue
 		}
-		// An archive that answered did so from its current records. Another may have been ruled out as of as_of.
+		// An archive that answered did so from its current records. Another may have been ruled out or outranked as of as_of.
 		from := p.asOf
 		if part == answered {
 			from = p.Sent

@@ -242,6 +242,54 @@ func TestPlantedFaultsAreCaught(t *testing.T) {
 	}
 }
 
+// The oracle cannot tell an outranked archive that was up from a silent one, but for whether it was asked.
+func TestOutrankedArchivesMustHoldNothingForThePage(t *testing.T) {
+	w := theTwin()
+	q := &mix.Query{Limit: 3, From: mix.Dawn, To: mix.Dusk}
+	honest, _ := w.answer(q)
+	hiding, _ := w.answer(q, honest.Items[2].Archive)
+	onlyTheLast, all := w.answer(q)
+	onlyTheLast.Items[2] = all[3]
+	counting := *q
+	counting.Count = true
+	for _, asked := range []int{7, 8} {
+		for name, c := range map[string]struct {
+			Search
+			plant func(*Search)
+			want  string
+		}{
+			"honest":              {honest, func(*Search) {}, ""},
+			"an archive hidden":   {hiding, func(*Search) {}, "lacks"},
+			"the floor hidden":    {onlyTheLast, func(*Search) {}, "lacks"},
+			"in a count":          {honest, func(s *Search) { s.Query = &counting }, "cannot be outranked"},
+			"on a short page":     {honest, func(s *Search) { s.Items = s.Items[:2] }, "without a full page"},
+			"with no next link":   {honest, func(s *Search) { s.Last = true }, "without a full page"},
+			"left out of a ratio": {honest, func(s *Search) { s.Coverage.Ratio = 7.0 / 8 }, "the ratio is"},
+			"counted twice":       {honest, func(s *Search) { s.Coverage.Outranked++ }, "but missing are"},
+			"in a refusal": {honest, func(s *Search) {
+				c := &s.Coverage
+				s.Items, c.Status, c.Answered, c.Ratio, c.Missing = nil, Refused, 6, 7.0/8, []Missing{{w.names[0], "unsupported"}}
+			}, ""},
+		} {
+			s := c.Search
+			s.Coverage = Coverage{Status: Complete, Ratio: 1, Members: 8, Eligible: 8, Asked: asked, Answered: 7, Outranked: 1}
+			c.plant(&s)
+			wantVerdict(t, name, New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], c.want)
+		}
+	}
+}
+
+func TestEveryHolderIsListedAsEligible(t *testing.T) {
+	w := theTwin()
+	for n := range uint64(3) {
+		m, _ := mix.New(w.corpus, "phrase", n)
+		s, all := w.answer(m.Query(0))
+		s.Coverage.Eligible, s.Coverage.Asked, s.Coverage.Answered = 7, 7, 7
+		s.Coverage.EligibleArchives = slices.DeleteFunc(slices.Clone(w.names), func(name string) bool { return name == all[0].Archive })
+		wantVerdict(t, "a holder left out", New(w.corpus, w.names, 0, nil).Judge([]Search{s})[0], "is not listed")
+	}
+}
+
 func TestWritesShowAsTheirTimingAllows(t *testing.T) {
 	w := theTwin()
 	const stamp = (corpus.Present + corpus.Day) * 1e6
