@@ -82,3 +82,43 @@ func checkTail(data []byte, start int) error {
 	}
 	return nil
 }
+
+// Remains yields the payload of each frame that is still whole, passing over any
+// damage. It reports whether the last sector in use belongs to such a frame.
+func Remains(data []byte, yield func(payload []byte)) (lastIsWhole bool) {
+	for start := 0; start < len(data)/sectorSize; {
+		payload, end, _ := readFrame(nil, data, start)
+		if end == start {
+			lastIsWhole = lastIsWhole && sectorAt(data, start).blank
+			start++
+			continue
+		}
+		if start > 0 {
+			yield(payload)
+		}
+		lastIsWhole, start = true, end
+	}
+	return lastIsWhole
+}
+
+// ReadLive returns a log that another process may be writing, with every frame that was durable
+// before the call. One reading could join sectors from before and after a write, or a refused
+// frame to those that followed its removal. So it keeps only what two readings agree on.
+func ReadLive(file vfs.File) ([]byte, error) {
+	first, err := vfs.ReadAll(file)
+	if err != nil {
+		return nil, err
+	}
+	second, err := vfs.ReadAll(file)
+	if err != nil || bytes.Equal(first, second) {
+		return first, err
+	}
+	end := 0
+	for sector := range slices.Chunk(first, sectorSize) {
+		if !bytes.HasPrefix(second[end:], sector) {
+			break
+		}
+		end += len(sector)
+	}
+	return first[:end], nil
+}

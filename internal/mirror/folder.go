@@ -126,7 +126,7 @@ func (f folder) read(at Chunk) ([]byte, error) {
 	if err := vital(at.Name); err != nil {
 		return nil, err
 	}
-	file, err := f.fs.Open(at.Name)
+	file, err := f.fs.OpenRead(at.Name)
 	if err != nil {
 		return nil, err
 	}

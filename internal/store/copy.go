@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
+	"slices"
 
+	"tidewater/internal/commitlog"
 	"tidewater/internal/vfs"
 )
 
@@ -21,13 +23,7 @@ func Verify(dir vfs.FS) (seq uint64, err error) {
 // which another process may be writing. The copy has every batch that was
 // acknowledged before the call, and ends at the returned one.
 func Copy(dst, src vfs.FS) (seq uint64, err error) {
-	// A writer can outrun one reading, which then looks like damage. Real damage stays.
-	const attempts = 20
-	p, err := pin(src)
-	for i := 1; i < attempts && errors.Is(err, vfs.ErrCorrupt); i++ {
-		p.release()
-		p, err = pin(src)
-	}
+	p, err := pinLive(src)
 	defer p.release()
 	if err == nil {
 		err = p.verify()
@@ -36,6 +32,24 @@ func Copy(dst, src vfs.FS) (seq uint64, err error) {
 		err = p.writeTo(dst)
 	}
 	return p.seq, err
+}
+
+// pinLive is pin for a store that is being written. A writer may remove a file before it is
+// opened, which looks like damage. But it never brings one back, so only real damage repeats.
+func pinLive(dir vfs.FS) (*pinned, error) {
+	const attempts, repeats = 1000, 3
+	failures := map[string]int{}
+	for range attempts {
+		p, err := pin(dir)
+		if !errors.Is(err, vfs.ErrCorrupt) {
+			return p, err
+		}
+		if failures[err.Error()]++; failures[err.Error()] == repeats {
+			return p, err
+		}
+		p.release()
+	}
+	return &pinned{}, errors.New("the store's files are replaced faster than they can be opened: try again")
 }
 
 // pinned is one consistent state of a store's files, which outlives their removal.
@@ -54,6 +68,16 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 	if p.c, _, err = findCatalogue(dir); p.c == nil {
 		return p, err
 	}
+	// Files are opened before any is read, which leaves a writer little time to remove them.
+	var logs []vfs.File
+	for _, number := range p.c.logs {
+		log, err := dir.OpenRead(fileName(number, logSuffix))
+		if err != nil {
+			return p, mustExist(err)
+		}
+		defer log.Close()
+		logs = append(logs, log)
+	}
 	for _, listed := range p.c.segments {
 		seg, spilled, err := listed.open(dir)
 		if err != nil {
@@ -61,8 +85,12 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 		}
 		p.segments, p.spilled[listed.spilled] = append(p.segments, seg), spilled
 	}
-	if p.logs, err = p.c.readLogs(dir); err != nil {
-		return p, err
+	// The newest log is read first: if it has a batch, those before it no longer change.
+	p.logs = make([][]byte, len(logs))
+	for i, log := range slices.Backward(logs) {
+		if p.logs[i], err = commitlog.ReadLive(log); err != nil {
+			return p, err
+		}
 	}
 	p.seq = p.c.flushed
 	_, err = p.c.replay(p.logs, func(e entry) error {

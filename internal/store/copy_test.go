@@ -14,8 +14,8 @@ type busyDisk struct {
 	work func()
 }
 
-func (d busyDisk) Open(name string) (vfs.File, error)   { d.work(); return d.FS.Open(name) }
-func (d busyDisk) Map(name string) (vfs.Mapping, error) { d.work(); return d.FS.Map(name) }
+func (d busyDisk) OpenRead(name string) (vfs.File, error) { d.work(); return d.FS.OpenRead(name) }
+func (d busyDisk) Map(name string) (vfs.Mapping, error)   { d.work(); return d.FS.Map(name) }
 
 func TestCopyOfABusyStoreIsOneOfItsStates(t *testing.T) {
 	disk, m := filled(t, 3)

@@ -18,6 +18,9 @@ const (
 	deletedSuffix = ".del"
 )
 
+// AsidePrefix begins the name of a file that was given up or replaced, and is kept only for the operator.
+const AsidePrefix = "damaged-"
+
 func fileName(number uint64, suffix string) string { return fmt.Sprintf("%08d%s", number, suffix) }
 
 // fileNumber returns zero for a name that is not one of the store's numbered files.

@@ -12,9 +12,12 @@ import (
 // Salvage makes a damaged store usable, at the price of records. It leaves out
 // each damaged segment, and the log from its first damage on, which also undoes
 // the deletions logged there. It returns what was wrong, and touches a sound store
-// not at all. The files that it gives up are kept, with "damaged-" before their
-// names. Without its catalogue a store cannot be salvaged.
+// not at all. The files that it gives up are kept, with AsidePrefix before their
+// names. A store that lacks its catalogue, or has a file of a newer format, is refused.
 func Salvage(dir vfs.FS) (damage []error, err error) {
+	if err := CheckFormats(dir); err != nil {
+		return nil, err
+	}
 	if _, err := Verify(dir); !errors.Is(err, vfs.ErrCorrupt) {
 		return nil, err
 	}
@@ -77,7 +80,7 @@ func (s *Store) restart(names []string) error {
 	needed := s.catalogueLocked().files()
 	for _, name := range names {
 		if !slices.Contains(needed, name) {
-			if err := s.cfg.FS.Rename(name, "damaged-"+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := s.cfg.FS.Rename(name, AsidePrefix+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}

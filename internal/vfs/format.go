@@ -17,3 +17,18 @@ func FormatError(name string, got, want int) error {
 	}
 	return fmt.Errorf("%s has format %d, which this version of Tidewater no longer reads", name, got)
 }
+
+// OnlyNewer returns err if it is ErrNewerFormat, and otherwise nil.
+func OnlyNewer(err error) error {
+	if errors.Is(err, ErrNewerFormat) {
+		return err
+	}
+	return nil
+}
+
+// CheckFormat returns ErrNewerFormat if Save wrote the file in a later format than this.
+// Its absence, damage and any other error are left for its reader to find.
+func CheckFormat(fs FS, name string, format uint16) error {
+	_, err := Load(fs, name, format)
+	return OnlyNewer(err)
+}

@@ -196,6 +196,9 @@ func (m *Mem) Open(name string) (File, error) {
 	return &memFile{mem: m, name: name, node: n}, nil
 }
 
+// OpenRead implements FS.
+func (m *Mem) OpenRead(name string) (File, error) { return m.Open(name) }
+
 // Map implements FS.
 func (m *Mem) Map(name string) (Mapping, error) {
 	m.mu.Lock()

@@ -73,6 +73,8 @@ func makeDir(dir string) error {
 
 func (root osFS) Open(name string) (File, error) { return openFile(root.in(name), os.O_RDWR) }
 
+func (root osFS) OpenRead(name string) (File, error) { return openFile(root.in(name), os.O_RDONLY) }
+
 func openFile(full string, flags int) (File, error) {
 	f, err := os.OpenFile(full, flags, 0o600)
 	if err != nil {
@@ -82,7 +84,7 @@ func openFile(full string, flags int) (File, error) {
 }
 
 func (root osFS) Map(name string) (Mapping, error) {
-	f, err := openFile(root.in(name), os.O_RDONLY)
+	f, err := root.OpenRead(name)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ func (s sub) in(name string) string { return path.Join(s.dir, name) }
 
 func (s sub) Create(name string) (File, error)     { return s.fs.Create(s.in(name)) }
 func (s sub) Open(name string) (File, error)       { return s.fs.Open(s.in(name)) }
+func (s sub) OpenRead(name string) (File, error)   { return s.fs.OpenRead(s.in(name)) }
 func (s sub) Map(name string) (Mapping, error)     { return s.fs.Map(s.in(name)) }
 func (s sub) Rename(oldName, newName string) error { return s.fs.Rename(s.in(oldName), s.in(newName)) }
 func (s sub) Remove(name string) error             { return s.fs.Remove(s.in(name)) }

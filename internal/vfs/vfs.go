@@ -4,7 +4,6 @@ package vfs
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"path"
 )
@@ -22,6 +21,8 @@ type FS interface {
 	Create(name string) (File, error)
 	// Open opens an existing file for reading and writing.
 	Open(name string) (File, error)
+	// OpenRead opens an existing file for reading alone, which a read-only disk allows.
+	OpenRead(name string) (File, error)
 	// Map maps a whole file read-only. The mapping outlives the file's removal.
 	Map(name string) (Mapping, error)
 	// Rename atomically replaces newName. Both names are in one directory.
@@ -62,20 +63,26 @@ type Mapping interface {
 
 // ReadFile returns a file's whole content.
 func ReadFile(fs FS, name string) ([]byte, error) {
-	f, err := fs.Open(name)
+	f, err := fs.OpenRead(name)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
+	return ReadAll(f)
+}
+
+// ReadAll returns an open file's whole content, or less if another process is cutting it short.
+func ReadAll(f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil {
 		return nil, err
 	}
 	data := make([]byte, size)
-	if _, err := io.ReadFull(f, data); err != nil {
-		return nil, fmt.Errorf("read %s: %w", name, err)
+	n, err := f.ReadAt(data, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
 	}
-	return data, nil
+	return data[:n], nil
 }
 
 // DraftSuffix ends the name of a file until Publish has finished it.
