@@ -32,6 +32,9 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := checkFormats(dir); err != nil {
+		return err
+	}
 	release, err := claimToRepair(dir)
 	if err != nil {
 		return err

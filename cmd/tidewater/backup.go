@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -14,21 +15,29 @@ import (
 	"tidewater/internal/vfs"
 )
 
+type backupOptions struct {
+	dir, to    string
+	allowStale bool
+}
+
 func newBackupCommand() *cobra.Command {
-	var dir, to string
+	var o backupOptions
 	cmd := &cobra.Command{
 		Use: "backup", Short: "Copy a node's records and state into a new folder, while it runs", Args: cobra.NoArgs,
-		Long: `Copies every write acknowledged so far, and checks each byte on the way. It also
-works on a mirror's folder. Keys, tokens and settings are not copied.`,
+		Long: `Copies every write acknowledged so far, and checks each byte on the way. It refuses
+data that lacks such a write. It also works on the folder of a mirror that is running
+and in step with its node. Keys, tokens and settings are not copied.`,
 		Example: "  tidewater backup --dir harbor --to /backups/harbor-2027-01-05",
-		RunE:    func(cmd *cobra.Command, _ []string) error { return runBackup(dir, to, cmd.OutOrStdout()) },
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runBackup(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
-	dirFlag(cmd, &dir, "the node's folder")
-	requiredFlag(cmd, &to, "to", "the folder to make")
+	dirFlag(cmd, &o.dir, "the node's folder")
+	requiredFlag(cmd, &o.to, "to", "the folder to make")
+	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up a mirror that is not in touch with its node, and so may lack writes")
 	return cmd
 }
 
-func runBackup(dir, to string, out io.Writer) error {
+func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
+	dir, to := o.dir, o.to
 	archive, err := archiveOf(dir)
 	if err != nil {
 		return err
@@ -39,7 +48,11 @@ func runBackup(dir, to string, out io.Writer) error {
 	if _, err := os.Stat(filepath.Join(dir, config.DataDir)); err != nil {
 		return errors.Join(errors.New("there is no data to back up"), err)
 	}
-	label, err := backup.Make(vfs.OS(to), dataOf(dir), archive)
+	if config.IsMirror(dir) && !o.allowStale && !awaitInStep(ctx, dir) {
+		return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
+			"Back up the node, or pass --allow-stale to save what the mirror has", dir)
+	}
+	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive)
 	if err != nil {
 		return fmt.Errorf("the backup in %s is unfinished: %w", to, err)
 	}

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/backup"
 	"tidewater/internal/config"
 	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -51,6 +52,12 @@ func runRestore(dir, from string, out io.Writer) error {
 	}
 
 	home, former := vfs.OS(dir), config.DataDir+time.Now().UTC().Format("-until-20060102T150405.000Z")
+	// The loss that was accepted is that of the former data, and the backup may lack more.
+	if withdrawn, err := witness.WithdrawAcceptance(home); err != nil {
+		return errors.Join(err, os.RemoveAll(incoming))
+	} else if withdrawn {
+		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
+	}
 	if err := home.Rename(config.DataDir, former); err == nil {
 		fmt.Fprintf(out, "The former data is in %s. Remove it when you no longer need it.\n", filepath.Join(dir, former))
 	} else if !errors.Is(err, fs.ErrNotExist) {

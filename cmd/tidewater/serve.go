@@ -50,6 +50,9 @@ func serve(ctx context.Context, dir string, logTo io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := checkFormats(dir); err != nil {
+		return err
+	}
 	release, err := claimToServe(dir)
 	if err != nil {
 		return err
@@ -94,6 +97,9 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mi
 	n, err := openNode(ctx, dir, cfg, mirrored, log)
 	if n == nil {
 		return err
+	}
+	if mirrored != nil {
+		mirrored.Vouch(func() bool { return n.Ready() == nil })
 	}
 	log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
 	defer log.Info("stopped")

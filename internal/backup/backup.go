@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/datadir"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
 )
 
 const (
@@ -27,10 +29,23 @@ type Label struct {
 	State   []string // the state files that it holds
 }
 
-// Make writes into the empty folder dst a verified backup of an archive's data
-// folder, with every write that was acknowledged before the call.
-func Make(dst, data vfs.FS, archive string) (Label, error) {
+// Make writes into the empty folder dst a verified backup of the data folder in home, with every
+// write that was acknowledged before the call. It refuses data that home shows to lack such a write.
+func Make(dst, home, data vfs.FS, archive string) (Label, error) {
+	if err := datadir.CheckFormats(home, data); err != nil {
+		return Label{}, err
+	}
+	if names, err := data.List("."); err != nil || slices.Contains(names, datadir.SwapFile) {
+		return Label{}, cmp.Or(err, errors.New("a copy between the node and its mirror is half in place: let the two connect first"))
+	}
+	acknowledged, err := witness.ReadAcknowledged(home)
+	if err != nil {
+		return Label{}, err
+	}
 	label, err := copyVital(dst, data)
+	if err == nil {
+		err = acknowledged.HeldBy(dst, label.Seq)
+	}
 	if err != nil {
 		return label, err
 	}
@@ -50,6 +65,9 @@ func Restore(data, src vfs.FS, archive string) (Label, error) {
 	}
 	if label.Archive != archive {
 		return label, fmt.Errorf("this is a backup of %s, not of %s", label.Archive, archive)
+	}
+	if err := datadir.CheckDataFormats(src); err != nil {
+		return label, err
 	}
 	got, err := copyVital(data, src)
 	if err == nil && (got.Seq != label.Seq || !slices.Equal(got.State, label.State)) {

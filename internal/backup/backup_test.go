@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"syscall"
 	"testing"
 
 	"tidewater/internal/datadir"
@@ -16,6 +17,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// readOnly is a disk that opens nothing for writing.
+type readOnly struct{ vfs.FS }
+
+func (readOnly) Open(string) (vfs.File, error)   { return nil, syscall.EROFS }
+func (readOnly) Create(string) (vfs.File, error) { return nil, syscall.EROFS }
+
 func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 	data, saved := vfs.NewMem(), vfs.NewMem()
 	s, err := store.Open(store.Config{FS: vfs.Sub(data, datadir.StoreDir)})
@@ -25,7 +32,7 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 	_, err = s.Apply([]store.Op{{Record: r}})
 	must(t, err)
 	for _, name := range datadir.StateFiles() {
-		must(t, vfs.Save(data, name, 1, []byte(name)))
+		must(t, vfs.SaveCBOR(data, name, 1, nil))
 	}
 	saved.SetHook(func(vfs.Op, string) error {
 		if label, err := Restore(vfs.NewMem(), saved.Crash(1), "a"); err == nil && label.Seq != 1 {
@@ -33,11 +40,11 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 		}
 		return nil
 	})
-	_, err = Make(saved, data, "a")
+	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a")
 	must(t, err)
 
 	restored := vfs.NewMem()
-	_, err = Restore(restored, saved.Crash(2), "a")
+	_, err = Restore(restored, readOnly{saved.Crash(2)}, "a")
 	must(t, err)
 	if seq, err := datadir.Verify(restored.Crash(3)); seq != 1 || len(restored.Names()) != len(data.Names()) {
 		t.Fatalf("restored %v up to write %d: %v", restored.Names(), seq, err)

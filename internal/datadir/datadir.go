@@ -19,6 +19,16 @@ const (
 	StoreDir    = "store"
 	HistoryFile = "history"
 	WitnessFile = witness.StateFile
+	// SwapFile exists while files copied from a mirror, or to one, are being put in place.
+	SwapFile   = "swap"
+	SummaryDir = "summary"
+	KeptDir    = "kept"
+)
+
+// The formats of the files that package mirror keeps in a data folder.
+const (
+	HistoryFormat = 1
+	SwapFormat    = 1
 )
 
 // StateFiles lists the small files beside the store. Each is written by vfs.Save.

@@ -99,7 +99,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		}
 	}()
 	m.Publisher, err = manifest.OpenPublisher(manifest.Config{
-		FS: vfs.Sub(cfg.Data, "summary"), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
+		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	})
@@ -107,7 +107,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("opening the summary: %w", err)
 	}
 	m.Gossip, err = gossip.New(gossip.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, "kept"),
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
 		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged,
 	})
 	if err != nil {

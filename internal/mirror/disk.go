@@ -21,6 +21,7 @@ type Disk struct {
 	cfg     Config
 	current chan struct{}
 	problem atomic.Pointer[error]
+	vouch   atomic.Pointer[func() bool]
 	link    atomic.Pointer[link] // the last session to have begun
 	run     Run                  // only Run uses it
 

@@ -13,16 +13,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/datadir"
+	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 )
 
-const (
-	// A copied file waits under this prefix, in its own directory, until all have come.
-	stagedPrefix = "incoming-"
-	// swapFile lists, as a CBOR map of Swap, a replacement that has begun and must be finished.
-	swapFile   = "swap"
-	swapFormat = 1
-)
+// A copied file waits under stagedPrefix, in its own directory, until all have come.
+const stagedPrefix = "incoming-"
 
 // Digest identifies a file's content.
 type Digest struct {
@@ -37,10 +33,13 @@ type Chunk struct {
 	Data   []byte
 }
 
-// Swap makes a folder equal to another.
+// Swap makes a folder equal to another. Once begun it must be finished, and
+// until then datadir.SwapFile holds it as a CBOR map of these fields.
 type Swap struct {
 	Staged map[string]Digest
 	Remove []string
+	// Aside, if not empty, keeps each file that is replaced or removed, with this in its new name.
+	Aside string
 }
 
 // folder is the data folder on this machine, as one side of a copy. A copy
@@ -50,7 +49,9 @@ type folder struct{ fs vfs.FS }
 
 func dirs() []string { return []string{datadir.StoreDir, "."} }
 
-func staged(name string) string { return path.Join(path.Dir(name), stagedPrefix+path.Base(name)) }
+func prefixed(prefix, name string) string { return path.Join(path.Dir(name), prefix+path.Base(name)) }
+
+func staged(name string) string { return prefixed(stagedPrefix, name) }
 
 // vital refuses the names that the other side has no business with.
 func vital(names ...string) error {
@@ -63,6 +64,9 @@ func vital(names ...string) error {
 }
 
 func (f folder) survey() (*Survey, error) {
+	if err := datadir.CheckDataFormats(f.fs); err != nil {
+		return nil, err
+	}
 	if err := f.finishSwap(); err != nil {
 		return nil, err
 	}
@@ -72,7 +76,7 @@ func (f folder) survey() (*Survey, error) {
 		for i := 0; i < len(names) && err == nil; i++ {
 			if name := path.Join(dir, names[i]); strings.HasPrefix(names[i], stagedPrefix) {
 				err = f.fs.Remove(name)
-			} else if datadir.Vital(name) {
+			} else if datadir.Vital(name) && !strings.HasPrefix(names[i], store.AsidePrefix) {
 				s.Files[name], err = f.digest(name)
 			}
 		}
@@ -82,7 +86,9 @@ func (f folder) survey() (*Survey, error) {
 	}
 	err := f.verify(s)
 	if errors.Is(err, vfs.ErrCorrupt) {
-		s.Damage, err = err.Error(), nil
+		s.Damage = err.Error()
+		s.Reach, err = store.ReadReach(vfs.Sub(f.fs, datadir.StoreDir))
+		s.Seq = s.Reach.Settled
 	}
 	return s, err
 }
@@ -117,9 +123,9 @@ func (f folder) digest(name string) (Digest, error) {
 	}
 	var d Digest
 	if !vfs.Touch(func() { d = Digest{int64(len(m.Bytes())), xxh3.Hash128(m.Bytes()).Bytes()} }) {
-		err = fmt.Errorf("%s is unreadable: %w", name, vfs.ErrCorrupt)
+		d = Digest{Size: -1} // equals no file's, so that a repair replaces it
 	}
-	return d, errors.Join(err, m.Close())
+	return d, m.Close()
 }
 
 func (f folder) read(at Chunk) ([]byte, error) {
@@ -146,6 +152,9 @@ func (f folder) swap(s Swap) error {
 	if err := errors.Join(vital(names...), vital(s.Remove...)); err != nil {
 		return err
 	}
+	if strings.Contains(s.Aside, "/") {
+		return fmt.Errorf("%q cannot be part of a file's name", s.Aside)
+	}
 	for _, name := range names {
 		got, err := f.digest(staged(name))
 		if err == nil && got != s.Staged[name] {
@@ -161,7 +170,7 @@ func (f folder) swap(s Swap) error {
 	if err := f.syncDirs(); err != nil {
 		return err
 	}
-	if err := vfs.SaveCBOR(f.fs, swapFile, swapFormat, s); err != nil {
+	if err := vfs.SaveCBOR(f.fs, datadir.SwapFile, datadir.SwapFormat, s); err != nil {
 		return err
 	}
 	return f.finishSwap()
@@ -170,11 +179,14 @@ func (f folder) swap(s Swap) error {
 // finishSwap carries out the swap on file, if any. It may be cut short and repeated.
 func (f folder) finishSwap() (err error) {
 	var s Swap
-	if err := vfs.LoadCBOR(f.fs, swapFile, swapFormat, &s); err != nil {
+	if err := vfs.LoadCBOR(f.fs, datadir.SwapFile, datadir.SwapFormat, &s); err != nil {
 		return unlessAbsent(err)
 	}
 	// The process that wrote the list may have died before it was durable.
 	if err := f.syncDirs(); err != nil {
+		return err
+	}
+	if err := f.setAside(s); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Staged)) {
@@ -184,12 +196,31 @@ func (f folder) finishSwap() (err error) {
 		err = errors.Join(err, unlessAbsent(f.fs.Remove(name)))
 	}
 	if err = errors.Join(err, f.syncDirs()); err == nil {
-		err = f.fs.Remove(swapFile)
+		err = f.fs.Remove(datadir.SwapFile)
 	}
 	if err != nil {
 		return err
 	}
 	return f.syncDirs()
+}
+
+// setAside durably renames the files that s has yet to replace or remove, if it keeps them.
+func (f folder) setAside(s Swap) (err error) {
+	if s.Aside == "" {
+		return nil
+	}
+	names := slices.Clone(s.Remove)
+	for _, name := range slices.Sorted(maps.Keys(s.Staged)) {
+		incoming, openErr := f.fs.OpenRead(staged(name))
+		if openErr == nil {
+			names, openErr = append(names, name), incoming.Close()
+		}
+		err = errors.Join(err, unlessAbsent(openErr))
+	}
+	for _, name := range names {
+		err = errors.Join(err, unlessAbsent(f.fs.Rename(name, prefixed(store.AsidePrefix+s.Aside+"-", name))))
+	}
+	return errors.Join(err, f.syncDirs())
 }
 
 func (f folder) syncDirs() (err error) {

@@ -8,14 +8,12 @@ import (
 	"slices"
 
 	"tidewater/internal/datadir"
+	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 )
 
-const (
-	historyFormat = 1
-	// maxRuns bounds the file. A copy that is older by more starts counts as diverged.
-	maxRuns = 1000
-)
+// maxRuns bounds the file. A copy that is older by more starts counts as diverged.
+const maxRuns = 1000
 
 // History says how a data folder came to be. The mirror saves each change of it
 // before the node does, and both before anything that rests on it.
@@ -36,12 +34,12 @@ type Run struct {
 }
 
 func loadHistory(data vfs.FS) (h History, err error) {
-	err = vfs.LoadCBOR(data, datadir.HistoryFile, historyFormat, &h)
+	err = vfs.LoadCBOR(data, datadir.HistoryFile, datadir.HistoryFormat, &h)
 	return h, unlessAbsent(err)
 }
 
 func (h History) save(data vfs.FS) error {
-	return vfs.SaveCBOR(data, datadir.HistoryFile, historyFormat, h)
+	return vfs.SaveCBOR(data, datadir.HistoryFile, datadir.HistoryFormat, h)
 }
 
 func (h History) last() Run {
@@ -83,12 +81,21 @@ func AcceptLoss(data vfs.FS) error { return History{}.with(Run{ID: rand.Text()})
 // Survey is what one side finds on its disk.
 type Survey struct {
 	History
+	// Seq is the last write or, if there is damage, the last that the other side is known to have had.
 	Seq    uint64
-	Damage string // empty if every byte is sound
+	Damage string      // empty if every byte is sound
+	Reach  store.Reach // only if there is damage
 	Files  map[string]Digest
 }
 
 func (s *Survey) blank() bool { return len(s.Runs) == 0 && s.Damage == "" }
+
+// expect notes that the node has acknowledged write seq, which settles whether the last commit of a damaged side ended.
+func (s *Survey) expect(seq uint64) {
+	if s.Damage != "" {
+		s.Seq = max(s.Seq, min(seq, s.Reach.Last))
+	}
+}
 
 // continues reports whether s went on from other's last session, or a later one of that run.
 func (s *Survey) continues(other *Survey) bool {
@@ -108,10 +115,10 @@ func (s *Survey) continues(other *Survey) bool {
 func mirrorLeads(node, mirror *Survey) (bool, error) {
 	switch {
 	case node.Damage != "" && !mirror.canRepair(node):
-		return false, fmt.Errorf("the node's data is damaged (%s), and its mirror has no sound copy as new. "+
+		return false, fmt.Errorf("the node's data is damaged (%s), and its mirror has no sound copy as new, so neither was changed. "+
 			"Restore a backup, or run `tidewater accept-loss`", node.Damage)
 	case mirror.Damage != "" && !node.canRepair(mirror):
-		return false, fmt.Errorf("the mirror's data is damaged (%s), and the node has no copy as new. "+
+		return false, fmt.Errorf("the mirror's data is damaged (%s), and the node has no copy as new, so neither was changed. "+
 			"Restore a backup, or move the mirror's data folder away", mirror.Damage)
 	case mirror.Damage != "" || mirror.blank():
 		return false, nil
@@ -127,7 +134,9 @@ func mirrorLeads(node, mirror *Survey) (bool, error) {
 	return false, fmt.Errorf("the node is at write %d and the mirror at write %d: %w", node.Seq, mirror.Seq, ErrDiverged)
 }
 
-// canRepair reports whether s may replace a damaged folder, as far as that can still be read.
+// canRepair reports whether s may replace a damaged folder: it has every write and save that
+// can still be seen there, except one that may have been under way when their session ended.
 func (s *Survey) canRepair(damaged *Survey) bool {
-	return s.Damage == "" && !s.blank() && (len(damaged.Runs) == 0 || s.continues(damaged))
+	return s.Damage == "" && !s.blank() && s.Seq >= damaged.Seq &&
+		(len(damaged.Runs) == 0 || s.continues(damaged) && s.Saves+1 >= damaged.Saves)
 }

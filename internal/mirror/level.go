@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // side is a data folder, here or across the link.
@@ -16,9 +17,12 @@ type side interface {
 }
 
 // level makes the files of to, which are has, equal to those of from, which are
-// want. It returns how many bytes it copied.
-func level(from, to side, want, has map[string]Digest) (copied int64, err error) {
+// want. It returns how many bytes it copied. A repair keeps the files that it replaces.
+func level(from, to side, want, has map[string]Digest, repair bool) (copied int64, err error) {
 	swap := Swap{Staged: map[string]Digest{}}
+	if repair {
+		swap.Aside = time.Now().UTC().Format("20060102T150405.000Z")
+	}
 	for _, name := range slices.Sorted(maps.Keys(has)) {
 		if _, wanted := want[name]; !wanted {
 			swap.Remove = append(swap.Remove, name)

@@ -19,7 +19,7 @@ type link struct {
 	pinged chan struct{} // closed when the pinger has ended
 }
 
-func newLink(ctx context.Context, conn net.Conn, config *tls.Config) (*link, error) {
+func newLink(ctx context.Context, conn net.Conn, config *tls.Config, inStep func(*link) bool) (*link, error) {
 	l := &link{conn: conn, pinged: make(chan struct{})}
 	secure := tls.Client(conn, config)
 	err := conn.SetDeadline(time.Now().Add(silence))
@@ -33,22 +33,32 @@ func newLink(ctx context.Context, conn net.Conn, config *tls.Config) (*link, err
 	l.client = rpc.NewClient(secure)
 	l.ctx, l.cancel = context.WithCancelCause(ctx)
 	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
-	go l.ping()
+	go l.ping(inStep)
 	return l, nil
 }
 
 // ping keeps the deadline ahead while the mirror answers. So no other call needs
 // a time limit: each may take as long as its disk does.
-func (l *link) ping() {
+func (l *link) ping(inStep func(*link) bool) {
 	defer close(l.pinged)
 	ticker := time.NewTicker(pingEvery)
 	defer ticker.Stop()
-	for l.call("Ping", 0, nil) == nil && l.check(l.conn.SetDeadline(time.Now().Add(silence))) == nil {
+	for l.call("Ping", pingOf(inStep(l)), nil) == nil && l.check(l.conn.SetDeadline(time.Now().Add(silence))) == nil {
 		select {
 		case <-ticker.C:
 		case <-l.ctx.Done():
 		}
 	}
+}
+
+// pingInStep is the argument of a ping that says that the mirror holds every acknowledged write.
+const pingInStep = 1
+
+func pingOf(inStep bool) int {
+	if inStep {
+		return pingInStep
+	}
+	return 0
 }
 
 // check ends the session if err is an error, and returns it.

@@ -370,7 +370,7 @@ func TestEachSideChecksTheOthersKey(t *testing.T) {
 
 func TestOnlyVitalFilesAreReachable(t *testing.T) {
 	f := folder{vfs.NewMem()}
-	for _, name := range []string{"../node.key", "store/../../node.key", "/store/x", "store/..", "summary/x", swapFile} {
+	for _, name := range []string{"../node.key", "store/../../node.key", "/store/x", "store/..", "summary/x", datadir.SwapFile} {
 		_, err := f.read(Chunk{Name: name})
 		if err == nil || f.stage(Chunk{Name: name}) == nil || f.swap(Swap{Remove: []string{name}}) == nil {
 			t.Errorf("%q was let through", name)

@@ -23,7 +23,11 @@ type Server struct {
 	Key  ed25519.PrivateKey
 	// Node is the key of the only party that is let in.
 	Node ed25519.PublicKey
-	Log  *slog.Logger
+	// InStep, if not nil, is called about once a second while the node says that the mirror holds every acknowledged write.
+	InStep func()
+	Log    *slog.Logger
+
+	inStep chan struct{} // asks for a call of InStep
 
 	// mu is shared by the calls of the current session, and held alone to change sessions.
 	mu      sync.RWMutex
@@ -38,9 +42,11 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
+	s.inStep = make(chan struct{}, 1)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	sessions.Go(func() { s.tellInStep(ctx) })
 	room := make(chan struct{}, maxConnections)
 	for {
 		room <- struct{}{}
@@ -55,6 +61,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			s.serve(ctx, tls.Server(conn, config))
 			<-room
 		})
+	}
+}
+
+func (s *Server) tellInStep(ctx context.Context) {
+	for {
+		select {
+		case <-s.inStep:
+			s.InStep()
+		case <-ctx.Done():
+			return
+		}
 	}
 }
 
@@ -115,8 +132,16 @@ type Welcome struct {
 	Survey     Survey
 }
 
-// Ping keeps the connection open.
-func (v *service) Ping(int, *int) error { return v.conn.SetDeadline(time.Now().Add(silence)) }
+// Ping keeps the connection open. It never waits for the disk.
+func (v *service) Ping(says int, _ *int) error {
+	if says == pingInStep && v.server.InStep != nil {
+		select {
+		case v.server.inStep <- struct{}{}:
+		default:
+		}
+	}
+	return v.conn.SetDeadline(time.Now().Add(silence))
+}
 
 // Hello makes this the current session, so that no older process can change anything more.
 func (v *service) Hello(hello Hello, reply *Welcome) error {

@@ -29,7 +29,9 @@ type Config struct {
 	// Mirror is the key of the only party that is trusted, and Dial connects to it.
 	Mirror ed25519.PublicKey
 	Dial   func(context.Context) (net.Conn, error)
-	Log    *slog.Logger
+	// Acknowledged is the last write that an earlier process is known to have acknowledged, or zero.
+	Acknowledged uint64
+	Log          *slog.Logger
 }
 
 // NewDisk returns a disk that nothing may use until Current is closed.
@@ -44,6 +46,15 @@ func (d *Disk) Current() <-chan struct{} { return d.current }
 
 // Problem says why changes are refused, or returns nil.
 func (d *Disk) Problem() error { return *d.problem.Load() }
+
+// Vouch gives the function that says whether the node knows its data to be current.
+// While it does, and a session is open, the mirror is told that it is in step.
+func (d *Disk) Vouch(current func() bool) { d.vouch.Store(&current) }
+
+func (d *Disk) inStep(l *link) bool {
+	current := d.vouch.Load()
+	return d.link.Load() == l && current != nil && (*current)()
+}
 
 func (d *Disk) setProblem(cause error) {
 	if cause != nil {
@@ -87,7 +98,7 @@ func (d *Disk) session(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l, err := newLink(ctx, conn, config)
+	l, err := newLink(ctx, conn, config, d.inStep)
 	if err != nil {
 		return err
 	}
@@ -121,9 +132,11 @@ func (d *Disk) begin(l *link, resuming bool) error {
 		return ErrSuperseded
 	}
 	theirs := &welcome.Survey
+	ours.expect(d.cfg.Acknowledged)
+	theirs.expect(d.cfg.Acknowledged)
 	if resuming && theirs.last().ID == d.run.ID {
 		// The mirror may be a step ahead, but only by what this process has refused.
-		theirs = &Survey{Files: theirs.Files}
+		theirs = &Survey{Damage: theirs.Damage, Files: theirs.Files}
 	}
 	behind, err := mirrorLeads(ours, theirs)
 	switch {
@@ -158,7 +171,7 @@ func (d *Disk) begin(l *link, resuming bool) error {
 
 func (d *Disk) catchUp(l *link, ours, theirs *Survey) error {
 	d.setProblem(fmt.Errorf("copying from the mirror, which is at write %d", theirs.Seq))
-	copied, err := level(l, folder{d.cfg.Data}, theirs.Files, ours.Files)
+	copied, err := level(l, folder{d.cfg.Data}, theirs.Files, ours.Files, ours.Damage != "")
 	if err == nil {
 		d.cfg.Log.Info("caught up from the mirror", "from_write", ours.Seq, "to_write", theirs.Seq, "bytes", copied, "damage", ours.Damage)
 	}
@@ -167,7 +180,7 @@ func (d *Disk) catchUp(l *link, ours, theirs *Survey) error {
 
 func (d *Disk) bringUp(l *link, ours, theirs *Survey) error {
 	d.setProblem(errors.New("copying to the mirror"))
-	copied, err := level(folder{d.cfg.Data}, l, ours.Files, theirs.Files)
+	copied, err := level(folder{d.cfg.Data}, l, ours.Files, theirs.Files, theirs.Damage != "")
 	if err == nil {
 		d.cfg.Log.Info("the mirror is in step", "write", ours.Seq, "bytes", copied)
 	}

@@ -116,6 +116,7 @@ func (n *Node) writeStoreMetrics(s sheet) {
 	st := n.member.Store.Stats()
 	s.gauge("records", float64(st.Records))
 	s.gauge("segments", float64(st.Segments))
+	s.gauge("segments_damaged", float64(st.Damaged))
 	s.gauge("segment_bytes", float64(st.SegmentBytes))
 	s.gauge("write_sequence", float64(n.member.Store.Seq()))
 	s.counter("log_syncs_total", st.Commits)

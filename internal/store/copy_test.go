@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"tidewater/internal/vfs"
@@ -63,5 +64,74 @@ func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 		if _, err := vfs.ReadFile(rotten, "damaged-"+name); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+// A writer that flushes and merges between any two steps of most attempts is not taken for damage.
+func TestCopyOutlastsAWriterThatOutrunsIt(t *testing.T) {
+	disk, m := filled(t, 3)
+	r, s := rand.New(rand.NewPCG(3, 2)), mustOpen(t, disk)
+	rounds := 200
+	busy := busyDisk{disk, func() {
+		for logs := s.logs[0]; rounds > 0 && s.logs[0] == logs; {
+			m.apply(t, s, randomBatch(r))
+			settle(t, s)
+		}
+		rounds--
+	}}
+	backup := vfs.NewMem()
+	_, err := Copy(backup, busy)
+	must(t, err)
+	wantState(t, mustOpen(t, backup), m)
+}
+
+// slowReads lets a writer work once, after a reading of one file has got past an offset.
+type slowReads struct {
+	vfs.FS
+	name string
+	at   int64
+	work func()
+}
+
+type slowFile struct {
+	vfs.File
+	disk slowReads
+}
+
+func (d slowReads) OpenRead(name string) (vfs.File, error) {
+	f, err := d.FS.OpenRead(name)
+	if err != nil || name != d.name {
+		return f, err
+	}
+	return slowFile{f, d}, nil
+}
+
+func (f slowFile) ReadAt(p []byte, _ int64) (int, error) {
+	n, _ := f.File.ReadAt(p[:min(f.disk.at, int64(len(p)))], 0)
+	f.disk.work()
+	rest, err := f.File.ReadAt(p[n:], int64(n))
+	return n + rest, err
+}
+
+func TestCopyBesideAFailedWriteIsAStateThatExisted(t *testing.T) {
+	for _, nextLog := range []bool{false, true} {
+		disk, s, m, r := dueForFlush(t)
+		refuseInDoubt(t, disk, s, []Op{{Kind: Delete, ID: "r0"}})
+		if nextLog {
+			must(t, s.prepareLog())
+		}
+		history := []model{m}
+		slow := slowReads{disk, fileName(s.logs[0], logSuffix), s.log.Size() + vfs.SectorSize, sync.OnceFunc(func() {
+			if nextLog {
+				must(t, s.freeze())
+			}
+			m.seq++ // an empty batch takes the refused one's number and place
+			m.apply(t, s, upserts(r, "later", 1))
+			history = append(history, m)
+		})}
+		backup := vfs.NewMem()
+		_, err := Copy(backup, slow)
+		must(t, err)
+		wantState(t, mustOpen(t, backup), history...)
 	}
 }

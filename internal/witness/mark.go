@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"tidewater/internal/vfs"
-	"tidewater/internal/wire"
 )
 
 const (
@@ -47,12 +46,7 @@ func openMark(home vfs.FS) (*mark, error) {
 		return nil, err
 	}
 	m := &mark{file: file}
-	if len(values) > 0 {
-		r := wire.NewReader(values[0])
-		for _, field := range m.fields() {
-			*field = r.Uint64()
-		}
-	}
+	m.read(values)
 	return m, nil
 }
 

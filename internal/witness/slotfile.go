@@ -26,31 +26,36 @@ type slotFile struct {
 	unsynced atomic.Bool
 }
 
-// openSlots opens or makes a slot file, and returns its values by index, with nil for a damaged one.
+// openSlots opens or makes a slot file, and returns its values as readSlots does.
 func openSlots(disk vfs.FS, name string) (*slotFile, [][]byte, error) {
-	data, err := vfs.ReadFile(disk, name)
+	values, err := readSlots(disk, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = vfs.WriteFile(disk, name, nil)
+	}
+	var file vfs.File
+	if err == nil {
+		file, err = disk.Open(name)
 	}
 	if err != nil {
 		return nil, nil, fmt.Errorf("open %s: %w", name, err)
 	}
-	var values [][]byte
+	return &slotFile{file: file}, values, nil
+}
+
+// readSlots returns the values of a slot file by index, with nil for a damaged one.
+func readSlots(disk vfs.FS, name string) (values [][]byte, err error) {
+	data, err := vfs.ReadFile(disk, name)
 	for slot := range slices.Chunk(data, slotSize) {
 		switch {
 		case len(slot) < slotSize || xxh3.Hash(slot[:slotSum]) != binary.LittleEndian.Uint64(slot[slotSum:]):
 			values = append(values, nil)
 		case slot[0] != slotFormat:
-			return nil, nil, fmt.Errorf("%s has format %d, and this version of Tidewater reads format %d", name, slot[0], slotFormat)
+			return nil, vfs.FormatError(name, int(slot[0]), slotFormat)
 		default:
 			values = append(values, slot[1:slotSum])
 		}
 	}
-	file, err := disk.Open(name)
-	if err != nil {
-		return nil, nil, fmt.Errorf("open %s: %w", name, err)
-	}
-	return &slotFile{file: file}, values, nil
+	return values, err
 }
 
 // put overwrites one slot:
