@@ -34,6 +34,7 @@ func filesIn(t *testing.T, dir string) map[string][]byte {
 func inNewerFormat(path string, file []byte) []byte {
 	const newer, slotSize = 200, 128
 	file, le := slices.Clone(file), binary.LittleEndian
+	castagnoli := crc32.MakeTable(crc32.Castagnoli)
 	seal := func(b []byte) { le.PutUint64(b[len(b)-8:], xxh3.Hash(b[:len(b)-8])) }
 	switch name := filepath.Base(path); {
 	case bytes.HasPrefix(file, []byte("TWSF")):
@@ -43,7 +44,12 @@ func inNewerFormat(path string, file []byte) []byte {
 		file = []byte{'T', 'W', 'K', 'P', newer, 1, 2, 3}
 	case filepath.Ext(name) == ".log" && bytes.HasPrefix(file[min(12, len(file)):], []byte("TWLG")):
 		file[16] = newer
-		le.PutUint32(file, crc32.Checksum(file[4:vfs.SectorSize], crc32.MakeTable(crc32.Castagnoli)))
+		le.PutUint32(file, crc32.Checksum(file[4:vfs.SectorSize], castagnoli))
+	case filepath.Ext(name) == ".seg":
+		tail := file[len(file)-16:] // the directory's length, a checksum, the format and the magic
+		le.PutUint32(tail[8:], newer)
+		summed := file[len(file)-16-int(le.Uint32(tail)) : len(file)-12]
+		le.PutUint32(tail[4:], crc32.Checksum(slices.Concat(summed, tail[8:12]), castagnoli))
 	case name == "mark", name == "witness-heard" && len(file) > 0:
 		file[0] = newer
 		seal(file[:slotSize])
@@ -61,12 +67,18 @@ func TestANewerFormatOfAnyFileIsRefusedAndNothingIsTouched(t *testing.T) {
 	l.write("logged", 2)
 	c.Stop(0)
 	sound, tried := filesIn(t, dir), 0
-	for path, file := range sound {
+	all := maps.Clone(sound)
+	for _, name := range []string{"roster", "data/swap", "data/store/00000099.del", "data/summary/checkpoint"} { // not made yet
+		all[filepath.Join(dir, name)] = sound[filepath.Join(dir, "data/history")]
+	}
+	all[filepath.Join(dir, "data/kept/0.layers")] = []byte("TWKP")
+	for path, file := range all {
 		newer := inNewerFormat(path, file)
 		if newer == nil {
 			continue
 		}
 		tried++
+		check(t, os.MkdirAll(filepath.Dir(path), 0o700))
 		check(t, os.WriteFile(path, newer, 0o600))
 		// Damage elsewhere must not send the operator to accept-loss either.
 		if filepath.Ext(path) != ".log" {
@@ -79,11 +91,12 @@ func TestANewerFormatOfAnyFileIsRefusedAndNothingIsTouched(t *testing.T) {
 		if !maps.EqualFunc(before, filesIn(t, dir), bytes.Equal) {
 			t.Fatalf("with a newer %s, the folder was changed", path)
 		}
+		check(t, os.Remove(path))
 		for path, file := range sound {
 			check(t, os.WriteFile(path, file, 0o600))
 		}
 	}
-	if tried < 6 {
+	if tried < 11 {
 		t.Fatalf("only %d kinds of file were tried", tried)
 	}
 	c.Up()
