@@ -15,6 +15,7 @@ type input struct {
 	moved []uint32 // Dropped, or the new doc once it is known; nil in a run, whose docs are the new ones
 
 	sections []*io.SectionReader // those of the derived sections that are built on, or nil
+	newTerms bool                // its terms are derived from its records
 	reparse  bool                // something must be derived from its records
 
 	doc   uint32 // the next old doc to copy
@@ -31,6 +32,16 @@ type input struct {
 // moved[i][doc] is what became of a doc of parts[i]: its new number, or Dropped.
 // Like is as for Write, and stop as for Search. Whatever is outdated in an input is derived anew.
 func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved [][]uint32, err error) {
+	return merge(w, parts, like, stop, false)
+}
+
+// Mend is Merge for segments that may be damaged. It reads nothing but the live records
+// and their phrase book, and derives all the rest anew.
+func Mend(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved [][]uint32, err error) {
+	return merge(w, parts, like, stop, true)
+}
+
+func merge(w io.Writer, parts []Part, like *Segment, stop func() bool, recordsOnly bool) (moved [][]uint32, err error) {
 	defer guard(&err, trapFaults())
 	var inputs []*input
 	docs := 0
@@ -43,8 +54,11 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 		for doc := range p.Deleted.All() {
 			in.moved[doc] = Dropped
 		}
-		in.sections = reusableSections(s, p.Deleted.Len())
-		in.reparse = s.staleTerms || slices.Contains(in.sections, nil)
+		in.sections, in.newTerms = reusableSections(s, p.Deleted.Len()), s.staleTerms || recordsOnly
+		if recordsOnly {
+			clear(in.sections)
+		}
+		in.reparse = in.newTerms || slices.Contains(in.sections, nil)
 		moved = append(moved, in.moved)
 		if kept := s.Len() - p.Deleted.Len(); kept > 0 {
 			inputs, docs = append(inputs, in), docs+kept
@@ -57,7 +71,7 @@ func Merge(w io.Writer, parts []Part, like *Segment, stop func() bool) (moved []
 	poll := poller{stop: stop}
 	runs := mergeRows(b, slices.Clone(inputs), &poll)
 	b.startTerms()
-	current := slices.DeleteFunc(slices.Clone(inputs), func(in *input) bool { return in.staleTerms })
+	current := slices.DeleteFunc(slices.Clone(inputs), func(in *input) bool { return in.newTerms })
 	mergeTerms(b, append(current, runs...), &poll)
 	if err := cmp.Or(poll.err, b.out.err); err != nil {
 		return nil, err

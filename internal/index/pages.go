@@ -110,10 +110,11 @@ type body struct {
 	bytes   []byte
 	sums    []byte
 	checked []atomic.Uint64 // a bit for each page
+	alarm   func()          // if not nil, called when a page fails
 }
 
 func newBody(bytes, sums []byte) body {
-	return body{bytes, sums, make([]atomic.Uint64, pageCount(uint64(len(bytes)))/64+1)}
+	return body{bytes: bytes, sums: sums, checked: make([]atomic.Uint64, pageCount(uint64(len(bytes)))/64+1)}
 }
 
 func pageCount(bytes uint64) uint64 { return (bytes + pageBytes - 1) / pageBytes }
@@ -122,10 +123,17 @@ func (b *body) check(page uint32) {
 	bytes, bit := b.bytes[uint64(page)*pageBytes:], uint64(1)<<(page%64)
 	if checksum(bytes[:min(len(bytes), pageBytes)]) != le.Uint32(b.sums[uint64(page)*4:]) {
 		b.checked[page/64].And(^bit)
+		if b.alarm != nil {
+			b.alarm()
+		}
 		panic(damage(fmt.Sprintf("page %d fails its checksum", page)))
 	}
 	b.checked[page/64].Or(bit)
 }
+
+// OnDamage has alarm called, by whichever goroutine is reading, each time that a page
+// fails its checksum. It must be called before s is shared, and alarm must not block.
+func (s *Segment) OnDamage(alarm func()) { s.body.alarm = alarm }
 
 // distrust has the i'th of n shares of the pages checked again at their next use.
 func (b *body) distrust(i, n uint64) {

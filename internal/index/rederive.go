@@ -37,7 +37,7 @@ func (d *rederiver) add(in *input, r *record.Record) {
 			w.Add(doc, r)
 		}
 	}
-	if !in.staleTerms {
+	if !in.newTerms {
 		return
 	}
 	if in.row.words = d.open.add(doc, r); len(d.open.occurrences) >= runOccurrences {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -53,4 +54,56 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 			t.Fatalf("%+v", stats)
 		}
 	}
+}
+
+// Whichever page is damaged, a store either mends the segment and loses nothing, or keeps it and says so.
+func TestADamagedIndexIsMendedFromItsRecords(t *testing.T) {
+	const page = 4096
+	r := rand.New(rand.NewPCG(2, 0))
+	sound, s, name := withLargeSegment(t, r)
+	_, err := s.Apply([]Op{{Kind: Delete, ID: "old7"}})
+	must(t, err)
+	want, err := contents(s)
+	must(t, err)
+	outcomes := map[bool]int{}
+	for at := uint64(0); at < uint64(s.Stats().SegmentBytes)-page; at += 3 * page {
+		disk := sound.Clone()
+		damaged, err := open(Config{FS: disk, Archive: "a"}, s.limits)
+		must(t, err)
+		must(t, disk.FlipBit(name, 8*at))
+		if damaged.current.Load().origins[0].segment.verify() == nil || damaged.Stats().Damaged != 1 {
+			t.Fatalf("byte %d: the damage went unnoticed", at)
+		}
+		if _, err := damaged.Maintain(); !errors.Is(err, vfs.ErrCorrupt) || !strings.Contains(err.Error(), name) {
+			t.Fatalf("byte %d: reported as %v", at, err)
+		}
+		settle(t, damaged)
+		mended := damaged.Stats().Damaged == 0
+		outcomes[mended]++
+		if _, err := Verify(disk); mended != (err == nil) {
+			t.Fatalf("byte %d: mended is %t, and the check gives %v", at, mended, err)
+		}
+		if got, err := contents(damaged); mended && (err != nil || !got.equal(want)) {
+			t.Fatalf("byte %d: %d records of %d: %v", at, len(got.bodies), len(want.bodies), err)
+		}
+	}
+	if outcomes[true] == 0 || outcomes[false] == 0 {
+		t.Fatalf("mended or not: %v", outcomes)
+	}
+}
+
+// contents is readStore for a store of any size.
+func contents(s *Store) (model, error) {
+	snap := s.Snapshot()
+	defer snap.Release()
+	m := model{snap.Seq(), map[string]string{}}
+	err := snap.IDs(0, func(id []byte) { m.bodies[string(id)] = "" })
+	for id := range m.bodies {
+		body, _, getErr := snap.Get(id)
+		m.bodies[id], err = string(body), cmp.Or(err, getErr)
+	}
+	if n := len(m.bodies); err == nil && int64(n) != snap.Records() {
+		err = fmt.Errorf("%d records have %d ids", snap.Records(), n)
+	}
+	return m, err
 }

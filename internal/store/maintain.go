@@ -12,7 +12,7 @@ const (
 // Maintain does one flush, merge or rebuild, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
-// that the store finds is returned once, as vfs.ErrCorrupt.
+// that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
 func (s *Store) Maintain() (more bool, err error) { return s.maintain(growth) }
 
 // Tidy is Maintain for when writes have paused: it merges far more readily, which
@@ -29,15 +29,14 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		err = s.flush()
 		return err == nil, err
 	}
-	if err := s.reportDamage(); err != nil {
-		return false, err
-	}
 	if s.unsaved.Load() {
 		if err := s.save(); err != nil {
 			return false, err
 		}
 	}
-	more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
+	if err = s.mend(); err == nil {
+		more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
+	}
 	if !more && err == nil {
 		more, err = s.rebuild()
 	}

@@ -12,19 +12,44 @@ import (
 
 // merge rewrites as one segment those that pick chooses, and reports whether it did,
 // or found one of them damaged, which no later merge then takes.
-// Only the choice and the final swap hold the turn.
 func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	s.lock()
 	snap := s.Snapshot()
 	defer snap.Release()
-	chosen := pick(snap.candidatesLocked())
-	long := total(chosen) > s.longMerge()
-	s.claimLocked(snap, chosen, long, true)
+	chosen := pick(s.candidatesLocked(snap, func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 }))
+	rewrite := s.claimLocked(snap, chosen)
 	s.unlock()
 	if len(chosen) == 0 {
 		return false, nil
 	}
+	err := rewrite(index.Merge)
+	if errors.Is(err, vfs.ErrCorrupt) && snap.findDamage(chosen) {
+		s.wake()
+		err = nil
+	}
+	return err == nil, err
+}
 
+// merger writes the live records of parts as one segment.
+type merger func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) (moved [][]uint32, err error)
+
+// claimLocked keeps the chosen segments from other merges, until the function that it returns
+// has replaced them or failed. That holds the turn only for the final swap.
+func (s *Store) claimLocked(snap *Snapshot, chosen []candidate) (rewrite func(merger) error) {
+	long := totalSize(chosen) > s.longMerge()
+	claim := func(claimed bool) {
+		for _, c := range chosen {
+			snap.origins[c.part].segment.merging = claimed
+		}
+		if long {
+			s.long = claimed
+		}
+	}
+	claim(true)
+	return func(write merger) error { return s.rewrite(snap, chosen, write, func() { claim(false) }) }
+}
+
+func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger, unclaimLocked func()) error {
 	inputs := make([]index.Part, len(chosen))
 	for i, c := range chosen {
 		inputs[i] = snap.parts[c.part]
@@ -34,7 +59,7 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	var err error
 	if total(chosen) > 0 {
 		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) (err error) {
-			moved, err = index.Merge(w, inputs, like, s.closed.Load)
+			moved, err = write(w, inputs, like, s.closed.Load)
 			return err
 		})
 	}
@@ -43,30 +68,17 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	}
 
 	s.lock()
-	s.claimLocked(snap, chosen, long, false)
+	unclaimLocked()
 	if err == nil {
 		err = s.swapLocked(s.draft(), inputs, moved, seg)
 	}
 	s.unlock()
-	if errors.Is(err, vfs.ErrCorrupt) && s.findDamage(snap, chosen) {
-		return true, nil
-	}
 	if err != nil {
-		return false, err
+		return err
 	}
 	s.counters.merges.Add(1)
 	s.counters.mergedRecords.Add(uint64(total(chosen)))
-	err = s.save()
-	return err == nil, err
-}
-
-func (s *Store) claimLocked(snap *Snapshot, chosen []candidate, long, claimed bool) {
-	for _, c := range chosen {
-		snap.origins[c.part].segment.merging = claimed
-	}
-	if long {
-		s.long = claimed
-	}
+	return s.save()
 }
 
 // swapLocked publishes the draft with seg, or nothing if it is nil, in place of

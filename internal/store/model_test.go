@@ -15,7 +15,7 @@ import (
 )
 
 // smallLimits make a few hundred records exercise every kind of file and merge.
-var smallLimits = limits{buffer: 4 << 10, backlog: 12 << 10, bulk: 2 << 10, spill: 4, segment: 160, tiny: 4}
+var smallLimits = limits{buffer: 4 << 10, backlog: 12 << 10, bulk: 2 << 10, spill: 4, segment: 160, bytes: 1 << 30, tiny: 4}
 
 func must(t testing.TB, err error) {
 	t.Helper()

@@ -78,6 +78,7 @@ func (s *Store) load(c *catalogue, names []string) error {
 			return err
 		}
 		defer seg.release()
+		s.watch(seg)
 		next.addSegment(seg, listed.newest)
 		next.parts[0].Deleted = index.Bitmap{}.With(append(spilled, listed.recent...)...)
 	}
@@ -131,6 +132,7 @@ func (s *Store) redoBulk(e entry) error {
 		return err
 	}
 	defer seg.release()
+	s.watch(seg)
 	var rivals sighting
 	err = seg.IDs(index.Bitmap{}, func(id []byte) { rivals.seek(string(id)) })
 	if err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tidewater/internal/index"
@@ -23,19 +24,30 @@ const (
 // candidate is a segment that a merge may take.
 type candidate struct {
 	part, live int
+	size       int // see limits.size
 	wasteful   bool
 }
 
-// candidatesLocked returns the listed segments that no merge has, smallest first.
-// A damaged one is left out until all its records are deleted, when no merge need read it.
-func (snap *Snapshot) candidatesLocked() []candidate {
+// size is the room that a part takes in a merge, counted in records: its live ones, or more if it
+// has a greater share of the bytes or terms that one segment may hold. So one limit caps all three.
+func (l limits) size(part index.Part) int {
+	seg, ok := part.Source.(*index.Segment)
+	if !ok || live(part) == 0 {
+		return live(part)
+	}
+	share := max(seg.Fullness(), float64(seg.Size())/float64(l.bytes))
+	return max(live(part), int(math.Ceil(share*float64(l.segment))))
+}
+
+// candidatesLocked returns the listed segments that no merge has and that fit accepts, smallest first.
+func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int) bool) []candidate {
 	var idle []candidate
 	for i, part := range snap.parts {
-		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && (!seg.damaged() || live(part) == 0) {
-			idle = append(idle, candidate{i, live(part), wasteful(part)})
+		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && fit(seg, live(part)) {
+			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part)})
 		}
 	}
-	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.live, b.live) })
+	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })
 	return idle
 }
 
@@ -51,6 +63,16 @@ func total(chosen []candidate) (sum int) {
 	return sum
 }
 
+func totalSize(chosen []candidate) (sum int) {
+	for _, c := range chosen {
+		sum += c.size
+	}
+	return sum
+}
+
+// mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
+func (s *Store) mayStartLocked(c candidate) bool { return !s.long || c.size <= s.longMerge() }
+
 // longMerge is the size above which merges take turns, so that a second caller
 // of Maintain is always free for flushes soon.
 func (s *Store) longMerge() int { return s.limits.segment / 16 }
@@ -64,23 +86,23 @@ func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
 		return chosen
 	}
 	for i, c := range idle {
-		if c.wasteful && c.live <= most {
+		if c.wasteful && s.mayStartLocked(c) {
 			return idle[i : i+1]
 		}
 	}
 	return nil
 }
 
-// tier returns the longest run of smallest segments, of at most most records, that
+// tier returns the longest run of smallest segments, whose sizes come to at most most, that
 // is worth merging: it grows by factor, or doubles and reaches its final size. A
 // full segment stays as it is for good, so none is made with much room to spare.
 func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candidate) {
 	var records, weight int
 	for i, c := range idle {
-		if records += c.live; records > most {
+		if records += c.size; records > most {
 			break
 		}
-		size := max(c.live, l.tiny)
+		size := max(c.size, l.tiny)
 		weight += size
 		if !l.full(records) && float64(weight) >= factor*float64(size) ||
 			records > l.segment/8*7 && float64(weight) >= min(factor, 2)*float64(size) {
@@ -97,7 +119,7 @@ func (l limits) full(records int) bool { return records > l.segment/2 }
 func (s *Store) crowded(snap *Snapshot) bool {
 	n := 0
 	for _, part := range snap.parts {
-		if !s.limits.full(live(part)) {
+		if !s.limits.full(s.limits.size(part)) {
 			n++
 		}
 	}
@@ -106,11 +128,11 @@ func (s *Store) crowded(snap *Snapshot) bool {
 
 // pickSmallest chooses the cheapest merge that thins out a crowd.
 func (s *Store) pickSmallest(idle []candidate) []candidate {
-	if len(idle) < crowd || s.limits.full(idle[crowd-1].live) {
+	if len(idle) < crowd || s.limits.full(idle[crowd-1].size) {
 		return nil
 	}
 	chosen := idle[:2*growth]
-	for total(chosen) > s.limits.segment {
+	for totalSize(chosen) > s.limits.segment {
 		chosen = chosen[:len(chosen)-1]
 	}
 	return chosen

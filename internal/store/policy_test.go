@@ -2,8 +2,12 @@ package store
 
 import (
 	"cmp"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"tidewater/internal/vfs"
 )
 
 // simulate adds segments of one size under the merge policy, and returns how often
@@ -12,15 +16,15 @@ func simulate(factor float64, step, records int) (rewrites, segments float64) {
 	var idle []candidate
 	var rewritten, samples int
 	for n := step; n <= records; n += step {
-		idle = append(idle, candidate{live: step})
+		idle = append(idle, candidate{size: step})
 		for {
-			slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.live, b.live) })
+			slices.SortFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })
 			chosen := standardLimits.tier(idle, standardLimits.segment, factor)
 			if len(chosen) == 0 {
 				break
 			}
-			rewritten += total(chosen)
-			idle = append(idle[len(chosen):], candidate{live: total(chosen)})
+			rewritten += totalSize(chosen)
+			idle = append(idle[len(chosen):], candidate{size: totalSize(chosen)})
 		}
 		if n > records/2 {
 			segments += float64(len(idle))
@@ -56,5 +60,28 @@ func TestMergePolicyKeepsRewritesAndSegmentsFew(t *testing.T) {
 				t.Errorf("want at most %v rewrites and %v segments", c.rewrites, c.segments)
 			}
 		}
+	}
+}
+
+func TestMergesAreCappedByBytes(t *testing.T) {
+	l := smallLimits
+	l.segment, l.bytes = 1<<20, 100<<10
+	s, err := open(Config{FS: vfs.NewMem(), Archive: "a"}, l)
+	must(t, err)
+	r := rand.New(rand.NewPCG(1, 0))
+	for i := range 200 {
+		_, err := s.Apply(upserts(r, fmt.Sprint(i, "-"), 30))
+		for more := i > 100; more && err == nil; { // at first only writers merge
+			more, err = s.Tidy()
+		}
+		must(t, err)
+	}
+	s.current.Load().eachSegment(func(seg *segment) {
+		if seg.Size() > l.bytes {
+			t.Errorf("a segment has %d bytes", seg.Size())
+		}
+	})
+	if stats := s.Stats(); stats.SegmentBytes < 3*l.bytes || int64(stats.Segments) > 3+2*stats.SegmentBytes/l.bytes {
+		t.Errorf("%+v", stats)
 	}
 }

@@ -14,7 +14,7 @@ func (s *Store) rebuild() (bool, error) {
 	}
 	return s.merge(func(idle []candidate) []candidate {
 		for i, c := range idle {
-			if outdated(s.current.Load().parts[c.part]) && (!s.long || c.live <= s.longMerge()) {
+			if outdated(s.current.Load().parts[c.part]) && s.mayStartLocked(c) {
 				return idle[i : i+1]
 			}
 		}

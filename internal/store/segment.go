@@ -16,9 +16,8 @@ type segment struct {
 	file    uint64
 	mapping vfs.Mapping
 	refs    atomic.Int32
-	// damage is set once the file has failed a check of every page.
-	damage   atomic.Pointer[error]
-	reported atomic.Bool // Maintain has returned damage
+	suspect atomic.Bool // a page has failed its checksum or could not be read
+	ruined  atomic.Bool // so has a page that holds records
 
 	// The rest is guarded by the store's turn.
 	merging bool
@@ -83,6 +82,7 @@ func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.
 		s.discard(name)
 		return nil, fmt.Errorf("write segment %s: %w", name, err)
 	}
+	s.watch(seg)
 	return seg, nil
 }
 

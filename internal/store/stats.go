@@ -6,7 +6,7 @@ import "sync/atomic"
 type Stats struct {
 	Records      int64 // live records
 	Segments     int
-	Damaged      int // segments that were found damaged
+	Damaged      int // segments that were found damaged, and have not been mended
 	SegmentBytes int64
 	BufferBytes  int // heap held by records that are in no segment yet
 
@@ -36,7 +36,7 @@ func (s *Store) Stats() Stats {
 	}
 	snap.eachSegment(func(seg *segment) {
 		stats.Segments++
-		if seg.damaged() {
+		if seg.suspect.Load() {
 			stats.Damaged++
 		}
 		stats.SegmentBytes += seg.Size()

@@ -42,15 +42,16 @@ type Config struct {
 
 // limits are the sizes that shape the files. Tests shrink them.
 type limits struct {
-	buffer  int // bytes of heap at which buffered records become a segment
-	backlog int // the same, at which writers wait; a flush takes eight syncs whatever its size
-	bulk    int // bytes of JSON from which a batch becomes a segment at once
-	spill   int // deletions from a segment that the catalogue carries itself
-	segment int // most records in a segment
-	tiny    int // segments with fewer records count as this large
+	buffer  int   // bytes of heap at which buffered records become a segment
+	backlog int   // the same, at which writers wait; a flush takes eight syncs whatever its size
+	bulk    int   // bytes of JSON from which a batch becomes a segment at once
+	spill   int   // deletions from a segment that the catalogue carries itself
+	segment int   // most records in a segment
+	bytes   int64 // most bytes in the inputs of a merge
+	tiny    int   // segments with fewer records count as this large
 }
 
-var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, tiny: 1024}
+var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024}
 
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
