@@ -48,7 +48,7 @@ func (s *server) patched(snap *store.Snapshot, id string, patch gjson.Result, wa
 	if !found || wanted != nil && !wanted(old) { // the store words the refusal, as for any write
 		return store.Op{Kind: store.Delete, ID: id, If: func([]byte) bool { return false }}, nil
 	}
-	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(old), patch), id)
+	op, err := s.replacement(appendPatched(nil, gjson.ParseBytes(record.Mended(old)), patch), id)
 	if err != nil {
 		return op, err
 	}

@@ -226,6 +226,9 @@ func (s Shape) CheckBBox(bbox gjson.Result) error {
 		return errors.New("bbox must be 4 or 6 numbers: west, south, east, north")
 	}
 	west, east := v[0], v[n/2]
+	if east-west < 360 { // some write a crossing box with an edge beyond 180
+		west, east = math.Remainder(west, 360), math.Remainder(east, 360)
+	}
 	if west <= east {
 		return nil
 	}

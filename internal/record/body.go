@@ -93,7 +93,8 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 		return nil, errors.New("links must be a list")
 	}
 	var links []string
-	for _, link := range p.links.Array() {
+	written := p.links.Array()
+	for _, link := range written {
 		if !link.IsObject() {
 			return nil, errors.New("each link must be a JSON object")
 		}
@@ -108,8 +109,11 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 	if len(links) == 0 && assets == "{}" {
 		return b, nil
 	}
-	b = appendMember(b, `"links"`, "["+strings.Join(links, ",")+"]")
-	return appendMember(b, `"assets"`, assets), nil
+	kept := "[" + strings.Join(links, ",") + "]"
+	if base, ok := ownAddress(written); ok {
+		kept, assets = resolveHrefs(kept, base), resolveHrefs(assets, base)
+	}
+	return appendMember(appendMember(b, `"links"`, kept), `"assets"`, assets), nil
 }
 
 // ValidBody reports whether AppendItem makes valid JSON of a peer's body, in
@@ -128,10 +132,20 @@ func ValidBody(body []byte) bool {
 	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok && rest[0] != ']' && rest[0] != '{' {
 		return false
 	}
-	for key := range gjson.ParseBytes(body).ForEach {
-		if setByNode(key.Str) {
+	full := bytes.HasPrefix(body, []byte(fullBody))
+	for key, value := range gjson.ParseBytes(body).ForEach {
+		if setByNode(key.Str) || key.Str == "assets" && (!full || !value.IsObject()) || key.Str == "links" && (!full || !isListOfObjects(value)) {
 			return false
 		}
 	}
 	return true
+}
+
+func isListOfObjects(list gjson.Result) bool {
+	for _, v := range list.ForEach {
+		if !v.IsObject() {
+			return false
+		}
+	}
+	return list.IsArray()
 }

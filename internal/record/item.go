@@ -8,10 +8,11 @@ import (
 // STACVersion is the version of the Items that AppendItem makes.
 const STACVersion = "1.1.0"
 
-// AppendItem appends a stored body as a STAC Item, without parsing it. The
+// AppendItem appends a stored body as a STAC Item, with any flaws mended. The
 // archive's name and baseURL, which has no final slash, must need no escaping
 // in JSON. A body from a peer must have passed ValidBody.
 func AppendItem(dst, body []byte, archive, id, baseURL string) []byte {
+	body = Mended(body)
 	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`",`,
 		`"links":[{"rel":"self","type":"application/geo+json","href":"`, baseURL, "/collections/", archive, "/items/", EscapeID(id),
 		`"},{"rel":"parent","type":"application/json","href":"`, baseURL, "/collections/", archive,

@@ -45,10 +45,10 @@ func Parse(data []byte) (*Record, error) {
 	p.buffer = pretty.UglyInPlace(append(p.buffer[:0], data...))
 	r, err := p.read(string(p.buffer))
 	if err == nil {
-		err = p.checkNew(r)
+		err = p.writeBody(r)
 	}
 	if err == nil {
-		err = p.writeBody(r)
+		err = p.checkNew(r)
 	}
 	if err != nil {
 		return nil, err

@@ -189,7 +189,7 @@ func checkRoundTrip(t *testing.T, data []byte, r *Record) {
 		properties["datetime"] = nil
 	}
 	for name, value := range written {
-		if diff := cmp.Diff(value, item[name]); diff != "" && value != nil && !setByNode(name) && name != "links" && name != "id" {
+		if diff := cmp.Diff(value, item[name]); diff != "" && value != nil && !setByNode(name) && name != "links" && (name != "assets" || written["links"] == nil) && name != "id" {
 			t.Fatalf("%s changed: %s", name, diff)
 		}
 	}

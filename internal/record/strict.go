@@ -1,7 +1,9 @@
 package record
 
 import (
+	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -16,6 +18,18 @@ func (p *parser) checkNew(r *Record) error {
 	}
 	if p.source.Type != gjson.Null && (p.source.Str == "" || len(p.source.Str) > MaxSourceSize) {
 		return fmt.Errorf("%s must be a string of 1 to %d bytes", SourceProperty, MaxSourceSize)
+	}
+	for _, find := range finders {
+		if flaws := find(r.JSON); flaws != nil {
+			return errors.New(flaws[0].why)
+		}
+	}
+	if strings.Contains(p.geometry.Raw, "bbox") {
+		if own := p.geometry.Get("bbox"); own.Type != gjson.Null {
+			if err := r.Shape.CheckBBox(own); err != nil {
+				return fmt.Errorf("geometry: %w", err)
+			}
+		}
 	}
 	if p.bbox.Type != gjson.Null {
 		return r.Shape.CheckBBox(p.bbox)

@@ -1,0 +1,164 @@
+package record
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+
+	"github.com/tidwall/gjson"
+)
+
+// An edit replaces the bytes from start to end of a JSON text.
+type edit struct {
+	start, end int
+	text       string
+}
+
+func replace(v gjson.Result, text string) edit { return edit{v.Index, v.Index + len(v.Raw), text} }
+
+// A flaw is a part of a Feature that makes a standard client fail to read the whole page that
+// holds it. A new record with one is refused. In one that is stored, the edit mends it as it is served.
+type flaw struct {
+	edit
+	why string
+}
+
+// A finder returns flaws of a valid JSON object, in order and apart.
+type finder func(body []byte) []flaw
+
+var finders = [...]finder{tokenFlaws, memberFlaws}
+
+// Mended returns a stored body as it is served: itself, unless it has flaws.
+func Mended(body []byte) []byte {
+	for _, find := range finders {
+		if flaws := find(body); flaws != nil {
+			edits := make([]edit, len(flaws))
+			for i, f := range flaws {
+				edits[i] = f.edit
+			}
+			body = edited(body, edits)
+		}
+	}
+	return body
+}
+
+func edited(text []byte, edits []edit) (b []byte) {
+	done := 0
+	for _, e := range edits {
+		b, done = append(append(b, text[done:e.start]...), e.text...), e.end
+	}
+	return append(b, text[done:]...)
+}
+
+// tokenFlaws finds what is valid JSON, but that strict readers reject (RFC 7493):
+// half of a surrogate pair, and a number beyond the range of a float64.
+func tokenFlaws(body []byte) (flaws []flaw) {
+	for i := 0; i < len(body); i++ {
+		switch c := body[i]; {
+		case c == '"':
+			for i++; body[i] != '"'; i++ {
+				if body[i] != '\\' {
+					continue
+				}
+				switch first := escapedRune(body[i:]); {
+				case !utf16.IsSurrogate(first):
+					i++
+				case utf16.DecodeRune(first, escapedRune(body[i+escapeSize:])) != '\ufffd':
+					i += 2*escapeSize - 1
+				default:
+					flaws = append(flaws, flaw{edit{i, i + escapeSize, `\ufffd`}, fmt.Sprintf("%s is half of a surrogate pair", body[i:i+escapeSize])})
+					i++
+				}
+			}
+		case '0' <= c && c <= '9':
+			start, exponent := i, false
+			for ; body[i] != ',' && body[i] != ']' && body[i] != '}' && body[i] > ' '; i++ {
+				exponent = exponent || body[i] > '9'
+			}
+			if number := body[start:i]; (exponent || len(number) > maxDigits) && overflows(number) {
+				nearest := strconv.FormatFloat(math.MaxFloat64, 'g', -1, 64)
+				flaws = append(flaws, flaw{edit{start, i, nearest}, fmt.Sprintf("the number %.40s is too large for a 64-bit float", number)})
+			}
+		}
+	}
+	return flaws
+}
+
+const (
+	escapeSize = len(`\u0000`)
+	maxDigits  = 308 // a number with no more, and no exponent, fits a float64
+)
+
+// escapedRune reads the \u escape that starts the rest of a valid JSON string, or returns zero.
+func escapedRune(rest []byte) rune {
+	if !bytes.HasPrefix(rest, []byte(`\u`)) {
+		return 0
+	}
+	n, _ := strconv.ParseUint(string(rest[2:escapeSize]), 16, 16)
+	return rune(n)
+}
+
+func overflows(number []byte) bool {
+	_, err := strconv.ParseFloat(string(number), 64)
+	return err != nil
+}
+
+// memberFlaws finds the members that lack the form that STAC clients rely on.
+func memberFlaws(body []byte) (flaws []flaw) {
+	if !mayHaveMemberFlaws(body) {
+		return nil
+	}
+	for key, value := range gjson.ParseBytes(body).ForEach {
+		switch key.Str {
+		case "assets":
+			for name, asset := range value.ForEach {
+				flaws = appendAssetFlaws(flaws, name.Str, asset)
+			}
+		case "links":
+			for _, link := range value.ForEach {
+				flaws = appendTargetFlaws(flaws, "a link", link, true)
+			}
+		case "stac_extensions":
+			flaws = appendExtensionFlaws(flaws, value)
+		case "properties":
+			flaws = appendTimeFlaws(flaws, value)
+		}
+	}
+	return flaws
+}
+
+// mayHaveMemberFlaws spares most stored bodies the parsing. An escape could hide any of the other signs.
+func mayHaveMemberFlaws(body []byte) bool {
+	has := func(text string) bool { return bytes.Contains(body, []byte(text)) }
+	return bytes.HasPrefix(body, []byte(fullBody)) || has(`\u`) || has("60") && has(":60") || has("0000-") || has("_extensions")
+}
+
+func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {
+	if _, ok := appendStrings(nil, list); ok && list.Type != gjson.String {
+		return flaws
+	}
+	var kept []string
+	for _, v := range list.Array() {
+		if v.Type == gjson.String {
+			kept = append(kept, v.Raw)
+		}
+	}
+	return append(flaws, flaw{replace(list, "["+strings.Join(kept, ",")+"]"), "stac_extensions must be a list of strings"})
+}
+
+// appendTimeFlaws finds the times that RFC 3339 allows and most libraries do not.
+func appendTimeFlaws(flaws []flaw, properties gjson.Result) []flaw {
+	for key, v := range properties.ForEach {
+		if key.Str != "datetime" && key.Str != "start_datetime" && key.Str != "end_datetime" {
+			continue
+		}
+		if t, err := ParseTime(v.Str); err == nil && (v.Str[17:afterSeconds] == "60" || v.Str[:4] == "0000") {
+			why := fmt.Sprintf("%s: common clients cannot read a leap second or the year 0; write %v for %.50q", key.Str, t, v.Str)
+			flaws = append(flaws, flaw{replace(v, `"`+t.String()+`"`), why})
+		}
+	}
+	return flaws
+}
