@@ -17,7 +17,7 @@ import (
 
 // query reads the conditions of a search.
 func (p params) query() (*query.Query, error) {
-	text, err := query.ParseAny(p["q"])
+	text, err := query.ParseText(p.first("q"))
 	if err != nil {
 		return nil, badRequest("q: %v", err)
 	}

@@ -24,7 +24,7 @@ const (
 	number
 	boolean
 	geometry
-	texts // one or a list; commas are part of its own grammar
+	texts // free text, or a list of phrases; commas are part of its own grammar
 	list
 	numbers
 	sortKeys
@@ -153,6 +153,12 @@ func (f form) read(v gjson.Result) ([]string, error) {
 		return []string{v.Raw}, nil
 	case f == text && v.Type == gjson.String:
 		return []string{v.Str}, nil
+	case f == texts && v.IsArray():
+		entries, err := readStrings(v, "")
+		if len(entries) == 0 {
+			return nil, err
+		}
+		return []string{query.AnyPhrase(entries)}, nil
 	case f == texts || f == list:
 		return readStrings(v, "")
 	case f == numbers && v.IsArray():

@@ -29,6 +29,7 @@ func ids(r reply) string {
 var searches = []struct{ url, body, want string }{
 	{"q=n1,n3", `{"q":["n1","n3"]}`, "r3,r1"},
 	{"q=erosion+n2", `{"q":"erosion n2"}`, "r2"},
+	{"q=n2,n4", `{"q":["-n2","NOT n3","n5, n6","(erosion \"n4*"," "]}`, "r4,r2"},
 	{"bbox=2,-1,3,1", `{"bbox":[2,-1,0,3,1,9]}`, "r3,r2"},
 	{"bbox=8,-1,0,1", `{"bbox":[8,-1,0,1]}`, "r9,r8,r0"},
 	{"intersects=" + url.QueryEscape(triangle), `{"intersects":` + triangle + `}`, "r3,r2,r1"},

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -47,12 +48,13 @@ func ReadPlaces(geoJSON []byte) (places []Place, err error) {
 // Named returns the places of that name, ignoring case, accents and punctuation.
 // If there are none, the error suggests names that contain it.
 func Named(places []Place, name string) (found []Place, err error) {
-	wanted := words.Append(nil, name)
+	fold := func(name string) string { return strings.Join(words.Split(name), " ") }
+	wanted := fold(name)
 	var similar []string
 	for _, p := range places {
-		if folded := words.Append(nil, p.Name); len(wanted) > 0 && bytes.Equal(folded, wanted) {
+		if folded := fold(p.Name); wanted != "" && folded == wanted {
 			found = append(found, p)
-		} else if bytes.Contains(folded, wanted) && !slices.Contains(similar, p.Name) {
+		} else if strings.Contains(folded, wanted) && !slices.Contains(similar, p.Name) {
 			similar = append(similar, p.Name)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -132,7 +131,7 @@ func checkListings(t *testing.T, p Part, live []*record.Record) {
 	t.Helper()
 	got, want := map[string]bool{}, map[string]bool{}
 	for _, r := range live {
-		for _, term := range append(strings.Fields(r.Text), r.Tags...) {
+		for _, term := range slices.AppendSeq(slices.Clone(r.Tags), r.Words()) {
 			want["term "+term] = true
 		}
 		want["id "+r.ID], want[fmt.Sprint(string(r.Shape), r.Span)] = true, true

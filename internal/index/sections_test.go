@@ -30,7 +30,7 @@ func withFooter(file []byte, change func(*layout)) []byte {
 func (m *maker) parsed(n int) (records []*record.Record) {
 	for _, r := range m.records(n) {
 		lon, lat := m.position()
-		title, description, _ := strings.Cut(r.Text, "\n")
+		title, description, _ := strings.Cut(strings.ReplaceAll(r.Text, "\x1f", "'"), "\n")
 		records = append(records, must(record.Parse(fmt.Appendf(nil,
 			`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%.2f,%.2f]},"properties":{"datetime":"19%d-01-01T00:00:00Z",
 			"title":%q,"description":%q,"keywords":[%q],"instruments":[%q]}}`, r.ID, lon, lat, 68+m.IntN(8), title, description, m.word(), m.word()))))

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewater/internal/record"
+	"tidewater/internal/words"
 )
 
 // Write writes a segment of records, whose ids must be distinct, and returns the
@@ -25,15 +26,15 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	}
 	// Terms and bodies each have a pass, since the tables of both would not fit in the CPU's cache.
 	order, terms := byPlace(records), newInverter(records)
-	words := make([]uint32, len(records))
+	lengths := make([]uint32, len(records))
 	for doc, i := range order {
-		words[i] = terms.add(uint32(doc), records[i])
+		lengths[i] = terms.add(uint32(doc), records[i])
 	}
 	docs = make([]uint32, len(records))
 	for _, i := range order {
 		r := records[i]
 		body, f := all.at(int(i))
-		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, words[i], b.encode(body, f)})
+		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f)})
 		for _, section := range b.derived {
 			section.Add(docs[i], r)
 		}
@@ -91,23 +92,27 @@ func newInverter(records []*record.Record) *inverter {
 }
 
 // add takes the next doc and returns its length in words.
-func (v *inverter) add(doc uint32, r *record.Record) uint32 {
+func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 	note := func(term string, position uint32) {
 		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(NewKey(term)), doc, position})
 	}
 	for _, tag := range r.Tags {
 		note(tag, 0)
 	}
-	var words, fields uint32
+	var position uint32
 	end := -1
 	for word := range r.Words() {
-		if end >= 0 && r.Text[end] == '\n' {
-			fields++ // skip a position, so that no phrase spans two fields
+		switch {
+		case end < 0 || r.Text[end] == words.Also:
+		case r.Text[end] == '\n':
+			position += 2 // one is skipped, so that no phrase spans two fields
+		default:
+			position++
 		}
-		note(word, words+fields)
-		words, end = words+1, end+1+len(word)
+		note(word, position)
+		length, end = length+1, end+1+len(word)
 	}
-	return words
+	return length
 }
 
 func (v *inverter) write(b *dictionary) {

@@ -18,36 +18,37 @@ import (
 //	not     = ("NOT" | "-") not | "(" or ")" | quoted | prefix* | word { word }
 //
 // Words that follow each other, or that punctuation joins, are a phrase.
-func ParseText(text string) (*Query, error) { return ParseAny([]string{text}) }
-
-// ParseAny reads several texts, of which any may match. Blank ones are skipped.
-func ParseAny(texts []string) (*Query, error) {
-	var (
-		p    parser
-		kids []*Query
-		size int
-	)
-	for _, text := range texts {
-		if size += len(text); size > MaxTextSize {
-			return nil, fmt.Errorf("longer than %d bytes", MaxTextSize)
-		}
-		if !utf8.ValidString(text) {
-			return nil, errors.New("not valid UTF-8")
-		}
-		if strings.TrimSpace(text) == "" {
-			continue
-		}
-		p.rest = text
-		p.advance()
-		kids = append(kids, p.or(0))
-		if p.token.kind != end {
-			p.fail(errors.New("a closing parenthesis has no opening one"))
-		}
+func ParseText(text string) (*Query, error) {
+	switch {
+	case len(text) > MaxTextSize:
+		return nil, fmt.Errorf("longer than %d bytes", MaxTextSize)
+	case !utf8.ValidString(text):
+		return nil, errors.New("not valid UTF-8")
+	case strings.TrimSpace(text) == "":
+		return nil, nil
 	}
-	if p.err != nil || len(kids) == 0 {
+	p := parser{rest: text}
+	p.advance()
+	q := p.or(0)
+	if p.token.kind != end {
+		p.fail(errors.New("a closing parenthesis has no opening one"))
+	}
+	if p.err != nil {
 		return nil, p.err
 	}
-	return join(Or, kids), nil
+	return q, nil
+}
+
+// AnyPhrase returns free text that matches any of entries, each taken
+// as a phrase with no operators in it. Blank ones are left out.
+func AnyPhrase(entries []string) string {
+	var quoted []string
+	for _, entry := range entries {
+		if strings.TrimSpace(entry) != "" {
+			quoted = append(quoted, `"`+strings.ReplaceAll(entry, `"`, " ")+`"`)
+		}
+	}
+	return strings.Join(quoted, ",")
 }
 
 type tokenKind uint8
@@ -117,7 +118,7 @@ func (p *parser) scan() {
 		p.token = token{kind: not}
 	case text[0] == '"':
 		inside, rest, closed := strings.Cut(p.rest, `"`)
-		if p.rest, p.token = rest, (token{quoted, split(inside)}); !closed {
+		if p.rest, p.token = rest, (token{quoted, words.Split(inside)}); !closed {
 			p.fail(errors.New("a quote is not closed"))
 		}
 	default:
@@ -138,16 +139,16 @@ func (p *parser) scanTerm(term string) {
 		p.token = token{kind: or}
 	case term == "NOT":
 		p.token = token{kind: not}
-	case strings.Contains(stem, "*") || (starred && len(split(stem)) == 0):
+	case strings.Contains(stem, "*") || (starred && len(words.Split(stem)) == 0):
 		p.fail(fmt.Errorf("in %.40q, * may only follow the start of a word, as in eros*", term))
+	case starred && words.EndsUnspaced(stem): // where words have no ends, a phrase already finds longer ones
+		p.token = token{quoted, words.Split(stem)}
 	case starred:
-		p.token = token{prefix, split(stem)}
+		p.token = token{prefix, words.Split(stem)}
 	default:
-		p.token = token{bare, split(term)}
+		p.token = token{bare, words.Split(term)}
 	}
 }
-
-func split(text string) []string { return strings.Fields(string(words.Append(nil, text))) }
 
 func join(op Op, kids []*Query) *Query {
 	if len(kids) == 1 {
@@ -186,7 +187,7 @@ func (p *parser) not(depth int) *Query {
 		}
 		return inside
 	case len(first.words) == 0:
-		p.fail(errors.New("a word is missing: each side of AND, OR or a comma needs one, as do NOT, quotes and parentheses"))
+		p.fail(errors.New("a word is missing: each side of AND, OR or a comma needs one, as do NOT, quotes, parentheses and each entry of a list"))
 	case p.accept(prefix):
 		last := len(first.words) - 1
 		start := &Query{Op: Prefix, Words: first.words[last:]}
@@ -203,9 +204,9 @@ func (p *parser) not(depth int) *Query {
 	return nil
 }
 
-func phrase(words []string) *Query {
-	if len(words) == 1 {
-		return &Query{Op: Word, Words: words}
+func phrase(list []string) *Query {
+	if len(list) == 1 {
+		return &Query{Op: Word, Words: list}
 	}
-	return &Query{Op: Phrase, Words: words}
+	return &Query{Op: Phrase, Words: list}
 }

@@ -4,10 +4,10 @@ package query
 
 import (
 	"slices"
-	"strings"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
+	"tidewater/internal/words"
 )
 
 // Limits on one query.
@@ -101,8 +101,10 @@ func (q *Query) Match(r *record.Record) bool {
 		return slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.Match(r) })
 	case Not:
 		return !q.Kids[0].Match(r)
-	case Word, Phrase, Prefix:
-		return occurs(r.Text, strings.Join(q.Words, " "), q.Op == Prefix)
+	case Word, Phrase:
+		return words.HasPhrase(r.Text, q.Words)
+	case Prefix:
+		return words.HasPrefix(r.Text, q.Words[0])
 	case Tags:
 		return slices.ContainsFunc(r.Tags, func(tag string) bool { return slices.Contains(q.Words, tag) })
 	case IDs:
@@ -113,20 +115,6 @@ func (q *Query) Match(r *record.Record) bool {
 		return q.Region.Covers(r.Shape)
 	default:
 		return q.Span.Overlaps(r.Span)
-	}
-}
-
-func occurs(text, needle string, openEnded bool) bool {
-	for start := 0; ; start++ {
-		i := strings.Index(text[start:], needle)
-		if i < 0 {
-			return false
-		}
-		start += i
-		end := start + len(needle)
-		if (start == 0 || text[start-1] <= ' ') && (openEnded || end == len(text) || text[end] <= ' ') {
-			return true
-		}
 	}
 }
 

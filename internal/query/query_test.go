@@ -4,8 +4,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 
 	"tidewater/internal/record"
+	"tidewater/internal/words"
 )
 
 func show(q *Query) string {
@@ -29,6 +31,8 @@ var grammar = map[string]string{
 	`"a, OR b*" c -"d e"`:  `and("a or b" c not("d e"))`,
 	"this and that or not": `"this and that or not"`,
 	"EROS* OR sea wal*":    "or(eros* and(sea wal*))",
+	"Kane'ohe O‘ah*":       "and(kaneohe oah*)",
+	"海岸 侵食*":               `and("海 岸" "侵 食")`,
 	"salt-mar*":            "and(salt mar*)",
 }
 
@@ -80,6 +84,21 @@ func TestRank(t *testing.T) {
 	if !slices.IsSortedFunc(order, Position.Compare) || Oldest.Rank(1) <= Oldest.Rank(2) {
 		t.Error("wrong order")
 	}
+}
+
+// Whatever an entry holds, it means its words in a row.
+func FuzzAnyPhrase(f *testing.F) {
+	for _, entry := range []string{"DO NOT USE", "-80", "Smith, John", `6" (net*`, "?", "\xff"} {
+		f.Add(entry)
+	}
+	f.Fuzz(func(t *testing.T, entry string) {
+		q, err := ParseText(AnyPhrase([]string{entry, "", "b"}))
+		switch want := words.Split(entry); {
+		case len(want) == 0 || len(want) >= MaxWords || len(entry) > MaxTextSize-10 || !utf8.ValidString(entry):
+		case err != nil || show(q) != "or("+show(phrase(want))+" b)":
+			t.Errorf("%q gives %s, %v", entry, show(q), err)
+		}
+	})
 }
 
 func FuzzParseText(f *testing.F) {

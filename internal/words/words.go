@@ -4,18 +4,24 @@ package words
 
 import (
 	"strings"
-	"unicode"
 	"unicode/utf8"
-
-	"golang.org/x/text/cases"
-	"golang.org/x/text/unicode/norm"
 )
 
-// Version changes whenever some text would give different words or tags.
-const Version = 1
+// Version changes whenever some text would give different words or tags. Stored
+// segments name it, and are rebuilt if theirs is another.
+const Version = 2
 
-// Append appends the words of text, joined by one space. A word is a run of
-// letters and digits, folded so that case and accents do not count.
+// Also stands between words that share one position in a text: a word with
+// apostrophes, written without them, and then each of its parts.
+//
+//	Martha's Vineyard  →  marthas Also martha Also s ' ' vineyard
+//
+// So "Marthas", "Martha's" and "Martha" all find it, alone or in a phrase, as "érosion" finds "l'érosion".
+const Also = '\x1f'
+
+// Append appends the words of a record's text, with one space between positions.
+// A word is a run of letters and digits, folded so that case and accents do not count.
+// In a script that is written without spaces, each character with its marks is a word.
 func Append(dst []byte, text string) []byte {
 	start := len(dst)
 	for i := 0; i < len(text); {
@@ -25,14 +31,17 @@ func Append(dst []byte, text string) []byte {
 			dst = append(dst, c)
 		case 'A' <= c && c <= 'Z':
 			dst = append(dst, c+('a'-'A'))
-		case c < utf8.RuneSelf:
+		case c < utf8.RuneSelf && c != '\'' && c != '`':
 			dst = endWord(dst, start)
-		default:
-			from := i
-			for i < len(text) && text[i] >= utf8.RuneSelf {
-				i++
+		default: // the word so far is taken back, and read again with all up to the next space
+			from, to := i, i
+			for from > 0 && isAlphanumeric(text[from-1]) {
+				from--
 			}
-			dst = appendUnicode(dst, start, text[from:i])
+			for to < len(text) && text[to] > ' ' {
+				to++
+			}
+			dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, text[from:to]), to
 			continue
 		}
 		i++
@@ -43,77 +52,27 @@ func Append(dst []byte, text string) []byte {
 	return dst
 }
 
-func inWord(dst []byte, start int) bool { return len(dst) > start && dst[len(dst)-1] != ' ' }
+func isAlphanumeric(c byte) bool { return (c|0x20)-'a' < 26 || isDigit(c) }
+func isDigit(c byte) bool        { return c-'0' < 10 }
 
 func endWord(dst []byte, start int) []byte {
-	if inWord(dst, start) {
+	if len(dst) > start && dst[len(dst)-1] != ' ' {
 		return append(dst, ' ')
 	}
 	return dst
 }
 
-func appendUnicode(dst []byte, start int, run string) []byte {
-	// Symbols go first: decomposing "™" would add "tm" to the word before it.
-	run = strings.Map(func(r rune) rune {
-		if unicode.In(r, unicode.L, unicode.N, unicode.M, ignored) {
-			return r
-		}
-		return ' '
-	}, run)
-	for _, r := range cases.Fold().String(norm.NFKD.String(run)) {
-		switch {
-		case unicode.Is(ignored, r):
-		case unicode.IsLetter(r), unicode.IsNumber(r):
-			dst = utf8.AppendRune(dst, withoutStroke(r))
-		case unicode.IsMark(r) && inWord(dst, start):
-			dst = utf8.AppendRune(dst, r)
-		default:
-			dst = endWord(dst, start)
-		}
+// Split returns the words of a query's text: the first that Append gives at each position.
+func Split(text string) []string {
+	all := strings.Fields(string(Append(nil, text)))
+	for i, position := range all {
+		all[i], _, _ = strings.Cut(position, string(Also))
 	}
-	return dst
+	return all
 }
 
-// ignored holds accents, optional vowel points and invisible joiners. Other
-// marks, such as the vowel signs of Indic scripts, are part of a spelling.
-var ignored = &unicode.RangeTable{R16: []unicode.Range16{
-	{Lo: 0x00ad, Hi: 0x00ad, Stride: 1}, // soft hyphen
-	{Lo: 0x0300, Hi: 0x036f, Stride: 1},
-	{Lo: 0x0591, Hi: 0x05bd, Stride: 1}, // Hebrew points
-	{Lo: 0x05c1, Hi: 0x05c2, Stride: 1},
-	{Lo: 0x064b, Hi: 0x065f, Stride: 1}, // Arabic vowels
-	{Lo: 0x1ab0, Hi: 0x1aff, Stride: 1},
-	{Lo: 0x1dc0, Hi: 0x1dff, Stride: 1},
-	{Lo: 0x200c, Hi: 0x200d, Stride: 1}, // joiners
-	{Lo: 0x20d0, Hi: 0x20ff, Stride: 1},
-	{Lo: 0xfe00, Hi: 0xfe0f, Stride: 1}, // variation selectors
-	{Lo: 0xfe20, Hi: 0xfe2f, Stride: 1},
-}, LatinOffset: 1}
-
-// withoutStroke covers the accented letters that Unicode does not decompose.
-func withoutStroke(r rune) rune {
-	switch r {
-	case 'ø':
-		return 'o'
-	case 'ł':
-		return 'l'
-	case 'đ':
-		return 'd'
-	case 'ħ':
-		return 'h'
-	case 'ı':
-		return 'i'
-	}
-	return r
-}
-
-// FoldTag folds the case of a whole tag. Accents and punctuation still count,
-// but composed and decomposed accents become the same.
-func FoldTag(tag string) string {
-	for i := range len(tag) {
-		if tag[i] >= utf8.RuneSelf {
-			return norm.NFC.String(cases.Fold().String(norm.NFD.String(tag)))
-		}
-	}
-	return strings.ToLower(tag)
+// EndsUnspaced reports whether the last word of text is a character of a script that is written without spaces.
+func EndsUnspaced(text string) bool {
+	all := Split(text)
+	return len(all) > 0 && len(Split(all[len(all)-1]+"a")) > 1
 }

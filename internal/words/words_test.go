@@ -1,6 +1,9 @@
 package words
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -9,21 +12,29 @@ import (
 	"golang.org/x/text/unicode/norm"
 )
 
-func fold(text string) string { return string(Append(nil, text)) }
+func fold(text string) string {
+	return strings.ReplaceAll(string(Append(nil, text)), string(Also), "|")
+}
 
 func TestAppend(t *testing.T) {
 	for text, want := range map[string]string{
-		"":                            "",
-		" -- ":                        "",
-		"Fresh EROSION, at the toe.":  "fresh erosion at the toe",
-		"salt-marsh o'clock a_b 3.5m": "salt marsh o clock a b 3 5m",
-		"Érosion cote\u0302 São":      "erosion cote sao",
-		"Straße Tromsø Łeba İZMİR":    "strasse tromso leba izmir",
-		"ΘΆΛΑΣΣΑ όρμος":               "θαλασσα ορμοσ",
-		"CO₂ ﬁsh Ｂay Sonar™—x":        "co2 fish bay sonar x",
-		"ero\u00adsion\u00a0line":     "erosion line",
-		"समुद्र 海岸":                   "समुद्र 海岸",
-		"a\xffb":                      "a b",
+		"":                                     "",
+		" -- ":                                 "",
+		"Fresh EROSION, at the toe.":           "fresh erosion at the toe",
+		"salt-marsh o'clock a_b 3.5m":          "salt marsh oclock|o|clock a b 3 5m",
+		"Érosion cote\u0302 São":               "erosion cote sao",
+		"Straße Tromsø Łeba İZMİR":             "strasse tromso leba izmir",
+		"ΘΆΛΑΣΣΑ όρμος":                        "θαλασσα ορμοσ",
+		"CO₂ ﬁsh Ｂay Sonar™—x":                 "co2 fish bay sonar x",
+		"ero\u00adsion\u00a0line":              "erosion line",
+		"समुद्र 海岸":                            "समुद्र 海 岸",
+		"'tis the 1990's: 5'10, sailors' ʻEwa": "tis the 1990s|1990|s 5 10 sailors ewa",
+		"Kāneʻohe l’ÉROSION col·lecció":        "kaneohe|kane|ohe lerosion|l|erosion colleccio|col|leccio",
+		"Ærø Cœur Þórshöfn Ĳssel 1½ ٢٠٢١":      "aero coeur thorshofn ijssel 1 1 2 2021",
+		"2021年Sentinel影像、ｶﾞｽデータ人々A":            "2021 年 sentinel 影 像 ガ ス デ ー タ 人 々 a",
+		"해안의GPS ชายฝั่งx":                      "해 안 의 gps ช า ย ฝั่ ง x",
+		"é_b.c,é3.5 a\U00031350\U0002EBF0b":    "e b c e3 5 a \U00031350 b",
+		"a\xffb":                               "a b",
 	} {
 		if got := fold(text); got != want {
 			t.Errorf("%q gives %q, want %q", text, got, want)
@@ -54,13 +65,81 @@ func TestEveryLetterMatchesItsOtherForms(t *testing.T) {
 
 func FuzzAppend(f *testing.F) {
 	f.Add("Érosion côtière ½ \u0301x")
+	f.Add("O‘ahu's 1990's 'a''b 東京データ해안 ฝั่ง")
 	f.Fuzz(func(t *testing.T, text string) {
 		got := fold(text)
 		if !utf8.ValidString(got) || got != strings.Join(strings.Fields(got), " ") || strings.ContainsFunc(got, unicode.IsControl) {
 			t.Fatalf("%q gives %q", text, got)
 		}
+		if slow := string(appendUnicode(nil, 0, text)); slow != string(Append(nil, text)) {
+			t.Fatalf("%q gives %q, but %q without the path for ASCII", text, got, slow)
+		}
+		if phrase := Split(text); slices.Contains(phrase, "") || len(phrase) > 0 && !HasPhrase(string(Append(nil, text)), phrase) {
+			t.Fatalf("%q is not found by its own words %q", text, phrase)
+		}
 		if twice := fold(text + " " + text); twice != strings.TrimSpace(got+" "+got) {
 			t.Fatalf("%q depends on its neighbours: %q", text, twice)
 		}
 	})
+}
+
+func TestSpellingsFindEachOther(t *testing.T) {
+	for text, queries := range map[string][]string{
+		"Kāneʻohe Bay reef":        {"kaneohe", "Kane'ohe Bay", "Kane`ohe", "KĀNE‘OHE", "-kaneohe reef"},
+		"Kaneohe Bay":              {"Kāneʻohe Bay"},
+		"the Coast Guard's cutter": {"coast guard", "Coast Guard’s cutter", "guards cutter", "-coast s guard"},
+		"l'érosion d’Ouessant":     {"érosion d'Ouessant", "ouessant", "l'erosion", "-rosion"},
+		"Hawaiʻi":                  {"hawaii", "Hawai'i"},
+		"Coeur, Aero":              {"cœur ærø"},
+		"東京湾の海岸侵食調査":               {"海岸", "東京湾", "侵食調査", "-岸海", "-東海"},
+		"センチネルデータ":                 {"データ", "ﾃﾞｰﾀ", "-テータ"},
+		"การกัดเซาะชายฝั่ง":          {"ชายฝั่ง", "กัดเซาะ", "-ชายฝ"},
+		"ការហូរច្រោះឆ្នេរសមុទ្រ":     {"ឆ្នេរ"},
+		"부산 해안의 침식":                  {"해안", "-해아"},
+		"الشاطـــئ عام ٢٠٢١ שָׁלוֹם": {"الشاطئ", "2021", "שלום"},
+	} {
+		for _, q := range queries {
+			q, absent := strings.CutPrefix(q, "-")
+			if HasPhrase(string(Append(nil, text)), Split(q)) == absent {
+				t.Errorf("%q in %q: want %v", q, text, !absent)
+			}
+		}
+	}
+	if text := "a b\x1fc\nd"; HasPhrase(text, []string{"c", "d"}) || HasPhrase(text, []string{"b", "c"}) || !HasPrefix(text, "c") {
+		t.Error("a phrase must take one word from each position of one field")
+	}
+}
+
+// Stored segments and other members rely on one Version giving the same words for good. If this
+// fails after a change here, or an upgrade of Go or a library, raise Version and add its digest.
+func TestVersionPinsEveryCharacter(t *testing.T) {
+	digests := map[int]string{2: "0d296dde18b42da1361c001b91cd7261"}
+	sum := sha256.New()
+	for r := range rune(unicode.MaxRune + 1) {
+		if r < 0x40000 || 0xe0000 <= r && r < 0xe1000 { // the planes in use
+			c := string(r)
+			sum.Write(append(Append(nil, c+c+" a"+c+"b 1"+c+"2 a'"+c), FoldTag("A"+c)...))
+		}
+	}
+	if got := fmt.Sprintf("%x", sum.Sum(nil)[:16]); got != digests[Version] {
+		t.Errorf("version %d now has the digest %s", Version, got)
+	}
+}
+
+func BenchmarkAppend(b *testing.B) {
+	for name, text := range map[string]string{
+		"ascii":    "Fresh erosion at the toe of the bluff, 40 m north of the boat ramp. ",
+		"english":  "Fresh erosion at the toe of the bluff, north of the warden's ramp. ",
+		"french":   "Érosion récente au pied de la falaise, à 40 m au nord de l'embarcadère. ",
+		"russian":  "Свежая эрозия у подножия обрыва, в 40 м к северу от причала. ",
+		"japanese": "東京湾の海岸侵食調査、2021年のセンチネル画像。",
+	} {
+		b.Run(name, func(b *testing.B) {
+			var dst []byte
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				dst = Append(dst[:0], text)
+			}
+		})
+	}
 }
