@@ -67,7 +67,10 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 // build makes the search for these words.
 func (o *searchFlags) build(ctx context.Context, words []string) (s client.Search, err error) {
 	s = o.search
-	s.Q, s.DeadlineMS = client.PlainWords(strings.Join(words, " ")), o.deadline.Milliseconds()
+	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
+		return s, err
+	}
+	s.DeadlineMS = o.deadline.Milliseconds()
 	if o.maxFanout != 0 {
 		s.MaxFanout = &o.maxFanout
 	}

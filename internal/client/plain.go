@@ -10,13 +10,33 @@ import (
 	"tidewater/internal/words"
 )
 
-// PlainWords turns what a person types, where words side by side must all
-// occur, into a q, where they would be a phrase. It quotes each plain word.
-func PlainWords(text string) string {
+// The map page has twins of these patterns and of PlainWords, in query.ts.
+var (
+	// typedTerm is a quoted phrase, or all up to a space, a parenthesis or a comma that is not within a number.
+	typedTerm = regexp.MustCompile(`"[^"]*"?|(?:\d{4,}(?:,\d{1,3}\b)?|\d{1,3}(?:,\d+)+|[^\s\pZ(),"])+`)
+	// foreignSyntax is a term that other search engines, or SQL, would not take as plain words.
+	foreignSyntax = regexp.MustCompile(strings.Join([]string{
+		`[<>=≤≥≠~^?|\[\]{}]|&&|^-?!.|\d\.\.\d`, // comparisons, near matches, boosts, ranges and operators
+		`^(?:NEAR|ADJ|XOR|LIKE|BETWEEN)(?:/?\d+)?$`,
+		`^-?/.+/$|^-?%\pL|\pL%$`,    // patterns
+		`^[-+]?[\pL_][\pL\d_.-]*:.`, // fields
+		`^[-+]?(?:title|description|text|keywords?|instruments?|id|date|datetime|collection|archive):$`,
+	}, "|"))
+	address = regexp.MustCompile(`^-?[a-z]+://`)
+)
+
+// PlainWords turns what a person types, where words side by side must all occur, into a q,
+// where they would be a phrase. It quotes each plain word. It refuses syntax that q
+// lacks, which would be read as words, and so pass for a search with no matches.
+func PlainWords(text string) (q string, err error) {
 	text = strings.NewReplacer("“", `"`, "”", `"`, "„", `"`).Replace(text) // as phones and word processors write them
-	return regexp.MustCompile(`"[^"]*"?|[^\s(),"]+`).ReplaceAllStringFunc(text, func(term string) string {
+	q = typedTerm.ReplaceAllStringFunc(text, func(term string) string {
+		if err == nil && term[0] != '"' && foreignSyntax.MatchString(term) && !address.MatchString(term) {
+			err = fmt.Errorf(`%.40q is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. `+
+				`To find it as text, put it in double quotes that the shell keeps, as in '"%.40[1]s"'`, term)
+		}
 		isSyntax := term == "AND" || term == "OR" || term == "NOT" || strings.ContainsAny(term, `"*`)
-		if isSyntax || len(words.Append(nil, term)) == 0 {
+		if isSyntax || len(words.Split(term)) == 0 {
 			return term
 		}
 		if word, negated := strings.CutPrefix(term, "-"); negated {
@@ -24,6 +44,7 @@ func PlainWords(text string) string {
 		}
 		return `"` + term + `"`
 	})
+	return q, err
 }
 
 // Period reads a year, a month, a day (all in UTC) or an RFC 3339 instant.

@@ -1,9 +1,26 @@
 // Turns the fields of the form, which are also those of a link, into a search.
 import type { Geometry } from "geojson";
 
-/** Quotes each plain word, since words side by side are a phrase to the API. Twin of client.PlainWords. */
+// These patterns and plainWords are twins of those in client/plain.go, which explains them.
+const typedTerm = /"[^"]*"?|(?:\d{4,}(?:,\d{1,3}\b)?|\d{1,3}(?:,\d+)+|[^\s(),"])+/g;
+const foreignSyntax = [
+  /[<>=≤≥≠~^?|[\]{}]|&&|^-?!.|\d\.\.\d/,
+  /^(?:NEAR|ADJ|XOR|LIKE|BETWEEN)(?:\/?\d+)?$/,
+  /^-?\/.+\/$|^-?%\p{L}|\p{L}%$/u,
+  /^[-+]?[\p{L}_][\p{L}\d_.-]*:./u,
+  /^[-+]?(?:title|description|text|keywords?|instruments?|id|date|datetime|collection|archive):$/,
+];
+const address = /^-?[a-z]+:\/\//;
+
+/** Quotes each plain word, since words side by side are a phrase to the API, and refuses syntax that the API lacks. */
 function plainWords(text: string): string {
-  return text.replace(/[“”„]/g, '"').replace(/"[^"]*"?|[^\s(),"]+/g, (term) => {
+  return text.replace(/[“”„]/g, '"').replace(typedTerm, (term) => {
+    if (!term.startsWith('"') && foreignSyntax.some((pattern) => pattern.test(term)) && !address.test(term)) {
+      throw new Error(
+        `“${term}” is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. ` +
+          "To find it as text, put it in double quotes.",
+      );
+    }
     if (/^(AND|OR|NOT)$|["*]/.test(term) || !/[\p{L}\p{N}]/u.test(term)) return term;
     return term.startsWith("-") ? `-"${term.slice(1)}"` : `"${term}"`;
   });
