@@ -3,7 +3,8 @@ package main
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
+
+	"tidewater/internal/node"
 
 	"github.com/spf13/cobra"
 )
@@ -12,9 +13,7 @@ func newVersionCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "version", Short: "Print the version of this program", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// The go command derives the version from the checkout's tag or commit.
-			build, _ := debug.ReadBuildInfo()
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s %s %s/%s\n", build.Main.Version, build.GoVersion, runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "tidewater %s %s %s/%s\n", node.Release(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 			return err
 		},
 	}

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/kit/mix"
 	"tidewater/internal/kit/oracle"
 	"tidewater/internal/manifest"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -102,7 +103,7 @@ type alliance struct {
 func openAlliance(members []member, newest [][][]int64) *alliance {
 	a := &alliance{newest: newest}
 	for _, m := range members {
-		whole := must(manifest.Assemble(must(manifest.Verify(m.Head, key.Public().(ed25519.PublicKey))), nil, m.Parts))
+		whole := must(manifest.Assemble(must(manifest.Verify(m.Head, key.Public().(ed25519.PublicKey), roster.Digest{})), nil, m.Parts))
 		var layers []shelved
 		for i, ref := range whole.Layers() {
 			layers = append(layers, shelved{ref, must(manifest.OpenLayer(ref, m.Layers[i], nil))})

@@ -39,9 +39,12 @@ type memberReply struct {
 	Interval        []string  `json:"interval,omitzero"`
 	AgeMS           *int64    `json:"age_ms,omitzero"`
 	Pledge          string    `json:"pledge,omitzero"`
+	Version         string    `json:"version,omitzero"` // of its program
 	Link            string    `json:"link"`
-	RoundTripMS     float64   `json:"round_trip_ms,omitzero"`
-	LoadMS          float64   `json:"load_ms"`
+	// Unsupported says that the link is down because the two programs share no version of it.
+	Unsupported bool    `json:"unsupported,omitzero"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
 }
 
 func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
@@ -49,8 +52,8 @@ func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
 	for _, m := range s.node.Members() {
 		out := memberReply{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Roster: m.Roster, Records: m.Records,
-			Link:        [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}[m.Link.State],
-			RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
+			Link:    [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}[m.Link.State],
+			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}
 		if out.BBox, out.Interval = extentOf(m); m.Known {
 			out.AgeMS, out.Pledge = new(m.Age.Milliseconds()), m.Pledge.String()

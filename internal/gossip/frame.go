@@ -2,16 +2,16 @@ package gossip
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/wire"
 )
 
-// header starts a frame. Times are nanoseconds on a monotonic clock, and
-// numbers are varints unless a size is given.
+// header starts every message but those of rosters and layers. Times are nanoseconds on a monotonic clock.
 //
-//	msgFrame | flags (1) | roster | session (8) | stamp | echoed session (8) | echo | pull | items
+//	type (1) | length | the fields below, of which each type uses some | a list, in a frame or a pull
 type header struct {
 	flags         byte
 	roster        uint64
@@ -29,28 +29,59 @@ const (
 	flagUnheard                 // the receiver has been silent to it, so the way there may be cut
 )
 
-func (h *header) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(append(dst, msgFrame, h.flags), h.roster)
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.session), uint64(h.stamp))
-	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint64(dst, h.echoedSession), uint64(h.echo))
-	return binary.AppendUvarint(dst, h.pull)
+const (
+	tagFlags = (iota+1)*wire.Field | wire.Required
+	tagRoster
+	tagSession
+	tagStamp
+	tagEchoedSession
+	tagEcho
+	tagPull
+)
+
+func (h *header) append(dst []byte, kind byte) []byte {
+	var buf [64]byte
+	b := wire.AppendUint(buf[:0], tagFlags, h.flags)
+	b = wire.AppendUint(b, tagRoster, h.roster)
+	b = wire.AppendUint(b, tagSession, h.session)
+	b = wire.AppendUint(b, tagStamp, h.stamp)
+	b = wire.AppendUint(b, tagEchoedSession, h.echoedSession)
+	b = wire.AppendUint(b, tagEcho, h.echo)
+	b = wire.AppendUint(b, tagPull, h.pull)
+	return wire.AppendBytes(append(dst, kind), b)
 }
 
-func readHeader(r *wire.Reader) header {
-	h := header{
-		flags: r.Byte(), roster: r.Uvarint(), session: r.Uint64(), stamp: readStamp(r),
-		echoedSession: r.Uint64(), echo: readStamp(r), pull: r.Uvarint(),
+// readHeader reports false if the message cannot be used: it is malformed, as r then says, or of a later release.
+func readHeader(r *wire.Reader) (h header, ok bool) {
+	f := wire.NewFields(r.Bytes())
+	for f.Next() {
+		switch f.Tag {
+		case tagFlags:
+			h.flags = byte(f.Uint())
+		case tagRoster:
+			h.roster = f.Uint()
+		case tagSession:
+			h.session = f.Uint()
+		case tagStamp:
+			h.stamp = time.Duration(f.Bounded(int(maxTime)))
+		case tagEchoedSession:
+			h.echoedSession = f.Uint()
+		case tagEcho:
+			h.echo = time.Duration(f.Bounded(int(maxTime)))
+		case tagPull:
+			h.pull = f.Uint()
+		default:
+			f.Unknown()
+		}
 	}
-	if h.session == 0 || h.roster == 0 {
+	if errors.Is(f.Err(), wire.ErrMalformed) {
 		r.Fail()
 	}
-	return h
+	return h, r.Err() == nil && f.Err() == nil
 }
 
 // maxTime bounds stamps and ages, so that sums of a few cannot overflow.
 const maxTime = 50 * 365 * 24 * time.Hour
-
-func readStamp(r *wire.Reader) time.Duration { return time.Duration(r.Int(int(maxTime))) }
 
 type itemKind uint8
 
@@ -62,6 +93,7 @@ const (
 	itemPressingNotice // of a version that is being hurried
 	itemBeat
 	itemVersion
+	itemLater // left for later releases, and skipped
 )
 
 // maxHops is the most hops that an item can tell of.
@@ -75,6 +107,7 @@ const maxHops = 31
 //	notice:      version | index, whether pressing or not
 //	beat:        tag (4) | index | link (16) | age
 //	version:     head | delta | seals | index | link (16) | age
+//	later:       length | fields
 //
 // Followers, head, delta and seals follow their lengths. The age is in milliseconds,
 // rounded up, at the moment that the frame's echo stands for.
@@ -137,8 +170,9 @@ func (it *item) read(r *wire.Reader) {
 		copy(it.tag[:], r.Take(len(it.tag)))
 	case itemVersion:
 		it.head, it.delta, it.seals = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta)), r.Bytes()
-	default:
-		r.Fail()
+	case itemLater:
+		r.Bytes()
+		return
 	}
 	it.beat.Index = uint32(r.Int(manifest.MaxBeat))
 	if it.kind >= itemBeat {

@@ -228,7 +228,7 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 	if len(body) > maxMessage {
 		r.Fail()
 	}
-	switch r.Byte() {
+	switch r.Byte() { // a type that a later release has added is ignored
 	case msgProbe:
 		g.receiveProbe(from, &r)
 	case msgPong:
@@ -240,8 +240,6 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 		g.receivePull(from, &r)
 	case msgRosters:
 		rosters = g.readRosters(&r)
-	default:
-		r.Fail()
 	}
 	if r.Err() != nil {
 		g.stats.Malformed++

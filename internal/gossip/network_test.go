@@ -205,9 +205,9 @@ func (n *network) converged() bool {
 	})
 }
 
-func (n *network) verify(signed []byte, key ed25519.PublicKey) (h *manifest.Head, err error) {
+func (n *network) verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (h *manifest.Head, err error) {
 	if h = n.heads[string(signed)]; h == nil {
-		if h, err = manifest.Verify(signed, key); err == nil {
+		if h, err = manifest.Verify(signed, key, alliance); err == nil {
 			n.heads[string(signed)] = h
 		}
 	}
@@ -242,6 +242,7 @@ func (a *node) clock() clock.Instant {
 
 func (a *node) publisher() *manifest.Publisher {
 	cfg := a.store.Config(a.id, a.net.alliance.Keys[a.id])
+	cfg.Alliance = a.net.alliance.Roster.Alliance()
 	cfg.FS, cfg.Entropy = a.summary, rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", a.net.rand.Uint64())))
 	cfg.Wake, cfg.WakeMaintain = a.wake, func() { a.later(0, a.maintain) }
 	pub, err := manifest.OpenPublisher(cfg)

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -102,8 +101,7 @@ func (g *Gossip) choose(probe bool) {
 
 // probe tries the nearest of the members that a ring passed over, which joins
 // the ring again when a partition heals, and the others in turn.
-//
-//	msgProbe | stamp        msgPong | the same stamp
+// A probe is a header with a stamp, and a pong returns that stamp.
 func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
 	others := 1
 	if len(passed) == len(r.successors) {
@@ -111,7 +109,7 @@ func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
 	} else {
 		r.search = 1
 	}
-	g.out = binary.AppendUvarint(append(g.out[:0], msgProbe), uint64(g.now.Mono))
+	g.out = (&header{stamp: g.now.Mono}).append(g.out[:0], msgProbe)
 	for i := range min(1+others, len(passed)) {
 		id := passed[0]
 		if i > 0 {
@@ -125,16 +123,15 @@ func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
 }
 
 func (g *Gossip) receiveProbe(from wire.NodeID, r *wire.Reader) {
-	stamp := readStamp(r)
-	if r.Done() == nil && len(g.links) < maxGuests {
-		g.out = binary.AppendUvarint(append(g.out[:0], msgPong), uint64(stamp))
+	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
+		g.out = (&header{stamp: h.stamp}).append(g.out[:0], msgPong)
 		g.send(from, wire.Gossip)
 	}
 }
 
 func (g *Gossip) receivePong(from wire.NodeID, r *wire.Reader) {
-	if stamp := readStamp(r); r.Done() == nil && stamp <= g.now.Mono {
-		g.markAlive(from, g.now.Mono-stamp)
+	if h, ok := readHeader(r); ok && h.stamp <= g.now.Mono {
+		g.markAlive(from, g.now.Mono-h.stamp)
 		g.choose(false)
 	}
 }

@@ -112,10 +112,10 @@ func (g *Gossip) pullOverdue() {
 
 // pull asks l for whatever it claims that is overdue. A claim is used up by asking.
 //
-//	msgPull | number | for each origin, in order: origin | version held | index held | parts held, after their length
+//	a header with its number | for each origin, in order: origin | version held | index held | parts held, after their length
 func (g *Gossip) pull(l *link) {
 	now, earlier := g.now.Mono, len(l.requests)
-	g.out = binary.AppendUvarint(append(g.out[:0], msgPull), l.pulls+1)
+	g.out = (&header{pull: l.pulls + 1}).append(g.out[:0], msgPull)
 	for id := range union(l.claims) {
 		o := &g.origins[id]
 		due := o.due
@@ -169,11 +169,12 @@ func (g *Gossip) endRequests(l *link, over func(request) bool) (ended bool) {
 
 // receivePull answers with one frame.
 func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
-	l, number := g.link(from), r.Uvarint()
-	if l == nil || l.theirSession == 0 {
+	h, ok := readHeader(r)
+	l := g.link(from)
+	if !ok || l == nil || l.theirSession == 0 {
 		return
 	}
-	f := g.startFrame(l, 0, number)
+	f := g.startFrame(l, 0, h.pull)
 	for n := 0; r.Len() > 0; n++ {
 		id, held := r.NodeID(), position{manifest.Version(r.Uvarint()), uint32(r.Int(manifest.MaxBeat))}
 		have := r.Take(r.Int(maxHave))

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/pace"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -26,7 +27,7 @@ func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
 // checker turns a peer's bytes into a manifest. A test of 1,000 nodes in one
 // process shares the results, which are immutable, between them.
 type checker struct {
-	verify   func([]byte, ed25519.PublicKey) (*manifest.Head, error)
+	verify   func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
 	agree    func(ed25519.PrivateKey, ed25519.PublicKey) Secret
 }
@@ -34,7 +35,7 @@ type checker struct {
 // SetCurves replaces the two costly calls, before any other call: a simulation
 // checks each head once for all its nodes, and need keep no secret from them.
 func (g *Gossip) SetCurves(
-	verify func([]byte, ed25519.PublicKey) (*manifest.Head, error), agree func(ed25519.PrivateKey, ed25519.PublicKey) Secret,
+	verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error), agree func(ed25519.PrivateKey, ed25519.PublicKey) Secret,
 ) {
 	g.checker.verify, g.checker.agree = verify, agree
 }
@@ -42,8 +43,12 @@ func (g *Gossip) SetCurves(
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
 func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
-	h := readHeader(r)
-	if r.Err() != nil {
+	h, ok := readHeader(r)
+	if !ok {
+		return nil
+	}
+	if h.session == 0 || h.roster == 0 {
+		r.Fail()
 		return nil
 	}
 	l := g.greet(from, &h)
@@ -237,7 +242,7 @@ func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
 	default:
 		member, _ := g.roster.ByID(it.origin)
 		g.stats.Signatures++
-		head, err = g.checker.verify(it.head, member.Key)
+		head, err = g.checker.verify(it.head, member.Key, g.roster.Alliance())
 	}
 	if err == nil && head.Version <= o.version {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)

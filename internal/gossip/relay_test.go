@@ -2,13 +2,17 @@ package gossip
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/kept"
 	"tidewater/internal/manifest"
+	"tidewater/internal/manifest/manifesttest"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -20,8 +24,8 @@ func (n *network) rewrite(relay *node, change func(*item) bool) {
 			return body
 		}
 		r := wire.NewReader(body[1:])
-		h := readHeader(&r)
-		out, previous := h.append(nil), wire.NodeID(0)
+		h, _ := readHeader(&r)
+		out, previous := h.append(nil, msgFrame), wire.NodeID(0)
 		for it := (item{}); r.Len() > 0; {
 			it.read(&r)
 			if changed := it; it.origin == relay.id || it.kind <= itemUnsubscribe || change(&changed) {
@@ -223,7 +227,7 @@ func TestGuestsCannotTakeEveryLink(t *testing.T) {
 	for _, guest := range n.nodes[1:] {
 		h := header{flags: flagChosen, roster: 1, session: 1}
 		if victim.link(guest.id) == nil {
-			if err := victim.deliver(guest, h.append(nil)); err != nil {
+			if err := victim.deliver(guest, h.append(nil, msgFrame)); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -264,4 +268,39 @@ func FuzzReceive(f *testing.F) {
 		_ = n.nodes[2].deliver(n.nodes[1], body)
 		n.within(10*time.Second, "recovery", n.converged)
 	})
+}
+
+// One key may be a member of two alliances, and a relay of both may carry its heads across.
+func TestAHeadFromAnotherAllianceIsRefused(t *testing.T) {
+	n := settled(t, 3, 1)
+	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
+	other := roster.Digest{1}
+	cfg := new(manifesttest.Store).Config(owner.id, n.alliance.Keys[owner.id])
+	cfg.Alliance = other
+	elsewhere, err := manifest.OpenPublisher(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	elsewhere.Start(owner.incarnation + 1)
+	release, _ := elsewhere.Tick(owner.clock())
+	it, before := whole(t, release.Manifest), victim.entry(owner.id)
+	it.seals = sealFor(victim.id, agree(cfg.Key, n.alliance.Keys[victim.id].Public().(ed25519.PublicKey)).within(other).seal(it.head))
+	if err := victim.deliver(relay, relay.frameTo(victim, it)); !errors.Is(err, manifest.ErrForged) || victim.entry(owner.id) != before {
+		t.Errorf("the other alliance's manifest: %v", err)
+	}
+}
+
+func TestWhatALaterReleaseAddsIsSkipped(t *testing.T) {
+	n := settled(t, 3, 1)
+	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
+	frame := append(relay.frameTo(victim), byte(itemLater), 0, 3, 1, 2, 3)
+	it := whole(t, owner.signed())
+	for _, body := range [][]byte{{msgRosters + 9, 1, 2, 3}, {kept.FirstMessage + 9, 1}, it.append(frame, 0)} {
+		if err := victim.deliver(relay, body); err != nil {
+			t.Errorf("%x: %v", body, err)
+		}
+	}
+	if victim.entry(owner.id).Version != owner.pub.Version() {
+		t.Error("the version after the unknown item was not taken")
+	}
 }

@@ -11,6 +11,7 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -32,6 +33,15 @@ func (s Secret) seal(head []byte) seal {
 		return 0
 	}
 	return seal(siphash.Hash(s[0], s[1], head))
+}
+
+// within derives the secret that two members use in one alliance, so that a head
+// that one of them sealed in another does not pass.
+func (s Secret) within(alliance roster.Digest) Secret {
+	if s != (Secret{}) {
+		s[0], s[1] = siphash.Hash128(s[0], s[1], alliance[:])
+	}
+	return s
 }
 
 // agree returns the secret of two members, by X25519 on their own keys, so that
@@ -68,7 +78,7 @@ func (g *Gossip) agreeSecrets() {
 	secrets = slices.Grow(secrets, r.Slots()-first)[:end]
 	for id := first; id < end; id++ {
 		if m, ok := r.ByID(wire.NodeID(id)); ok && m.ID != g.cfg.Self {
-			secrets[id] = g.checker.agree(g.cfg.Key, m.Key)
+			secrets[id] = g.checker.agree(g.cfg.Key, m.Key).within(r.Alliance())
 		}
 	}
 	g.mu.Lock()

@@ -36,7 +36,7 @@ func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
 	if echo := l.echo.at(g.now.Mono); l.theirSession != 0 && echo >= 0 {
 		h.echoedSession, h.echo = l.theirSession, echo
 	}
-	g.out = h.append(g.out[:0])
+	g.out = h.append(g.out[:0], msgFrame)
 	return frame{g: g, to: l}
 }
 

@@ -191,7 +191,8 @@ func (k *Keeper) Receive(now time.Duration, from wire.NodeID, body []byte) (err 
 	k.stats.MessagesReceived++
 	k.stats.BytesReceived += uint64(len(body))
 	switch {
-	case r.Done() != nil || kind > msgChunk:
+	case kind > msgChunk: // of a later release
+	case r.Done() != nil:
 		err = wire.ErrMalformed
 	case int(from) >= len(k.owners) || int(id) >= len(k.owners): // the two rosters differ
 	case kind == msgGet:

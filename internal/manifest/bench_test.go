@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/manifest"
 	"tidewater/internal/record"
+	"tidewater/internal/roster"
 )
 
 // BenchmarkWiden adds the corpus's records, 20 at a time, to an archive that has 100,000 of them.
@@ -40,6 +41,6 @@ func BenchmarkApplyUpdate(b *testing.B) {
 	update := m.AppendUpdate(nil)
 	b.ReportAllocs()
 	for b.Loop() {
-		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), publicKey)), before, update))
+		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), publicKey, roster.Digest{})), before, update))
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/record"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -36,12 +37,12 @@ func TestAlteredHeadsAreRefused(t *testing.T) {
 		t.Errorf("peeked member %d, version %d, %v", owner, version, err)
 	}
 	for signed := range spoiled(m.Bytes()) {
-		if _, err := manifest.Verify(signed, publicKey); err == nil {
+		if _, err := manifest.Verify(signed, publicKey, roster.Digest{}); err == nil {
 			t.Fatalf("accepted %x", signed)
 		}
 	}
 	other := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
-	if _, err := manifest.Verify(m.Bytes(), other); !errors.Is(err, manifest.ErrForged) {
+	if _, err := manifest.Verify(m.Bytes(), other, roster.Digest{}); !errors.Is(err, manifest.ErrForged) {
 		t.Errorf("under another key: %v", err)
 	}
 }
@@ -163,7 +164,7 @@ func FuzzVerify(f *testing.F) {
 	_, m := harbour()
 	f.Add(m.Bytes())
 	f.Fuzz(func(t *testing.T, signed []byte) {
-		if _, err := manifest.Verify(signed, publicKey); err == nil && !bytes.Equal(signed, m.Bytes()) {
+		if _, err := manifest.Verify(signed, publicKey, roster.Digest{}); err == nil && !bytes.Equal(signed, m.Bytes()) {
 			t.Errorf("accepted %x", signed)
 		}
 	})

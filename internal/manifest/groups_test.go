@@ -22,7 +22,7 @@ func sized(t *testing.T, owner wire.NodeID, sizes ...int) *Manifest {
 		}
 		tiers = append(tiers, next)
 	}
-	m, err := signParts(&Head{Owner: owner, meaning: meaning}, [partCount][]byte{partLayers: appendTiers(nil, tiers, len(tiers))})
+	m, err := signParts(&Head{Owner: owner}, nil, nil, content{partLayers, appendTiers(nil, tiers, len(tiers))})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -3,14 +3,15 @@ package manifest
 import (
 	"bytes"
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -21,7 +22,6 @@ var ErrForged = errors.New("not made by its owner")
 const MaxHead = 1024
 
 const (
-	headFormat = 1
 	// headDomain keeps a head's signature from passing for any other of the node's.
 	headDomain  = "tidewater manifest head\x00"
 	counterBits = 24
@@ -52,88 +52,110 @@ type Head struct {
 	Records int64  // an estimate: writes that widen nothing make no new version
 	Signed  int64  // microseconds since 1970, by the owner's clock
 
-	meaning uint64 // the versions of the tokenizer, the geometry and the keys
-	reach   reach
-	anchor  Digest // link 0 of the chain of beats
-	parts   [partCount]partRef
-	signed  []byte
-}
-
-// partRef describes one part of a version.
-type partRef struct {
-	digest Digest
-	size   uint32
-	added  uint32 // how many of the last bytes the version before did not have
+	// The versions of the code that read the owner's records: its geometry, times and grid, and its words and keys.
+	placeMeaning, wordMeaning uint64
+	// later says that the head or a part has something that this build may not skip.
+	later  bool
+	reach  reach
+	anchor Digest    // link 0 of the chain of beats
+	parts  []partRef // those that are not empty, in order of tag
+	signed []byte
 }
 
 // Bytes returns the signed head, for relaying. The caller must not change it.
 func (h *Head) Bytes() []byte { return h.signed }
 
 // SameLayers reports whether two versions list the same layers, without reading the lists.
-func (h *Head) SameLayers(other *Head) bool {
-	return h.parts[partLayers].digest == other.parts[partLayers].digest
-}
+func (h *Head) SameLayers(other *Head) bool { return h.samePart(other, partLayers) }
 
 // SameButPledges reports whether two versions differ in nothing that a search of a live owner depends on.
 func (h *Head) SameButPledges(other *Head) bool {
-	same := h.Roster == other.Roster && h.reach == other.reach && h.Version.Incarnation() == other.Version.Incarnation()
-	for i := partCells; i < partCount; i++ {
-		same = same && h.parts[i].digest == other.parts[i].digest
+	differs := func(a, b *Head) bool {
+		return slices.ContainsFunc(a.parts, func(p partRef) bool {
+			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
+		})
 	}
-	return same
+	return h.Roster == other.Roster && h.reach == other.reach && h.Version.Incarnation() == other.Version.Incarnation() &&
+		!differs(h, other) && !differs(other, h)
 }
 
-// sign encodes the head. Numbers are varints.
-//
-//	format | owner | version | seq | roster | records | signed at | meaning | gaps | prefix | anchor (16)
-//	for each part: size, and unless it is empty: added | digest (16)
-//	Ed25519 signature of headDomain and all the above (64)
-func (h *Head) sign(key ed25519.PrivateKey) {
-	b := append([]byte(headDomain), headFormat)
-	for _, n := range []uint64{uint64(h.Owner), uint64(h.Version), h.Seq, h.Roster, uint64(h.Records)} {
-		b = binary.AppendUvarint(b, n)
+// The fields of a head. An Ed25519 signature of headDomain, the alliance and the fields follows them.
+const (
+	headOwner = (iota+1)*wire.Field | wire.Required
+	headVersion
+	headSeq
+	headRoster
+	headRecords
+	headSigned
+	headPlaceMeaning
+	headWordMeaning
+	headGaps
+	headPrefix
+	headAnchor = (iota+1)*wire.Field | wire.Required | wire.Blob
+	headParts  // for each: tag | size | added | digest (16)
+)
+
+func (h *Head) appendFields(b []byte) []byte {
+	b = wire.AppendUint(b, headOwner, h.Owner)
+	b = wire.AppendUint(b, headVersion, h.Version)
+	b = wire.AppendUint(b, headSeq, h.Seq)
+	b = wire.AppendUint(b, headRoster, h.Roster)
+	b = wire.AppendUint(b, headRecords, h.Records)
+	b = wire.AppendInt(b, headSigned, h.Signed)
+	b = wire.AppendUint(b, headPlaceMeaning, h.placeMeaning)
+	b = wire.AppendUint(b, headWordMeaning, h.wordMeaning)
+	b = wire.AppendUint(b, headGaps, h.reach.gaps)
+	b = wire.AppendUint(b, headPrefix, h.reach.prefix)
+	b = wire.AppendBlob(b, headAnchor, h.anchor[:])
+	return wire.AppendNested(b, headParts, h.appendParts)
+}
+
+// appendMessage appends what a head's signature is of.
+func appendMessage(dst []byte, alliance roster.Digest, fields []byte) []byte {
+	return append(append(append(dst, headDomain...), alliance[:]...), fields...)
+}
+
+func signFields(fields []byte, key ed25519.PrivateKey, alliance roster.Digest) []byte {
+	return append(fields, ed25519.Sign(key, appendMessage(nil, alliance, fields))...)
+}
+
+// fieldsOf returns a signed head without its signature.
+func fieldsOf(signed []byte) wire.Fields {
+	f := wire.NewFields(signed[:max(len(signed)-ed25519.SignatureSize, 0)])
+	if len(signed) <= ed25519.SignatureSize || len(signed) > MaxHead {
+		f.Fail()
 	}
-	b = binary.AppendVarint(b, h.Signed)
-	b = binary.AppendUvarint(b, h.meaning)
-	b = h.reach.append(b)
-	b = append(b, h.anchor[:]...)
-	for _, p := range h.parts {
-		b = binary.AppendUvarint(b, uint64(p.size))
-		if p.size > 0 {
-			b = append(binary.AppendUvarint(b, uint64(p.added)), p.digest[:]...)
-		}
-	}
-	h.signed = append(b, ed25519.Sign(key, b)...)[len(headDomain):]
+	return f
 }
 
 // Peek returns what a head claims, so that a known one costs no signature check.
-func Peek(signed []byte) (wire.NodeID, Version, error) {
-	r := wire.NewReader(signed)
-	return readClaim(&r)
-}
-
-func readClaim(r *wire.Reader) (wire.NodeID, Version, error) {
-	if r.Len() > MaxHead || r.Byte() != headFormat {
-		r.Fail()
+func Peek(signed []byte) (owner wire.NodeID, version Version, err error) {
+	f := fieldsOf(signed)
+	for f.Next() {
+		switch f.Tag {
+		case headOwner:
+			owner = wire.NodeID(f.Bounded(math.MaxInt32))
+		case headVersion:
+			version = Version(f.Bounded(maxVersion))
+		}
 	}
-	owner, version := r.NodeID(), Version(r.Int(maxVersion))
-	if err := r.Err(); err != nil {
+	if err := f.Err(); err != nil {
 		return 0, 0, fmt.Errorf("manifest head: %w", err)
 	}
 	return owner, version, nil
 }
 
-// Verify checks a head against the key of the owner that [Peek] names. It copies signed.
-func Verify(signed []byte, key ed25519.PublicKey) (*Head, error) {
+// Verify checks a head against the key of the owner that [Peek] names. A head that
+// the same key signed in another alliance does not pass. Verify copies signed.
+func Verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*Head, error) {
 	h, err := ReadSealed(signed)
 	if err != nil {
 		return nil, err
 	}
-	var buf [len(headDomain) + MaxHead]byte
+	var buf [len(headDomain) + len(alliance) + MaxHead]byte
 	end := len(signed) - ed25519.SignatureSize
-	message := append(append(buf[:0], headDomain...), signed[:end]...)
 	// This takes half the standard library's time.
-	if !voi.Verify(voi.PublicKey(key), message, signed[end:]) {
+	if !voi.Verify(voi.PublicKey(key), appendMessage(buf[:0], alliance, signed[:end]), signed[end:]) {
 		return nil, fmt.Errorf("head of member %d: %w", h.Owner, ErrForged)
 	}
 	return h, nil
@@ -141,25 +163,40 @@ func Verify(signed []byte, key ed25519.PublicKey) (*Head, error) {
 
 // ReadSealed is [Verify] without the check, for bytes that the caller has proved to come from their owner.
 func ReadSealed(signed []byte) (*Head, error) {
-	r := wire.NewReader(signed)
-	owner, version, err := readClaim(&r)
-	if err != nil {
-		return nil, err
-	}
-	h := &Head{Owner: owner, Version: version}
-	h.Seq, h.Roster, h.Records = r.Uvarint(), r.Uvarint(), int64(r.Int(math.MaxInt64))
-	h.Signed, h.meaning, h.reach = r.Varint(), r.Uvarint(), readReach(&r)
-	copy(h.anchor[:], r.Take(len(h.anchor)))
-	for i := range h.parts {
-		p := &h.parts[i]
-		if p.size = uint32(r.Int(partLimits[i])); p.size > 0 {
-			p.added = uint32(r.Int(int(p.size)))
-			copy(p.digest[:], r.Take(len(p.digest)))
+	h, f := new(Head), fieldsOf(signed)
+	for f.Next() {
+		switch f.Tag {
+		case headOwner:
+			h.Owner = wire.NodeID(f.Bounded(math.MaxInt32))
+		case headVersion:
+			h.Version = Version(f.Bounded(maxVersion))
+		case headSeq:
+			h.Seq = f.Uint()
+		case headRoster:
+			h.Roster = f.Uint()
+		case headRecords:
+			h.Records = int64(f.Bounded(math.MaxInt64))
+		case headSigned:
+			h.Signed = f.Int()
+		case headPlaceMeaning:
+			h.placeMeaning = f.Uint()
+		case headWordMeaning:
+			h.wordMeaning = f.Uint()
+		case headGaps:
+			h.reach.gaps = gaps(f.Bounded(int(allGaps)))
+		case headPrefix:
+			h.reach.prefix = f.Bounded(maxPrefix)
+		case headAnchor:
+			f.Fixed(h.anchor[:])
+		case headParts:
+			f.Check(h.readParts(f.Blob()))
+		default:
+			f.Unknown()
 		}
 	}
-	r.Take(ed25519.SignatureSize)
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("head of member %d: %w", owner, err)
+	err := f.Err()
+	if h.later = errors.Is(err, wire.ErrUnsupported); err != nil && !h.later {
+		return nil, fmt.Errorf("head of member %d: %w", h.Owner, err)
 	}
 	h.signed = bytes.Clone(signed)
 	return h, nil

@@ -12,8 +12,12 @@ import (
 // keysVersion must change with anything that changes what a key is.
 const keysVersion = 2
 
-// meaning names this build's reading of a record. A manifest with another proves nothing.
-const meaning = uint64(words.Version)<<16 | uint64(geo.Version)<<8 | keysVersion
+// These name this build's reading of a record. A manifest with another wordMeaning
+// is ruled out only by area and time, and one with another placeMeaning by nothing.
+const (
+	placeMeaning = uint64(geo.Version)
+	wordMeaning  = uint64(words.Version)<<8 | keysVersion
+)
 
 // The starts of a word are half keys, at each length in bytes from minPrefix to
 // at most maxPrefix. The whole word is its own longest start, at no cost.

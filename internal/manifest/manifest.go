@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"bytes"
 	"fmt"
 
 	"tidewater/internal/geo"
@@ -35,10 +36,11 @@ type Manifest struct {
 	Span     record.Span // around every record's time
 	Box      geo.Box     // around every footprint
 	Standing pledge.Standing
+	Release  string // of its owner's program
 
 	listed []tier     // those in use, then any that the next versions will use
 	layers []LayerRef // of those
-	parts  [partCount]part
+	parts  []part     // as Head.parts lists them
 }
 
 // Layers returns the layers that keepers should hold between them. A new one is listed a
@@ -55,20 +57,31 @@ func (m *Manifest) Size() int {
 }
 
 // decode fills in what follows from the parts. It starts from prev's values, and
-// reads only the parts that differ from prev's, which has the first kept[i] bytes.
-func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
-	changed := func(i int) bool { return m.Head.parts[i].digest != prev.Head.parts[i].digest }
-	for i, p := range m.parts {
-		if len(p.bytes)%partUnits[i] != 0 {
-			return fmt.Errorf("part %d: %w", i, wire.ErrMalformed)
-		}
+// reads only the parts that differ from prev's.
+func (m *Manifest) decode(prev *Manifest) error {
+	if m.later || prev.later {
+		prev = nothing
+		*m = Manifest{Head: m.Head, parts: m.parts}
 	}
-	for _, i := range [...]int{partPledge, partHeld, partLayers} {
-		if !changed(i) {
+	m.owner, m.summary.reach, m.Span, m.Box = m.Owner, m.Head.reach, record.AllTime, geo.World
+	if !m.samePart(prev.Head, partRelease) {
+		m.Release = string(m.part(partRelease))
+	}
+	switch {
+	case m.later:
+		m.gaps = allGaps
+		return nil
+	case m.placeMeaning != placeMeaning:
+		m.gaps = allGaps
+	case m.wordMeaning != wordMeaning:
+		m.gaps |= allGaps &^ gapCells
+	}
+	for _, tag := range [...]wire.Tag{partPledge, partHeld, partLayers} {
+		if m.samePart(prev.Head, tag) {
 			continue
 		}
-		r := wire.NewReader(m.parts[i].bytes)
-		switch i {
+		r := wire.NewReader(m.part(tag))
+		switch tag {
 		case partPledge:
 			m.Standing.Own = pledge.ReadLog(&r)
 		case partHeld:
@@ -79,19 +92,15 @@ func (m *Manifest) decode(prev *Manifest, kept [partCount]int) error {
 			m.use(m.listed[:inUse])
 		}
 		if err := r.Done(); err != nil {
-			return fmt.Errorf("part %d: %w", i, err)
+			return fmt.Errorf("part %d: %w", tag/wire.Field, err)
 		}
 	}
-	m.owner, m.summary.reach = m.Owner, m.Head.reach
-	if m.meaning != meaning {
-		m.gaps = allGaps
-	}
-	m.tags, m.newest = m.parts[partTags].bytes, m.parts[partNewest].bytes
+	m.tags, m.newest = m.part(partTags), m.part(partNewest)
 
-	if changed(partCells) || kept[partLog] != len(prev.cells.Log()) {
-		m.cells = cells.NewTable(m.parts[partCells].bytes)
+	if !m.samePart(prev.Head, partCells) || !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
+		m.cells = cells.NewTable(m.part(partCells))
 	}
-	m.cells.ExtendLog(m.parts[partLog].bytes)
+	m.cells.ExtendLog(m.part(partLog))
 	m.Span, m.Box = m.cells.Span(), m.cells.Box()
 	return nil
 }

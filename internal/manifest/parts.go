@@ -1,10 +1,9 @@
 package manifest
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
-	"errors"
-	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -13,42 +12,118 @@ import (
 	"tidewater/internal/wire"
 )
 
-// ErrMissing reports a delta that builds on a version other than the one held.
-// Nobody is at fault: ask for one that fits, with [AppendHave].
-var ErrMissing = errors.New("the delta does not fit the version held")
-
-// The parts of a manifest. Each changes rarely or only grows at its end, so a
-// delta is the last bytes of each.
+// The parts of a manifest. Each changes rarely or only near its end, so a delta is the last bytes of each.
+// A member holds and relays parts that it does not know, and a required one makes the archive match anything.
 const (
-	partPledge = iota // the owner's own pledge
-	partHeld          // the pledges that it stores as a witness
-	partCells         // the base of the table of cells
-	partLog           // its log
-	partTags          // a list of keys
-	partLayers        // the names of the filter layers
-	partNewest        // a list of the keys that no layer has
-	partCount
+	partPledge  = (iota+1)*wire.Field | wire.Blob | wire.Required // the owner's own pledge
+	partHeld                                                      // the pledges that it stores as a witness
+	partCells                                                     // the base of the table of cells
+	partLog                                                       // its log
+	partTags                                                      // a list of keys
+	partLayers                                                    // the names of the filter layers
+	partNewest                                                    // a list of the keys that no layer has
+	partRelease = (iota+1)*wire.Field | wire.Blob                 // the version of the owner's program
 )
 
-// MaxDelta is more than the bytes of any delta.
-const MaxDelta = 192 << 10
+const (
+	// maxParts and maxPartBytes bound what any member can make the others hold, in parts of any release.
+	maxParts     = 24
+	maxPartBytes = 224 << 10
+	// MaxDelta is more than the bytes of any delta.
+	MaxDelta   = maxPartBytes + 10*maxParts
+	maxRelease = 64
+)
 
-// partLimits bounds what any member can make the others hold.
-var partLimits = [partCount]int{
-	partPledge: 32 << 10,
-	partHeld:   32 << 10,
-	partCells:  cells.MaxBase * cells.Size,
-	partLog:    cells.MaxLog * cells.Size,
-	partTags:   maxInstruments * filter.ItemSize,
-	partLayers: (maxTiers + 1) * (filter.Slices + 1) * len(Digest{}),
-	partNewest: maxNewest * filter.ItemSize,
+// shapeOf returns the size of the items that a part is a list of, and how many it may have.
+func shapeOf(tag wire.Tag) (unit, most int, known bool) {
+	switch tag {
+	case partPledge, partHeld:
+		return 1, 32 << 10, true
+	case partCells:
+		return cells.Size, cells.MaxBase, true
+	case partLog:
+		return cells.Size, cells.MaxLog, true
+	case partTags:
+		return filter.ItemSize, maxInstruments, true
+	case partLayers:
+		return 1, (maxTiers + 1) * (filter.Slices + 1) * len(Digest{}), true
+	case partNewest:
+		return filter.ItemSize, maxNewest, true
+	case partRelease:
+		return 1, maxRelease, true
+	}
+	return 1, maxPartBytes, false
 }
 
-// partUnits are the sizes of the items that each part is a list of.
-var partUnits = [partCount]int{
-	partPledge: 1, partHeld: 1, partCells: cells.Size, partLog: cells.Size,
-	partTags: filter.ItemSize, partLayers: 1, partNewest: filter.ItemSize,
+// partRef describes one part of a version. The zero partRef stands for an empty part.
+type partRef struct {
+	digest Digest
+	tag    wire.Tag
+	size   uint32
+	added  uint32 // how many of the last bytes the version before did not have
 }
+
+func (h *Head) appendParts(dst []byte) []byte {
+	for _, p := range h.parts {
+		for _, n := range [...]uint32{uint32(p.tag), p.size, p.added} {
+			dst = binary.AppendUvarint(dst, uint64(n))
+		}
+		dst = append(dst, p.digest[:]...)
+	}
+	return dst
+}
+
+// readParts returns [wire.ErrUnsupported] if a part is required and unknown.
+func (h *Head) readParts(list []byte) (err error) {
+	r, total, last := wire.NewReader(list), 0, wire.Tag(0)
+	h.parts = make([]partRef, 0, len(list)/(3+len(Digest{})))
+	for r.Len() > 0 {
+		p := partRef{tag: wire.Tag(r.Int(math.MaxInt32))}
+		unit, most, known := shapeOf(p.tag)
+		size := r.Int(unit * most)
+		p.size, p.added = uint32(size), uint32(r.Int(size))
+		copy(p.digest[:], r.Take(len(p.digest)))
+		if total += size; size == 0 || size%unit != 0 || total > maxPartBytes || len(h.parts) == maxParts || p.tag <= last || p.tag&wire.Blob == 0 {
+			r.Fail()
+		}
+		if !known && p.tag&wire.Required != 0 {
+			err = wire.ErrUnsupported
+		}
+		h.parts, last = append(h.parts, p), p.tag
+	}
+	return cmp.Or(r.Err(), err)
+}
+
+// find returns the index of a part, or -1 if it is empty.
+func (h *Head) find(tag wire.Tag) int {
+	for i := range h.parts {
+		if h.parts[i].tag == tag {
+			return i
+		}
+	}
+	return -1
+}
+
+func (h *Head) ref(tag wire.Tag) partRef {
+	if i := h.find(tag); i >= 0 {
+		return h.parts[i]
+	}
+	return partRef{}
+}
+
+func (h *Head) samePart(other *Head, tag wire.Tag) bool {
+	a, b := h.ref(tag), other.ref(tag)
+	return a.digest == b.digest && a.size == b.size
+}
+
+func (m *Manifest) held(tag wire.Tag) part {
+	if i := m.find(tag); i >= 0 {
+		return m.parts[i]
+	}
+	return part{}
+}
+
+func (m *Manifest) part(tag wire.Tag) []byte { return m.held(tag).bytes }
 
 // part is the bytes of a part, in an array that successive versions share.
 type part struct {
@@ -61,9 +136,6 @@ type part struct {
 // extend returns the first kept bytes of p followed by more.
 func (p part) extend(kept int, more []byte) part {
 	size := kept + len(more)
-	if size == 0 {
-		return part{}
-	}
 	if kept > 0 && size <= cap(p.bytes) && p.used.CompareAndSwap(int64(kept), int64(size)) {
 		return part{bytes: append(p.bytes[:kept], more...), used: p.used}
 	}
@@ -72,139 +144,4 @@ func (p part) extend(kept int, more []byte) part {
 	next.bytes = append(append(next.bytes, p.bytes[:kept]...), more...)
 	next.used.Store(int64(size))
 	return next
-}
-
-// digestOf gives an empty part the zero digest, which heads leave out.
-func digestOf(b []byte) Digest {
-	if len(b) == 0 {
-		return Digest{}
-	}
-	return filter.Sum(b)
-}
-
-// nothing stands for the version before the first.
-var nothing = &Manifest{Head: &Head{}}
-
-func orNothing(m *Manifest) *Manifest {
-	if m == nil {
-		return nothing
-	}
-	return m
-}
-
-// Assemble makes the manifest of a verified head from an older version, which
-// may be nil, and a delta, which may be empty. It copies from the delta and
-// shares memory with prev. An error other than [ErrMissing] means a bad sender.
-//
-//	delta: for each part, a length and that many of its last bytes
-func Assemble(h *Head, prev *Manifest, delta []byte) (*Manifest, error) {
-	m, err := assemble(h, orNothing(prev), delta)
-	if err != nil {
-		return nil, fmt.Errorf("version %d of member %d: %w", h.Version, h.Owner, err)
-	}
-	return m, nil
-}
-
-func assemble(h *Head, prev *Manifest, delta []byte) (*Manifest, error) {
-	var ends [partCount][]byte
-	if len(delta) > 0 {
-		r := wire.NewReader(delta)
-		for i := range ends {
-			ends[i] = r.Take(r.Int(int(h.parts[i].size)))
-		}
-		if err := r.Done(); err != nil {
-			return nil, err
-		}
-	}
-	var kept [partCount]int
-	for i, ref := range h.parts {
-		if kept[i] = int(ref.size) - len(ends[i]); kept[i] > len(prev.parts[i].bytes) {
-			return nil, ErrMissing
-		}
-	}
-	m := *prev
-	m.Head = h
-	for i, ref := range h.parts {
-		if had := prev.Head.parts[i]; ref.digest == had.digest && ref.size == had.size {
-			kept[i] = int(ref.size)
-			continue
-		}
-		m.parts[i] = prev.parts[i].extend(kept[i], ends[i])
-		if digestOf(m.parts[i].bytes) == ref.digest {
-			continue
-		}
-		if kept[i] == 0 || h.Version == prev.Version+1 && len(ends[i]) >= int(ref.added) {
-			return nil, fmt.Errorf("part %d: %w", i, ErrForged)
-		}
-		return nil, ErrMissing
-	}
-	return &m, m.decode(prev, kept)
-}
-
-// AppendUpdate appends the delta from the version before m.
-func (m *Manifest) AppendUpdate(dst []byte) []byte {
-	for i, p := range m.parts {
-		dst = wire.AppendBytes(dst, p.bytes[len(p.bytes)-int(m.Head.parts[i].added):])
-	}
-	return dst
-}
-
-// UpdateSize returns about the bytes that AppendUpdate appends.
-func (m *Manifest) UpdateSize() int {
-	size := partCount
-	for _, ref := range m.Head.parts {
-		size += int(ref.added)
-	}
-	return size
-}
-
-// AppendHave describes the version held, which may be nil, for [Manifest.AppendDelta].
-//
-//	for each part: size, and unless it is empty: digest (16)
-func AppendHave(dst []byte, held *Manifest) []byte {
-	for _, ref := range orNothing(held).Head.parts {
-		dst = binary.AppendUvarint(dst, uint64(ref.size))
-		if ref.size > 0 {
-			dst = append(dst, ref.digest[:]...)
-		}
-	}
-	return dst
-}
-
-// AppendDelta appends what the writer of have lacks of m.
-func (m *Manifest) AppendDelta(dst, have []byte) ([]byte, error) {
-	r := wire.NewReader(have)
-	for i, p := range m.parts {
-		lacks := p.bytes
-		if size := r.Int(partLimits[i]); size > 0 {
-			theirs, ours := r.Take(len(Digest{})), m.Head.parts[i].digest
-			if size < len(p.bytes) {
-				ours = filter.Sum(p.bytes[:size])
-			}
-			if size <= len(p.bytes) && bytes.Equal(theirs, ours[:]) {
-				lacks = p.bytes[size:]
-			}
-		}
-		dst = wire.AppendBytes(dst, lacks)
-	}
-	if err := r.Done(); err != nil {
-		return nil, fmt.Errorf("list of parts held: %w", err)
-	}
-	return dst, nil
-}
-
-// describe sets h's parts to the given contents, and returns the delta from prev.
-func (h *Head) describe(contents [partCount][]byte, prev *Manifest) (delta []byte) {
-	for i, content := range contents {
-		added, ref := content, prev.Head.parts[i]
-		if bytes.HasPrefix(content, prev.parts[i].bytes) {
-			added = content[ref.size:]
-		}
-		if len(added) > 0 || len(content) == 0 {
-			ref.digest = digestOf(content)
-		}
-		h.parts[i] = partRef{digest: ref.digest, size: uint32(len(content)), added: uint32(len(added))}
-		delta = wire.AppendBytes(delta, added)
-	}
-	return delta
 }

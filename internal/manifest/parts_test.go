@@ -5,21 +5,26 @@ import (
 	"crypto/ed25519"
 	"testing"
 
+	"tidewater/internal/manifest/cells"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
-// signParts makes the manifest that a member with any bytes in its parts would.
-func signParts(h *Head, contents [partCount][]byte) (*Manifest, error) {
+// signParts makes the manifest that a member with any bytes in its parts, and any further fields in its head, would.
+func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Manifest, error) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	delta := h.describe(contents, nothing)
-	h.sign(key)
-	verified, err := Verify(h.Bytes(), key.Public().(ed25519.PublicKey))
+	delta := h.describe(orNothing(prev), contents)
+	verified, err := Verify(signFields(h.appendFields(fields), key, roster.Digest{}), key.Public().(ed25519.PublicKey), roster.Digest{})
 	if err != nil {
 		return nil, err
 	}
-	return Assemble(verified, nil, delta)
+	return Assemble(verified, prev, delta)
+}
+
+func ours() *Head {
+	return &Head{placeMeaning: placeMeaning, wordMeaning: wordMeaning, reach: reach{prefix: maxPrefix}}
 }
 
 type noLayers struct{}
@@ -31,31 +36,73 @@ var anyProbe = NewProbe(query.All(
 	query.AnyTag(record.InstrumentTerm("lidar")), query.AnyID("r-1"),
 ))
 
-func TestAnotherMeaningRulesNothingOut(t *testing.T) {
-	for theirs, want := range map[uint64]Cause{meaning: Empty, meaning + 1: None} {
-		m, err := signParts(&Head{meaning: theirs}, [partCount][]byte{})
+func TestOnlyWhatIsUnderstoodRulesOut(t *testing.T) {
+	const later = 40 * wire.Field
+	otherPlaces, otherWords := ours(), ours()
+	otherPlaces.placeMeaning++
+	otherWords.wordMeaning++
+	var previous *Manifest
+	for _, c := range []struct {
+		name   string
+		head   *Head
+		fields []byte
+		part   content
+		want   Cause
+	}{
+		{"this release", ours(), nil, content{}, Empty},
+		{"another geometry", otherPlaces, nil, content{}, None},
+		{"another tokenizer", otherWords, nil, content{}, Empty},
+		{"a required field", ours(), wire.AppendUint(nil, later|wire.Required, 1), content{}, None},
+		{"a field that may be skipped", ours(), wire.AppendUint(nil, later, 1), content{}, Empty},
+		{"a required part", ours(), nil, content{later | wire.Blob | wire.Required, []byte("wider")}, None},
+		{"a part that may be skipped", ours(), nil, content{later | wire.Blob, []byte("narrower")}, Empty},
+	} {
+		m, err := signParts(c.head, previous, c.fields, c.part)
 		if err != nil {
-			t.Fatal(err)
+			t.Fatalf("%s: %v", c.name, err)
 		}
 		var atlas Atlas
 		atlas.Draw(nil, m)
-		if j := anyProbe.Judge(m, noLayers{}); j.Cause != want || j.Open != 0 || anyProbe.Sift(&atlas, nil).Of(m.Owner) != want {
-			t.Errorf("an empty manifest of meaning %#x: %+v", theirs, j)
+		if j := anyProbe.Judge(m, noLayers{}); j.Cause != c.want || anyProbe.Sift(&atlas, nil).Of(m.Owner) != c.want {
+			t.Errorf("an empty manifest with %s: %+v", c.name, j)
 		}
+		delta, _ := m.AppendDelta(nil, nil)
+		if relayed, err := Assemble(m.Head, nil, delta); err != nil || !bytes.Equal(relayed.part(c.part.tag), c.part.bytes) {
+			t.Errorf("%s is not relayed whole: %v", c.name, err)
+		}
+		previous = m
+	}
+}
+
+func TestAnotherTokenizerIsRuledOutByTimeButNotByWords(t *testing.T) {
+	var b cells.Builder
+	b.Add(nil, record.Span{Start: 1, End: 2})
+	table, h := b.Finish(), ours()
+	h.wordMeaning++
+	m, err := signParts(h, nil, nil, content{partCells, table.Base()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	later := NewProbe(query.Overlapping(record.Span{Start: 1e15, End: 1e15}))
+	if words, times := anyProbe.Judge(m, noLayers{}), later.Judge(m, noLayers{}); words.RuledOut() || times.Cause != Time {
+		t.Errorf("by words %+v, and by time %+v", words, times)
 	}
 }
 
 func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
 	sum := 0
-	for i, limit := range partLimits {
-		var contents [partCount][]byte
-		contents[i] = make([]byte, limit+partUnits[i])
-		if _, err := signParts(&Head{}, contents); err == nil {
-			t.Errorf("part %d may exceed its limit", i)
+	for number := range wire.Tag(maxParts) {
+		for _, tag := range []wire.Tag{number*wire.Field | wire.Blob, number*wire.Field | wire.Blob | wire.Required} {
+			unit, most, known := shapeOf(tag)
+			if _, err := signParts(ours(), nil, nil, content{tag, make([]byte, unit*(most+1))}); err == nil {
+				t.Errorf("part %d may exceed its limit", number)
+			}
+			if known {
+				sum += unit * most
+			}
 		}
-		sum += limit
 	}
-	if sum+3*partCount > MaxDelta {
+	if sum > maxPartBytes {
 		t.Errorf("the parts may take %d bytes", sum)
 	}
 }
@@ -63,10 +110,10 @@ func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
 func FuzzSignedParts(f *testing.F) {
 	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), appendTiers(nil, []tier{{fewSlices, []LayerRef{{Pages: 9}}}}, 1), byte(0))
 	f.Fuzz(func(t *testing.T, standing, items, layers []byte, unknown byte) {
-		m, err := signParts(&Head{meaning: meaning, reach: reach{gaps: gaps(unknown), prefix: maxPrefix}}, [partCount][]byte{
-			partPledge: standing, partHeld: standing, partLayers: layers,
-			partCells: items, partLog: items, partTags: items, partNewest: items,
-		})
+		h := ours()
+		h.reach.gaps = gaps(unknown)
+		m, err := signParts(h, nil, nil, content{partPledge, standing}, content{partHeld, standing}, content{partCells, items},
+			content{partLog, items}, content{partTags, items}, content{partLayers, layers}, content{partNewest, items})
 		if err != nil {
 			return
 		}

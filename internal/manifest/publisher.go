@@ -35,9 +35,12 @@ type Snapshot interface {
 
 // Config is what a Publisher needs.
 type Config struct {
-	FS   vfs.FS // a folder of its own
-	Key  ed25519.PrivateKey
-	Self wire.NodeID
+	FS       vfs.FS // a folder of its own
+	Key      ed25519.PrivateKey
+	Self     wire.NodeID
+	Alliance roster.Digest
+	// Release names the program, for operators to see.
+	Release string
 	// Snapshot must be cheap. From OpenPublisher on, every record that enters the
 	// store must pass through Widen first.
 	Snapshot func() Snapshot

@@ -207,19 +207,20 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	}
 	h := &Head{
 		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
-		Signed: now.Wall, meaning: meaning, reach: s.reach, anchor: walk(seed, MaxBeat),
+		Signed: now.Wall, placeMeaning: placeMeaning, wordMeaning: wordMeaning, reach: s.reach, anchor: walk(seed, MaxBeat),
 	}
 	prev := orNothing(p.release.Manifest)
-	delta := h.describe([partCount][]byte{
-		partPledge: pledge.ExtendLog(prev.parts[partPledge].bytes, prev.Standing.Own, p.standing.Own),
-		partHeld:   pledge.Standing{Held: p.standing.Held}.Append(nil),
-		partCells:  s.cells.Base(),
-		partLog:    s.cells.Log(),
-		partTags:   s.tags,
-		partLayers: appendTiers(nil, toKeep, len(s.inUse())),
-		partNewest: s.newest,
-	}, prev)
-	h.sign(p.cfg.Key)
+	delta := h.describe(prev, []content{
+		{partPledge, pledge.ExtendLog(prev.part(partPledge), prev.Standing.Own, p.standing.Own)},
+		{partHeld, pledge.Standing{Held: p.standing.Held}.Append(nil)},
+		{partCells, s.cells.Base()},
+		{partLog, s.cells.Log()},
+		{partTags, s.tags},
+		{partLayers, appendTiers(nil, toKeep, len(s.inUse()))},
+		{partNewest, s.newest},
+		{partRelease, []byte(p.cfg.Release[:min(len(p.cfg.Release), maxRelease)])},
+	})
+	h.signed = signFields(h.appendFields(nil), p.cfg.Key, p.cfg.Alliance)
 	m, err := Assemble(h, p.release.Manifest, delta)
 	if err != nil {
 		return err

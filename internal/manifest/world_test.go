@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/manifest/manifesttest"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -85,7 +86,7 @@ func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
 
 // pull brings a copy up to m through the bytes that gossip would carry.
 func pull(held, m *manifest.Manifest) *manifest.Manifest {
-	head := must(manifest.Verify(m.Bytes(), publicKey))
+	head := must(manifest.Verify(m.Bytes(), publicKey, roster.Digest{}))
 	if held != nil && held.Version+1 == m.Version {
 		return must(manifest.Assemble(head, held, m.AppendUpdate(nil)))
 	}

@@ -45,6 +45,8 @@ type Config struct {
 	Entropy   io.Reader
 	Pledge    pledge.Kind
 	KeptBytes int64
+	// Release is the version of the program.
+	Release string
 	// Workers is how many goroutines run the Answering task.
 	Workers int
 
@@ -100,6 +102,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}()
 	m.Publisher, err = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
+		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	})

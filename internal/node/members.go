@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime/debug"
 	"time"
 
 	"tidewater/internal/geo"
@@ -29,6 +30,7 @@ type Member struct {
 	Span    record.Span
 	Age     time.Duration // since the member last vouched for the manifest
 	Pledge  pledge.Kind
+	Release string
 	// ManifestBytes is what the manifest takes here, without its kept filters.
 	ManifestBytes int
 
@@ -50,7 +52,7 @@ func (n *Node) Members() []Member {
 			}
 			if held := e.Manifest; held != nil {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterNumber, held.Records, held.Box, held.Span
-				m.Age, m.ManifestBytes = now.Age(e.Vouched), held.Size()
+				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind
 				}
@@ -64,4 +66,10 @@ func (n *Node) Members() []Member {
 		}
 	})
 	return members
+}
+
+// Release returns the version of this program, which the go command derives from the checkout's tag or commit.
+func Release() string {
+	build, _ := debug.ReadBuildInfo()
+	return build.Main.Version
 }

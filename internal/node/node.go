@@ -87,7 +87,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	}
 	n.member, err = member.Open(member.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
+		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Failed: n.failed,
 	})
 	if err != nil {

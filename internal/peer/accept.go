@@ -51,7 +51,9 @@ func (m *Mesh) accept(tcp net.Conn) error {
 		m.refused.Add(1)
 		return m.refuse(c)
 	}
-	if err := c.readGreeting(); err != nil {
+	if err := c.readGreeting(); errors.Is(err, errUnsupported) {
+		return errors.Join(err, c.writeGreeting(greeting{})) // so that the dialler knows too
+	} else if err != nil {
 		return err
 	}
 	l := c.link

@@ -25,7 +25,7 @@ const (
 // backlog is what one link has yet to send. A nil one is empty.
 type backlog struct {
 	lanes [laneCount][]message
-	held  [len(laneOf)]int // by kind
+	held  [len(lanes)]int // by kind
 }
 
 type message struct {
@@ -48,7 +48,7 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 
 // push queues a copy of body, and returns its cost.
 func (b *backlog) push(kind wire.Kind, body []byte) int {
-	lane, cost := &b.lanes[laneOf[kind]], len(body)+messageCost
+	lane, cost := &b.lanes[laneOf(kind)], len(body)+messageCost
 	*lane = append(*lane, message{kind, bytes.Clone(body), cost})
 	b.held[kind] += cost
 	return cost

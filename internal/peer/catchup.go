@@ -3,7 +3,6 @@ package peer
 import (
 	"encoding/binary"
 	"errors"
-	"io"
 	"math"
 
 	"tidewater/internal/pinned"
@@ -13,7 +12,7 @@ import (
 // has not heard of or has forgotten. Gossip cannot pass between the two, so before they hang up, the
 // one that is ahead sends the steps that the other lacks. Stewards signed those, so anyone may bring them.
 //
-//	acceptor, then dialler:  a greeting of | its roster's number u64 | refusal u64 |
+//	acceptor, then dialler:  a greeting with its roster in place of its process, and refusal as its ticket
 //	the one that is ahead:   | length u16 | entry | ... | 0 u16 |    (little endian)
 const refusal = math.MaxUint64
 
@@ -49,12 +48,8 @@ func (m *Mesh) catchUp(c *conn, own uint64) error {
 	}
 	// Each step must add a roster, or anyone who knows one could repeat it at the speed of the line.
 	for due := own; m.cfg.Chain.Current().Number >= due; due++ {
-		var size uint16
-		if err := binary.Read(c.tls, binary.LittleEndian, &size); err != nil || size == 0 {
-			return err
-		}
-		entry := make([]byte, size)
-		if _, err := io.ReadFull(c.tls, entry); err != nil {
+		entry, err := c.readSized()
+		if err != nil || len(entry) == 0 {
 			return err
 		}
 		if err := m.cfg.CatchUp(entry); err != nil {

@@ -56,7 +56,7 @@ func TestAStepThatIsForgedOrRepeatedEndsTheCatchingUp(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		client := &conn{tls: secured}
+		client := &conn{tls: secured, speaks: spoken}
 		if err := errors.Join(client.writeGreeting(greeting{1, 1}), client.readGreeting(), client.writeGreeting(greeting{3, refusal})); err != nil {
 			t.Fatal(err)
 		}

@@ -28,13 +28,21 @@ const (
 	laneCount
 )
 
-var laneOf = [...]uint8{
+var lanes = [...]uint8{
 	wire.Gossip: controlLane, wire.Witness: controlLane,
 	wire.Ask: searchLane, wire.Answer: searchLane,
 	wire.Bulk: bulkLane,
 }
 
-func validKind(kind wire.Kind) bool { return kind >= wire.Gossip && kind <= wire.Bulk }
+func knownKind(kind wire.Kind) bool { return kind >= wire.Gossip && kind <= wire.Bulk }
+
+// laneOf also gives the lanes of kinds that later releases add, so that their frames can be read and dropped.
+func laneOf(kind wire.Kind) uint8 {
+	if knownKind(kind) {
+		return lanes[kind]
+	}
+	return uint8(kind) % laneCount
+}
 
 // appendFrame appends the first frame of body, and returns what is left of it.
 func appendFrame(dst []byte, kind wire.Kind, body []byte) (frame, rest []byte) {
@@ -64,7 +72,7 @@ const maxPooled = 256 << 10
 // add takes a frame of the given kind. If that ends a message it returns the
 // body, which is valid until the next call.
 func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, err error) {
-	lane := &a.lanes[laneOf[kind]]
+	lane := &a.lanes[laneOf(kind)]
 	if lane.kind != 0 && lane.kind != kind || len(lane.body)+len(payload) > wire.MaxBody {
 		return nil, errBadFrame
 	}
@@ -83,5 +91,5 @@ func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, 
 }
 
 func (a *assembly) unfinished(kind wire.Kind) bool {
-	return a != nil && a.lanes[laneOf[kind]].kind != 0
+	return a != nil && a.lanes[laneOf(kind)].kind != 0
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
@@ -19,12 +20,12 @@ func connInto(m *Mesh, handle func(wire.Kind, []byte)) *conn {
 func TestInterleavedLanesKeepTheirMessages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var sent, got [laneCount][]string
-	c := connInto(new(Mesh), func(kind wire.Kind, body []byte) { got[laneOf[kind]] = append(got[laneOf[kind]], string(body)) })
+	c := connInto(new(Mesh), func(kind wire.Kind, body []byte) { got[laneOf(kind)] = append(got[laneOf(kind)], string(body)) })
 	var b backlog
 	for i := 0; i < 5000 || b.size() > 0; i++ {
 		if i < 5000 && random.IntN(4) == 0 {
 			kind, body := wire.Gossip+wire.Kind(random.IntN(5)), bytes.Repeat([]byte{byte(i)}, random.IntN(5*maxPayload))
-			sent[laneOf[kind]] = append(sent[laneOf[kind]], string(body))
+			sent[laneOf(kind)] = append(sent[laneOf(kind)], string(body))
 			b.push(kind, body)
 		} else if frame, _ := b.appendFrame(nil); frame != nil {
 			if err := c.handleFrame(frame); err != nil {
@@ -63,7 +64,7 @@ func TestBadFrameEndsOnlyThatConnection(t *testing.T) {
 	eventually(t, "the bad frame is sent", func() bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return !l.conn.flushing && l.conn.writeNowLocked(99, nil) == nil
+		return !l.conn.flushing && l.conn.writeNowLocked(0, nil) == nil
 	})
 	next(t, node.downs)
 	next(t, bad.downs)
@@ -87,4 +88,17 @@ func FuzzFrames(f *testing.F) {
 			t.Errorf("%d bytes gave %d delivered and %d held", len(data), delivered, held)
 		}
 	})
+}
+
+func TestMessagesOfALaterKindAreDropped(t *testing.T) {
+	var got []wire.Kind
+	c := connInto(new(Mesh), func(kind wire.Kind, _ []byte) { got = append(got, kind) })
+	for _, frame := range [][]byte{{99 | moreFlag, 1}, {byte(wire.Ask), 2}, {99, 3}, {byte(wire.Gossip), 4}} {
+		if err := c.handleFrame(frame); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(got, []wire.Kind{wire.Ask, wire.Gossip}) {
+		t.Errorf("handled %v", got)
+	}
 }

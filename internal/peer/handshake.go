@@ -3,9 +3,7 @@ package peer
 import (
 	"crypto/ed25519"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
-	"io"
 	"net"
 	"time"
 
@@ -21,7 +19,9 @@ const (
 // newTLSConfig serves both ends. Any key passes, and secure then looks it up in the roster.
 func (m *Mesh) newTLSConfig() (*tls.Config, error) {
 	alliance := m.cfg.Chain.Current().Alliance()
-	config, err := pinned.Config(m.cfg.Key, fmt.Sprintf("tidewater/2/%x", alliance[:8]), func(ed25519.PublicKey) bool { return true })
+	protocol := func(n int) string { return fmt.Sprintf("tidewater/%d/%x", n, alliance[:8]) }
+	// Protocol 2 is that of releases which negotiate no version. It is offered only to recognise them.
+	config, err := pinned.Config(m.cfg.Key, protocol(3), func(ed25519.PublicKey) bool { return true }, protocol(2))
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +46,7 @@ type conn struct {
 	link   *link
 	socket *socket
 	tls    *tls.Conn
+	speaks versions
 	peer   greeting
 
 	// Guarded by link.mu.
@@ -62,35 +63,14 @@ func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{socket: s, tls: side(s, m.tls)}
+	c := &conn{socket: s, tls: side(s, m.tls), speaks: m.speaks}
 	if err := c.tls.Handshake(); err != nil {
 		return nil, err
 	}
-	c.link = m.identify(pinned.Key(c.tls.ConnectionState()))
+	state := c.tls.ConnectionState()
+	c.link = m.identify(pinned.Key(state))
+	if state.NegotiatedProtocol != m.tls.NextProtos[0] {
+		return nil, c.agree(0)
+	}
 	return c, nil
-}
-
-// A greeting goes each way after the TLS handshake, the dialler's first. No
-// message is sent before both, so giving up a connection loses nothing until then.
-//
-//	| process u64 | ticket u64 |    (little endian)
-//
-// A reply with ticket 0 declines the connection in favour of another. For a refusal, see catchup.go.
-type greeting struct{ process, ticket uint64 }
-
-const greetingSize = 16
-
-func (m *Mesh) nextGreeting() greeting { return greeting{m.process, m.tickets.Add(1)} }
-
-func (c *conn) writeGreeting(g greeting) error {
-	b := binary.LittleEndian.AppendUint64(make([]byte, 0, greetingSize), g.process)
-	_, err := c.tls.Write(binary.LittleEndian.AppendUint64(b, g.ticket))
-	return err
-}
-
-func (c *conn) readGreeting() error {
-	var b [greetingSize]byte
-	_, err := io.ReadFull(c.tls, b[:])
-	c.peer = greeting{binary.LittleEndian.Uint64(b[:]), binary.LittleEndian.Uint64(b[8:])}
-	return err
 }

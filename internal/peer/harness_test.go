@@ -68,13 +68,13 @@ func newAlliance(t testing.TB, n int) *rostertest.Alliance {
 	return rostertest.NewAt(addrs, 1)
 }
 
-func start(t testing.TB, a *rostertest.Alliance, id wire.NodeID) *testNode {
+func start(t testing.TB, a *rostertest.Alliance, id wire.NodeID, adjust ...func(*Mesh)) *testNode {
 	t.Helper()
 	member, _ := a.Roster.ByID(id)
-	return startAt(t, a, id, member.Addr)
+	return startAt(t, a, id, member.Addr, adjust...)
 }
 
-func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string) *testNode {
+func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string, adjust ...func(*Mesh)) *testNode {
 	t.Helper()
 	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.NodeID, 1<<10), chain: a.Chain(vfs.NewMem())}
 	var err error
@@ -90,6 +90,9 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	for _, change := range adjust {
+		change(n.Mesh)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)

@@ -25,6 +25,8 @@ type link struct {
 	// status and rtt are written under mu, and read without it.
 	status atomic.Uint32
 	rtt    atomic.Int64
+	// unsupported says that the last handshake found no version that both ends speak.
+	unsupported atomic.Bool
 
 	// mu guards the rest and the connection's TLS state. It is never held
 	// across a wait or a callback.

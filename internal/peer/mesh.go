@@ -43,6 +43,7 @@ type Mesh struct {
 	cfg      Config
 	self     wire.NodeID
 	tls      *tls.Config
+	speaks   versions
 	listener net.Listener
 	dialer   net.Dialer
 
@@ -83,7 +84,7 @@ func New(cfg Config) (*Mesh, error) {
 		return nil, err
 	}
 	m := &Mesh{
-		cfg: cfg, self: self.ID, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
+		cfg: cfg, self: self.ID, speaks: spoken, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
 		dials: newGate(), accepts: newGate(), readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
@@ -160,7 +161,8 @@ func (m *Mesh) Link(to wire.NodeID) wire.Link {
 	if l == nil {
 		return wire.Link{State: wire.Down}
 	}
-	return wire.Link{State: l.state(), RTT: time.Duration(l.rtt.Load())}
+	state := l.state()
+	return wire.Link{State: state, RTT: time.Duration(l.rtt.Load()), Unsupported: state != wire.Up && l.unsupported.Load()}
 }
 
 func (m *Mesh) linkTo(id wire.NodeID) *link {

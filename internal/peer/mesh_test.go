@@ -237,3 +237,27 @@ func BenchmarkRoundTrip(b *testing.B) {
 		<-asker.inbox
 	}
 }
+
+func TestALinkAgreesOnAVersionOrSaysThatThereIsNone(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		adjust func(*Mesh)
+		talks  bool
+	}{
+		{"a later release that still speaks ours", func(m *Mesh) { m.speaks.newest += 2 }, true},
+		{"one that no longer does", func(m *Mesh) { m.speaks = versions{spoken.newest + 1, spoken.newest + 2} }, false},
+		{"one from before versions", func(m *Mesh) { m.tls.NextProtos = m.tls.NextProtos[1:] }, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			a := newAlliance(t, 2)
+			ours, theirs := start(t, a, 0), start(t, a, 1, c.adjust)
+			if c.talks {
+				ours.reaches(t, theirs)
+			}
+			eventually(t, "the verdict", func() bool {
+				link := ours.Link(1)
+				return (link.State == wire.Up) == c.talks && link.Unsupported != c.talks
+			})
+		})
+	}
+}

@@ -124,7 +124,7 @@ func (c *conn) handleFrame(frame []byte) error {
 	}
 	m := c.link.mesh
 	kind, more, body := wire.Kind(frame[0]&^moreFlag), frame[0]&moreFlag != 0, frame[1:]
-	if !validKind(kind) || more && len(body) == 0 {
+	if kind == 0 || more && len(body) == 0 {
 		return errBadFrame
 	}
 	if more || c.partial.unfinished(kind) {
@@ -133,8 +133,10 @@ func (c *conn) handleFrame(frame []byte) error {
 			return err
 		}
 	}
-	m.received[kind].Add(1)
-	m.cfg.Handle(c.link.id, kind, body)
+	if knownKind(kind) {
+		m.received[kind].Add(1)
+		m.cfg.Handle(c.link.id, kind, body)
+	}
 	if c.partial != nil && c.partial.size == 0 {
 		assemblies.Put(c.partial)
 		c.partial = nil

@@ -10,14 +10,16 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 )
 
 // ErrStranger fails the handshake of a party that is not expected.
 var ErrStranger = errors.New("the other end does not have an expected key")
 
-// Config serves both ends of connections that speak protocol to the holders of the keys that accept allows.
-func Config(key ed25519.PrivateKey, protocol string, accept func(ed25519.PublicKey) bool) (*tls.Config, error) {
+// Config serves both ends of connections that speak protocol, or else one of fallbacks, to the holders of the keys that accept allows.
+func Config(key ed25519.PrivateKey, protocol string, accept func(ed25519.PublicKey) bool, fallbacks ...string) (*tls.Config, error) {
+	protocols := append([]string{protocol}, fallbacks...)
 	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
@@ -29,12 +31,12 @@ func Config(key ed25519.PrivateKey, protocol string, accept func(ed25519.PublicK
 		ClientAuth:         tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // VerifyConnection pins the key
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if shown := Key(state); state.NegotiatedProtocol != protocol || shown == nil || !accept(shown) {
+			if shown := Key(state); !slices.Contains(protocols, state.NegotiatedProtocol) || shown == nil || !accept(shown) {
 				return ErrStranger
 			}
 			return nil
 		},
-		NextProtos:             []string{protocol},
+		NextProtos:             protocols,
 		SessionTicketsDisabled: true,
 	}, nil
 }

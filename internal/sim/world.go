@@ -156,12 +156,12 @@ func (w *World) logf(format string, args ...any) {
 }
 
 // verify is manifest.Verify with a memory. Without one, signatures are two thirds of a large run.
-func (w *World) verify(signed []byte, key ed25519.PublicKey) (*manifest.Head, error) {
+func (w *World) verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*manifest.Head, error) {
 	name := string(key) + string(signed)
 	if head := w.heads[name]; head != nil {
 		return head, nil
 	}
-	head, err := manifest.Verify(signed, key)
+	head, err := manifest.Verify(signed, key, alliance)
 	w.heads[name] = head
 	return head, err
 }
