@@ -94,17 +94,22 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) error {
 	hugepage.Advise()
-	n, err := openNode(ctx, dir, cfg, mirrored, log)
-	if n == nil {
-		return err
+	for {
+		n, err := openNode(ctx, dir, cfg, mirrored, log)
+		if n == nil {
+			return err
+		}
+		if mirrored != nil {
+			mirrored.Vouch(func() bool { return n.Ready() == nil })
+		}
+		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
+		err = serveOver(ctx, n.Run, func(ctx context.Context) error { return api.Serve(ctx, cfg, n, log) })
+		if closeErr := n.Close(); closeErr != nil || !errors.Is(err, node.ErrRestart) {
+			log.Info("stopped")
+			return errors.Join(err, closeErr)
+		}
+		log.Warn(err.Error())
 	}
-	if mirrored != nil {
-		mirrored.Vouch(func() bool { return n.Ready() == nil })
-	}
-	log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
-	defer log.Info("stopped")
-	err = serveOver(ctx, n.Run, func(ctx context.Context) error { return api.Serve(ctx, cfg, n, log) })
-	return errors.Join(err, n.Close())
 }
 
 // openNode keeps the process up, and saying why it is not ready, while its disk is

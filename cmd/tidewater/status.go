@@ -25,7 +25,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show whether a node is ready, and the members as it sees them.
 
 A silent member has not vouched for its manifest lately, so searches that could
-concern it are partial. The exit code is 1 if the node itself is not ready.`,
+concern it are partial. So are those that need an unreachable one. The exit code
+is 1 if the node itself is not ready.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runStatus(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
@@ -56,13 +57,19 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 func printNetwork(out io.Writer, network client.Network) {
 	table := newTable(out)
 	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "LAST VOUCHED")
-	var fresh, records int64
+	var fresh, forked, records int64
 	for _, m := range network.Members {
 		state, vouched := "SILENT", "never"
-		if m.Fresh {
-			if fresh, state = fresh+1, "fresh"; !m.Synced {
-				state = "syncing"
-			}
+		switch {
+		case !m.Fresh:
+		case m.Link == "down":
+			state = "UNREACHABLE"
+		case m.Forked:
+			forked, state = forked+1, "FORKED"
+		case !m.Synced:
+			fresh, state = fresh+1, "syncing"
+		default:
+			fresh, state = fresh+1, "fresh"
 		}
 		if m.AgeMS != nil {
 			vouched = fmt.Sprintf("%d s ago", *m.AgeMS/1000)
@@ -72,4 +79,11 @@ func printNetwork(out io.Writer, network client.Network) {
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)
+	if forked > 0 {
+		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+
+			"If it lasts, one side has changed the stewards: copy the rightful steward's roster.pem into the folders of the other, and restart them.\n", forked)
+	}
+	if network.ForksMerged > 0 {
+		fmt.Fprintf(out, "Roster forks merged: %d.\n", network.ForksMerged)
+	}
 }

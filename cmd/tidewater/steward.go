@@ -48,7 +48,13 @@ func newStewardCommand() *cobra.Command {
 	}
 	found := command("found CARD...", "Found an alliance of the nodes whose cards are given", cobra.MinimumNArgs(1), o.found)
 	requiredFlag(found, &o.name, "name", "the alliance's name")
-	found.Flags().StringSliceVar(&o.others, "steward", nil, "public keys of further stewards; none can be added later")
+	found.Flags().StringSliceVar(&o.others, "steward", nil, "public keys of further stewards")
+	stewards := online(command("set-stewards [PUBLIC_KEY...]", "Make this folder's key, and the keys given, the only stewards", cobra.ArbitraryArgs, o.setStewards))
+	stewards.Long = `Make this folder's key, and the keys given, the only stewards.
+
+Signed by a steward, the step spreads like any other. If the stewards' keys are lost, or a
+thief has used one, a new key can sign it. Each node's operator then accepts it, by
+copying roster.pem into the node's folder and restarting the node.`
 	submit := online(command("submit", "Hand the roster file to a running node, and wait until it has spread; needs no key", cobra.NoArgs, o.submit))
 	cobra.CheckErr(submit.MarkFlagRequired("url"))
 
@@ -59,6 +65,7 @@ func newStewardCommand() *cobra.Command {
 		change("move ARCHIVE HOST:PORT", "Give a member a new address", roster.Move, 2),
 		change("remove ARCHIVE", "Remove a member, and bar its key for good", roster.Remove, 1),
 		change("reset-witnesses ARCHIVE", "Let a member that has lost most of its witnesses choose new ones", roster.ResetWitnesses, 1),
+		stewards,
 		submit,
 		command("list", "List the members in the folder's roster file", cobra.NoArgs, o.list),
 	)
@@ -80,11 +87,9 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 			return err
 		}
 	}
-	others := make([]ed25519.PublicKey, len(o.others))
-	for i, text := range o.others {
-		if others[i], err = base64.StdEncoding.DecodeString(text); err != nil || len(others[i]) != ed25519.PublicKeySize {
-			return fmt.Errorf("--steward %q is not a public key as `tidewater steward init` prints it", text)
-		}
+	others, err := parseKeys(o.others)
+	if err != nil {
+		return err
 	}
 	book, err := steward.Found(o.dir, o.name, others, cards)
 	if err != nil {
@@ -92,6 +97,17 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 	}
 	_, err = fmt.Fprintf(out, "Founded %s. Copy %s into the folder of each founding node.\n", o.name, book.Path())
 	return err
+}
+
+func parseKeys(texts []string) (keys []ed25519.PublicKey, err error) {
+	for _, text := range texts {
+		key, err := base64.StdEncoding.DecodeString(text)
+		if err != nil || len(key) != ed25519.PublicKeySize {
+			return nil, fmt.Errorf("%q is not a public key as `tidewater steward init` prints it", text)
+		}
+		keys = append(keys, key)
+	}
+	return keys, nil
 }
 
 func readStep(action roster.Action, args []string) (roster.Step, error) {
@@ -115,16 +131,46 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	if err != nil {
 		return err
 	}
-	if o.node.URL != "" { // another steward may have signed since
-		if err := book.Submit(ctx, o.node, o.patience); err != nil {
-			return err
-		}
+	return o.sign(ctx, book, step, out)
+}
+
+func (o *stewardOptions) setStewards(ctx context.Context, texts []string, out io.Writer) error {
+	others, err := parseKeys(texts)
+	if err != nil {
+		return err
 	}
+	book, err := steward.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	own, err := book.Key()
+	if err != nil {
+		return err
+	}
+	return o.sign(ctx, book, roster.Step{Action: roster.SetStewards, Stewards: append([]ed25519.PublicKey{own}, others...)}, out)
+}
+
+func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step roster.Step, out io.Writer) (err error) {
+	switch { // another steward may have signed since
+	case o.node.URL == "":
+	case step.Action.Waits():
+		err = book.Submit(ctx, o.node, o.patience)
+	default:
+		err = book.Exchange(ctx, o.node)
+	}
+	if err != nil {
+		return err
+	}
+	takeover := step.Action == roster.SetStewards && !book.Roster.IsSteward(step.Stewards[0])
 	if err := book.Sign(step); err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "Signed roster %d.\n", book.Roster.Number)
-	if action == roster.Admit {
+	if takeover {
+		_, err = fmt.Fprintf(out, "This key was no steward's, so every member must accept it. Each copies %s into its node's folder, and restarts the node.\n", book.Path())
+		return err
+	}
+	if step.Action == roster.Admit {
 		fmt.Fprintf(out, "Send %s to %s, whose key is %s\n", book.Path(), step.Archive, config.PublicKey(step.Key))
 	}
 	if o.node.URL != "" {
@@ -142,6 +188,7 @@ func (o *stewardOptions) submit(ctx context.Context, _ []string, out io.Writer) 
 	if err := book.Submit(ctx, o.node, o.patience); err != nil {
 		return err
 	}
+	printForks(out, book.Roster)
 	_, err = fmt.Fprintf(out, "Roster %d is settled: enough members store it for another step to follow.\n", book.Roster.Number)
 	return err
 }
@@ -156,5 +203,21 @@ func (o *stewardOptions) list(_ context.Context, _ []string, out io.Writer) erro
 	for _, m := range book.Roster.Members {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", m.Archive, m.Addr, m.Admitted, config.PublicKey(m.Key))
 	}
-	return table.Flush()
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	for _, key := range book.Roster.Stewards {
+		fmt.Fprintln(out, "Steward:", config.PublicKey(key))
+	}
+	printForks(out, book.Roster)
+	return nil
+}
+
+func printForks(out io.Writer, r *roster.Roster) {
+	if r.Forks() > 0 {
+		fmt.Fprintf(out, "Forks merged: %d. Steps that stewards signed at the same time were put in one order.\n", r.Forks())
+	}
+	for _, why := range r.Skipped {
+		fmt.Fprintf(out, "  %s\n", why)
+	}
 }

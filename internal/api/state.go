@@ -22,8 +22,9 @@ func (s *server) ready(w http.ResponseWriter, _ *http.Request) error {
 
 // networkReply is the reply to GET /network.
 type networkReply struct {
-	Archive string        `json:"archive"` // of the node that replied
-	Members []memberReply `json:"members"`
+	Archive     string        `json:"archive"` // of the node that replied
+	ForksMerged int           `json:"forks_merged,omitzero"`
+	Members     []memberReply `json:"members"`
 }
 
 // memberReply is one member as a node sees it. What only a manifest can tell is
@@ -34,6 +35,8 @@ type memberReply struct {
 	Fresh           bool      `json:"fresh"`
 	Synced          bool      `json:"synced"`
 	Roster          uint64    `json:"roster"`
+	RosterVersion   uint64    `json:"roster_version,string"`
+	Forked          bool      `json:"forked,omitzero"`
 	Records         int64     `json:"records"`
 	BBox            []float64 `json:"bbox,omitzero"`
 	Interval        []string  `json:"interval,omitzero"`
@@ -48,10 +51,11 @@ type memberReply struct {
 }
 
 func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
-	reply := networkReply{Archive: s.cfg.Archive}
+	reply := networkReply{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
 	for _, m := range s.node.Members() {
 		out := memberReply{
-			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Roster: m.Roster, Records: m.Records,
+			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
+			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked,
 			Link:    [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}[m.Link.State],
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}

@@ -142,7 +142,7 @@ type Reply struct {
 	Load uint8
 	// Lag is how long messages wait before the node reads them, likewise.
 	Lag uint8
-	// Roster is the highest roster number that the node has stored.
+	// Roster is the version of the node's roster.
 	Roster  uint64
 	Payload []byte
 }

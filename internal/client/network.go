@@ -7,8 +7,9 @@ import (
 
 // Network is what the commands read of the reply to GET /network.
 type Network struct {
-	Archive string // of the node that replied
-	Members []Member
+	Archive     string // of the node that replied
+	ForksMerged int    `json:"forks_merged,omitzero"`
+	Members     []Member
 }
 
 // Member is one member as a node sees it.
@@ -16,6 +17,8 @@ type Member struct {
 	Archive       string
 	Fresh, Synced bool
 	Roster        uint64
+	RosterVersion uint64 `json:"roster_version,string"`
+	Forked        bool   `json:"forked,omitzero"`
 	Records       int64
 	AgeMS         *int64 `json:"age_ms"` // nil if the node holds no manifest of it
 	Pledge, Link  string

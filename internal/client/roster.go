@@ -17,12 +17,12 @@ func (c Client) SubmitRoster(ctx context.Context, entry []byte) error {
 	return err
 }
 
-// RosterNumbers returns, by archive, the highest roster that the node knows each member to store.
-func (c Client) RosterNumbers(ctx context.Context) (map[string]uint64, error) {
+// RosterVersions returns, by archive, the version of the roster that the node knows each member to store.
+func (c Client) RosterVersions(ctx context.Context) (map[string]uint64, error) {
 	network, err := c.Network(ctx)
-	numbers := make(map[string]uint64, len(network.Members))
+	versions := make(map[string]uint64, len(network.Members))
 	for _, m := range network.Members {
-		numbers[m.Archive] = m.Roster
+		versions[m.Archive] = m.RosterVersion
 	}
-	return numbers, err
+	return versions, err
 }

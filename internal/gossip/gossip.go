@@ -43,6 +43,8 @@ type Config struct {
 	Wake func()
 	// RosterChanged is told of each newly stored roster, in order.
 	RosterChanged func(*roster.Roster)
+	// Restarts, if set, reports whether the node restarts to take up a roster that it has stored. Gossip then keeps to the old one.
+	Restarts func(old, next *roster.Roster) bool
 }
 
 // Stats counts what gossip has done since the start.
@@ -239,7 +241,7 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 	case msgPull:
 		g.receivePull(from, &r)
 	case msgRosters:
-		rosters = g.readRosters(&r)
+		rosters = readRosters(&r)
 	}
 	if r.Err() != nil {
 		g.stats.Malformed++

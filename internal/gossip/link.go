@@ -19,7 +19,9 @@ type link struct {
 	invited bool          // by them
 	heardAt time.Duration // their last frame that echoed our session
 	lag     time.Duration // how old its echo was: about a round trip
-	roster  uint64        // the number that they last named
+	roster  uint64        // the version that they last named
+	// rivalAfter is when they may next be sent every roster entry, if theirs are across a fork.
+	rivalAfter time.Duration
 
 	sentAt time.Duration
 	due    time.Duration // when the next frame must leave
@@ -84,7 +86,7 @@ func (g *Gossip) open(id wire.NodeID, limit int) *link {
 	}
 	// The wall clock keeps sessions apart even if a restart repeats the seed.
 	session := g.cfg.Rand.Uint64() ^ uint64(g.now.Wall) | 1
-	l := &link{id: id, session: session, heardAt: g.now.Mono, roster: g.roster.Number}
+	l := &link{id: id, session: session, heardAt: g.now.Mono, roster: g.roster.Version()}
 	l.grow(len(g.origins))
 	g.links = append(g.links, l)
 	return l

@@ -131,7 +131,7 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 	if h.flags&flagUnheard == 0 {
 		g.markAlive(from, l.lag)
 	}
-	if l.roster < g.roster.Number {
+	if g.owesRosters(l) {
 		g.hurry(l, noHaste)
 	}
 	return l

@@ -145,7 +145,7 @@ func TestThePreviousVersionStaysUntilTheNextIsWhole(t *testing.T) {
 func TestAForgedRosterIsRejectedAndCounted(t *testing.T) {
 	n := settled(t, 2, 1)
 	entry := n.alliance.Admit("newcomer.invalid:1")
-	body := wire.AppendBytes([]byte{msgRosters, 2}, flipped(entry, len(entry)-1))
+	body := wire.AppendBlob([]byte{msgRosters}, tagEntry, flipped(entry, len(entry)-1))
 	victim := n.nodes[0]
 	if err := victim.deliver(n.nodes[1], body); err == nil || victim.Stats().Forged != 1 || victim.chain.Current().Number != 1 {
 		t.Errorf("error %v, stats %+v", err, victim.Stats())

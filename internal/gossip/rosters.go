@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -10,25 +9,34 @@ import (
 	"tidewater/internal/wire"
 )
 
-// rostersPerMessage bounds the syncs that one message can cause.
-const rostersPerMessage = 16
+// rostersPerMessage keeps a message well under maxMessage.
+const rostersPerMessage = 256
 
-// Submit stores a steward's signed entry, and spreads it.
-func (g *Gossip) Submit(entry []byte) error {
+// Submit stores stewards' signed entries, and spreads them. Nobody hears of their roster until this node acts on it:
+//
+//  1. The view has it, so the planner counts against it.
+//  2. The publisher has it, so no beat vouches for a version that names an older one.
+//  3. It is the chain's current roster, which echoes and replies name. A newcomer may then write.
+func (g *Gossip) Submit(entries ...[]byte) error {
 	g.adopting.Lock()
 	defer g.adopting.Unlock()
-	if grew, err := g.cfg.Chain.Extend(entry); !grew {
-		return err
+	before := g.cfg.Chain.Current()
+	err := g.cfg.Chain.Store(func(r *roster.Roster) bool {
+		if g.cfg.Restarts != nil && g.cfg.Restarts(before, r) {
+			g.cfg.View.Write(func(s *view.State) { s.Outdated = true })
+			return false
+		}
+		g.mu.Lock()
+		g.setRoster(r)
+		g.mu.Unlock()
+		g.cfg.Publisher.SetRoster(r)
+		return true
+	}, entries...)
+	if r := g.cfg.Chain.Current(); r != before {
+		g.cfg.Wake()
+		g.cfg.RosterChanged(r)
 	}
-	r := g.cfg.Chain.Current()
-	// The publisher first: from here no beat vouches for a version that names an older roster.
-	g.cfg.Publisher.SetRoster(r)
-	g.cfg.RosterChanged(r)
-	g.mu.Lock()
-	g.setRoster(r)
-	g.mu.Unlock()
-	g.cfg.Wake()
-	return nil
+	return err
 }
 
 // setRoster makes room for r's members and forgets the others.
@@ -64,48 +72,66 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	}
 }
 
-// sendRosters sends the entries that follow the roster that l last named.
-//
-//	msgRosters | number of the first | entries, each after its length
-func (g *Gossip) sendRosters(l *link) {
-	first := l.roster + 1
-	last := min(g.roster.Number, l.roster+rostersPerMessage)
-	g.out = binary.AppendUvarint(append(g.out[:0], msgRosters), first)
-	for n := first; n <= last; n++ {
-		g.out = wire.AppendBytes(g.out, g.cfg.Chain.Entry(n))
+// owesRosters reports whether l's last frame named a roster that lacks some of our entries. Across a fork it takes
+// them all, since nobody knows where the two part, so that is done only once a slow round.
+func (g *Gossip) owesRosters(l *link) bool {
+	if g.roster.Rivals(l.roster) {
+		return g.now.Mono >= l.rivalAfter
 	}
-	g.charge(l.id, len(g.out))
-	g.send(l.id, wire.Gossip)
-	l.roster = last // its next frame says so if they were lost
+	return l.roster != g.roster.Version() && g.roster.Includes(l.roster)
 }
 
-// readRosters returns the entries of a message that could extend the chain.
-func (g *Gossip) readRosters(r *wire.Reader) (entries [][]byte) {
-	first := r.Uvarint()
-	for i := uint64(0); r.Len() > 0; i++ {
-		if i == rostersPerMessage {
-			r.Fail()
+// tagEntry is the field of a msgRosters that holds one entry. Parents come before their children.
+const tagEntry = 1*wire.Field | wire.Blob
+
+func (g *Gossip) sendRosters(l *link) {
+	if g.roster.Rivals(l.roster) {
+		l.rivalAfter = g.now.Mono + slowRound
+	}
+	for entries := range slices.Chunk(g.roster.Entries(max(g.roster.Shared(l.roster), 1)), rostersPerMessage) {
+		g.out = append(g.out[:0], msgRosters)
+		for _, entry := range entries {
+			g.out = wire.AppendBlob(g.out, tagEntry, entry)
 		}
-		if entry := r.Bytes(); first+i == g.roster.Number+1+uint64(len(entries)) {
-			entries = append(entries, entry)
+		g.charge(l.id, len(g.out))
+		g.send(l.id, wire.Gossip)
+	}
+	l.roster = g.roster.Version() // its next frame says so if they were lost
+}
+
+func readRosters(r *wire.Reader) (entries [][]byte) {
+	f := wire.NewFields(r.Take(r.Len()))
+	for f.Next() {
+		if f.Tag == tagEntry {
+			entries = append(entries, f.Blob())
+		} else {
+			f.Unknown()
 		}
+	}
+	if errors.Is(f.Err(), wire.ErrMalformed) || len(entries) > rostersPerMessage {
+		r.Fail()
+	}
+	if f.Err() != nil {
+		return nil
 	}
 	return entries
 }
 
 func (g *Gossip) storeRosters(from wire.NodeID, entries [][]byte) error {
-	for _, entry := range entries {
-		if err := g.Submit(entry); err != nil {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			if errors.Is(err, roster.ErrFork) {
-				g.stats.Conflicts++
-			} else if errors.Is(err, roster.ErrForged) {
-				g.stats.Forged++
-			}
-			g.charge(from, wasteCost)
-			return err
-		}
+	err := g.Submit(entries...)
+	if err == nil {
+		return nil
 	}
-	return nil
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.charge(from, wasteCost)
+	switch {
+	case errors.Is(err, roster.ErrGap):
+		return nil // an earlier message was lost, or the sender took this node to be further on
+	case errors.Is(err, roster.ErrFork):
+		g.stats.Conflicts++
+	case errors.Is(err, roster.ErrForged):
+		g.stats.Forged++
+	}
+	return err
 }

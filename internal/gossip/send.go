@@ -23,7 +23,7 @@ type frame struct {
 }
 
 func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
-	h := header{flags: flags, roster: g.roster.Number, session: l.session, stamp: g.now.Mono, pull: pull}
+	h := header{flags: flags, roster: g.roster.Version(), session: l.session, stamp: g.now.Mono, pull: pull}
 	if l.chosen {
 		h.flags |= flagChosen
 	}
@@ -61,7 +61,7 @@ func (f *frame) add(kind itemKind, id wire.NodeID, delta []byte) {
 
 // flush sends l one frame with all that it is owed.
 func (g *Gossip) flush(l *link) {
-	if l.roster < g.roster.Number {
+	if g.owesRosters(l) {
 		g.sendRosters(l)
 	}
 	var flags byte

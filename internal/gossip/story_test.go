@@ -220,7 +220,7 @@ func TestRostersSpreadAndRemovedMembersLeave(t *testing.T) {
 	removed.write(1)
 	n.run(time.Second)
 	removed.dead = true
-	if !n.converged() || !n.everyPair(func(_, _ *node, e *view.Entry) bool { return e.RosterNumber == n.alliance.Roster.Number }) {
+	if !n.converged() || !n.everyPair(func(_, _ *node, e *view.Entry) bool { return e.RosterVersion == n.alliance.Roster.Version() }) {
 		t.Error("not every member vouches for the last roster")
 	}
 	for _, a := range n.running() {

@@ -48,7 +48,7 @@ type Head struct {
 	Owner   wire.NodeID
 	Version Version
 	Seq     uint64 // this version covers at least the writes up to Seq
-	Roster  uint64 // the number of the owner's newest roster
+	Roster  uint64 // the version of the owner's newest roster
 	Records int64  // an estimate: writes that widen nothing make no new version
 	Signed  int64  // microseconds since 1970, by the owner's clock
 

@@ -184,10 +184,10 @@ func (p *Publisher) SetStanding(s pledge.Standing) {
 // an older one gets another beat.
 func (p *Publisher) SetRoster(r *roster.Roster) {
 	p.change(func() urgency {
-		if r.Number <= p.roster {
+		if r.Version() <= p.roster {
 			return current
 		}
-		p.roster, p.members = r.Number, len(r.Members)
+		p.roster, p.members = r.Version(), len(r.Members)
 		return urgent
 	})
 }

@@ -86,7 +86,7 @@ func TestPaceOfVersions(t *testing.T) {
 			t.Errorf("%+v: versions %v apart", c, gap)
 		}
 		o.SetRoster(&roster.Roster{Number: 2, Members: make([]roster.Member, c.members)})
-		if m := o.run(500 * time.Millisecond).Manifest; m.Roster != 2 {
+		if m := o.run(500 * time.Millisecond).Manifest; roster.NumberOf(m.Roster) != 2 {
 			t.Errorf("%+v: a new roster waits", c)
 		}
 		o.SetStanding(pledge.Standing{Own: &pledge.Pledge{Number: 4}, Held: []pledge.Held{{Owner: 3, Number: 9}}})

@@ -56,6 +56,8 @@ type Config struct {
 	Changed func()
 	// RosterChanged is told of each newly stored roster.
 	RosterChanged func(*roster.Roster)
+	// Restart asks for the member to be closed and opened again, and says why. It must not block.
+	Restart func(why string)
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
 }
@@ -111,7 +113,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Gossip, err = gossip.New(gossip.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
-		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged,
+		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged, Restarts: m.restarts,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
@@ -128,7 +130,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
-		Roster:  func() uint64 { return cfg.Chain.Current().Number },
+		Roster:  func() uint64 { return cfg.Chain.Current().Version() },
 		Workers: cfg.Workers, Wake: waker(Answering), Failed: cfg.Failed,
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {

@@ -309,12 +309,32 @@ func TestWritesWaitForTheMirrorAndThenResume(t *testing.T) {
 	})
 }
 
-func TestANewerProcessFencesTheOlder(t *testing.T) {
+func TestANewerProcessFencesOnlyAnOlderThatIsCutOff(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		p.startMirror(vfs.NewMem())
-		older := p.startNode(vfs.NewMem())
+		cfg, way := p.config(vfs.NewMem()), make(chan net.Conn, 1)
+		dial, mended := cfg.Dial, make(chan struct{})
+		cfg.Dial = func(ctx context.Context) (conn net.Conn, err error) {
+			if len(way) > 0 {
+				<-mended
+				return dial(ctx)
+			}
+			conn, err = dial(ctx)
+			way <- conn
+			return conn, err
+		}
+		older, err := p.tryNode(cfg)
+		must(t, err)
+		if _, err := p.tryNode(p.config(vfs.NewMem())); err == nil || !strings.Contains(err.Error(), "serving another process") {
+			t.Fatalf("beside a live process, another started with %v", err)
+		}
 		must(t, older.put("a", "one"))
+
+		conn := <-way
+		way <- conn
+		must(t, conn.Close())
 		newer := p.startNode(vfs.NewMem())
+		close(mended)
 		if older.put("b", "late") == nil {
 			t.Fatal("the older process acknowledged a write")
 		}

@@ -143,7 +143,7 @@ func (v *service) Ping(says int, _ *int) error {
 	return v.conn.SetDeadline(time.Now().Add(silence))
 }
 
-// Hello makes this the current session, so that no older process can change anything more.
+// Hello makes this the current session, unless another process has one. No older process can then change anything more.
 func (v *service) Hello(hello Hello, reply *Welcome) error {
 	s := v.server
 	s.mu.Lock()
@@ -154,9 +154,10 @@ func (v *service) Hello(hello Hello, reply *Welcome) error {
 			reply.Superseded = true
 			return nil
 		}
-		if s.current != nil && s.current.run != hello.Run {
-			return errors.New("the mirror is serving another process with this node's key")
-		}
+	}
+	// A session outlives its process only until its pings have stopped, so a restart is not kept waiting for long.
+	if s.current != nil && s.current.run != hello.Run {
+		return errors.New("the mirror is serving another process with this node's key")
 	}
 	s.endLocked()
 	s.current, v.run = v, hello.Run

@@ -24,7 +24,8 @@ type Member struct {
 	Synced bool
 	// Known says that a manifest is held. The rest, but for Link and Load, comes from it.
 	Known   bool
-	Roster  uint64 // the highest roster number that the member has stored
+	Roster  uint64 // the version of the member's roster
+	Forked  bool   // that roster is across a fork from this node's
 	Records int64
 	Box     geo.Box // geo.Nowhere if no record has a footprint
 	Span    record.Span
@@ -51,7 +52,8 @@ func (n *Node) Members() []Member {
 				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
 			}
 			if held := e.Manifest; held != nil {
-				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterNumber, held.Records, held.Box, held.Span
+				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
+				m.Forked = state.Roster.Rivals(e.RosterVersion)
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind

@@ -70,14 +70,19 @@ func (n *Node) writeSearchMetrics(s sheet) {
 }
 
 func (n *Node) writeNetworkMetrics(s sheet) {
-	members, fresh, bytes := n.Members(), 0, 0
+	members, fresh, forked, bytes := n.Members(), 0, 0, 0
 	for _, m := range members {
 		if bytes += m.ManifestBytes; m.Fresh {
 			fresh++
 		}
+		if m.Fresh && m.Forked {
+			forked++
+		}
 	}
 	s.gauge("members", float64(len(members)))
 	s.gauge("members_fresh", float64(fresh))
+	s.gauge("members_forked", float64(forked))
+	s.gauge("roster_forks_merged", float64(n.chain.Current().Forks()))
 	s.gauge("manifest_bytes", float64(bytes))
 
 	links := n.mesh.Stats()

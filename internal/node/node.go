@@ -51,12 +51,17 @@ type Node struct {
 	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
 
 	statusMoved chan struct{}
+	restart     chan string // why the node must be opened again
 }
+
+// ErrRestart ends Run when the node must be closed and opened again.
+var ErrRestart = errors.New("restarting")
 
 // Open reads the node in dir. It serves no peer until Run is called.
 // If the node has a mirror, mirrored is its data folder, and must be current.
 func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
+	n.restart = make(chan string, 1)
 	n.noisy.First, n.noisy.Interval = 10, 5*time.Second
 	for task := range n.wake {
 		n.runners[task] = 1
@@ -77,6 +82,9 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
+	if err := peer.CheckAlone(context.Background(), cfg.Key, n.chain); err != nil {
+		return nil, err
+	}
 	n.mesh, err = peer.New(peer.Config{
 		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
@@ -88,7 +96,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	n.member, err = member.Open(member.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
-		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Failed: n.failed,
+		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())
@@ -110,6 +118,14 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error {
 		n.logStatus(ctx)
 		return nil
+	})
+	group.Go(func() error {
+		select {
+		case why := <-n.restart:
+			return fmt.Errorf("%w: %s", ErrRestart, why)
+		case <-ctx.Done():
+			return nil
+		}
 	})
 	for task, runners := range n.runners {
 		for range runners {
@@ -141,7 +157,14 @@ func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
 
 func (n *Node) rosterChanged(r *roster.Roster) {
 	n.mesh.SetRoster(r)
-	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members))
+	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members), "forks_merged", r.Forks())
+}
+
+func (n *Node) askRestart(why string) {
+	select {
+	case n.restart <- why:
+	default:
+	}
 }
 
 func (n *Node) failed(err error) {

@@ -27,7 +27,7 @@ func (s *Search) account() Result {
 		Eligible:      len(s.targets) + len(s.report.strangers),
 		Missing:       []Missing{},
 		AsOf:          time.UnixMicro(s.start.Add(-s.oldest).Wall).UTC(),
-		RosterInDoubt: !s.closed && s.confirmed < roster.Half(len(s.roster.Members)),
+		RosterInDoubt: !s.closed && (s.disputed || s.confirmed < roster.Half(len(s.roster.Members))),
 	}
 	if s.report.overloaded {
 		c.Missing = make([]Missing, 0, c.Eligible)

@@ -18,7 +18,7 @@ const judgedFreely, judgedPerAsk = 128, 32
 // eliminate is the local pass. It goes through the roster, never through who
 // seems alive, and keeps as a target every member that it cannot rule out.
 func (s *Search) eliminate(state *view.State) {
-	s.roster = state.Roster
+	s.roster, s.disputed = state.Roster, state.Disputed(s.start)
 	s.beginReport()
 	named := s.namedMembers()
 	writes := s.writesToSee()
@@ -90,14 +90,14 @@ func (s *Search) mayJudge(manifests int) bool {
 	return s.afford(s.start.Mono, s.lag, asks, asks) > 0
 }
 
-// confirm counts a member whose live beat shows that it has stored no newer roster.
+// confirm counts a member whose live beat shows that it has stored no newer roster, nor one across a fork.
 // This node has no beat, but while it recovers it may have forgotten a roster, and is silent.
 func (s *Search) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 	if silent {
 		return false
 	}
 	if id != s.planner.cfg.Self {
-		if s.oldest = max(s.oldest, s.start.Age(e.Vouched)); e.RosterNumber > s.roster.Number {
+		if s.oldest = max(s.oldest, s.start.Age(e.Vouched)); !s.roster.Includes(e.RosterVersion) {
 			return false
 		}
 	}

@@ -128,7 +128,7 @@ func (w *world) answer(l letter) {
 	o := w.owners[l.to]
 	req, err := ask.ParseRequest(l.body)
 	must(w.t, err)
-	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Number}
+	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Version()}
 	switch req.Op {
 	case ask.OpProve:
 		w.probes++

@@ -67,6 +67,7 @@ type Search struct {
 	targets []target
 	// confirmed counts members that show no roster newer than ours.
 	confirmed int
+	disputed  bool // the roster may be one side of a fork
 	// closed: the search names only known members, so newcomers cannot matter.
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.

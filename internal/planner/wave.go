@@ -133,7 +133,7 @@ func (s *Search) onHits(t *target, reply *ask.Reply) error {
 	if err != nil {
 		return err
 	}
-	if !t.confirms && reply.Roster <= s.roster.Number {
+	if !t.confirms && s.roster.Includes(reply.Roster) {
 		t.confirms = true
 		s.confirmed++
 	}

@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -19,26 +18,20 @@ const (
 	storedFormat = 1
 )
 
-// Chain is the chain of rosters that one node holds. It only grows, and a
-// roster is on disk before anyone sees it. It is safe for concurrent use, and
-// readers never wait for the disk.
+// Chain holds one node's roster. It only gains entries, and a roster is on disk before
+// anyone sees it. It is safe for concurrent use, and readers never wait for the disk.
 type Chain struct {
-	fs     vfs.FS
-	extend sync.Mutex
-	tip    atomic.Pointer[tip]
-	// older is the last roster that At rebuilt, or the one before the tip.
-	older atomic.Pointer[Roster]
+	fs      vfs.FS
+	current atomic.Pointer[Roster]
+
+	mu     sync.Mutex // orders the writes of the file
+	stored *Roster
 }
 
-type tip struct {
-	entries [][]byte
-	roster  *Roster
-}
-
-// OpenChain returns the longer of the chain stored in disk and the one in
-// seed, which is the roster file of the node's folder.
+// OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's
+// folder. Where a change of stewards forbids that, the file wins if it has one that is not stored.
 func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
-	entries, err := splitFile(seed)
+	r, err := ParseFile(seed)
 	if err != nil {
 		return nil, fmt.Errorf("roster file: %w", err)
 	}
@@ -46,19 +39,19 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 	if err != nil {
 		return nil, fmt.Errorf("stored roster: %w", err)
 	}
-	if entries, err = Longer(entries, stored); err != nil {
-		return nil, fmt.Errorf("the roster file %w: it may belong to another alliance", err)
+	if stored != nil {
+		if stored.Alliance() != r.Alliance() {
+			return nil, fmt.Errorf("the roster file has another charter than the one that this node has run under. "+
+				"To move the node to that alliance, with its key and records, delete the file %q in its folder", storedName)
+		}
+		r = reconcile(r, stored)
 	}
-	r, err := replay(entries)
-	if err != nil {
-		return nil, fmt.Errorf("roster file: %w", err)
-	}
-	c := &Chain{fs: disk}
-	c.tip.Store(&tip{entries, r})
+	c := &Chain{fs: disk, stored: r}
+	c.current.Store(r)
 	return c, nil
 }
 
-func load(disk vfs.FS) ([][]byte, error) {
+func load(disk vfs.FS) (*Roster, error) {
 	file, err := vfs.Load(disk, storedName, storedFormat)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -66,79 +59,57 @@ func load(disk vfs.FS) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return splitFile(file)
+	return ParseFile(file)
 }
 
-// Current returns the newest roster.
-func (c *Chain) Current() *Roster { return c.tip.Load().roster }
-
-// At returns roster n, or nil if the chain does not reach it. One that is
-// neither the newest nor the last asked for is rebuilt from the charter.
-func (c *Chain) At(n uint64) *Roster {
-	t := c.tip.Load()
-	if n == t.roster.Number {
-		return t.roster
+func reconcile(seed, stored *Roster) *Roster {
+	winner, loser := seed, stored
+	if slices.ContainsFunc(stored.entries, func(e *entry) bool { return e.digest == seed.handover }) {
+		winner, loser = stored, seed
 	}
-	if n == 0 || n > t.roster.Number {
-		return nil
+	if merged, err := winner.with(loser.Entries(1), true); err == nil {
+		return merged
 	}
-	if r := c.older.Load(); r != nil && r.Number == n {
-		return r
-	}
-	r, err := replay(t.entries[:n])
-	if err != nil {
-		panic(fmt.Sprintf("a verified chain failed to replay: %v", err))
-	}
-	c.older.Store(r)
-	return r
+	return winner
 }
 
-// Entry returns the signed entry that made roster n, or nil if the chain does
-// not reach it. The caller must not change it.
-func (c *Chain) Entry(n uint64) []byte {
-	if entries := c.tip.Load().entries; n >= 1 && n <= uint64(len(entries)) {
-		return entries[n-1]
-	}
-	return nil
-}
+// Current returns the roster that the node tells others of.
+func (c *Chain) Current() *Roster { return c.current.Load() }
 
 // Owed returns the entries after roster held that the holder of key may be shown: all for
 // a member, those up to its removal for one that was, and none for a stranger.
 func (c *Chain) Owed(key ed25519.PublicKey, held uint64) [][]byte {
-	t := c.tip.Load()
-	last := t.roster.removedBy(key)
-	if _, member := t.roster.ByKey(key); member {
-		last = t.roster.Number
+	r := c.Current()
+	last := r.removedBy(key)
+	if _, member := r.ByKey(key); member {
+		last = r.Number
 	}
-	return t.entries[min(held, last):last]
+	return r.Entries(0)[min(held, last):last]
 }
 
-// File returns the whole chain as a roster file.
-func (c *Chain) File() []byte { return EncodeFile(c.tip.Load().entries...) }
+// File returns the current roster as a roster file.
+func (c *Chain) File() []byte { return c.Current().File() }
 
-// Extend verifies an entry and stores it durably. An entry that the chain
-// already holds is no error. It keeps no reference to signed.
-func (c *Chain) Extend(signed []byte) (grew bool, err error) {
-	e, err := split(signed)
-	if err != nil {
-		return false, err
+// Store verifies entries as [Roster.With] does, and saves them durably. If any were new it passes their roster
+// to use, and makes it current once use has returned true. So nobody is told of a roster before the node acts on it.
+func (c *Chain) Store(use func(*Roster) bool, signed ...[]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next, refused := c.stored.With(signed...)
+	if next == c.stored {
+		return refused
 	}
-	c.extend.Lock()
-	defer c.extend.Unlock()
-	if bytes.Equal(c.Entry(e.number), signed) {
-		return false, nil
+	if err := vfs.Save(c.fs, storedName, storedFormat, next.File()); err != nil {
+		return fmt.Errorf("store roster %d: %w", next.Number, err)
 	}
-	t := c.tip.Load()
-	signed = bytes.Clone(signed)
-	next, err := t.roster.Next(signed)
-	if err != nil {
-		return false, err
+	if c.stored = next; use(next) {
+		c.current.Store(next)
 	}
-	entries := append(slices.Clip(t.entries), signed)
-	if err := vfs.Save(c.fs, storedName, storedFormat, EncodeFile(entries...)); err != nil {
-		return false, fmt.Errorf("store roster %d: %w", next.Number, err)
-	}
-	c.older.Store(t.roster)
-	c.tip.Store(&tip{entries, next})
-	return true, nil
+	return refused
+}
+
+// Extend is Store for a caller that has nothing to do first.
+func (c *Chain) Extend(signed ...[]byte) (grew bool, err error) {
+	err = c.Store(func(*Roster) bool { grew = true; return true }, signed...)
+	return grew, err
 }

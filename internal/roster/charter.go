@@ -2,7 +2,6 @@ package roster
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -49,8 +48,8 @@ func found(signed []byte) (*Roster, error) {
 		return nil, fmt.Errorf("the chain starts at roster %d: %w", e.number, ErrGap)
 	}
 	in := wire.NewReader(e.body)
-	r := &Roster{Number: 1, Name: in.Text(), alliance: sha256.Sum256(signed)}
-	r.last = r.alliance
+	r := &Roster{Number: 1, Name: in.Text(), handover: e.digest, hash: e.hash()}
+	r.charter, r.entries, r.heads, r.hashes = r, []*entry{e}, []Digest{e.digest}, []uint32{r.hash}
 	r.Stewards = make([]ed25519.PublicKey, in.Count(ed25519.PublicKeySize))
 	for i := range r.Stewards {
 		if r.Stewards[i] = in.Bytes(); len(r.Stewards[i]) != ed25519.PublicKeySize {

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,16 +30,23 @@ const (
 // Reasons for refusing an entry.
 var (
 	ErrForged = errors.New("not signed by a steward of this alliance")
-	ErrFork   = errors.New("conflicts with the chain of rosters held here")
+	ErrFork   = errors.New("conflicts with the node's rosters")
 	ErrGap    = errors.New("an earlier step is missing")
 )
 
-// entry is a signed entry taken apart, but not yet verified.
+// entry is a signed entry taken apart.
 type entry struct {
-	number  uint64
+	number  uint64 // of the roster that it made for its steward
 	body    []byte
 	steward ed25519.PublicKey
 	whole   []byte
+	digest  Digest
+
+	// The rest is set for a step.
+	parents []Digest
+	step    Step
+	// subject is the key that step.Archive had for its steward. After a merge the name may mean another.
+	subject ed25519.PublicKey
 }
 
 func sign(steward ed25519.PrivateKey, number uint64, body []byte) []byte {
@@ -47,21 +55,21 @@ func sign(steward ed25519.PrivateKey, number uint64, body []byte) []byte {
 	return append(b, ed25519.Sign(steward, append([]byte(signingContext), b...))...)
 }
 
-func split(b []byte) (entry, error) {
+func split(b []byte) (*entry, error) {
 	r := wire.NewReader(b)
 	if format := r.Byte(); r.Err() == nil && format != entryFormat {
-		return entry{}, fmt.Errorf("roster entry has format %d, and this version of Tidewater reads format %d", format, entryFormat)
+		return nil, fmt.Errorf("roster entry has format %d, and this version of Tidewater reads format %d", format, entryFormat)
 	}
-	e := entry{number: r.Uvarint(), whole: b}
+	e := &entry{number: r.Uvarint(), whole: b, digest: sha256.Sum256(b)}
 	e.body = r.Take(r.Len() - trailerSize)
 	e.steward = r.Take(ed25519.PublicKeySize)
 	if r.Err() != nil || e.number == 0 {
-		return entry{}, fmt.Errorf("roster entry: %w", wire.ErrMalformed)
+		return nil, fmt.Errorf("roster entry: %w", wire.ErrMalformed)
 	}
 	return e, nil
 }
 
-func (e entry) verify(stewards []ed25519.PublicKey) error {
+func (e *entry) verify(stewards []ed25519.PublicKey) error {
 	signed := len(e.whole) - ed25519.SignatureSize
 	if !hasKey(stewards, e.steward) ||
 		!ed25519.Verify(e.steward, append([]byte(signingContext), e.whole[:signed]...), e.whole[signed:]) {

@@ -18,16 +18,24 @@ func EncodeFile(entries ...[]byte) []byte {
 	return file
 }
 
-// ParseFile verifies a roster file, and returns its entries and its last roster.
-func ParseFile(file []byte) (entries [][]byte, last *Roster, err error) {
-	if entries, err = splitFile(file); err != nil {
-		return nil, nil, err
+// File returns a roster file that leads to r.
+func (r *Roster) File() []byte { return EncodeFile(r.Entries(0)...) }
+
+// ParseFile verifies a roster file that the operator trusts, and returns its roster.
+func ParseFile(file []byte) (*Roster, error) {
+	entries, err := SplitFile(file)
+	if err != nil {
+		return nil, err
 	}
-	last, err = replay(entries)
-	return entries, last, err
+	r, err := found(entries[0])
+	if err != nil {
+		return nil, err
+	}
+	return r.with(entries[1:], true)
 }
 
-func splitFile(file []byte) ([][]byte, error) {
+// SplitFile returns the entries of a roster file, unverified.
+func SplitFile(file []byte) ([][]byte, error) {
 	var entries [][]byte
 	for block, rest := pem.Decode(file); block != nil && block.Type == pemType; block, rest = pem.Decode(rest) {
 		entries = append(entries, block.Bytes)
@@ -37,25 +45,4 @@ func splitFile(file []byte) ([][]byte, error) {
 		return nil, errors.New("not a roster file, or a damaged one")
 	}
 	return entries, nil
-}
-
-func replay(entries [][]byte) (*Roster, error) {
-	r, err := found(entries[0])
-	for i := 1; i < len(entries) && err == nil; i++ {
-		r, err = r.Next(entries[i])
-	}
-	return r, err
-}
-
-// Longer returns the longer of two chains, or ErrFork unless it starts with the other.
-func Longer(a, b [][]byte) ([][]byte, error) {
-	if len(a) < len(b) {
-		a, b = b, a
-	}
-	for i := range b {
-		if !bytes.Equal(a[i], b[i]) {
-			return nil, ErrFork
-		}
-	}
-	return a, nil
 }

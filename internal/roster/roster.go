@@ -1,6 +1,7 @@
 // Package roster says who belongs to an alliance. A charter names the steward
 // keys and the founding members, and is roster 1. Each later roster is the one
-// before it with one steward-signed step applied, so rosters form one chain.
+// before it with one steward-signed step applied. Steps that were signed at the same
+// time are put in an order that every node agrees on; see history.go.
 package roster
 
 import (
@@ -38,15 +39,24 @@ type Member struct {
 
 // Roster is the membership at one point of the chain. It is immutable.
 type Roster struct {
+	// Number counts its entries.
 	Number uint64
 	// Members are in order of ID.
 	Members []Member
 	// Name is the alliance's name, and Stewards the keys that may sign a step.
 	Name     string
 	Stewards []ed25519.PublicKey
+	// Skipped says which steps of a merged fork could not be applied, and why.
+	Skipped []error
 
-	alliance Digest
-	last     Digest // of the entry that made this roster
+	charter  *Roster  // roster 1
+	entries  []*entry // in the order in which they were applied
+	hash     uint32   // of the entries, in any order
+	hashes   []uint32 // of each roster so far, this one included
+	heads    []Digest // the entries that are no parent of another: several after a merge
+	handover Digest   // the last entry that set the stewards
+	trunk    uint64   // the roster on which the last step of the longest branch was signed, or 0 for the charter
+	forks    int
 	removed  []removal
 	sizes    []int32 // of each earlier roster, from the first
 
@@ -56,8 +66,9 @@ type Roster struct {
 	byKey     []int32 // sorted by key
 }
 
-// Alliance identifies the alliance: it is the digest of its charter.
-func (r *Roster) Alliance() Digest { return r.alliance }
+// Alliance identifies the alliance: it is the digest of its charter. Every step names
+// it, through the digests of its parents.
+func (r *Roster) Alliance() Digest { return r.entries[0].digest }
 
 // Slots is one more than the highest ID ever given.
 func (r *Roster) Slots() int { return len(r.byID) }
@@ -120,6 +131,9 @@ func (r *Roster) Own(key ed25519.PrivateKey) (*Member, error) {
 	}
 	return nil, errors.New("this node's key is not in its roster: copy in the roster.pem that admits it")
 }
+
+// IsSteward reports whether key may sign the next step.
+func (r *Roster) IsSteward(key ed25519.PublicKey) bool { return hasKey(r.Stewards, key) }
 
 func hasKey(keys []ed25519.PublicKey, key ed25519.PublicKey) bool {
 	return slices.ContainsFunc(keys, func(k ed25519.PublicKey) bool { return k.Equal(key) })

@@ -45,13 +45,13 @@ func TestStepsSurviveACrash(t *testing.T) {
 	if r.Members[0].Addr != "moved.invalid:2" || r.Members[1].WitnessReset != 5 {
 		t.Errorf("members = %+v", r.Members)
 	}
-	if first := chain.At(1); len(first.Members) != 3 || first.Members[0].Addr == "moved.invalid:2" || chain.At(6) != nil {
+	if first := r.At(1); len(first.Members) != 3 || first.Members[0].Addr == "moved.invalid:2" || r.At(6) != nil {
 		t.Errorf("roster 1 = %+v", first)
 	}
 }
 
 func TestBadEntriesAreRefused(t *testing.T) {
-	a, twin, other := rostertest.New(3, 1), rostertest.New(3, 1), rostertest.New(3, 2)
+	a, other := rostertest.New(3, 1), rostertest.New(3, 2)
 	disk := vfs.NewMem()
 	chain := a.Chain(disk)
 	if _, err := chain.Extend(a.Admit("a.invalid:1")); err != nil {
@@ -65,18 +65,16 @@ func TestBadEntriesAreRefused(t *testing.T) {
 	}{
 		{"altered", altered, roster.ErrForged},
 		{"another steward", other.Admit("a.invalid:1"), roster.ErrForged},
-		{"another roster 2", twin.Admit("fork.invalid:1"), roster.ErrFork},
-		{"a child of that", twin.Admit("fork.invalid:2"), roster.ErrFork},
 		{"too far ahead", a.Admit("c.invalid:1"), roster.ErrGap},
 	} {
 		if grew, err := chain.Extend(c.entry); grew || !errors.Is(err, c.want) {
 			t.Errorf("%s: Extend = %v, %v; want %v", c.name, grew, err, c.want)
 		}
 	}
-	if _, err := roster.OpenChain(disk, twin.Seed); !errors.Is(err, roster.ErrFork) {
-		t.Errorf("a forked roster file: %v", err)
+	if _, err := roster.OpenChain(disk, other.Seed); err == nil || !strings.Contains(err.Error(), "another charter") {
+		t.Errorf("the roster file of another alliance: %v", err)
 	}
-	if _, _, err := roster.ParseFile(a.Seed[:len(a.Seed)-40]); err == nil {
+	if _, err := roster.ParseFile(a.Seed[:len(a.Seed)-40]); err == nil {
 		t.Error("a cut roster file passed for a shorter chain")
 	}
 }
@@ -108,15 +106,15 @@ func TestStepsThatAreNotAllowed(t *testing.T) {
 func FuzzEntry(f *testing.F) {
 	a := rostertest.New(2, 1)
 	first := a.Roster
-	charter := a.Chain(vfs.NewMem()).Entry(1)
+	charter := first.Entries(0)[0]
 	step := a.Admit("h:1")
 	f.Add(charter)
 	f.Add(step)
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		if _, err := first.Next(entry); err == nil && !bytes.Equal(entry, step) {
+		if next, _ := first.With(entry); next != first && !bytes.Equal(entry, step) {
 			t.Error("a step that no steward signed was accepted")
 		}
-		if _, _, err := roster.ParseFile(roster.EncodeFile(entry)); err == nil && !bytes.Equal(entry, charter) {
+		if _, err := roster.ParseFile(roster.EncodeFile(entry)); err == nil && !bytes.Equal(entry, charter) {
 			t.Error("a charter that no steward signed was accepted")
 		}
 	})

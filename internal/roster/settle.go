@@ -5,25 +5,42 @@ import "errors"
 // ErrUnsettled refuses a step while too few members are known to store the one before.
 var ErrUnsettled = errors.New("is not yet known to be stored by more than half of the members")
 
-// Tally says whether another roster may follow next, and who is not yet known to store it.
+// Tally says whether another roster may follow r, and who is not yet known to store it.
 //
-// A planner trusts its roster while half of the members show no newer one. So
-// once more than half of those before store next, no planner can miss it. A
+// A planner trusts its roster while half of the members show no other one. So once more
+// than half of those before store r, no planner can miss it, and no rival of it can settle. A
 // removed member cannot be heard from, and an alliance of two would never
-// settle its removal; but when all who remain store next, no planner lags either.
-func Tally(before, next *Roster, stores func(Member) bool) (lagging []string, settled bool) {
+// settle its removal; but when all who remain store r, no planner lags either.
+func (r *Roster) Tally(stores func(*Member) bool) (lagging []string, settled bool) {
+	if r.Number == 1 {
+		return nil, true
+	}
 	storing := 0
-	for _, m := range before.Members {
-		if _, remains := next.ByID(m.ID); !remains {
-			continue
-		}
-		if stores(m) {
+	for i := range r.Members {
+		switch m := &r.Members[i]; {
+		case m.Admitted > r.trunk:
+		case stores(m):
 			storing++
-		} else {
+		default:
 			lagging = append(lagging, m.Archive)
 		}
 	}
-	return lagging, superseded(len(before.Members), storing, len(lagging))
+	return lagging, superseded(int(r.sizes[r.trunk-1]), storing, len(lagging))
+}
+
+// Unrivalled reports whether half of the members before r's last step show no other roster, so that no
+// step signed beside it can have settled. Half of r's own members do not prove that: the step has changed who counts.
+func (r *Roster) Unrivalled(confirms func(*Member) bool) bool {
+	if r.Number == 1 {
+		return true
+	}
+	need := Half(int(r.sizes[r.trunk-1]))
+	for i := 0; i < len(r.Members) && need > 0; i++ {
+		if m := &r.Members[i]; m.Admitted <= r.trunk && confirms(m) {
+			need--
+		}
+	}
+	return need == 0
 }
 
 // Half returns how many members of a roster confirm it: to a planner, which counts itself, or to a node that starts.

@@ -109,8 +109,9 @@ func (n *Node) auditPledges() {
 	n.process.View.Read(func(v *view.State) {
 		pledges := witness.ReadPledges(v, now)
 		for _, owner := range w.members() {
-			p, asOf, ok := pledges.Of(owner.ID)
-			if !ok || p.Kind != pledge.Area {
+			id, known := owner.idIn(v.Roster)
+			p, asOf, ok := pledges.Of(id)
+			if !known || !ok || p.Kind != pledge.Area {
 				continue
 			}
 			for _, id := range owner.ids {

@@ -100,7 +100,8 @@ func (w *World) unvouched(planner *Node) (reason string) {
 			if len(members) <= pledge.MaxWitnesses || want == pledge.Area && n.process.Store.Seq() == 0 {
 				continue
 			}
-			if p, _, ok := pledges.Of(n.ID); !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.roamed && !n.orphaned) {
+			id, _ := n.idIn(v.Roster)
+			if p, _, ok := pledges.Of(id); !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.roamed && !n.orphaned) {
 				reason = planner.Archive + " holds no usable pledge of " + n.Archive
 			}
 		}

@@ -89,7 +89,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		returned[hit.ID] = true
 	}
 	// A machine that was rolled back to when it was the only member thinks itself all that there is.
-	_, known := s.roster.ByID(n.ID)
+	_, known := n.idIn(s.roster)
 	if missing || !known && (c.RosterInDoubt || s.planner.rolledBack && len(s.roster.Members) == 1) {
 		return
 	}

@@ -3,10 +3,12 @@ package sim
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/roster"
 	"tidewater/internal/roster/rostertest"
 	"tidewater/internal/wire"
 )
@@ -50,8 +52,8 @@ func (w *World) Heal() {
 
 // Send implements wire.Net. A message can reach a later process than the one that it was meant for.
 func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
-	w, from := p.node.world, p.node.ID
-	if !p.links(to) || p.dead {
+	w, from, dest := p.node.world, p.node, p.peer(to)
+	if !p.links(dest) || p.dead {
 		return false
 	}
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
@@ -59,7 +61,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil {
 		w.onWitness(p.node)
 	}
-	if _, cut := w.cuts[[2]wire.NodeID{from, to}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
+	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
 		return true
 	}
 	delay := w.Weather.Delay + w.upTo(w.Weather.Jitter)
@@ -71,7 +73,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	}
 	body = bytes.Clone(body)
 	w.after(delay, nil, func() {
-		switch receiver := w.Nodes[to].process; {
+		switch receiver := dest.process; {
 		case receiver == nil:
 		case receiver.paused:
 			receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
@@ -82,20 +84,22 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	return true
 }
 
-func (p *process) receive(from wire.NodeID, kind wire.Kind, body []byte) {
+func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 	if !p.links(from) {
-		p.refuse(p.node.world.Nodes[from])
+		p.refuse(from)
 		return
 	}
-	if err := p.Receive(from, kind, body); err != nil && !p.node.world.Nodes[from].amnesic() {
+	// Across a fork, an honest relay can name a member by an ID that means another here.
+	id, _ := from.idIn(p.chain.Current())
+	if err := p.Receive(id, kind, body); err != nil && !from.amnesic() && !p.node.world.forked {
 		p.failed(err)
 	}
 }
 
 // links reports whether the process's roster has both itself and peer.
-func (p *process) links(peer wire.NodeID) bool {
-	_, self := p.chain.Current().ByID(p.node.ID)
-	_, other := p.chain.Current().ByID(peer)
+func (p *process) links(peer *Node) bool {
+	_, self := p.node.idIn(p.chain.Current())
+	_, other := peer.idIn(p.chain.Current())
 	return self && other
 }
 
@@ -104,7 +108,7 @@ func (p *process) refuse(dialler *Node) {
 	w := p.node.world
 	_, there := w.cuts[[2]wire.NodeID{dialler.ID, p.node.ID}]
 	_, back := w.cuts[[2]wire.NodeID{p.node.ID, dialler.ID}]
-	if there || back || !dialler.Running() || !dialler.process.links(p.node.ID) {
+	if there || back || !dialler.Running() || !dialler.process.links(p.node) {
 		return
 	}
 	for _, pair := range [][2]*process{{p, dialler.process}, {dialler.process, p}} {
@@ -114,7 +118,9 @@ func (p *process) refuse(dialler *Node) {
 			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
 				for _, entry := range owed {
 					if err := to.CatchUp(entry); err != nil {
-						to.failed(err)
+						if !w.forked || !errors.Is(err, roster.ErrGap) {
+							to.failed(err)
+						}
 						return
 					}
 				}
@@ -125,12 +131,12 @@ func (p *process) refuse(dialler *Node) {
 
 // Link implements wire.Net.
 func (p *process) Link(to wire.NodeID) wire.Link {
-	w, peer := p.node.world, p.node.world.Nodes[to]
+	w, peer := p.node.world, p.peer(to)
 	link := wire.Link{State: wire.Up, RTT: 2*w.Weather.Delay + w.Weather.Jitter}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}
-	for _, way := range [][2]wire.NodeID{{p.node.ID, to}, {to, p.node.ID}} {
+	for _, way := range [][2]wire.NodeID{{p.node.ID, peer.ID}, {peer.ID, p.node.ID}} {
 		if since, cut := w.cuts[way]; cut && w.now-since > noticeAfter {
 			link.State = wire.Down
 		}

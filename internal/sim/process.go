@@ -73,6 +73,7 @@ func (n *Node) Start() {
 			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
 			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Workers: 1,
 			Lag: func() time.Duration { return 0 }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
+			Restart: p.restart,
 		})
 	}
 	if err != nil {
@@ -100,7 +101,11 @@ func (n *Node) Kill() {
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
 	for _, peer := range w.Nodes {
 		if other := peer.process; other != nil {
-			w.after(w.Weather.Delay, other, func() { other.LinkDown(n.ID) })
+			w.after(w.Weather.Delay, other, func() {
+				if id, ok := n.idIn(other.chain.Current()); ok || !w.forked {
+					other.LinkDown(id)
+				}
+			})
 		}
 	}
 }

@@ -16,7 +16,12 @@ const (
 
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
 // suffers faults under load, and must then heal. The world's Err says whether it kept its promises.
-func Run(seed uint64, members int, log io.Writer) *World {
+func Run(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, false) }
+
+// RunForking is Run with stewards who also sign at the same time.
+func RunForking(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, true) }
+
+func run(seed uint64, members int, log io.Writer, forking bool) *World {
 	var maxEvents uint64
 	if members == 0 {
 		maxEvents = maxSmallEvents
@@ -26,6 +31,9 @@ func Run(seed uint64, members int, log io.Writer) *World {
 	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
+	if forking {
+		f.kinds = append(f.kinds, f.fork, f.fork)
+	}
 	for _, n := range w.Nodes {
 		n.KeptBytes = pick(w, []int64{0, 1 << 20})
 		if w.chance(0.1) {

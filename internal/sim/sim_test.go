@@ -17,7 +17,11 @@ var (
 	members   = flag.Int("members", 0, "the size of the alliance, or 0 for small ones")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { playSeeds(t, Run) }
+
+func TestForks(t *testing.T) { playSeeds(t, RunForking) }
+
+func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {
 		log = os.Stdout
@@ -32,7 +36,7 @@ func TestSeeds(t *testing.T) {
 			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
 				// A loop within one event escapes the world's own bound.
 				slow := time.AfterFunc(time.Minute, func() { t.Logf("seed %d is still running", *firstSeed+i) })
-				err := Run(*firstSeed+i, *members, log).Err()
+				err := play(*firstSeed+i, *members, log).Err()
 				if slow.Stop(); err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+i, err)

@@ -81,7 +81,7 @@ func (s *story) parse(line string) command {
 		case scans(field, "n%d..n%d", &a, &b):
 			*group = append(*group, s.Nodes[a:b+1]...)
 		case scans(field, "n%d.w%d", &a, &b):
-			first := witness.First(s.alliance.Chain(EmptyDisk().home).At(1), wire.NodeID(a))
+			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
 			*group = append(*group, s.Nodes[first[b]])
 		case scans(field, "n%d", &a):
 			*group = append(*group, s.Nodes[a])
@@ -139,6 +139,8 @@ func (s *story) do(c command) {
 		for range c.number("count") {
 			s.Admit(c.nodes[0]).Start()
 		}
+	case "fork":
+		s.Fork(func() { s.step(c.nodes) }, func() { s.step(c.second) })
 	case "finish":
 		for _, search := range s.open {
 			s.report(search)
@@ -148,6 +150,15 @@ func (s *story) do(c command) {
 		for _, n := range c.nodes {
 			s.doAt(n, c)
 		}
+	}
+}
+
+// step has a steward admit a node through the first of nodes, or remove the second if there is one.
+func (s *story) step(nodes []*Node) {
+	if len(nodes) > 1 {
+		s.Remove(nodes[1], nodes[0])
+	} else {
+		s.Admit(nodes[0]).Start()
 	}
 }
 

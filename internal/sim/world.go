@@ -36,6 +36,7 @@ type World struct {
 	rng       *rand.Rand
 	alliance  *rostertest.Alliance
 	founders  int
+	forked    bool
 	now       time.Duration
 	events    events
 	scheduled uint64
@@ -61,9 +62,9 @@ func New(seed uint64, members int) *World {
 }
 
 func (w *World) addNode() *Node {
-	m, _ := w.alliance.Roster.ByID(wire.NodeID(len(w.Nodes)))
+	m, _ := w.alliance.Roster.ByKey(rostertest.Public(w.alliance.Keys[len(w.Nodes)]))
 	n := &Node{
-		ID: m.ID, Archive: m.Archive, Setting: pledge.Area, world: w, seed: w.alliance.Seed,
+		ID: wire.NodeID(len(w.Nodes)), Archive: m.Archive, Setting: pledge.Area, world: w, seed: w.alliance.Seed,
 		disk: EmptyDisk(),
 	}
 	w.Nodes = append(w.Nodes, n)
@@ -100,16 +101,8 @@ func (w *World) Submit(via *Node) {
 	if !via.Running() {
 		return
 	}
-	p := via.process
-	entries, _, err := roster.ParseFile(w.alliance.Seed)
-	if err != nil {
-		panic(err)
-	}
-	for _, entry := range entries[p.chain.Current().Number:] {
-		if err := p.Gossip.Submit(entry); err != nil {
-			p.failed(err)
-			return
-		}
+	if err := via.process.Gossip.Submit(w.alliance.Roster.Entries(1)...); err != nil {
+		via.process.failed(err)
 	}
 }
 

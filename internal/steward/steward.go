@@ -38,8 +38,7 @@ func readKey(dir string) (ed25519.PrivateKey, error) {
 type Book struct {
 	Roster *roster.Roster
 
-	dir     string
-	entries [][]byte
+	dir string
 	// settled: the newest roster has spread far enough for another to follow.
 	// The file says so in a line after the entries, so that the news travels with it.
 	settled bool
@@ -65,7 +64,7 @@ func Found(dir, name string, otherStewards []ed25519.PublicKey, founders []Card)
 	if err != nil {
 		return nil, err
 	}
-	if b.entries, b.Roster, err = roster.ParseFile(roster.EncodeFile(entry)); err != nil {
+	if b.Roster, err = roster.ParseFile(roster.EncodeFile(entry)); err != nil {
 		return nil, err
 	}
 	return b, b.save()
@@ -81,7 +80,7 @@ func Open(dir string) (*Book, error) {
 	if err != nil {
 		return nil, err
 	}
-	if b.entries, b.Roster, err = roster.ParseFile(file); err != nil {
+	if b.Roster, err = roster.ParseFile(file); err != nil {
 		return nil, fmt.Errorf("%s: %w", b.Path(), err)
 	}
 	b.settled = b.Roster.Number == 1 || bytes.Contains(file, settledLine(b.Roster))
@@ -93,7 +92,7 @@ func (b *Book) Path() string { return filepath.Join(b.dir, config.RosterFile) }
 
 // File returns the content of the roster file.
 func (b *Book) File() []byte {
-	file := roster.EncodeFile(b.entries...)
+	file := b.Roster.File()
 	if b.settled {
 		file = append(append(file, settledLine(b.Roster)...), '\n')
 	}
@@ -105,7 +104,7 @@ func (b *Book) save() error { return vfs.WriteFile(vfs.OS(b.dir), config.RosterF
 // Sign adds a step. It is on disk before anyone can see it, so that this folder
 // never signs two steps under one number.
 func (b *Book) Sign(step roster.Step) error {
-	if !b.settled {
+	if !b.settled && step.Action.Waits() {
 		return fmt.Errorf("roster %d %w: run `tidewater steward submit` first", b.Roster.Number, roster.ErrUnsettled)
 	}
 	key, err := readKey(b.dir)
@@ -116,9 +115,18 @@ func (b *Book) Sign(step roster.Step) error {
 	if err != nil {
 		return err
 	}
-	if b.Roster, err = b.Roster.Next(entry); err != nil {
+	if b.Roster, err = roster.ParseFile(append(b.Roster.File(), roster.EncodeFile(entry)...)); err != nil {
 		return err
 	}
-	b.entries, b.settled = append(b.entries, entry), false
+	b.settled = false
 	return b.save()
+}
+
+// Key returns the public half of the folder's key.
+func (b *Book) Key() (ed25519.PublicKey, error) {
+	key, err := readKey(b.dir)
+	if err != nil {
+		return nil, err
+	}
+	return ed25519.PublicKey(key[ed25519.SeedSize:]), nil
 }

@@ -3,6 +3,7 @@ package steward
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 type fakeNode struct {
 	chain   *roster.Chain
 	numbers map[string]uint64
+	rivals  map[string]uint64 // versions across a fork
 }
 
 func (n *fakeNode) RosterFile(context.Context) ([]byte, error) { return n.chain.File(), nil }
@@ -23,7 +25,16 @@ func (n *fakeNode) SubmitRoster(_ context.Context, entry []byte) error {
 	return err
 }
 
-func (n *fakeNode) RosterNumbers(context.Context) (map[string]uint64, error) { return n.numbers, nil }
+func (n *fakeNode) RosterVersions(context.Context) (map[string]uint64, error) {
+	versions := map[string]uint64{}
+	for archive, number := range n.numbers {
+		if r := n.chain.Current().At(number); r != nil {
+			versions[archive] = r.Version()
+		}
+	}
+	maps.Copy(versions, n.rivals)
+	return versions, nil
+}
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -94,5 +105,33 @@ func TestASecondStewardCatchesUpOrIsToldOfAFork(t *testing.T) {
 	must(t, open(t, forked).Sign(roster.Step{Action: roster.Move, Archive: "a0000", Addr: "h:1"}))
 	if err := open(t, forked).Submit(t.Context(), node, 0); !errors.Is(err, roster.ErrFork) {
 		t.Errorf("a fork gave %v", err)
+	}
+	// Its step was dropped, so it can sign again.
+	must(t, open(t, forked).Submit(t.Context(), node, 0))
+	must(t, open(t, forked).Sign(roster.Step{Action: roster.Move, Archive: "a0000", Addr: "h:1"}))
+	node.numbers["a0000"] = 3
+	must(t, open(t, forked).Submit(t.Context(), node, 0))
+}
+
+func TestAnotherStepUnderTheSameNumberSettlesNothing(t *testing.T) {
+	dir, node := found(t, 3)
+	rival := t.TempDir()
+	must(t, os.CopyFS(rival, os.DirFS(dir)))
+	must(t, open(t, dir).Sign(reset))
+	must(t, open(t, rival).Sign(roster.Step{Action: roster.Move, Archive: "a0000", Addr: "h:1"}))
+	theirs := open(t, rival).Roster
+	node.numbers, node.rivals = map[string]uint64{"a0000": 2}, map[string]uint64{"a0001": theirs.Version(), "a0002": theirs.Version()}
+	if err := open(t, dir).Submit(t.Context(), node, 0); !errors.Is(err, roster.ErrUnsettled) {
+		t.Fatalf("with most members on the other side: %v", err)
+	}
+
+	_, err := node.chain.Extend(theirs.Entries(1)...)
+	must(t, err)
+	node.numbers, node.rivals = map[string]uint64{"a0000": 3, "a0001": 3}, nil
+	for _, folder := range []string{dir, rival} {
+		must(t, open(t, folder).Submit(t.Context(), node, 0))
+		if r := open(t, folder).Roster; r.Number != 3 || r.Members[0].Addr != "h:1" || r.Members[0].WitnessReset == 0 {
+			t.Errorf("after the merge a steward has roster %d, with %+v", r.Number, r.Members[0])
+		}
 	}
 }

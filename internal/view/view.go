@@ -5,6 +5,7 @@ package view
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
@@ -19,11 +20,11 @@ type Entry struct {
 	// for that version. Wall is by the owner's clock. Mono is on ours, summed
 	// hop by hop, and is never later than the truth.
 	Vouched clock.Instant
-	// Records, RosterNumber, Seq and Version repeat Manifest, so that a pass over all
+	// Records, RosterVersion, Seq and Version repeat Manifest, so that a pass over all
 	// members follows no pointers.
-	Records           int64
-	RosterNumber, Seq uint64
-	Version           manifest.Version
+	Records            int64
+	RosterVersion, Seq uint64
+	Version            manifest.Version
 	// Newest is the highest version whose signature or seal this node has checked.
 	Newest manifest.Version
 	// Synced says that this node holds every layer of Manifest that it means to keep.
@@ -43,6 +44,10 @@ type State struct {
 	Entries []Entry
 	// Atlas has the manifests of the entries.
 	Atlas manifest.Atlas
+	// Outdated says that the node has stored a later roster, which it can use only after a restart.
+	Outdated bool
+
+	settled atomic.Pointer[roster.Roster] // the last that Disputed found settled
 }
 
 // Set makes m the manifest of its owner's entry. Nothing else may change Entry.Manifest.
@@ -50,7 +55,7 @@ func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
 	e := &s.Entries[m.Owner]
 	s.Atlas.Draw(e.Manifest, m)
 	e.Manifest, e.Vouched = m, vouched
-	e.Records, e.RosterNumber, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
+	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
 	e.Newest = max(e.Newest, m.Version)
 }
 

@@ -53,7 +53,7 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	if w.canvassing() {
 		need, oldest, sample = len(w.roster.Members)-1, w.roster.Number, nil
 	}
-	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) && w.showed(id) <= w.roster.Number }
+	confirms := func(id wire.NodeID) bool { return oldest <= w.showed(id) }
 	sampled := 0
 	for _, id := range sample {
 		if confirms(id) {

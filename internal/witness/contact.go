@@ -47,7 +47,7 @@ func (w *Witness) meet(now clock.Instant) {
 	}
 	var contacts []*contact
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
-		if _, member := w.roster.ByID(id); !member {
+		if _, member := w.roster.ByID(id); !member || id == w.cfg.Self { // a merged fork can give the node a witness's ID
 			continue
 		}
 		c := w.contact(id)
@@ -85,6 +85,10 @@ func (w *Witness) jointly(test func(witnesses []wire.NodeID) bool) bool {
 	return test(w.state.Own.p.Witnesses) && (w.state.Pending.p == nil || test(w.state.Pending.p.Witnesses))
 }
 
+// mayClaim reports whether a witness may be sent the claim, which stops any other process with this key. Until the members
+// have confirmed the roster and this witness has said what it holds, this process may be an old copy that was left behind.
+func (w *Witness) mayClaim(c *contact) bool { return w.claimed.Load() && w.shows(c.id) != 0 }
+
 // sendTells writes to each witness that is behind, or has yet to be heard.
 func (w *Witness) sendTells(now clock.Instant) {
 	if w.phase > checked {
@@ -101,9 +105,12 @@ func (w *Witness) sendTells(now clock.Instant) {
 			continue
 		}
 		if now.Mono >= c.sentAt+c.wait {
-			m := message{kind: tell, stamps: [slots]stamp{claim: w.claim}, asker: w.keeper.nonce}
+			m := message{kind: tell, asker: w.keeper.nonce}
+			if w.mayClaim(c) {
+				m.stamps[claim] = w.claim
+			}
 			if c.claimed && w.phase == checked && w.begun() {
-				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.cfg.Key), w.header, c.last.nonce
+				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce
 			}
 			w.cfg.Net.Send(c.id, wire.Witness, m.encode())
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)

@@ -73,7 +73,7 @@ func WithdrawAcceptance(home vfs.FS) (withdrawn bool, err error) {
 
 // read fills v from the slots of a mark.
 func (v *markValues) read(slots [][]byte) {
-	if len(slots) > 0 {
+	if len(slots) > 0 && slots[0] != nil {
 		r := wire.NewReader(slots[0])
 		for _, field := range v.fields() {
 			*field = r.Uint64()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -46,14 +47,17 @@ func (k *keeper) owe(owner wire.NodeID, asker uint64) {
 
 func (w *Witness) openKeeper() (err error) {
 	w.keeper.nonce = w.cfg.Rand.Uint64() | 1
+	w.reseatWards()
 	var heard [][]byte
 	if w.keeper.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
 		return err
 	}
 	for _, value := range heard {
 		r := wire.NewReader(value)
-		i, s := w.findWard(r.NodeID()), readStamp(&r)
-		if r.Err() == nil && i >= 0 && s.outranks(w.state.Wards[i].Stamps[progress]) {
+		owner, s := r.NodeID(), readStamp(&r)
+		i := w.findWard(owner)
+		m, member := w.roster.ByID(owner)
+		if r.Err() == nil && i >= 0 && member && s.outranks(w.state.Wards[i].Stamps[progress]) && w.wasSigned(s, progress, m.Key) {
 			w.state.Wards[i].Stamps[progress] = s
 		}
 	}
@@ -70,12 +74,34 @@ func (w *Witness) findWard(owner wire.NodeID) int {
 	return slices.IndexFunc(w.state.Wards, func(d *ward) bool { return d.Owner == owner })
 }
 
+// genuine reports whether a member has signed each of its stamps that would be stored.
+func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
+	for slot, s := range told {
+		if s.outranks(held[slot]) && !s.verify(w.signer.context, slot, owner.Key) {
+			return false
+		}
+	}
+	return true
+}
+
 // hearTell stores what an owner says.
 func (w *Witness) hearTell(from wire.NodeID, m *message) {
+	owner, member := w.roster.ByID(from)
+	if !member {
+		return
+	}
+	var held [slots]stamp
+	i := w.findWard(from)
+	if i >= 0 {
+		held = w.state.Wards[i].Stamps
+	}
+	if !w.genuine(owner, m.stamps, held) {
+		w.counts.forged.Add(1)
+		return
+	}
 	if m.kind == tell {
 		w.keeper.owe(from, m.asker)
 	}
-	i := w.findWard(from)
 	if i < 0 {
 		if !m.stamps[claim].exists() {
 			return
@@ -122,7 +148,7 @@ func (w *Witness) held() []pledge.Held {
 // sendEchoes must follow the save, and show: an echoed header is durable, and no later beat hides it.
 func (w *Witness) sendEchoes() {
 	for _, due := range w.keeper.owed {
-		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, roster: w.roster.Number}
+		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, roster: w.roster.Version()}
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt

@@ -30,6 +30,8 @@ type markValues struct {
 	reservation
 	generation uint64   // of the state file
 	written    position // the last write acknowledged
+	// keyed is 1 if the folder has only ever been run by releases that save state.Writer.
+	keyed uint64
 }
 
 // reservation is the part of the mark that is synced before it is relied on.
@@ -45,18 +47,18 @@ func openMark(home vfs.FS) (*mark, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &mark{file: file}
+	m := &mark{file: file, markValues: markValues{keyed: 1}}
 	m.read(values)
 	return m, nil
 }
 
 // fields gives the layout of the mark's one slot, each a little-endian u64.
-func (v *markValues) fields() [9]*uint64 {
+func (v *markValues) fields() [10]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
 		&v.written.incarnation, &v.written.nonce, &v.written.seq,
 		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
-		&v.unbound,
+		&v.unbound, &v.keyed,
 	}
 }
 

@@ -3,10 +3,14 @@ package witness
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"sync"
 
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
 	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -24,7 +28,7 @@ const (
 )
 
 // stamp is a statement that an owner signs, so that a witness can withhold it but
-// not invent it. Only its owner checks the signature. The zero value is no statement.
+// not invent it. The signature covers the alliance. The zero value is no statement.
 type stamp struct {
 	_                 struct{} `cbor:",toarray"`
 	Major, Minor, Tag uint64
@@ -49,17 +53,34 @@ func (s stamp) appendFields(dst []byte) []byte {
 	return pledge.AppendWitnesses(pledge.AppendWitnesses(dst, s.Witnesses), s.Before)
 }
 
-func (s stamp) signedText(slot int) []byte {
-	return s.appendFields(append([]byte("tidewater stamp 1\x00"), byte(slot)))
+// What a stamp's signature covers starts with stampContext and the alliance. Up to release
+// 0.2.0 it started with unboundContext alone, and witnesses may still hold such stamps.
+const stampContext, unboundContext = "tidewater stamp 2\x00", "tidewater stamp 1\x00"
+
+func contextOf(alliance roster.Digest) string { return stampContext + string(alliance[:]) }
+
+func (s stamp) signedText(context string, slot int) []byte {
+	return s.appendFields(append([]byte(context), byte(slot)))
 }
 
-func (s stamp) sign(slot int, key ed25519.PrivateKey) stamp {
-	s.Signature = ed25519.Sign(key, s.signedText(slot))
+func (s stamp) verify(context string, slot int, key ed25519.PublicKey) bool {
+	return voi.Verify(voi.PublicKey(key), s.signedText(context, slot), s.Signature)
+}
+
+// signer signs stamps for one key in one alliance.
+type signer struct {
+	key     ed25519.PrivateKey
+	context string
+}
+
+func (by signer) sign(slot int, s stamp) stamp {
+	s.Signature = ed25519.Sign(by.key, s.signedText(by.context, slot))
 	return s
 }
 
-func (s stamp) verify(slot int, key ed25519.PrivateKey) bool {
-	return ed25519.Verify(key.Public().(ed25519.PublicKey), s.signedText(slot), s.Signature)
+// wasSigned reports whether the holder of key signed a stamp, in this alliance or before stamps named one.
+func (w *Witness) wasSigned(s stamp, slot int, key ed25519.PublicKey) bool {
+	return s.verify(w.signer.context, slot, key) || s.verify(unboundContext, slot, key)
 }
 
 // append encodes a stamp:
@@ -102,33 +123,65 @@ type message struct {
 	asker uint64
 
 	// The rest is set only in an echo.
-	roster    uint64
-	confirmed bool // the witness vouches for the header's number
-	doubt     bool // the witness knows that it may have forgotten something
+	roster    uint64 // the version of the witness's roster
+	confirmed bool   // the witness vouches for the header's number
+	doubt     bool   // the witness knows that it may have forgotten something
 }
 
-// encode gives:
-//
-//	kind | claim | progress | header | nonce | asker | roster | confirmed | doubt
+// The fields of a message. A stamp is as stamp.append gives it.
+const (
+	tagKind      = 1*wire.Field | wire.Number | wire.Required
+	tagClaim     = 2*wire.Field | wire.Blob
+	tagProgress  = 3*wire.Field | wire.Blob
+	tagHeader    = 4*wire.Field | wire.Blob
+	tagNonce     = 5*wire.Field | wire.Number
+	tagAsker     = 6*wire.Field | wire.Number
+	tagRoster    = 7*wire.Field | wire.Number
+	tagConfirmed = 8*wire.Field | wire.Number
+	tagDoubt     = 9*wire.Field | wire.Number
+)
+
+var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
+
 func (m *message) encode() []byte {
-	dst := append(make([]byte, 0, 320), byte(m.kind))
-	for _, s := range m.stamps {
-		dst = s.append(dst)
+	dst := wire.AppendUint(make([]byte, 0, 320), tagKind, m.kind)
+	for slot, s := range m.stamps {
+		if s.exists() {
+			dst = wire.AppendNested(dst, stampTags[slot], s.append)
+		}
 	}
-	for _, n := range [...]uint64{m.nonce, m.asker, m.roster} {
-		dst = binary.AppendUvarint(dst, n)
-	}
-	return wire.AppendBool(wire.AppendBool(dst, m.confirmed), m.doubt)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
+	return wire.AppendFlag(wire.AppendFlag(dst, tagConfirmed, m.confirmed), tagDoubt, m.doubt)
 }
 
-func decode(body []byte) (message, error) {
-	r := wire.NewReader(body)
-	m := message{kind: messageKind(r.Int(int(echo)))}
-	for slot := range m.stamps {
-		m.stamps[slot] = readStamp(&r)
+// decode returns wire.ErrUnsupported for a kind of message or a required field that this build does not know.
+func decode(body []byte) (m message, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		switch f.Tag {
+		case tagKind:
+			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(echo) {
+				f.Unknown()
+			}
+		case tagClaim, tagProgress, tagHeader:
+			r := wire.NewReader(f.Blob())
+			m.stamps[slices.Index(stampTags[:], f.Tag)] = readStamp(&r)
+			f.Check(r.Done())
+		case tagNonce:
+			m.nonce = f.Uint()
+		case tagAsker:
+			m.asker = f.Uint()
+		case tagRoster:
+			m.roster = f.Uint()
+		case tagConfirmed:
+			m.confirmed = f.Flag()
+		case tagDoubt:
+			m.doubt = f.Flag()
+		default:
+			f.Unknown()
+		}
 	}
-	m.nonce, m.asker, m.roster, m.confirmed, m.doubt = r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Bool(), r.Bool()
-	return m, r.Done()
+	return m, f.Err()
 }
 
 type received struct {
@@ -168,6 +221,9 @@ func (b *inbox) take() []received {
 // Receive queues a message for the next Tick, so that no link waits for the disk.
 func (w *Witness) Receive(from wire.NodeID, body []byte) error {
 	m, err := decode(body)
+	if errors.Is(err, wire.ErrUnsupported) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

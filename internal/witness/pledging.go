@@ -151,7 +151,7 @@ func (w *Witness) signHeader(now clock.Instant) {
 	if p != w.state.Own.p {
 		h.Before = w.state.Own.p.Witnesses
 	}
-	w.header = h.sign(header, w.cfg.Key)
+	w.header = w.signer.sign(header, h)
 	w.newest = w.header
 	w.meet(now)
 }

@@ -21,23 +21,30 @@ const (
 
 // poller finds out which roster each member stores. Manifests tell that too, but a recovering member signs none.
 type poller struct {
-	rosters     []uint64      // by ID, the highest that each has echoed to this process
+	rosters     []uint64      // by ID, the version of the latest that each has echoed to this process
 	sample      []wire.NodeID // see drawSample
 	nextPoll    time.Duration
 	lastPoll    int           // a position in the roster
 	announcedAt time.Duration // zero until enough members have stored the node's admission
 }
 
-func (p *poller) showed(id wire.NodeID) uint64 {
+// shows returns the version of the latest roster that a member has echoed, or 0.
+func (p *poller) shows(id wire.NodeID) uint64 {
 	if int(id) >= len(p.rosters) {
 		return 0
 	}
 	return p.rosters[id]
 }
 
-func (p *poller) noteRoster(id wire.NodeID, number uint64) {
-	p.rosters = append(p.rosters, make([]uint64, max(int(id)+1-len(p.rosters), 0))...)
-	p.rosters[id] = max(p.rosters[id], number)
+// showed returns the number of that roster, or 0 if it is later than this node's or across a fork.
+func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id)) }
+
+// noteRoster keeps the later of two rosters. One across a fork gives way to any, since new stewards can drop it.
+func (w *Witness) noteRoster(id wire.NodeID, version uint64) {
+	w.rosters = append(w.rosters, make([]uint64, max(int(id)+1-len(w.rosters), 0))...)
+	if version > w.rosters[id] || w.roster.Rivals(w.rosters[id]) {
+		w.rosters[id] = version
+	}
 }
 
 // poll asks up to count of the members that have not shown roster oldest or a later one, and
@@ -102,7 +109,7 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == w.cfg.Self {
 		return w.roster.Number
 	}
-	return max(entry(v, m.ID).RosterNumber, w.showed(m.ID), m.Admitted)
+	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.showed(m.ID), m.Admitted)
 }
 
 // announced reports, once the node's admission is stored, whether every member either has it or doubts its own

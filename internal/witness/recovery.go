@@ -39,14 +39,15 @@ const (
 type owner struct {
 	phase phase
 	reservation
-	accepting bool // the operator has accepted a loss
-	gaps      bool // of more than the latest writes
-	ranBefore bool // set only by Open
-	vetted    bool // this process has passed a check, and so knows what its key has pledged
-	claim     stamp
-	header    stamp // of the newest pledge, once this process may tell it
-	newest    stamp // the highest header signed by any process, as far as is known
-	contacts  []*contact
+	accepting     bool // the operator has accepted a loss
+	gaps          bool // of more than the latest writes
+	ranBefore     bool // set only by Open
+	vetted        bool // this process has passed a check, and so knows what its key has pledged
+	trustsUnbound bool // see vet
+	claim         stamp
+	header        stamp // of the newest pledge, once this process may tell it
+	newest        stamp // the highest header signed by any process, as far as is known
+	contacts      []*contact
 
 	checkingSince time.Duration
 	stragglersBy  time.Duration // zero until a majority has answered
@@ -66,6 +67,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if len(saved) > 0 {
 		used = max(used, saved[len(saved)-1].Incarnation)
 	}
+	w.trustsUnbound = w.state.Writer == nil
 	w.ranBefore = used > 0 || w.accepting
 	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
 	w.claimIncarnation(now, max(used+1, uint64(byClock)))
@@ -73,6 +75,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
 	w.expect(w.mark.missing)
 	w.expect(w.mark.written)
+	if !w.accepting && w.inherited() {
+		w.phase = lost
+	}
 	w.openPledger(now)
 	return w.mark.reserve(w.reservation)
 }
@@ -83,7 +88,7 @@ func (w *Witness) RanBefore() bool { return w.ranBefore }
 // claimIncarnation starts the check afresh under a new incarnation.
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
-	w.claim = stamp{Major: incarnation, Tag: w.cfg.Rand.Uint64()}.sign(claim, w.cfg.Key)
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Tag: w.cfg.Rand.Uint64()})
 	for _, c := range w.contacts {
 		*c = contact{id: c.id, silentSince: c.silentSince}
 	}
@@ -109,30 +114,53 @@ func (w *Witness) expect(p position) {
 // fence stops this process for good. The mark takes the rival's incarnation, so that a restart outranks it.
 func (w *Witness) fence(rival uint64) { w.phase, w.incarnation = fenced, rival }
 
+func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
+
+// isNews reports whether an echoed stamp would change what the node does.
+func (w *Witness) isNews(slot int, s stamp) bool {
+	switch slot {
+	case claim:
+		return !w.claim.outranks(s) && !w.claim.same(s)
+	case progress:
+		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
+	}
+	return s.outranks(w.newest) || s.forGood() && !w.forGood
+}
+
+// vet reports whether this node signed whatever is news in an echo. A stamp that names no alliance may be from
+// another, so it is taken out, unless the disk too is from before stamps named one.
+func (w *Witness) vet(m *message) bool {
+	for slot, s := range m.stamps {
+		switch {
+		case !w.isNews(slot, s) || s.verify(w.signer.context, slot, w.publicKey()):
+		case !s.verify(unboundContext, slot, w.publicKey()):
+			return false
+		case !w.trustsUnbound:
+			m.stamps[slot] = stamp{}
+		}
+	}
+	return true
+}
+
 // hearEcho learns from a witness. What is news is acted on in any phase, since a slow witness may know most.
 func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if w.phase > checked {
 		return
 	}
-	rival, written, h := m.stamps[claim], m.stamps[progress], m.stamps[header]
-	at := position{written.Major, written.Tag, written.Minor}
-	news := [slots]bool{
-		claim:    !w.claim.outranks(rival) && !w.claim.same(rival),
-		progress: !w.state.Lineage.explains(at, w.cfg.Store.Seq()),
-		header:   h.outranks(w.newest) || h.forGood() && !w.forGood,
+	if !w.vet(m) {
+		w.counts.forged.Add(1)
+		return
 	}
-	for slot, s := range m.stamps {
-		if news[slot] && !s.verify(slot, w.cfg.Key) {
-			w.counts.forged.Add(1)
-			return
-		}
-	}
+	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
+	c := w.contact(from)
 	if m.asker == w.keeper.nonce {
+		if c != nil && w.shows(from) == 0 {
+			c.wait = 0 // it may now be sent the claim
+		}
 		w.noteRoster(from, m.roster)
 	}
 	w.forGood = w.forGood || h.forGood()
-	c := w.contact(from)
-	if news[claim] {
+	if w.isNews(claim, rival) {
 		// A claim that came after ours is a live rival's. Any other may be a dead process's.
 		if c != nil && c.claimed && rival.Major > w.incarnation {
 			w.fence(rival.Major)
@@ -146,8 +174,8 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if h.outranks(w.newest) {
 		w.adopt(now, h)
 	}
-	// A witness with a newer roster may know of a reset, after which its word no longer counts.
-	if c != nil && rival.same(w.claim) && (m.roster <= w.roster.Number || c.claimed) {
+	// A witness with another roster may know of a reset, after which its word no longer counts.
+	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
 		if !c.claimed || m.nonce != c.last.nonce {
 			c.wait = 0
 		}
@@ -194,7 +222,11 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.recheck(now)
 	}
 	if w.phase == checking {
-		switch short, oldest := w.unconfirmed(); {
+		short, oldest := w.unconfirmed()
+		if short == 0 && !w.claimed.Swap(true) {
+			w.meet(now)
+		}
+		switch {
 		case short > 0:
 			w.seekConfirmers(now, short, oldest)
 		case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
@@ -255,10 +287,10 @@ func (w *Witness) begin(now clock.Instant) {
 	}
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
-	if e.Loss && w.gaps {
+	if e.Loss && (w.gaps || w.inherited()) {
 		s.Lineage = nil
 	}
-	s.Lineage, w.dirty = append(s.Lineage, e), true
+	s.Lineage, s.Writer, w.dirty = append(s.Lineage, e), w.publicKey(), true
 	if e.Loss && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
 		// Deleted records may be back, and lie outside the last pledge.
 		s.TrustedFrom = w.newestPledge().Number + 1

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"crypto/ed25519"
 	"sync"
 	"time"
 
@@ -59,7 +58,7 @@ func (w *Witness) sendReport(now clock.Instant) (at time.Duration, later bool) {
 	if now.Mono < r.nextAt {
 		return r.nextAt, true
 	}
-	body := (&message{kind: report, stamps: [slots]stamp{claim: r.claim, progress: r.stampLocked(w.cfg.Key)}}).encode()
+	body := (&message{kind: report, stamps: [slots]stamp{claim: r.claim, progress: r.stampLocked(w.signer)}}).encode()
 	for _, id := range r.to {
 		w.cfg.Net.Send(id, wire.Witness, body)
 	}
@@ -93,15 +92,15 @@ func (r *reporter) position() position {
 	return r.written
 }
 
-func (r *reporter) stamp(key ed25519.PrivateKey) stamp {
+func (r *reporter) stamp(by signer) stamp {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.stampLocked(key)
+	return r.stampLocked(by)
 }
 
-func (r *reporter) stampLocked(key ed25519.PrivateKey) stamp {
+func (r *reporter) stampLocked(by signer) stamp {
 	if p := r.written; !r.signed.exists() && p != (position{}) {
-		r.signed = stamp{Major: p.incarnation, Minor: p.seq, Tag: p.nonce}.sign(progress, key)
+		r.signed = by.sign(progress, stamp{Major: p.incarnation, Minor: p.seq, Tag: p.nonce})
 	}
 	return r.signed
 }

@@ -36,12 +36,12 @@ func ReadPledges(v *view.State, now clock.Instant) Pledges {
 	ps := Pledges{view: v, now: now, currentAt: now}
 	need := roster.Half(len(v.Roster.Members))
 	for i := 0; i < len(v.Entries) && need > 0; i++ {
-		if e := &v.Entries[i]; e.RosterNumber <= v.Roster.Number && e.Fresh(now) {
+		if e := &v.Entries[i]; v.Roster.Includes(e.RosterVersion) && e.Fresh(now) {
 			ps.currentAt = ps.older(ps.currentAt, e.Vouched)
 			need--
 		}
 	}
-	ps.current = need == 0
+	ps.current = need == 0 && !v.Disputed(now)
 	return ps
 }
 
@@ -67,7 +67,8 @@ func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok b
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)
 	for _, witness := range p.Witnesses {
 		e := entry(v, witness)
-		if _, member := v.Roster.ByID(witness); !member || !e.Fresh(now) {
+		// To a witness across a fork, any ID but a founder's may mean another member.
+		if _, stays := v.Roster.ByID(witness); !stays || !e.Fresh(now) || member.Admitted > 1 && !v.Roster.Includes(e.RosterVersion) {
 			continue
 		}
 		if number, holds := e.Manifest.Standing.Holds(id); holds && number <= p.Number {

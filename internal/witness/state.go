@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -13,7 +15,7 @@ import (
 const (
 	// StateFile is the name of the saved state in the data folder.
 	StateFile   = "witness"
-	stateFormat = 1
+	stateFormat = 2
 )
 
 // state is what a node keeps in its data folder, as owner and as witness.
@@ -37,6 +39,36 @@ type state struct {
 	Wards []*ward
 	// Amnesia is set once this disk has been found old, and so may lack wards.
 	Amnesia bool
+
+	// Seat is a digest of the alliance and the key to which the pledges and wards belong.
+	Seat roster.Digest
+	// Writer is the key under which the last era began. It is nil until one begins in this format.
+	Writer ed25519.PublicKey
+}
+
+// stateFormat1 is the state as format 1 stored it.
+type stateFormat1 struct {
+	_            struct{} `cbor:",toarray"`
+	Generation   uint64
+	Lineage      lineage
+	Settled      uint64
+	Own, Pending storedPledge
+	Before       []wire.NodeID
+	TrustedFrom  uint64
+	Wards        []*ward
+	Amnesia      bool
+}
+
+func readState(data vfs.FS) (s state, err error) {
+	var old stateFormat1
+	if vfs.LoadCBOR(data, StateFile, 1, &old) == nil {
+		return state{
+			Generation: old.Generation, Lineage: old.Lineage, Settled: old.Settled, Own: old.Own, Pending: old.Pending,
+			Before: old.Before, TrustedFrom: old.TrustedFrom, Wards: old.Wards, Amnesia: old.Amnesia,
+		}, nil
+	}
+	err = vfs.LoadCBOR(data, StateFile, stateFormat, &s)
+	return s, err
 }
 
 // storedPledge is a pledge, or none.
@@ -55,8 +87,8 @@ func (s *storedPledge) UnmarshalBinary(b []byte) error {
 // loadState gives a blank state for a damaged file as for a missing one: the mark
 // and the witnesses then show what was lost, and accept-loss is the way on.
 func loadState(data vfs.FS) (state, error) {
-	var s state
-	switch err := vfs.LoadCBOR(data, StateFile, stateFormat, &s); {
+	s, err := readState(data)
+	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return s, nil
 	case errors.Is(err, vfs.ErrCorrupt):

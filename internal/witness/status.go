@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
+	"tidewater/internal/wire"
 )
 
 // Status says what a node may do.
@@ -128,6 +129,11 @@ func (w *Witness) judge() (Status, error) {
 }
 
 func (w *Witness) describeLoss() string {
+	if w.inherited() {
+		return fmt.Sprintf("recovering: the data folder was written under another key, so nobody can confirm that it is current; it ends at write %d. "+
+			"If no newer copy exists, stop the node and run `tidewater accept-loss`: records written after this copy then stay lost, "+
+			"and records deleted since come back", w.cfg.Store.Seq())
+	}
 	found := fmt.Sprintf("is an older copy or another history, and ends at write %d", w.cfg.Store.Seq())
 	if w.cfg.Store.Seq() == 0 {
 		found = "is empty"
@@ -141,6 +147,7 @@ func (w *Witness) describeWait() string {
 	const remedy = ". If they are gone for good, a steward can remove them or reset this node's witnesses"
 	var silent []string
 	short, _ := w.unconfirmed()
+	reached := func(c *contact) bool { return c.claimed || !w.Claimed() && w.shows(c.id) != 0 }
 	switch checks := w.phase == checking; {
 	case checks && len(w.roster.Members) == 1:
 		return "starting: waiting a moment for members that this node's folder may not know of"
@@ -154,12 +161,12 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: too few of this node's witnesses are members, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && w.jointly(w.answered) && short > 0:
+	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
 			"Check that they are up, and the peer port both ways", w.confirmers())
 	}
 	for _, c := range w.contacts {
-		if m, ok := w.roster.ByID(c.id); ok && !c.claimed {
+		if m, ok := w.roster.ByID(c.id); ok && !reached(c) {
 			silent = append(silent, m.Archive)
 		}
 	}

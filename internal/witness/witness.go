@@ -63,6 +63,7 @@ type Config struct {
 // It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync.
 type Witness struct {
 	cfg      Config
+	signer   signer
 	status   atomic.Pointer[Status]
 	lineage  atomic.Pointer[lineage] // as saved
 	inbox    inbox
@@ -71,6 +72,7 @@ type Witness struct {
 	mark     *mark
 	counts   counters
 	doubted  atomic.Bool
+	claimed  atomic.Bool
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -86,6 +88,7 @@ type Witness struct {
 // Open loads a node's state and takes a new incarnation. The node is recovering until Status says otherwise.
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
+	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
@@ -93,6 +96,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.mark, err = openMark(cfg.Home); err != nil {
 		return nil, err
 	}
+	w.takeSeat()
 	if err = errors.Join(w.openKeeper(), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
@@ -166,6 +170,9 @@ func (w *Witness) save() error {
 // RosterChanged has the next Tick look at the chain again.
 func (w *Witness) RosterChanged() { w.cfg.Wake() }
 
+// Claimed reports whether this process may have told a witness that it speaks for the node's key.
+func (w *Witness) Claimed() bool { return w.claimed.Load() }
+
 // Doubt has the next Tick check the disk afresh.
 func (w *Witness) Doubt() {
 	w.doubted.Store(true)
@@ -186,7 +193,7 @@ type Stats struct {
 	Replaced uint64 // witnesses dropped for silence or removal
 	Reports  uint64 // rounds that told witnesses the write sequence
 	Saves    uint64 // of the state file
-	Forged   uint64 // echoes that held something this node never signed
+	Forged   uint64 // messages that held a stamp which its owner never signed
 }
 
 type counters struct{ pledges, replaced, reports, saves, forged atomic.Uint64 }

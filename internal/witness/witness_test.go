@@ -197,7 +197,7 @@ func TestForgedEchoIsIgnored(t *testing.T) {
 	n := net.nodes[0]
 	for slot := range slots {
 		m := message{kind: echo}
-		m.stamps[slot] = stamp{Major: 1 << 20, Minor: 9}.sign(slot, net.alliance.Keys[1])
+		m.stamps[slot] = net.nodes[1].signer.sign(slot, stamp{Major: 1 << 20, Minor: 9})
 		net.nodes[1].Send(0, wire.Witness, m.encode())
 		net.run(10 * time.Millisecond)
 	}
@@ -319,7 +319,7 @@ func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
 	confirmedBy := func(ids []wire.NodeID) bool {
 		n.open()
 		for _, id := range ids {
-			n.noteRoster(id, 1)
+			n.noteRoster(id, net.alliance.Roster.Version())
 		}
 		need, _ := n.unconfirmed()
 		return need == 0

@@ -51,9 +51,15 @@ func (a *Alliance) Chain(disk vfs.FS) *roster.Chain { return must(roster.OpenCha
 // Step signs s, moves Roster and Seed on, and returns the entry.
 func (a *Alliance) Step(s roster.Step) []byte {
 	entry := must(s.Sign(a.Steward, a.Roster))
-	a.Roster = must(a.Roster.Next(entry))
-	a.Seed = append(a.Seed, roster.EncodeFile(entry)...)
+	a.Roster = must(a.Roster.With(entry))
+	a.Seed = a.Roster.File()
 	return entry
+}
+
+// Merge takes in the entries of another side of a fork.
+func (a *Alliance) Merge(other *roster.Roster) {
+	a.Roster = must(a.Roster.With(other.Entries(1)...))
+	a.Seed = a.Roster.File()
 }
 
 // Admit makes the next member, adds its key to Keys, and returns the entry that admits it.
