@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -25,8 +23,8 @@ func newExportCommand() *cobra.Command {
 	var o exportOptions
 	cmd := &cobra.Command{
 		Use:   "export [WORD...]",
-		Short: "Save every match of a search as GeoJSON or CSV",
-		Long: `Save every match of a search as GeoJSON or CSV.
+		Short: "Save every match of a search as GeoJSON, NDJSON or CSV",
+		Long: `Save every match of a search as GeoJSON, NDJSON or CSV.
 
 The words and flags are those of 'tidewater search'. If an archive that could
 match does not answer, nothing is written, unless --min-coverage is below 1.
@@ -41,7 +39,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	o.add(cmd)
 	f := cmd.Flags()
 	f.StringVarP(&o.output, "output", "o", "", "write this `file` instead of standard output")
-	f.StringVar(&o.format, "format", "", "geojson or csv (default csv for a file named *.csv, otherwise geojson)")
+	f.StringVar(&o.format, "format", "", "geojson, ndjson or csv (default by the name of the file, or geojson)")
 	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
 	// An export would rather be whole than quick.
 	o.search.MinCoverage, o.deadline = 1, 10*time.Second
@@ -51,12 +49,9 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 }
 
 func runExport(ctx context.Context, o *exportOptions, words []string, out, errOut io.Writer) error {
-	write := (*exporter.Result).WriteGeoJSON
-	switch {
-	case o.format == "csv" || o.format == "" && strings.EqualFold(filepath.Ext(o.output), ".csv"):
-		write = (*exporter.Result).WriteCSV
-	case o.format != "" && o.format != "geojson":
-		return fmt.Errorf("--format: %q is neither geojson nor csv", o.format)
+	write, err := exporter.Writer(o.format, o.output)
+	if err != nil {
+		return err
 	}
 	search, err := o.build(ctx, words)
 	if err != nil {

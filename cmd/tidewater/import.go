@@ -28,7 +28,7 @@ func newImportCommand() *cobra.Command {
 		Long: `Load a CSV, GeoJSON, NDJSON or STAC file into a node's archive.
 
 Columns with usual names are found without flags, and the choices are printed.
-Other columns are kept as properties.
+Other columns are kept as properties, and their text is searched.
 
 Each record remembers its source. Importing a file again updates that source's
 records. A row that would change any other record needs --replace.
@@ -60,7 +60,7 @@ loaded, and the exit code is 1.`,
 	f.StringVar(&o.Lon, "lon", "", "the `column` of longitudes")
 	f.StringVar(&o.Lat, "lat", "", "the `column` of latitudes")
 	f.StringVar(&o.Title, "title", "", "the `column` of titles")
-	f.StringSliceVar(&o.Text, "text", nil, "the `columns` to search as the description")
+	f.StringSliceVar(&o.Text, "text", nil, "the only `columns` to search, besides the title and keywords (default all that hold text)")
 	f.StringVar(&o.Keywords, "keywords", "", "the `column` of keywords")
 	f.StringVar(&o.Instruments, "instruments", "", "the `column` of instruments")
 	f.StringVar(&o.Zone, "timezone", "", "the `zone` of times that name none, such as America/New_York (default UTC)")
@@ -68,7 +68,10 @@ loaded, and the exit code is 1.`,
 	f.BoolVar(&o.dayFirst, "day-first", false, "03/04/2021 is in April")
 	f.BoolVar(&o.monthFirst, "month-first", false, "03/04/2021 is in March")
 	f.IntVar(&o.FirstYear, "first-year", 0, "the earliest `year` that two digits can mean")
-	f.StringVar(&o.Epoch, "epoch", "", "the `unit` of times that are numbers: s, ms, us, ns or excel (default by size)")
+	f.StringVar(&o.Epoch, "epoch", "", "what times that are numbers count: s, ms, us, ns, excel, or a `unit` such as \"days since 1950-01-01\"")
+	f.StringVar(&o.Format, "date-format", "", "the `pattern` of dates that could be read in two ways, such as YYMMDD")
+	f.BoolVar(&o.Lon360, "lon-360", false, "longitudes run from 0 to 360")
+	f.BoolVar(&o.AssumeWGS84, "assume-wgs84", false, "take coordinates as WGS 84 degrees, whatever system the file names")
 	f.StringVar(&o.Encoding, "encoding", "", "the `name` of the file's encoding, such as windows-1252 (default UTF-8)")
 	f.BoolVar(&o.LooseQuotes, "loose-quotes", false, "take undoubled quotes inside a quoted cell as text")
 	cmd.MarkFlagsRequiredTogether("lon", "lat")

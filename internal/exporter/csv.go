@@ -18,7 +18,7 @@ const maxColumns = 16384
 // Every table begins with the columns that come from the Feature itself, and
 // then the properties that are searched.
 var (
-	featureColumns  = []string{"id", "collection", "longitude", "latitude", "geometry", "assets"}
+	featureColumns  = sheet.FeatureColumns
 	propertyColumns = []string{"datetime", "start_datetime", "end_datetime", "title", "description", "keywords", "instruments"}
 )
 
@@ -34,7 +34,7 @@ func (r *Result) WriteCSV(w io.Writer) error {
 				name := strings.Clone(key.Str)
 				places[name] = len(names)
 				if slices.Contains(featureColumns, name) {
-					name = "properties." + name
+					name = sheet.PropertyPrefix + name
 				}
 				names = append(names, sheet.Guard(name))
 			}

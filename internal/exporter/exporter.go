@@ -1,4 +1,4 @@
-// Package exporter saves every match of a search as GeoJSON or CSV.
+// Package exporter saves every match of a search as GeoJSON, NDJSON or CSV.
 package exporter
 
 import (
@@ -157,4 +157,13 @@ func (r *Result) WriteGeoJSON(w io.Writer) error {
 	}
 	fmt.Fprint(out, "\n]}\n")
 	return out.Flush()
+}
+
+// WriteNDJSON writes one Feature a line.
+func (r *Result) WriteNDJSON(w io.Writer) error {
+	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := io.Copy(w, r.spool)
+	return err
 }

@@ -30,6 +30,9 @@ type converter struct {
 	*Import
 	item    item
 	scratch []byte
+	// written is the title and the description of the row, and marked the names of its other text.
+	written [2]string
+	marked  []string
 }
 
 func (c *converter) convert(r *row) (f feature) {
@@ -55,21 +58,24 @@ func (c *converter) convert(r *row) (f feature) {
 // checked as they were read. It spares most rows of a table a second parse,
 // which would cost as much as all the rest.
 func (c *converter) surelyValid(r *row, f *feature) bool {
-	return r.cells != nil && c.item.columns.value(c.layout.shape) == "" && len(f.rest) < record.MaxSize/2 &&
+	return r.cells != nil && !c.layout.exported && c.item.columns.value(c.layout.position.shape) == "" && len(f.rest) < record.MaxSize/2 &&
 		len(f.id) <= record.MaxIDSize && !strings.ContainsRune(f.id, utf8.RuneError)
 }
 
 func (c *converter) writeRest(f *feature, size int) error {
 	it, l := &c.item, &c.layout
-	times, undated, err := l.times.read(it.columns)
+	times, err := l.times.read(it.columns)
 	if err != nil {
 		return err
 	}
-	geometry, geometryFrom, err := l.geometry(it)
+	geometry, geometryFrom, err := l.position.geometry(it)
 	if err != nil {
 		return err
 	}
-	f.undated, f.unplaced = undated, geometry == ""
+	f.undated, f.unplaced = times.undated, geometry == ""
+	if l.exported {
+		it.restoreExported()
+	}
 	b := append(make([]byte, 0, size+size/2+256), `,"type":"Feature","geometry":`...)
 	if f.unplaced {
 		geometry = "null"
@@ -81,26 +87,28 @@ func (c *converter) writeRest(f *feature, size int) error {
 		}
 	}
 	b = append(b, `,"properties":{"datetime":`...)
-	if times[0] == "" {
+	if times.values[0] == "" {
 		b = append(b, "null"...)
 	} else {
-		b = appendString(b, times[0])
+		b = appendString(b, times.values[0])
 	}
-	for i, t := range times[1:] {
+	for i, t := range times.values[1:] {
 		if t != "" {
 			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
 		}
 	}
 	b = c.appendText(b)
+	c.marked = c.marked[:0]
 	b = c.appendTags(b, "keywords", l.keywords)
 	b = c.appendTags(b, "instruments", l.instruments)
-	f.rest = append(c.appendColumns(b, geometryFrom), "}}"...)
+	f.rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
 	return nil
 }
 
 func (c *converter) appendText(b []byte) []byte {
 	columns, l := c.item.columns, &c.layout
-	b = appendProse(b, "title", columns.prose(cmp.Or(l.title, "title")))
+	title := columns.prose(cmp.Or(l.title, "title"))
+	b = appendProse(b, "title", title)
 	var text field
 	if len(l.text) == 0 {
 		text = columns.prose("description")
@@ -109,10 +117,11 @@ func (c *converter) appendText(b []byte) []byte {
 		switch f := columns.prose(name); {
 		case text.text == "" && (f.text != "" || name == "description"):
 			text = f
-		case !strings.Contains("\n\n"+text.text+"\n\n", "\n\n"+f.text+"\n\n") && f.text != "": // as in an exported table
+		case f.text != "" && !hasParagraph(text.text, f.text): // as in an exported table
 			text = field{text: text.text + "\n\n" + f.text}
 		}
 	}
+	c.written = [2]string{title.text, text.text}
 	return appendProse(b, "description", text)
 }
 
@@ -144,15 +153,16 @@ func (c *converter) appendTags(b []byte, name, column string) []byte {
 
 // appendColumns keeps every column that the record does not already hold under
 // its name or as its geometry. One whose name the record needs becomes source_NAME.
-func (c *converter) appendColumns(b []byte, geometryFrom [2]string) []byte {
-	l, isFeature := &c.layout, len(c.item.members) > 0
+func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand bool) []byte {
+	l, isFeature := &c.layout, len(c.item.members) > 0 || c.layout.exported
 	for _, f := range c.item.columns {
 		name, held := f.name, false
 		switch name {
 		case "datetime", "start_datetime", "end_datetime":
-			if held = name == l.times.start || name == l.times.end; !held && l.times.stac {
-				_, held = stacTimes(c.item.columns)
-			}
+			held = timesStand || name == l.times.start || name == l.times.end
+		case record.TextProperty:
+			c.marked = append(c.marked, sheet.SplitList(f.text)...)
+			continue
 		case "title":
 			held = name == cmp.Or(l.title, name)
 		case "description":
@@ -160,10 +170,12 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string) []byte {
 		case "keywords":
 			held = name == cmp.Or(l.keywords, name)
 		case "instruments":
-			held = name == cmp.Or(l.instruments, name)
+			if held = name == cmp.Or(l.instruments, name); held {
+				c.mark(name, f)
+			}
 		default:
 			if isFeature || name == "" || name != geometryFrom[0] && name != geometryFrom[1] && (name != "id" || l.id != name) {
-				b = c.appendValue(appendKey(b, name), f)
+				b = c.appendProperty(b, name, f)
 			}
 			continue
 		}
@@ -171,8 +183,17 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string) []byte {
 			for name = "source_" + name; c.item.columns.get(name).name != ""; {
 				name = "source_" + name
 			}
-			b = c.appendValue(appendKey(b, name), f)
+			b = c.appendProperty(b, name, f)
 		}
+	}
+	return b
+}
+
+func (c *converter) appendProperty(b []byte, name string, f field) []byte {
+	b = appendKey(b, name)
+	at := len(b)
+	if b = c.appendValue(b, f); b[at] == '"' || b[at] == '[' {
+		c.mark(name, f)
 	}
 	return b
 }

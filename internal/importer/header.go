@@ -46,6 +46,12 @@ func detectTable(head string, o *Options) *table {
 		best = newTable(',', row{}, nil, 0)
 	}
 	best.looseQuotes = o.LooseQuotes
+	text, header := bufio.NewReader(strings.NewReader(head)), ""
+	for range best.headerLine {
+		header = readLine(text)
+	}
+	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
+	best.findUnits(head)
 	return best
 }
 

@@ -12,14 +12,11 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 
 	"tidewater/internal/vfs"
-	"tidewater/internal/when"
 )
 
 // Import is an open file, and the decisions about how to read it.
@@ -33,6 +30,8 @@ type Import struct {
 	encoding encoding.Encoding
 	format   format
 	layout   layout
+	// survey reads the whole file once, the first time that a value has two readings.
+	survey func() *evidence
 }
 
 // Open prepares the import of a file. It fails if an option does not suit the
@@ -79,69 +78,4 @@ func openSeekable(path string) (*os.File, int64, error) {
 		return nil, 0, errors.Join(err, copied.Close())
 	}
 	return copied, size, nil
-}
-
-func (im *Import) prepare(ctx context.Context) (err error) {
-	if im.format, err = im.detectFormat(); err != nil {
-		return err
-	}
-	s, err := im.readSample(ctx)
-	if err != nil {
-		return err
-	}
-	if len(s.items) > 0 { // otherwise its rows will say what is wrong
-		if err := s.resolve(&im.options); err != nil {
-			return err
-		}
-	}
-	if err := im.chooseLayout(s); err != nil {
-		return err
-	}
-	times := &im.layout.times
-	order, needed := times.reader.Order, new(atomic.Bool)
-	if im.options.Order == when.Unknown {
-		order = sync.OnceValue(func() when.Order { return im.surveyOrder(ctx) })
-	}
-	times.reader.Order = func() when.Order {
-		needed.Store(true)
-		return order()
-	}
-	if err := im.firstQuestion(s); err != nil {
-		return errors.Join(ctx.Err(), err)
-	}
-	if needed.Load() {
-		times.orderNote = map[when.Order]string{when.DayFirst: "day first", when.MonthFirst: "month first"}[order()]
-	}
-	im.Choices = im.describe(s)
-	return nil
-}
-
-// surveyOrder reads the whole file for dates that prove an order, since its last row may contradict its first.
-func (im *Import) surveyOrder(ctx context.Context) (order when.Order) {
-	var it item
-	for r := range im.newPass().rows(im.format) {
-		if ctx.Err() != nil {
-			return when.Unknown
-		}
-		if it.read(&r, im.format) == nil {
-			order |= when.OrderOf(it.columns.value(im.layout.times.start)) | when.OrderOf(it.columns.value(im.layout.times.end))
-		}
-	}
-	return order
-}
-
-// firstQuestion asks once what would otherwise be asked about most rows.
-func (im *Import) firstQuestion(s *sample) (first error) {
-	questions := 0
-	for i, it := range s.items {
-		if _, _, err := im.layout.times.read(it.columns); isQuestion(err) {
-			if questions++; first == nil {
-				first = fmt.Errorf("line %d: %w. Nothing was loaded", s.lines[i], err)
-			}
-		}
-	}
-	if questions*2 <= len(s.items) {
-		return nil
-	}
-	return first
 }

@@ -42,11 +42,11 @@ func hasObjectLine(head string) bool {
 	return false
 }
 
-func detectJSON(head string) format {
+func detectJSON(head string, assumeWGS84 bool) format {
 	if head[0] != '[' && !gjson.Get(head, "features").IsArray() && hasObjectLine(head) {
 		return jsonLines{}
 	}
-	return jsonDocuments{}
+	return jsonDocuments{assumeWGS84}
 }
 
 // jsonLines has one object a line, so that a broken one costs only its line.
@@ -75,13 +75,13 @@ func (jsonLines) rows(text *bufio.Reader) iter.Seq[row] {
 // jsonDocuments is any number of FeatureCollections, lists and single objects.
 // It only matches brackets and quotes, and leaves the syntax of each record to
 // be checked on its own, where encoding/json would stop at the first error.
-type jsonDocuments struct{}
+type jsonDocuments struct{ assumeWGS84 bool }
 
 func (jsonDocuments) String() string { return "JSON" }
 
-func (jsonDocuments) rows(text *bufio.Reader) iter.Seq[row] {
+func (d jsonDocuments) rows(text *bufio.Reader) iter.Seq[row] {
 	return func(yield func(row) bool) {
-		s := jsonScanner{text: text, line: 1, yield: yield}
+		s := jsonScanner{jsonDocuments: d, text: text, line: 1, yield: yield}
 		for c, ok := s.skip(); ok; c, ok = s.skip() {
 			if c == '[' && !s.list() || c != '[' && !s.record(0) {
 				return
@@ -91,9 +91,11 @@ func (jsonDocuments) rows(text *bufio.Reader) iter.Seq[row] {
 }
 
 type jsonScanner struct {
-	text  *bufio.Reader
-	line  int
-	yield func(row) bool
+	jsonDocuments
+	otherCRS error // of the FeatureCollection being read
+	text     *bufio.Reader
+	line     int
+	yield    func(row) bool
 }
 
 // skip returns the first byte of the next value, and leaves it unread.
@@ -130,7 +132,7 @@ func (s *jsonScanner) list() bool {
 
 // record yields one value or, outside a list, the features that it holds.
 func (s *jsonScanner) record(ordinal int) bool {
-	r := row{line: s.line, ordinal: ordinal}
+	r := row{line: s.line, ordinal: ordinal, err: s.otherCRS}
 	var value []byte
 	var b brackets
 	collection := false
@@ -150,9 +152,13 @@ func (s *jsonScanner) record(ordinal int) bool {
 		_, _ = s.text.Discard(n)
 		switch {
 		case atList && endsWithFeaturesKey(value):
+			if !s.assumeWGS84 {
+				s.otherCRS = checkCRS(gjson.GetBytes(value, "crs"))
+			}
 			if collection, value = true, value[:0]; !s.list() {
 				return false
 			}
+			s.otherCRS = nil
 		case atList:
 			_, _ = s.text.Discard(1)
 			value = append(value, '[')

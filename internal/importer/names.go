@@ -14,6 +14,9 @@ const (
 	timeNames = "startdatetime begindatetime datetime eventdate startdate begindate datestart datebegin date timestamp " +
 		"starttime begintime start begin time eventtime observedat observedon observed observationdate " +
 		"sampledate surveydate opendate epoch"
+	yearNames  = "year yr yy yyyy"
+	monthNames = "month mon mo"
+	dayNames   = "day dy dd dayofmonth"
 	clockNames = "time timeofday localtime starttime begintime"
 	endNames   = "enddatetime enddate dateend endtime end"
 	zoneNames  = "timezone tz cztimezone utcoffset"
@@ -44,6 +47,18 @@ func key(name string) string {
 		words = words[:len(words)-1]
 	}
 	return strings.Join(words, "")
+}
+
+// wordsOf cuts "startLat (°N)" into start, lat, deg and n.
+func wordsOf(name string) []string {
+	var spaced []rune
+	for _, r := range strings.NewReplacer("'s ", " ", "’s ", " ", "°", " deg ", "º", " deg ").Replace(name) {
+		if n := len(spaced); n > 0 && unicode.IsUpper(r) && unicode.IsLower(spaced[n-1]) {
+			spaced = append(spaced, ' ')
+		}
+		spaced = append(spaced, r)
+	}
+	return strings.FieldsFunc(strings.ToLower(string(spaced)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
 }
 
 func isOneOf(word, names string) bool {

@@ -21,8 +21,12 @@ type Options struct {
 	Zone      string // of times that name none; UTC if empty
 	Order     when.Order
 	FirstYear int
-	Epoch     string // a when.Unit
+	Epoch     string // a when.Unit, or such as "days since 1950-01-01"
+	Format    string // of dates, such as DDMMYY
 	Undated   string // the time of rows that have none
+
+	Lon360      bool // longitudes over 180 are west of Greenwich
+	AssumeWGS84 bool // whatever system the file names
 
 	Encoding    string // of a file without a byte order mark; UTF-8 if empty
 	LooseQuotes bool
@@ -44,25 +48,33 @@ func (o *Options) columns() []namedColumn {
 	return columns
 }
 
-func (o *Options) timeReader() (r when.Reader, undated *record.Span, err error) {
-	r = when.Reader{FirstYear: o.FirstYear, Order: func() when.Order { return o.Order }}
+// timeColumn returns what the options say about every column of times, and the time of rows that have none.
+func (o *Options) timeColumn() (c when.Column, undated *record.Span, err error) {
+	c.FirstYear, c.YearLast = o.FirstYear, o.Order != when.Unknown
+	c.Order = func() when.Order { return o.Order }
 	if o.FirstYear < 0 || o.FirstYear > 9900 {
-		return r, nil, fmt.Errorf("--first-year: %d is not a year from 1 to 9900", o.FirstYear)
+		return c, nil, fmt.Errorf("--first-year: %d is not a year from 1 to 9900", o.FirstYear)
 	}
 	if o.Zone != "" {
-		if r.Zone, err = when.Zone(o.Zone); err != nil {
-			return r, nil, fmt.Errorf("--timezone: %w", err)
+		if c.Zone, err = when.Zone(o.Zone); err != nil {
+			return c, nil, fmt.Errorf("--timezone: %w", err)
 		}
 	}
 	if o.Undated != "" {
-		span, err := r.ReadCatalogued(o.Undated, "")
+		span, err := c.Read(o.Undated, "")
 		if err != nil {
-			return r, nil, fmt.Errorf("--undated: %w", err)
+			return c, nil, fmt.Errorf("--undated: %w", err)
 		}
 		undated = &span
 	}
-	if r.Unit = when.Unit(o.Epoch); r.Unit != "" && !r.Unit.Valid() {
-		return r, nil, fmt.Errorf("--epoch: %q is not one of s, ms, us, ns and excel", o.Epoch)
+	if c.Format = when.ParseFormat(o.Format); c.Format == "" && o.Format != "" {
+		return c, nil, fmt.Errorf("--date-format: %q is not a pattern such as YYYYMMDD, DD/MM/YY or YYYYMMDDhhmm", o.Format)
 	}
-	return r, undated, nil
+	var ok bool
+	if unit := when.Unit(o.Epoch); unit.Valid() {
+		c.Unit, c.Epoch = unit, unit.Epoch()
+	} else if c.Epoch, ok = when.ParseEpoch(o.Epoch); !ok && o.Epoch != "" {
+		return c, nil, fmt.Errorf(`--epoch: %q is not s, ms, us, ns, excel, or such as "days since 1950-01-01"`, o.Epoch)
+	}
+	return c, undated, nil
 }

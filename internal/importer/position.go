@@ -1,103 +1,180 @@
 package importer
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"math"
-	"strconv"
+	"slices"
 	"strings"
-
-	"github.com/peterstace/simplefeatures/geom"
-	"github.com/tidwall/gjson"
 )
+
+// positionLayout says which columns give a record's geometry.
+type positionLayout struct {
+	lon, lat   axis
+	pointNamed bool // by flags: it beats a Feature's geometry
+	shape      string
+	box        [4]string // west, south, east and north
+	system     string    // the column that names each row's coordinate system
+	// assumeWGS84 lets pass whatever system a row names.
+	assumeWGS84 bool
+}
+
+func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) error {
+	p.pointNamed, p.assumeWGS84 = o.Lon != "", o.AssumeWGS84
+	lon, lat := o.Lon, o.Lat
+	if !p.pointNamed {
+		lon, lat = findPoint(s)
+		p.shape = s.find(shapeNames, nil)
+	}
+	if (lon == "") != (lat == "") {
+		if lone := lon + lat; !isOneOf(key(lone), "x y long") && !s.hasMember("geometry") && p.shape == "" {
+			return errors.New("the column " + lone + " is half of a position; name both halves with --lon and --lat; " + s.listNames())
+		}
+		lon, lat = "", ""
+	}
+	if lon == "" {
+		p.box = findBox(s)
+	}
+	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
+	// Whatever their names, two columns of hemispheres belong to the coordinates that they follow.
+	if x, y := p.lon.next(s), p.lat.next(s); longitude.holdsHemispheres(s, x) && latitude.holdsHemispheres(s, y) {
+		p.lon.hemispheres, p.lat.hemispheres = x, y
+	}
+	p.lon.signs, p.lat.signs = func() signs { return survey().lon }, func() signs { return survey().lat }
+	isX, stated := key(lon) == "x", o.Lon360 || strings.Contains(s.header(lon), "360")
+	p.lon.to360 = func() bool { return stated || (p.pointNamed || !isX) && survey().lon.runTo360() }
+	if o.AssumeWGS84 {
+		return nil
+	}
+	for _, name := range []string{lon, lat} {
+		if header := s.header(name); name != "" && isOtherSystem(header) && (p.pointNamed || !s.hasMember("geometry")) {
+			return otherSystem("a header", header)
+		}
+	}
+	// Beside latitude and longitude, a column such as epsg is likely about an easting and a northing.
+	if p.system = s.find("geodeticdatum horizontaldatum", nil); isX || lon == "" {
+		p.system = cmp.Or(s.find("crs srs srid epsg coordinatesystem", nil), p.system)
+	}
+	if p.system == "" { // this may also be the datum of heights, or German for a date
+		p.system = s.find("datum", func(name string) bool { return s.share(name, isTime) == 0 })
+	}
+	return nil
+}
+
+// findPoint takes the usual names, or else the only pair such as site_lat and site_lon.
+func findPoint(s *sample) (lon, lat string) {
+	find := func(k axisKind, names string) (usual, only string) {
+		usual = s.find(names, func(name string) bool {
+			// x (m) and y (m) are a place on a plot.
+			return k.holdsDegrees(s, name) && (len(key(name)) > 1 || !slices.ContainsFunc(wordsOf(s.header(name)), func(word string) bool {
+				return isOneOf(word, "m km cm mm ft px meters metres feet")
+			}))
+		})
+		others := s.filter(func(name string) bool {
+			h := k.heading(name)
+			return h.ofAxis && !h.stemIsLast && k.holdsDegrees(s, name)
+		})
+		if len(others) == 2 && k.heading(others[1]).has(secondWords) { // lat_d, lat_m and lat_s
+			if a := k.newAxis(s, others[0]); a.seconds == others[1] {
+				others = others[:1]
+			}
+		}
+		if len(others) == 1 {
+			only = others[0]
+		}
+		return usual, only
+	}
+	lon, onlyLon := find(longitude, lonNames)
+	lat, onlyLat := find(latitude, latNames)
+	if (lon == "" || lat == "") && onlyLon != "" && onlyLat != "" && onlyLon != onlyLat {
+		return onlyLon, onlyLat
+	}
+	return lon, lat
+}
+
+// findBox looks for four columns of degrees such as west, min_lon and westBoundLongitude.
+func findBox(s *sample) (box [4]string) {
+	for i, side := range []string{"west min", "south min", "east max", "north max"} {
+		k := [...]axisKind{longitude, latitude}[i%2]
+		var names []string
+		for word := range strings.FieldsSeq(side) {
+			for name := range strings.FieldsSeq(k.words + " " + "xy"[i%2:i%2+1]) {
+				names = append(names, word+name, name+word, word+"bound"+name)
+			}
+		}
+		box[i] = s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
+			return s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
+		})
+		if box[i] == "" {
+			return [4]string{}
+		}
+	}
+	return box
+}
+
+func (p *positionLayout) String() string {
+	point := ""
+	if p.lon.degrees != "" {
+		point = p.lon.String() + ", " + p.lat.String()
+	} else if p.box[0] != "" {
+		point = "the box " + strings.Join(p.box[:], ", ")
+	}
+	return join(", or ", p.shape, point)
+}
 
 // geometry returns a row's GeoJSON geometry, or "" if it has none, and the
 // columns that it then stands for.
-func (l *layout) geometry(it *item) (geometry string, from [2]string, err error) {
-	own := it.members.get("geometry").text
-	lon, lat := it.columns.value(l.lon), it.columns.value(l.lat)
-	hasPoint := lon != "" && lat != ""
-	if own != "" && (!l.pointNamed || !hasPoint) {
-		return it.members.get("geometry").json, from, nil
-	}
-	if shape := it.columns.value(l.shape); shape != "" {
+func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, err error) {
+	lon, lat := it.columns.value(p.lon.degrees), it.columns.value(p.lat.degrees)
+	hasPoint, system := lon != "" && lat != "", it.columns.value(p.system)
+	switch own, shape := it.members.get("geometry"), it.columns.value(p.shape); {
+	case own.text != "" && (!p.pointNamed || !hasPoint):
+		geometry, system = own.json, ""
+	case shape != "":
 		if geometry, err = readShape(shape); err != nil {
-			return "", from, fmt.Errorf("%s: %w", l.shape, err)
+			return "", from, fmt.Errorf("%s: %w", p.shape, err)
 		}
-		return geometry, [2]string{l.shape}, nil
-	}
-	if !hasPoint {
+		from[0] = p.shape
+	case hasPoint:
+		geometry, err = p.point(lon, lat, it.columns)
+		from = [2]string{p.lon.degrees, p.lat.degrees}
+	case p.box[0] != "":
+		geometry, err = p.readBox(it.columns)
+	default:
 		geometry, from = it.bareGeometry()
-		return geometry, from, nil
 	}
-	x, ok := readDegrees(lon, "EW")
-	if !ok || math.Abs(x) > 180 {
-		return "", from, fmt.Errorf("%s: %.60q is not a longitude from -180 to 180", l.lon, lon)
+	switch {
+	case p.assumeWGS84 || geometry == "" && err == nil:
+	case system != "" && system != "WGS84" && isOtherSystem(system):
+		err = otherSystem(p.system, system)
+	case err == nil:
+		err = it.checkOwnCRS(geometry)
 	}
-	y, ok := readDegrees(lat, "NS")
-	if !ok || math.Abs(y) > 90 {
-		return "", from, fmt.Errorf("%s: %.60q is not a latitude from -90 to 90", l.lat, lat)
-	}
-	b := append(make([]byte, 0, 96), `{"type":"Point","coordinates":[`...)
-	b = append(strconv.AppendFloat(b, x, 'f', -1, 64), ',')
-	return string(append(strconv.AppendFloat(b, y, 'f', -1, 64), "]}"...)), [2]string{l.lon, l.lat}, nil
+	return geometry, from, err
 }
 
-// bareGeometry returns the geometry of a JSON object that is one itself, and the members that make it.
-func (it *item) bareGeometry() (geometry string, from [2]string) {
-	kind, parts := it.columns.get("type"), "coordinates"
-	if kind.text == "GeometryCollection" {
-		parts = "geometries"
-	} else if !isOneOf(strings.TrimPrefix(kind.text, "Multi"), "Point LineString Polygon") {
-		return "", from
-	}
-	list := it.columns.get(parts).json
-	if !strings.HasPrefix(list, "[") {
-		return "", from
-	}
-	return fmt.Sprintf(`{"type":%q,%q:%s}`, kind.text, parts, list), [2]string{"type", parts}
-}
-
-// readShape takes GeoJSON or WKT.
-func readShape(text string) (string, error) {
-	if strings.Count(text, "(")+strings.Count(text, "[") > 1<<18 { // both parsers recurse
-		return "", fmt.Errorf("%.60q has too many parts", text)
-	}
-	if text[0] == '{' && gjson.Valid(text) {
-		return text, nil
-	}
-	shape, err := geom.UnmarshalWKT(strings.TrimPrefix(text, "SRID=4326;"), geom.NoValidate{})
+func (p *positionLayout) point(lon, lat string, columns fields) (string, error) {
+	x, err := p.lon.read(lon, columns)
 	if err != nil {
-		return "", fmt.Errorf("%.60q is neither GeoJSON nor WKT: %w", text, err)
+		return "", err
 	}
-	geometry, err := shape.MarshalJSON()
-	return string(geometry), err
+	y, err := p.lat.read(lat, columns)
+	return pointGeometry(x, y), err
 }
 
-// readDegrees takes -76.3, -76,3, 76.3 W and 76°18'00"W. The hemispheres are
-// the letters for positive and negative.
-func readDegrees(text, hemispheres string) (degrees float64, ok bool) {
-	text = strings.Replace(strings.Replace(text, ",", ".", 1), "\u2212", "-", 1)
-	if degrees, err := strconv.ParseFloat(text, 64); err == nil {
-		return degrees, !strings.ContainsAny(text, "nNxX_") // NaN, Inf and Go's other literals
-	}
-	text = strings.ToUpper(text)
-	signs, sign := 0, 1.0
-	for i, mark := range []string{"+", "-", hemispheres[:1], hemispheres[1:]} {
-		rest, found := strings.CutPrefix(text, mark)
-		if !found && i >= 2 {
-			rest, found = strings.CutSuffix(text, mark)
+func (p *positionLayout) readBox(columns fields) (geometry string, err error) {
+	var sides [4]float64
+	for i, name := range p.box {
+		a := axis{axisKind: [...]axisKind{longitude, latitude}[i%2], degrees: name}
+		if columns.value(name) == "" {
+			return "", nil
 		}
-		if found {
-			text, signs, sign = rest, signs+1, float64(1-i%2*2)
+		if sides[i], err = a.read(columns.value(name), columns); err != nil {
+			return "", err
 		}
 	}
-	parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" \u00a0°º'′’\"″”:", r) })
-	for i, part := range parts {
-		v, err := strconv.ParseFloat(part, 64)
-		if err != nil || strings.Trim(part, "0123456789.") != "" || v < 0 || i > 0 && v >= 60 || i < len(parts)-1 && v != math.Trunc(v) {
-			return 0, false
-		}
-		degrees += v / math.Pow(60, float64(i))
+	if sides[0] > sides[2] && sides[0]*sides[2] > 0 && sides[0]-sides[2] < 90 { // likelier swapped or unsigned than most of the globe
+		return "", fmt.Errorf("%s is east of %s; longitudes west of Greenwich are negative", p.box[0], p.box[2])
 	}
-	return sign * degrees, signs <= 1 && len(parts) >= 1 && len(parts) <= 3
+	return boxGeometry(sides[0], sides[1], sides[2], sides[3])
 }

@@ -14,9 +14,10 @@ const (
 )
 
 type sample struct {
-	names []string // of columns, in the file's order
-	items []item   // the readable rows
-	lines []int    // where each starts
+	names []string          // of columns, in the file's order
+	units map[string]string // from the rows of units under a table's header
+	items []item            // the readable rows
+	lines []int             // where each starts
 }
 
 // readSample reads on past the limits while a property that a flag names is unseen.
@@ -24,7 +25,7 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if isTable {
-		s.names = t.names
+		s.names, s.units = t.names, t.units
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {
@@ -74,6 +75,14 @@ func (s *sample) listNames() string {
 	return fmt.Sprintf("the columns are: %.1000s", strings.Join(s.names, ", "))
 }
 
+// header returns all that the file says about a column: its name and its unit.
+func (s *sample) header(name string) string {
+	if unit := s.units[name]; unit != "" {
+		return name + " (" + strings.Trim(unit, "()[]") + ")"
+	}
+	return name
+}
+
 func (s *sample) hasMember(name string) bool {
 	return slices.ContainsFunc(s.items, func(it item) bool { return it.members.get(name).text != "" })
 }
@@ -106,6 +115,14 @@ func (s *sample) find(keys string, suits func(name string) bool) string {
 				return name
 			}
 		}
+	}
+	return ""
+}
+
+// first returns the first column that suits, or "".
+func (s *sample) first(suits func(name string) bool) string {
+	if at := slices.IndexFunc(s.names, suits); at >= 0 {
+		return s.names[at]
 	}
 	return ""
 }

@@ -87,7 +87,7 @@ func (im *Import) detectFormat() (format, error) {
 	case strings.Contains(head[:min(len(head), 64)], "\x00"):
 		return nil, errors.New("this is not a text file: unpack an archive, save a workbook as CSV, or give --encoding utf-16le")
 	case startsJSON(head):
-		return detectJSON(head), nil
+		return detectJSON(head, im.options.AssumeWGS84), im.checkOuterCRS(head)
 	}
 	return detectTable(string(peeked), &im.options), nil
 }

@@ -19,9 +19,13 @@ type table struct {
 	delimiter   byte
 	headerLine  int // its last line
 	header      []string
-	names       []string // distinct and not empty
-	least, most int      // cells in a row; most is 0 while the header is sought
+	names       []string          // distinct and not empty
+	units       map[string]string // by name
+	unitRows    [][]string        // the rows under the header that give them
+	least, most int               // cells in a row; most is 0 while the header is sought
 	looseQuotes bool
+	// mayNotQuote is set for tabs and bars under a header with no quotes. Many programs write those with no quoting at all.
+	mayNotQuote bool
 }
 
 func (t *table) String() string {
@@ -43,7 +47,7 @@ func (t *table) rows(text *bufio.Reader) iter.Seq[row] {
 			r.line, r.lastLine = line, line+lines-1
 			line += lines
 			s.ahead = s.ahead[lines:]
-			if filled(r.cells) == 0 && r.err == nil || t.most > 0 && slices.Equal(r.cells, t.header) {
+			if filled(r.cells) == 0 && r.err == nil || t.isHeading(r.cells) {
 				continue
 			}
 			if r.err == nil && !t.fits(r.cells) {
@@ -54,6 +58,12 @@ func (t *table) rows(text *bufio.Reader) iter.Seq[row] {
 			}
 		}
 	}
+}
+
+// isHeading holds for a repeat of the header, and for a row of units.
+func (t *table) isHeading(cells []string) bool {
+	return t.most > 0 && slices.Equal(cells, t.header) ||
+		slices.ContainsFunc(t.unitRows, func(units []string) bool { return slices.Equal(cells, units) })
 }
 
 func filled(cells []string) (n int) {
@@ -88,6 +98,9 @@ func (s *tableScanner) line(i int) string {
 // as written. A broken row ends before the first line that starts a row.
 func (s *tableScanner) next() (r row, lines int) {
 	c, lines := s.split(0, func(c *splitter, _ int) bool { return c.stray })
+	if (lines > 1 || !s.valid(&c)) && s.isUnquoted() {
+		return row{cells: s.splitUnquoted(s.line(0)), size: len(s.line(0))}, 1
+	}
 	if !s.valid(&c) {
 		c, lines = s.split(0, func(_ *splitter, line int) bool { return s.startsRow(line) })
 	}
@@ -101,6 +114,31 @@ func (s *tableScanner) next() (r row, lines int) {
 		r.err = errStrayQuote
 	}
 	return r, lines
+}
+
+// isUnquoted reports whether the quotes of the next line are text. That is so if
+// they break its row, and without them both it and the line after are whole rows.
+func (s *tableScanner) isUnquoted() bool {
+	whole := func(line string) bool { return len(line) <= maxRow && s.fits(s.splitUnquoted(line)) }
+	if !s.mayNotQuote || !whole(s.line(0)) {
+		return false
+	}
+	if c, _ := s.split(0, func(*splitter, int) bool { return true }); s.looseQuotes && !c.open && s.fits(c.cells) {
+		return false
+	}
+	next := 1
+	for next < headerRows && s.line(next) != "" && strings.Trim(s.line(next), " \r\n") == "" {
+		next++
+	}
+	return s.line(next) == "" || whole(s.line(next))
+}
+
+func (t *table) splitUnquoted(line string) []string {
+	cells := strings.Split(line, string(t.delimiter))
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+	}
+	return cells
 }
 
 func (s *tableScanner) valid(c *splitter) bool { return !c.open && !c.stray && s.fits(c.cells) }

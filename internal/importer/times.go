@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
+	"strconv"
 	"strings"
+	"time"
 
 	"tidewater/internal/record"
 	"tidewater/internal/when"
@@ -18,11 +20,17 @@ type timeLayout struct {
 	end, endClock     string
 	zone              string
 	// stac lets valid datetime, start_datetime and end_datetime columns stand as they are.
-	stac    bool
-	reader  when.Reader
+	stac bool
+	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
+	instantNamed bool
+	inParts      bool   // start is a column of years
+	half         string // the column that says AM or PM
+	// starts and ends read the two dates. Each may get its zone from the zone column.
+	starts, ends timeColumn
+	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
+	forIDs  when.Reader
 	undated *record.Span
 
-	zoneName  string
 	orderNote string
 }
 
@@ -30,34 +38,98 @@ func (t *timeLayout) columns() []string {
 	return []string{t.start, t.startClock, t.month, t.day, t.end, t.endClock, t.zone}
 }
 
-// chooseTimes looks for a time of day and an end only if no flag names the time.
-func chooseTimes(s *sample, o *Options) (t timeLayout, err error) {
-	t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, zoneName: o.Zone}
-	if t.reader, t.undated, err = o.timeReader(); err != nil {
-		return t, err
+// timeColumn is how a date and its time of day are read.
+type timeColumn struct {
+	when.Column
+	clockDigits int    // in a time of day such as 93015, whose leading zeros may be lost
+	zoneName    string // if a flag or the header gives it
+	flagged     bool   // --timezone is given
+}
+
+// choose looks for a time of day and an end only if no flag names the time.
+func (t *timeLayout) choose(s *sample, o *Options, survey func() *when.Evidence) error {
+	column, undated, err := o.timeColumn()
+	if err != nil {
+		return err
 	}
+	*t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated}
 	if t.start == "" {
 		if err := t.findStart(s); err != nil {
-			return t, err
+			return err
 		}
 		t.findCompanions(s)
 	}
-	if o.Zone == "" && (o.Time == "" || t.startClock != "") {
-		t.zone = s.find(zoneNames, func(name string) bool { return s.share(name, isZone) > 0.5 })
+	t.inParts = isOneOf(key(t.start), yearNames)
+	t.instantNamed = o.Time == "datetime"
+	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime")
+	if o.Zone == "" && (o.Time == "" || t.startClock != "" || s.share(t.start, hasColon) > 0) {
+		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
+			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
 	}
-	t.stac = (o.Time == "" || o.Time == "datetime") && (t.end == "" || t.end == "end_datetime")
-	if len(s.values(t.start)) >= 10 {
-		for _, unit := range []when.Unit{when.Seconds, when.Milliseconds, when.Microseconds, when.Nanoseconds} {
-			if s.share(t.start, func(v string) bool { return when.UnitOf(v) == unit }) >= 0.8 {
-				t.reader.Usual = unit
-			}
+	t.half = s.find("ampm meridiem", nil)
+
+	column.Survey = survey
+	if flagged := cmp.Or(o.Order, column.Format.Order()); flagged != when.Unknown {
+		column.Order = func() when.Order { return flagged }
+	} else {
+		stated := when.ParseFormat(s.header(t.start)).Order()
+		column.Order = func() when.Order { return stated | survey().Order }
+	}
+	t.forIDs = when.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
+	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.startClock)
+	t.ends = t.starts
+	if _, ownEpoch := when.ParseEpoch(s.header(t.end)); ownEpoch || when.ParseFormat(s.header(t.end)) != "" {
+		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
+	}
+	t.ends = t.ends.under(s, t.end, t.endClock)
+	return nil
+}
+
+// under adds what the headers of a date and its time of day say. A header that
+// gives an offset or UTC beats --timezone, but an abbreviation, which may have several meanings, does not.
+func (c timeColumn) under(s *sample, date, clock string) timeColumn {
+	c.Column = c.WithHeader(s.header(date))
+	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
+		c.clockDigits = len("150405")
+	}
+	header := s.header(clock)
+	if when.ZoneIn(header) == "" {
+		header = s.header(date)
+	}
+	name := when.ZoneIn(header)
+	zone, err := when.Zone(name)
+	switch certain := name == "UTC" || strings.ContainsAny(name, "+-/"); {
+	case name == "" || c.flagged && (err != nil || !certain):
+	case err == nil:
+		c.Zone, c.Unzoned, c.zoneName = zone, nil, name
+	default:
+		c.Zone, c.zoneName = nil, ""
+		c.Unzoned = when.Question(fmt.Sprintf("which zone is %q in the header %.80q? Give it, as in --timezone America/New_York", name, header))
+	}
+	return c
+}
+
+func hasColon(text string) bool { return strings.Contains(text, ":") }
+
+// namesZones holds for a name such as station_timezone, tz_cd or gmt_offset.
+func namesZones(name string) bool {
+	k := key(name)
+	return strings.Contains(k, "timezone") || strings.HasPrefix(k, "tz") || strings.HasSuffix(k, "tz") ||
+		strings.Contains(k, "utcoffset") || strings.Contains(k, "gmtoffset")
+}
+
+// readZone also takes a number of hours east of Greenwich, such as 8 or -3.5.
+func readZone(text string) (*time.Location, error) {
+	if isPlainNumber(text) {
+		if hours, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(hours) <= 14 && math.Mod(hours, 0.25) == 0 {
+			return time.FixedZone("", int(hours*3600)), nil
 		}
 	}
-	return t, nil
+	return when.Zone(text)
 }
 
 func isZone(text string) bool {
-	_, err := when.Zone(text)
+	_, err := readZone(text)
 	return err == nil
 }
 
@@ -89,13 +161,19 @@ func (t *timeLayout) findStart(s *sample) error {
 	year, month := s.find("year", nil), s.find("month", nil)
 	switch {
 	case year != "" && (month != "" || len(dates) == 0):
-		t.start, t.month, t.day = year, month, s.find("day", nil)
+		t.start, t.month, t.day = year, s.find(monthNames, nil), s.find(dayNames, nil)
 	case len(dates) == 1:
 		t.start = dates[0]
 	case len(dates) > 1:
 		return fmt.Errorf("which of %s is the time of a record? Name it with --time", strings.Join(dates, ", "))
 	default: // its rows will say what is wrong with them
-		t.start = s.find(timeNames, nil)
+		t.start = cmp.Or(s.find(timeNames, nil), s.first(func(name string) bool {
+			_, ok := when.ParseEpoch(s.header(name))
+			return ok
+		}))
+		if t.start == "" { // such as yr, mo and dy
+			t.start, t.month, t.day = s.find(yearNames, nil), s.find(monthNames, nil), s.find(dayNames, nil)
+		}
 	}
 	if t.start == "" && t.undated == nil && len(s.items) > 0 {
 		return errors.New("no column holds a time: name one with --time, or date every row, as in --undated 1990/2020; " + s.listNames())
@@ -109,112 +187,43 @@ func (t *timeLayout) findCompanions(s *sample) {
 	}
 	holdsClocks := func(name string) bool { return name != t.start && s.share(name, when.IsClock) > 0.5 }
 	clockOf := func(date string) string { return strings.Replace(key(date), "date", "time", 1) }
-	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, holdsClocks))
+	zone := when.ZoneIn(s.header(t.start))
+	// Of time_local and time_utc, the one that goes with date_utc is in its zone.
+	suits := func(name string) bool {
+		own := when.ZoneIn(s.header(name))
+		return holdsClocks(name) && (own == "" || zone == "" || own == zone)
+	}
+	namedClock := t.startClock != ""
+	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, suits), s.first(func(name string) bool {
+		return strings.HasPrefix(key(name), "time") && when.ZoneIn(name) != "" && s.share(name, hasColon) > 0.5 && suits(name)
+	}))
 	t.end = cmp.Or(t.end, s.find(endNames, func(name string) bool {
 		return name != t.start && s.share(name, isTime) > 0.5 && (key(name) != "endtime" || !holdsClocks(name))
 	}))
 	if t.startClock != "" {
 		t.endClock = cmp.Or(t.endClock, s.find("endtime timeend", holdsClocks))
 	}
+	// Where no time of day is over 24, 9 may be nine o'clock or 00:09, so the whole day stands.
+	if over24 := func(v string) bool { return !allDigits(v) || len(v) > 2 || len(v) == 2 && v > "24" }; !namedClock &&
+		s.share(t.startClock, over24)+s.share(t.endClock, over24) == 0 {
+		t.startClock, t.endClock = "", ""
+	}
 }
 
 func (t *timeLayout) String() string {
 	text := join(" to ", join(" + ", t.start, t.month, t.day, t.startClock), join(" + ", t.end, t.endClock))
 	if text != "" {
-		zone := "in " + cmp.Or(t.zoneName, "UTC") + " unless a zone is written"
-		if t.zone != "" {
+		zone := "in " + cmp.Or(t.starts.zoneName, "UTC") + " unless a zone is written"
+		if t.zone != "" && t.starts.zoneName == "" {
 			zone = "in the zone of " + t.zone
 		}
 		text = join(", ", text, t.orderNote, zone)
 	}
-	if unit := cmp.Or(t.reader.Unit, t.reader.Usual); unit != "" {
-		text += fmt.Sprintf("; numbers as with --epoch %s", unit)
+	if epoch := t.starts.Epoch.String(); epoch != "" {
+		text += "; numbers are " + epoch
 	}
 	if t.undated != nil {
 		text = join("; ", text, fmt.Sprintf("undated rows span %v to %v", t.undated.Start, t.undated.End))
 	}
 	return text
-}
-
-var stacTimeNames = [...]string{"datetime", "start_datetime", "end_datetime"}
-
-// stacTimes returns the values of stacTimeNames, if they are valid and enough.
-func stacTimes(columns fields) (times [3]string, ok bool) {
-	var parsed [3]record.Time
-	for i, name := range stacTimeNames {
-		f := columns.get(name)
-		if f.text == "" && (f.json == "" || f.json == "null") {
-			continue
-		}
-		t, err := record.ParseTime(f.text)
-		if err != nil {
-			return times, false
-		}
-		if times[i], parsed[i] = f.text, t; f.json == "" {
-			times[i] = t.String()
-		}
-	}
-	if times[1] != "" && times[2] != "" {
-		return times, parsed[1] <= parsed[2]
-	}
-	return times, times[0] != ""
-}
-
-// read returns the values of stacTimeNames for a row.
-func (t *timeLayout) read(columns fields) (times [3]string, undated bool, err error) {
-	if t.stac {
-		stac, ok := stacTimes(columns)
-		if ok {
-			return stac, false, nil
-		}
-		if stac[1] != "" && stac[2] != "" {
-			return times, false, errors.New("start_datetime is after end_datetime")
-		}
-	}
-	name := t.start
-	if t.stac && slices.Contains(stacTimeNames[:], name) && columns.value(name) == "" && columns.value("datetime") != "" {
-		name = "datetime"
-	}
-	if date := columns.value(name); date == "" || when.Undated(date) {
-		if t.undated == nil {
-			return times, false, fmt.Errorf("%s is missing; --undated gives such rows a time, as in --undated 1990/2020", cmp.Or(name, "the time"))
-		}
-		return [3]string{"", t.undated.Start.String(), t.undated.End.String()}, true, nil
-	}
-	span, err := t.readSpan(columns, name)
-	if err != nil {
-		return times, false, err
-	}
-	if times[0] = span.Start.String(); span.End > span.Start {
-		times[1], times[2] = times[0], span.End.String()
-	}
-	return times, false, nil
-}
-
-func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, err error) {
-	reader := t.reader
-	if zone := columns.value(t.zone); zone != "" {
-		if reader.Zone, err = when.Zone(zone); err != nil {
-			return span, fmt.Errorf("%s: %w", t.zone, err)
-		}
-	}
-	date := columns.value(name)
-	if month := columns.value(t.month); month != "" {
-		date = join("-", date, month, columns.value(t.day))
-	}
-	if span, err = reader.ReadCatalogued(date, columns.value(t.startClock)); err != nil {
-		return span, fmt.Errorf("%s: %w", name, err)
-	}
-	endDate, endClock := columns.value(t.end), columns.value(t.endClock)
-	if endDate == "" && endClock == "" {
-		return span, nil
-	}
-	end, err := reader.ReadCatalogued(cmp.Or(endDate, date), endClock)
-	if err != nil {
-		return span, fmt.Errorf("%s: %w", join(" + ", t.end, t.endClock), err)
-	}
-	if span.End = end.End; span.End < span.Start {
-		return span, fmt.Errorf("the end, %v, is before the start, %v", span.End, span.Start)
-	}
-	return span, nil
 }

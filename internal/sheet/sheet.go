@@ -9,6 +9,12 @@ import (
 	"unicode"
 )
 
+// FeatureColumns begin an exported table, and come from the Feature itself.
+var FeatureColumns = []string{"id", "collection", "longitude", "latitude", "geometry", "assets"}
+
+// PropertyPrefix goes before the name of a property that is also one of FeatureColumns.
+const PropertyPrefix = "properties."
+
 // Missing reports whether a trimmed cell holds no value.
 func Missing(cell string) bool { return cell == "" || cell == "NA" }
 

@@ -18,13 +18,9 @@ func Undated(text string) bool {
 	return false
 }
 
-// ReadCatalogued is Read that also takes what catalogues write: "1914-1918", "1920s", "c. 1920" and "[1923?]".
-// It is only for text that is known to be a time, since "1000-2000" could as well be a depth.
-func (r Reader) ReadCatalogued(text, clock string) (record.Span, error) {
-	span, err := r.Read(text, clock)
-	if err == nil {
-		return span, nil
-	}
+// readCatalogued takes what catalogues write: "1914-1918", "1920s", "c. 1920" and "[1923?]".
+// It returns unread, the error of the plain reading, for any other text.
+func (c Column) readCatalogued(text string, unread error) (span record.Span, err error) {
 	forms := catalogueForms()
 	plain := strings.TrimSpace(forms.doubt.ReplaceAllString(text, ""))
 	from, to := plain, plain
@@ -36,12 +32,12 @@ func (r Reader) ReadCatalogued(text, clock string) (record.Span, error) {
 		}
 	}
 	// Only dates are taken, so that doubt cannot turn a number into a count of seconds.
-	first, errFirst := r.readDate(from)
-	last, errLast := r.readDate(to)
-	if errFirst != nil || errLast != nil || clock != "" {
-		return span, err
+	first, errFirst := c.readDate(from)
+	last, errLast := c.readDate(to)
+	if errFirst != nil || errLast != nil {
+		return span, unread
 	}
-	return checked(text, record.Span{Start: first.span(r.zone()).Start, End: last.span(r.zone()).End})
+	return checked(text, record.Span{Start: first.span(c.zone()).Start, End: last.span(c.zone()).End})
 }
 
 var catalogueForms = sync.OnceValue(func() (forms struct{ doubt, interval, decade *regexp.Regexp }) {

@@ -68,8 +68,8 @@ func notAClock(text string) error { return fmt.Errorf("%.60q is not a time of da
 
 var namedZones sync.Map // only names that exist, so it stays small
 
-// Zone reads America/New_York, UTC, +05:30, EST-5, or a North American or
-// central European abbreviation.
+// Zone reads America/New_York, UTC, +05:30, EST-5, or a common abbreviation.
+// Those that have several meanings are the North American zones.
 func Zone(name string) (*time.Location, error) {
 	if strings.Contains(name, "/") {
 		if zone, ok := namedZones.Load(name); ok {
@@ -88,8 +88,8 @@ func Zone(name string) (*time.Location, error) {
 func offset(name string) (seconds int, ok bool) {
 	at := strings.IndexAny(name, "+-")
 	if at < 0 {
-		hours, ok := abbreviation(name)
-		return hours * 3600, ok
+		hours, ok := abbreviations[name]
+		return int(hours * 3600), ok
 	}
 	hours, minutes, _ := strings.Cut(name[at+1:], ":")
 	if len(hours) == 4 && minutes == "" {
@@ -106,28 +106,10 @@ func offset(name string) (seconds int, ok bool) {
 	return seconds, true
 }
 
-func abbreviation(name string) (hours int, ok bool) {
-	switch name {
-	case "Z", "UTC", "GMT", "UT":
-		return 0, true
-	case "CEST":
-		return 2, true
-	case "CET":
-		return 1, true
-	case "AST", "EDT":
-		return -4, true
-	case "EST", "CDT":
-		return -5, true
-	case "CST", "MDT":
-		return -6, true
-	case "MST", "PDT":
-		return -7, true
-	case "PST", "AKDT":
-		return -8, true
-	case "AKST":
-		return -9, true
-	case "HST":
-		return -10, true
-	}
-	return 0, false
+// abbreviations gives the offsets of zones, in hours.
+var abbreviations = map[string]float64{
+	"Z": 0, "UTC": 0, "GMT": 0, "UT": 0, "WET": 0, "WEST": 1, "CET": 1, "CEST": 2, "EET": 2, "EEST": 3, "SAST": 2,
+	"HKT": 8, "SGT": 8, "JST": 9, "KST": 9, "AWST": 8, "ACST": 9.5, "ACDT": 10.5, "AEST": 10, "AEDT": 11, "NZST": 12, "NZDT": 13,
+	"NST": -3.5, "NDT": -2.5, "AST": -4, "ADT": -3, "EST": -5, "EDT": -4, "CST": -6, "CDT": -5, "MST": -7, "MDT": -6,
+	"PST": -8, "PDT": -7, "AKST": -9, "AKDT": -8, "HST": -10,
 }

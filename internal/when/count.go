@@ -6,7 +6,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"time"
 
 	"tidewater/internal/record"
 )
@@ -40,22 +39,30 @@ func (u Unit) micros() float64 {
 	return 0
 }
 
-// UnitOf returns the unit that puts a number within three centuries of 1970.
+// unitOf returns the unit that puts a number within three centuries of 1970.
 // It returns none for other text, and for a number that may be a year, a
 // spreadsheet's day number, or a date without separators.
-func UnitOf(text string) Unit {
+func unitOf(text string) Unit {
 	count, ok := parseCount(text)
-	switch size := math.Abs(count); {
-	case !ok || count >= 1000 && count < 1e5 || isCompactDate(text):
+	if !ok || count >= 1000 && count < 1e5 || isCompactDate(text) {
 		return ""
-	case size < 1e10:
-		return Seconds
-	case size < 1e13:
-		return Milliseconds
-	case size < 1e16:
-		return Microseconds
 	}
-	return Nanoseconds
+	return unitsBySize[sizeOf(count)]
+}
+
+var unitsBySize = [...]Unit{Seconds, Milliseconds, Microseconds, Nanoseconds}
+
+// sizeOf returns a place in unitsBySize.
+func sizeOf(count float64) int {
+	switch size := math.Abs(count); {
+	case size < 1e10:
+		return 0
+	case size < 1e13:
+		return 1
+	case size < 1e16:
+		return 2
+	}
+	return 3
 }
 
 func parseCount(text string) (float64, bool) {
@@ -71,44 +78,23 @@ func isCompactDate(text string) bool {
 	return (len(text) == 8 || len(text) == 14) && leadingDigits(text) == len(text) && text[:4] >= "1500" && text[:4] <= "2100"
 }
 
-func isDay(compact string) bool {
-	_, err := time.Parse("20060102", compact)
-	return err == nil
-}
-
 func inRange(micros float64) bool {
 	return float64(record.MinTime) <= micros && micros <= float64(record.MaxTime)
 }
 
 func (r Reader) readCount(text string) (t record.Time, isCount bool, err error) {
 	count, ok := parseCount(text)
-	if !ok {
+	if !ok || r.Unit == "" && (isCompactDate(text) || len(text) == 4 && leadingDigits(text) == 4) {
 		return 0, false, nil
 	}
-	unit := UnitOf(text)
-	switch {
-	case r.Unit != "":
-		unit = r.Unit
-	case r.Usual != "" && isCompactDate(text) && !isDay(text[:8]): // the summer of 1970, in seconds
-		unit = r.Usual
-	case isCompactDate(text) || len(text) == 4 && leadingDigits(text) == 4:
-		return 0, false, nil
-	case r.Usual != "" && inRange(count*r.Usual.micros()): // its size misleads near 1970 and far from it
-		unit = r.Usual
-	case unit == "":
-		return 0, true, Question(fmt.Sprintf("is %.60q a spreadsheet's day number, or seconds since 1970? Give --epoch excel or --epoch s", text))
+	unit := cmp.Or(r.Unit, unitOf(text))
+	if unit == "" {
+		return 0, true, whichUnit(text)
 	}
-	micros := count * unit.micros()
-	if unit == Excel {
-		micros = math.Round((count-25569)*86400) * 1e6
-	}
-	if !inRange(micros) {
-		return 0, true, fmt.Errorf("%.60q is outside the years 1 to 9999", text)
-	}
-	t = record.Time(math.Round(micros))
-	if unit == Excel {
-		u := time.UnixMicro(int64(t)).UTC()
-		t = record.TimeOf(time.Date(u.Year(), u.Month(), u.Day(), u.Hour(), u.Minute(), u.Second(), 0, cmp.Or(r.Zone, time.UTC)))
-	}
-	return t, true, nil
+	t, err = unit.Epoch().moment(count, r.zone(), text)
+	return t, true, err
+}
+
+func whichUnit(text string) error {
+	return Question(fmt.Sprintf("is %.60q a spreadsheet's day number, or seconds since 1970? Give --epoch excel or --epoch s", text))
 }

@@ -20,8 +20,8 @@ const (
 	MonthFirst
 )
 
-// OrderOf returns the order that a date proves, as 31/01/2021 does.
-func OrderOf(text string) (proved Order) {
+// orderOf returns the order that a date proves, as 31/01/2021 does.
+func orderOf(text string) (proved Order) {
 	if leadingDigits(text) > 2 {
 		return Unknown
 	}
@@ -60,6 +60,11 @@ func (d date) start(zone *time.Location) record.Time {
 
 func (r Reader) readDate(text string) (date, error) {
 	year, month, day, ordered := dateParts(text)
+	return r.makeDate(text, year, month, day, ordered)
+}
+
+// makeDate checks the digits of a date's parts. Errors quote text.
+func (r Reader) makeDate(text, year, month, day string, ordered bool) (date, error) {
 	d := date{number(year), number(month), number(day)}
 	if !ordered && d.month != d.day && (d.month > 12 || d.day <= 12 && r.order() == DayFirst) {
 		d.month, d.day = d.day, d.month

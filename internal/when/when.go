@@ -1,5 +1,8 @@
 // Package when reads dates and times as people and programs write them. What
 // can be read in two ways is a Question, never a guess.
+//
+// A Reader reads one value by itself. A Column reads it in the light of its
+// header and of the column's other values, and gives a record its time.
 package when
 
 import (
@@ -12,16 +15,20 @@ import (
 )
 
 // Reader holds what the text of a time leaves open. Its zero value reads UTC.
+//
+// The id of a row that has none is a hash of what Read makes of its time, so
+// Read must never change for a value that a release has loaded. A better
+// reading belongs in Column.
 type Reader struct {
 	Zone *time.Location // of times that name none
+	// Unzoned is the error for a time of day that names no zone, if Zone is known not to be its zone.
+	Unzoned error
 	// Order is called only for a date such as 03/04/2021. Nil means Unknown.
 	Order func() Order
 	// FirstYear is the earliest year that two digits can mean, or 0 if unknown.
 	FirstYear int
 	// Unit is what every number counts, if the user has said.
 	Unit Unit
-	// Usual is what the other numbers of the column count, if they agree.
-	Usual Unit
 }
 
 // Question is an error that an option of the import answers.
@@ -33,17 +40,20 @@ func (q Question) Error() string { return string(q) }
 // or year, or an ISO 8601 interval of those. The time of day may come apart
 // from the date, in clock.
 func (r Reader) Read(text, clock string) (record.Span, error) {
-	var span record.Span
-	var err error
+	return readEnds(text, clock, r.readOne)
+}
+
+// readEnds reads text with readOne, or each of its ends if it is an interval.
+func readEnds(text, clock string, readOne func(text, clock string) (record.Span, error)) (span record.Span, err error) {
 	if from, to, ok := cutInterval(text); ok {
-		if span, err = r.readOne(from, ""); err != nil {
+		if span, err = readOne(from, ""); err != nil {
 			return span, err
 		}
 		var last record.Span
-		last, err = r.readOne(to, "")
+		last, err = readOne(to, "")
 		span.End = last.End
 	} else {
-		span, err = r.readOne(text, clock)
+		span, err = readOne(text, clock)
 	}
 	if err != nil {
 		return span, err
@@ -91,10 +101,12 @@ func (r Reader) readOne(text, clock string) (record.Span, error) {
 	if err != nil {
 		return record.Span{}, err
 	}
+	return r.at(d, cmp.Or(ownClock, clock), text)
+}
+
+// at returns a moment of a date, or all of it if clock is empty. Errors quote text.
+func (r Reader) at(d date, clock, text string) (record.Span, error) {
 	zone := r.zone()
-	if ownClock != "" {
-		clock = ownClock
-	}
 	if clock == "" {
 		return d.span(zone), nil
 	}
@@ -107,6 +119,8 @@ func (r Reader) readOne(text, clock string) (record.Span, error) {
 	}
 	if c.zone != nil {
 		zone = c.zone
+	} else if r.Unzoned != nil {
+		return record.Span{}, r.Unzoned
 	}
 	t := record.TimeOf(time.Date(d.year, time.Month(d.month), d.day, c.hour, c.minute, c.second, c.nano, zone))
 	return record.Span{Start: t, End: t}, nil

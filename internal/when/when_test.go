@@ -31,11 +31,6 @@ var cases = []struct {
 	{Reader{}, "2023-04-03T00:00:00Z", "2023-04-02@2400|2023-04-02 24:00"},
 	{Reader{}, "2023-04-02T09:30:15.25Z", "2023-04-02 09:30:15,25|1680427815.25"},
 	{Reader{}, "1967-03-18T00:00:00Z", "-88128000|-88128000000"},
-	{Reader{Usual: Milliseconds}, "1970-01-02T00:00:00Z", "86400000"},
-	{Reader{Usual: Seconds}, "1600-01-01T00:00:00Z", "-11676096000"},
-	{Reader{Usual: Seconds}, "2023-04-02T09:30:00Z", "1680427800|1680427800000"},
-	{Reader{Usual: Milliseconds}, "1600-01-01T00:00:00Z", "-11676096000000"},
-	{Reader{Usual: Seconds}, "1970-07-02T00:00:00Z", "15724800"},
 	{Reader{Unit: Excel, Zone: newYork}, "2023-04-02T16:00:00Z", "45018.5"},
 	{Reader{Zone: newYork}, "2023-03-12T05:00:00Z/2023-03-13T03:59:59.999999Z", "2023-03-12"},
 	{Reader{Zone: newYork}, "2023-04-02T13:30:00Z", "2023-04-02 09:30|2023-04-02T13:30:00Z|1680442200"},
@@ -47,7 +42,7 @@ var cases = []struct {
 	{first(MonthFirst), "2023-04-13T01:00:00Z", "13/04/2023 1:00|04/13/2023 1:00"},
 	{Reader{}, "question", "03/04/2021|3.4.2021 10:00|45018|3/29/57"},
 	{first(DayFirst | MonthFirst), "question", "03/04/2021"},
-	{Reader{}, "error", "|soon|2023-02-30|20230231|2023-13-01|13/13/2023|0/0/2023|2023-04-02 25:00|2023-04-02 13:00 PM|2023-04-02@960|" +
+	{Reader{}, "error", "|soon|2023-02-30|2023-13-01|13/13/2023|2023-04-02 25:00|2023-04-02 13:00 PM|2023-04-02@960|" +
 		"2023-04-02 9:30 XYZ|2023-04-02 9:3|2023/2022|0000-01-01|1e30|2023@9:30|9:30|2023-04-02T09:30:00+25:00|2023-04-02@9.30"},
 }
 
@@ -59,8 +54,8 @@ func TestRead(t *testing.T) {
 			if got := outcome(span, err); got != c.want {
 				t.Errorf("%q: got %s (%v), want %s", text, got, err, c.want)
 			}
-			if got := outcome(c.reader.ReadCatalogued(date, clock)); got != c.want {
-				t.Errorf("%q in a catalogue: got %s, want %s", text, got, c.want)
+			if got := outcome(Column{Reader: c.reader, Epoch: c.reader.Unit.Epoch()}.Read(date, clock)); got != c.want {
+				t.Errorf("%q in a column: got %s, want %s", text, got, c.want)
 			}
 		}
 	}
@@ -86,7 +81,7 @@ func TestReadCatalogued(t *testing.T) {
 		"error": "1900s|1929-1920|1914-18|0800-1200|Spring 1950|[1680471000]|192?|19?20|c.|1920-|3 to 5 May 1920|Dec. 19200|1920 to 03/04/1921",
 	} {
 		for text := range strings.SplitSeq(texts, "|") {
-			if got := outcome(Reader{}.ReadCatalogued(text, "")); got != want {
+			if got := outcome(Column{}.Read(text, "")); got != want {
 				t.Errorf("%q: got %s, want %s", text, got, want)
 			}
 		}
@@ -98,7 +93,7 @@ func TestOrderOf(t *testing.T) {
 		"13/04/2023": DayFirst, "4/13/23 9:30 PM": MonthFirst, "12/04/2023": Unknown,
 		"2023-04-13": Unknown, "13 Apr 2023": Unknown, "31/02/2023": Unknown, "": Unknown,
 	} {
-		if got := OrderOf(text); got != want {
+		if got := orderOf(text); got != want {
 			t.Errorf("%q: got %d, want %d", text, got, want)
 		}
 	}
@@ -114,13 +109,13 @@ func FuzzRead(f *testing.F) {
 	}
 	f.Add("[c. 1920 - 3 May 1929?]", "")
 	f.Fuzz(func(t *testing.T, date, clock string) {
-		OrderOf(date)
-		span, err := Reader{}.ReadCatalogued(date, clock)
+		orderOf(date)
+		span, err := Column{}.Read(date, clock)
 		if err != nil {
 			return
 		}
 		for _, order := range []Order{DayFirst, MonthFirst} {
-			if other, err := first(order).ReadCatalogued(date, clock); err != nil || other != span {
+			if other, err := (Column{Reader: first(order)}).Read(date, clock); err != nil || other != span {
 				t.Errorf("%v was a guess: it could be %v (%v)", span, other, err)
 			}
 		}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/cluster/clustertest"
+)
+
+func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
+	t.Parallel()
+	c, dir := clustertest.Start(t, 4), t.TempDir()
+	run := func(node int, args ...string) clustertest.Result {
+		return clustertest.Run(t, append([]string{args[0], "--url", c.Nodes[node].URL, "--token", c.Nodes[node].Token}, args[1:]...)...)
+	}
+	var want string
+	for node, name := range []string{"../../internal/importer/testdata/other-columns.csv", "out.csv", "out.geojson", "out.ndjson"} {
+		if node > 0 {
+			name = filepath.Join(dir, name)
+			run(0, "export", "--archive", c.Nodes[0].Archive, "-o", name)
+		}
+		if r := run(node, "import", "--source", "spills", name); r.Code != 0 {
+			t.Fatalf("%s: %s", name, r.Stderr)
+		}
+		found := run(node, "export", "--archive", c.Nodes[node].Archive, "trawler AND diesel").Stdout
+		got := gjson.Get(found, `features.#.[id,geometry,properties]|@pretty:{"sortKeys":true}`).Raw
+		if node == 0 {
+			want = got
+		}
+		if got != want || gjson.Get(found, "features.#.id").Raw != `["c1"]` {
+			t.Errorf("%s: got %s, want %s", name, got, want)
+		}
+	}
+	parquet := filepath.Join(dir, "out.parquet")
+	r := run(0, "export", "-o", parquet)
+	if _, err := os.Stat(parquet); err == nil || r.Code != exitFailure || !strings.Contains(r.Stderr, ".parquet") {
+		t.Errorf("exit code %d: %s", r.Code, r.Stderr)
+	}
+}
