@@ -10,6 +10,7 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"tidewater/internal/exporter"
 )
@@ -17,6 +18,7 @@ import (
 type exportOptions struct {
 	searchFlags
 	output, format string
+	dir            string
 }
 
 func newExportCommand() *cobra.Command {
@@ -41,6 +43,12 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	f.StringVarP(&o.output, "output", "o", "", "write this `file` instead of standard output")
 	f.StringVar(&o.format, "format", "", "geojson, ndjson or csv (default by the name of the file, or geojson)")
 	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
+	f.StringVar(&o.dir, "dir", "", "save every record in this `folder` of a stopped node, which need not be a member")
+	f.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != "dir" && flag.Name != "output" && flag.Name != "format" {
+			cmd.MarkFlagsMutuallyExclusive("dir", flag.Name)
+		}
+	})
 	// An export would rather be whole than quick.
 	o.search.MinCoverage, o.deadline = 1, 10*time.Second
 	f.Lookup("min-coverage").DefValue, f.Lookup("deadline").DefValue = "1", "10s"
@@ -53,6 +61,9 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 	if err != nil {
 		return err
 	}
+	if o.dir != "" && len(words) > 0 {
+		return errors.New("--dir saves every record, and takes no words")
+	}
 	search, err := o.build(ctx, words)
 	if err != nil {
 		return err
@@ -60,7 +71,7 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 	var result *exporter.Result
 	export := func(w io.Writer) error {
 		bar := newBar(errOut, -1, progressbar.OptionShowCount())
-		result, err = exporter.Fetch(ctx, o.node, search, func(records int) { _ = bar.Set(records) })
+		result, err = o.fetch(ctx, search, func(records int) { _ = bar.Set(records) })
 		if _ = bar.Clear(); err != nil {
 			return printableError{err}
 		}

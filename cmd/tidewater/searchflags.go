@@ -107,7 +107,7 @@ func (o *searchFlags) warnOfUnknownArchives(ctx context.Context) {
 		return // the search will say what is wrong
 	}
 	for _, name := range names {
-		if name != "all" && !slices.ContainsFunc(network.Members, func(m client.Member) bool { return m.Archive == name }) {
+		if name != "all" && name != network.Archive && !network.Has(name) {
 			fmt.Fprintf(os.Stderr, "No member is named %q; 'tidewater status' lists them.\n", name)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/idset"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/sources"
@@ -25,10 +24,11 @@ const (
 
 // selection is client.Selection as the node reads it.
 type selection struct {
-	Source string          `json:"source"`
-	Search json.RawMessage `json:"search"`
-	All    bool            `json:"all"`
-	Cursor string          `json:"token"`
+	Source  string          `json:"source"`
+	Search  json.RawMessage `json:"search"`
+	All     bool            `json:"all"`
+	IDsOnly bool            `json:"ids_only"`
+	Cursor  string          `json:"token"`
 }
 
 // readStrictly refuses a member that into lacks, since a condition that is ignored would select too much.
@@ -67,10 +67,14 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	}
 	defer snap.Release()
 	var found store.Result
-	if err := snap.Search(&found, q, page, store.Fetch{Hits: listRecords, Bytes: listBytes}, func() bool { return r.Context().Err() != nil }); err != nil {
+	var fetch store.Fetch
+	if !asked.IDsOnly {
+		fetch = store.Fetch{Hits: listRecords, Bytes: listBytes}
+	}
+	if err := snap.Search(&found, q, page, fetch, func() bool { return r.Context().Err() != nil }); err != nil {
 		return err
 	}
-	return sendJSON(w, http.StatusOK, s.listing(&found))
+	return sendJSON(w, http.StatusOK, s.listing(&found, asked.IDsOnly))
 }
 
 func (s *server) selected(asked *selection) (*query.Query, error) {
@@ -101,15 +105,18 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 	return q, nil
 }
 
-func (s *server) listing(found *store.Result) sources.Listing {
+func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
 	hits, more := found.Hits, found.More
-	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 {
+	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 && !idsOnly {
 		hits, more = hits[:unread], true
 	}
 	page := sources.Listing{Records: make([]sources.Listed, len(hits))}
 	for i, hit := range hits {
-		properties := gjson.GetBytes(hit.Body, "properties")
-		title := []rune(properties.Get("title").Str)
+		if idsOnly {
+			page.Records[i].ID = hit.ID
+			continue
+		}
+		title := []rune(gjson.GetBytes(hit.Body, "properties.title").Str)
 		page.Records[i] = sources.Listed{
 			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body)},
 			Datetime: record.Time(hit.Rank).String(), Title: string(title[:min(len(title), listedTitle)]),
@@ -133,21 +140,20 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	if slices.ContainsFunc(asked.Records, func(v sources.Version) bool { return v.ID == "" || v.ETag == "" }) {
 		return badRequest("each of the records needs an id and an etag; nothing was deleted")
 	}
-	var result sources.Deletion
-	ids := make([]uint64, len(asked.Records))
+	// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
+	deletes := make([]store.Op, len(asked.Records))
 	for i, v := range asked.Records {
-		ids[i] = idset.Hash(v.ID)
+		deletes[i] = store.Op{Kind: store.Delete, ID: v.ID, MayBeAbsent: true}
 	}
-	err := s.commitChosen(w, r, idset.Of(ids), func(snap *store.Snapshot) (ops []store.Op, _ error) {
-		for _, v := range asked.Records {
-			// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
-			same := func(stored []byte) bool { return stored == nil || record.ETag(stored) == v.ETag }
-			stored, _, err := snap.Get(v.ID)
-			if err != nil {
-				return nil, err
-			}
-			if same(stored) {
-				ops = append(ops, store.Op{Kind: store.Delete, ID: v.ID, If: same, MayBeAbsent: true})
+	var result sources.Deletion
+	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
+		changed := make([]bool, len(deletes))
+		if err := snap.GetAll(deletes, func(i int, stored []byte) { changed[i] = record.ETag(stored) != asked.Records[i].ETag }); err != nil {
+			return nil, err
+		}
+		for i, op := range deletes {
+			if !changed[i] {
+				ops = append(ops, op)
 			}
 		}
 		result = sources.Deletion{Deleted: len(ops), Changed: len(asked.Records) - len(ops)}

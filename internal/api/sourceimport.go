@@ -60,15 +60,19 @@ func checkImport(rows []store.Op) error {
 	return nil
 }
 
-func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []store.Op, result sources.Imported, _ error) {
-	result.Conflicts = []sources.Conflict{}
-	for _, row := range rows {
-		stored, _, err := snap.Get(row.ID)
-		if err != nil {
-			return nil, result, err
+func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []store.Op, result sources.Imported, err error) {
+	verdicts, barredBy := make([]sources.Verdict, len(rows)), map[int]string{}
+	err = snap.GetAll(rows, func(i int, stored []byte) {
+		if verdicts[i] = sources.Judge(stored, rows[i].Record, replace); verdicts[i] == sources.Barred {
+			barredBy[i] = sources.Of(stored)
 		}
-		rec := row.Record
-		switch sources.Judge(stored, rec, replace) {
+	})
+	if err != nil {
+		return nil, result, err
+	}
+	result.Conflicts = []sources.Conflict{}
+	for i, row := range rows {
+		switch verdicts[i] {
 		case sources.Added:
 			result.Added++
 		case sources.Replaced:
@@ -82,11 +86,8 @@ func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []stor
 			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
 			continue
 		case sources.Barred:
-			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: sources.Of(stored)})
+			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: barredBy[i]})
 			continue
-		}
-		if !replace {
-			row.If = func(stored []byte) bool { return sources.Judge(stored, rec, false).Allowed() }
 		}
 		ops = append(ops, row)
 	}

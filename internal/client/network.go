@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net/http"
+	"slices"
 )
 
 // Network is what the commands read of the reply to GET /network.
@@ -32,4 +33,9 @@ func (c Client) Network(ctx context.Context) (network Network, err error) {
 	}
 	err = c.decode(reply, &network)
 	return network, err
+}
+
+// Has reports whether an archive is a member.
+func (n Network) Has(archive string) bool {
+	return slices.ContainsFunc(n.Members, func(m Member) bool { return m.Archive == archive })
 }

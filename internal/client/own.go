@@ -28,6 +28,8 @@ type Selection struct {
 	Source string `json:"source,omitzero"`
 	Search Search `json:"search"`
 	All    bool   `json:"all,omitzero"`
+	// IDsOnly spares the node reading the records.
+	IDsOnly bool `json:"ids_only,omitzero"`
 	// Cursor is the Next of the Listing before.
 	Cursor string `json:"token,omitzero"`
 }

@@ -39,8 +39,13 @@ type Result struct {
 	spool *os.File // one Feature a line
 }
 
+// Searcher gives the pages of a search, as client.Client does.
+type Searcher interface {
+	Search(context.Context, client.Search) (*client.Page, error)
+}
+
 // Fetch pages through a search, and reports the number of records so far after each page.
-func Fetch(ctx context.Context, node client.Client, search client.Search, progress func(records int)) (*Result, error) {
+func Fetch(ctx context.Context, node Searcher, search client.Search, progress func(records int)) (*Result, error) {
 	spool, err := vfs.ScratchFile()
 	if err != nil {
 		return nil, err
@@ -55,7 +60,7 @@ func Fetch(ctx context.Context, node client.Client, search client.Search, progre
 // Close releases the records.
 func (r *Result) Close() error { return r.spool.Close() }
 
-func (r *Result) fetch(ctx context.Context, node client.Client, search client.Search, progress func(int)) error {
+func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search, progress func(int)) error {
 	search.Limit = query.MaxLimit
 	var lines bytes.Buffer
 	for more := true; more; more = search.Cursor != "" {
@@ -77,7 +82,7 @@ func (r *Result) fetch(ctx context.Context, node client.Client, search client.Se
 }
 
 // page asks for fewer records after a refusal, since a page of large ones may be too much for a node.
-func (r *Result) page(ctx context.Context, node client.Client, search *client.Search) (*client.Page, error) {
+func (r *Result) page(ctx context.Context, node Searcher, search *client.Search) (*client.Page, error) {
 	for attempt := 1; ; attempt++ {
 		page, err := node.Search(ctx, *search)
 		if err != nil {

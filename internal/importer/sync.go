@@ -5,10 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"tidewater/internal/client"
 	"tidewater/internal/sources"
 )
+
+// idsPerSearch keeps a list of the longest ids within the 1 MiB that a search allows.
+const idsPerSearch = 1000
 
 // roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.
 // A sync deletes only when every row is accounted for by an id.
@@ -83,19 +87,30 @@ func (im *Import) endsInLineBreak() bool {
 
 // sync deletes the records of the source that no row of the file stands for.
 func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, report *Report) error {
-	var leaving []sources.Version
-	err := to.List(ctx, client.Selection{Source: l.Source}, func(held sources.Listed) {
-		switch {
-		case ids.has(held.ID) || ids.has(unreadKey(held.ID)):
-		case doubt != nil:
-			report.Spared, report.Doubt = report.Spared+1, doubt
-		default:
-			l.Leaving(held)
-			leaving = append(leaving, held.Version)
+	var lacking []string
+	err := to.List(ctx, client.Selection{Source: l.Source, IDsOnly: true}, func(held sources.Listed) {
+		if !ids.has(held.ID) && !ids.has(unreadKey(held.ID)) {
+			lacking = append(lacking, held.ID)
 		}
 	})
 	if err != nil {
 		return err
+	}
+	if doubt != nil {
+		report.Spared, report.Doubt = len(lacking), doubt
+		return nil
+	}
+	var leaving []sources.Version
+	for part := range slices.Chunk(lacking, idsPerSearch) {
+		err := to.List(ctx, client.Selection{Source: l.Source, Search: client.Search{IDs: part}}, func(held sources.Listed) {
+			if slices.Contains(part, held.ID) { // a search takes a blank id for no condition
+				l.Leaving(held)
+				leaving = append(leaving, held.Version)
+			}
+		})
+		if err != nil {
+			return err
+		}
 	}
 	if l.DryRun {
 		report.Deleted = len(leaving)

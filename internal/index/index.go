@@ -63,6 +63,8 @@ type Source interface {
 	LookupAll(ids []Key, yield func(i int, doc uint32)) error
 	// AppendBody appends a doc's stored JSON to dst.
 	AppendBody(dst []byte, doc uint32) ([]byte, error)
+	// Bodies is AppendBody for many docs.
+	Bodies(docs []uint32, yield func(i int, body []byte)) error
 	// Terms yields each word and tag that a live doc holds.
 	Terms(deleted Bitmap, yield func(term []byte)) error
 	// Footprints yields the place and time of each live doc. Where a large source

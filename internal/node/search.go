@@ -10,6 +10,9 @@ import (
 // Search plans and runs a search on the caller's goroutine.
 func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	defer n.meters.searchSeconds.UpdateDuration(time.Now())
+	if known := n.chain.Current(); known.Removed(n.member.Self.Key) {
+		return n.searchRemoved(ctx, req, known)
+	}
 	wake := make(chan struct{}, 1)
 	start := n.clock()
 	search := n.member.Planner.Start(start, req, func() { notify(wake) })

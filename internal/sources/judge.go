@@ -23,15 +23,9 @@ const (
 	Barred                   // it would change a record that it may not
 )
 
-// Allowed reports whether the import may write the record.
-func (v Verdict) Allowed() bool { return v < Foreign }
-
-// Judge compares an imported record with the stored body of its id, which is nil if there is none.
+// Judge compares an imported record with the stored body of its id.
 func Judge(stored []byte, rec *record.Record, replace bool) Verdict {
-	switch {
-	case stored == nil:
-		return Added
-	case bytes.Equal(stored, rec.JSON):
+	if bytes.Equal(stored, rec.JSON) {
 		return Unchanged
 	}
 	source := Of(stored)

@@ -28,13 +28,13 @@ type Listing struct {
 // Version is one state of a record.
 type Version struct {
 	ID   string `json:"id"`
-	ETag string `json:"etag"`
+	ETag string `json:"etag,omitzero"`
 }
 
 // Listed is a record's version, with enough for a person to know it by.
 type Listed struct {
 	Version
-	Datetime string `json:"datetime"`
+	Datetime string `json:"datetime,omitzero"`
 	Title    string `json:"title,omitzero"`
 }
 

@@ -1,0 +1,25 @@
+package index
+
+// Bodies yields the stored JSON of each of docs, with its index among them. A body is valid only
+// during the call, and counts only if Bodies returns no error. Unlike AppendBody, it checks
+// once for all the docs whether the file has changed, which takes system calls.
+func (s *Segment) Bodies(docs []uint32, yield func(i int, body []byte)) (err error) {
+	r := beginReading()
+	defer r.end(&err)
+	defer guard(&err, trapFaults())
+	reader := r.of(s)
+	var body []byte
+	for i, doc := range docs {
+		body = reader.appendBody(body[:0], doc)
+		yield(i, body)
+	}
+	return nil
+}
+
+// Bodies is like that of a Segment.
+func (v *View) Bodies(docs []uint32, yield func(i int, body []byte)) error {
+	for i, doc := range docs {
+		yield(i, v.Record(doc).JSON)
+	}
+	return nil
+}

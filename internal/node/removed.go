@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/planner"
+	"tidewater/internal/query"
+	"tidewater/internal/roster"
+	"tidewater/internal/store"
+	"tidewater/internal/wire"
+)
+
+// searchRemoved answers at a node that has learnt of its own removal, so that its owner can still export.
+// It answers from its disk a search of its own archive alone, and refuses any other: the members no longer
+// talk to it, and its roster would leave out its own records without a word.
+func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *roster.Roster) planner.Result {
+	self := n.member.Self.Archive
+	coverage := planner.Coverage{Members: len(known.Members), Eligible: 1, Missing: []planner.Missing{}, AsOf: time.Now().UTC()}
+	if req.Explain {
+		coverage.EligibleArchives = []string{self}
+	}
+	var result planner.Result
+	var err error
+	if _, taken := known.ByArchive(self); taken {
+		err = errors.New("its archive now has another node. To read this one's records, stop it and run 'tidewater export --dir'")
+	} else if !slices.Equal(req.Archives.Only, []string{self}) || !req.Archives.Has(self) {
+		err = fmt.Errorf("it answers only for its own archive: give collections=%[1]s, or --archive %[1]s", self)
+	} else {
+		result, err = n.searchDisk(ctx, req)
+	}
+	if err != nil {
+		coverage.Status, coverage.RosterInDoubt = planner.Refused, true
+		coverage.Missing = append(coverage.Missing, planner.Missing{Archive: self, Reason: planner.Unreachable})
+		return planner.Result{Coverage: coverage, Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
+	}
+	coverage.Status, coverage.Ratio, coverage.Asked, coverage.Answered = planner.Complete, 1, 1, 1
+	result.Coverage = coverage
+	return result
+}
+
+// searchDisk has no witnesses to confirm the disk, and goes by the node's own note of its last write.
+func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Result, error) {
+	snap := n.member.Store.Snapshot()
+	defer snap.Release()
+	err := n.member.HoldsAcknowledged(snap.Seq())
+	page := req.Page
+	if err == nil && page.Order == query.Relevance && page.After == nil {
+		page.Weights, err = weightsOf(snap, req.Query)
+	}
+	if err != nil {
+		return planner.Result{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, req.Deadline)
+	defer cancel()
+	var found store.Result
+	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, func() bool { return ctx.Err() != nil }); err != nil {
+		return planner.Result{}, err
+	}
+	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}
+	for _, hit := range found.Hits {
+		if hit.Body == nil {
+			return planner.Result{}, errors.New("the records of this page are too large to send together; lower limit")
+		}
+		at := query.Position{Rank: hit.Rank, Archive: n.member.Self.Archive, ID: hit.ID}
+		result.Hits = append(result.Hits, planner.Hit{Position: at, Body: hit.Body})
+	}
+	return result, nil
+}
+
+func weightsOf(snap *store.Snapshot, q *query.Query) (query.Weights, error) {
+	records, words, holders, err := snap.WordStats(q.ScoredWords())
+	weights := query.Weights{MeanWords: float32(words) / float32(max(records, 1))}
+	for _, n := range holders {
+		weights.IDF = append(weights.IDF, query.IDF(records, n))
+	}
+	return weights, err
+}
