@@ -59,7 +59,8 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 	for path, m := range s.routes() {
 		mux.Handle(path, s.dispatch(m))
 	}
-	return mux
+	mux.Handle("/map", s.dispatch(methods{"GET": toMapPage}))
+	return underBase(cfg.BaseURL, mux)
 }
 
 func (s *server) routes() map[string]methods {
@@ -121,11 +122,3 @@ func (s *server) dispatch(m methods) http.HandlerFunc {
 }
 
 func needsEscape(c rune) bool { return c <= ' ' || c > '~' || c == '"' || c == '\\' }
-
-// baseURL is the address by which the client reached this node.
-func baseURL(r *http.Request) string {
-	if r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		return "https://" + r.Host
-	}
-	return "http://" + r.Host
-}

@@ -24,6 +24,9 @@ var conformsTo = []string{
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/oas30",
 }
 
+// openAPIDocument lists the options of a search of items under that path, and not under its GET. GDAL takes
+// each parameter of the GET for a filter on the property of that name, and then leaves the filtering to us.
+//
 //go:embed openapi.json
 var openAPIDocument []byte
 
@@ -33,8 +36,7 @@ var openAPIDocument []byte
 func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Vary", "Accept")
 	if wantsPage(r) {
-		http.Redirect(w, r, "/map/", http.StatusFound)
-		return nil
+		return toMapPage(w, r)
 	}
 	base := baseURL(r)
 	return sendJSON(w, http.StatusOK, map[string]any{
@@ -61,7 +63,8 @@ func (s *server) conformance(w http.ResponseWriter, _ *http.Request) error {
 	return sendJSON(w, http.StatusOK, map[string]any{"conformsTo": conformsTo})
 }
 
-func (s *server) openAPI(w http.ResponseWriter, _ *http.Request) error {
-	send(w, http.StatusOK, openAPIType, openAPIDocument)
+func (s *server) openAPI(w http.ResponseWriter, r *http.Request) error {
+	servers := append(appendString([]byte(`{"servers":[{"url":`), baseURL(r)), "}],"...)
+	send(w, http.StatusOK, openAPIType, append(servers, openAPIDocument[1:]...))
 	return nil
 }

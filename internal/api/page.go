@@ -17,6 +17,12 @@ func (s *server) mapPage(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
+func toMapPage(w http.ResponseWriter, r *http.Request) error {
+	base, _ := r.Context().Value(baseKey{}).(string) // without the setting, a path is safer than the Host that a proxy sent
+	http.Redirect(w, r, base+"/map/", http.StatusFound)
+	return nil
+}
+
 // wantsPage tells a browser from a STAC client. With f=json it is one too.
 func wantsPage(r *http.Request) bool {
 	accept := r.Header.Get("Accept")

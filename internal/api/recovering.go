@@ -57,10 +57,10 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	for _, pattern := range []string{"GET /search", "POST /search", "GET /collections/{archive}/items"} {
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return underBase(cfg.BaseURL, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		mux.ServeHTTP(w, r)
-	}), nil
+	})), nil
 }
 
 // stillRecovering is the refusal of a node that has no links.

@@ -55,9 +55,9 @@ func Load(dir string) (*Config, error) {
 	if err := c.loadTokens(dir); err != nil {
 		return nil, err
 	}
-	if !c.Public && len(c.ReaderTokens) == 0 && !IsLoopback(c.Listen) {
-		return nil, fmt.Errorf("listen = %q would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
-			c.Listen, filepath.Join(dir, ReaderTokensFile), SettingsFile)
+	if opening := c.opening(); opening != "" && !c.Public && len(c.ReaderTokens) == 0 {
+		return nil, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
+			opening, filepath.Join(dir, ReaderTokensFile), SettingsFile)
 	}
 	c.Roster, err = os.ReadFile(filepath.Join(dir, RosterFile))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -74,6 +74,17 @@ func Load(dir string) (*Config, error) {
 		}
 	}
 	return c, nil
+}
+
+// opening returns a setting that lets other machines reach the API, or "".
+func (s *Settings) opening() string {
+	switch {
+	case !IsLoopback(s.Listen):
+		return fmt.Sprintf("listen = %q", s.Listen)
+	case s.BaseURL != "":
+		return fmt.Sprintf("base_url = %q", s.BaseURL)
+	}
+	return ""
 }
 
 // Create makes the folder of a new node, with a fresh key and write token. It

@@ -27,13 +27,23 @@ func write(t *testing.T, dir, name, content string) {
 }
 
 func TestSettingsSurviveTheFile(t *testing.T) {
-	want := Settings{Archive: "harbor", Listen: ":1", PeerListen: "[::1]:2", Public: true, TLSCert: "/c", TLSKey: `/k "é"`,
+	want := Settings{Archive: "harbor", Listen: ":1", PeerListen: "[::1]:2", Public: true, BaseURL: "https://example.org/coast/", TLSCert: "/c", TLSKey: `/k "é"`,
 		Pledge: "sealed", Places: "bays.json", KeptMiB: 3, LogLevel: slog.LevelWarn}
 	dir := newFolder(t, want)
 	want.Places = filepath.Join(dir, "bays.json")
 	c, err := Load(dir)
 	if err != nil || c.Settings != want {
 		t.Fatalf("got %+v, %v", c, err)
+	}
+}
+
+func TestABaseURLIsPlainAndNeedsTokens(t *testing.T) {
+	dir := newFolder(t, Defaults())
+	for url, cause := range map[string]string{"https://example.org/a": ReaderTokensFile, "example.org": "plain", "http://example.org/?a": "plain"} {
+		write(t, dir, SettingsFile, "archive = 'harbor'\nbase_url = '"+url+"'")
+		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("%s: %v", url, err)
+		}
 	}
 }
 

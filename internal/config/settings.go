@@ -1,12 +1,15 @@
 package config
 
 import (
+	"cmp"
 	_ "embed" // for the settings file
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/url"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,6 +18,7 @@ import (
 
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
 )
 
 // Settings is the content of the settings file, whose comments explain each.
@@ -23,6 +27,7 @@ type Settings struct {
 	Listen     string     `toml:"listen"`
 	PeerListen string     `toml:"peer_listen"`
 	Public     bool       `toml:"public"`
+	BaseURL    string     `toml:"base_url"`
 	TLSCert    string     `toml:"tls_cert"`
 	TLSKey     string     `toml:"tls_key"`
 	Pledge     string     `toml:"pledge"`
@@ -53,7 +58,7 @@ func (s *Settings) PledgeKind() pledge.Kind {
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
-	err := decode(path, &s, s.check)
+	err := decode(path, &s, func() error { return cmp.Or(s.check(), s.checkName(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)
 	}
@@ -91,7 +96,32 @@ func (s *Settings) check() error {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
 	_, err := pledge.ParseKind(s.Pledge)
-	return errors.Join(err, s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(err, checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+}
+
+func checkBaseURL(text string) error {
+	u, err := url.Parse(text)
+	if text != "" && (err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil || strings.ContainsAny(text, `?#"\`)) {
+		return fmt.Errorf("base_url = %q must be a plain address such as https://example.org/coast", text)
+	}
+	return nil
+}
+
+// checkName refuses a name other than the one that the roster gives the folder's key. A folder that
+// lacks either file, or cannot read it, passes: whatever needs that file reports the cause.
+func (s *Settings) checkName(dir string) error {
+	key, errKey := ReadKey(filepath.Join(dir, KeyFile))
+	seed, errSeed := os.ReadFile(filepath.Join(dir, RosterFile))
+	chain, err := roster.OpenChain(vfs.OS(dir), seed)
+	if err != nil { // the stored roster may be damaged
+		chain, err = roster.OpenChain(vfs.NewMem(), seed)
+	}
+	if cmp.Or(errKey, errSeed, err) == nil {
+		if self, _ := chain.Current().Own(key); self != nil && self.Archive != s.Archive {
+			return fmt.Errorf("archive = %q, but in the roster this node's key belongs to %q: set archive to that, or use the right %s", s.Archive, self.Archive, KeyFile)
+		}
+	}
+	return nil
 }
 
 func checkListen(setting, addr string) error {
@@ -123,6 +153,6 @@ var settingsForm string
 
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
-	return fmt.Appendf(nil, settingsForm, s.Archive, s.Listen, s.Public, s.TLSCert, s.TLSKey, s.PeerListen,
+	return fmt.Appendf(nil, settingsForm, s.Archive, s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen,
 		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func TestAForwardedRequestIsNotLocal(t *testing.T) {
+	f := start(t)
+	for _, header := range []string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto", "X-Real-IP", "CF-Connecting-IP"} {
+		f.cfg.ReaderTokens = nil
+		if why := f.call(403, "GET /search", "", header, "127.0.0.1").Get("description").Str; !strings.Contains(why, "proxy") {
+			t.Error(why)
+		}
+		f.call(200, "GET /readyz", "", header, "127.0.0.1")
+		f.cfg.ReaderTokens = []string{"reader"}
+		f.call(200, "GET /search", "", header, "127.0.0.1", "Authorization", "Bearer reader")
+	}
+}
+
+func TestEveryLinkStaysUnderTheBaseURL(t *testing.T) {
+	f, proxy := start(t), httptest.NewUnstartedServer(nil)
+	base := "http://" + proxy.Listener.Addr().String() + "/coast/stac"
+	f.cfg.BaseURL = base + "/"
+	proxy.Config.Handler = f.handler()
+	proxy.Start()
+	defer proxy.Close()
+	for _, f.url = range []string{proxy.URL, base} { // with the prefix taken off, and left on
+		f.call(200, bulk, lines(3)+strings.Replace(feature(3), "r3", "a/b", 1))
+		for _, path := range []string{"/", "/collections?limit=1", "/collections/all", "/search?limit=1", "/collections/a0000/items/a%2Fb"} {
+			for _, href := range f.call(200, "GET "+path, "").Get("links.#.href").Array() {
+				if !strings.HasPrefix(href.Str, base+"/") || strings.Count(href.Str, "/coast") > 1 {
+					t.Fatalf("%s links to %s", path, href.Str)
+				}
+				f.call(200, "GET "+href.Str, "")
+			}
+		}
+	}
+	f.want(f.call(200, "GET /api", ""), "servers.0.url", `"`+base+`"`)
+}
+
+func TestRedirectsStayUnderTheBaseURL(t *testing.T) {
+	f := start(t)
+	f.cfg.BaseURL, f.cfg.Public = "https://example.org/coast", true
+	for _, path := range []string{"/coast/", "/coast/map", "/map"} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
+		r.Header.Set("Accept", "text/html")
+		if f.handler().ServeHTTP(w, r); w.Header().Get("Location") != "https://example.org/coast/map/" {
+			t.Errorf("%s leads to %q", path, w.Header().Get("Location"))
+		}
+	}
+}
+
+// GDAL sends -where "NAME = 1" as ?NAME=1 if the operation itself lists such a parameter.
+func TestNoOptionPassesForAFilterOnAProperty(t *testing.T) {
+	path := gjson.ParseBytes(openAPIDocument).Get("paths").Map()["/collections/{collectionId}/items"]
+	if own := path.Get("get.parameters"); own.Exists() || len(path.Get("parameters").Array()) < 10 {
+		t.Errorf("the options belong to the path, but the operation has %s", own)
+	}
+}
