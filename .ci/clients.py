@@ -3,9 +3,11 @@ shows that none of them takes a partial answer for a whole one."""
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 import unittest
 from datetime import UTC, datetime
@@ -19,6 +21,8 @@ from pystac_client import Client
 from pystac_client.exceptions import APIError
 
 CLUSTER = Path(sys.argv.pop(1))
+TIDEWATER = sys.argv.pop(1)
+PROXY_PORT = int(sys.argv.pop(1))
 NODES = json.loads((CLUSTER / "cluster.json").read_text())["nodes"]
 URL = NODES[0]["url"]
 GEOMETRIES = [
@@ -30,11 +34,17 @@ GEOMETRIES = [
 ]
 
 
+# Properties named like the options of a search, which GDAL must not send as those options.
+API = json.loads((Path(__file__).parent.parent / "internal/api/openapi.json").read_text())
+OPTIONS = sorted({p["name"] for p in API["components"]["parameters"].values() if p["in"] == "query"} - {"datetime", "keywords", "instruments"})
+
+
 def feature(i):
     day = f"{1800 + i}-06-01T00:00:00Z"
     properties = {"start_datetime": day, "end_datetime": day} if i % 7 == 0 else {"datetime": day}
     properties["title"] = "bluff erosion" if i % 3 == 0 else "oil sheen"
     properties["notes"] = "x" * 4000  # enough that ogr2ogr fills a pipe and waits between pages
+    properties.update({name: i % 4 for name in OPTIONS})
     record = {"type": "Feature", "id": f"r{i}", "geometry": GEOMETRIES[i % 5](i // 2 - 100), "properties": properties}
     if i % 11 == 0:
         record["assets"] = {"photo": {"href": "https://example.org/photo.jpg"}}
@@ -121,8 +131,113 @@ class Test1AllNodesUp(unittest.TestCase):
         self.assertEqual(ogr_ids("-spat", "-100", "30", "-50.5", "40"), newest(lambda i: i < 100 and i % 5 != 4))
         self.assertEqual(ogr_ids("-where", "title = 'bluff erosion'"), newest(lambda i: i % 3 == 0))
 
+    def test_ogr2ogr_filters_on_properties_named_like_options(self):
+        self.assertIn("count", OPTIONS)
+        for name in OPTIONS:
+            with self.subTest(name):
+                self.assertEqual(ogr_ids("-where", f'"{name}" = 1'), newest(lambda i: i % 4 == 1))
 
-class Test2OneNodeDown(unittest.TestCase):
+
+def nested(depth):
+    return "[" * depth + "]" * depth
+
+
+class Test2OddRecords(unittest.TestCase):
+    """Whatever a node accepts, the clients can read."""
+
+    ITEMS = f"{URL}/collections/{NODES[0]['archive']}/items"
+    TOKEN = {"Authorization": "Bearer " + NODES[0]["token"]}
+
+    def write(self, members="", datetime="2020-01-01T00:00:00Z", properties=""):
+        body = f'{{"type":"Feature","id":"odd","geometry":null,{members}"properties":{{{properties}"datetime":"{datetime}"}}}}'
+        self.addCleanup(requests.delete, self.ITEMS + "/odd", headers=self.TOKEN)
+        return requests.post(self.ITEMS.replace("items", "bulk"), data=body, headers=self.TOKEN)
+
+    def read(self, written):
+        self.assertEqual(written.status_code, 200, written.text)
+        (item,) = Client.open(URL, parameters={"after": written.headers["Tidewater-Write"]}).search(ids=["odd"]).items()
+        json.dumps(item.to_dict(), allow_nan=False, ensure_ascii=False).encode()
+        self.assertEqual(ogr_ids(), ["odd", *newest()] if item.datetime.year > 1 else [*newest(), "odd"])
+        return item
+
+    def test_what_would_break_a_page_is_refused(self):
+        for odd in [
+            {"members": '"assets":{"a":{"title":"no href"}},'},
+            {"members": '"assets":{"a":"photo.jpg"},'},
+            {"members": '"links":[{"rel":"via"}],'},
+            {"members": '"links":[{"href":"https://example.org"}],'},
+            {"members": '"links":[{"rel":"via","href":"https://[example.org"}],'},
+            {"members": '"stac_extensions":[1],'},
+            {"datetime": "2016-12-31T23:59:60Z"},
+            {"datetime": "0000-12-31T23:30:00-01:00"},
+            {"properties": r'"note":"\ud83d",'},
+            {"properties": '"depth":1e400,'},
+        ]:
+            with self.subTest(odd):
+                self.assertEqual(self.write(**odd).status_code, 400)
+
+    def test_what_comes_close_is_read(self):
+        for odd in [
+            {"members": '"stac_extensions":null,"assets":{"":{"href":"a b.tif","roles":7}},"links":[{"rel":"","href":"#"}],'},
+            {"datetime": "2020-01-01t00:00:00.123456789012z"},
+            {"datetime": "2020-01-01 00:00:00+23:59"},
+            {"datetime": "0001-01-01T00:00:00Z"},
+            {"properties": r'"note":"\ud83d\ude00\u0000","depth":1e308,"serial":' + "9" * 300 + ","},
+            {"properties": f'"deep":{nested(62)},'},
+        ]:
+            with self.subTest(odd):
+                self.read(self.write(**odd))
+
+    def test_relative_assets_keep_their_meaning(self):
+        members = '"links":[{"rel":"self","href":"https://example.org/a/odd.json"}],"assets":{"a":{"href":"../b/1.tif"}},'
+        self.assertEqual(self.read(self.write(members)).assets["a"].get_absolute_href(), "https://example.org/b/1.tif")
+
+
+class Test3BehindAProxy(unittest.TestCase):
+    def start_nginx(self, node):
+        guide = (Path(__file__).parent.parent / "docs/operating.md").read_text()
+        recipe = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1].replace("http://127.0.0.1:7700", node["url"])
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        paths = "".join(f"{kind}_temp_path {folder};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
+        (folder / "nginx.conf").write_text(
+            f"daemon off; master_process off; pid {folder}/pid; events {{}}\n"
+            f"http {{ access_log off; {paths} server {{ listen 127.0.0.1:{PROXY_PORT}; {recipe} }} }}"
+        )
+        nginx = self.enterContext(subprocess.Popen(["nginx", "-e", "stderr", "-c", folder / "nginx.conf"]))
+        self.addCleanup(nginx.terminate)
+        while nginx.poll() is None and not (folder / "pid").exists():
+            time.sleep(0.05)
+        self.assertIsNone(nginx.poll())
+
+    def restart(self):
+        subprocess.run([TIDEWATER, "cluster", "down", "--dir", CLUSTER], check=True)
+        subprocess.run([TIDEWATER, "cluster", "up", "--dir", CLUSTER], check=True)
+
+    def test_the_recipe(self):
+        node, base = NODES[1], f"http://127.0.0.1:{PROXY_PORT}/coast"
+        folder, reader = CLUSTER / node["dir"], {"Authorization": "Bearer reader-0123456789abcdef"}
+        self.start_nginx(node)
+        self.assertEqual(requests.get(base + "/search").status_code, 404)  # the prefix is not set yet
+        forwarded = requests.get(node["url"] + "/search", headers={"X-Forwarded-For": "127.0.0.1"})
+        self.assertEqual(forwarded.status_code, 403)
+
+        (folder / "reader.tokens").write_text(reader["Authorization"].split()[1])
+        settings = folder / "tidewater.toml"
+        settings.write_text(settings.read_text().replace('base_url = ""', f'base_url = "{base}"'))
+        self.restart()
+        self.assertEqual(requests.get(base + "/search").status_code, 401)
+        self.assertEqual([item.id for item in Client.open(base + "/", headers=reader).search(limit=13).items()], newest())
+        page = requests.get(base + "/", headers=reader | {"Accept": "text/html"})
+        self.assertEqual((page.status_code, page.url), (200, base + "/map/"))
+
+        writer, record = {"Authorization": "Bearer " + node["token"]}, feature(1) | {"id": "a/../b", "padding": "x" * 2_000_000}
+        made = requests.post(f"{base}/collections/{node['archive']}/items", json=record, headers=writer)
+        self.assertEqual(made.status_code, 201)
+        gone = requests.delete(made.headers["Location"], headers=writer | {"If-Match": made.headers["ETag"]})
+        self.assertEqual(gone.status_code, 204)
+
+
+class Test4OneNodeDown(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.pystac_under_way = Client.open(URL).search(limit=13).items()

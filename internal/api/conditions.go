@@ -90,10 +90,10 @@ func terms(tags []string, term func(string) string) (list []string) {
 func parseInterval(text string) (record.Span, error) {
 	from, to, isInterval := strings.Cut(text, "/")
 	if !isInterval {
-		if from == ".." {
-			return record.Span{}, errors.New(`".." stands for one end of start/end`)
-		}
 		to = from
+	}
+	if text != "" && isOpen(from) && isOpen(to) {
+		return record.Span{}, errors.New("only one end of start/end may be open; leave datetime out to search all times")
 	}
 	start, errStart := parseEnd(from, record.MinTime)
 	end, errEnd := parseEnd(to, record.MaxTime)
@@ -109,8 +109,10 @@ func parseInterval(text string) (record.Span, error) {
 	return record.Span{Start: max(start, record.MinTime), End: min(end, record.MaxTime)}, err
 }
 
+func isOpen(end string) bool { return end == "" || end == ".." }
+
 func parseEnd(text string, open record.Time) (record.Time, error) {
-	if text == "" || text == ".." {
+	if isOpen(text) {
 		return open, nil
 	}
 	if sign := len(text) - len("+01:00"); sign > 0 && text[sign] == ' ' { // a + that was not escaped in a URL

@@ -77,7 +77,7 @@ func TestBadSearchesNameTheirCause(t *testing.T) {
 	f := start(t)
 	for _, bad := range []string{
 		"q=(a", "q=a&q=b", "bbox=1,2,3", "bbox=0,5,1,4", "bbox=0,0,181,1", "bbox=NaN,0,1,1", "bbox=0,0,1,1&intersects=" + url.QueryEscape(triangle),
-		"intersects=%7B", "within=null", "datetime=2020", "datetime=..", "datetime=2021-01-01T00:00:00Z/2020-01-01T00:00:00Z",
+		"intersects=%7B", "within=null", "datetime=2020", "datetime=..", "datetime=../..", "datetime=/", "datetime=../", "datetime=/..", "datetime=2021-01-01T00:00:00Z/2020-01-01T00:00:00Z",
 		"limit=0", "limit=1.5", "limit=NaN", "deadline_ms=10001", "max_fanout=-1", "min_coverage=NaN", "min_coverage=2", "count=maybe",
 		"sortby=title", "sortby=%2Brelevance&q=a", "sortby=-datetime,-collection", "datetime=0000-01-01T00:00:00Z",
 		"sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=1", "fields=,", "f=html",

@@ -1,11 +1,15 @@
 package config
 
 import (
+	"crypto/x509"
+	"encoding/pem"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater/internal/roster/rostertest"
 )
 
 func newFolder(t *testing.T, s Settings) string {
@@ -43,6 +47,19 @@ func TestABaseURLIsPlainAndNeedsTokens(t *testing.T) {
 		write(t, dir, SettingsFile, "archive = 'harbor'\nbase_url = '"+url+"'")
 		if _, err := Load(dir); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: %v", url, err)
+		}
+	}
+}
+
+func TestTheArchiveMustBeTheOneThatTheKeyBelongsTo(t *testing.T) {
+	dir, alliance := newFolder(t, Defaults()), rostertest.New(2, 1)
+	der, _ := x509.MarshalPKCS8PrivateKey(alliance.Keys[0])
+	write(t, dir, KeyFile, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})))
+	write(t, dir, RosterFile, string(alliance.Seed))
+	for _, name := range []string{"a0000", "a0001", "nobody"} {
+		write(t, dir, SettingsFile, "archive = '"+name+"'")
+		if _, err := LoadSettings(dir); (err == nil) != (name == "a0000") || err != nil && !strings.Contains(err.Error(), `belongs to "a0000"`) {
+			t.Errorf("%s: %v", name, err)
 		}
 	}
 }
