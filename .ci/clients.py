@@ -139,7 +139,7 @@ class Test1AllNodesUp(unittest.TestCase):
 
 
 def nested(depth):
-    return "[" * depth + "]" * depth
+    return "[" * depth + "1" + "]" * depth
 
 
 class Test2OddRecords(unittest.TestCase):
@@ -172,6 +172,7 @@ class Test2OddRecords(unittest.TestCase):
             {"datetime": "0000-12-31T23:30:00-01:00"},
             {"properties": r'"note":"\ud83d",'},
             {"properties": '"depth":1e400,'},
+            {"properties": f'"deep":{nested(27)},'},
         ]:
             with self.subTest(odd):
                 self.assertEqual(self.write(**odd).status_code, 400)
@@ -183,7 +184,7 @@ class Test2OddRecords(unittest.TestCase):
             {"datetime": "2020-01-01 00:00:00+23:59"},
             {"datetime": "0001-01-01T00:00:00Z"},
             {"properties": r'"note":"\ud83d\ude00\u0000","depth":1e308,"serial":' + "9" * 300 + ","},
-            {"properties": f'"deep":{nested(62)},'},
+            {"properties": f'"deep":{nested(26)},'},
         ]:
             with self.subTest(odd):
                 self.read(self.write(**odd))
@@ -197,11 +198,12 @@ class Test3BehindAProxy(unittest.TestCase):
     def start_nginx(self, node):
         guide = (Path(__file__).parent.parent / "docs/operating.md").read_text()
         recipe = re.search(r"```nginx\n(.*?)```", guide, re.DOTALL)[1].replace("http://127.0.0.1:7700", node["url"])
+        at_root = recipe.replace("/coast/", "/")
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         paths = "".join(f"{kind}_temp_path {folder};" for kind in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"])
         (folder / "nginx.conf").write_text(
-            f"daemon off; master_process off; pid {folder}/pid; events {{}}\n"
-            f"http {{ access_log off; {paths} server {{ listen 127.0.0.1:{PROXY_PORT}; {recipe} }} }}"
+            f"user root; daemon off; master_process off; pid {folder}/pid; events {{}}\n"
+            f"http {{ access_log off; {paths} server {{ listen 127.0.0.1:{PROXY_PORT}; {recipe} {at_root} }} }}"
         )
         nginx = self.enterContext(subprocess.Popen(["nginx", "-e", "stderr", "-c", folder / "nginx.conf"]))
         self.addCleanup(nginx.terminate)
@@ -209,7 +211,9 @@ class Test3BehindAProxy(unittest.TestCase):
             time.sleep(0.05)
         self.assertIsNone(nginx.poll())
 
-    def restart(self):
+    def restart_with(self, folder, old, new):
+        settings = folder / "tidewater.toml"
+        settings.write_text(settings.read_text().replace(f"\n{old}\n", f"\n{new}\n"))
         subprocess.run([TIDEWATER, "cluster", "down", "--dir", CLUSTER], check=True)
         subprocess.run([TIDEWATER, "cluster", "up", "--dir", CLUSTER], check=True)
 
@@ -217,14 +221,12 @@ class Test3BehindAProxy(unittest.TestCase):
         node, base = NODES[1], f"http://127.0.0.1:{PROXY_PORT}/coast"
         folder, reader = CLUSTER / node["dir"], {"Authorization": "Bearer reader-0123456789abcdef"}
         self.start_nginx(node)
-        self.assertEqual(requests.get(base + "/search").status_code, 404)  # the prefix is not set yet
-        forwarded = requests.get(node["url"] + "/search", headers={"X-Forwarded-For": "127.0.0.1"})
-        self.assertEqual(forwarded.status_code, 403)
+        self.restart_with(folder, "public = true", "public = false")
+        self.assertEqual(requests.get(node["url"] + "/search").status_code, 200)
+        self.assertEqual(requests.get(base.replace("/coast", "/search")).status_code, 403)
 
         (folder / "reader.tokens").write_text(reader["Authorization"].split()[1])
-        settings = folder / "tidewater.toml"
-        settings.write_text(settings.read_text().replace('base_url = ""', f'base_url = "{base}"'))
-        self.restart()
+        self.restart_with(folder, 'base_url = ""', f'base_url = "{base}"')
         self.assertEqual(requests.get(base + "/search").status_code, 401)
         self.assertEqual([item.id for item in Client.open(base + "/", headers=reader).search(limit=13).items()], newest())
         page = requests.get(base + "/", headers=reader | {"Accept": "text/html"})

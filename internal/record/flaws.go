@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math"
 	"strconv"
@@ -29,7 +30,7 @@ type flaw struct {
 // A finder returns flaws of a valid JSON object, in order and apart.
 type finder func(body []byte) []flaw
 
-var finders = [...]finder{tokenFlaws, memberFlaws}
+var finders = [...]finder{memberFlaws, tokenFlaws} // mending a member may nest it deeper
 
 // Mended returns a stored body as it is served: itself, unless it has flaws.
 func Mended(body []byte) []byte {
@@ -54,10 +55,20 @@ func edited(text []byte, edits []edit) (b []byte) {
 }
 
 // tokenFlaws finds what is valid JSON, but that strict readers reject (RFC 7493):
-// half of a surrogate pair, and a number beyond the range of a float64.
+// half of a surrogate pair, a number beyond the range of a float64, and deep nesting.
 func tokenFlaws(body []byte) (flaws []flaw) {
-	for i := 0; i < len(body); i++ {
+	for i, depth := 0, 0; i < len(body); i++ {
 		switch c := body[i]; {
+		case c == ']' || c == '}':
+			depth--
+		case (c == '[' || c == '{') && depth < readableNesting:
+			depth++
+		case c == '[' || c == '{':
+			var value json.RawMessage
+			_ = json.NewDecoder(bytes.NewReader(body[i:])).Decode(&value) // the body is valid
+			text := string(gjson.AppendJSONString(nil, string(value)))
+			flaws = append(flaws, flaw{edit{i, i + len(value), text}, fmt.Sprintf("the record nests more than %d deep", readableNesting)})
+			i += len(value) - 1
 		case c == '"':
 			for i++; body[i] != '"'; i++ {
 				if body[i] != '\\' {
@@ -82,14 +93,17 @@ func tokenFlaws(body []byte) (flaws []flaw) {
 				nearest := strconv.FormatFloat(math.MaxFloat64, 'g', -1, 64)
 				flaws = append(flaws, flaw{edit{start, i, nearest}, fmt.Sprintf("the number %.40s is too large for a 64-bit float", number)})
 			}
+			i--
 		}
 	}
 	return flaws
 }
 
 const (
-	escapeSize = len(`\u0000`)
-	maxDigits  = 308 // a number with no more, and no exponent, fits a float64
+	// readableNesting leaves room for a page round the record, within the 32 levels that GDAL reads.
+	readableNesting = 28
+	escapeSize      = len(`\u0000`)
+	maxDigits       = 308 // a number with no more, and no exponent, fits a float64
 )
 
 // escapedRune reads the \u escape that starts the rest of a valid JSON string, or returns zero.

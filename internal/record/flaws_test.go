@@ -32,7 +32,8 @@ var flawed = []struct{ body, cause, path, served string }{
 	{stored("", "", `"o":{"\uD800":1},`, noon), "surrogate", "o", `{"\ufffd":1}`},
 	{stored("", "", `"n":[-1E+400,1e-400],`, noon), "1E+400", "n", `[-1.7976931348623157e+308,1e-400]`},
 	{stored("", "", "", noon+`,"n":`+strings.Repeat("9", 309)), "too large", "properties.n", `1.7976931348623157e+308`},
-	{stored("", `"a":1e400`, "", noon), "too large", "assets.a.value", `1.7976931348623157e+308`},
+	{stored("", "", `"d":`+strings.Repeat(`{"d":`, 27)+`[{"s":"]"},1]`+strings.Repeat("}", 27)+",", noon), "nests", strings.Repeat("d.", 27) + "d", `"[{\"s\":\"]\"},1]"`},
+	{stored("", `"a":1e400`, "", noon), "asset", "assets.a.value", `1.7976931348623157e+308`},
 }
 
 func TestAFlawIsRefusedWhenNewAndMendedWhenStored(t *testing.T) {

@@ -15,7 +15,7 @@ const (
 	MaxSize       = 4 << 20 // bytes of JSON, as written and as stored
 	MaxIDSize     = 1024
 	MaxSourceSize = 1024
-	// MaxNesting keeps one record from making a whole page too deep for a client to read.
+	// MaxNesting bounds the recursion of whatever reads a stored body. New records must nest less.
 	MaxNesting = 64
 )
 
