@@ -14,10 +14,12 @@ import (
 
 	"tidewater/internal/api"
 	"tidewater/internal/config"
+	"tidewater/internal/datadir"
 	"tidewater/internal/headroom"
 	"tidewater/internal/hugepage"
 	"tidewater/internal/mirror"
 	"tidewater/internal/node"
+	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 )
 
@@ -112,12 +114,28 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mi
 	}
 }
 
+// mend repairs damage to a node's store if that costs no record, and reports whether it did.
+func mend(dir string, log *slog.Logger) bool {
+	damage, err := store.Mend(vfs.Sub(dataOf(dir), datadir.StoreDir))
+	if err != nil {
+		log.Error("cannot mend the store", "error", err)
+		return false
+	}
+	for _, cause := range damage {
+		log.Error("wrote a segment anew from its records, and lost nothing, but check the disk", "error", cause)
+	}
+	return len(damage) > 0
+}
+
 // openNode keeps the process up, and saying why it is not ready, while its disk is
 // damaged, full or without its mirror. If ctx ends first it returns nothing.
 func openNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*node.Node, error) {
 	const retryAfter = 3 * time.Second
 	for ctx.Err() == nil {
 		n, problem := node.Open(dir, cfg, mirrored, log)
+		if errors.Is(problem, vfs.ErrCorrupt) && mirrored == nil && mend(dir, log) {
+			continue
+		}
 		var retry chan struct{}
 		switch {
 		case errors.Is(problem, vfs.ErrCorrupt):

@@ -64,7 +64,7 @@ func merge(w io.Writer, parts []Part, like *Segment, stop func() bool, recordsOn
 			inputs, docs = append(inputs, in), docs+kept
 		}
 	}
-	b, err := newBuilder(w, bodiesOf(inputs, docs), like)
+	b, err := newBuilder(w, bodiesOf(inputs, docs, recordsOnly), like)
 	if err != nil {
 		return nil, err
 	}
@@ -96,8 +96,9 @@ func mergeSections(b *builder, inputs []*input) error {
 	return nil
 }
 
-// bodiesOf stands for the docs that a merge keeps. As it serves only for samples, it may give dropped ones.
-func bodiesOf(inputs []*input, docs int) bodies {
+// bodiesOf stands for the docs that a merge keeps. As it serves only for samples, it may give dropped ones,
+// unless keptOnly says that those may be unreadable.
+func bodiesOf(inputs []*input, docs int, keptOnly bool) bodies {
 	var body []byte
 	all := 0
 	for _, in := range inputs {
@@ -107,6 +108,9 @@ func bodiesOf(inputs []*input, docs int) bodies {
 		doc, rest := i*all/docs, inputs
 		for ; doc >= rest[0].Len(); rest = rest[1:] {
 			doc -= rest[0].Len()
+		}
+		for keptOnly && rest[0].moved[doc] == Dropped {
+			doc = (doc + 1) % rest[0].Len()
 		}
 		body = rest[0].appendBody(body[:0], uint32(doc))
 		return body, &rest[0].facts

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,4 +107,50 @@ func contents(s *Store) (model, error) {
 		err = fmt.Errorf("%d records have %d ids", snap.Records(), n)
 	}
 	return m, err
+}
+
+func TestSalvageGivesUpOnlyTheRecordsOfADamagedPage(t *testing.T) {
+	const page = 4096
+	r := rand.New(rand.NewPCG(3, 0))
+	sound, s, _ := withLargeSegment(t, r)
+	for _, ops := range [][]Op{upserts(r, "bulk", 2000), {{Kind: Delete, ID: "old7"}, {Kind: Delete, ID: "bulk7"}}} {
+		_, err := s.Apply(ops)
+		must(t, err)
+	}
+	want, err := contents(s)
+	must(t, err)
+	s.current.Load().eachSegment(func(seg *segment) { // one that the catalogue names, and one that the log does
+		mended, small := 0, 0
+		for at := uint64(page); at < uint64(seg.Size())-page; at += 5 * page {
+			disk := sound.Clone()
+			must(t, disk.FlipBit(fileName(seg.file, segmentSuffix), 8*at))
+			before := disk.Names()
+			_, mendErr := Mend(disk)
+			if mendErr != nil {
+				if !errors.Is(mendErr, vfs.ErrCorrupt) || !slices.Equal(before, disk.Names()) {
+					t.Fatalf("byte %d: %v left %v", at, mendErr, disk.Names())
+				}
+				_, err := Salvage(disk)
+				must(t, err)
+			}
+			got, err := contents(mustOpen(t, disk.Crash(at)))
+			must(t, err)
+			for id, body := range got.bodies {
+				if want.bodies[id] != body {
+					t.Fatalf("byte %d: %s is not as it was", at, id)
+				}
+			}
+			switch lost := len(want.bodies) - len(got.bodies); {
+			case got.seq != want.seq || (mendErr == nil) != (lost == 0):
+				t.Fatalf("byte %d: %d records lost at batch %d, after %v", at, lost, got.seq, mendErr)
+			case lost == 0:
+				mended++
+			case lost < 200:
+				small++
+			}
+		}
+		if mended == 0 || small == 0 {
+			t.Errorf("segment %d: %d losses of nothing, and %d of a page", seg.file, mended, small)
+		}
+	})
 }

@@ -44,7 +44,8 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	if err := s.load(c, names); err != nil {
+	s.numberAfter(names)
+	if err := s.load(c); err != nil {
 		return err
 	}
 	logs, err := c.readLogs(s.cfg.FS)
@@ -64,11 +65,15 @@ func (s *Store) recover() error {
 	return nil
 }
 
-// load publishes the catalogue's segments. New files will be numbered after those in names.
-func (s *Store) load(c *catalogue, names []string) error {
+// numberAfter has new files numbered after those in names.
+func (s *Store) numberAfter(names []string) {
 	for _, name := range names {
 		s.lastFile.Store(max(s.lastFile.Load(), fileNumber(name)))
 	}
+}
+
+// load publishes the catalogue's segments.
+func (s *Store) load(c *catalogue) error {
 	next := s.draft()
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
 	next.origins[0].after = c.flushed

@@ -3,18 +3,33 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 
+	"tidewater/internal/index"
 	"tidewater/internal/vfs"
 )
 
-// Salvage makes a damaged store usable, at the price of records. It leaves out
-// each damaged segment, and the log from its first damage on, which also undoes
-// the deletions logged there. It returns what was wrong, and touches a sound store
-// not at all. The files that it gives up are kept, with AsidePrefix before their
-// names. A store that lacks its catalogue, or has a file of a newer format, is refused.
-func Salvage(dir vfs.FS) (damage []error, err error) {
+// Salvage makes a damaged store usable, at the price of records. It leaves out the records
+// that cannot be read, and the log from its first damage on, which also undoes the deletions
+// logged there. It returns what was wrong, and touches a sound store not at all. The files that
+// it gives up are kept, with AsidePrefix before their names. A store that lacks its catalogue,
+// or has a file of a newer format, is refused.
+func Salvage(dir vfs.FS) (damage []error, err error) { return salvage(dir, true) }
+
+// Mend is Salvage for damage that costs no record. Any other is vfs.ErrCorrupt, and changes nothing.
+func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false) }
+
+// salvager is a store that is being opened from what can be read of its files.
+type salvager struct {
+	*Store
+	mayLose bool
+	damage  []error
+	made    []string // new segments, which nothing names yet
+}
+
+func salvage(dir vfs.FS, mayLose bool) (damage []error, err error) {
 	if err := CheckFormats(dir); err != nil {
 		return nil, err
 	}
@@ -25,46 +40,104 @@ func Salvage(dir vfs.FS) (damage []error, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("nothing says which records were deleted: %w", err)
 	}
-	s := newStore(Config{FS: dir}, standardLimits)
+	s := &salvager{Store: newStore(Config{FS: dir}, standardLimits), mayLose: mayLose}
 	defer func() { err = errors.Join(err, s.Close()) }()
 	names = append(names, c.files()...) // a lost file's number is not used again
-
-	c.segments = slices.DeleteFunc(c.segments, func(listed listedSegment) bool {
-		err := listed.verify(dir)
-		if err != nil {
-			damage = append(damage, err)
-		}
-		return err != nil
-	})
-	if err := s.load(c, names); err != nil {
+	s.numberAfter(names)
+	if err := s.read(c); err != nil {
+		s.discard(s.made...)
 		return nil, err
 	}
-	logs, readErr := c.readLogs(dir)
+	return s.damage, s.restart(names)
+}
+
+func (s *salvager) read(c *catalogue) error {
+	var kept []listedSegment
+	for _, listed := range c.segments {
+		sound, err := s.rescue(listed)
+		if err != nil {
+			return err
+		}
+		if sound.file != 0 {
+			kept = append(kept, sound)
+		}
+	}
+	c.segments = kept
+	if err := s.load(c); err != nil {
+		return err
+	}
+	logs, readErr := c.readLogs(s.cfg.FS)
 	_, replayErr := c.replay(logs, func(e entry) error {
 		if e.segment != 0 {
-			if err := (listedSegment{file: e.segment, size: e.size}).verify(dir); err != nil {
-				damage = append(damage, err)
-				e = entry{seq: e.seq}
+			sound, err := s.rescue(listedSegment{file: e.segment, size: e.size})
+			if err != nil {
+				return err
 			}
+			e.segment, e.size = sound.file, sound.size
 		}
 		return s.redo(e)
 	})
-	damage = slices.DeleteFunc(append(damage, readErr, replayErr), func(err error) bool { return err == nil })
-	for _, err := range damage {
-		if !errors.Is(err, vfs.ErrCorrupt) { // it may be readable another time
-			return nil, err
-		}
-	}
-	return damage, s.restart(names)
+	return errors.Join(s.lose(readErr), s.lose(replayErr))
 }
 
-func (l listedSegment) verify(dir vfs.FS) error {
-	seg, _, err := l.open(dir)
+// lose notes damage that costs records, or returns it if that is not allowed.
+// It returns any other error too, since the file may be readable another time.
+func (s *salvager) lose(cause error) error {
+	if !s.mayLose || !errors.Is(cause, vfs.ErrCorrupt) {
+		return cause
+	}
+	s.damage = append(s.damage, cause)
+	return nil
+}
+
+// rescue returns a sound segment as it is. For a damaged one it returns a new one
+// with the live records that can be read, or the zero value if there are none.
+func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
+	seg, spilled, err := listed.open(s.cfg.FS)
 	if err != nil {
-		return err
+		return listedSegment{}, s.lose(err)
 	}
 	defer seg.release()
-	return seg.verify()
+	cause := seg.verify()
+	if cause == nil {
+		return listed, nil
+	}
+	part := index.Part{Source: seg.Segment, Deleted: index.Bitmap{}.With(append(spilled, listed.recent...)...)}
+	lost := unreadable(part)
+	cause = fmt.Errorf("%w; %d of its %d records cannot be read", cause, len(lost), live(part))
+	if len(lost) == 0 {
+		s.damage = append(s.damage, cause)
+	} else if err := s.lose(cause); err != nil {
+		return listedSegment{}, err
+	}
+	if part.Deleted = part.Deleted.With(lost...); live(part) == 0 {
+		return listedSegment{}, nil
+	}
+	mended, err := s.writeSegment(s.current.Load(), func(w io.Writer, like *index.Segment) error {
+		_, err := index.Mend(w, []index.Part{part}, like, nil)
+		return err
+	})
+	if err != nil {
+		return listedSegment{}, s.lose(err)
+	}
+	defer mended.release()
+	s.made = append(s.made, fileName(mended.file, segmentSuffix))
+	return listedSegment{file: mended.file, size: uint64(mended.Size()), newest: listed.newest}, nil
+}
+
+// unreadable returns the live docs whose records cannot be read.
+func unreadable(part index.Part) (docs []uint32) {
+	var body []byte
+	for doc := range uint32(part.Source.Len()) {
+		if part.Deleted.Has(doc) {
+			continue
+		}
+		var err error
+		if body, err = part.Source.AppendBody(body[:0], doc); errors.Is(err, vfs.ErrCorrupt) {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
 }
 
 // restart saves what the store now shows as segments and an empty log, and sets
