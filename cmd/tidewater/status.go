@@ -56,11 +56,13 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 
 func printNetwork(out io.Writer, network client.Network) {
 	table := newTable(out)
-	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "LAST VOUCHED")
+	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
 	for _, m := range network.Members {
 		state, vouched := "SILENT", "never"
 		switch {
+		case m.Unsupported:
+			state = "UNSUPPORTED"
 		case !m.Fresh:
 		case m.Link == "down":
 			state = "UNREACHABLE"
@@ -75,7 +77,7 @@ func printNetwork(out io.Writer, network client.Network) {
 			vouched = fmt.Sprintf("%d s ago", *m.AgeMS/1000)
 		}
 		records += m.Records
-		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, vouched)
+		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, m.Version, vouched)
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)

@@ -23,6 +23,8 @@ type Member struct {
 	Records       int64
 	AgeMS         *int64 `json:"age_ms"` // nil if the node holds no manifest of it
 	Pledge, Link  string
+	Version       string // of its program
+	Unsupported   bool
 }
 
 // Network returns the members as the node sees them.

@@ -101,10 +101,16 @@ func (r *Roster) with(signed [][]byte, trusted bool) (_ *Roster, err error) {
 		}
 		on := last
 		if !slices.Equal(e.parents, last.heads) {
-			on = r.rebuild(g.order(e.parents))
+			// This is checked before the rebuild, which a retired key could otherwise cause at will.
+			order := g.order(e.parents)
+			if !slices.Contains(order, g[handover]) {
+				err = unmergeable(e)
+				break
+			}
+			on = r.rebuild(order)
 		}
-		if on.handover != handover || e.step.Action == SetStewards && len(on.entries) < len(g) {
-			err = fmt.Errorf("roster %d %w, and a change of stewards is never merged", e.number, ErrFork)
+		if e.step.Action == SetStewards && len(on.entries) < len(g) {
+			err = unmergeable(e)
 			break
 		}
 		var next *Roster
@@ -117,6 +123,10 @@ func (r *Roster) with(signed [][]byte, trusted bool) (_ *Roster, err error) {
 		last = r.rebuild(g.order(g.heads()))
 	}
 	return last, err
+}
+
+func unmergeable(e *entry) error {
+	return fmt.Errorf("roster %d %w, and a change of stewards is never merged", e.number, ErrFork)
 }
 
 // authenticate refuses, before any roster is rebuilt for it, an entry that no steward past or present has signed.

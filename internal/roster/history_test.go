@@ -138,3 +138,19 @@ func TestOnlyAnOperatorAcceptsATakeover(t *testing.T) {
 		t.Errorf("with the thief's file the members are %+v", r.Members)
 	}
 }
+
+// BenchmarkMerge takes a stale step into a roster of 1,000 that has 500 later ones, and the reverse.
+func BenchmarkMerge(b *testing.B) {
+	a := rostertest.New(500, 1)
+	short := after(a.Roster, a.Steward, admission("stale", 1))
+	for range 500 {
+		a.Admit("h:1")
+	}
+	for name, sides := range map[string][2]*roster.Roster{"long": {a.Roster, short}, "short": {short, a.Roster}} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				must(sides[0].With(sides[1].Entries(1)...))
+			}
+		})
+	}
+}

@@ -35,22 +35,21 @@ func (w *Witness) inherited() bool {
 	return w.mark.keyed != 0 && w.self().EarlierKeys > 0
 }
 
-// reseatWards gives each ward the ID of the member that signed its claim, and drops one that no member
-// signed. The ward of a removed member stays as it is.
+// reseatWards gives each ward the ID of the member that signed its claim. It drops one that no member
+// signed, unless its ID is a removed member's and so will never be given again.
 func (w *Witness) reseatWards() {
 	w.state.Wards = slices.DeleteFunc(w.state.Wards, func(d *ward) bool {
 		signed := func(m roster.Member) bool { return w.wasSigned(d.Stamps[claim], claim, m.Key) }
 		m, member := w.roster.ByID(d.Owner)
-		if member && signed(*m) {
+		removed := !member && int(d.Owner) < w.roster.Slots()
+		if member && signed(*m) || removed && w.roster.Forks() == 0 {
 			return false
 		}
-		i := -1
-		if member || w.roster.Forks() > 0 {
-			i = slices.IndexFunc(w.roster.Members, signed)
-		}
-		if i >= 0 {
+		if i := slices.IndexFunc(w.roster.Members, signed); i >= 0 {
 			d.Owner = w.roster.Members[i].ID
+			return false
 		}
-		return i < 0 && member
+		w.state.Amnesia = w.state.Amnesia || !removed // its owner may be in a roster that is yet to come
+		return !removed
 	})
 }

@@ -190,3 +190,31 @@ func TestMessagesOfALaterReleaseAreSkipped(t *testing.T) {
 		}
 	}
 }
+
+func TestAWardDoesNotPassToTheNextHolderOfItsID(t *testing.T) {
+	net := newNet(t, 2)
+	a, before := net.alliance, *net.alliance
+	a.Admit("h:1")
+	net.nodes = append(net.nodes, &testNode{net: net, id: 2, home: vfs.NewMem(), data: vfs.NewMem()})
+	for _, n := range net.nodes {
+		n.open()
+	}
+	net.wantWrites("the admission")
+	net.nodes[2].insist("first", 0, 0)
+	net.run(time.Second)
+
+	// New stewards drop that admission, and make another while the nodes run.
+	*a, net.nodes = before, net.nodes[:2]
+	for _, n := range net.nodes {
+		n.open()
+	}
+	a.Keys = append(a.Keys, rostertest.New(1, 2).Keys[0])
+	entry := a.Step(roster.Step{Action: roster.Admit, Archive: "other", Key: rostertest.Public(a.Keys[2]), Addr: "h:1"})
+	for _, n := range net.nodes {
+		_, err := n.cfg.Chain.Extend(entry)
+		must(t, err)
+	}
+	net.nodes = append(net.nodes, &testNode{net: net, id: 2, home: vfs.NewMem(), data: vfs.NewMem()})
+	net.nodes[2].open()
+	net.wantWrites("another admission")
+}

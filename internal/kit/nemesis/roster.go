@@ -24,13 +24,10 @@ func (n *nemesis) rekey(ctx context.Context, node, through cluster.Node, hasty b
 	renew := func() error {
 		n.note(history.Fault{Kind: history.Admit}, node)
 		err := errors.Join(os.Rename(folder, former), run("node", "init", "--dir", folder, "--archive", node.Archive, "--addr", node.PeerAddr))
-		for _, name := range []string{"data/witness", "data/witness-heard"} {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(former, name)))
-		}
 		for _, name := range []string{"data", "tidewater.toml", "write.token", "log"} {
 			err = errors.Join(err, os.Rename(filepath.Join(former, name), filepath.Join(folder, name)))
 		}
-		return errors.Join(err, os.RemoveAll(former), steward("admit", filepath.Join(folder, "card.json")),
+		return errors.Join(err, os.RemoveAll(former), run("accept-loss", "--dir", folder), steward("admit", filepath.Join(folder, "card.json")),
 			command(ctx, "", "cp", filepath.Join(n.Dir, "roster.pem"), folder))
 	}
 	return func(hold func()) error {
