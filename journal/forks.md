@@ -51,7 +51,7 @@ A node with 1,000 members merges a stale step under 500 later ones in 76 ms, and
 
     go test ./internal/roster -run xx -bench Merge -cpu 1
 
-`TestForks` adds stewards who sign on the two sides of a partition to the simulation's other faults. SEEDS
+`TestForks` adds stewards who sign on the two sides of a partition to the simulation's other faults. Seeds 1 to 3,000 pass with forks, and without.
 
 ## What is left
 
