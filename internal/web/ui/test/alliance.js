@@ -53,7 +53,6 @@ const holdings = [
       }),
       assets: {
         script: { href: "javascript:void 0" },
-        blank: null,
         report: { href: "https://example.org/report.pdf" },
       },
     },
