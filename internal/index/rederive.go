@@ -10,6 +10,13 @@ import (
 // runOccurrences is how many uses of terms a merge inverts at a time, at about 20 bytes each.
 var runOccurrences = 4 << 20
 
+// Spiller is a writer of a segment that can also keep a merge's scratch data out of the heap.
+// With any other writer, deriving terms anew takes as much memory as the terms take disk.
+type Spiller interface {
+	// Spill returns a copy of data that is valid until the merge returns.
+	Spill(data []byte) ([]byte, error)
+}
+
 // rederiver derives, during a merge, what the inputs cannot hand on. It inverts their records
 // into runs: dictionaries with postings, which are then merged like those of any input.
 type rederiver struct {
@@ -45,7 +52,7 @@ func (d *rederiver) add(in *input, r *record.Record) {
 	}
 }
 
-// closeRun encodes the terms that have been gathered, which takes a tenth of the memory.
+// closeRun encodes the terms that have been gathered.
 func (d *rederiver) closeRun() {
 	if len(d.open.occurrences) == 0 {
 		return
@@ -58,7 +65,14 @@ func (d *rederiver) closeRun() {
 	if out.flush(len(out.buf)); out.err != nil {
 		d.builder.out.fail(out.err)
 	}
-	run.body = newBody(bytes.Clone(file.Bytes()), out.sums)
+	data := file.Bytes()
+	if spiller, ok := d.builder.out.w.(Spiller); ok && len(d.open.occurrences) >= runOccurrences { // the last run may stay
+		var err error
+		if data, err = spiller.Spill(data); err != nil {
+			d.builder.out.fail(err)
+		}
+	}
+	run.body = newBody(data, out.sums)
 	d.runs = append(d.runs, &input{reader: run.wary()})
 	d.open = inverter{occurrences: d.open.occurrences[:0]}
 }

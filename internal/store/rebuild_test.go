@@ -1,16 +1,20 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 
+	"tidewater/internal/index"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/vfs"
@@ -137,5 +141,44 @@ func TestRebuildRacesWritesAndSearches(t *testing.T) {
 		others.Wait()
 		must(t, checkWords(s))
 		wantState(t, s, m)
+	}
+}
+
+// The records have more words than a merge inverts at a time.
+func TestRebuildSpillsLongTextToDisk(t *testing.T) {
+	disk := vfs.NewMem()
+	s, err := Open(Config{FS: disk, Archive: "a"})
+	must(t, err)
+	var ops []Op
+	for i := range 5 {
+		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","geometry":null,`+
+			`"properties":{"datetime":"2020-01-01T00:00:00Z","title":"%sw%[1]d"}}`, i, strings.Repeat("a ", 1<<20)))
+		must(t, err)
+		ops = append(ops, Op{Record: r})
+	}
+	_, err = s.Apply(ops)
+	must(t, err)
+	snap := s.Snapshot()
+	defer snap.Release()
+	mend := func(w io.Writer, like *index.Segment) error {
+		_, err := index.Mend(w, snap.parts[:1], like, nil)
+		return err
+	}
+	before := disk.Names()
+	disk.SetHook(func(op vfs.Op, name string) error {
+		if op == vfs.OpWrite && strings.HasSuffix(name, ".scratch") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if _, err := s.writeSegment(snap, mend); !errors.Is(err, syscall.ENOSPC) || !slices.Equal(disk.Names(), before) {
+		t.Fatalf("with no room to spill: %v, and the files %v", err, disk.Names())
+	}
+	disk.SetHook(nil)
+	seg, err := s.writeSegment(snap, mend)
+	must(t, err)
+	defer seg.release()
+	if !bytes.Equal(seg.mapping.Bytes(), snap.origins[0].segment.mapping.Bytes()) || len(disk.Names()) != len(before)+1 {
+		t.Errorf("the segment has changed, or scratch is left among %v", disk.Names())
 	}
 }

@@ -73,7 +73,11 @@ func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.
 	})
 	file := s.lastFile.Add(1)
 	name := fileName(file, segmentSuffix)
-	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error { return fill(w, like) })
+	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error {
+		out := spiller{Writer: w, store: s}
+		defer out.close()
+		return fill(&out, like)
+	})
 	var seg *segment
 	if err == nil {
 		seg, err = openSegment(s.cfg.FS, file, size)
