@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/experiments/mixquery"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
+	"tidewater/internal/kit/mixquery"
 	"tidewater/internal/manifest"
 	"tidewater/internal/planner"
 	"tidewater/internal/query"

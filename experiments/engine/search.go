@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/experiments/mixquery"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
+	"tidewater/internal/kit/mixquery"
 	"tidewater/internal/query"
 	"tidewater/internal/store"
 )

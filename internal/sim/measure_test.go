@@ -3,13 +3,17 @@ package sim
 import (
 	"flag"
 	"math"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/geo"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
+	"tidewater/internal/kit/mixquery"
 	"tidewater/internal/planner"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
@@ -29,77 +33,93 @@ const (
 	bayQueries = 400
 )
 
-// survey is the benchmark's corpus with its bay queries, and who holds any record in each bay.
-type survey struct {
+// loaded is a running alliance that holds one of the benchmark's corpora, and is being written to.
+type loaded struct {
+	*World
 	*corpus.Corpus
-	mix     *mix.Mix
+	mix    *mix.Mix
+	writes []*Write
+
+	// Of loadBays alone: its queries, and the archives that hold any record in the bay of each.
 	queries []*query.Query
 	holders [][]int
 }
 
-func newSurvey(t *testing.T, each func(archive int, r *record.Record)) *survey {
+func newLoaded(t *testing.T, name, recipe string) *loaded {
 	if *records == 0 {
 		t.Skip("needs -records and -members")
 	}
-	s := &survey{Corpus: must(corpus.New(corpus.Spec{Seed: *firstSeed, Archives: *members, Records: *records}))}
-	s.mix, s.holders = must(mix.New(s.Corpus, "bay", *firstSeed)), make([][]int, bayQueries)
-	var bounds []geo.Box
+	c := must(corpus.New(corpus.Spec{Name: name, Seed: *firstSeed, Archives: *members, Records: *records}))
+	return &loaded{World: New(*firstSeed, *members), Corpus: c, mix: must(mix.New(c, recipe, *firstSeed))}
+}
+
+func loadBays(t *testing.T) *loaded {
+	l := newLoaded(t, corpus.Standard, "bay")
+	var bays []*geo.Region
 	for i := range uint64(bayQueries) {
-		q := s.mix.Query(i)
-		region := must(geo.NewRegion(must(geo.ParseGeoJSON(q.AppendArea(nil)))))
-		span := record.Span{Start: record.Time(q.From * 1e6), End: record.AllTime.End}
-		s.queries = append(s.queries, query.All(must(query.ParseText(q.Text())), query.Intersecting(region), query.Overlapping(span)))
-		bounds = append(bounds, region.Bounds())
+		q := must(mixquery.Translate(l.mix.Query(i)))
+		l.queries, bays = append(l.queries, q), append(bays, q.Split().Intersects)
 	}
-	for a, archive := range s.Members {
-		var holds [bayQueries]bool
-		for i := range uint64(archive.Size) {
-			r := s.record(corpus.Version{Key: corpus.Key{Archive: a, Index: i}})
-			each(a, r)
-			box := r.Shape.Bounds()
-			for i, q := range s.queries {
-				if !holds[i] && bounds[i].Intersects(box) && q.Split().Intersects.Intersects(r.Shape) {
-					holds[i], s.holders[i] = true, append(s.holders[i], a)
-				}
+	holds := make([][bayQueries]bool, len(l.Nodes))
+	l.start(t, func(a int, r *record.Record) {
+		box := r.Shape.Bounds()
+		for i, bay := range bays {
+			holds[a][i] = holds[a][i] || bay.Bounds().Intersects(box) && bay.Intersects(r.Shape)
+		}
+	})
+	l.holders = make([][]int, bayQueries)
+	for a := range holds {
+		for i, held := range holds[a] {
+			if held {
+				l.holders[i] = append(l.holders[i], a)
 			}
 		}
 	}
-	return s
+	return l
 }
 
-func (s *survey) record(v corpus.Version) *record.Record {
+func (l *loaded) record(v corpus.Version) *record.Record {
 	var r corpus.Record
-	s.Fill(&r, v)
-	return must(record.Parse(s.AppendJSON(nil, &r)))
+	l.Fill(&r, v)
+	return must(record.Parse(l.AppendJSON(nil, &r)))
 }
 
-// loaded is a running alliance that holds a survey, and is being written to.
-type loaded struct {
-	*World
-	*survey
-	writes []*Write
-}
-
-func load(t *testing.T) *loaded {
-	l := &loaded{World: New(*firstSeed, max(*members, 1))}
-	l.Unjudged = true
+// fill writes an archive's records straight into its store, and shows each to visit.
+func (l *loaded) fill(a int, visit func(archive int, r *record.Record)) {
+	const batchSize = 50_000
+	n, size := l.Nodes[a], uint64(l.Members[a].Size)
+	st := must(store.Open(store.Config{FS: vfs.Sub(n.disk.data, "store"), Archive: n.Archive}))
 	var batch []store.Op
-	l.survey = newSurvey(t, func(_ int, r *record.Record) { batch = append(batch, store.Op{ID: r.ID, Record: r}) })
+	for i := range size {
+		r := l.record(corpus.Version{Key: corpus.Key{Archive: a, Index: i}})
+		visit(a, r)
+		if batch = append(batch, store.Op{ID: r.ID, Record: r}); len(batch) == batchSize || i == size-1 {
+			must(st.Apply(batch))
+			batch = nil
+		}
+	}
+	must(0, st.Close())
+}
+
+// start fills the archives on all cores, runs their nodes, and begins the writes.
+func (l *loaded) start(t *testing.T, visit func(archive int, r *record.Record)) {
+	l.Unjudged = true
+	var filling errgroup.Group
+	filling.SetLimit(runtime.GOMAXPROCS(0))
 	for a, n := range l.Nodes {
-		size := l.Members[a].Size
-		st := must(store.Open(store.Config{FS: vfs.Sub(n.disk.data, "store"), Archive: n.Archive}))
-		must(st.Apply(batch[:size]))
-		must(0, st.Close())
-		batch = batch[size:]
+		filling.Go(func() error {
+			l.fill(a, visit)
+			return nil
+		})
 		l.after(l.upTo(time.Second), nil, n.Start)
 	}
+	must(0, filling.Wait())
 	if !l.AwaitReady(time.Minute) {
 		t.Fatal(l.unready(), l.Err())
 	}
 	l.Advance(5 * time.Second)
 	l.keepWriting(l.mix.Writer(0, 1))
 	l.Advance(15 * time.Second)
-	return l
 }
 
 func (l *loaded) keepWriting(writer *mix.Writer) {
@@ -172,7 +192,7 @@ func (l *loaded) spread() time.Duration {
 }
 
 func TestMeasureSlowGossip(t *testing.T) {
-	l := load(t)
+	l := loadBays(t)
 	before := l.fanOut()
 	l.Weather.GossipDelay = *hopDelay
 	l.Advance(20 * time.Second)
@@ -184,15 +204,28 @@ func TestMeasureSlowGossip(t *testing.T) {
 	}
 }
 
+// killSome kills a random downShare of the members, and waits out their lease.
+func (l *loaded) killSome() []int {
+	down := l.rng.Perm(len(l.Nodes))[:int(math.Ceil(downShare*float64(len(l.Nodes))))]
+	for _, a := range down {
+		l.Nodes[a].Kill()
+	}
+	l.Advance(31 * time.Second)
+	return down
+}
+
+func (l *loaded) restart(down []int) {
+	for _, a := range down {
+		l.Nodes[a].Start()
+	}
+	l.Advance(2 * time.Second)
+}
+
 func TestMeasureNodesDown(t *testing.T) {
-	l := load(t)
+	l := loadBays(t)
 	var complete, ideal int
 	for range 3 {
-		down := l.rng.Perm(len(l.Nodes))[:int(math.Ceil(downShare*float64(len(l.Nodes))))]
-		for _, a := range down {
-			l.Nodes[a].Kill()
-		}
-		l.Advance(31 * time.Second)
+		down := l.killSome()
 		for i, s := range l.ask() {
 			if s.Coverage.Status == planner.Complete {
 				complete++
@@ -202,10 +235,7 @@ func TestMeasureNodesDown(t *testing.T) {
 			}
 		}
 		t.Logf("so far %d complete against %d", complete, ideal)
-		for _, a := range down {
-			l.Nodes[a].Start()
-		}
-		l.Advance(2 * time.Second)
+		l.restart(down)
 	}
 	refused := 0
 	for _, w := range l.writes {

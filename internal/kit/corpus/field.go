@@ -22,7 +22,7 @@ const (
 
 	offSubjectShare = 0.03 // are about any subject
 	namedShare      = 0.3  // name their own bay
-	citingShare     = 0.02 // name some other bay
+	citingShare     = 0.02 // name a famous bay
 	backfillShare   = 0.06 // of those inserted later are dated in the past
 	stationShare    = 0.2  // are from stations, if the archive has any
 
@@ -55,6 +55,11 @@ func SubjectWord(subject int, d *Dice) Word {
 func (w Word) IsOf(subject int) bool {
 	n := w - firstSubjectRank
 	return n < subjects*wordsPerSubject && int(n%subjects) == subject
+}
+
+// FamousBay draws a bay by Zipf's law: the ten busiest get over a quarter of the draws, and the first hundred over half.
+func (c *Corpus) FamousBay(d *Dice) int {
+	return c.busiest[int(math.Pow(float64(len(c.Bays)), d.Float()))-1]
 }
 
 // addHabits gives an archive its subjects and its rates of mistakes.
@@ -114,8 +119,8 @@ func (a *Archive) isBackfill(index uint64) bool {
 func (c *Corpus) misplaced(p Point, d *Dice) Point {
 	const latitudes = 85 * Degree
 	switch mistake := d.Below(6); {
-	case mistake < 2: // a namesake
-		return c.Bays[c.busyBay(d)].spot(d)
+	case mistake < 2: // a geocoder takes the best-known namesake
+		return c.Bays[c.FamousBay(d)].spot(d)
 	case mistake == 2:
 		return Point{-p.X, p.Y}
 	case mistake == 3:
@@ -141,6 +146,6 @@ func (c *Corpus) addFieldWords(r *Record, a *Archive, d *Dice) {
 		text[d.Below(r.Description)] = PlaceName(r.Bay)
 	}
 	if d.Chance(citingShare) {
-		text[r.Description+d.Below(r.Keywords-r.Description)] = PlaceName(c.busyBay(d))
+		text[r.Description+d.Below(r.Keywords-r.Description)] = PlaceName(c.FamousBay(d))
 	}
 }

@@ -24,6 +24,22 @@ func fieldBatchSizes() []int {
 // localShare of the subject words are of a subject that somebody works on in the place searched.
 const localShare = 0.8
 
+// famousShare of the places searched are chosen for their fame, and the rest for somebody's work there.
+const famousShare = 0.75
+
+// someBay draws a bay to search, and leaves in d.record a record of an archive that works there, if any does.
+func (d *drawing) someBay(suitable func(*corpus.Record) bool) int {
+	if !d.Chance(famousShare) {
+		return d.find(&d.all, suitable).Bay
+	}
+	bay, in := d.corpus.FamousBay(&d.Dice), d.all
+	if residents := d.residents[bay]; residents != nil {
+		in.archives = residents
+	}
+	d.find(&in, anyRecord)
+	return bay
+}
+
 // subjectWord draws a word of the subject of d.record, or now and then of any subject.
 func (d *drawing) subjectWord() corpus.Word {
 	subject := d.record.Subject
@@ -36,8 +52,8 @@ func (d *drawing) subjectWord() corpus.Word {
 // subject is a subject word, a bay and a first year. One in five has a second word.
 func (d *drawing) subject() {
 	d.q.From = d.since()
-	r := d.find(&d.all, func(r *corpus.Record) bool { return r.End >= d.q.From })
-	d.q.Area, d.q.Words = d.corpus.Bays[r.Bay].Outline, []corpus.Word{d.subjectWord()}
+	bay := d.someBay(func(r *corpus.Record) bool { return r.End >= d.q.From })
+	d.q.Area, d.q.Words = d.corpus.Bays[bay].Outline, []corpus.Word{d.subjectWord()}
 	if second := d.subjectWord(); d.Chance(0.2) && second != d.q.Words[0] {
 		d.q.Words = append(d.q.Words, second)
 	}
@@ -45,13 +61,13 @@ func (d *drawing) subject() {
 
 // place is a bay's name and a subject word, with no area.
 func (d *drawing) place() {
-	name := corpus.PlaceName(d.find(&d.all, anyRecord).Bay)
+	name := corpus.PlaceName(d.someBay(anyRecord))
 	d.q.Words = []corpus.Word{name, d.subjectWord()}
 }
 
 // pan is a map's window, 10 to 200 km across, and nothing else.
 func (d *drawing) pan() {
-	d.box(d.corpus.Bays[d.find(&d.all, anyRecord).Bay].Centre, 0.05*math.Pow(20, d.Float()))
+	d.box(d.corpus.Bays[d.someBay(anyRecord)].Centre, 0.05*math.Pow(20, d.Float()))
 }
 
 // known looks for some record by its instant and the rarest word of its title.
@@ -66,6 +82,13 @@ func (d *drawing) pair() {
 	words := slices.DeleteFunc(slices.Clone(r.Words[:r.Keywords]), func(w corpus.Word) bool { return w.IsLabel() || w.IsPlaceName() })
 	slices.Sort(words)
 	d.q.Words = words[len(words)-2:]
+}
+
+// quote is the rarest ranked word of some description, and the word after it, as a phrase.
+func (d *drawing) quote() {
+	r := d.find(&d.all, func(r *corpus.Record) bool { return !slices.Max(r.Words).IsLabel() })
+	at := r.Description + rarest(r.Words[r.Description:r.Keywords-1])
+	d.q.Words, d.q.Phrase = r.Words[at:at+2], true
 }
 
 // latest is the newest records anywhere. Half have no condition, and so begin with the misdated ones.

@@ -28,6 +28,7 @@ var kinds = map[string]func(*drawing){
 	"pan":           (*drawing).pan,
 	"known":         (*drawing).known,
 	"pair":          (*drawing).pair,
+	"quote":         (*drawing).quote,
 	"latest":        (*drawing).latest,
 }
 

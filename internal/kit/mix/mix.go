@@ -12,7 +12,7 @@ import (
 
 // recipes are the named blends.
 var recipes = map[string]string{
-	corpus.Field:    "subject:60,pan:10,area:6,place:5,known:4,rare:6,prefix:2,phrase:2,pair:1,sea:2,latest:2",
+	corpus.Field:    "subject:63,pan:10,area:6,rare:6,place:5,known:2,latest:2,prefix:2,sea:2,pair:1,quote:1",
 	corpus.Standard: "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
 	"heavy":         "wide:95,sea:5",
 	"storm":         "coast:80,standard:20",
@@ -42,13 +42,14 @@ var habitsOf = map[string]habits{
 // Mix is an immutable blend of kinds of query, with the writes that go with it.
 type Mix struct {
 	habits
-	corpus *corpus.Corpus
-	seed   uint64
-	shares map[string]float64 // by kind; they add up to 1
-	kinds  []string
-	blend  corpus.Lottery // of kinds
-	all    region
-	storm  region
+	corpus    *corpus.Corpus
+	seed      uint64
+	shares    map[string]float64 // by kind; they add up to 1
+	kinds     []string
+	blend     corpus.Lottery // of kinds
+	all       region
+	storm     region
+	residents map[int][]int // by bay: the archives at home there
 }
 
 // A region is the part of the alliance that queries and writes aim at.
@@ -70,6 +71,10 @@ func New(c *corpus.Corpus, recipe string, seed uint64) (*Mix, error) {
 		weights = append(weights, m.shares[kind])
 	}
 	m.blend = corpus.NewLottery(weights)
+	m.residents = map[int][]int{}
+	for number, a := range c.Members {
+		m.residents[a.Home] = append(m.residents[a.Home], number)
+	}
 	m.all = newRegion(c, func(int) bool { return true })
 	m.storm = newRegion(c, func(bay int) bool { return c.Bays[bay].Centre.Degrees(c.Bays[c.Chesapeake()].Centre) < stormRadius })
 	return m, nil

@@ -1,5 +1,5 @@
-// Package mixquery lets experiments run the measuring kit's searches in process.
-// The kit itself uses only the public API.
+// Package mixquery lets simulations and experiments run the measuring kit's searches in process.
+// The rest of the kit uses only the public API.
 package mixquery
 
 import (

@@ -1,0 +1,128 @@
+#!/usr/bin/env bash
+# Starts a whole network on this machine, loads it, measures it, and prints a short summary last.
+# Linux only. Needs Go, curl and jq, and about 60 GB of memory for 1,000 nodes.
+#
+#   bench/field.sh TIDEWATER NODES RECORDS SEED [OPTION VALUE]...
+#
+#   --rates R,R...  searches a second to offer, each in turn (default 100, unless --find or --draws is given)
+#   --find R        find the highest passing rate: climb from R by halves as much again, then narrow the gap twice
+#   --draws N       N times, stop another 2% of the nodes past the lease, and report the share of complete answers
+#   --by HOW        kill, pause, or both in turn (default)
+#   --draw-rate R   searches a second during the draws (default 100)
+#   --soak S        first write 10 records a second for each node, for S seconds (default 0)
+#   --seconds S     timed at each rate and draw (default 15)
+#   --corpus NAME   field (default) or standard, each with its own mix
+#   --dir D         keep the network and the full reports here, and load it only if it is new; with `--rates none`, only load
+#   --cpus LIST     for the nodes, as taskset takes it (default all); leave some out if the driver sends late
+#   --base-port P   of a new network
+#
+# TIDEWATER is any version's program. The driver is built from this checkout, unless TIDEBENCH names one.
+# The exit code is 2 after a wrong answer.
+set -euo pipefail
+export LC_ALL=C
+
+usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
+(($# >= 4 && $# % 2 == 0)) || usage
+tidewater=$1 nodes=$2 records=$3 seed=$4
+shift 4
+rates='' find='' draws=0 by=both draw_rate=100 soak=0 seconds=15 corpus=field dir='' cpus='' base_port=''
+while (($#)); do
+	case $1 in
+	--rates | --find | --draws | --by | --draw-rate | --soak | --seconds | --corpus | --dir | --cpus | --base-port)
+		name=${1#--} && printf -v "${name/-/_}" %s "$2" ;;
+	*) usage ;;
+	esac
+	shift 2
+done
+[[ $by =~ ^(kill|pause|both)$ ]] || usage
+[[ -n $rates$find ]] || ((draws > 0)) || rates=100
+
+scratch=$(mktemp -d)
+dir=${dir:-$scratch/net}
+paused=() driver=''
+
+finish() {
+	[[ -z $driver ]] || kill "$driver" || true
+	((${#paused[@]} == 0)) || kill -CONT "${paused[@]}" || true
+	"$tidewater" cluster down --dir "$dir" >/dev/null || true
+	rm -rf "$scratch"
+}
+trap finish EXIT
+
+tidebench=${TIDEBENCH:-$scratch/tidebench}
+[[ -n ${TIDEBENCH:-} ]] || go build -C "$(dirname "$0")/.." -o "$tidebench" ./cmd/tidebench
+
+up() { ${cpus:+taskset -c "$cpus"} "$tidewater" cluster up --dir "$dir" --wait 5m "$@" >/dev/null; }
+
+# run RESULTS FLAG... runs the driver, and adds its reports to a file of results. A wrong answer is left for the summary.
+run() { "$tidebench" run --dir "$dir" --json "$scratch/$1" "${@:2}" | tee -a "$dir/reports.txt" || (($? == 2)); }
+
+# cold_links sums the links not yet dialled over every 25th node.
+cold_links() {
+	jq -r '.nodes[range(0; .nodes | length; 25)].url + "/metrics"' "$dir/cluster.json" |
+		xargs curl --silent --parallel --no-progress-meter --max-time 5 |
+		awk '/^tidewater_links{state="cold"}/ { sum += $2 } END { print sum + 0 }'
+}
+
+load() {
+	local want="$corpus $nodes $records $seed"
+	if [[ ! -e $dir/loaded.txt ]]; then
+		"$tidebench" load --dir "$dir" --corpus "$corpus" --records "$records" --seed "$seed" --quiet | tee "$scratch/loaded.txt"
+		mv "$scratch/loaded.txt" "$dir/loaded.txt"
+	fi
+	[[ $(jq -r '"\(.name) \(.archives) \(.records) \(.seed)"' "$dir/bench/corpus.json") == "$want" ]] ||
+		{ echo "$dir holds another corpus than $want" >&2 && exit 1; }
+}
+
+warm() {
+	local first=${rates:-${find:-$draw_rate}} patience=$((SECONDS + 120))
+	while [[ $(cold_links) != 0 ]] && ((SECONDS < patience)); do sleep 2; done
+	((soak == 0)) || run warm --rate 10 --writes "$nodes" --seed $((seed + 1000)) --warmup 0s --duration "${soak}s" --sample 0
+	run warm --rate $((${first%%,*} / 2 + 1)) --seed $((seed + 2000)) --warmup 0s --duration "${seconds}s" --sample 0
+}
+
+measure_rates() {
+	local timing=(--warmup 2s --duration "${seconds}s")
+	[[ -z $rates ]] || run rates --rate "$rates" --keep-going --seed "$seed" --sample 1000 "${timing[@]}"
+	[[ -z $find ]] || run rates --rate "$(jq -rn "[range(16) | $find * pow(1.5; .) | round | select(. <= 1e6)] | join(\",\")")" \
+		--refine 2 --seed $((seed + 100)) --sample 300 "${timing[@]}"
+}
+
+# draw N sends the baseline's searches again. Its nodes stop 2 s into a warm-up that outlasts their lease.
+draw() {
+	local down pids
+	down=$(jq -r '.nodes[] | "\(.archive) \(.dir)"' "$dir/cluster.json" |
+		awk -v seed=$((seed * 100 + $1)) 'BEGIN { srand(seed) } { printf "%.9f %s\n", rand(), $0 }' | sort | sed -n "1,$(((nodes + 49) / 50))p")
+	mapfile -t pids < <(while read -r _ _ folder; do echo "$(<"$dir/$folder/pid")"; done <<<"$down")
+	run draws "${same_searches[@]}" --warmup 35s --baseline "$scratch/baseline" --down "$(cut -d' ' -f2 <<<"$down" | paste -sd,)" &
+	driver=$!
+	sleep 2
+	if [[ $by == kill ]] || { [[ $by == both ]] && (($1 % 2)); }; then
+		kill -KILL "${pids[@]}"
+	else
+		paused=("${pids[@]}") && kill -STOP "${paused[@]}"
+	fi
+	wait "$driver"
+	((${#paused[@]} == 0)) || kill -CONT "${paused[@]}"
+	paused=() driver=''
+	up
+}
+
+measure_draws() {
+	((draws > 0)) || return 0
+	same_searches=(--rate "$draw_rate" --seed $((seed + 200)) --duration "${seconds}s" --sample 2000 --faults)
+	run before "${same_searches[@]}" --warmup 2s --save "$scratch/baseline"
+	for n in $(seq "$draws"); do draw "$n"; done
+}
+
+up --nodes "$nodes" ${base_port:+--base-port "$base_port"}
+load
+[[ $rates != none ]] || exit 0
+warm
+measure_rates
+measure_draws
+
+echo "== $corpus, $nodes nodes, $records records, seed $seed; $(sed 's/.* in \(.*\) s: .*/loaded in \1 s/' "$dir/loaded.txt")"
+touch "$scratch"/{rates,before,draws}
+jq -rn --slurpfile rates "$scratch/rates" --slurpfile before "$scratch/before" --slurpfile draws "$scratch/draws" -f "$(dirname "$0")/field.jq"
+jq -se 'all(.all.wrong == 0)' "$scratch"/{rates,before,draws} >/dev/null || exit 2
