@@ -5,7 +5,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"tidewater/internal/geo"
 	"tidewater/internal/node"
@@ -60,7 +59,7 @@ func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
 	}
 	result := s.node.Search(r.Context(), planner.Request{
 		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
-		Deadline: defaultDeadlineMS * time.Millisecond, MinCoverage: 1,
+		Deadline: planner.DefaultDeadline, MinCoverage: 1,
 	})
 	if s.provesUnknown(&result, name) {
 		return noCollection(name)

@@ -26,6 +26,7 @@ func appendCoverage(b []byte, c *planner.Coverage) []byte {
 	b = strconv.AppendInt(append(b, `,"eligible":`...), int64(c.Eligible), 10)
 	b = strconv.AppendInt(append(b, `,"asked":`...), int64(c.Asked), 10)
 	b = strconv.AppendInt(append(b, `,"answered":`...), int64(c.Answered), 10)
+	b = strconv.AppendInt(append(b, `,"outranked":`...), int64(c.Outranked), 10)
 	b = append(b, `,"missing":[`...)
 	for i, m := range c.Missing {
 		if i > 0 {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"slices"
@@ -38,6 +39,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 
 // serveSearch reads a search if there is room for it, and replies with what run makes of it.
 func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *roster.Chain, run func(*search) (*planner.Result, error)) error {
+	r = r.WithContext(context.WithoutCancel(r.Context())) // a client that closes its sending half still listens
 	leave, err := s.searches.enter(r)
 	if errors.Is(err, errNoRoom) {
 		refusal := nobodyAsked(chain.Current(), planner.OverBudget, err.Error()+"; try again shortly, or ask another node")

@@ -60,6 +60,8 @@ type Config struct {
 	Restart func(why string)
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
+	// BadReply is told of each reply to a search that no sound member would have sent.
+	BadReply func(archive string, fault error)
 }
 
 // Member is one node's state and logic. It is safe for concurrent use.
@@ -138,6 +140,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Planner = planner.New(planner.Config{
 		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
+		BadReply: cfg.BadReply,
 	})
 	return m, nil
 }

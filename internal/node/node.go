@@ -97,6 +97,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
+		BadReply: n.badReply,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())
@@ -170,6 +171,12 @@ func (n *Node) askRestart(why string) {
 func (n *Node) failed(err error) {
 	n.meters.failures.Inc()
 	n.noisy.Do(func() { n.log.Error("work failed", "error", err) })
+}
+
+func (n *Node) badReply(archive string, fault error) {
+	n.noisy.Do(func() {
+		n.log.Warn("a member sent a bad reply; exclude_collections leaves it out", "from", archive, "error", fault)
+	})
 }
 
 // Chain returns the rosters that the node has stored.

@@ -7,11 +7,12 @@ import (
 	"tidewater/internal/planner"
 )
 
-// Search plans and runs a search on the caller's goroutine.
+// Search plans and runs a search on the caller's goroutine. It runs to its end or its deadline even if ctx is
+// cancelled, since a client that has only closed its sending half looks like one that has left.
 func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	defer n.meters.searchSeconds.UpdateDuration(time.Now())
 	if known := n.chain.Current(); known.Removed(n.member.Self.Key) {
-		return n.searchRemoved(ctx, req, known)
+		return n.searchRemoved(context.WithoutCancel(ctx), req, known)
 	}
 	wake := make(chan struct{}, 1)
 	start := n.clock()
@@ -19,7 +20,7 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	n.meters.planSeconds.Update((n.clock().Mono - start.Mono).Seconds())
 	timer := time.NewTimer(req.Deadline)
 	defer timer.Stop()
-	for due := start.Mono + req.Deadline; ctx.Err() == nil; {
+	for due := start.Mono + req.Deadline; ; {
 		now := n.clock()
 		wait, done := search.Step(now)
 		if done {
@@ -33,7 +34,6 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 		case <-wake:
 		case <-timer.C:
 			due = 0
-		case <-ctx.Done():
 		}
 	}
 	return search.Finish(n.clock())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/pace"
+	"tidewater/internal/wire"
 )
 
 const (
@@ -33,6 +34,8 @@ const (
 	starvedMemory = 1500 * time.Millisecond
 	// refusalMemory is the time over which the share of narrow searches that are turned away is taken.
 	refusalMemory = 2 * time.Second
+	// pressedMargin is how long a process in an overload may have to wait for a CPU.
+	pressedMargin = 250 * time.Millisecond
 )
 
 // broadAsks bounds what a stream of broad searches through one planner can cost
@@ -45,87 +48,98 @@ func congestedAsks(members int) pace.Limit {
 	return pace.Limit{PerSecond: max(5_000/int64(members), 1), Burst: max(100_000/int64(members), narrow)}
 }
 
-// budget is the asks that a planner allows itself.
+// budget is admission by the lag of messages, with an allowance of requests for when that is too long.
 type budget struct {
+	ownLag   func() time.Duration
+	searches func() int // in progress
+	lags     lags
+	refusals pace.Mean // of narrow searches: a second for each that was turned away, and none for the others
+
 	mu               sync.Mutex
 	broad, congested pace.Bucket
 }
 
-// Lag returns how long messages have lately waited to be read, here or at the
-// members asked. Those are mostly the popular ones, which run short of CPU first.
-func (p *Planner) Lag(now time.Duration) time.Duration { return max(p.cfg.Lag(), p.lags.At(now)) }
+func newBudget(ownLag func() time.Duration, searches func() int) *budget {
+	return &budget{ownLag: ownLag, searches: searches, lags: lags{mean: pace.Mean{Memory: lagMemory}}, refusals: pace.Mean{Memory: refusalMemory}}
+}
 
-// Overloaded reports whether a quarter of the narrow searches have lately been turned away,
-// and the lag is not over yet.
-func (p *Planner) Overloaded(now time.Duration) bool {
-	return p.refusals.At(now) > time.Second/4 && p.Lag(now) > calmLag
+func (b *budget) reported(now time.Duration, from wire.NodeID, lag time.Duration) {
+	b.lags.add(now, from, lag)
+}
+
+// lag is that of this process or of the members asked. Those are mostly the popular ones, which run short of CPU first.
+func (b *budget) lag(now time.Duration) time.Duration { return max(b.ownLag(), b.lags.at(now)) }
+
+func (b *budget) margin(now time.Duration) time.Duration {
+	return 3*b.ownLag() + time.Duration(b.pressure(now)*float64(pressedMargin))
+}
+
+// overloaded holds once a quarter of the narrow searches have lately been turned away, until the lag is over.
+func (b *budget) overloaded(now time.Duration) bool {
+	return b.refusals.At(now) > time.Second/4 && b.lag(now) > calmLag
 }
 
 // pressure is 0 until narrow searches are turned away, and 1 once a third are.
-func (p *Planner) pressure(now time.Duration) float64 { return min(3*p.refusals.At(now).Seconds(), 1) }
+func (b *budget) pressure(now time.Duration) float64 { return min(3*b.refusals.At(now).Seconds(), 1) }
 
-// timedOut notes that a search ran out of time. If it had enough, and the members lag, that counts like a refusal.
-func (p *Planner) timedOut(now, waited time.Duration) {
-	if waited > stallAfter && p.lags.At(now) > broadLag {
-		p.refusals.Add(now, 2*time.Second) // which makes up for the reading of none at its admission
+// timedOut counts a search like a refusal if it had enough time, and the members lag.
+func (b *budget) timedOut(now, waited time.Duration) {
+	if waited > stallAfter && b.lags.at(now) > broadLag {
+		b.refusals.Add(now, 2*time.Second) // which makes up for the reading of none at its admission
 	}
 }
 
-// admit returns how many of the targets may be asked: between need and want, or none.
-func (s *Search) admit(now time.Duration, need, want int) (allowed int) {
-	if s.report.overloaded {
-		return 0
+func (b *budget) admit(now time.Duration, d demand) (allowed int) {
+	if !d.asks {
+		return b.afford(now, d)
 	}
-	lag := max(s.lag, s.planner.Lag(now))
-	if need == len(s.targets) && lag > broadLag {
+	if d.lag = max(d.lag, b.lag(now)); d.longestWait != nil && d.lag > broadLag {
 		// Where cores are shared, the popular members starve while the mean still looks well.
-		if wait := s.planner.peers.slowest(s.targets, now-starvedMemory); wait > starvedWait {
-			lag = max(lag, wait)
+		if wait := d.longestWait(now - starvedMemory); wait > starvedWait {
+			d.lag = max(d.lag, wait)
 		}
 	}
-	allowed = s.afford(now, lag, need, want)
-	s.report.overloaded = allowed == 0 && want > 0
-	if want > 0 && want <= narrow {
-		var refused time.Duration
-		if allowed == 0 {
-			refused = time.Second
-		}
-		s.planner.refusals.Add(now, refused)
+	switch allowed = b.afford(now, d); {
+	case d.asked+d.want > narrow:
+	case allowed == 0:
+		b.refusals.Add(now, time.Second)
+	case d.asked == 0:
+		b.refusals.Add(now, 0)
 	}
 	return allowed
 }
 
-// bearableLag returns the lag past which the network is too congested for so many asks.
-func (s *Search) bearableLag(now time.Duration, asks int) time.Duration {
+// bearableLag returns the lag past which the network is too congested for a demand.
+func (b *budget) bearableLag(now time.Duration, d demand) time.Duration {
+	asks := d.asked + d.want
 	switch {
-	case s.probes.cutShort:
+	case d.cutShort:
 		asks = math.MaxInt // asking everyone whom the keepers were too slow to rule out would feed the congestion
-	case s.probes.sent > 0 && asks <= narrow:
+	case d.asked+d.probed > 0 && asks <= narrow:
 		return narrowLag // most of its cost is paid
 	}
 	calm := max(narrowLag*narrow/time.Duration(max(asks, narrow)), broadLag)
 	pressed := float64(broadLag)
-	if len(s.roster.Members) > narrow {
+	if d.members > narrow {
 		pressed = max(pressed*math.Pow(cheap/float64(max(asks, cheap)), steepness), float64(leastLag))
 	}
-	return time.Duration(float64(calm) * math.Pow(pressed/float64(calm), s.planner.pressure(now)))
+	return time.Duration(float64(calm) * math.Pow(pressed/float64(calm), b.pressure(now)))
 }
 
-// afford returns how many asks may be sent at the given lag: between need and want, or none.
-func (s *Search) afford(now, lag time.Duration, need, want int) int {
-	b := &s.planner.budget
+// afford is admit at the demand's own lag, and without counting refusals.
+func (b *budget) afford(now time.Duration, d demand) int {
 	limit, bucket, price := broadAsks, &b.broad, 1.0
 	switch {
-	case lag > s.bearableLag(now, want):
-		limit, bucket = congestedAsks(len(s.roster.Members)), &b.congested
+	case d.lag > b.bearableLag(now, d):
+		limit, bucket = congestedAsks(d.members), &b.congested
 		// Whatever the machines can do, the allowance must not be what keeps them congested.
-		price = math.Pow(max(float64(lag)/float64(narrowLag), 1), 2) * float64(s.planner.open())
-	case want <= narrow:
-		return want
+		price = math.Pow(max(float64(d.lag)/float64(narrowLag), 1), 2) * float64(b.searches())
+	case d.asked+d.want <= narrow:
+		return d.want
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for _, asks := range [...]int{want, max(need, min(want, narrow))} {
+	for _, asks := range [...]int{d.want, max(d.need, min(d.want, narrow))} {
 		if limit.Take(bucket, now, int64(price*float64(asks))) {
 			return asks
 		}

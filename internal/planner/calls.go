@@ -1,7 +1,7 @@
 package planner
 
 import (
-	"math"
+	"errors"
 	"time"
 
 	"tidewater/internal/ask"
@@ -9,200 +9,189 @@ import (
 )
 
 const (
-	never = time.Duration(math.MaxInt64)
-	// stallAfter is how long an ask must go unanswered to mark its node as stalled.
+	// stallAfter is how long a request must go unanswered to mark its member as stalled.
 	stallAfter = 300 * time.Millisecond
-	// reviveWait is the time, beyond its round trips, that a node believed to be
+	// reviveWait is the time, beyond its round trips, that a member believed to be
 	// down is given to show that it is back.
 	reviveWait = 25 * time.Millisecond
-	// maxInbox bounds what peers can pile up on a search beyond the replies that it expects.
-	maxInbox = 1 << 16
 )
 
-// event is a reply, or the news that a link broke.
-type event struct {
-	from     wire.NodeID
-	reply    ask.Reply
-	linkDown bool
-}
-
-// call is one ask that was sent.
+// call is one request that was sent.
 type call struct {
 	to      wire.NodeID
-	op      ask.Op
-	subject int // index of a target, an inquiry or a sampled node, by op
-	open    bool
+	subject int
+	open    bool // its stage still waits for it
 	cold    bool // it had to wait for a connection
 	resent  bool
+	lost    bool // the network would not take it
 	sent    time.Duration
 	rtt     time.Duration
-	expires time.Duration // earlier than the deadline only for a node believed to be down
+	expires time.Duration // never, unless the member is believed to be down
 	request ask.Request
 }
 
-// calls is a search's ledger of asks.
+// calls is a search's ledger of requests, and the network of its stages. It decides
+// how long each member is waited for, and turns whatever goes wrong into a Reason.
 type calls struct {
+	job    *job
+	cfg    *Config
+	peers  *peers
+	inbox  *inbox
+	serial uint64
+
 	list       []call
+	stage      stage // that the open calls belong to
 	nextExpiry time.Duration
 	frame      []byte
 	spare      []event
 }
 
-// post hands an event to the search. The caller holds planner.mu.
-func (s *Search) post(e event) {
-	if len(s.inbox) < maxInbox {
-		s.inbox = append(s.inbox, e)
+func (cs *calls) route(to wire.NodeID) route { return route{cs.cfg.Net.Link(to), cs.peers.get(to)} }
+
+func (cs *calls) send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) {
+	r := route{cs.cfg.Net.Link(to), cs.peers.asking(to, now)}
+	req.ID = cs.serial<<callBits | uint64(len(cs.list))
+	c := call{to: to, subject: subject, open: true, cold: r.State != wire.Up, sent: now, rtt: r.RTT, request: req}
+	cs.inbox.await(to)
+	if c.expires = cs.patience(now, to, r, silent); !cs.transmit(now, &c) {
+		c.lost, c.expires = true, now
 	}
-	if len(s.inbox) == 1 {
-		s.wake()
-	}
+	cs.list, cs.nextExpiry = append(cs.list, c), min(cs.nextExpiry, c.expires)
 }
 
-// send asks a node. Exactly one of onReply and onFailure follows, unless the search ends first.
-func (s *Search) send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) {
-	link := s.planner.cfg.Net.Link(to)
-	req.ID = s.serial<<callBits | uint64(len(s.calls.list))
-	c := call{to: to, op: req.Op, subject: subject, open: true, cold: link.State != wire.Up, sent: now, rtt: link.RTT, request: req}
-	c.expires = s.patience(now, to, link, silent)
-	if len(s.calls.list) == 0 || c.expires < s.calls.nextExpiry {
-		s.calls.nextExpiry = c.expires
-	}
-	s.calls.list = append(s.calls.list, c)
-	if !s.transmit(now, &c) {
-		s.fail(now, len(s.calls.list)-1, Unreachable)
-	}
+func (cs *calls) transmit(now time.Duration, c *call) bool {
+	c.request.Budget = cs.job.deadline - now
+	cs.frame = c.request.Append(cs.frame[:0])
+	return cs.cfg.Net.Send(c.to, wire.Ask, cs.frame)
 }
 
-func (s *Search) transmit(now time.Duration, c *call) bool {
-	c.request.Budget = s.deadline - now
-	s.calls.frame = c.request.Append(s.calls.frame[:0])
-	return s.planner.cfg.Net.Send(c.to, wire.Ask, s.calls.frame)
-}
-
-// patience says how long to wait for a node. One that is believed to be down is
-// still asked, since only an answer can show that it is back.
-func (s *Search) patience(now time.Duration, id wire.NodeID, link wire.Link, silent bool) time.Duration {
-	switch peer := s.planner.peers.get(id); {
-	case id == s.planner.cfg.Self:
+// patience returns when to stop waiting for a member. One that is believed to be down is still asked, since
+// only an answer can show that it is back. A search that raised its deadline waits for any that is connected.
+func (cs *calls) patience(now time.Duration, id wire.NodeID, r route, silent bool) time.Duration {
+	trips := 2*r.RTT + 6*cs.job.lag
+	switch {
+	case id == cs.cfg.Self, r.State != wire.Down && cs.job.Deadline > DefaultDeadline:
 		return never
-	case silent && (link.State == wire.Down || peer.stalled):
+	case silent && r.down():
 		return now
-	case link.State == wire.Down, peer.stalled:
-		return now + reviveWait + 2*link.RTT + 6*s.lag
-	case link.State == wire.Up && silent && !peer.heardLately(now):
-		return now + s.req.Deadline/4 + 2*link.RTT + 6*s.lag
+	case r.down():
+		return now + reviveWait + trips
+	case r.State == wire.Up && silent && !r.heardLately(now):
+		return now + cs.job.Deadline/4 + trips
 	}
 	return never
 }
 
-func (s *Search) takeEvents(now time.Duration) {
-	s.planner.mu.Lock()
-	events := s.inbox
-	s.inbox = s.calls.spare[:0]
-	s.planner.mu.Unlock()
-	for i := range events {
-		if e := &events[i]; e.linkDown {
-			s.linkBroke(now, e.from)
-		} else {
-			s.receive(now, e)
+// deliver tells a stage of the replies and failures since the last step.
+func (cs *calls) deliver(now time.Duration, to stage) {
+	cs.stage, cs.spare = to, cs.inbox.take(cs.spare)
+	for i := range cs.spare {
+		if e := &cs.spare[i]; e.linkDown {
+			cs.linkBroke(now, e.from)
+		} else if c := &cs.list[e.reply.ID&callMask]; c.open {
+			cs.receive(c, &e.reply)
 		}
 	}
-	s.calls.spare = events
+	if now >= cs.nextExpiry {
+		cs.expire(now)
+	}
 }
 
-func (s *Search) receive(now time.Duration, e *event) {
-	index := int(e.reply.ID & callMask)
-	// Only the node that was asked can answer, and only once.
-	if index >= len(s.calls.list) || s.calls.list[index].to != e.from || !s.calls.list[index].open {
-		return
+// forget closes the calls of a stage that is done.
+func (cs *calls) forget() {
+	for i := range cs.list {
+		cs.list[i].open = false
 	}
-	c := &s.calls.list[index]
-	switch e.reply.Status {
+	cs.nextExpiry = never
+}
+
+func (cs *calls) receive(c *call, reply *ask.Reply) {
+	switch reply.Status {
 	case ask.OK:
-		if err := s.onReply(c, &e.reply); err != nil {
-			s.planner.Stats.BadReplies.Add(1)
-			s.fail(now, index, Failed)
+		switch err := cs.stage.onReply(c.subject, reply); {
+		case err == nil:
+			c.open = false
+		case errors.Is(err, wire.ErrUnsupported):
+			cs.fail(c, Unsupported)
+		default:
+			cs.blame(c.to, err)
+			cs.fail(c, Failed)
 		}
-		s.calls.list[index].open = false
 	case ask.Busy:
-		s.fail(now, index, Busy)
+		cs.fail(c, Busy)
 	case ask.Recovering:
-		s.fail(now, index, Recovering)
+		cs.fail(c, Recovering)
 	case ask.Unsupported:
-		s.fail(now, index, Unsupported)
+		cs.fail(c, Unsupported)
 	default:
-		s.fail(now, index, Failed)
+		cs.fail(c, Failed)
 	}
 }
 
-// linkBroke sends a peer's open asks once more if it is already back, as after
+func (cs *calls) blame(from wire.NodeID, fault error) {
+	member, _ := cs.job.roster.ByID(from)
+	cs.job.stats.BadReplies.Add(1)
+	cs.cfg.BadReply(member.Archive, fault)
+}
+
+// linkBroke sends a peer's open calls once more if it is already back, as after
 // a restart or a crossed dial, and otherwise gives them up.
-func (s *Search) linkBroke(now time.Duration, peer wire.NodeID) {
-	for i := range s.calls.list {
-		c := &s.calls.list[i]
+func (cs *calls) linkBroke(now time.Duration, peer wire.NodeID) {
+	for i := range cs.list {
+		c := &cs.list[i]
 		if c.to != peer || !c.open {
 			continue
 		}
-		if c.resent || s.planner.cfg.Net.Link(peer).State == wire.Down || !s.transmit(now, c) {
-			s.fail(now, i, Unreachable)
-			continue
+		if link := cs.cfg.Net.Link(peer); c.resent || link.State == wire.Down || !cs.transmit(now, c) {
+			cs.fail(c, unreachable(link))
+		} else {
+			c.resent, c.cold = true, true
 		}
-		c.resent, c.cold = true, true
 	}
 }
 
-func (s *Search) expireCalls(now time.Duration) {
-	if now < s.calls.nextExpiry {
-		return
+func unreachable(link wire.Link) Reason {
+	if link.Unsupported {
+		return Unsupported
 	}
-	s.calls.nextExpiry = never
-	for i := range s.calls.list {
-		c := &s.calls.list[i]
-		switch {
+	return Unreachable
+}
+
+func (cs *calls) expire(now time.Duration) {
+	cs.nextExpiry = never
+	for i := range cs.list {
+		switch c := &cs.list[i]; {
 		case !c.open:
 		case now < c.expires:
-			s.calls.nextExpiry = min(s.calls.nextExpiry, c.expires)
-		case c.cold && s.planner.cfg.Net.Link(c.to).State == wire.Up:
+			cs.nextExpiry = min(cs.nextExpiry, c.expires)
+		case c.cold && !c.lost && cs.cfg.Net.Link(c.to).State == wire.Up:
 			c.expires = never // it has just come back
 		default:
-			s.giveUp(now, i)
+			cs.stopWaiting(now, c)
 		}
 	}
 }
 
-// giveUp stops waiting for a call.
-func (s *Search) giveUp(now time.Duration, index int) {
-	c := &s.calls.list[index]
-	if s.planner.cfg.Net.Link(c.to).State == wire.Down {
-		s.fail(now, index, Unreachable)
+func (cs *calls) giveUp(now time.Duration) {
+	for i := range cs.list {
+		if c := &cs.list[i]; c.open {
+			cs.stopWaiting(now, c)
+		}
+	}
+}
+
+func (cs *calls) stopWaiting(now time.Duration, c *call) {
+	if link := cs.cfg.Net.Link(c.to); c.lost || link.State == wire.Down {
+		cs.fail(c, unreachable(link))
 		return
 	}
 	if !c.cold && now-c.sent >= min(stallAfter+2*c.rtt, c.expires-c.sent) {
-		s.planner.peers.stall(c.to, c.sent)
+		cs.peers.stall(c.to, c.sent)
 	}
-	s.fail(now, index, TimedOut)
+	cs.fail(c, TimedOut)
 }
 
-func (s *Search) fail(now time.Duration, index int, why Reason) {
-	c := &s.calls.list[index]
+func (cs *calls) fail(c *call, why Reason) {
 	c.open = false
-	switch c.op {
-	case ask.OpProve:
-		s.probeFailed(now, c.subject)
-	case ask.OpStats:
-		s.weights.open--
-	case ask.OpSearch:
-		s.drop(&s.targets[c.subject], why)
-	}
-}
-
-func (s *Search) onReply(c *call, reply *ask.Reply) error {
-	switch c.op {
-	case ask.OpProve:
-		return s.onProofs(c.subject, reply.Payload)
-	case ask.OpStats:
-		return s.onStats(c.subject, reply.Payload)
-	default:
-		return s.onHits(&s.targets[c.subject], reply)
-	}
+	cs.stage.onFailure(c.subject, why)
 }

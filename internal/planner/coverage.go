@@ -1,98 +1,109 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"tidewater/internal/manifest"
 	"tidewater/internal/roster"
 )
 
-func ratio(answered, eligible int) float64 {
+// outcome is what the stages of a search found, beside the fates of its targets.
+type outcome struct {
+	hits   []Hit
+	more   bool
+	count  int64
+	probes int
+
+	overloaded bool // admission refused asks that the search could not do without
+	cramped    bool // max_fanout left an archive unasked that may have a record for the page
+	oversize   bool // one archive's share of the page was too large to send
+}
+
+func ratio(covered, eligible int) float64 {
 	if eligible == 0 {
 		return 1
 	}
-	return float64(answered) / float64(eligible)
+	return float64(covered) / float64(eligible)
 }
 
-// account adds the coverage to the result, and withholds a page that falls short.
-func (s *Search) account() Result {
-	r := s.result
-	r.Weights, r.takesNothing = s.req.Page.Weights, s.req.MinCoverage == 0
-	if len(r.Hits) > 0 { // only records can expire
-		r.answered = make([]Missing, 0, len(s.targets))
-	}
+// account adds the coverage to an outcome, and withholds a page that falls short.
+// rulesOut reports whether a manifest would rule its owner out, if it counted.
+func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
+	r := Result{Hits: o.hits, More: o.more, Count: o.count, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
 	*c = Coverage{
-		Members:       len(s.roster.Members) + len(s.report.strangers),
-		Eligible:      len(s.targets) + len(s.report.strangers),
-		Missing:       []Missing{},
-		AsOf:          time.UnixMicro(s.start.Add(-s.oldest).Wall).UTC(),
-		RosterInDoubt: !s.closed && (s.disputed || s.confirmed < roster.Half(len(s.roster.Members))),
+		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []Missing{},
+		AsOf: time.UnixMicro(j.start.Add(-p.oldest).Wall).UTC(),
 	}
-	if s.report.overloaded {
+	if len(r.Hits) > 0 { // only records can expire
+		r.covered = make([]Missing, 0, len(p.targets))
+	} else if o.overloaded {
 		c.Missing = make([]Missing, 0, c.Eligible)
 	}
-	for i := range s.targets {
-		t := &s.targets[i]
-		if t.asked {
-			c.Asked++
-		}
-		if t.answered {
-			c.Answered++
-			r.Count += t.hits.Count
-			if r.answered != nil {
-				r.answered = append(r.answered, Missing{Archive: t.archive, Reason: TimedOut, Stale: s.onlyStale(t)})
+	confirmed := p.confirmed
+	for i := range p.targets {
+		t := &p.targets[i]
+		c.Asked, c.Answered, c.Outranked = c.Asked+one(t.asked), c.Answered+one(t.answered), c.Outranked+one(t.outranked)
+		confirmed += one(t.sameRoster && !t.confirms)
+		list := &c.Missing
+		if t.answered || t.outranked {
+			if list, t.reason = &r.covered, ""; r.covered == nil {
+				continue
 			}
-			continue
 		}
-		if t.reason == "" {
-			t.reason = TimedOut
-		}
-		c.Missing = append(c.Missing, Missing{Archive: t.archive, Reason: t.reason, Stale: s.onlyStale(t)})
+		t.reason = cmp.Or(t.reason, TimedOut)
+		*list = append(*list, Missing{Archive: t.archive, Reason: t.reason, Stale: t.silent && (t.manifest == nil || rulesOut(t.manifest))})
 	}
-	for _, archive := range s.report.strangers {
+	for _, archive := range p.strangers {
 		c.Missing = append(c.Missing, Missing{Archive: archive, Reason: Unreachable})
 	}
-	c.Ratio = ratio(c.Answered, c.Eligible)
-	s.explain(c)
+	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
+	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
+	explain(c, j, p, o.probes)
 
-	stats := &s.planner.Stats
-	stats.Eligible.Add(uint64(c.Eligible))
-	stats.Asks.Add(uint64(c.Asked))
-	stats.Probes.Add(uint64(s.probes.sent))
-	switch refusal := s.refusal(c); {
+	j.stats.Eligible.Add(uint64(c.Eligible))
+	j.stats.Outranked.Add(uint64(c.Outranked))
+	j.stats.Asks.Add(uint64(c.Asked))
+	j.stats.Probes.Add(uint64(o.probes))
+	switch refusal := refusal(&j.Request, c, o); {
 	case refusal != "":
-		stats.Refused.Add(1)
+		j.stats.Refused.Add(1)
 		c.Status = Refused
 		return Result{Coverage: *c, Refusal: refusal}
-	case c.Answered < c.Eligible || c.RosterInDoubt:
-		stats.Partial.Add(1)
+	case len(c.Missing) > 0 || c.RosterInDoubt:
+		j.stats.Partial.Add(1)
 		c.Status = Partial
 	default:
-		stats.Complete.Add(1)
+		j.stats.Complete.Add(1)
 		c.Status = Complete
 	}
 	return r
 }
 
-func (s *Search) refusal(c *Coverage) string {
-	switch {
-	case s.report.overloaded:
+func one(counts bool) int {
+	if counts {
+		return 1
+	}
+	return 0
+}
+
+// refusal returns why a search is refused, or "" if it is not.
+func refusal(req *Request, c *Coverage, o *outcome) string {
+	switch short := c.Ratio < req.MinCoverage; {
+	case o.overloaded && (short || c.Asked == 0):
 		return fmt.Sprintf("the network is overloaded, and this search may need %d archives; try again shortly, or narrow it", c.Eligible)
-	case c.Ratio < s.req.MinCoverage && c.Asked == 0 && len(s.report.strangers) == 0 && s.req.MaxFanout >= 0 && s.req.MaxFanout < c.Eligible:
-		return fmt.Sprintf("%d archives could match, and max_fanout allows %d; raise it, lower min_coverage or narrow the search", c.Eligible, s.req.MaxFanout)
-	case c.Ratio < s.req.MinCoverage && s.report.oversize:
+	case short && o.cramped:
+		return fmt.Sprintf("%d archives could have a record for this page, and max_fanout allows %d; raise it, lower min_coverage or narrow the search",
+			c.Eligible-c.Outranked, req.MaxFanout)
+	case short && o.oversize:
 		return "one archive's records on this page are too large to send together; lower limit"
-	case c.Ratio < s.req.MinCoverage:
-		return fmt.Sprintf("%d of the %d archives that could match answered; lower min_coverage to take a partial answer", c.Answered, c.Eligible)
-	case c.RosterInDoubt && s.req.MinCoverage >= 1:
+	case short:
+		return fmt.Sprintf("%d of the %d archives that could have a record for this page answered; lower min_coverage to take a partial answer",
+			c.Answered, c.Eligible-c.Outranked)
+	case c.RosterInDoubt && req.MinCoverage >= 1:
 		return "this node has heard from too few members to know that its roster is current; ask another node, or lower min_coverage"
 	}
 	return ""
-}
-
-// onlyStale reports whether a target is eligible only for being silent: its last
-// manifest, if there is one, would have ruled it out.
-func (s *Search) onlyStale(t *target) bool {
-	return t.silent && (t.manifest == nil || s.probe.Judge(t.manifest, s.planner.cfg.Layers).RuledOut())
 }

@@ -15,185 +15,193 @@ import (
 // to open goes on to probe or ask many, and is reckoned at one ask for every judgedPerAsk.
 const judgedFreely, judgedPerAsk = 128, 32
 
-// eliminate is the local pass. It goes through the roster, never through who
+// eliminator is the local pass. It goes through the roster, never through who
 // seems alive, and keeps as a target every member that it cannot rule out.
-func (s *Search) eliminate(state *view.State) {
-	s.roster, s.disputed = state.Roster, state.Disputed(s.start)
-	s.beginReport()
-	named := s.namedMembers()
-	writes := s.writesToSee()
-	s.probes.groups = s.planner.groupsOf(s.roster)
-	var read *witness.Pledges // only once a member is found silent
-	pledges := func() witness.Pledges {
-		if read == nil {
-			read = new(witness.ReadPledges(state, s.start))
-		}
-		return *read
-	}
-	for _, id := range s.sift(state, named, writes) {
-		e := &state.Entries[id]
-		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(s.start)}
-		t.after, t.watched = writes[id]
-		eligible := false
+type eliminator struct {
+	*job
+	cfg   *Config
+	state *view.State
+	probe *manifest.Probe
+	sieve *sieve
+	plan  *plan
+	// judged is told of each other member's manifest that was opened.
+	judged func(j manifest.Judgement, records int64)
+
+	searched []bool // by id; nil if all are
+	writes   map[wire.NodeID][]ask.Write
+	pledges  *witness.Pledges // read only once a member is found silent
+}
+
+// sieve is the lists that sift reuses from one search to the next.
+type sieve struct {
+	misses    manifest.Misses
+	rest      []wire.NodeID
+	manifests []*manifest.Manifest
+	warmer    manifest.Warmer
+}
+
+// run fills in the plan from the members with the given ids, which are all of the roster.
+// It returns this node's own manifest if that was among those that the search covers.
+func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
+	p := el.plan
+	p.disputed = el.state.Disputed(el.start)
+	p.ruledOut.explain(el.roster, el.Why)
+	el.readArchives()
+	el.readTokens()
+	for _, id := range el.sift(ids) {
+		e := &el.state.Entries[id]
+		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start)}
+		t.after, t.watched = el.writes[id]
+		eligible := true
 		switch {
-		case named != nil && !named[id]:
-			s.report.notNamed(id)
-		case s.report.overloaded && !t.silent && id != s.planner.cfg.Self:
-			eligible = true // unjudged
-		default:
-			eligible = s.judge(pledges, e, &t)
+		case el.searched != nil && !el.searched[id]:
+			eligible = false
+			p.ruledOut.notSearched(id)
+		case id == el.self:
+			own = e.Manifest
+			el.judgeSelf(&t)
+		case !p.unjudged || t.silent:
+			eligible = el.judge(e, &t)
 		}
-		t.confirms = s.confirm(id, e, t.silent)
-		if eligible {
-			s.report.eligible(id, &t)
-			member, _ := s.roster.ByID(id)
-			if t.archive = member.Archive; !s.report.overloaded && !t.silent && t.manifest != nil {
-				t.yield = s.probe.Yield(t.manifest, t.records)
-			}
-			s.targets = append(s.targets, t)
+		t.confirms = el.confirm(id, e, t.silent)
+		if t.judgement.RuledOut() {
+			p.ruledOut.byManifest(id, t.judgement.Cause)
+		} else if eligible {
+			member, _ := el.roster.ByID(id)
+			t.archive = member.Archive
+			p.targets = append(p.targets, t)
 		}
 	}
+	return own
 }
 
 // sift rules out the fresh members that the atlas can, which in most searches is
 // nearly all, and returns the rest with their manifests in the cache, if they may be judged.
-func (s *Search) sift(state *view.State, named []bool, writes map[wire.NodeID][]ask.Write) []wire.NodeID {
-	sc := s.scratch
-	sc.misses, sc.rest = s.probe.Sift(&state.Atlas, sc.misses), sc.rest[:0]
-	manifests := sc.manifests
-	for _, id := range s.probes.groups.ids {
-		e, cause, wanted := &state.Entries[id], sc.misses.Of(id), named == nil || named[id]
-		if cause != manifest.None && wanted && writes == nil && id != s.planner.cfg.Self && e.Fresh(s.start) {
-			s.report.ruledOut(id, cause)
-			s.confirm(id, e, false)
+func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
+	sv := el.sieve
+	sv.misses, sv.rest = el.probe.Sift(&el.state.Atlas, sv.misses), sv.rest[:0]
+	manifests := sv.manifests
+	for _, id := range ids {
+		e, cause, wanted := &el.state.Entries[id], sv.misses.Of(id), el.searched == nil || el.searched[id]
+		if cause != manifest.None && wanted && el.writes == nil && id != el.self && e.Fresh(el.start) {
+			el.plan.ruledOut.byManifest(id, cause)
+			el.confirm(id, e, false)
 			continue
 		}
-		if sc.rest = append(sc.rest, id); wanted && e.Manifest != nil {
+		if sv.rest = append(sv.rest, id); wanted && e.Manifest != nil {
 			manifests = append(manifests, e.Manifest)
 		}
 	}
-	if s.report.overloaded = !s.mayJudge(len(manifests)); !s.report.overloaded {
-		s.probe.Warm(manifests, &sc.warmer)
+	if el.plan.unjudged = !el.mayJudge(len(manifests)); !el.plan.unjudged {
+		el.probe.Warm(manifests, &sv.warmer)
 	}
 	clear(manifests)
-	sc.manifests = manifests[:0]
-	return sc.rest
+	sv.manifests = manifests[:0]
+	return sv.rest
 }
 
-// mayJudge reports whether the budget allows so many manifests to be opened. If not, the
+// mayJudge reports whether admission allows so many manifests to be opened. If not, the
 // search is refused, and they stay eligible. One that asks for the plan itself always gets it.
-func (s *Search) mayJudge(manifests int) bool {
-	if manifests <= judgedFreely || s.req.Explain || len(s.req.Why) > 0 || s.req.MaxFanout == 0 {
+func (el *eliminator) mayJudge(manifests int) bool {
+	if manifests <= judgedFreely || el.Explain || len(el.Why) > 0 || el.MaxFanout == 0 {
 		return true
 	}
-	asks := min(manifests/judgedPerAsk, narrow)
-	return s.afford(s.start.Mono, s.lag, asks, asks) > 0
+	return el.admission.admit(el.start.Mono, el.demand(min(manifests/judgedPerAsk, narrow))) > 0
 }
 
 // confirm counts a member whose live beat shows that it has stored no newer roster, nor one across a fork.
 // This node has no beat, but while it recovers it may have forgotten a roster, and is silent.
-func (s *Search) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
+func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 	if silent {
 		return false
 	}
-	if id != s.planner.cfg.Self {
-		if s.oldest = max(s.oldest, s.start.Age(e.Vouched)); !s.roster.Includes(e.RosterVersion) {
+	if id != el.self {
+		if el.plan.oldest = max(el.plan.oldest, el.start.Age(e.Vouched)); !el.roster.Includes(e.RosterVersion) {
 			return false
 		}
 	}
-	s.confirmed++
+	el.plan.confirmed++
 	return true
 }
 
-// judge reports whether a member stays eligible.
-func (s *Search) judge(pledges func() witness.Pledges, e *view.Entry, t *target) (eligible bool) {
-	if t.id == s.planner.cfg.Self {
-		j, current := s.planner.cfg.JudgeSelf(s.probe)
-		t.silent, s.probes.own = !current, t.manifest
-		return !current || t.watched || !s.rulesOut(t, j)
+func (el *eliminator) judgeSelf(t *target) {
+	j, current := el.cfg.JudgeSelf(el.probe)
+	if t.silent = !current; current && !t.watched {
+		t.judgement = j
 	}
+}
+
+// judge gives a member the judgement of its manifest, if that counts. It reports false if a pledge rules the member out.
+func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 	// A manifest covers the writes of its own incarnation, up to its own sequence.
 	if t.watched && (len(t.after) != 1 || t.after[0].Incarnation != e.Version.Incarnation() || t.after[0].Seq > e.Seq) {
 		return true
 	}
 	if t.silent {
-		p, asOf, ok := pledges().Of(t.id)
+		if el.pledges == nil {
+			el.pledges = new(witness.ReadPledges(el.state, el.start))
+		}
+		p, asOf, ok := el.pledges.Of(t.id)
 		if !ok {
 			return true
 		}
-		s.oldest = max(s.oldest, s.start.Age(asOf))
-		if p.RulesOut(s.req.Query) {
-			s.report.pledged(t.id)
+		el.plan.oldest = max(el.plan.oldest, el.start.Age(asOf))
+		if p.RulesOut(el.Query) {
+			el.plan.ruledOut.byPledge(t.id)
 			return false
 		}
 		if p.Kind != pledge.Sealed {
 			return true
 		}
 	}
-	j := s.probe.Judge(e.Manifest, s.planner.cfg.Layers)
-	s.probes.odds.count(j.Evidence, t.records)
-	t.evidence = j.Evidence
-	return !s.rulesOut(t, j)
+	t.judgement = el.probe.Judge(e.Manifest, el.cfg.Layers)
+	el.judged(t.judgement, t.records)
+	return true
 }
 
-func (s *Search) rulesOut(t *target, j manifest.Judgement) bool {
-	if j.RuledOut() {
-		s.report.ruledOut(t.id, j.Cause)
+// readArchives notes which members the search covers.
+func (el *eliminator) readArchives() {
+	only, except := el.Archives.Only, el.Archives.Except
+	if len(only)+len(except) == 0 {
+		return
 	}
-	return j.RuledOut()
-}
-
-// namedMembers returns, by ID, whether the query's collections allow a member,
-// or nil if they allow all.
-func (s *Search) namedMembers() []bool {
-	names, excluded := s.req.Archives.Only, s.req.Archives.Except
-	if len(names)+len(excluded) == 0 {
-		return nil
-	}
-	named := slices.Repeat([]bool{len(names) == 0}, s.roster.Slots())
-	s.closed = len(names) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !s.isMember(name) })
-	mark := func(archives []string, searched bool) {
+	el.searched = slices.Repeat([]bool{len(only) == 0}, el.roster.Slots())
+	mark := func(archives []string, searched bool) (known int) {
 		for _, archive := range archives {
-			if member, ok := s.roster.ByArchive(archive); ok {
-				named[member.ID] = searched
+			if member, ok := el.roster.ByArchive(archive); ok {
+				el.searched[member.ID], known = searched, known+1
 			}
 		}
+		return known
 	}
-	mark(names, true)
-	mark(excluded, false)
-	return named
+	el.plan.closed = mark(only, true) == len(only) && len(only) > 0
+	mark(except, false)
 }
 
-func (s *Search) isMember(archive string) bool {
-	_, ok := s.roster.ByArchive(archive)
-	return ok
-}
-
-// writesToSee returns each member's latest write in each of its incarnations,
-// since a later incarnation may have lost the writes of an earlier one. A token
-// of an archive that this node has not heard of is reported as missing.
-func (s *Search) writesToSee() map[wire.NodeID][]ask.Write {
-	if len(s.req.After) == 0 {
-		return nil
+// readTokens notes each member's latest write in each of its incarnations,
+// since a later incarnation may have lost the writes of an earlier one.
+func (el *eliminator) readTokens() {
+	if len(el.After) == 0 {
+		return
 	}
-	writes := map[wire.NodeID][]ask.Write{}
-	for _, token := range s.req.After {
-		member, ok := s.roster.ByArchive(token.Archive)
+	el.writes = map[wire.NodeID][]ask.Write{}
+	var strangers []string
+	for _, token := range el.After {
+		member, ok := el.roster.ByArchive(token.Archive)
 		if !ok {
-			if s.req.Archives.Has(token.Archive) {
-				s.report.strangers = append(s.report.strangers, token.Archive)
+			if el.Archives.Has(token.Archive) {
+				strangers = append(strangers, token.Archive)
 			}
 			continue
 		}
-		list := writes[member.ID]
+		list := el.writes[member.ID]
 		if i := slices.IndexFunc(list, func(w ask.Write) bool { return w.Incarnation == token.Incarnation }); i >= 0 {
 			list[i].Seq = max(list[i].Seq, token.Seq)
 		} else if token.Incarnation != 0 {
 			list = append(list, ask.Write{Incarnation: token.Incarnation, Seq: token.Seq})
 		}
-		writes[member.ID] = list
+		el.writes[member.ID] = list
 	}
-	slices.Sort(s.report.strangers)
-	s.report.strangers = slices.Compact(s.report.strangers)
-	return writes
+	slices.Sort(strangers)
+	el.plan.strangers = slices.Compact(strangers)
 }

@@ -26,13 +26,14 @@ type owner struct {
 	manifest *manifest.Manifest
 	link     wire.Link
 	paused   bool
+	delay    time.Duration // beyond the round trip
 	asks     int
 	// before runs ahead of each answer, and alter may change the reply.
 	before func(round int)
 	alter  func(op ask.Op, reply *ask.Reply)
 }
 
-type letter struct {
+type parcel struct {
 	at   time.Duration
 	to   wire.NodeID
 	body []byte
@@ -46,9 +47,10 @@ type world struct {
 	view    *view.Table
 	planner *Planner
 	members *rostertest.Alliance
-	mail    []letter
+	mail    []parcel
 	probes  int
 	lag     time.Duration
+	blamed  []string
 }
 
 func newWorld(t *testing.T, n int, seed uint64) *world {
@@ -59,7 +61,8 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	}
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
-		Lag: func() time.Duration { return w.lag },
+		Lag:      func() time.Duration { return w.lag },
+		BadReply: func(archive string, _ error) { w.blamed = append(w.blamed, archive) },
 		JudgeSelf: func(p *manifest.Probe) (manifest.Judgement, bool) {
 			if pub := w.owners[0].pub; pub != nil {
 				return pub.JudgeSelf(p), true
@@ -71,12 +74,16 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 }
 
 func (w *world) add(member int, id string, minute int, text string) {
+	w.owners[member].add(w.t, id, minute, text)
+}
+
+func (o *owner) add(t testing.TB, id string, minute int, text string) {
 	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":%q,"title":%q}}`,
 		id, time.Unix(int64(minute)*60, 0).UTC().Format(time.RFC3339), text))
 	if err != nil {
-		w.t.Fatal(err)
+		t.Fatal(err)
 	}
-	w.owners[member].records = append(w.owners[member].records, r)
+	o.records = append(o.records, r)
 }
 
 // publish gives the planner a fresh manifest of every owner.
@@ -119,12 +126,12 @@ func (w *world) Link(to wire.NodeID) wire.Link { return w.owners[to].link }
 
 func (w *world) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
 	if o := w.owners[to]; !o.paused {
-		w.mail = append(w.mail, letter{w.now.Mono + o.link.RTT, to, slices.Clone(body)})
+		w.mail = append(w.mail, parcel{w.now.Mono + o.link.RTT + o.delay, to, slices.Clone(body)})
 	}
 	return true
 }
 
-func (w *world) answer(l letter) {
+func (w *world) answer(l parcel) {
 	o := w.owners[l.to]
 	req, err := ask.ParseRequest(l.body)
 	must(w.t, err)
@@ -159,20 +166,21 @@ func (w *world) decode(b []byte) *query.Query {
 }
 
 func (o *owner) stats(q *query.Query) []byte {
-	stats := ask.Stats{Records: int64(len(o.records)), Words: int64(len(o.records))}
+	stats := ask.Stats{Records: int64(len(o.records))}
+	for _, r := range o.records {
+		stats.Words += int64(len(slices.Collect(r.Words())))
+	}
 	for _, word := range q.ScoredWords() {
-		holders := scan(&query.Query{Op: query.Word, Words: []string{word}}, nil, o)
-		stats.Holding = append(stats.Holding, int64(len(holders)))
+		stats.Holding = append(stats.Holding, int64(len(scan(&query.Query{Op: query.Word, Words: []string{word}}, query.Page{}, o))))
 	}
 	return stats.Append(nil)
 }
 
 func (o *owner) search(q *query.Query, s ask.Search) []byte {
-	hits := scan(q, s.Page.After, o)
-	hits = slices.DeleteFunc(hits, func(h Hit) bool { return s.Page.Floor != nil && h.Rank < *s.Page.Floor })
+	hits := scan(q, s.Page, o)
 	var count int64
 	if s.Page.Count {
-		count = int64(len(scan(q, nil, o)))
+		count = int64(len(scan(q, query.Page{}, o)))
 	}
 	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, count)
 	for i, h := range hits[:min(len(hits), s.Page.Limit)] {
@@ -184,12 +192,12 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 	return payload
 }
 
-// scan is the plain twin: one index over the given owners.
-func scan(q *query.Query, after *query.Position, owners ...*owner) (hits []Hit) {
+// scan is the plain twin: one index over the given owners. It ignores the page's limit.
+func scan(q *query.Query, page query.Page, owners ...*owner) (hits []Hit) {
 	for _, o := range owners {
 		for _, r := range o.records {
-			at := query.Position{Rank: query.Newest.Rank(r.Sort), Archive: o.archive, ID: r.ID}
-			if q.Match(r) && (after == nil || at.Compare(*after) > 0) {
+			at := query.Position{Rank: page.Rank(r, q.ScoredWords()), Archive: o.archive, ID: r.ID}
+			if q.Match(r) && (page.After == nil || at.Compare(*page.After) > 0) && (page.Floor == nil || at.Rank >= *page.Floor) {
 				hits = append(hits, Hit{at, r.JSON})
 			}
 		}
@@ -216,7 +224,7 @@ func (w *world) run(req Request) *Search {
 		if done {
 			return s
 		}
-		slices.SortStableFunc(w.mail, func(a, b letter) int { return int(a.at - b.at) })
+		slices.SortStableFunc(w.mail, func(a, b parcel) int { return int(a.at - b.at) })
 		if len(w.mail) == 0 || w.mail[0].at > w.now.Mono+wait {
 			w.now = w.now.Add(wait)
 			continue
@@ -227,27 +235,45 @@ func (w *world) run(req Request) *Search {
 	}
 }
 
-// search checks what holds for every search: it is on time, its numbers add up,
-// and its page is exact over the archives that are not missing.
+// search runs a search, and holds it to the time and to the twin.
 func (w *world) search(req Request) (r Result, took time.Duration) {
 	w.t.Helper()
 	began := w.now.Mono
 	s := w.run(req)
 	r, took = s.Finish(w.now), w.now.Mono-began
-	c := r.Coverage
-	if took > req.Deadline || c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered {
-		w.t.Fatalf("after %v: %+v", took, c)
+	if took > req.Deadline {
+		w.t.Fatalf("after %v: %+v", took, r.Coverage)
 	}
-	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
+	must(w.t, judge(req, r, w.owners))
+	return r, took
+}
+
+// judge checks what holds for every search: its numbers add up, and its page is exact over the archives that are not missing.
+func judge(req Request, r Result, owners []*owner) error {
+	c := r.Coverage
+	if c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered-c.Outranked ||
+		req.MaxFanout >= 0 && c.Asked > req.MaxFanout || c.Status == Complete && len(c.Missing) > 0 {
+		return fmt.Errorf("the coverage does not add up: %+v", c)
+	}
+	if c.Outranked > 0 && (req.Page.Count || c.Status != Refused && (len(r.Hits) < req.Page.Limit || !r.More)) {
+		return fmt.Errorf("%d are outranked by a page of %d (more: %v, count: %v)", c.Outranked, len(r.Hits), r.More, req.Page.Count)
+	}
+	present := slices.DeleteFunc(slices.Clone(owners), func(o *owner) bool {
 		return c.Status == Refused || !req.Archives.Has(o.archive) || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
 	})
-	want := scan(req.Query, req.Page.After, present...)
-	if r.More != (len(want) > req.Page.Limit) || !slices.EqualFunc(r.Hits, want[:min(len(want), req.Page.Limit)], func(a, b Hit) bool {
+	req.Page.Weights = r.Weights
+	want := scan(req.Query, req.Page, present...)
+	// An archive that is outranked, or that dropped out, may have left the planner unable to know that a full page is the last.
+	mayHaveMore := len(want) == req.Page.Limit && c.Outranked+len(c.Missing) > 0
+	if r.More != (len(want) > req.Page.Limit) && !mayHaveMore || !slices.EqualFunc(r.Hits, want[:min(len(want), req.Page.Limit)], func(a, b Hit) bool {
 		return a.Position == b.Position && string(a.Body) == string(b.Body)
 	}) {
-		w.t.Fatalf("page of %d (more: %v) differs from a scan's %d matches; %+v", len(r.Hits), r.More, len(want), c)
+		return fmt.Errorf("page of %d (more: %v) differs from a scan's %d matches; %+v", len(r.Hits), r.More, len(want), c)
 	}
-	return r, took
+	if req.Page.Count && c.Status != Refused && int(r.Count) != len(scan(req.Query, query.Page{}, present...)) {
+		return fmt.Errorf("the count of %d differs from a scan's", r.Count)
+	}
+	return nil
 }
 
 func must(t *testing.T, err error) {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -15,13 +16,14 @@ const (
 	heardMemory = 30 * time.Second
 )
 
-// peer is what past asks have shown of one member. It only shapes waiting and
-// choosing; no elimination rests on it.
+// peer is what past requests have shown of one member.
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // as it last reported
 	lag     time.Duration // likewise
-	// stalled: an ask went unanswered for long, and nothing has come since.
+	// owedSince is when the first request since its last reply was sent; zero for none.
+	owedSince time.Duration
+	// stalled says that a search has given it up after a long wait, and nothing has come since.
 	stalled bool
 }
 
@@ -62,28 +64,28 @@ func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
 	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond, lag: time.Duration(reply.Lag) * time.Millisecond}
 }
 
-// slowest returns the longest wait that any of the targets has reported since a given time.
-func (ps *peers) slowest(targets []target, since time.Duration) (wait time.Duration) {
+// asking notes a request to a peer, and returns what was known of it before.
+func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	for i := range targets {
-		if p := ps.at(targets[i].id); p.heardAt > since {
-			wait = max(wait, p.lag+p.load)
-		}
-	}
-	return wait
+	p := ps.at(id)
+	before := *p
+	p.owedSince = cmp.Or(p.owedSince, now)
+	return before
 }
 
-// stall marks a peer that has sent nothing since an ask was sent to it.
+// linkBroke forgives a peer the requests that may never have reached it.
+func (ps *peers) linkBroke(id wire.NodeID) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.at(id).owedSince = 0
+}
+
+// stall marks a peer that has sent nothing since a request was sent to it.
 func (ps *peers) stall(id wire.NodeID, sent time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.at(id); p.heardAt <= sent {
 		p.stalled = true
 	}
-}
-
-// Load returns the wait in a member's queue, if it has reported one lately.
-func (p *Planner) Load(now time.Duration, id wire.NodeID) time.Duration {
-	return p.peers.get(id).loadAt(now)
 }

@@ -1,13 +1,18 @@
-// Package planner runs a search across the alliance: it rules out the members
-// that provably cannot match, asks the rest, merges their answers, and accounts
-// for every member of the roster.
+// Package planner runs a search across the alliance, and accounts for every member of the roster.
 //
-// It does no I/O of its own. A caller starts a Search, and steps it whenever it
-// is woken or the time that it named has passed.
+// A search passes through stages, each with state of its own:
+//
+//	eliminator  rules members out by the manifests at hand, and leaves a plan
+//	prober      asks keepers for proofs that rule more of them out
+//	weigher     fixes the weights of words, for a search by relevance
+//	asker       asks in waves from a queue, until the page is proved
+//
+// The package does no I/O of its own. A caller starts a Search, and steps it whenever
+// it is woken or the time that it named has passed.
 package planner
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -19,7 +24,6 @@ import (
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
-	"tidewater/internal/pace"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
 )
@@ -35,14 +39,17 @@ type Config struct {
 	// node does not know that its disk is current.
 	JudgeSelf func(*manifest.Probe) (manifest.Judgement, bool)
 	// Lag returns how long messages have lately waited for this process to read them.
-	Lag  func() time.Duration
-	Rand *rand.Rand
+	Lag func() time.Duration
+	// BadReply is told of each reply that no sound member would have sent.
+	BadReply func(archive string, fault error)
+	Rand     *rand.Rand
 }
 
 // Stats counts searches and what they cost.
 type Stats struct {
 	Complete, Partial, Refused atomic.Uint64
-	Eligible, Asks, Probes     atomic.Uint64
+	Eligible, Outranked        atomic.Uint64
+	Asks, Probes               atomic.Uint64
 	Hedges, Refetches          atomic.Uint64
 	BadReplies                 atomic.Uint64
 }
@@ -51,80 +58,83 @@ type Stats struct {
 type Planner struct {
 	Stats Stats
 
-	cfg      Config
-	peers    peers
-	budget   budget
-	lags     pace.Mean // as other members report them
-	refusals pace.Mean // of narrow searches: a second for each that was turned away, and none for the others
-	groups   atomic.Pointer[groups]
+	cfg       Config
+	peers     peers
+	admission admission
+	groups    atomic.Pointer[groups]
 
-	mu sync.Mutex // guards the rest, cfg.Rand, and every search's inbox
+	mu sync.Mutex // guards the rest, and cfg.Rand
 	// serial numbers the searches. It starts at random, so that a reply meant
 	// for an earlier process does not fit a search of this one.
-	serial   uint64
-	searches map[uint64]*Search
+	serial  uint64
+	inboxes map[uint64]*inbox // of the searches in progress
 }
-
-// An ask's ID is its search's serial number, then its index in that search.
-const (
-	callBits = 24
-	callMask = 1<<callBits - 1
-)
 
 // New returns a Planner.
 func New(cfg Config) *Planner {
-	return &Planner{
-		cfg:  cfg,
-		lags: pace.Mean{Memory: lagMemory}, refusals: pace.Mean{Memory: refusalMemory},
-		serial: cfg.Rand.Uint64() >> (callBits + 1), searches: map[uint64]*Search{},
-	}
+	p := &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), inboxes: map[uint64]*inbox{}}
+	p.admission = newBudget(cfg.Lag, p.open)
+	return p
 }
 
-// Receive takes a reply to an ask.
+// Receive takes a reply to an ask. One that no search is waiting for shows only that its sender is running.
 func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
 	reply, err := ask.ParseReply(body)
-	if err != nil {
+	if errors.Is(err, wire.ErrUnsupported) {
+		reply.Status = ask.Unsupported
+	} else if err != nil {
 		return fmt.Errorf("answer: %w", err)
 	}
 	p.peers.heard(from, now.Mono, &reply)
-	p.lags.Add(now.Mono, time.Duration(reply.Lag)*time.Millisecond)
-	reply.Payload = bytes.Clone(reply.Payload)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if s := p.searches[reply.ID>>callBits]; s != nil {
-		s.post(event{from: from, reply: reply})
+	in := p.inboxes[reply.ID>>callBits]
+	p.mu.Unlock()
+	if in != nil && in.postReply(from, reply) {
+		p.admission.reported(now.Mono, from, time.Duration(reply.Lag)*time.Millisecond)
 	}
 	return nil
 }
 
 // LinkDown says that asks sent to a peer may have been lost.
 func (p *Planner) LinkDown(peer wire.NodeID) {
+	p.peers.linkBroke(peer)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	// In order, so that a simulation replays exactly.
-	for _, serial := range slices.Sorted(maps.Keys(p.searches)) {
-		p.searches[serial].post(event{from: peer, linkDown: true})
+	for _, serial := range slices.Sorted(maps.Keys(p.inboxes)) {
+		p.inboxes[serial].postLinkDown(peer)
 	}
 }
 
-func (p *Planner) register(s *Search) {
+// Lag returns how long messages have lately waited to be read, here or at the members asked.
+func (p *Planner) Lag(now time.Duration) time.Duration { return p.admission.lag(now) }
+
+// Overloaded reports whether ordinary searches are being turned away.
+func (p *Planner) Overloaded(now time.Duration) bool { return p.admission.overloaded(now) }
+
+// Load returns the wait in a member's queue, if it has reported one lately.
+func (p *Planner) Load(now time.Duration, id wire.NodeID) time.Duration {
+	return p.peers.get(id).loadAt(now)
+}
+
+// register gives a new search its serial number and its source of chance.
+func (p *Planner) register(in *inbox) (serial uint64, random *rand.Rand) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.serial++
-	s.serial = p.serial
-	s.rand = rand.New(rand.NewPCG(p.cfg.Rand.Uint64(), s.serial))
-	p.searches[s.serial] = s
+	p.inboxes[p.serial] = in
+	return p.serial, rand.New(rand.NewPCG(p.cfg.Rand.Uint64(), p.serial))
 }
 
 // open returns how many searches are in progress.
 func (p *Planner) open() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.searches)
+	return len(p.inboxes)
 }
 
-func (p *Planner) forget(s *Search) {
+func (p *Planner) forget(serial uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	delete(p.searches, s.serial)
+	delete(p.inboxes, serial)
 }

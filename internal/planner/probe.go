@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/ask"
 	"tidewater/internal/manifest"
-	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
 
@@ -28,113 +27,133 @@ const (
 	near = 5 * time.Millisecond
 )
 
-// groups is a roster's members by keeper group.
-type groups struct {
-	roster  *roster.Roster
-	ids     []wire.NodeID   // every member
-	members [][]wire.NodeID // by group
-}
-
-func (p *Planner) groupsOf(r *roster.Roster) *groups {
-	if g := p.groups.Load(); g != nil && g.roster == r {
-		return g
-	}
-	g := &groups{roster: r, members: make([][]wire.NodeID, manifest.Groups(r))}
-	for _, m := range r.Members {
-		n := manifest.Group(m.ID, len(g.members))
-		g.ids, g.members[n] = append(g.ids, m.ID), append(g.members[n], m.ID)
-	}
-	p.groups.Store(g)
-	return g
-}
-
 // inquiry is one round's question to one group's keepers.
 type inquiry struct {
 	group   int
 	claims  []manifest.Claim
-	targets []int   // for each claim, an index in Search.targets
+	targets []int   // for each claim, an index in prober.targets
 	saves   float64 // asks, as expected
 	payload []byte
 	keepers []wire.NodeID // asked so far
 	waiting int           // of those, how many may still reply
-	hedgeAt time.Duration
+	hedgeAt time.Duration // when to ask one more
 	settled bool
 }
 
-// probes is the state of the probing phase.
-type probes struct {
-	groups *groups
-	odds   odds
-	own    *manifest.Manifest // until it has been counted in odds
+// prober is the stage that asks keepers for proofs. Its only effect is on the judgements of the targets.
+type prober struct {
+	*job
+	probe   *manifest.Probe
+	groups  *groups
+	layers  manifest.Layers
+	targets []target
+	odds    odds
+	own     *manifest.Manifest // until it has been counted in odds
 
 	inquiries []inquiry // of every round
 	rounds    int
 	open      int
-	sent      int
 	ends      time.Duration
-	// cutShort: probes that would have paid were not allowed, or did not come back in time.
+
+	sent int
+	// cutShort says that probes which would have paid were not allowed, or did not come back in time.
 	cutShort bool
 }
 
-// probeRound asks a keeper of each group in which that is likely to pay.
-func (s *Search) probeRound(now time.Duration) {
-	p := &s.probes
-	// Every member that a proof removes may be the one that lets the search fit its limit.
-	cramped := s.req.MaxFanout >= 0 && len(s.targets) > s.req.MaxFanout
-	if p.rounds++; !cramped && len(s.targets) < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) {
-		return
+func newProber(j *job, probe *manifest.Probe, g *groups, layers manifest.Layers) *prober {
+	return &prober{job: j, probe: probe, groups: g, layers: layers, odds: make(odds, len(probe.Lengths())), ends: j.start.Mono + j.Deadline*2/5}
+}
+
+// learn takes what the filters at hand showed of one archive, eligible or not.
+func (p *prober) learn(j manifest.Judgement, records int64) { p.odds.count(j.Evidence, records) }
+
+// begin takes the plan that the local pass left, and this node's own manifest, which may be nil.
+func (p *prober) begin(plan *plan, own *manifest.Manifest) {
+	if !plan.unjudged {
+		p.targets, p.own = plan.targets, own
 	}
-	round := slices.DeleteFunc(s.inquiries(), func(q inquiry) bool { return len(q.claims) == 0 || !cramped && q.saves < probePays })
+}
+
+func (p *prober) step(now time.Duration) (next time.Duration, done bool) {
+	for {
+		if next = p.hedge(now); p.open > 0 && now < p.ends {
+			return next, false
+		}
+		if left := p.applyProofs(); p.open > 0 || p.rounds == maxProbings || !p.beginRound(now, left) {
+			p.cutShort = p.cutShort || p.open > len(p.inquiries)/4
+			return now, true
+		}
+	}
+}
+
+// applyProofs rules out the targets that it can, and returns how many are left.
+func (p *prober) applyProofs() (left int) {
+	for i := range p.targets {
+		j := &p.targets[i].judgement
+		if len(p.inquiries) > 0 && p.probe.RulesOut(j.Evidence) {
+			j.Cause, j.Open = manifest.Words, 0
+		}
+		left += one(!j.RuledOut())
+	}
+	return left
+}
+
+// beginRound prepares an inquiry for each group in which that is likely to pay, and reports whether there is any.
+func (p *prober) beginRound(now time.Duration, left int) bool {
+	// Every member that a proof removes may be the one that lets the search fit its limit.
+	cramped := p.MaxFanout >= 0 && left > p.MaxFanout
+	if p.rounds++; !cramped && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) {
+		return false
+	}
+	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !cramped && q.saves < probePays })
 	if len(round) == 0 {
-		return
+		return false
 	}
 	asks := 0
 	for _, q := range round {
 		asks += 1 + len(q.claims)/claimsPerAsk
 	}
-	if s.afford(now, s.lag, asks, asks) == 0 {
+	if p.admission.admit(now, p.demand(asks)) == 0 {
 		p.cutShort = true
-		return
+		return false
 	}
-	first := len(p.inquiries)
-	p.inquiries, p.open = append(p.inquiries, round...), len(round)
-	for i := first; i < len(p.inquiries); i++ {
-		q := &p.inquiries[i]
+	for i := range round {
+		q := &round[i]
 		for c, claim := range q.claims {
-			s.targets[q.targets[c]].evidence.Open &^= 1 << claim.Key
+			p.targets[q.targets[c]].judgement.Open &^= 1 << claim.Key
 		}
-		q.payload = s.probe.AppendRequest(nil, q.claims)
-		s.askKeeper(now, i)
+		q.payload = p.probe.AppendRequest(nil, q.claims)
 	}
+	p.inquiries, p.open = append(p.inquiries, round...), len(round)
+	return true
 }
 
-// inquiries returns, by group, the claims that are most likely to rule the targets out.
-func (s *Search) inquiries() []inquiry {
-	p := &s.probes
+// claims returns, by group, the claims that are most likely to rule the targets out.
+func (p *prober) claims() []inquiry {
 	var byGroup []inquiry
 	var order []int
 	var last manifest.Evidence // most targets have the same
 	var wanted manifest.KeySet
-	for i := range s.targets {
-		t := &s.targets[i]
-		if t.evidence.Open == 0 {
+	for i := range p.targets {
+		t := &p.targets[i]
+		if t.judgement.Open == 0 || t.id == p.self {
 			continue
 		}
 		if byGroup == nil {
 			if p.own != nil {
-				p.odds.count(s.probe.Weigh(p.own, s.planner.cfg.Layers), p.own.Records)
+				p.odds.count(p.probe.Weigh(p.own, p.layers), p.own.Records)
 			}
-			byGroup, order, p.own = make([]inquiry, len(p.groups.members)), p.odds.order(s.probe.Lengths()), nil
+			byGroup, order, p.own = make([]inquiry, len(p.groups.members)), p.odds.order(p.probe.Lengths()), nil
 		}
-		if t.evidence != last {
-			last, wanted = t.evidence, s.probe.Wanted(t.evidence, order)
+		if t.judgement.Evidence != last {
+			last, wanted = t.judgement.Evidence, p.probe.Wanted(t.judgement.Evidence, order)
 		}
 		saves := p.odds.ofLacking(wanted, t.records) / float64(bits.OnesCount64(uint64(wanted)))
 		for key := range wanted.All() {
-			group := s.probe.Keepers(t.manifest, key, len(byGroup))
+			group := p.probe.Keepers(t.manifest, key, len(byGroup))
 			q := &byGroup[group]
 			if q.claims == nil {
-				room := min(len(s.targets), 8+len(s.targets)/manifest.GroupsOfKey(len(byGroup)))
+				room := min(len(p.targets), 8+len(p.targets)/manifest.GroupsOfKey(len(byGroup)))
 				q.claims, q.targets = make([]manifest.Claim, 0, room), make([]int, 0, room)
 			}
 			q.claims, q.targets = append(q.claims, manifest.Claim{Manifest: t.manifest, Key: key}), append(q.targets, i)
@@ -144,105 +163,13 @@ func (s *Search) inquiries() []inquiry {
 	return byGroup
 }
 
-// askKeeper puts an inquiry to one more keeper, if any is left.
-func (s *Search) askKeeper(now time.Duration, index int) {
-	q := &s.probes.inquiries[index]
-	keeper, rtt, ok := s.chooseKeeper(now, q)
-	// A probe, and an ask to somewhere as far, must both fit.
-	if !ok || len(q.keepers) == maxKeepers || now+rtt >= s.probes.ends {
-		if q.hedgeAt = never; q.waiting == 0 {
-			s.settle(q)
-		}
-		return
-	}
-	if len(q.keepers) > 0 {
-		s.planner.Stats.Hedges.Add(1)
-	}
-	q.keepers = append(q.keepers, keeper)
-	q.waiting++
-	q.hedgeAt = now + rtt + rtt/4 + hedgeAfter + 6*s.lag
-	s.probes.sent++
-	s.send(now, keeper, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
-}
-
-// chooseKeeper picks the nearest, least busy keeper not yet asked. It starts
-// from a random one, so that planners spread over those that are as good.
-func (s *Search) chooseKeeper(now time.Duration, q *inquiry) (best wire.NodeID, rtt time.Duration, ok bool) {
-	members := s.probes.groups.members[q.group]
-	first, least := s.rand.IntN(max(len(members), 1)), never // removals can empty a group
-	for i := range members {
-		id := members[(first+i)%len(members)]
-		link, peer := s.planner.cfg.Net.Link(id), s.planner.peers.get(id)
-		if id == s.planner.cfg.Self || link.State == wire.Down || peer.stalled || slices.Contains(q.keepers, id) {
-			continue
-		}
-		cost := link.RTT + peer.loadAt(now)
-		if link.State == wire.Cold {
-			cost += time.Second
-		}
-		if cost+near < least {
-			best, rtt, ok, least = id, link.RTT, true, cost
-		}
-		if least <= near {
-			break
-		}
-	}
-	return best, rtt, ok
-}
-
-func (s *Search) settle(q *inquiry) {
-	if !q.settled {
-		q.settled = true
-		s.probes.open--
-	}
-}
-
-func (s *Search) onProofs(index int, payload []byte) error {
-	q := &s.probes.inquiries[index]
-	if s.phase != probing || q.settled {
-		return nil
-	}
-	if err := s.probe.Check(q.claims, payload, func(c int) { s.targets[q.targets[c]].evidence.Lacks |= 1 << q.claims[c].Key }); err != nil {
-		return err
-	}
-	s.settle(q)
-	return nil
-}
-
-func (s *Search) probeFailed(now time.Duration, index int) {
-	q := &s.probes.inquiries[index]
-	if q.waiting--; s.phase == probing && !q.settled {
-		s.askKeeper(now, index)
-	}
-}
-
-func (s *Search) stepProbing(now time.Duration) (next time.Duration) {
-	p := &s.probes
-	for len(p.inquiries) > 0 {
-		if next = s.hedge(now); p.open > 0 && now < p.ends {
-			return next
-		}
-		// Targets move here, which is safe once no inquiry is open or the phase is over.
-		s.dropProven()
-		if p.open > 0 || p.rounds == maxProbings {
-			break
-		}
-		s.probeRound(now)
-	}
-	p.cutShort = p.cutShort || p.open > len(p.inquiries)/4
-	s.choose(now)
-	s.beginWeighing(now)
-	return now
-}
-
-// hedge asks another keeper for each inquiry that is overdue, and returns when the next will be.
-func (s *Search) hedge(now time.Duration) (next time.Duration) {
-	p := &s.probes
+// hedge puts each inquiry that is new or overdue to one more keeper, and returns when the next will be overdue.
+func (p *prober) hedge(now time.Duration) (next time.Duration) {
 	next = p.ends
 	for i := range p.inquiries {
 		q := &p.inquiries[i]
-		if !q.settled && q.hedgeAt <= now && now < p.ends {
-			s.askKeeper(now, i)
+		if !q.settled && q.hedgeAt <= now {
+			p.askKeeper(now, i)
 		}
 		if !q.settled {
 			next = min(next, q.hedgeAt)
@@ -251,13 +178,70 @@ func (s *Search) hedge(now time.Duration) (next time.Duration) {
 	return next
 }
 
-// dropProven removes the targets that keepers ruled out.
-func (s *Search) dropProven() {
-	s.targets = slices.DeleteFunc(s.targets, func(t target) bool {
-		proven := s.probe.RulesOut(t.evidence)
-		if proven {
-			s.report.ruledOut(t.id, manifest.Words)
+// askKeeper puts an inquiry to one more keeper, if any is left.
+func (p *prober) askKeeper(now time.Duration, index int) {
+	q := &p.inquiries[index]
+	keeper, rtt, ok := p.chooseKeeper(now, q)
+	// A probe, and an ask to somewhere as far, must both fit.
+	if !ok || len(q.keepers) == maxKeepers || now+rtt >= p.ends {
+		if q.hedgeAt = never; q.waiting == 0 {
+			p.settle(q)
 		}
-		return proven
-	})
+		return
+	}
+	if len(q.keepers) > 0 {
+		p.stats.Hedges.Add(1)
+	}
+	q.keepers = append(q.keepers, keeper)
+	q.waiting++
+	q.hedgeAt = now + rtt + rtt/4 + hedgeAfter + 6*p.lag
+	p.sent++
+	p.net.send(now, keeper, index, false, ask.Request{Op: ask.OpProve, Payload: q.payload})
+}
+
+// chooseKeeper picks the nearest, least busy keeper not yet asked. It starts
+// from a random one, so that planners spread over those that are as good.
+func (p *prober) chooseKeeper(now time.Duration, q *inquiry) (best wire.NodeID, rtt time.Duration, ok bool) {
+	members := p.groups.members[q.group]
+	first, least := p.rand.IntN(max(len(members), 1)), never // removals can empty a group
+	for i := range members {
+		id := members[(first+i)%len(members)]
+		r := p.net.route(id)
+		if id == p.self || r.down() || slices.Contains(q.keepers, id) {
+			continue
+		}
+		cost := r.RTT + r.loadAt(now)
+		if r.State == wire.Cold || r.doubtful(now) {
+			cost += time.Second
+		}
+		if cost+near < least {
+			best, rtt, ok, least = id, r.RTT, true, cost
+		}
+		if least <= near {
+			break
+		}
+	}
+	return best, rtt, ok
+}
+
+func (p *prober) settle(q *inquiry) {
+	q.settled = true
+	p.open--
+}
+
+func (p *prober) onReply(index int, reply *ask.Reply) error {
+	q := &p.inquiries[index]
+	if q.settled {
+		return nil
+	}
+	err := p.probe.Check(q.claims, reply.Payload, func(c int) { p.targets[q.targets[c]].judgement.Lacks |= 1 << q.claims[c].Key })
+	if err == nil {
+		p.settle(q)
+	}
+	return err
+}
+
+func (p *prober) onFailure(index int, _ Reason) {
+	q := &p.inquiries[index]
+	q.waiting, q.hedgeAt = q.waiting-1, 0
 }

@@ -76,12 +76,10 @@ func TestKeepers(t *testing.T) {
 }
 
 func TestASearchWhoseProbesAreCutShortGivesWayLikeABroadOne(t *testing.T) {
-	w := newWorld(t, 40, 1)
-	s := w.planner.Start(w.now, w.request("dune", 5), func() {})
-	defer s.Finish(w.now)
-	narrowly := s.bearableLag(w.now.Mono, 40)
-	if s.probes.cutShort = true; narrowly != narrowLag || s.bearableLag(w.now.Mono, 40) != broadLag {
-		t.Errorf("it bears a lag of %v, and then of %v", narrowly, s.bearableLag(w.now.Mono, 40))
+	b, d := newWorld(t, 1, 1).budget(), demand{want: 40, members: 40}
+	narrowly := b.bearableLag(0, d)
+	if d.cutShort = true; narrowly != narrowLag || b.bearableLag(0, d) != broadLag {
+		t.Errorf("it bears a lag of %v, and then of %v", narrowly, b.bearableLag(0, d))
 	}
 }
 

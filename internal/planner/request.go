@@ -9,6 +9,9 @@ import (
 	"tidewater/internal/query"
 )
 
+// DefaultDeadline is that of a search that names none.
+const DefaultDeadline = 750 * time.Millisecond
+
 // Request is one search.
 type Request struct {
 	Query    *query.Query
@@ -16,7 +19,8 @@ type Request struct {
 	// Page says which records are wanted. If it is ordered by relevance and has
 	// no weights, the planner fixes them and returns them in the result.
 	Page query.Page
-	// Deadline is the time left for the search, at most ask.MaxDeadline.
+	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
+	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration
 	// MaxFanout limits the nodes asked; negative means only the planner's own budget.
 	MaxFanout   int

@@ -10,14 +10,14 @@ import (
 // Result is the outcome of a search. A refused one has coverage and no hits.
 type Result struct {
 	Hits     []Hit
-	More     bool  // there are matches after the last hit
+	More     bool  // there are matches after the last hit, or an outranked archive may have some
 	Count    int64 // matches at the nodes that answered, if they were counted
 	Weights  query.Weights
 	Coverage Coverage
 	Refusal  string // why the search was refused, if it was
 
-	// For Withheld: how those that answered would be listed if they had not, and whether no answer at all will do.
-	answered     []Missing
+	// For Withheld: how the covered archives would be listed if none had answered, and whether no answer at all will do.
+	covered      []Missing
 	takesNothing bool
 }
 
@@ -25,7 +25,8 @@ type Result struct {
 // As for a planner that wakes late, every answer then counts as too late.
 func (r *Result) Withheld() *Result {
 	c := r.Coverage
-	c.Status, c.Answered, c.Ratio, c.Missing = Partial, 0, 0, slices.Concat(c.Missing, r.answered)
+	c.Status, c.Answered, c.Outranked, c.Ratio = Partial, 0, 0, 0
+	c.Missing, c.OutrankedArchives = slices.Concat(c.Missing, r.covered), nil
 	if r.takesNothing {
 		return &Result{Coverage: c}
 	}
@@ -44,12 +45,12 @@ type Status string
 
 // The statuses.
 const (
-	Complete Status = "complete" // every eligible node answered
+	Complete Status = "complete" // every eligible archive answered or is outranked
 	Partial  Status = "partial"  // exact over the archives that are not missing
 	Refused  Status = "refused"
 )
 
-// Reason says why an eligible archive did not answer.
+// Reason says why an eligible archive is missing.
 type Reason string
 
 // The reasons.
@@ -65,26 +66,29 @@ const (
 
 // Coverage reports how much of the roster an answer covers.
 type Coverage struct {
-	Status   Status    `json:"status"`
-	Ratio    float64   `json:"ratio"`
-	Members  int       `json:"members"`
-	Eligible int       `json:"eligible"`
-	Asked    int       `json:"asked"`
-	Answered int       `json:"answered"`
-	Missing  []Missing `json:"missing"`
-	// AsOf: no write acknowledged before this moment is hidden by an elimination.
+	Status   Status  `json:"status"`
+	Ratio    float64 `json:"ratio"`
+	Members  int     `json:"members"`
+	Eligible int     `json:"eligible"`
+	Asked    int     `json:"asked"`
+	Answered int     `json:"answered"`
+	// Outranked counts the eligible archives that did not answer, and provably have nothing for this page.
+	Outranked int       `json:"outranked"`
+	Missing   []Missing `json:"missing"`
+	// AsOf: no write acknowledged before this moment is hidden by an elimination or by outranking.
 	AsOf time.Time `json:"as_of"`
 	// RosterInDoubt: too few members confirmed that nobody has joined unseen.
 	RosterInDoubt bool `json:"roster_in_doubt,omitzero"`
 
 	// The rest is filled only under Request.Explain.
-	EligibleArchives []string          `json:"eligible_archives,omitzero"`
-	RuledOut         *RuledOut         `json:"ruled_out,omitzero"`
-	Probes           int               `json:"probes,omitzero"`
-	Verdicts         map[string]string `json:"verdicts,omitzero"`
+	EligibleArchives  []string          `json:"eligible_archives,omitzero"`
+	OutrankedArchives []string          `json:"outranked_archives,omitzero"`
+	RuledOut          *RuledOut         `json:"ruled_out,omitzero"`
+	Probes            int               `json:"probes,omitzero"`
+	Verdicts          map[string]string `json:"verdicts,omitzero"`
 }
 
-// Missing is an eligible archive that did not answer.
+// Missing is an eligible archive that neither answered nor is outranked.
 type Missing struct {
 	Archive string `json:"archive"`
 	Reason  Reason `json:"reason"`

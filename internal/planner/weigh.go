@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,124 +11,102 @@ import (
 	"tidewater/internal/wire"
 )
 
-// sampleSize is how many nodes of each stratum tell their word statistics. In an
-// alliance of no more than this, the weights are exact.
-const sampleSize = 32
+const (
+	// sampleSize is how many members of each stratum tell their word statistics. In an
+	// alliance of no more than this, nothing is estimated.
+	sampleSize = 32
+	// statsWait is how long past its round trip a member may take to tell them. The search can do without any one.
+	statsWait = 100 * time.Millisecond
+)
 
-// stratum is a part of the alliance whose statistics are scaled up from a sample.
-// The eligible members are one, since a rare word's holders are all among them,
-// and everyone else is the other.
-type stratum struct {
-	records int64 // of all its members, by their manifests
-	sample  ask.Stats
-}
-
-// weights is the state of the weighing phase.
-type weights struct {
-	strata [2]stratum
-	words  int
-	open   int
-	ends   time.Duration
-}
-
-// beginWeighing fixes the weights of a first page by relevance. The cursor
+// weigher is the stage that fixes the weights of a first page by relevance. The cursor
 // carries them from then on, so scores from different nodes and pages compare.
-func (s *Search) beginWeighing(now time.Duration) {
-	s.phase = weighing
-	w := &s.weights
-	if s.req.Page.Order != query.Relevance || len(s.req.Page.Weights.IDF) > 0 {
-		return
-	}
-	w.words = len(s.req.Query.ScoredWords())
-	w.ends = now + (s.deadline-now)/2
-	var chosen, others []wire.NodeID
-	for i := range s.targets {
-		t := &s.targets[i]
-		if w.strata[0].records += t.records; t.reason == "" {
-			chosen = append(chosen, t.id)
-		}
-	}
-	if len(chosen) == 0 || w.words == 0 {
-		return
-	}
-	// A limit on fan-out is a limit on the nodes that hear of the search.
-	if s.req.MaxFanout < 0 {
-		others = s.bystanders()
-	}
-	for n, ids := range [][]wire.NodeID{chosen, others} {
-		s.rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-		for _, id := range ids[:min(len(ids), sampleSize)] {
-			w.open++
-			s.send(now, id, n, false, ask.Request{Op: ask.OpStats, Payload: s.query})
-		}
-	}
+//
+// It samples two strata. The eligible members are one, since a rare word's holders
+// are all among them, and the bystanders are the other.
+type weigher struct {
+	*job
+	words   int
+	members []weighed
+	open    int
+	ends    time.Duration
 }
 
-// bystanders sizes the second stratum, and returns those of it that are likely to reply.
-func (s *Search) bystanders() (ids []wire.NodeID) {
-	s.planner.cfg.View.Read(func(state *view.State) {
-		for _, id := range s.probes.groups.ids {
-			e := &state.Entries[id]
-			_, eligible := slices.BinarySearchFunc(s.targets, id, func(t target, id wire.NodeID) int { return int(t.id) - int(id) })
-			if eligible || e.Manifest == nil || e.Manifest.Records == 0 {
+// newWeigher asks a sample of the members for their statistics. Of the targets, only those allowed may be asked.
+func newWeigher(now time.Duration, j *job, table *view.Table, targets []target, allowed []prospect) *weigher {
+	w := &weigher{job: j, words: len(j.Query.ScoredWords()), ends: now}
+	if len(allowed) == 0 || w.words == 0 || now >= j.deadline {
+		return w
+	}
+	for i := range targets {
+		w.members = append(w.members, weighed{id: targets[i].id, eligible: true, size: targets[i].records})
+	}
+	chosen := make([]int, len(allowed))
+	for i, p := range allowed {
+		chosen[i], _ = findTarget(targets, p.id)
+	}
+	w.sample(now, chosen)
+	// A limit on fan-out is a limit on the nodes that hear of the search.
+	if j.MaxFanout < 0 {
+		w.sample(now, w.addBystanders(table, targets))
+	}
+	w.ends = min(w.ends, now+(j.deadline-now)/2)
+	return w
+}
+
+func findTarget(targets []target, id wire.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(targets, id, func(t target, id wire.NodeID) int { return cmp.Compare(t.id, id) })
+}
+
+// addBystanders adds the other members that hold records, and returns those that are likely to reply.
+func (w *weigher) addBystanders(table *view.Table, targets []target) (fresh []int) {
+	table.Read(func(state *view.State) {
+		for _, m := range w.roster.Members {
+			if _, eligible := findTarget(targets, m.ID); eligible || int(m.ID) >= len(state.Entries) || slices.Contains(w.Archives.Except, m.Archive) {
 				continue
 			}
-			if s.weights.strata[1].records += e.Manifest.Records; e.Fresh(s.start) {
-				ids = append(ids, id)
+			if e := &state.Entries[m.ID]; e.Records > 0 {
+				if w.members = append(w.members, weighed{id: m.ID, size: e.Records}); e.Fresh(w.start) {
+					fresh = append(fresh, len(w.members)-1)
+				}
 			}
 		}
 	})
-	return ids
+	return fresh
 }
 
-func (s *Search) onStats(n int, payload []byte) error {
-	stats, err := ask.ParseStats(payload, s.weights.words)
-	if err != nil {
-		return err
-	}
-	sum := &s.weights.strata[n].sample
-	if sum.Holding == nil {
-		sum.Holding = make([]int64, s.weights.words)
-	}
-	sum.Records += stats.Records
-	sum.Words += stats.Words
-	for i, holding := range stats.Holding {
-		sum.Holding[i] += holding
-	}
-	s.weights.open--
-	return nil
-}
-
-func (s *Search) stepWeighing(now time.Duration) (next time.Duration) {
-	w := &s.weights
-	if w.open > 0 && now < w.ends {
-		return w.ends
-	}
-	if w.words > 0 {
-		s.req.Page.Weights = w.estimate()
-	}
-	s.beginAsking(now)
-	return now
-}
-
-// estimate returns BM25's weights for the whole alliance.
-func (w *weights) estimate() query.Weights {
-	var records, words float64
-	holding := make([]float64, w.words)
-	for _, st := range w.strata {
-		if st.sample.Records == 0 {
-			continue
+func (w *weigher) sample(now time.Duration, members []int) {
+	w.rand.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, i := range members[:min(len(members), sampleSize)] {
+		id := w.members[i].id
+		r := w.net.route(id)
+		if r.State == wire.Cold {
+			w.ends = never // the time for a connection is not known
 		}
-		scale := max(float64(st.records)/float64(st.sample.Records), 1)
-		records += scale * float64(st.sample.Records)
-		words += scale * float64(st.sample.Words)
-		for i, n := range st.sample.Holding {
-			holding[i] += scale * float64(n)
-		}
+		w.ends = max(w.ends, now+r.RTT+r.RTT/4+statsWait+6*w.lag)
+		w.open++
+		w.net.send(now, id, i, false, ask.Request{Op: ask.OpStats, Payload: w.encoded})
 	}
-	out := query.Weights{IDF: make([]float32, w.words), MeanWords: float32(max(words/max(records, 1), 1))}
-	for i, n := range holding {
-		out.IDF[i] = query.IDF(int64(records), int64(n))
+}
+
+func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
+	return w.ends, w.open == 0 || now >= w.ends
+}
+
+func (w *weigher) onReply(member int, reply *ask.Reply) error {
+	stats, err := ask.ParseStats(reply.Payload, w.words)
+	if err == nil {
+		w.members[member].stats = &stats
+		w.open--
 	}
-	return out
+	return err
+}
+
+func (w *weigher) onFailure(int, Reason) { w.open-- }
+
+func (w *weigher) weights() query.Weights {
+	if w.words == 0 {
+		return query.Weights{}
+	}
+	return estimateWeights(w.members, w.words)
 }

@@ -177,3 +177,19 @@ func (q *Query) appendScored(dst []string, negated bool) []string {
 	}
 	return dst
 }
+
+// Metered returns a copy of q whose tests of areas tell m of their work, as in geo.Region.Metered.
+func (q *Query) Metered(m geo.Meter) *Query {
+	if !q.Has(Intersects, Within) {
+		return q
+	}
+	c := *q
+	if c.Region != nil {
+		c.Region = new(c.Region.Metered(m))
+	}
+	c.Kids = make([]*Query, len(q.Kids))
+	for i, kid := range q.Kids {
+		c.Kids[i] = kid.Metered(m)
+	}
+	return &c
+}

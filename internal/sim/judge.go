@@ -28,16 +28,19 @@ func (s *Search) judge(p *process) {
 		}
 	}
 	members := len(s.roster.Members) + len(strangers)
-	whole := c.Answered == c.Eligible && !c.RosterInDoubt
+	whole := c.Answered+c.Outranked == c.Eligible && !c.RosterInDoubt
 	switch {
 	case w.now > s.began+s.request.Deadline+lateLimit && p.resumedAt < s.began:
 		fail("the answer is late")
-	case c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered || c.Members != members:
+	case c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered-c.Outranked || c.Members != members,
+		len(c.OutrankedArchives) != c.Outranked, s.request.MaxFanout >= 0 && c.Asked > s.request.MaxFanout:
 		fail("the coverage does not add up")
 	case s.asOf() < s.began-staleLimit:
 		fail("as_of is too old")
 	case c.Status == planner.Complete && !whole, c.Status != planner.Refused && c.Ratio < s.request.MinCoverage:
 		fail("the status overstates the coverage")
+	case c.Outranked > 0 && (s.request.Page.Count || c.Status != planner.Refused && (len(s.Hits) < s.request.Page.Limit || !s.More)):
+		fail("archives are outranked by a count, a short page or a last one")
 	case c.Status == planner.Refused && len(s.Hits) > 0:
 		fail("a refusal has records")
 	case !slices.IsSortedFunc(s.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) }):
@@ -71,7 +74,7 @@ func (s *Search) lacks(archive string) bool {
 func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	c, q := &s.Coverage, s.request.Query
 	missing := s.lacks(n.Archive)
-	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive)
+	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive) && !slices.Contains(c.OutrankedArchives, n.Archive)
 	returned := map[string]bool{}
 	for _, hit := range s.Hits {
 		if hit.Archive != n.Archive {
@@ -99,7 +102,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	if s.after != nil && s.after.Node == n && s.after.forgiven && s.after.forgivenAt < s.began && answered && !n.amnesic() && !slices.Contains(n.disk.writes, s.after) {
 		fail("%s answered although it has lost write %v", n.Archive, s.after.Token)
 	}
-	// A node that answered shows all that it had when the search began, and one that was ruled out all before as_of.
+	// A node that answered shows all that it had when the search began, and one that was ruled out or outranked all before as_of.
 	// One that a sure planner has never heard of had nothing, since a get would call its records absent.
 	since := s.asOf()
 	if answered || !known && s.checked {
@@ -119,5 +122,8 @@ func (s *Search) belongs(n *Node, r *record.Record) bool {
 		return false
 	}
 	at := query.Position{Rank: s.request.Page.Order.Rank(r.Sort), Archive: n.Archive, ID: r.ID}
+	if after := s.request.Page.After; after != nil && at.Compare(*after) <= 0 {
+		return false
+	}
 	return !s.More || len(s.Hits) < s.request.Page.Limit || at.Compare(s.Hits[len(s.Hits)-1].Position) < 0
 }

@@ -73,7 +73,8 @@ func (n *Node) Start() {
 			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
 			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Workers: 1,
 			Lag: func() time.Duration { return 0 }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
-			Restart: p.restart,
+			BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
+			Restart:  p.restart,
 		})
 	}
 	if err != nil {

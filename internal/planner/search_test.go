@@ -41,7 +41,7 @@ func TestPagesEqualOneIndex(t *testing.T) {
 		req := w.request("dune", 1+random.IntN(30))
 		for more := true; more; {
 			r, _ := w.search(req)
-			if seed%3 != 0 && (r.Coverage.Status != Complete || int(r.Count) != len(scan(req.Query, nil, w.owners...))) {
+			if seed%3 != 0 && (r.Coverage.Status != Complete || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...))) {
 				t.Fatalf("seed %d: count %d, %+v", seed, r.Count, r.Coverage)
 			}
 			if more = r.More; more {
@@ -73,7 +73,7 @@ func TestCountIsOfTheSameMomentAsThePage(t *testing.T) {
 		}
 	}
 	req := w.request("dune", 20)
-	if r, _ := w.search(req); r.Hits[0].ID != "late" || int(r.Count) != len(scan(req.Query, nil, w.owners...)) {
+	if r, _ := w.search(req); r.Hits[0].ID != "late" || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...)) {
 		t.Errorf("the page starts with %s, and the count is %d", r.Hits[0].ID, r.Count)
 	}
 }
@@ -232,7 +232,7 @@ func TestWeightsReflectTheWholeAlliance(t *testing.T) {
 
 func TestAHugeQueryIsSentInSteps(t *testing.T) {
 	w := crowd(t)
-	w.owners[1].link.RTT = distant // so that nobody waits for scouts
+	w.owners[1].link.RTT = distant // so that nobody waits for a floor
 	req := w.request("dune", 20)
 	ids := []string{"r1"}
 	for i := range 300 {

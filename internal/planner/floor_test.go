@@ -7,10 +7,11 @@ import (
 	"time"
 
 	"tidewater/internal/ask"
+	"tidewater/internal/query"
 )
 
-// scouted is a crowd whose manifests show that member 7 is the largest. Member 9 has three of the newest twenty.
-func scouted(t *testing.T) (w *world, keys *int) {
+// led is a crowd whose manifests show that member 7 is the largest. Member 9 has three of the newest twenty.
+func led(t *testing.T) (w *world, keys *int) {
 	w, keys = crowd(t), new(int)
 	for i := range 3 {
 		w.add(9, fmt.Sprint("new", i), 1010+i, "dune")
@@ -18,7 +19,7 @@ func scouted(t *testing.T) (w *world, keys *int) {
 	w.publish()
 	for _, o := range w.owners {
 		o.alter = func(_ ask.Op, r *ask.Reply) {
-			hits, err := ask.ParseHits(r.Payload, o.archive, new(w.request("dune", 20).Page))
+			hits, err := ask.ParseHits(r.Payload, o.archive, &query.Page{Limit: 20})
 			must(t, err)
 			*keys += len(hits.List)
 		}
@@ -26,11 +27,11 @@ func scouted(t *testing.T) (w *world, keys *int) {
 	return w, keys
 }
 
-func TestScoutsSpareTheRestTheirKeysAndAllASecondAsk(t *testing.T) {
-	w, keys := scouted(t)
+func TestLeadersSpareTheRestTheirKeysAndAllASecondAsk(t *testing.T) {
+	w, keys := led(t)
 	req := w.request("dune", 20)
 	r, _ := w.search(req)
-	if wantMissing(t, r, Complete); r.Coverage.Asked != len(w.owners) || int(r.Count) != len(scan(req.Query, nil, w.owners...)) {
+	if wantMissing(t, r, Complete); r.Coverage.Asked != len(w.owners) || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...)) {
 		t.Errorf("count %d, %+v", r.Count, r.Coverage)
 	}
 	if again := w.planner.Stats.Refetches.Load(); again > 0 || *keys > 20+6+3+3 {
@@ -38,13 +39,13 @@ func TestScoutsSpareTheRestTheirKeysAndAllASecondAsk(t *testing.T) {
 	}
 }
 
-func TestAScoutThatFailsLeavesNoFloor(t *testing.T) {
-	w, _ := scouted(t)
+func TestALeaderThatFailsLeavesNoFloor(t *testing.T) {
+	w, _ := led(t)
 	w.owners[7].paused = true
 	r, _ := w.search(w.request("dune", 20))
 	wantMissing(t, r, Partial, "a0007 timeout")
 
-	w, _ = scouted(t)
+	w, _ = led(t)
 	w.owners[7].alter = func(_ ask.Op, r *ask.Reply) {
 		r.Payload = ask.AppendHits(nil, true, 0)
 		for i := range int64(20) {
@@ -59,7 +60,7 @@ func TestAScoutThatFailsLeavesNoFloor(t *testing.T) {
 func TestPagesAboveAFloorEqualOneIndex(t *testing.T) {
 	for seed := range uint64(40) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		w := newWorld(t, scoutFrom+random.IntN(60), seed)
+		w := newWorld(t, floorFrom+random.IntN(60), seed)
 		for m := range w.owners {
 			for i := range 1 + random.IntN(1+random.IntN(16)) {
 				w.add(m, fmt.Sprint(i), random.IntN(2+int(seed)), "dune")

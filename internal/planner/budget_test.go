@@ -113,12 +113,14 @@ func TestASearchWithNoTimeLeftAsksNobody(t *testing.T) {
 	}
 }
 
+func (w *world) budget() *budget { return w.planner.admission.(*budget) }
+
 // press makes the planner as if it had been refusing every search.
 func (w *world) press() {
 	for range 1000 {
-		w.planner.refusals.Add(w.now.Mono, time.Second)
+		w.budget().refusals.Add(w.now.Mono, time.Second)
 	}
-	congestedAsks(len(w.owners)).Spend(&w.planner.budget.congested, w.now.Mono, 1<<20)
+	congestedAsks(len(w.owners)).Spend(&w.budget().congested, w.now.Mono, 1<<20)
 }
 
 func TestUnderPressureTheCheapestSearchesGoThrough(t *testing.T) {
@@ -193,7 +195,7 @@ func TestATimeoutIsPressureOnlyWhileTheMembersLag(t *testing.T) {
 		}
 		w.owners[9].paused = true
 		w.search(w.request("dune", 20))
-		if got := w.planner.pressure(w.now.Mono); (got > 0) != pressed {
+		if got := w.budget().pressure(w.now.Mono); (got > 0) != pressed {
 			t.Errorf("with members that report %d ms, the pressure is %v", lag, got)
 		}
 	}

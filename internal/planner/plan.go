@@ -1,0 +1,66 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/ask"
+	"tidewater/internal/manifest"
+	"tidewater/internal/wire"
+)
+
+// plan is what has been found out about the members for one search.
+type plan struct {
+	// targets are the eligible members, in order of id.
+	targets []target
+	// strangers are searched archives that a write token names and the roster does not.
+	strangers []string
+	ruledOut  verdicts
+
+	// confirmed counts the members whose beats show no roster newer than ours.
+	confirmed int
+	disputed  bool // the roster may be one side of a fork
+	// closed says that the search names only known members, so newcomers cannot matter.
+	closed bool
+	// oldest is the age, at the start, of the oldest beat that the search relies on.
+	oldest time.Duration
+	// unjudged says that admission refused the search before its manifests were opened.
+	unjudged bool
+}
+
+func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
+
+// dropRuledOut removes the targets that proofs have ruled out since the local pass.
+func (p *plan) dropRuledOut() {
+	p.targets = slices.DeleteFunc(p.targets, func(t target) bool {
+		if t.judgement.RuledOut() {
+			p.ruledOut.byManifest(t.id, t.judgement.Cause)
+		}
+		return t.judgement.RuledOut()
+	})
+}
+
+// target is an eligible member.
+type target struct {
+	id      wire.NodeID
+	archive string
+	// manifest is the one version by which the member is judged throughout; it may be nil.
+	manifest *manifest.Manifest
+	records  int64 // by that version
+	// judgement is what that version proves. It is zero unless somebody vouches for the
+	// version, and the version covers the writes that the search must see.
+	judgement manifest.Judgement
+	after     []ask.Write
+	watched   bool // the request has a token for it
+	silent    bool // it has no live beat
+	confirms  bool // it is counted in plan.confirmed
+
+	fate
+}
+
+// fate is what became of a target. At the end it has answered, or is outranked, or is missing for a reason.
+type fate struct {
+	asked, answered, outranked bool
+	reason                     Reason
+	sameRoster                 bool // a reply showed that it has no roster newer than ours
+}

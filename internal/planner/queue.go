@@ -1,0 +1,189 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/query"
+)
+
+// unbounded is the bound of an archive that may have a match of any rank.
+const unbounded = math.MaxInt64
+
+// manifestBound returns the function that gives a target's bound: the best rank that any of its matches could have.
+func manifestBound(query.Order) func(*target) int64 {
+	return func(*target) int64 { return unbounded }
+}
+
+// prospect is a target with its bound. It is outranked while that is strictly below the floor of the page.
+type prospect struct {
+	*target
+	bound int64
+	// Under a limit on the asks, members that are down go last. promise orders equal bounds.
+	last    bool
+	promise float64
+}
+
+// queue holds the targets that have not been asked, the best first, and knows how many more may be.
+type queue struct {
+	*job
+	waiting []prospect
+	best    int64 // the highest bound among them
+	slack   int   // how many targets may be missing at the coverage wanted; negative if it cannot be reached
+
+	taken   int
+	granted int // what admission has allowed so far
+	most    int // what may ever be taken
+	demand  demand
+
+	overloaded bool // admission has refused some asks
+	cramped    bool // max_fanout has
+}
+
+// newQueue orders a plan's targets by their bounds, in room's memory.
+func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queue {
+	q := &queue{job: j, waiting: room[:0], most: len(p.targets), demand: j.demand(0), overloaded: p.unjudged}
+	if j.MaxFanout >= 0 {
+		q.most = min(q.most, j.MaxFanout)
+	}
+	for q.slack = len(p.targets); q.slack >= 0 && ratio(len(p.targets)-q.slack, p.eligible()) < j.MinCoverage; {
+		q.slack--
+	}
+	for i := range p.targets {
+		t := &p.targets[i]
+		q.waiting = append(q.waiting, prospect{target: t, bound: bound(t), promise: float64(t.records)})
+	}
+	return q
+}
+
+// admit decides whether the search may begin to ask, after so many probes. If the coverage
+// wanted is out of reach even with every archive outranked that can be, it may ask nobody.
+func (q *queue) admit(now time.Duration, probes int, cutShort bool) {
+	certain := len(q.waiting)
+	if !q.Page.Count && q.Page.Limit > 0 {
+		certain = q.contenders(unbounded)
+	}
+	need, want := max(certain-q.slack, 0), min(max(certain, firstWave(q.job, len(q.waiting))), q.most)
+	q.demand.asks, q.demand.probed, q.demand.cutShort = true, probes, cutShort
+	switch {
+	case q.overloaded, q.slack < 0:
+	case need > q.most:
+		q.cramped = true
+	case want > 0:
+		q.ask(now, need, want)
+	}
+	if q.granted < want {
+		q.most = q.granted
+	}
+	if q.most > 0 {
+		q.sort(now)
+	}
+	if certain == len(q.waiting) { // the bounds have served to order the asks, and can do no more
+		for i := range q.waiting {
+			q.waiting[i].bound = unbounded
+		}
+	}
+	q.findBest()
+}
+
+// ask has admission allow some more asks.
+func (q *queue) ask(now time.Duration, need, want int) {
+	d := q.demand
+	if d.need, d.want, d.asked = need, want, q.granted; q.slack == 0 && q.granted == 0 && need == len(q.waiting) {
+		d.longestWait = q.longestWait
+	}
+	allowed := q.admission.admit(now, d)
+	q.granted, q.overloaded = q.granted+allowed, allowed == 0
+}
+
+func (q *queue) longestWait(since time.Duration) (wait time.Duration) {
+	for _, p := range q.waiting {
+		if r := q.net.route(p.id); r.heardAt > since {
+			wait = max(wait, r.lag+r.load)
+		}
+	}
+	return wait
+}
+
+func (q *queue) sort(now time.Duration) {
+	for i := range q.waiting {
+		switch p := &q.waiting[i]; {
+		case p.watched:
+			p.promise = math.Inf(1)
+		case q.most < len(q.waiting):
+			// Sampling by weight without replacement, so that planners do not all pick the same members. A load of 10 ms halves the weight.
+			r := q.net.route(p.id)
+			p.last, p.promise = r.down(), (p.promise+1)/(1+float64(r.loadAt(now))/float64(10*time.Millisecond))/q.rand.ExpFloat64()
+		}
+	}
+	slices.SortFunc(q.waiting, func(a, b prospect) int {
+		switch {
+		case a.last != b.last:
+			return one(a.last) - one(b.last)
+		case a.bound != b.bound:
+			return cmp.Compare(b.bound, a.bound)
+		}
+		return cmp.Or(cmp.Compare(b.promise, a.promise), cmp.Compare(a.id, b.id))
+	})
+}
+
+func (q *queue) findBest() {
+	q.best = noFloor
+	for _, p := range q.waiting {
+		q.best = max(q.best, p.bound)
+	}
+}
+
+// allowed returns the targets that will be asked if none is outranked.
+func (q *queue) allowed() []prospect { return q.waiting[:q.left()] }
+
+// left returns how many more targets may be taken.
+func (q *queue) left() int { return q.most - q.taken }
+
+// offers reports whether take would find a target.
+func (q *queue) offers(floor int64) bool { return q.left() > 0 && q.best >= floor }
+
+// contenders counts the waiting targets that a floor does not outrank.
+func (q *queue) contenders(floor int64) (n int) {
+	for _, p := range q.waiting {
+		n += one(p.bound >= floor)
+	}
+	return n
+}
+
+// take removes and returns the best n contenders, or as many as the limits allow.
+func (q *queue) take(now time.Duration, floor int64, n int) (taken []prospect) {
+	contenders := q.contenders(floor)
+	n = min(n, contenders, q.left())
+	if extra := q.taken + n - q.granted; extra > 0 {
+		if q.ask(now, min(max(q.taken+contenders-q.slack-q.granted, 0), extra), extra); q.granted < q.taken+n {
+			q.most, n = q.granted, q.granted-q.taken
+		}
+	}
+	taken = make([]prospect, 0, n)
+	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool {
+		if len(taken) == n || p.bound < floor {
+			return false
+		}
+		taken = append(taken, p)
+		return true
+	})
+	q.taken += n
+	q.findBest()
+	return taken
+}
+
+// settle gives each target that was never asked its fate, under the floor of the final page.
+func (q *queue) settle(floor int64) {
+	why := TimedOut
+	if q.left() == 0 {
+		why = OverBudget
+	}
+	for _, p := range q.waiting {
+		if p.outranked = p.bound < floor; !p.outranked {
+			p.reason, q.cramped = why, q.cramped || q.taken == q.MaxFanout
+		}
+	}
+}
