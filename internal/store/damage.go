@@ -43,7 +43,7 @@ func (s *Store) mend() error {
 	defer snap.Release()
 	chosen := s.candidatesLocked(snap, func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
 	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
-	rewrite := s.claimLocked(snap, chosen)
+	s.claimLocked(snap, chosen, true)
 	s.unlock()
 	if len(chosen) == 0 {
 		return nil
@@ -51,7 +51,7 @@ func (s *Store) mend() error {
 	seg := snap.origins[chosen[0].part].segment
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
-	err := rewrite(func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
+	err := s.rewrite(snap, chosen, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
 		moved, err := index.Mend(w, parts, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too

@@ -17,12 +17,12 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	chosen := pick(s.candidatesLocked(snap, func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 }))
-	rewrite := s.claimLocked(snap, chosen)
+	s.claimLocked(snap, chosen, true)
 	s.unlock()
 	if len(chosen) == 0 {
 		return false, nil
 	}
-	err := rewrite(index.Merge)
+	err := s.rewrite(snap, chosen, index.Merge)
 	if errors.Is(err, vfs.ErrCorrupt) && snap.findDamage(chosen) {
 		s.wake()
 		err = nil
@@ -33,23 +33,18 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 // merger writes the live records of parts as one segment.
 type merger func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) (moved [][]uint32, err error)
 
-// claimLocked keeps the chosen segments from other merges, until the function that it returns
-// has replaced them or failed. That holds the turn only for the final swap.
-func (s *Store) claimLocked(snap *Snapshot, chosen []candidate) (rewrite func(merger) error) {
-	long := totalSize(chosen) > s.longMerge()
-	claim := func(claimed bool) {
-		for _, c := range chosen {
-			snap.origins[c.part].segment.merging = claimed
-		}
-		if long {
-			s.long = claimed
-		}
+// claimLocked keeps the chosen segments from other merges, or gives them back.
+func (s *Store) claimLocked(snap *Snapshot, chosen []candidate, claimed bool) {
+	for _, c := range chosen {
+		snap.origins[c.part].segment.merging = claimed
 	}
-	claim(true)
-	return func(write merger) error { return s.rewrite(snap, chosen, write, func() { claim(false) }) }
+	if totalSize(chosen) > s.longMerge() {
+		s.long = claimed
+	}
 }
 
-func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger, unclaimLocked func()) error {
+// rewrite replaces claimed segments with one, and ends the claim. Only the final swap holds the turn.
+func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger) error {
 	inputs := make([]index.Part, len(chosen))
 	for i, c := range chosen {
 		inputs[i] = snap.parts[c.part]
@@ -68,7 +63,7 @@ func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger, unclai
 	}
 
 	s.lock()
-	unclaimLocked()
+	s.claimLocked(snap, chosen, false)
 	if err == nil {
 		err = s.swapLocked(s.draft(), inputs, moved, seg)
 	}

@@ -253,7 +253,9 @@ func (l *life) heal() {
 // allow fails the test on an error that the faults of this life do not explain.
 func (l *life) allow(what string, err error) {
 	is := func(want error) bool { return errors.Is(err, want) }
-	if err != nil && !is(l.Away) && !(l.faulty && (is(syscall.EIO) || is(syscall.ENOSPC))) && !(l.s.closed.Load() && (is(ErrClosed) || is(ErrStopped))) {
+	byDisk := l.faulty && (is(syscall.EIO) || is(syscall.ENOSPC))
+	byClose := l.s.closed.Load() && (is(ErrClosed) || is(ErrStopped))
+	if err != nil && !is(l.Away) && !byDisk && !byClose {
 		l.t.Errorf("%s: %v", what, err)
 	}
 }
