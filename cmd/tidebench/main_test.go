@@ -44,7 +44,7 @@ func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
 	if _, err := tidebench(t, c.Dir, run); err == nil || !strings.Contains(err.Error(), "tidebench load") {
 		t.Errorf("a run before the load gave %v", err)
 	}
-	if got := measure[loadResult](t, c.Dir, "load --corpus field --records 4000 --batch 300 --quiet"); got.Records != 4000 {
+	if got := measure[loadResult](t, c.Dir, "load --records 4000 --batch 300 --quiet"); got.Records != 4000 {
 		t.Errorf("loaded %+v", got)
 	}
 	if got := measure[driver.Report](t, c.Dir, run+" --seed 1"); got.All.Checked < 50 || got.All.Complete == 0 || got.Upserts.Acked == 0 {

@@ -98,6 +98,13 @@ func TestSpellingsDiffer(t *testing.T) {
 		}
 		seen[word.String()] = word
 	}
+	for bay := range 5000 {
+		name := PlaceName(bay).String()
+		if _, ok := seen[name]; ok {
+			t.Errorf("the name of bay %d, %q, is another word too", bay, name)
+		}
+		seen[name] = PlaceName(bay)
+	}
 	if slices.Contains(keywords, 0) || len(Instruments) > 32 {
 		t.Error("a tag cannot be represented")
 	}

@@ -6,10 +6,10 @@ import (
 )
 
 // This file holds what the Field corpus adds to the Standard one: subjects, place names, stations far from
-// home, and mistakes at the rates of real collections. journal/field.md gives the reason for each number.
+// home, and mistakes at the rates of real collections. journal/field.md says how they were chosen.
 
 // Subjects are interleaved lists of ranks in the shared vocabulary. A subject's words are therefore common in
-// the archives that work on it, and turn up in every other once in 200 to 2,000 records.
+// the archives that work on it, and turn up in every other about once in 200 to 3,000 records.
 const (
 	subjects         = 48
 	wordsPerSubject  = 100
@@ -49,12 +49,6 @@ func AnySubject(d *Dice) int { return subjectPopularity.Draw(d) }
 // SubjectWord draws a word of a subject by Zipf's law.
 func SubjectWord(subject int, d *Dice) Word {
 	return Word(firstSubjectRank + subjectWords.Draw(d)*subjects + subject)
-}
-
-// IsOf reports whether w is a word of the subject.
-func (w Word) IsOf(subject int) bool {
-	n := w - firstSubjectRank
-	return n < subjects*wordsPerSubject && int(n%subjects) == subject
 }
 
 // FamousBay draws a bay by Zipf's law: the ten busiest get over a quarter of the draws, and the first hundred over half.

@@ -44,7 +44,7 @@ func fingerprint(t *testing.T, name string) string {
 
 // Published figures were measured on these. Other traffic needs a new name.
 func TestYardsticksAreFrozen(t *testing.T) {
-	for name, want := range map[string]string{"standard": "5aa2114ba96227df"} {
+	for name, want := range map[string]string{corpus.Field: "320f91c3667a1aa7", corpus.Standard: "5aa2114ba96227df"} {
 		if got := fingerprint(t, name); got != want {
 			t.Errorf("%s has the fingerprint %s, want %s", name, got, want)
 		}

@@ -9,9 +9,9 @@ import (
 	"tidewater/internal/kit/corpus"
 )
 
-func mustMix(t testing.TB, archives int, records int64, recipe string) *Mix {
+func mustMix(t testing.TB, name string, archives int, records int64, recipe string) *Mix {
 	t.Helper()
-	c, err := corpus.New(corpus.Spec{Seed: 1, Archives: archives, Records: records})
+	c, err := corpus.New(corpus.Spec{Name: name, Seed: 1, Archives: archives, Records: records})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +31,7 @@ func wantShare(t *testing.T, what string, part, whole int, want float64) {
 
 func TestStandardMixHasItsShares(t *testing.T) {
 	const n = 30_000
-	m, seen, counts := mustMix(t, 1000, 1e8, "standard"), map[string]int{}, 0
+	m, seen, counts := mustMix(t, corpus.Standard, 1000, 1e8, "standard"), map[string]int{}, 0
 	for i := range uint64(n) {
 		q := m.Query(i)
 		seen[q.Kind]++
@@ -52,7 +52,7 @@ func TestStandardMixHasItsShares(t *testing.T) {
 
 func TestEveryMixIsRepeatableJSONEvenOnOneRecord(t *testing.T) {
 	for _, name := range Names() {
-		for _, m := range []*Mix{mustMix(t, 1, 1, name), mustMix(t, 30, 1e6, name)} {
+		for _, m := range []*Mix{mustMix(t, corpus.Field, 1, 1, name), mustMix(t, corpus.Field, 30, 1e6, name), mustMix(t, corpus.Standard, 1, 1, name)} {
 			for i := range uint64(50) {
 				if body := m.Query(i).AppendJSON(nil, `,"min_coverage":0`); !json.Valid(body) || !reflect.DeepEqual(m.Query(i), m.Query(i)) {
 					t.Fatalf("%s: %s", name, body)
@@ -63,7 +63,7 @@ func TestEveryMixIsRepeatableJSONEvenOnOneRecord(t *testing.T) {
 }
 
 func TestBadRecipesAreRefused(t *testing.T) {
-	c := mustMix(t, 1, 1, "bay").corpus
+	c := mustMix(t, corpus.Standard, 1, 1, "bay").corpus
 	for _, recipe := range []string{"", "nope", "bay:0", "bay:x", "bay,"} {
 		if _, err := New(c, recipe, 1); err == nil {
 			t.Errorf("%q was accepted", recipe)
@@ -73,7 +73,7 @@ func TestBadRecipesAreRefused(t *testing.T) {
 
 func TestWritesHaveTheirSharesAndUniqueStamps(t *testing.T) {
 	const requests = 5000
-	m := mustMix(t, 100, 1e6, "standard")
+	m := mustMix(t, corpus.Standard, 100, 1e6, "standard")
 	stamps, inserts, deletes := map[int64]bool{}, 0, 0
 	writers := []*Writer{m.Writer(0, 2), m.Writer(1, 2)}
 	for i := range requests {
@@ -96,7 +96,7 @@ func TestWritesHaveTheirSharesAndUniqueStamps(t *testing.T) {
 }
 
 func BenchmarkStandardQuery(b *testing.B) {
-	m := mustMix(b, 1000, 1e8, "standard")
+	m := mustMix(b, corpus.Standard, 1000, 1e8, "standard")
 	var body []byte
 	for i := uint64(0); b.Loop(); i++ {
 		body = m.Query(i).AppendJSON(body[:0], "")

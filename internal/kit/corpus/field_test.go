@@ -1,0 +1,59 @@
+package corpus
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestFieldArchivesHaveTheirTraits(t *testing.T) {
+	c := mustNew(t, Spec{Field, 4, 1000, 1e8})
+	var roaming, misplacing int
+	for _, a := range c.Members {
+		if a.Reach == Roaming {
+			roaming++
+		}
+		if a.misplaceRate >= 1e-4 && a.misplaceRate <= 1e-2 {
+			misplacing++
+		}
+		if large := a.Size >= 200_000; large != (len(a.stations) > 0) {
+			t.Errorf("an archive of %d records has %d stations", a.Size, len(a.stations))
+		}
+	}
+	if roaming < 130 || roaming > 200 || misplacing < 700 {
+		t.Errorf("%d archives roam, and %d misplace records", roaming, misplacing)
+	}
+	if _, err := New(Spec{"feild", 1, 1, 1}); err == nil {
+		t.Error("an unknown name was accepted")
+	}
+}
+
+func TestFieldRecordsHaveTheirTraits(t *testing.T) {
+	const records = 300_000
+	c := mustNew(t, Spec{Field, 4, 100, records})
+	var onSubject, named, citing, far, future int
+	c.each(func(r *Record) {
+		if slices.ContainsFunc(r.Words, func(w Word) bool { return w.isOf(r.Subject) }) {
+			onSubject++
+		}
+		switch at := slices.IndexFunc(r.Words, Word.IsPlaceName); {
+		case at >= 0 && r.Words[at] == PlaceName(r.Bay):
+			named++
+		case at >= 0:
+			citing++
+		}
+		if len(r.Footprint.Points) > 0 && r.Footprint.Points[0].Degrees(c.Bays[r.Bay].Centre) > 5 {
+			far++
+		}
+		if r.Start > Present {
+			future++
+		}
+	})
+	if onSubject < 0.95*records || named < 0.25*records || citing < 0.01*records || citing > named/10 || far < 100 || far > 0.01*records || future == 0 {
+		t.Errorf("%d on their subject, %d name their bay, %d only another, %d misplaced, %d in the future", onSubject, named, citing, far, future)
+	}
+}
+
+func (w Word) isOf(subject int) bool {
+	n := w - firstSubjectRank
+	return n < subjects*wordsPerSubject && int(n%subjects) == subject
+}
