@@ -65,7 +65,7 @@ ip link set lo up
 sed -i "s/^kept_mib = .*/kept_mib = $kept_mib/" "$dir"/*/tidewater.toml
 trap '"$bin/tidewater" cluster down --dir "$dir" >/dev/null; jobs -p | xargs -r kill' EXIT
 "$bin/tidewater" cluster up --dir "$dir" >/dev/null
-"$bin/tidebench" load --dir "$dir" --records "$records" --seed "$seed" --quiet
+"$bin/tidebench" load --dir "$dir" --corpus standard --records "$records" --seed "$seed" --quiet
 measure "no delay"
 "$bin/tidewater" cluster down --dir "$dir" >/dev/null # so that the links time their round trips afresh
 spread_out

@@ -2,6 +2,7 @@
 # Compares OpenSearch and Tidewater on the same corpus, mix and cores. `load` fills each side and prints its ingest
 # cost and disk use. `run` warms OpenSearch, and then lets the two take turns at finding their highest passing rate.
 # With more than one archive, OpenSearch runs one single-node cluster for each and searches across them.
+# CORPUS=field loads that corpus in place of the standard one.
 # Linux only. Needs curl and jq. OpenSearch refuses to run as root.
 #
 #   micromamba create -y -p ./os -c conda-forge opensearch && mkdir -p os/libexec/opensearch/plugins
@@ -140,7 +141,7 @@ load() {
 		pin "$server_cpus"
 		settle
 		before=$(cpu_ticks)
-		bench load --records "$records" --seed "$seed" --per-archive 8 --connections 16 --quiet >"$dir/loaded.txt"
+		bench load --corpus "${CORPUS:-standard}" --records "$records" --seed "$seed" --at-once 2 --per-archive 8 --connections 16 --quiet >"$dir/loaded.txt"
 		settle
 		echo "$side: $((records * 100 / ($(cpu_ticks) - before))) records a CPU second with merges, $(($(disk_bytes) / records)) bytes a record"
 		if [[ $side == opensearch ]]; then
