@@ -36,7 +36,7 @@ A delete cannot be undone, so try it with --dry-run.`,
 		Example: `  tidewater delete --token-file harbor/write.token --source log
   tidewater delete --token-file harbor/write.token --dry-run "test entry" --until 2019`,
 		RunE: func(cmd *cobra.Command, words []string) error {
-			if err := o.nameSource(cmd); err != nil {
+			if err := refuseEmpty(cmd, words); err != nil {
 				return err
 			}
 			return runDelete(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -55,25 +55,27 @@ A delete cannot be undone, so try it with --dry-run.`,
 	return cmd
 }
 
-// nameSource also refuses any flag that was given an empty value, as by a shell variable
+// refuseEmpty refuses a flag or word with an empty value, as by a shell variable
 // that is not set. Taken for no condition, it would delete more than was meant.
-func (o *deleteOptions) nameSource(cmd *cobra.Command) (err error) {
+func refuseEmpty(cmd *cobra.Command, words []string) (err error) {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		list, isList := f.Value.(pflag.SliceValue)
 		if f.Value.String() == "" || isList && (len(list.GetSlice()) == 0 || slices.Contains(list.GetSlice(), "")) {
 			err = fmt.Errorf("--%s is empty; nothing was deleted", f.Name)
 		}
 	})
-	if err == nil && slices.ContainsFunc(cmd.Flags().Args(), func(word string) bool { return strings.TrimSpace(word) == "" }) {
+	if err == nil && slices.ContainsFunc(words, func(word string) bool { return strings.TrimSpace(word) == "" }) {
 		err = errors.New("a word is empty; nothing was deleted")
-	}
-	if err == nil && o.file != "" {
-		o.source, err = importer.SourceOf(o.file)
 	}
 	return err
 }
 
-func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOut io.Writer) error {
+func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOut io.Writer) (err error) {
+	if o.file != "" {
+		if o.source, err = importer.SourceOf(o.file); err != nil {
+			return err
+		}
+	}
 	if err := o.writer.connect(ctx, func(text string) { fmt.Fprintln(errOut, printable(text)) }); err != nil {
 		return err
 	}

@@ -106,8 +106,8 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	})
 	errs := []error{printRowNotes(out, r.Summary)}
 	if r.Conflicts > 0 {
-		errs = append(errs, fmt.Errorf("%s would change records of another source or of none, and those were kept. If the rows are "+
-			"other records, add --id-prefix; if they are newer versions of those, add --replace", counted(r.Conflicts, "row")))
+		errs = append(errs, fmt.Errorf("left out %s that would change records of another source or of none. To keep both, "+
+			"add --id-prefix; to let the file win, add --replace", counted(r.Conflicts, "row")))
 	}
 	if r.Spared > 0 {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))

@@ -120,6 +120,7 @@ func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
 	}
 	for _, r := range []struct{ text, says, left string }{
 		{header + a + "b,2020-02-30,B\n", "1 deleted", "a,b"},
+		{"title,id,date,notes\nA,a,2020-01-01,\nSmith, John,b,2020-01-02\n", "1 deleted", "a,b"},
 		{header + a + ",2020-02-30,B\n", "line 3 has no id", "a,b,c"},
 		{header + a + "b,2020-01-02,B,and,more\n", "line 3 has no id", "a,b,c"},
 		{header + a + "b,2020-01-02,\xff\n", "", "a,b,c"},

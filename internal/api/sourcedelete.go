@@ -88,7 +88,7 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 			return nil, err
 		}
 	}
-	another := func(archive string) bool { return archive != s.cfg.Archive }
+	another := func(archive string) bool { return archive != s.cfg.Archive && archive != everyArchive }
 	if slices.ContainsFunc(p["collections"], another) || slices.Contains(p["exclude_collections"], s.cfg.Archive) {
 		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
 	}

@@ -50,11 +50,18 @@ func (c *collector) noteBad(r *row, f *feature) error {
 		}
 		return nil
 	}
-	_, err := c.ids.add(unreadKey(f.id), 1, 0)
-	if err == nil && f.collection != "" {
-		_, err = c.ids.add(unreadKey(f.collection+":"+f.id), 1, 0)
+	ids := []string{f.id, f.collection + ":" + f.id}
+	if len(r.cells) > 0 && c.prefix+r.cells[0] != f.id { // a stray delimiter before the id may have shifted it
+		for _, cell := range r.cells {
+			ids = append(ids, c.prefix+cell)
+		}
 	}
-	return err
+	for _, id := range ids {
+		if _, err := c.ids.add(unreadKey(id), 1, 0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // doubt says why a file that has been read to its end may have rows that were not seen.
