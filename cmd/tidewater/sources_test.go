@@ -8,11 +8,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/client"
 	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/importer"
 	"tidewater/internal/sources"
 )
 
@@ -164,6 +166,8 @@ func TestRivalImportsNeverBothWin(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const rivals, rounds = 6, 20
+	// A request that a rival overtakes gets a 503 and writes nothing, so it is sent again.
+	uploader := importer.Uploader{Node: o.node, Archive: o.archive, Patience: time.Minute, Waiting: func(error) {}}
 	for round := range rounds {
 		size := []int{3, 4000}[round%2] // through the log, and straight into a segment
 		var results [rivals]sources.Imported
@@ -175,7 +179,7 @@ func TestRivalImportsNeverBothWin(t *testing.T) {
 			}
 			group.Go(func() {
 				var err error
-				if results[rival], err = o.node.Import(t.Context(), o.archive, lines, false, false); err != nil {
+				if results[rival], err = uploader.Import(t.Context(), lines, false, false); err != nil {
 					t.Error(err)
 				}
 			})
