@@ -42,10 +42,7 @@ func (c *checker) check(hit *ask.Hit) error {
 }
 
 func (c *checker) fault(hit *ask.Hit) error {
-	if !record.ValidBody(hit.Body) {
-		return errors.New("it is not a stored record")
-	}
-	r, err := record.ParseStored(hit.Body)
+	r, err := record.ParseSent(hit.Body)
 	switch {
 	case err != nil:
 		return err

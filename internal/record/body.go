@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
 )
@@ -116,12 +115,32 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 	return appendMember(appendMember(b, `"links"`, kept), `"assets"`, assets), nil
 }
 
-// ValidBody reports whether AppendItem makes valid JSON of a peer's body, in
-// which the body cannot claim to be from another archive.
-func ValidBody(body []byte) bool {
-	if len(body) > MaxSize || !bytes.HasPrefix(body, []byte(`{"`)) || body[len(body)-1] != '}' ||
-		!utf8.Valid(body) || NestsTooDeep(body) || !gjson.ValidBytes(body) {
+// ParseSent reads a stored body that another member sent, which becomes the record's JSON without a copy.
+// It also checks that AppendItem makes valid JSON of it, in which it cannot claim to be from another archive.
+func ParseSent(body []byte) (*Record, error) {
+	p, _ := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	if err := checkJSON(body); err != nil {
+		return nil, err
+	}
+	r, err := p.read(string(body))
+	if err != nil {
+		return nil, err
+	}
+	if !p.hasStoredForm(body) {
+		return nil, errors.New("the record is not in the form that a node stores")
+	}
+	r.JSON = body
+	return r, nil
+}
+
+// hasStoredForm reports whether the body that p has read keeps the promise of its first member.
+func (p *parser) hasStoredForm(body []byte) bool {
+	if p.hasNodesMember || !bytes.HasPrefix(body, []byte(`{"`)) || body[len(body)-1] != '}' {
 		return false
+	}
+	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok {
+		return (rest[0] == ']' || rest[0] == '{') && isListOfObjects(p.links) && (!p.assets.Exists() || p.assets.IsObject())
 	}
 	if rest, ok := bytes.CutPrefix(body, []byte(pointBody)); ok {
 		position, _, _ := bytes.Cut(rest, []byte("]"))
@@ -129,16 +148,7 @@ func ValidBody(body []byte) bool {
 			return false
 		}
 	}
-	if rest, ok := bytes.CutPrefix(body, []byte(fullBody)); ok && rest[0] != ']' && rest[0] != '{' {
-		return false
-	}
-	full := bytes.HasPrefix(body, []byte(fullBody))
-	for key, value := range gjson.ParseBytes(body).ForEach {
-		if setByNode(key.Str) || key.Str == "assets" && (!full || !value.IsObject()) || key.Str == "links" && (!full || !isListOfObjects(value)) {
-			return false
-		}
-	}
-	return true
+	return !p.links.Exists() && !p.assets.Exists()
 }
 
 func isListOfObjects(list gjson.Result) bool {

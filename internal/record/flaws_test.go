@@ -42,7 +42,7 @@ func TestAFlawIsRefusedWhenNewAndMendedWhenStored(t *testing.T) {
 			t.Errorf("writing %s: got %v, want %q", c.body, err, c.cause)
 		}
 		r, err := ParseStored([]byte(c.body))
-		if err != nil || !ValidBody(r.JSON) {
+		if err != nil || !sendable(r.JSON) {
 			t.Fatalf("stored %s: %v", c.body, err)
 		}
 		item := AppendItem(nil, r.JSON, "harbor", r.ID, "http://node")
@@ -103,7 +103,7 @@ func FuzzMended(f *testing.F) {
 		f.Add([]byte(c.body))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if !ValidBody(body) {
+		if !sendable(body) {
 			return
 		}
 		mended := Mended(body)

@@ -10,7 +10,7 @@ const STACVersion = "1.1.0"
 
 // AppendItem appends a stored body as a STAC Item, with any flaws mended. The
 // archive's name and baseURL, which has no final slash, must need no escaping
-// in JSON. A body from a peer must have passed ValidBody.
+// in JSON. A body from a peer must have passed ParseSent.
 func AppendItem(dst, body []byte, archive, id, baseURL string) []byte {
 	body = Mended(body)
 	dst = appendAll(dst, `{"stac_version":"`+STACVersion+`",`,

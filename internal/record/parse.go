@@ -30,6 +30,7 @@ type feature struct {
 	title, description, keywords, instruments           gjson.Result
 	marks, source                                       gjson.Result
 	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
+	hasNodesMember                                      bool   // one that the node sets, and never stores
 }
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
@@ -139,7 +140,9 @@ func (p *parser) split(root gjson.Result) error {
 			if err := setOnce(member, key.Str, value); err != nil {
 				return err
 			}
-		} else if !setByNode(key.Str) {
+		} else if setByNode(key.Str) {
+			p.hasNodesMember = true
+		} else {
 			p.others = append(p.others, key.Raw, value.Raw)
 		}
 	}

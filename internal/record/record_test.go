@@ -172,7 +172,7 @@ func decode(t *testing.T, data []byte) (members map[string]any) {
 // checkRoundTrip holds a record against what a client reads in the same text.
 func checkRoundTrip(t *testing.T, data []byte, r *Record) {
 	t.Helper()
-	if diff := cmp.Diff(r, parse(t, string(r.JSON))); diff != "" || !ValidBody(r.JSON) {
+	if diff := cmp.Diff(r, parse(t, string(r.JSON))); diff != "" || !sendable(r.JSON) {
 		t.Fatalf("the stored body %s is not the same record: %s", r.JSON, diff)
 	}
 	if stored, err := ParseStored(r.JSON); err != nil || !cmp.Equal(r, stored) {
@@ -227,12 +227,17 @@ func FuzzParse(f *testing.F) {
 	})
 }
 
-func FuzzValidBody(f *testing.F) {
-	for _, text := range append(accepted, `{"collection":"other"}`, `{"links":[ ]}`, pointBody+`"],",1]}}`, `{}`) {
+func sendable(body []byte) bool {
+	_, err := ParseSent(body)
+	return err == nil
+}
+
+func FuzzParseSent(f *testing.F) {
+	for _, text := range append(accepted, `{"collection":"other",`+example[1:], `{"links":[ ],`+example[1:], pointBody+`"],",1]}}`, `{}`) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if ValidBody(body) && decode(t, AppendItem(nil, body, "harbor", "a", "http://node"))["collection"] != "harbor" {
+		if sendable(body) && decode(t, AppendItem(nil, body, "harbor", "a", "http://node"))["collection"] != "harbor" {
 			t.Fatalf("%s passes for a record of another archive", body)
 		}
 	})
@@ -245,9 +250,9 @@ func BenchmarkParse(b *testing.B) {
 	}
 }
 
-func BenchmarkValidBody(b *testing.B) {
+func BenchmarkParseSent(b *testing.B) {
 	b.ReportAllocs()
 	for body := parse(b, example).JSON; b.Loop(); {
-		ValidBody(body)
+		sendable(body)
 	}
 }
