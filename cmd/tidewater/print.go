@@ -123,6 +123,9 @@ func printCoverage(out io.Writer, c *planner.Coverage) {
 		verdict = strings.ToUpper(printable(string(c.Status)))
 	}
 	fmt.Fprintf(out, "%s: %d members, %d eligible, %d asked, %d answered.\n", verdict, c.Members, c.Eligible, c.Asked, c.Answered)
+	if c.Outranked > 0 {
+		fmt.Fprintf(out, "  outranked: %s may have matches for a later page, but provably none for this one\n", counted(c.Outranked, "eligible archive"))
+	}
 	for _, m := range c.Missing {
 		note := ""
 		if m.Stale {

@@ -15,6 +15,9 @@ import (
 
 var errPartial = errors.New("the answer is partial: records that match may be missing")
 
+// defaultLimit is how many records a search shows.
+const defaultLimit = 20
+
 type searchOptions struct {
 	searchFlags
 	limit int
@@ -40,7 +43,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 	}
 	o.add(cmd)
 	f := cmd.Flags()
-	f.IntVar(&o.limit, "limit", 20, "show at most this many records")
+	f.IntVar(&o.limit, "limit", defaultLimit, "show at most this many records")
 	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
 	f.BoolVar(&o.search.Count, "count", false, "count all the matches")
 	f.BoolVar(&o.json, "json", false, "print the node's replies, one line for each page of up to 1,000 records")

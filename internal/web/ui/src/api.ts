@@ -15,6 +15,7 @@ export interface Coverage {
   eligible: number;
   asked: number;
   answered: number;
+  outranked: number;
   missing: Missing[];
   as_of: string;
   roster_in_doubt?: boolean;

@@ -15,7 +15,7 @@ const reasons: Record<Missing["reason"], string> = {
 
 const proofs: Record<string, string> = {
   empty: "as empty",
-  collections: "as not named",
+  collections: "as not searched",
   pledge: "by pledge while silent",
 };
 
@@ -60,7 +60,8 @@ export function showCoverage({ coverage: c, description }: Page, { tookMs, after
       again,
     );
   } else {
-    const claim = c.eligible > 0 ? "Every archive that could hold a match answered." : "No archive can hold a match.";
+    const needed = c.outranked > 0 ? "have a record for this page" : "hold a match";
+    const claim = c.eligible > 0 ? `Every archive that could ${needed} answered.` : "No archive can hold a match.";
     const timing = h("span", "aside", `${duration(tookMs)} · as of ${new Date(c.as_of).toJSON().slice(11, 19)} UTC`);
     showVerdict(
       gap ? "partial" : "complete",
@@ -103,19 +104,32 @@ function funnel(c: Coverage): HTMLElement[] {
     .sort((a, b) => b[1] - a[1])
     .map(([proof, n]) => `${number(n)} ${proofs[proof] ?? `by ${proof}`}`.replaceAll(" ", "\u00a0"));
   const lost = (n: number, what: string) => n > 0 && h("strong", "", `${number(n)} ${what}`);
-  const stages: [string, number, Child][] = [
-    ["Members", c.members, "archives in the alliance"],
-    ["Eligible", c.eligible, ruledOut.length ? `Ruled out: ${ruledOut.join(", ")}` : "none ruled out"],
-    ["Asked", c.asked, lost(c.eligible - c.asked, "not asked") || "all that are eligible"],
-    ["Answered", c.answered, lost(c.asked - c.answered, "gave no answer") || "all that were asked"],
+  // Outranked archives narrow the funnel as ruled-out ones do. Only missing ones are lost.
+  const needed = c.eligible - c.outranked;
+  const unasked = c.outranked > 0 ? c.missing.filter((m) => m.reason === "budget").length : c.eligible - c.asked;
+  const silent = c.missing.length - unasked;
+  const outranked = c.outranked > 0 && `${number(c.outranked)} outranked: nothing they hold can be on this page`;
+  const spare = c.asked > c.answered ? "the rest were outranked" : "all that were asked";
+  const stages: [name: string, n: number, from: number, to: number, missing: number, note: Child][] = [
+    ["Members", c.members, c.members, c.members, 0, "archives in the alliance"],
+    [
+      "Eligible",
+      c.eligible,
+      c.members,
+      c.eligible,
+      0,
+      ruledOut.length ? `Ruled out: ${ruledOut.join(", ")}` : "none ruled out",
+    ],
+    ["Asked", c.asked, c.eligible, needed, unasked, lost(unasked, "not asked") || outranked || "all that are eligible"],
+    ["Answered", c.answered, needed, needed, c.missing.length, lost(silent, "gave no answer") || spare],
   ];
   // By the square root, so that 30 of 1,000 can still be seen.
   const height = (n: number) => `${100 * Math.sqrt(Math.min(1, n / c.members))}%`;
-  return stages.map(([name, n, note], i) => {
+  return stages.map(([name, n, from, to, missing, note]) => {
     const band = h("div", "band");
-    band.style.setProperty("--from", height(i < 2 ? c.members : c.eligible));
-    band.style.setProperty("--to", height(i < 1 ? c.members : c.eligible));
-    band.style.setProperty("--lost", n < c.eligible ? `max(12px, ${100 * (1 - n / c.eligible)}%)` : "0px");
+    band.style.setProperty("--from", height(from));
+    band.style.setProperty("--to", height(to));
+    band.style.setProperty("--lost", missing > 0 ? `max(12px, ${(100 * missing) / to}%)` : "0px");
     return h("li", "", h("div", "figure", h("b", "", number(n)), " ", name), band, h("p", "", note));
   });
 }

@@ -52,6 +52,20 @@ async function onMap(page, dx = 0, dy = 0) {
   return [box.x + box.width / 2 + dx, box.y + box.height / 2 + dy];
 }
 
+scenario("outranked archives are not shown as missing", async (page) => {
+  await page.route("**/search*", async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.coverage, { members: 100, eligible: 40, asked: 5, answered: 4, outranked: 36 });
+    await route.fulfill({ json });
+  });
+  await page.goto("/");
+  await page.getByLabel("Words", { exact: true }).fill("erosion");
+  await page.keyboard.press("Enter");
+  await shows(page, "#verdict", /Every archive that could have a record for this page answered/);
+  await shows(page, "#funnel", /36 outranked: nothing they hold can be on this page/);
+  assert.equal(await page.locator("#funnel strong").count(), 0);
+});
+
 scenario("words, a place, dates and a tag narrow a search", async (page) => {
   await page.goto("/");
   await page.locator(".leaflet-tile-loaded").first().waitFor();
