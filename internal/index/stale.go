@@ -20,11 +20,11 @@ const (
 )
 
 // record parses a doc's stored body.
-func (s *reader) record(doc uint32) (*record.Record, error) {
-	s.text = s.appendBody(s.text[:0], doc)
-	r, err := record.ParseStored(s.text)
+func (seg *reader) record(doc uint32) (*record.Record, error) {
+	seg.text = seg.appendBody(seg.text[:0], doc)
+	r, err := record.ParseStored(seg.text)
 	if err != nil {
-		return nil, fmt.Errorf("%w: the stored record %.80q cannot be read: %w", ErrInternal, s.id(doc), err)
+		return nil, fmt.Errorf("%w: the stored record %.80q cannot be read: %w", ErrInternal, seg.id(doc), err)
 	}
 	return r, nil
 }

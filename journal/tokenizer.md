@@ -1,0 +1,61 @@
+# The second tokenizer
+
+The first took runs of letters and digits. Searches for `kaneohe`, `Oahu`, `Marthas`, `Aero` and `海岸` were marked complete and found nothing,
+though `Kāneʻohe`, `O‘ahu`, `Martha's`, `Ærø` and `東京湾の海岸侵食調査` were stored. It also followed whatever Unicode tables it was built with.
+
+## Apostrophes
+
+Our first guess was to take Unicode's word segments (UAX #29) as they are and drop the apostrophes. That mends every reported case, and breaks as many others:
+`coast guard` no longer finds `Coast Guard's`, nor `érosion` `l'érosion`. The standard also keeps `spill.The` and `a_b` as one word.
+
+`experiments/tokenizer` runs five ways over the 3,878 cells of prose (878 KB) in three files of NOAA incidents and storm events.
+It cuts phrases of two words from the text, and counts those that do not find their own cell.
+
+| way | words stored | typed without the apostrophe | ending before an apostrophe | ending before `.`, `_` or `:` with no space |
+| --- | --: | --: | --: | --: |
+| cut at apostrophes, as before | 151,067 | 218 of 220 | 0 of 220 | 0 of 164 |
+| join across them | 150,733 | 0 | 135 | 0 |
+| Unicode's segments, joined | 149,049 | 0 | 135 | 164 |
+| store such a field twice, cut and joined | 183,869 | 0 | 0 | 0 |
+| **the joined word and its parts share one position** | 151,331 | 0 | 0 | 0 |
+
+Storing twice takes 22% more words, and doubles a word's frequency for relevance wherever a field has one apostrophe. Sharing a position takes 0.2% more.
+The postings needed no change, since they already hold positions. A query uses only the joined word.
+What it loses: the phrase `martha s`, typed with a space, no longer finds `Martha's`. And `don` still finds `don't`.
+
+## Scripts without spaces
+
+Each character with its marks is a word, so a longer query is a phrase. That finds any run of characters, needs no dictionary, and gives a query the same words
+as the text around it would. A dictionary does not: it may cut a query differently from a sentence that holds it, and it would be one more version to pin.
+Pairs of characters would rule out more archives, but then a search for one character needs a second kind of term. Neither was built.
+The standard keeps runs of katakana and Hangul whole, which hides `データ` in a compound and `해안` before its particle, so we cut those too.
+
+The price is false matches across the end of a real word, and weak filters: most archives in Chinese hold most common characters.
+
+## Numbers
+
+They are unchanged: `12,000` is the phrase `12 000`. Joining it would find `12000`, but would lose `12.000` and `12 000`, and over HTTP the comma must mean OR.
+
+## Speed
+
+Unicode's segmenter on all text took 44 ns a byte, against under 6 with a loop for ASCII in front. So it sees only a stretch between spaces that has an apostrophe or
+a byte beyond ASCII. A fuzz test checks that the two paths agree. Folding each stretch with `x/text` then took most of the time, so the folded form of each character is remembered.
+
+Nanoseconds for a sentence of about 70 characters (24 in Japanese), the best of six runs on a busy machine (`BenchmarkAppend`). The middle column is one run.
+
+| | first tokenizer | second, folding each stretch | second |
+| --- | --: | --: | --: |
+| ASCII | 126 | 161 | 149 |
+| English with one apostrophe | 91 | 1,120 | 553 |
+| French | 4,506 | 9,756 | 1,248 |
+| Russian | 8,621 | 24,226 | 5,644 |
+| Japanese | 3,234 | 9,453 | 3,105 |
+
+The three NOAA files, whole, go at 312 MB/s, from 338. That is lost in the cost of [writing a record](sections.md#what-the-format-costs).
+
+## Pinning the tables
+
+`x/text` picks its tables by the compiler: Unicode 15.0 with Go 1.26, and 17.0 with 1.27. Two members that built one release with different compilers
+would disagree on new characters while naming the same version. A test alone would not stop that, since operators need not run it.
+So a character that 15.0 does not have counts as a space, and Unicode promises not to change how the others decompose and fold.
+It makes no such promise for categories or word breaks, so a test still digests the words of every character. We have not run it with Go 1.27.
