@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -46,7 +47,7 @@ func TestRedirectsStayUnderTheBaseURL(t *testing.T) {
 	f := start(t)
 	f.cfg.BaseURL, f.cfg.Public = "https://example.org/coast", true
 	for _, path := range []string{"/coast/", "/coast/map", "/map"} {
-		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", path, nil)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, path, nil)
 		r.Header.Set("Accept", "text/html")
 		if f.handler().ServeHTTP(w, r); w.Header().Get("Location") != "https://example.org/coast/map/" {
 			t.Errorf("%s leads to %q", path, w.Header().Get("Location"))
