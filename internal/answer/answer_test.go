@@ -167,6 +167,30 @@ func TestRecoveringNodeDoesNotAnswer(t *testing.T) {
 	}
 }
 
+func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
+	later := wire.AppendUint(nil, 99*wire.Field|wire.Required, 1)
+	searchOf := func(q []byte) []byte { return (&ask.Search{Page: firstPage, Query: q}).Append(nil) }
+	all, old := query.All().Append(nil), query.Overlapping(record.Span{End: 1})
+	for name, c := range map[string]struct {
+		op            ask.Op
+		payload, tail []byte
+	}{
+		"an operation":           {op: ask.OpStats + 1},
+		"a field of the request": {ask.OpSearch, searchOf(all), later},
+		"a field of the search":  {op: ask.OpSearch, payload: append(searchOf(all), later...)},
+		"a condition":            {op: ask.OpSearch, payload: searchOf(slices.Concat(later, all))},
+		"a condition in stats":   {op: ask.OpStats, payload: slices.Concat(later, all)},
+		"a time under NOT":       {op: ask.OpSearch, payload: searchOf((&query.Query{Op: query.Not, Kids: []*query.Query{old}}).Append(nil))},
+	} {
+		b := newBench(t, "a")
+		req := ask.Request{ID: 7, Op: c.op, Budget: time.Second, Payload: c.payload}
+		err := b.Receive(b.now, 1, append(req.Append(nil), c.tail...))
+		if b.Serve(); err != nil || len(b.replies) != 1 || b.replies[0].ID != 7 || b.replies[0].Status != ask.Unsupported {
+			t.Errorf("%s: %v, %+v", name, err, b.replies)
+		}
+	}
+}
+
 func TestGreedyPlannerDelaysOnlyItself(t *testing.T) {
 	b := newBench(t, "a")
 	for range 50 {
