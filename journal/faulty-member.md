@@ -1,0 +1,52 @@
+# One member with a buggy build
+
+## The problem
+
+The planner checked a member's records only so far that the page stayed valid JSON. We gave one member of the planner's test world a faulty build, at a09e045:
+
+| It sends | What happened |
+| --- | --- |
+| `{"type":"Topology"}` with a high rank | It headed the page, marked `complete` |
+| Statistics of one record with 2⁵² words, for a search that it could not match | The mean length overflowed what an ask may carry, so every honest archive failed the ask, and was listed as `error` |
+| 3,000 replies that nobody asked for, each reporting 255 ms of lag | An idle planner took the network's lag to be 255 ms, where 60 refuses a search |
+
+The last is also what an honest member does when it wakes from a pause and answers its backlog.
+
+## Checking records
+
+Each record of a page is parsed as its owner parsed it, and held against the query's plain meaning (`Query.Match`, `Page.Rank`), which the index is tested against too.
+So an honest archive passes exactly when the index is right. The simulation fails any run in which one member blames another.
+
+Only winners are checked, each once, and only when the planner is about to act on a page. That is before a floor is sent on, so false ranks cannot cost the others a round.
+
+| `BenchmarkCheck`, records of 390 bytes, on a busy machine | µs a record | bytes allocated |
+| --- | --- | --- |
+| The old test of form, then the parse for stored bodies | 10.6 to 11.5 | 1,617 |
+| **One pass that does both** | **5.0 to 5.4** | 799 |
+
+A page of ten costs about 50 µs, a quarter of what one ask costs its two ends. The old test of form took 1.4 µs, and ran again at every merge.
+
+Two things are bounded so that the check cannot make a search late. A step checks 1 MiB and then looks at the clock. And comparing two shapes can take
+quadratic time, so after 4 million edges a search trusts the rest of its records to match. Blaming an archive for the planner's lack of time would be worse.
+
+## Statistics
+
+Exact weights and safe ones conflict: an archive that holds 99% of the records should decide the weights, and a liar claims the same.
+
+| Option | Why not |
+| --- | --- |
+| Ask only eligible members | Simplest, and halves the requests. But planners differ in whom they can rule out, so the same search in an alliance of five would be ordered differently at each node |
+| Nobody counts for more than the rest together | An archive of a million records beside one of ten is scaled down to ten. BM25's smoothing then gives all its rare words the same weight |
+| Drop a report that disagrees with its sender's manifest | Manifests lag a bulk load by seconds, so the first searches after one would have no weights |
+| **Cap a bystander at the rest together in each figure; let an eligible member also count for twice its manifest's size** | Chosen |
+
+A bystander can then move a word's weight by at most ln 2, and the mean length by a factor of two. These options were reasoned through and not measured.
+What remains: an eligible member whose manifest and statistics tell the same lie weighs in as if it were that large.
+
+The planner also waited half its deadline for a paused bystander's statistics. It now waits 100 ms past the round trip.
+
+## Lag
+
+Counting only awaited replies is not enough: in an alliance of three, one member that is asked gives a third of the readings. Capping each report at the highest
+that another member has lately made is not enough either, since two members that wake together confirm each other thousands of times. So we do both.
+The same test keeps a member from filling a search's inbox, which used to hold 65,536 replies from anyone and drop the rest.
