@@ -120,7 +120,7 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 	}
 	hasMaximum := s.first(func(other string) bool { h := k.heading(other); return h.ofAxis && strings.Contains(h.stem, "max") }) != ""
 	isWhole := func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size == math.Trunc(d.size) }
-	if s.share(name, isWhole) > 0 {
+	if s.share(name, isWhole) > 0 || s.isUnseen(name) {
 		a.minutes = part(at+1, func(_ string, h heading) bool {
 			return h.isFraction() && h.has(minuteWords) && (!hasMaximum || !h.has("min"))
 		})
@@ -130,7 +130,8 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 	}
 	a.hemispheres = s.first(func(other string) bool {
 		h := k.heading(other)
-		return (h.ofAxis && h.stem == own.stem || h.stem == "" && h.has(hemisphereWords)) && k.holdsHemispheres(s, other)
+		return (h.ofAxis && h.stem == own.stem || h.stem == "" && h.has(hemisphereWords)) && k.holdsHemispheres(s, other) ||
+			other != name && h.ofAxis && h.stem == own.stem && h.has("hem hemi hemisphere ns ew dir") && s.isUnseen(name) && s.isUnseen(other)
 	})
 	a.reversed = k.isReversed(s, name)
 	switch header := strings.ToLower(s.header(name)); {

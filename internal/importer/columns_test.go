@@ -86,6 +86,7 @@ func TestTimesAreReadByTheirColumn(t *testing.T) {
 		{"time\n2020-01-15\n1680427800\n946684800\n1680427800000\n-88128000\n", Options{}, "2020-01-15|2023-04-02T09:30|2000-01-01T00:00|2023-04-02T09:30|1967-03-18T00:00", ""},
 		{"time\n-315619200000\n1680427800000\n86400000\n0\n-9999\n", Options{}, "1960-01-01T00:00|2023-04-02T09:30|1970-01-02T00:00|1970-01-01T00:00", "unknown"},
 		{"time\n1680427800\n1680427860\n2021030400\n0\n", Options{}, "2023-04-02T09:30|2023-04-02T09:31|2034-01-16T13:20", "unknown"},
+		{"time\n-94694400000\n8121600000\n157766400000\n", Options{}, "1967-01-01T00:00|1970-04-05T00:00|1975-01-01T00:00", ""},
 		{"epoch-in-header.csv", Options{}, "2019-01-10T21:20", ""},
 		{"days_since_1950_01_01,n\n0,1\n365,2\n", Options{}, "1950-01-01|1951-01-01", ""},
 		{"time,n\nhours since 1900-01-01 00:00:00,m\n1052256.5,2\n", Options{}, "2020-01-16T00:30", ""},
@@ -133,6 +134,16 @@ func TestTimesAreReadByTheirColumn(t *testing.T) {
 			"2020-01-15T12:30|2020-01-16T00:00|2020-01-15T20:30", "utc_offset"},
 		{"datetime,timezone\n2020-01-15 20:30,Eastern\n", Options{}, "", "--timezone"},
 		{"date,time,am/pm\n2020-01-15,8:30,PM\n", Options{}, "2020-01-15T20:30", ""},
+		{"Harbor log\nAll times are PST\ndate,time\n2020-01-15,20:30\n", Options{}, "2020-01-16T04:30", ""},
+		{"Saved at 10:00 PST\ndate,time\n2020-01-15,20:30\n", Options{}, "2020-01-15T20:30", ""},
+		{"date,UTC,timezone\n2020-01-15,20:30,PST\n", Options{}, "2020-01-15T20:30", ""},
+		{"Date (est.)\n2020-01-15\n", Options{}, "2020-01-15", ""},
+		{"time (CST),lat,lon\n2020-01-15 20:30,29,-94\n2020-01-15 20:30,31,122\n", Options{}, "2020-01-16T02:30", "Asia/Shanghai"},
+		// Times spread over columns.
+		{"year,month,day,hour,min\n2020,1,15,8,5\n", Options{}, "2020-01-15T08:05", ""},
+		{"date,hour (PST),min,max\n2020-01-15,8,NA,9\n", Options{}, "2020-01-15T16:00", ""},
+		{"year,doy\n2020,60\n2021,366\n2021,\n", Options{}, "2020-02-29|2021-01-01..2021-12-31", "calendar"},
+		{"year,month,date\n2020,1,15\n", Options{}, "2020-01-15", ""},
 		// Rows of units.
 		{"units-row.csv", Options{}, "2020-01-15T00:00|2020-01-15T01:00", ""},
 		{"date,time,temp,depth\n(dd/mm/yyyy),PST,°C,m\n03/04/2021,8:30,4,2\n", Options{}, "2021-04-03T16:30", ""},
@@ -203,13 +214,26 @@ func TestPositionsAreReadByTheirColumns(t *testing.T) {
 		{"date,lon,lat,easting,epsg,datum\n2020,1,2,500000,32618,MLLW\n", Options{}, "[1,2]", ""},
 		{"date,lon (rad),lat (rad)\n2020,1,1\n", Options{}, "", "(rad)"},
 		{"date,x (m),y (m),name\n2020,1,2,a\n2020,1,2,b\n", Options{}, "|", ""},
-		// Boxes.
+		// Pairs and boxes.
+		{"date,\"Position (lat, lon)\"\n2020,\"(41.5, -70.6)\"\n2020,41.5N 70.6W\n2020,41.5\n", Options{}, "[-70.6,41.5]|[-70.6,41.5]", "two coordinates"},
+		{"date,LonLat\n2020,-70.6 41.5\n", Options{}, "[-70.6,41.5]", ""},
 		{"collection.json", Options{}, "[[[-76.4,37],[-76.2,37],[-76.2,37.2],[-76.4,37.2],[-76.4,37]]]", ""},
 		{`{"type":"Collection","id":"c","extent":{"spatial":{"bbox":[[170,1,0,-170,2,9]]}}}` + "\n", Options{Undated: "2020"},
 			"[[[[170,1],[180,1],[180,2],[170,2],[170,1]]],[[[-180,1],[-170,1],[-170,2],[-180,2],[-180,1]]]]", ""},
 		{"date,west,south,east,north\n2020,1,2,3,4\n2020,1,2,1,2\n2020,76,2,75,4\n", Options{}, "[[[1,2],[3,2],[3,4],[1,4],[1,2]]]|[1,2]", "east of"},
 		{"date,lat_min,lat_max,lon_min,lon_max\n2020,2,4,1,3\n", Options{}, "[[[1,2],[3,2],[3,4],[1,4],[1,2]]]", ""},
 	})
+}
+
+func TestColumnsThatAreBlankInTheFirstRowsAreRead(t *testing.T) {
+	r := load(t, "date,time,end_date,timezone,lat,lat_hem,lon,lon_min\n"+strings.Repeat("2020-01-15,,,,,,,\n", sampleRows)+"2020-01-15,20:30,2020-01-17,PST,1,S,2,30\n", Options{})
+	if len(r.records) != sampleRows+1 {
+		t.Fatal(r.problems())
+	}
+	last := gjson.Parse(r.records[sampleRows])
+	if got := showTime(last) + last.Get("geometry.coordinates").Raw; got != "2020-01-16T04:30..2020-01-18T07:59:59.999999Z[2.5,-1]" {
+		t.Error(got)
+	}
 }
 
 func TestQuotesAreTextWhereNoCellIsQuoted(t *testing.T) {
@@ -219,6 +243,7 @@ func TestQuotesAreTextWhereNoCellIsQuoted(t *testing.T) {
 		{"date\ttitle\tn\n2020\t\"Big rock\t1\n\n2020\tpipe of 3\"\t2\n", Options{}, `"Big rock|pipe of 3"`, ""},
 		{"date\ttitle\n2020\t\"two\n\nlines\"\n2020\t\"a \"\"b\"\"\"\n", Options{}, "two\n\nlines|a \"b\"", ""},
 		{"\"date\"\t\"title\"\n\"2020\"\t\"a \"b\" c\"\n", Options{}, "", "--loose-quotes"},
+		{"date,title\n2020-01-15,\"Big rock\n2020-01-16,pipe of 3\"\n2020-01-17,Pier\n", Options{}, "Pier", "line 2 to 3 (2020-01-15): a quote joins"},
 	})
 }
 

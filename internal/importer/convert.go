@@ -72,6 +72,9 @@ func (c *converter) writeRest(f *feature, size int) error {
 	if err != nil {
 		return err
 	}
+	if err := l.times.checkZone(it.columns, geometry); err != nil {
+		return err
+	}
 	f.undated, f.unplaced = times.undated, geometry == ""
 	if l.exported {
 		it.restoreExported()

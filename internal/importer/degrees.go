@@ -34,12 +34,14 @@ var degreeForms = sync.OnceValue(func() (forms struct{ units, seconds, hemispher
 // readDegrees takes -76.3, -76,3, 76.3 W, 76°18'00"W, 076-18.0W and 76d 18m 0s West.
 // The hemispheres are the letters for positive and negative.
 func readDegrees(text, hemispheres string) (d degrees, ok bool) {
-	text = strings.Replace(strings.Replace(strings.Replace(text, ",", ".", 1), "\u2212", "-", 1), "\u2013", "-", 1)
+	if strings.ContainsFunc(text, func(r rune) bool { return r == ',' || r > '~' }) {
+		text = strings.Replace(strings.Replace(strings.Replace(text, ",", ".", 1), "\u2212", "-", 1), "\u2013", "-", 1)
+	}
 	if v, err := strconv.ParseFloat(text, 64); err == nil {
 		if d = (degrees{size: math.Abs(v), plain: true}); text[0] == '-' || text[0] == '+' {
 			d.sign = math.Copysign(1, v)
 		}
-		return d, !strings.ContainsAny(text, "nNxX_") // NaN, Inf and Go's other literals
+		return d, !strings.ContainsFunc(text, func(r rune) bool { return r > '9' && r != 'e' && r != 'E' }) // NaN, Inf and Go's other literals
 	}
 	if forms := degreeForms(); strings.ContainsAny(text, "dDmMtT") {
 		text = forms.seconds.ReplaceAllString(text, "$1$3 $2$4")

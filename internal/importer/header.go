@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -13,6 +15,10 @@ const (
 	headerRows = 200
 	delimiters = ",;\t|"
 )
+
+var zoneNoteForm = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
+})
 
 // detectTable chooses the delimiter and the row that give the most known
 // column names. Failing those, the first row that is as wide as most wins.
@@ -48,6 +54,9 @@ func detectTable(head string, o *Options) *table {
 	best.looseQuotes = o.LooseQuotes
 	text, header := bufio.NewReader(strings.NewReader(head)), ""
 	for range best.headerLine {
+		if zoneNoteForm().MatchString(header) {
+			best.zoneNote = strings.TrimSpace(header[zoneNoteForm().FindStringIndex(header)[0]:])
+		}
 		header = readLine(text)
 	}
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)

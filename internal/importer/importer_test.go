@@ -265,6 +265,16 @@ func FuzzImport(f *testing.F) {
 	for _, file := range files {
 		f.Add([]byte(file.text))
 	}
+	names, _ := filepath.Glob("testdata/*.*") // the pattern is valid
+	for _, name := range names {
+		text, err := os.ReadFile(name)
+		if err != nil {
+			f.Fatal(err)
+		}
+		f.Add(text)
+	}
+	f.Add([]byte("id,collection,longitude,latitude,geometry,assets,datetime,a,properties.id\n1,b,1,2,,{},2020,[1],c\n"))
+	f.Add([]byte("year,doy,hour,min,lat_lon,tz\n03,60,8,5,\"1.5,2\",CST\n"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		r, ids := load(t, string(text), Options{Undated: "2020"}), map[string]bool{}
 		for _, line := range r.records {

@@ -35,10 +35,13 @@ func isQuantity(text string) bool {
 	return strings.Trim(text, "0123456789.,") == "" && (len(text) < 2 || text[0] != '0' || !allDigits(text[1:2]))
 }
 
-// isTimestamp is a quick isDate for the dates that begin with a digit.
+// isTimestamp is isDate for text that begins with a digit. It knows the commonest dates by their shape alone.
 func isTimestamp(text string) bool {
-	return len(text) <= 40 && text[0] >= '0' && text[0] <= '9' &&
-		(len(text) >= 10 && text[4] == '-' && text[7] == '-' && allDigits(text[:4]) && (len(text) == 10 || hasColon(text)) || isDate(text))
+	if len(text) < len("1/1/2000") || len(text) > 40 || !allDigits(text[:1]) {
+		return false
+	}
+	return len(text) >= 10 && text[4] == '-' && text[7] == '-' && allDigits(text[:4]) && (len(text) == 10 || hasColon(text)) ||
+		len(text) <= 10 && strings.Count(text, "/") == 2 && strings.Trim(text, "0123456789/") == "" || isDate(text)
 }
 
 // hasParagraph reports whether part is all of text, or stands in it between blank lines.

@@ -14,16 +14,17 @@ const (
 	timeNames = "startdatetime begindatetime datetime eventdate startdate begindate datestart datebegin date timestamp " +
 		"starttime begintime start begin time eventtime observedat observedon observed observationdate " +
 		"sampledate surveydate opendate epoch"
-	yearNames  = "year yr yy yyyy"
-	monthNames = "month mon mo"
-	dayNames   = "day dy dd dayofmonth"
-	clockNames = "time timeofday localtime starttime begintime"
-	endNames   = "enddatetime enddate dateend endtime end"
-	zoneNames  = "timezone tz cztimezone utcoffset"
-	lonNames   = "longitude decimallongitude lon lng long beginlon startlon startlongitude beginlongitude x"
-	latNames   = "latitude decimallatitude lat beginlat startlat startlatitude beginlatitude y"
-	shapeNames = "geometry footprintwkt wkt geom thegeom"
-	titleNames = "title name subject headline scientificname eventtype sitename stationname site station"
+	yearNames      = "year yr yy yyyy"
+	monthNames     = "month mon mo"
+	dayNames       = "day dy dd dayofmonth date"
+	dayOfYearNames = "dayofyear doy yday yearday jday julianday startdayofyear"
+	clockNames     = "time timeofday localtime starttime begintime"
+	endNames       = "enddatetime enddate dateend endtime end"
+	zoneNames      = "timezone tz cztimezone utcoffset"
+	lonNames       = "longitude decimallongitude lon lng long beginlon startlon startlongitude beginlongitude x"
+	latNames       = "latitude decimallatitude lat beginlat startlat startlatitude beginlatitude y"
+	shapeNames     = "geometry footprintwkt wkt geom thegeom"
+	titleNames     = "title name subject headline scientificname eventtype sitename stationname site station"
 	// These may end a longer name, as in EVENT_NARRATIVE.
 	textNames = "description narrative abstract summary remarks notes note comments comment details text " +
 		"samplingprotocol habitat vernacularname locality"

@@ -14,6 +14,8 @@ type positionLayout struct {
 	pointNamed bool // by flags: it beats a Feature's geometry
 	shape      string
 	box        [4]string // west, south, east and north
+	pair       string    // one column with both coordinates
+	latFirst   bool      // in pair
 	system     string    // the column that names each row's coordinate system
 	// assumeWGS84 lets pass whatever system a row names.
 	assumeWGS84 bool
@@ -34,6 +36,7 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	}
 	if lon == "" {
 		p.box = findBox(s)
+		p.pair, p.latFirst = findPair(s)
 	}
 	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
 	// Whatever their names, two columns of hemispheres belong to the coordinates that they follow.
@@ -92,6 +95,44 @@ func findPoint(s *sample) (lon, lat string) {
 	return lon, lat
 }
 
+// findPair looks for a column such as lat_lon, whose header gives the order of the two numbers in its cells.
+func findPair(s *sample) (name string, latFirst bool) {
+	name = s.first(func(name string) bool {
+		lower := strings.ToLower(name)
+		return strings.Contains(lower, "lat") && (strings.Contains(lower, "lon") || strings.Contains(lower, "lng")) &&
+			s.share(name, func(v string) bool {
+				a, b := cutPair(v)
+				_, northSouth := readDegrees(a, latitude.letters)
+				_, eastWest := readDegrees(a, longitude.letters)
+				return b != "" && (northSouth || eastWest)
+			}) > 0.5
+	})
+	lower := strings.ToLower(name)
+	return name, strings.Index(lower, "lat") < max(strings.Index(lower, "lon"), strings.Index(lower, "lng"))
+}
+
+// cutPair splits "(41.5, -70.6)", "41,5; -70,6" and "41.5 -70.6". It returns nothing for other text.
+func cutPair(text string) (first, second string) {
+	for _, separator := range []string{";", "/", ", ", ",", " "} {
+		if parts := strings.Split(strings.Trim(text, "()[] "), separator); len(parts) == 2 && (separator != "," && separator != " " || strings.Contains(text, ".")) {
+			return strings.TrimSpace(parts[0]), strings.TrimSpace(parts[1])
+		}
+	}
+	return "", ""
+}
+
+func (p *positionLayout) readPair(columns fields) (string, error) {
+	lon, lat := cutPair(columns.value(p.pair))
+	if p.latFirst {
+		lon, lat = lat, lon
+	}
+	if lon == "" || lat == "" {
+		return "", fmt.Errorf("%s: %.60q is not two coordinates", p.pair, columns.value(p.pair))
+	}
+	both := positionLayout{lon: axis{axisKind: longitude, degrees: p.pair}, lat: axis{axisKind: latitude, degrees: p.pair}}
+	return both.point(lon, lat, columns)
+}
+
 // findBox looks for four columns of degrees such as west, min_lon and westBoundLongitude.
 func findBox(s *sample) (box [4]string) {
 	for i, side := range []string{"west min", "south min", "east max", "north max"} {
@@ -113,7 +154,7 @@ func findBox(s *sample) (box [4]string) {
 }
 
 func (p *positionLayout) String() string {
-	point := ""
+	point := p.pair
 	if p.lon.degrees != "" {
 		point = p.lon.String() + ", " + p.lat.String()
 	} else if p.box[0] != "" {
@@ -138,6 +179,8 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 	case hasPoint:
 		geometry, err = p.point(lon, lat, it.columns)
 		from = [2]string{p.lon.degrees, p.lat.degrees}
+	case it.columns.value(p.pair) != "":
+		geometry, err = p.readPair(it.columns)
 	case p.box[0] != "":
 		geometry, err = p.readBox(it.columns)
 	default:

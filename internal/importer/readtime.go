@@ -106,11 +106,16 @@ func (t *timeLayout) orUndated(cause error) (rowTimes, error) {
 func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, err error) {
 	readDate := func(c when.Column, clock string) (record.Span, error) {
 		if t.inParts {
-			return c.ReadParts(columns.value(name), columns.value(t.month), columns.value(t.day), clock)
+			return c.ReadParts(when.Parts{
+				Year: columns.value(name), Month: columns.value(t.month), Day: columns.value(t.day), DayOfYear: columns.value(t.dayOfYear),
+			}, clock)
 		}
 		return c.Read(columns.value(name), clock)
 	}
 	clock := t.starts.clock(columns.value(t.startClock))
+	if t.startsInHours && clock != "" {
+		clock = fmt.Sprintf("%s:%02s:%02s", clock, columns.value(t.minute), columns.value(t.second))
+	}
 	if half := columns.value(t.half); clock != "" && half != "" && !strings.HasSuffix(strings.ToUpper(clock), "M") {
 		clock += " " + half
 	}
@@ -143,18 +148,4 @@ func (c *timeColumn) clock(text string) string {
 		return strings.Repeat("0", c.clockDigits-len(text)) + text
 	}
 	return text
-}
-
-// zoned returns a column in the zone of a row, unless its header has given one.
-func (t *timeLayout) zoned(c *timeColumn, columns fields) when.Column {
-	column := c.Column
-	if t.zone == "" || c.zoneName != "" {
-		return column
-	}
-	var err error
-	if column.Zone, err = readZone(columns.value(t.zone)); err != nil {
-		err = when.Question(fmt.Sprintf("%s: %v; mend it, or give one --timezone for all rows", t.zone, err))
-	}
-	column.Unzoned = err
-	return column
 }

@@ -18,6 +18,9 @@ type sample struct {
 	units map[string]string // from the rows of units under a table's header
 	items []item            // the readable rows
 	lines []int             // where each starts
+	cut   bool              // the file has more rows
+	// zoneNote is a line above a table's header that gives the zone of its times.
+	zoneNote string
 }
 
 // readSample reads on past the limits while a property that a flag names is unseen.
@@ -25,12 +28,12 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if isTable {
-		s.names, s.units = t.names, t.units
+		s.names, s.units, s.zoneNote = t.names, t.units, t.zoneNote
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {
 		full := len(s.items) == sampleRows || size > sampleBytes
-		if ctx.Err() != nil || full && (isTable || s.resolve(&im.options) == nil) {
+		if s.cut = full; ctx.Err() != nil || full && (isTable || s.resolve(&im.options) == nil) {
 			break
 		}
 		var it item
@@ -95,6 +98,9 @@ func (s *sample) values(name string) (values []string) {
 	}
 	return values
 }
+
+// isUnseen holds for a column that is blank in the first rows of a longer file.
+func (s *sample) isUnseen(name string) bool { return s.cut && len(s.values(name)) == 0 }
 
 // share returns how many of a column's values pass the test, from 0 to 1.
 func (s *sample) share(name string, test func(string) bool) float64 {

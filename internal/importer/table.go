@@ -11,6 +11,7 @@ import (
 
 var (
 	errOpenQuote  = errors.New("a quoted cell is never closed")
+	errJoinedRows = errors.New("a quote joins lines that are each a row with a date; remove or double the stray quotes")
 	errStrayQuote = errors.New(`a quote inside a quoted cell is not doubled (""); --loose-quotes takes such quotes as text`)
 )
 
@@ -21,6 +22,7 @@ type table struct {
 	header      []string
 	names       []string          // distinct and not empty
 	units       map[string]string // by name
+	zoneNote    string            // the line above the header that speaks of a time zone
 	unitRows    [][]string        // the rows under the header that give them
 	least, most int               // cells in a row; most is 0 while the header is sought
 	looseQuotes bool
@@ -112,6 +114,8 @@ func (s *tableScanner) next() (r row, lines int) {
 		r.err = errOpenQuote
 	case c.stray && !s.looseQuotes:
 		r.err = errStrayQuote
+	case lines > 1 && s.joinsRows(lines):
+		r.err = errJoinedRows
 	}
 	return r, lines
 }
@@ -131,6 +135,23 @@ func (s *tableScanner) isUnquoted() bool {
 		next++
 	}
 	return s.line(next) == "" || whole(s.line(next))
+}
+
+// joinsRows reports whether the next lines are valid CSV only by the chance of two stray quotes.
+// Without quoting, the first and the last are then whole rows, with a date in the same column.
+func (s *tableScanner) joinsRows(lines int) bool {
+	if s.names == nil || strings.Count(s.line(0), string(s.delimiter)) >= s.most {
+		return false
+	}
+	first, last := s.splitUnquoted(s.line(0)), s.splitUnquoted(s.line(lines-1))
+	if s.fits(first) && s.fits(last) {
+		for i := range min(len(first), len(last)) {
+			if isDate(strings.Trim(first[i], `"`)) && isDate(strings.Trim(last[i], `"`)) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (t *table) splitUnquoted(line string) []string {

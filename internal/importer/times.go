@@ -4,10 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"tidewater/internal/record"
 	"tidewater/internal/when"
@@ -17,14 +16,19 @@ import (
 type timeLayout struct {
 	start, startClock string
 	month, day        string // with start as the year
+	dayOfYear         string
+	minute, second    string // with startClock as the hour
+	startsInHours     bool
 	end, endClock     string
 	zone              string
 	// stac lets valid datetime, start_datetime and end_datetime columns stand as they are.
 	stac bool
 	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
 	instantNamed bool
-	inParts      bool   // start is a column of years
-	half         string // the column that says AM or PM
+	inParts      bool // start is a column of years
+	// endUnseen and zoneUnseen are set for a column that is blank in the first rows, and was taken by its name.
+	endUnseen, zoneUnseen bool
+	half                  string // the column that says AM or PM
 	// starts and ends read the two dates. Each may get its zone from the zone column.
 	starts, ends timeColumn
 	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
@@ -59,16 +63,27 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *when.Evidence)
 		}
 		t.findCompanions(s)
 	}
-	t.inParts = isOneOf(key(t.start), yearNames)
+	if t.inParts = isOneOf(key(t.start), yearNames); t.inParts && o.Time == "" && t.month == "" {
+		t.dayOfYear = s.find(dayOfYearNames, nil)
+	}
+	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
+		t.startClock, t.minute, t.second = "", "", ""
+	}
 	t.instantNamed = o.Time == "datetime"
 	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime")
 	if o.Zone == "" && (o.Time == "" || t.startClock != "" || s.share(t.start, hasColon) > 0) {
 		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
 			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
+		if t.zone == "" {
+			t.zone, t.zoneUnseen = s.find(zoneNames, s.isUnseen), true
+		}
 	}
 	t.half = s.find("ampm meridiem", nil)
 
-	column.Survey = survey
+	column.Survey, column.Head = survey, new(when.Evidence)
+	for _, value := range append(s.values(t.start), s.values(t.end)...) {
+		column.Head.Add(value)
+	}
 	if flagged := cmp.Or(o.Order, column.Format.Order()); flagged != when.Unknown {
 		column.Order = func() when.Order { return flagged }
 	} else {
@@ -77,6 +92,9 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *when.Evidence)
 	}
 	t.forIDs = when.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
 	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.startClock)
+	if t.starts.zoneName == "" && t.starts.Unzoned == nil && (t.zone == "" || t.zoneUnseen) {
+		t.starts = t.starts.zonedBy(s.zoneNote)
+	}
 	t.ends = t.starts
 	if _, ownEpoch := when.ParseEpoch(s.header(t.end)); ownEpoch || when.ParseFormat(s.header(t.end)) != "" {
 		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
@@ -85,52 +103,13 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *when.Evidence)
 	return nil
 }
 
-// under adds what the headers of a date and its time of day say. A header that
-// gives an offset or UTC beats --timezone, but an abbreviation, which may have several meanings, does not.
+// under adds what the headers of a date and its time of day say.
 func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
 	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
 		c.clockDigits = len("150405")
 	}
-	header := s.header(clock)
-	if when.ZoneIn(header) == "" {
-		header = s.header(date)
-	}
-	name := when.ZoneIn(header)
-	zone, err := when.Zone(name)
-	switch certain := name == "UTC" || strings.ContainsAny(name, "+-/"); {
-	case name == "" || c.flagged && (err != nil || !certain):
-	case err == nil:
-		c.Zone, c.Unzoned, c.zoneName = zone, nil, name
-	default:
-		c.Zone, c.zoneName = nil, ""
-		c.Unzoned = when.Question(fmt.Sprintf("which zone is %q in the header %.80q? Give it, as in --timezone America/New_York", name, header))
-	}
-	return c
-}
-
-func hasColon(text string) bool { return strings.Contains(text, ":") }
-
-// namesZones holds for a name such as station_timezone, tz_cd or gmt_offset.
-func namesZones(name string) bool {
-	k := key(name)
-	return strings.Contains(k, "timezone") || strings.HasPrefix(k, "tz") || strings.HasSuffix(k, "tz") ||
-		strings.Contains(k, "utcoffset") || strings.Contains(k, "gmtoffset")
-}
-
-// readZone also takes a number of hours east of Greenwich, such as 8 or -3.5.
-func readZone(text string) (*time.Location, error) {
-	if isPlainNumber(text) {
-		if hours, err := strconv.ParseFloat(text, 64); err == nil && math.Abs(hours) <= 14 && math.Mod(hours, 0.25) == 0 {
-			return time.FixedZone("", int(hours*3600)), nil
-		}
-	}
-	return when.Zone(text)
-}
-
-func isZone(text string) bool {
-	_, err := readZone(text)
-	return err == nil
+	return c.zonedBy(s.header(date)).zonedBy(s.header(clock))
 }
 
 func isQuestion(err error) bool {
@@ -195,7 +174,7 @@ func (t *timeLayout) findCompanions(s *sample) {
 	}
 	namedClock := t.startClock != ""
 	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, suits), s.first(func(name string) bool {
-		return strings.HasPrefix(key(name), "time") && when.ZoneIn(name) != "" && s.share(name, hasColon) > 0.5 && suits(name)
+		return (strings.HasPrefix(key(name), "time") && when.ZoneIn(name) != "" || isZone(name)) && s.share(name, hasColon) > 0.5 && suits(name)
 	}))
 	t.end = cmp.Or(t.end, s.find(endNames, func(name string) bool {
 		return name != t.start && s.share(name, isTime) > 0.5 && (key(name) != "endtime" || !holdsClocks(name))
@@ -208,13 +187,42 @@ func (t *timeLayout) findCompanions(s *sample) {
 		s.share(t.startClock, over24)+s.share(t.endClock, over24) == 0 {
 		t.startClock, t.endClock = "", ""
 	}
+	if t.startClock == "" {
+		t.findHours(s)
+	}
+	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, func(name string) bool { return name != t.start && s.isUnseen(name) }))
+	if t.end == "" {
+		t.end = s.find("enddatetime enddate dateend", s.isUnseen)
+		t.endUnseen = t.end != ""
+	}
+}
+
+// findHours looks for a time of day in columns of hours, minutes and seconds.
+func (t *timeLayout) findHours(s *sample) {
+	below := func(limit int) func(name string) bool {
+		return func(name string) bool {
+			return s.share(name, func(v string) bool { n, err := strconv.Atoi(v); return err == nil && n >= 0 && n < limit }) > 0.9
+		}
+	}
+	hours := s.find("hour hh", below(25))
+	if minutes := s.find("minute min mi mm", below(60)); hours == "" && minutes != "" {
+		hours = s.find("hr", below(25)) // alone, this may be a heart rate or a duration
+	}
+	if hours != "" {
+		t.startClock, t.startsInHours = hours, true
+		if t.minute = s.find("minute min mi mm", below(60)); t.minute != "" && slices.Index(s.names, t.minute) == slices.Index(s.names, hours)+1 {
+			t.second = s.find("second sec ss", below(61))
+		} else {
+			t.minute = s.find("minute", below(60))
+		}
+	}
 }
 
 func (t *timeLayout) String() string {
-	text := join(" to ", join(" + ", t.start, t.month, t.day, t.startClock), join(" + ", t.end, t.endClock))
+	text := join(" to ", join(" + ", t.start, t.month, t.day, t.dayOfYear, t.startClock, t.minute, t.second), join(" + ", t.end, t.endClock))
 	if text != "" {
 		zone := "in " + cmp.Or(t.starts.zoneName, "UTC") + " unless a zone is written"
-		if t.zone != "" && t.starts.zoneName == "" {
+		if t.zone != "" && !t.zoneUnseen && t.starts.zoneName == "" {
 			zone = "in the zone of " + t.zone
 		}
 		text = join(", ", text, t.orderNote, zone)

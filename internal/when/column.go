@@ -29,6 +29,8 @@ type Column struct {
 	// Survey returns the evidence of all the column's values. It is called only
 	// for a value that has two readings, since it may read the whole file.
 	Survey func() *Evidence
+	// Head is the evidence of the first values, or nil. A number that is like them needs no survey.
+	Head *Evidence
 }
 
 func (c Column) evidence(text string) *Evidence {
@@ -57,11 +59,15 @@ func (c Column) Read(text, clock string) (record.Span, error) {
 	return c.readCatalogued(plain, err)
 }
 
-// ReadParts reads a date from columns of years, months and days. The last two may be empty.
-func (c Column) ReadParts(year, month, day, clock string) (record.Span, error) {
-	text := strings.TrimRight(strings.Join([]string{year, month, day}, "-"), "-")
+// Parts is a date that is spread over columns. All but the year may be empty.
+type Parts struct{ Year, Month, Day, DayOfYear string }
+
+// ReadParts is Read for such a date.
+func (c Column) ReadParts(p Parts, clock string) (record.Span, error) {
+	year, month, day := p.Year, p.Month, p.Day
+	text := strings.TrimRight(year+"-"+cmp.Or(month, p.DayOfYear)+"-"+day, "-")
 	digits := wholeDigits(year)
-	if month == "" && (digits == "" || len(digits) > 2) {
+	if month+p.DayOfYear == "" && (digits == "" || len(digits) > 2) {
 		return c.Read(year, clock)
 	}
 	if year == "9999" || strings.HasPrefix(year, "-") {
@@ -75,6 +81,9 @@ func (c Column) ReadParts(year, month, day, clock string) (record.Span, error) {
 		return record.Span{}, fmt.Errorf("%.60q is not a year, a month and a day", text)
 	}
 	d, err := c.knownParts(text, digits, month, day)
+	if month == "" && p.DayOfYear != "" {
+		d, err = c.dayOfYear(text, digits, wholeDigits(p.DayOfYear))
+	}
 	if err != nil {
 		return record.Span{}, err
 	}
@@ -173,7 +182,7 @@ func (r Reader) dayOfYear(text, year, ordinal string) (date, error) {
 		return d, err
 	}
 	n, _ := strconv.Atoi(ordinal) // 0 is refused below
-	t := time.Date(d.year, time.January, n, 0, 0, 0, 0, time.UTC)
+	t := time.Date(d.year, time.January, min(n, 400), 0, 0, 0, 0, time.UTC)
 	if t.Year() != d.year {
 		return d, fmt.Errorf("%.60q is not a date of the calendar", text)
 	}

@@ -125,7 +125,9 @@ func shortParts(text string) (first, middle, last string, ok bool) {
 	if n := leadingDigits(text); n == 0 || n > 2 {
 		return "", "", "", false
 	}
-	text, _ = cutClock(text)
+	if text, _ = cutClock(text); len(text) > len("21. 03. 04.") || len(text) > 4 && leadingDigits(text[len(text)-4:]) == 4 {
+		return "", "", "", false
+	}
 	last, first, middle, ordered := dateParts(text)
 	return first, middle, last, !ordered && len(last) == 2
 }

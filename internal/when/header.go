@@ -11,7 +11,7 @@ var headerForms = sync.OnceValue(func() (forms struct{ offset, place, word, epoc
 	forms.offset = regexp.MustCompile(`(?i)(?:utc|gmt)[ ._]*(?:[+-] ?|minus.?|plus.?)?\d[\d:.]*|[ (\[,][+-]\d\d:?\d\d`)
 	forms.place = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
 	forms.word = regexp.MustCompile(`[A-Z]+[a-z]*|[a-z]+`)
-	forms.epoch = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:since|elapsed|julian|jd|mjd|gps ?(?:time|sec)|j2000|tai|datenum|matlab|ntp)`)
+	forms.epoch = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:since|elapsed|julian|jd|mjd|gps ?(?:time|sec)|j2000|tai\b|datenum|matlab|ntp)`)
 	return forms
 })
 
@@ -37,6 +37,7 @@ func ZoneIn(header string) string {
 		switch _, ok := abbreviations[upper]; {
 		case upper == "ZULU" || ok && abbreviations[upper] == 0 && upper != "WET":
 			return "UTC"
+		case upper == "EST" && word != upper && !strings.Contains(strings.ToLower(header), "time"): // an estimated date
 		case ok && (!strings.HasPrefix(upper, "WE") || strings.Contains(header, "("+upper+")")):
 			known = append(known, upper)
 		case strings.Contains(vagueZones, " "+upper+" ") || len(word) <= 4 && strings.HasSuffix(word, "T") && strings.Contains(header, "("+word+")"):

@@ -29,16 +29,28 @@ func (c Column) readNumber(text string, count float64, clock string) (record.Spa
 	case len(digits) == 4:
 		return c.Reader.readOne(digits, clock)
 	}
-	e := c.evidence(text)
+	if c.Head != nil {
+		if size, ofCounts := c.Head.unit(); ofCounts && isLarge(count) && sizeOf(count) == size {
+			return c.readCount(unitsBySize[size].Epoch(), text, count, clock)
+		} else if f := Format("YYYYMMDDhhmmss"[:min(len(digits), 14)]); !ofCounts && (len(f) == 8 || len(f) == 14) && f.fits(digits) {
+			return c.readDigits(f, digits, clock)
+		}
+	}
+	return c.readDoubtful(text, count, clock)
+}
+
+// readDoubtful reads a number by all the values of its column.
+func (c Column) readDoubtful(text string, count float64, clock string) (record.Span, error) {
+	digits, e := wholeDigits(text), c.evidence(text)
 	size, ofCounts := e.unit()
 	counts, usual := e.counts[size], unitsBySize[size]
 	// Near 1970 a count is small, so its size says nothing of its unit.
-	reaches1970 := ofCounts && counts.least*usual.micros() < 1e14
+	reaches1970 := ofCounts && counts.least*usual.micros() < 2e14
 	formats := c.formatsOf(digits, e)
 	switch {
-	case len(formats) > 0 && (!ofCounts || len(digits) <= 8 && !counts.holds(count)):
+	case len(formats) > 0 && (!ofCounts || len(digits) <= 8 && !reaches1970):
 		return c.readDigitDate(formats, digits, clock, e)
-	case reaches1970 && (counts.n >= agreeingCounts || !isLarge(count)) && inRange(count*usual.micros()):
+	case reaches1970 && (counts.n >= agreeingCounts || !isRecent(count)) && inRange(count*usual.micros()):
 		return c.readCount(usual.Epoch(), text, count, clock)
 	case isCompactDate(digits) || !ofCounts && len(digits) == 9 && isCompactDate(digits[:8]) && digits >= "19":
 		return record.Span{}, Question(fmt.Sprintf("%q is not a date of the calendar; if it counts seconds since 1970, give --epoch s", text))
@@ -48,6 +60,12 @@ func (c Column) readNumber(text string, count float64, clock string) (record.Spa
 		return record.Span{}, whichUnit(text)
 	}
 	return record.Span{}, Question(fmt.Sprintf(`%.60q is not a date; say what it counts, as in --epoch s or --epoch "days since 1950-01-01"`, text))
+}
+
+// isRecent reports whether a count, in the unit of its size, is from 2001 to 2096.
+func isRecent(count float64) bool {
+	micros := count * unitsBySize[sizeOf(count)].micros()
+	return micros >= 1e15 && micros < 4e15
 }
 
 // believes reports whether a number that may be a placeholder is a real count in this column.
