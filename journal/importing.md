@@ -58,7 +58,7 @@ They are read only in the column that is already chosen as the time. The test th
 them. If it did, a column of depths such as `1000-2000` would become a second candidate, and a file that loads today would be refused.
 `c. 1920` gets no margin: any width would be our guess, and the column stays beside the time as written.
 
-Still not read: a footprint in four columns (`west`, `south`, `east`, `north`), or both coordinates in one. Such rows load, and are counted as having no position.
+[columns.md](columns.md) says how a column is read once it is chosen.
 
 ## Speed
 

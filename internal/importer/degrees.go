@@ -60,7 +60,10 @@ func readDegrees(text, hemispheres string) (d degrees, ok bool) {
 			text, d.sign, d.lettered = rest, sign, i >= 2
 		}
 	}
-	parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" \u00a0°º˚'′’\"″”:-", r) })
+	if strings.Count(text, ".") == 2 && !strings.ContainsAny(strings.TrimSpace(text), " °:-") { // 41.31.30
+		text = strings.ReplaceAll(text, ".", " ")
+	}
+	parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" \u00a0°º˚'′’\"″”:_-", r) })
 	for i, part := range parts {
 		v, err := strconv.ParseFloat(part, 64)
 		if err != nil || strings.Trim(part, "0123456789.") != "" || i > 0 && v >= 60 || i < len(parts)-1 && v != math.Trunc(v) {

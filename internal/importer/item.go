@@ -95,7 +95,7 @@ func (it *item) readObject(object gjson.Result) error {
 	switch {
 	case kind == "FeatureCollection":
 		return errors.New("a FeatureCollection cannot be one record among others; import it as a file of its own")
-	case kind == "Collection" && it.members.get("extent").text != "":
+	case (kind == "Collection" || kind == "" && it.members.get("stac_version").text != "") && it.members.get("extent").text != "":
 		return it.readCollection()
 	case kind != "Feature" && !properties.IsObject():
 		it.columns, it.members = it.members, it.columns

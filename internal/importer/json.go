@@ -43,10 +43,13 @@ func hasObjectLine(head string) bool {
 }
 
 func detectJSON(head string, assumeWGS84 bool) format {
+	if gjson.Get(head, "collections.0.extent").Exists() { // a STAC API's list of Collections
+		return jsonDocuments{"collections", assumeWGS84}
+	}
 	if head[0] != '[' && !gjson.Get(head, "features").IsArray() && hasObjectLine(head) {
 		return jsonLines{}
 	}
-	return jsonDocuments{assumeWGS84}
+	return jsonDocuments{"features", assumeWGS84}
 }
 
 // jsonLines has one object a line, so that a broken one costs only its line.
@@ -75,7 +78,10 @@ func (jsonLines) rows(text *bufio.Reader) iter.Seq[row] {
 // jsonDocuments is any number of FeatureCollections, lists and single objects.
 // It only matches brackets and quotes, and leaves the syntax of each record to
 // be checked on its own, where encoding/json would stop at the first error.
-type jsonDocuments struct{ assumeWGS84 bool }
+type jsonDocuments struct {
+	listKey     string // the member that holds the records
+	assumeWGS84 bool
+}
 
 func (jsonDocuments) String() string { return "JSON" }
 
@@ -151,7 +157,7 @@ func (s *jsonScanner) record(ordinal int) bool {
 		atList := !ended && n < len(chunk)
 		_, _ = s.text.Discard(n)
 		switch {
-		case atList && endsWithFeaturesKey(value):
+		case atList && s.endsWithListKey(value):
 			if !s.assumeWGS84 {
 				s.otherCRS = checkCRS(gjson.GetBytes(value, "crs"))
 			}
@@ -171,8 +177,8 @@ func (s *jsonScanner) record(ordinal int) bool {
 	return collection || s.yield(r)
 }
 
-func endsWithFeaturesKey(value []byte) bool {
-	return bytes.HasSuffix(bytes.TrimRight(value, ":"+jsonSpace), []byte(`"features"`))
+func (d jsonDocuments) endsWithListKey(value []byte) bool {
+	return bytes.HasSuffix(bytes.TrimRight(value, ":"+jsonSpace), []byte(`"`+d.listKey+`"`))
 }
 
 // brackets finds the end of a JSON value that comes in pieces.

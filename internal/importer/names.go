@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 )
 
@@ -50,16 +52,19 @@ func key(name string) string {
 	return strings.Join(words, "")
 }
 
-// wordsOf cuts "startLat (°N)" into start, lat, deg and n.
+var wordForms = sync.OnceValue(func() (forms struct {
+	marks     *strings.Replacer
+	humps, of *regexp.Regexp
+}) {
+	forms.marks = strings.NewReplacer("'s ", " ", "’s ", " ", "°", " deg ", "º", " deg ", "''", " sec ", `"`, " sec ", "″", " sec ", "'", " min ", "′", " min ")
+	forms.humps, forms.of = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`), regexp.MustCompile(`[\p{L}\d]+`)
+	return forms
+})
+
+// wordsOf cuts "GPSLat (°N)" into gps, lat, deg and n.
 func wordsOf(name string) []string {
-	var spaced []rune
-	for _, r := range strings.NewReplacer("'s ", " ", "’s ", " ", "°", " deg ", "º", " deg ").Replace(name) {
-		if n := len(spaced); n > 0 && unicode.IsUpper(r) && unicode.IsLower(spaced[n-1]) {
-			spaced = append(spaced, ' ')
-		}
-		spaced = append(spaced, r)
-	}
-	return strings.FieldsFunc(strings.ToLower(string(spaced)), func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+	forms := wordForms()
+	return forms.of.FindAllString(strings.ToLower(forms.humps.ReplaceAllString(forms.marks.Replace(name), "$1$3 $2$4")), -1)
 }
 
 func isOneOf(word, names string) bool {

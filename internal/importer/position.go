@@ -39,6 +39,12 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 		p.pair, p.latFirst = findPair(s)
 	}
 	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
+	if p.lon.hasUnnamedMinutes(s) && p.lat.hasUnnamedMinutes(s) {
+		p.lon.minutes, p.lat.minutes = p.lon.next(s), p.lat.next(s)
+		if x, y := p.lon.next(s), p.lat.next(s); strings.HasPrefix(x, "column_") && strings.HasPrefix(y, "column_") && s.share(x, isQuantity) > 0.5 {
+			p.lon.seconds, p.lat.seconds = x, y
+		}
+	}
 	// Whatever their names, two columns of hemispheres belong to the coordinates that they follow.
 	if x, y := p.lon.next(s), p.lat.next(s); longitude.holdsHemispheres(s, x) && latitude.holdsHemispheres(s, y) {
 		p.lon.hemispheres, p.lat.hemispheres = x, y

@@ -106,6 +106,14 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *when.Evidence)
 // under adds what the headers of a date and its time of day say.
 func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
+	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && len(s.values(units)) > 0 {
+		values := slices.Compact(s.values(units))
+		if len(values) == 1 {
+			c.Column = c.WithHeader(values[0])
+		} else if _, ok := when.ParseEpoch(values[0]); ok && c.Epoch.String() == "" {
+			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
+		}
+	}
 	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
 		c.clockDigits = len("150405")
 	}

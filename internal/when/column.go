@@ -95,7 +95,7 @@ func (c Column) ReadParts(p Parts, clock string) (record.Span, error) {
 }
 
 var mixedForm = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(?:(\d{4})-(\d\d?) ?/ ?(\d\d?)|(\d\d?)-(\d\d?)/(\d{4})|\d+/\d+-\d\d?)$`)
+	return regexp.MustCompile(`^(?:(\d{4})-(\d\d?) ?(?:/|--|–|to) ?(\d\d?)|(\d\d?)-(\d\d?)/(\d{4})|\d+/\d+-\d\d?)$`)
 })
 
 // spellOut writes both ends of an interval in full: of the months 2004-05/06, and of the years 2014-15.
@@ -111,7 +111,7 @@ func (c Column) spellOut(text string) (string, error) {
 			return "", fmt.Errorf("%q can be a month or two years, and its column has both; write it like %s or %d-%02d-00", text, years, year, short)
 		}
 	}
-	if len(text) > len("2004-05 / 06") || !strings.Contains(text, "/") || !strings.Contains(text, "-") {
+	if len(text) > len("2004-05 – 06") || !strings.Contains(text, "-") || !strings.ContainsAny(text, "/–t") && !strings.Contains(text, "--") {
 		return text, nil
 	}
 	switch found := mixedForm().FindStringSubmatch(text); {
@@ -128,7 +128,7 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 	if count, ok := parseCount(text); ok {
 		return c.readNumber(text, count, clock)
 	}
-	if strings.HasPrefix(text, "0000-00") || strings.HasPrefix(text, "1900-01-00") { // a database's zero, and a spreadsheet's
+	if isPlaceholderDate(text) {
 		return record.Span{}, fmt.Errorf("%.60q %w", text, ErrPlaceholder)
 	}
 	if len(text) > len(time.DateTime) && text[4] == '-' {
@@ -137,11 +137,20 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 		}
 	}
 	dateText, ownClock := cutClock(text)
+	if len(dateText) > 4 && strings.ContainsAny(dateText[len(dateText)-2:], "Xx?") && dateText[4] == '-' {
+		dateText = strings.NewReplacer("-XX", "-00", "-xx", "-00", "-??", "-00").Replace(dateText)
+	}
 	d, err := c.readDate(dateText)
 	if err != nil {
 		return record.Span{}, err
 	}
 	return c.at(d, cmp.Or(ownClock, clock), text)
+}
+
+// isPlaceholderDate holds for the zero of a database and of a spreadsheet, and for 99/99/9999.
+func isPlaceholderDate(text string) bool {
+	return strings.HasPrefix(text, "0000-00") || strings.HasPrefix(text, "1900-01-00") ||
+		len(text) >= len("99/99/99") && (strings.Trim(text, "9-/.") == "" || strings.Trim(text, "0-/.") == "")
 }
 
 func (c Column) readDate(text string) (date, error) {

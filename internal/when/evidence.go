@@ -103,12 +103,12 @@ func (e *Evidence) small() int {
 // months before it. A smaller one is likelier a mistake or a date than a count.
 func isLarge(count float64) bool { return count >= 1e8 || count <= -1e7 }
 
-// isPlaceholder holds for the numbers that people write for "unknown": 0, -1, and nines such as -9999 and 999.9.
+// isPlaceholder holds for the numbers that people write for "unknown": 0, -1, nines such as -9999 and 999.9, and 8888.
 func isPlaceholder(text string, count float64) bool {
 	if strings.ContainsAny(text, ".,") {
 		text = strings.TrimRight(text, "0")
 	}
-	return count == 0 || count == -1 || strings.Trim(text, "-9.,") == ""
+	return count == 0 || count == -1 || strings.Trim(text, "-9.,") == "" || len(text) >= 4 && strings.Trim(text, "-8") == ""
 }
 
 // wholeDigits returns the digits of 20210304 and of 20210304.0, and "" for any other kind of number.

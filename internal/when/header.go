@@ -7,16 +7,19 @@ import (
 	"sync"
 )
 
-var headerForms = sync.OnceValue(func() (forms struct{ offset, place, word, epoch *regexp.Regexp }) {
+var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, word, named, noPlace, epoch *regexp.Regexp }) {
 	forms.offset = regexp.MustCompile(`(?i)(?:utc|gmt)[ ._]*(?:[+-] ?|minus.?|plus.?)?\d[\d:.]*|[ (\[,][+-]\d\d:?\d\d`)
 	forms.place = regexp.MustCompile(`[A-Z][A-Za-z]+(?:/[A-Z][\w+-]+)+`)
+	forms.joined = regexp.MustCompile(`(?i)(date|time|stamp)(utc|gmt|local|[ecmp][sd]t)\b`)
+	forms.named = regexp.MustCompile(`\(((?:[A-Z][a-z]+ )+[Tt]ime)\)`)
+	forms.noPlace = regexp.MustCompile(`Date|Universal|Start|Begin|End|Sampl|Event|Observ|Collect`)
 	forms.word = regexp.MustCompile(`[A-Z]+[a-z]*|[a-z]+`)
-	forms.epoch = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:since|elapsed|julian|jd|mjd|gps ?(?:time|sec)|j2000|tai\b|datenum|matlab|ntp)`)
+	forms.epoch = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:since|elapsed|julian|jd|mjd|gps ?(?:time|sec)|j2000|tai\b|datenum|matlab|ntp|(?:epoch|base|origin|ref\w*|from)\W+(?:1[6-8]\d\d|19[0-68-9]\d|197[1-9]|20\d\d))`)
 	return forms
 })
 
 // vagueZones are words of a header that rule out UTC, and name no one zone.
-const vagueZones = " LOCAL LT LST LDT BST IST MSK BRT ET CT MT PT EASTERN CENTRAL MOUNTAIN PACIFIC ATLANTIC ALASKA HAWAII SOLAR "
+const vagueZones = " LOCAL LT LST LDT BST IST MSK BRT ET CT MT PT EASTERN CENTRAL MOUNTAIN PACIFIC ATLANTIC ALASKA HAWAII SOLAR DAYLIGHT "
 
 // ZoneIn returns the words of a header that speak of a zone, or "". Zone may
 // not know them, as with "local" and "EST/EDT".
@@ -32,7 +35,7 @@ func ZoneIn(header string) string {
 		return strings.Trim(strings.ReplaceAll(offset, " ", ""), "([,")
 	}
 	var known, vague []string
-	for _, word := range forms.word.FindAllString(header, -1) {
+	for _, word := range forms.word.FindAllString(forms.joined.ReplaceAllString(header, "$1 $2"), -1) {
 		upper := strings.ToUpper(word)
 		switch _, ok := abbreviations[upper]; {
 		case upper == "ZULU" || ok && abbreviations[upper] == 0 && upper != "WET":
@@ -46,6 +49,9 @@ func ZoneIn(header string) string {
 	}
 	if len(known) > 0 {
 		return strings.Join(known, "/")
+	}
+	if named := forms.named.FindStringSubmatch(header); named != nil && !forms.noPlace.MatchString(named[1]) {
+		return named[1]
 	}
 	return strings.Join(vague, " ")
 }

@@ -11,6 +11,9 @@ import (
 // agreeingCounts is how many counts of one size fix the unit of a number that has another size.
 const agreeingCounts = 8
 
+// Round moments of these years, in microseconds since 1970.
+const year1976, year2001, year2096 = 2e14, 1e15, 4e15
+
 // readNumber reads a year, a date of digits alone, or a count since an epoch.
 func (c Column) readNumber(text string, count float64, clock string) (record.Span, error) {
 	digits := wholeDigits(text)
@@ -45,12 +48,14 @@ func (c Column) readDoubtful(text string, count float64, clock string) (record.S
 	size, ofCounts := e.unit()
 	counts, usual := e.counts[size], unitsBySize[size]
 	// Near 1970 a count is small, so its size says nothing of its unit.
-	reaches1970 := ofCounts && counts.least*usual.micros() < 2e14
+	reaches1970 := ofCounts && counts.least*usual.micros() < year1976
+	bySize := count * unitsBySize[sizeOf(count)].micros()
+	inUsualUnit := ofCounts && bySize >= year2096 || reaches1970 && (counts.n >= agreeingCounts || bySize < year2001)
 	formats := c.formatsOf(digits, e)
 	switch {
 	case len(formats) > 0 && (!ofCounts || len(digits) <= 8 && !reaches1970):
 		return c.readDigitDate(formats, digits, clock, e)
-	case reaches1970 && (counts.n >= agreeingCounts || !isRecent(count)) && inRange(count*usual.micros()):
+	case inUsualUnit && inRange(count*usual.micros()):
 		return c.readCount(usual.Epoch(), text, count, clock)
 	case isCompactDate(digits) || !ofCounts && len(digits) == 9 && isCompactDate(digits[:8]) && digits >= "19":
 		return record.Span{}, Question(fmt.Sprintf("%q is not a date of the calendar; if it counts seconds since 1970, give --epoch s", text))
@@ -60,12 +65,6 @@ func (c Column) readDoubtful(text string, count float64, clock string) (record.S
 		return record.Span{}, whichUnit(text)
 	}
 	return record.Span{}, Question(fmt.Sprintf(`%.60q is not a date; say what it counts, as in --epoch s or --epoch "days since 1950-01-01"`, text))
-}
-
-// isRecent reports whether a count, in the unit of its size, is from 2001 to 2096.
-func isRecent(count float64) bool {
-	micros := count * unitsBySize[sizeOf(count)].micros()
-	return micros >= 1e15 && micros < 4e15
 }
 
 // believes reports whether a number that may be a placeholder is a real count in this column.
