@@ -59,7 +59,7 @@ zone columns are left out: with `America/New_York` marked, "new york" would find
 
 ## Wrong guesses
 
-- We expected the listed cases to be the hard part. Fifty more inputs, written to beat the first version, found 16 silent misreads, most of them
+- We expected the listed cases to be the hard part. About fifty more inputs, written to beat the first version, found 16 silent misreads, most of them
   further spellings of a header (`lat_sign`, `N or S`, `DATETIMEUTC`). A vocabulary is never whole. Where it can, a rule therefore rests on the values: a column is
   one of hemispheres because it holds `N` and `S`. A header in another language is still not understood.
 - Taking hyphens between degrees and minutes made `122.35-` positive, where it had been refused. Writing a sample again in 71 ways caught that.
