@@ -49,6 +49,9 @@ func TestANodeRemovedWhileDownLearnsOfIt(t *testing.T) {
 		err := node.Ready(t.Context())
 		return err != nil && strings.Contains(err.Error(), "a steward has removed")
 	})
+	if page := textAt(node.URL + "/search"); gjson.Get(page, "coverage.missing.#").Int() != 3 {
+		t.Errorf("its refusal does not name every archive as missing: %s", page)
+	}
 	c.Stop(2)
 	wantFailure(t, exitFailure, "a steward has removed", "serve", "--dir", c.Folder(2))
 }

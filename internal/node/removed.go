@@ -19,7 +19,8 @@ import (
 // talk to it, and its roster would leave out its own records without a word.
 func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *roster.Roster) planner.Result {
 	self := n.member.Self.Archive
-	coverage := planner.Coverage{Members: len(known.Members), Eligible: 1, Missing: []planner.Missing{}, AsOf: time.Now().UTC()}
+	// The archive that answers is counted, although the roster no longer has it.
+	coverage := planner.Coverage{Members: len(known.Members) + 1, Eligible: 1, Missing: []planner.Missing{}, AsOf: time.Now().UTC()}
 	if req.Explain {
 		coverage.EligibleArchives = []string{self}
 	}
@@ -33,13 +34,29 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 		result, err = n.searchDisk(ctx, req)
 	}
 	if err != nil {
-		coverage.Status, coverage.RosterInDoubt = planner.Refused, true
-		coverage.Missing = append(coverage.Missing, planner.Missing{Archive: self, Reason: planner.Unreachable})
-		return planner.Result{Coverage: coverage, Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
+		return planner.Result{Coverage: noneReached(known, self, req.Explain), Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
 	}
 	coverage.Status, coverage.Ratio, coverage.Asked, coverage.Answered = planner.Complete, 1, 1, 1
 	result.Coverage = coverage
 	return result
+}
+
+// noneReached is the coverage of a removed node's refusal. It has ruled nobody out, so every archive is missing, its own too.
+func noneReached(known *roster.Roster, self string, explain bool) planner.Coverage {
+	archives := []string{self}
+	for _, m := range known.Members {
+		if m.Archive != self {
+			archives = append(archives, m.Archive)
+		}
+	}
+	c := planner.Coverage{Status: planner.Refused, RosterInDoubt: true, Members: len(archives), Eligible: len(archives), AsOf: time.Now().UTC()}
+	for _, archive := range archives {
+		c.Missing = append(c.Missing, planner.Missing{Archive: archive, Reason: planner.Unreachable})
+	}
+	if explain {
+		c.EligibleArchives = archives
+	}
+	return c
 }
 
 // searchDisk has no witnesses to confirm the disk, and goes by the node's own note of its last write.
