@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/query"
+	"tidewater/internal/record"
 	"tidewater/internal/store"
 )
 
@@ -16,6 +17,7 @@ type clients struct {
 	// recent holds the last few writes of each node, and places where each works.
 	recent map[*Node][]*Write
 	places map[*Node][2]float64
+	last   *Search // whose next page may be asked for
 }
 
 func newClients(w *World) *clients {
@@ -51,9 +53,27 @@ func (c *clients) put(n *Node) store.Op {
 		id = pick(c.World, n.ids)
 	}
 	if c.chance(0.05) {
-		return Put(id, text, nil, c.serial)
+		return putDated(id, text, nil, c.times())
 	}
-	return Put(id, text, &at, c.serial)
+	return putDated(id, text, &at, c.times())
+}
+
+// times dates most records later than all before, and the rest in the ways that could upset a bound.
+func (c *clients) times() string {
+	const day = record.Time(24 * time.Hour / time.Microsecond)
+	when, span := timeOf(c.serial), ""
+	switch c.rng.IntN(40) {
+	case 0, 1, 2, 3: // tied with others, or a microsecond from them
+		when = timeOf(c.serial/8*8) + record.Time(c.rng.IntN(3)-1)
+	case 4, 5, 6:
+		when += record.Time(c.rng.IntN(4000)-3000) * day
+	case 7:
+		when = pick(c.World, []record.Time{record.MinTime, -1, -9000 * day, 90_000 * day, record.MaxTime})
+	case 8, 9: // sorted by a time outside its span
+		start := when + record.Time(c.rng.IntN(800)-400)*day
+		span = fmt.Sprintf(`,"start_datetime":%q,"end_datetime":%q`, start, start+record.Time(c.rng.IntN(60))*day)
+	}
+	return fmt.Sprintf(`"datetime":%q%s,"serial":%d`, when, span, c.serial)
 }
 
 func (c *clients) write(n *Node) *Write {
@@ -106,14 +126,27 @@ func (c *clients) search(planner, owner *Node) {
 				near = &[2]float64{lon, lat}
 				text = pick(c.World, []string{"", text})
 			}
-			req = Ask(text, near, 0.05)
+			if req = Ask(text, near, 0.05); c.chance(0.3) {
+				req = Ask(pick(c.World, []string{"", "survey", "surv*", "common1 OR NOT common2"}), nil, 0)
+			}
+			if c.chance(0.2) {
+				spans := []record.Span{{Start: record.MinTime, End: r.Span.Start}, {Start: r.Span.End, End: record.MaxTime}, r.Span}
+				req.Query = query.All(req.Query, query.Overlapping(pick(c.World, spans)))
+			}
 		}
 		if write.acked != never && write.Err == nil && c.chance(0.2) {
 			after = write
 		}
 	}
-	req.Page.Limit = pick(c.World, []int{1, 3, 20, 1000})
-	req.Page.Order = pick(c.World, []query.Order{query.Newest, query.Oldest})
+	req.Page.Limit = pick(c.World, []int{1, 1, 3, 20, 1000})
+	req.Page.Order, req.Page.Count = pick(c.World, []query.Order{query.Newest, query.Oldest}), c.chance(0.1)
+	if req.Query.HasText() && c.chance(0.05) {
+		req.Page.Order = query.Relevance
+	}
+	if last := c.last; last != nil && last.More && c.chance(0.15) {
+		req, after = last.request, last.after
+		req.Page.After, req.Page.Weights = &last.Hits[len(last.Hits)-1].Position, last.Weights
+	}
 	req.Deadline = pick(c.World, []time.Duration{100 * time.Millisecond, req.Deadline, req.Deadline, 5 * time.Second})
 	if c.chance(0.2) {
 		req.MinCoverage = 1
@@ -124,5 +157,5 @@ func (c *clients) search(planner, owner *Node) {
 	if c.chance(0.05) {
 		req.Archives.Only = []string{owner.Archive}
 	}
-	planner.Search(req, after)
+	c.last = planner.Search(req, after)
 }

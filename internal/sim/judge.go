@@ -121,9 +121,11 @@ func (s *Search) belongs(n *Node, r *record.Record) bool {
 	if r == nil || !s.request.Query.Match(r) {
 		return false
 	}
-	at := query.Position{Rank: s.request.Page.Order.Rank(r.Sort), Archive: n.Archive, ID: r.ID}
-	if after := s.request.Page.After; after != nil && at.Compare(*after) <= 0 {
+	page := s.request.Page
+	page.Weights = s.Weights
+	at := query.Position{Rank: page.Rank(r, s.request.Query.ScoredWords()), Archive: n.Archive, ID: r.ID}
+	if page.After != nil && at.Compare(*page.After) <= 0 {
 		return false
 	}
-	return !s.More || len(s.Hits) < s.request.Page.Limit || at.Compare(s.Hits[len(s.Hits)-1].Position) < 0
+	return !s.More || len(s.Hits) < page.Limit || at.Compare(s.Hits[len(s.Hits)-1].Position) < 0
 }

@@ -23,6 +23,21 @@ type Weather struct {
 	Loss, Stray float64
 }
 
+// ThreeSites are round trips for World.Sites.
+var ThreeSites = [][]time.Duration{
+	{0, 80 * time.Millisecond, 200 * time.Millisecond},
+	{80 * time.Millisecond, 0, 140 * time.Millisecond},
+	{200 * time.Millisecond, 140 * time.Millisecond, 0},
+}
+
+// delay returns the least time that a message takes between two nodes.
+func (w *World) delay(from, to *Node) time.Duration {
+	if n := wire.NodeID(len(w.Sites)); n > 0 {
+		return w.Weather.Delay + w.Sites[from.ID%n][to.ID%n]/2
+	}
+	return w.Weather.Delay
+}
+
 // Calm is a sound network.
 var Calm = Weather{Delay: time.Millisecond, Jitter: 4 * time.Millisecond}
 
@@ -64,7 +79,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
 		return true
 	}
-	delay := w.Weather.Delay + w.upTo(w.Weather.Jitter)
+	delay := w.delay(from, dest) + w.upTo(w.Weather.Jitter)
 	if kind == wire.Gossip || kind == wire.Bulk {
 		delay += w.Weather.GossipDelay
 	}
@@ -132,7 +147,7 @@ func (p *process) refuse(dialler *Node) {
 // Link implements wire.Net.
 func (p *process) Link(to wire.NodeID) wire.Link {
 	w, peer := p.node.world, p.peer(to)
-	link := wire.Link{State: wire.Up, RTT: 2*w.Weather.Delay + w.Weather.Jitter}
+	link := wire.Link{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}

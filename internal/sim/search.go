@@ -14,6 +14,7 @@ import (
 type Search struct {
 	planner.Result
 	Done bool
+	Took time.Duration
 
 	request planner.Request
 	planner *Node
@@ -68,7 +69,7 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 			w.after(at-w.now, p, step)
 		}
 		if done {
-			s.Result, s.Done = running.Finish(p.clock()), true
+			s.Result, s.Done, s.Took = running.Finish(p.clock()), true, w.now-s.began
 			w.logf("%s searched %v", n.Archive, s)
 			if !w.Unjudged {
 				s.judge(p)
@@ -82,8 +83,8 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 
 func (s *Search) String() string {
 	c := s.Coverage
-	return fmt.Sprintf("since %v for %v after %v: %s, eligible %v, missing %v, %d hits as of %v",
-		s.began, s.request.Query, s.request.After, c.Status, c.EligibleArchives, c.Missing, len(s.Hits), s.asOf())
+	return fmt.Sprintf("since %v for %v after %v: %s, eligible %v, outranked %v, missing %v, %d hits as of %v",
+		s.began, s.request.Query, s.request.After, c.Status, c.EligibleArchives, c.OutrankedArchives, c.Missing, len(s.Hits), s.asOf())
 }
 
 // asOf returns the coverage's as_of in true time.

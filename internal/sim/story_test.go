@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"tidewater/internal/pledge"
+	"tidewater/internal/query"
 	"tidewater/internal/store"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
@@ -253,6 +254,10 @@ func (s *story) search(n *Node, c command) *Search {
 	if c.has("strict") {
 		req.MinCoverage = 1
 	}
+	if c.has("oldest") {
+		req.Page.Order = query.Oldest
+	}
+	req.Page.Count = c.has("count")
 	if c.has("limit") {
 		req.Page.Limit = c.number("limit")
 	}
@@ -266,6 +271,9 @@ func (s *story) report(search *Search) {
 	s.Await(time.Minute, func() bool { return search.Done })
 	c := search.Coverage
 	line := fmt.Sprintf("search n%d: %s, %d eligible, %d asked", search.planner.ID, c.Status, c.Eligible, c.Asked)
+	if c.Outranked > 0 {
+		line += fmt.Sprintf(", %d outranked", c.Outranked)
+	}
 	if c.RosterInDoubt {
 		line += ", roster in doubt"
 	}

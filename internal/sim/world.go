@@ -28,6 +28,8 @@ var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
 type World struct {
 	Nodes   []*Node // by ID, removed ones included
 	Weather Weather
+	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.
+	Sites [][]time.Duration
 	// Log, if set, is told of faults, writes and searches.
 	Log io.Writer
 	// Unjudged turns off the judging of searches, for stores that were filled behind the model's back.

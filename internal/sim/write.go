@@ -19,12 +19,20 @@ var ErrNoReply = errors.New("the node did not reply")
 // Put returns the operation that writes a record with a point, or with no geometry if at is nil.
 // The serial number makes its time, and so tells it from every other record.
 func Put(id, text string, at *[2]float64, serial int) store.Op {
+	return putDated(id, text, at, fmt.Sprintf(`"datetime":%q`, timeOf(serial)))
+}
+
+func timeOf(serial int) record.Time {
+	return record.TimeOf(time.Date(2020, 1, 1, serial, 0, 0, 0, time.UTC))
+}
+
+// putDated is Put with the properties that give the record's time, as JSON.
+func putDated(id, text string, at *[2]float64, times string) store.Op {
 	geometry := "null"
 	if at != nil {
 		geometry = fmt.Sprintf(`{"type":"Point","coordinates":[%.4f,%.4f]}`, at[0], at[1])
 	}
-	when := time.Date(2020, 1, 1, serial, 0, 0, 0, time.UTC).Format(time.RFC3339)
-	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":%s,"properties":{"datetime":%q,"title":%q}}`, id, geometry, when, text))
+	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":%s,"properties":{%s,"title":%q}}`, id, geometry, times, text))
 	if err != nil {
 		panic(err)
 	}
