@@ -141,6 +141,22 @@ func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
 	}
 }
 
+func TestSyncOfAFileThatWasCutInALastCell(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	for _, whole := range []string{
+		"id,date,title\na,2020-01-01,Ramp\nb,2020-01-02,Dune sur|vey\nc,2020-01-03,Bluff\n",
+		"id,date,lat,lon\na,2020-01-01,1,2\nb,2020-01-02,41.5,-7|0.6\nc,2020-01-03,1,2\n",
+		"id,date,depth\na,2020-01-01,1\nb,2020-01-02,12|5\nc,2020-01-03,2\n",
+	} {
+		cut, rest, _ := strings.Cut(whole, "|")
+		o.expect(0, "", "import", "--source", "s", "--sync", o.file("whole", strings.TrimSpace(cut+rest)))
+		o.expect(exitFailure, "cut short", "import", "--source", "s", "--sync", o.file("cut", cut))
+		o.expect(0, "3 unchanged", "import", "--source", "s", o.file("whole", cut+rest))
+		o.expect(0, "1 replaced, 1 unchanged, 1 deleted", "import", "--source", "s", "--sync", o.file("edited", cut+"\n"))
+	}
+}
+
 func TestRecordsWithoutASource(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 )
 
@@ -77,6 +78,15 @@ func (c Client) Ready(ctx context.Context) error {
 // Places returns the node's GeoJSON file of named places.
 func (c Client) Places(ctx context.Context) ([]byte, error) {
 	_, reply, err := c.do(ctx, http.MethodGet, "/places", nil)
+	return reply, err
+}
+
+// Get returns a record, or nil if there is none with that id.
+func (c Client) Get(ctx context.Context, archive, id string) ([]byte, error) {
+	_, reply, err := c.do(ctx, http.MethodGet, "/collections/"+url.PathEscape(archive)+"/items/"+url.PathEscape(id), nil)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusNotFound {
+		return nil, nil
+	}
 	return reply, err
 }
 

@@ -24,11 +24,13 @@ type collector struct {
 	// prefix begins every id.
 	prefix string
 	// mark, if not nil, is a further property and the two braces that end a record.
-	mark    []byte
-	ids     seen
-	roll    roll
-	summary Summary
-	first   []byte
+	mark []byte
+	// checkLast, if not nil, may refuse the record of a table's last row.
+	checkLast func(ctx context.Context, line []byte, lastCell string) error
+	ids       seen
+	roll      roll
+	summary   Summary
+	first     []byte
 }
 
 func (im *Import) newCollector(out Output) *collector {
@@ -38,23 +40,23 @@ func (im *Import) newCollector(out Output) *collector {
 func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- *batch) error {
 	b := new(batch)
 	for chunk := range chunks {
-		<-chunk.converted
-		for i := range chunk.rows {
-			if err := c.take(b, &chunk.rows[i], &chunk.features[i]); err != nil {
-				return err
-			}
-		}
-		if len(b.lines) >= batchBytes {
+		if len(b.lines) >= batchBytes && len(chunk.rows) > 0 { // so the last row is in the last batch
 			next := &batch{lines: make([]byte, 0, batchBytes+batchBytes/4), rows: make([]BadRow, 0, len(b.rows))}
 			if err := send(ctx, batches, b); err != nil {
 				return err
 			}
 			b = next
 		}
+		<-chunk.converted
+		for i := range chunk.rows {
+			if err := c.take(b, &chunk.rows[i], &chunk.features[i]); err != nil {
+				return err
+			}
+		}
 		c.out.Progress(chunk.bytesRead)
 	}
-	if len(b.lines) == 0 {
-		return nil
+	if err := c.dropIfCut(ctx, b); err != nil || len(b.lines) == 0 {
+		return err
 	}
 	return send(ctx, batches, b)
 }

@@ -175,6 +175,10 @@ func TestPositionsAreReadByTheirColumns(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("geometry.coordinates").Raw }, []reading{
 		// Hemispheres.
 		{"hemisphere-in-header.csv", Options{}, "[-71.63,-33.03]", ""},
+		{"date,latitude sud,longitude ouest\n2020,33,71\n", Options{Lon: "longitude ouest", Lat: "latitude sud"}, "[-71,-33]", ""},
+		{"date,lat,lat_hem,lon,lon_hem\n2020,33,S,71,O\n", Options{}, "", "is not E or W"},
+		{"date,lat,lon\n2020,-122,47\n2020,-123,47\n2020,-124,47\n2020,-76,37\n", Options{}, "", "seem swapped"},
+		{"date,lat,lon\n2020,-122,47\n2020,37,-76\n", Options{}, "[-76,37]", "not a latitude"},
 		{"date,lat_n,lon_w\n2020,33,71\n", Options{}, "[-71,33]", ""},
 		{"date,South latitude,West longitude\n2020,33,71\n", Options{}, "[-71,-33]", ""},
 		{"date,LatS,LONGW\n2020,33,71\n", Options{}, "[-71,-33]", ""},
@@ -250,6 +254,16 @@ func TestColumnsThatAreBlankInTheFirstRowsAreRead(t *testing.T) {
 	last := gjson.Parse(r.records[sampleRows])
 	if got := showTime(last) + last.Get("geometry.coordinates").Raw; got != "2020-01-16T04:30..2020-01-18T07:59:59.999999Z[2.5,-1]" {
 		t.Error(got)
+	}
+}
+
+func TestPositionsThatTheFirstObjectsLackAreNotDropped(t *testing.T) {
+	text := strings.Repeat(`{"date":"2020"}`+"\n", sampleRows+1) + `{"date":"2020","Lat":1,"Lon":2}` + "\n"
+	if r := load(t, text, Options{}); len(r.bad) != 1 || !strings.Contains(r.bad[0].String(), "--lon Lon --lat Lat") {
+		t.Error(r.problems())
+	}
+	if r := load(t, text, Options{Lon: "Lon", Lat: "Lat"}); len(r.bad) > 0 || !strings.Contains(r.records[sampleRows+1], "[2,1]") {
+		t.Error(r.problems())
 	}
 }
 

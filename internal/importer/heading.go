@@ -27,7 +27,9 @@ const (
 	degreeWords     = "d deg degs degree degrees"
 	minuteWords     = "m min mins minute minutes decmin arcmin arcminutes"
 	secondWords     = "s sec secs second seconds decsec arcsec arcseconds"
-	hemisphereWords = "h hem hemi hemis hemisphere ns ew nors eorw quadrant n s e w north south east west"
+	hemisphereWords = "h hem hemi hemis hemisphere ns ew nors eorw quadrant n s e w north south east west " + southWords + " " + westWords
+	southWords      = "sud sur sul zuid"
+	westWords       = "oeste ouest ovest"
 	neutralWords    = "dd dec decimal wgs84 dir direction ref sign ind indicator cardinal or column"
 	partWords       = degreeWords + " " + minuteWords + " " + secondWords + " " + hemisphereWords + " " + neutralWords
 )
@@ -70,8 +72,13 @@ func (h heading) isFraction() bool {
 // hemisphere returns the sign that a cell such as S, West or SW gives, or 0.
 func (k axisKind) hemisphere(cell string) float64 {
 	cell = strings.ToUpper(strings.Trim(cell, ".° "))
-	if isOneOf(cell, "NORTH SOUTH EAST WEST") {
+	switch lower := strings.ToLower(cell); {
+	case isOneOf(lower, "north south east west"):
 		cell = cell[:1]
+	case isOneOf(lower, southWords):
+		cell = "S"
+	case isOneOf(lower, westWords):
+		cell = "W"
 	}
 	switch {
 	case !isOneOf(cell, "N S E W NE NW SE SW + -"):
@@ -92,8 +99,9 @@ func (k axisKind) signOf(cell string) float64 {
 	return k.hemisphere(cell)
 }
 
+// holdsHemispheres also counts O, which is west in some languages and east in others, so that its rows are refused.
 func (k axisKind) holdsHemispheres(s *sample, name string) bool {
-	return s.share(name, func(v string) bool { return k.hemisphere(v) != 0 }) > 0.5
+	return s.share(name, func(v string) bool { return k.hemisphere(v) != 0 || v == "O" && k == longitude }) > 0.5
 }
 
 // holdsDegrees is false for a column that has only another part of a coordinate.
@@ -130,7 +138,7 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 		case other == name:
 			return false
 		case h.ofAxis && h.stem == own.stem && h.has("hem hemi hemisphere ns ew dir sign"):
-			return s.share(other, func(v string) bool { return k.signOf(v) != 0 }) > 0.5 || s.isUnseen(name) && s.isUnseen(other)
+			return s.share(other, func(v string) bool { return k.signOf(v) != 0 }) > 0.5 || k.holdsHemispheres(s, other) || s.isUnseen(name) && s.isUnseen(other)
 		default:
 			return (h.ofAxis && (h.stem == own.stem || h.stemIsLast && strings.HasPrefix(h.stem, own.stem)) || h.stem == "" && h.has(hemisphereWords)) &&
 				k.holdsHemispheres(s, other)

@@ -103,6 +103,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
 	defer c.ids.close()
 	c.mark = append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
+	if l.Sync && !im.endsInLineBreak() {
+		c.checkLast = to.checkWhole
+	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
 		result, err := to.Import(ctx, b.lines, l.Replace, l.DryRun)
 		if err != nil {

@@ -17,6 +17,7 @@ type positionLayout struct {
 	pair       string    // one column with both coordinates
 	latFirst   bool      // in pair
 	system     string    // the column that names each row's coordinate system
+	late       bool      // later rows may have properties that the first lack
 	// assumeWGS84 lets pass whatever system a row names.
 	assumeWGS84 bool
 }
@@ -34,7 +35,11 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 		}
 		lon, lat = "", ""
 	}
+	if !p.pointNamed && seemSwapped(s, lon, lat) {
+		return fmt.Errorf("most of %s is beyond 90°, and none of %s, so the two seem swapped; say which is which with --lon and --lat", lat, lon)
+	}
 	if lon == "" {
+		p.late = s.cut && !s.isTable
 		p.box = findBox(s)
 		p.pair, p.latFirst = findPair(s)
 	}
@@ -99,6 +104,16 @@ func findPoint(s *sample) (lon, lat string) {
 		return onlyLon, onlyLat
 	}
 	return lon, lat
+}
+
+// seemSwapped holds if most latitudes could only be longitudes, and every longitude could be a latitude.
+func seemSwapped(s *sample, lon, lat string) bool {
+	onlyLon := func(v string) bool {
+		d, ok := readDegrees(v, latitude.letters)
+		return ok && d.size > 90 && d.size <= 180
+	}
+	distinct := slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(s.values(lat), func(v string) bool { return !onlyLon(v) }))))
+	return len(distinct) > 2 && s.share(lat, onlyLon) > 0.5 && s.share(lon, onlyLon) == 0
 }
 
 // findPair looks for a column such as lat_lon, whose header gives the order of the two numbers in its cells.
@@ -190,7 +205,9 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 	case p.box[0] != "":
 		geometry, err = p.readBox(it.columns)
 	default:
-		geometry, from = it.bareGeometry()
+		if geometry, from = it.bareGeometry(); geometry == "" && p.late {
+			err = lateCoordinates(it)
+		}
 	}
 	switch {
 	case p.assumeWGS84 || geometry == "" && err == nil:
@@ -200,6 +217,21 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 		err = it.checkOwnCRS(geometry)
 	}
 	return geometry, from, err
+}
+
+// lateCoordinates refuses a row whose position is in properties that the first rows lack.
+func lateCoordinates(it *item) error {
+	find := func(names string) int {
+		return slices.IndexFunc(it.columns, func(f field) bool {
+			return len(f.name) > 1 && it.columns.value(f.name) != "" && isOneOf(key(f.name), names)
+		})
+	}
+	if lat := find(latNames); lat >= 0 {
+		if lon := find(lonNames); lon >= 0 {
+			return fmt.Errorf("the first rows have no position, and this one has: give --lon %s --lat %s", it.columns[lon].name, it.columns[lat].name)
+		}
+	}
+	return nil
 }
 
 func (p *positionLayout) point(lon, lat string, columns fields) (string, error) {

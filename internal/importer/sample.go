@@ -14,11 +14,12 @@ const (
 )
 
 type sample struct {
-	names []string          // of columns, in the file's order
-	units map[string]string // from the rows of units under a table's header
-	items []item            // the readable rows
-	lines []int             // where each starts
-	cut   bool              // the file has more rows
+	names   []string          // of columns, in the file's order
+	units   map[string]string // from the rows of units under a table's header
+	items   []item            // the readable rows
+	lines   []int             // where each starts
+	isTable bool
+	cut     bool // the file has more rows
 	// zoneNote is a line above a table's header that gives the zone of its times.
 	zoneNote string
 }
@@ -27,7 +28,7 @@ type sample struct {
 func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
-	if isTable {
+	if s.isTable = isTable; isTable {
 		s.names, s.units, s.zoneNote = t.names, t.units, t.zoneNote
 	}
 	seen := map[string]bool{}

@@ -1,11 +1,16 @@
 package importer
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"tidewater/internal/client"
 	"tidewater/internal/sources"
@@ -23,11 +28,63 @@ type roll struct {
 	lastInDoubt bool
 	// cells is the most that any row has had.
 	cells int
+	// lastCell ends the last row so far, if that is a table's and gave a record.
+	lastCell string
 }
 
 func (l *roll) noteRow(r *row, f *feature) {
 	l.lastInDoubt = r.cells != nil && (f.err != nil || len(r.cells) < l.cells)
 	l.cells = max(l.cells, len(r.cells))
+	if l.lastCell = ""; f.err == nil && len(r.cells) > 0 {
+		l.lastCell = strings.TrimSpace(r.cells[len(r.cells)-1])
+	}
+}
+
+var errCutCell = errors.New("the file seems cut short, since it ends without a line break in the middle of a stored value; add a line break if that is meant")
+
+// dropIfCut makes a bad row of the last, which ends b, if the file was cut inside its last cell.
+func (c *collector) dropIfCut(ctx context.Context, b *batch) error {
+	if c.checkLast == nil || c.roll.lastCell == "" {
+		return nil
+	}
+	start := bytes.LastIndexByte(b.lines[:len(b.lines)-1], '\n') + 1
+	err := c.checkLast(ctx, b.lines[start:], c.roll.lastCell)
+	if !errors.Is(err, errCutCell) {
+		return err
+	}
+	bad := b.rows[len(b.rows)-1]
+	b.lines, b.rows = b.lines[:start], b.rows[:len(b.rows)-1]
+	bad.Cause, c.roll.doubt = err, cmp.Or(c.roll.doubt, err)
+	c.summary.Records--
+	c.summary.Bad++
+	c.out.Reject(bad)
+	return nil
+}
+
+// checkWhole returns errCutCell if the stored record has a longer value, with the same start, where a row has its last cell.
+func (u *Uploader) checkWhole(ctx context.Context, line []byte, lastCell string) error {
+	row := gjson.ParseBytes(line)
+	var stored []byte
+	err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+		stored, err = u.Node.Get(ctx, u.Archive, row.Get("id").String())
+		return err
+	})
+	if err == nil && cuts(row, gjson.ParseBytes(stored), lastCell) {
+		return errCutCell
+	}
+	return err
+}
+
+func cuts(row, stored gjson.Result, cell string) bool {
+	if row.Type != gjson.JSON {
+		return strings.HasSuffix(row.String(), strings.TrimSuffix(cell, ".")) && stored.String() != row.String() && strings.HasPrefix(stored.String(), row.String())
+	}
+	for key, value := range row.ForEach {
+		if cuts(value, stored.Get(gjson.Escape(key.String())), cell) {
+			return true
+		}
+	}
+	return false
 }
 
 // unreadKey is the key in seen of a bad row's id. No id holds its first byte.
