@@ -42,7 +42,7 @@ func underBase(setting string, next http.Handler) http.Handler {
 func forwardedBy(r *http.Request) string {
 	for name := range r.Header {
 		switch {
-		case name == "Via", strings.Contains(name, "Forwarded"), strings.HasPrefix(name, "X-Original-"),
+		case name == "Via", name == "Cdn-Loop", strings.HasPrefix(name, "X-Envoy-"), strings.Contains(name, "Forwarded"), strings.HasPrefix(name, "X-Original-"),
 			strings.HasSuffix(name, "-Ip"): // X-Real-Ip, True-Client-Ip, Cf-Connecting-Ip and their like
 			return name
 		}
