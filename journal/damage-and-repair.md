@@ -24,6 +24,7 @@ so the test now makes the racing writer's calls itself, in milliseconds. The str
 | Leave it out of merges | Built first (67efac4). Not enough: every write looks its id up in every segment, so a bad page of the id table fails writes for good |
 | Let such a write go on, and shadow the old record | Rejected. A mirror's sound copy of the segment would then hold the id twice |
 | Correct one bit from the page's CRC | Rejected. Disks lose sectors, not bits |
+| Parity | Kept, and added last. Writing anew from rows left one damaged page of rows fatal, and in a segment of a few records that page also holds the ids, so every write failed. The XOR of 256 strips of 16 KiB costs 0.4% of a large segment, and up to 16 KiB for a small one. Readers restore the page as they meet it, so nothing fails while the segment waits to be written anew |
 | Write the segment anew from its rows | Kept. It is the merge that a new tokenizer needed, with every derived section taken as missing |
 
 The same merge lets `accept-loss` drop only the rows that cannot be read. With one bit flipped at three places among the rows of a segment of 30,000 short records,

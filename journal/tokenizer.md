@@ -21,7 +21,20 @@ It cuts phrases of two words from the text, and counts those that do not find th
 
 Storing twice takes 22% more words, and doubles a word's frequency for relevance wherever a field has one apostrophe. Sharing a position takes 0.2% more.
 The postings needed no change, since they already hold positions. A query uses only the joined word.
-What it loses: the phrase `martha s`, typed with a space, no longer finds `Martha's`. And `don` still finds `don't`.
+`don` still finds `don't`.
+
+As first built it lost two kinds of match that the first tokenizer had: `Jeanne d Arc` did not find `Jeanne d'Arc`, nor `O'Brien` `O'Brien's`.
+For the second, runs of up to three parts are now words too. For the first, a phrase may go from one part to the next within a position.
+Postings do not hold the order of the parts. Letting any order match would cost nothing, but `S Island` would find `island's`. A term for each pair of parts would
+cost every phrase a look-up for each word. So the index reads the record, for just those docs that match only by sharing a position.
+
+## Searching before the rebuild
+
+At first a segment with old terms was searched by parsing every record, at about 5 µs each, so over 100,000 records missed the deadline for counts and absent words.
+But the two tokenizers agree on ASCII without apostrophes, which a look at the bytes can tell. Those records now keep their old postings.
+Four nodes of 0.2.0 with 3 million such records (2.2 million at one) were upgraded on a busy machine. The rebuild took 22 s after the last was ready. Three searches were refused in the first 1.5 s,
+while the records were sorted, and all later ones took 1 to 9 ms, or once 424, with the counts and pages that 0.2.0 gave. Prose gains less: only by its share of plain records.
+Finding candidates among the others by the old terms' prefixes and suffixes would close that gap, and was not built, since it is code for one migration only.
 
 ## Scripts without spaces
 

@@ -253,7 +253,7 @@ func TestDamageToAPageInUseIsFoundWithinAMinute(t *testing.T) {
 		b.ask(1, false, 1+bodies)
 		b.Serve()
 	}
-	if status := b.replies[6].Status; status != ask.Failed {
-		t.Errorf("the status is %v", status)
+	if got := b.search(7)[0]; got != first || b.store.Stats().Damaged != 1 {
+		t.Errorf("%s came back as %s, with %d segments known to be damaged", first, got, b.store.Stats().Damaged)
 	}
 }

@@ -109,9 +109,9 @@ func (m *maker) record() *record.Record {
 		words = 250 + m.IntN(10)
 	}
 	for range words {
-		r.Text += string("    \n\x1f"[m.IntN(6)]) + m.word()
+		r.Text += string("     \n"[m.IntN(6)]) + m.word()
 	}
-	r.Text = strings.Trim(r.Text, " \n\x1f")
+	r.Text = strings.Trim(r.Text, " \n")
 	r.Tags = append(m.tags(record.InstrumentTerm), m.tags(record.KeywordTerm)...)
 	r.JSON = fmt.Appendf(nil, `{"type":"Feature","id":%q,"properties":{"n":%d,"title":%q}}`, r.ID, r.Sort, r.Text)
 	return r

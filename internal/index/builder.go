@@ -117,10 +117,5 @@ func (b *builder) finish() error {
 		}
 		b.endSection(d.Name, d.Version)
 	}
-	b.layout.Body = b.out.offset()
-	footer, err := b.layout.footer()
-	if err != nil {
-		return err
-	}
-	return b.out.finish(footer)
+	return b.out.finish(&b.layout)
 }

@@ -27,7 +27,9 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 			at = len(file) - 1 - m.IntN(300) // the checksums and the footer
 		}
 		damaged := slices.Clone(file)
-		damaged[at] ^= 1 << m.IntN(8)
+		if damaged[at] ^= 1 << m.IntN(8); i%2 == 1 { // more than the parity makes up for
+			damaged[(at+stripBytes)%len(file)]++
+		}
 		s, err := openBytes(damaged)
 		for j := 0; j < 6 && err == nil; j++ {
 			q, p := m.query(a.records[0])
@@ -237,7 +239,7 @@ func FuzzSegment(f *testing.F) {
 	m, a := newMaker(7), new(archive)
 	file := a.write(m.records(200), nil)
 	body := int(a.parts[0].Source.(*Segment).layout.Body)
-	layoutAt, layoutEnd := body+4*int(pageCount(uint64(body))), len(file)-tailBytes
+	layoutAt, layoutEnd := body+4*int(pageCount(uint64(body)))+int(parityLen(uint64(body))), len(file)-tailBytes
 	for range 100 {
 		f.Add(m.Uint32(), le.AppendUint64(nil, m.Uint64())[:1+m.IntN(8)], m.Uint64())
 	}

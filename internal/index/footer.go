@@ -29,7 +29,8 @@ import (
 //	| other sections       |  sections.go
 //	+----------------------+
 //	| page checksums       |  u32 for each 4 KiB of the body, which is all above
-//	| directory            |  wire fields: the body's length, and an entry for each section
+//	| parity               |  parity.go
+//	| directory            |  wire fields: the lengths of the body and the parity, and an entry for each section
 //	| directory length u32 |
 //	| checksum u32         |  of the directory, its length and the format
 //	| format u32           |
@@ -54,8 +55,10 @@ const (
 
 // The fields of the directory, and of each entry in it.
 const (
-	tagBody    = 1*wire.Field | wire.Number | wire.Required
-	tagSection = 2*wire.Field | wire.Blob | wire.Required
+	tagBody      = 1*wire.Field | wire.Number | wire.Required
+	tagSection   = 2*wire.Field | wire.Blob | wire.Required
+	tagParity    = 3*wire.Field | wire.Number | wire.Required
+	tagParitySum = 4*wire.Field | wire.Number | wire.Required
 
 	tagName     = 1*wire.Field | wire.Blob | wire.Required
 	tagVersion  = 2*wire.Field | wire.Number | wire.Required
@@ -67,7 +70,8 @@ const (
 
 // layout says where everything is.
 type layout struct {
-	Body uint64 // length in bytes
+	Body, Parity uint64 // lengths in bytes
+	ParitySum    uint32
 	recordsHead
 	termsHead
 	sections []sectionEntry
@@ -113,9 +117,10 @@ func (l *layout) section(name string) sectionEntry {
 	return sectionEntry{}
 }
 
-// footer encodes what follows the page checksums.
+// footer encodes what follows the parity.
 func (l *layout) footer() (b []byte, err error) {
 	b = wire.AppendUint(b, tagBody, l.Body)
+	b = wire.AppendUint(wire.AppendUint(b, tagParity, l.Parity), tagParitySum, l.ParitySum)
 	for _, e := range l.sections {
 		entry := wire.AppendUint(wire.AppendBlob(nil, tagName, e.name), tagVersion, e.version)
 		entry = wire.AppendFlag(entry, tagRequired, e.required)
@@ -142,7 +147,7 @@ func footerSum(directory []byte, format uint32) uint32 {
 	return checksum(le.AppendUint32(slices.Clip(directory), format))
 }
 
-// readFooter returns a file's layout, and its body with the page checksums.
+// readFooter returns a file's layout, and its body with the page checksums and the parity.
 func readFooter(data []byte) (l layout, rest []byte, err error) {
 	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
 		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
@@ -159,7 +164,8 @@ func readFooter(data []byte) (l layout, rest []byte, err error) {
 	}
 	outside := func(e sectionEntry) bool { return e.At > l.Body || e.Len > l.Body-e.At }
 	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || slices.ContainsFunc(l.sections, outside) ||
-		l.Body > uint64(len(rest)) || l.Body+4*pageCount(l.Body) != uint64(len(rest)) {
+		l.Body > uint64(len(rest)) || l.Parity != 0 && l.Parity != parityLen(l.Body) ||
+		l.Body+4*pageCount(l.Body)+l.Parity != uint64(len(rest)) {
 		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
 	}
 	return l, rest, nil
@@ -182,6 +188,10 @@ func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ err
 		switch f.Tag {
 		case tagBody:
 			l.Body = f.Uint()
+		case tagParity:
+			l.Parity = f.Uint()
+		case tagParitySum:
+			l.ParitySum = uint32(f.Uint())
 		case tagSection:
 			f.Check(l.readEntry(f.Blob()))
 		default:
@@ -253,7 +263,7 @@ func (l *layout) readFixed(data []byte, sum uint32) (rest []byte, _ error) {
 	_, err := binary.Decode(data[start:], le, &f)
 	terms := f.IDs.At + f.IDs.Len
 	*l = layout{
-		f.Body,
+		f.Body, 0, 0,
 		recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
 		termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
 		[]sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},

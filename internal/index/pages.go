@@ -43,6 +43,7 @@ type pageWriter struct {
 	buf     []byte // not yet written; callers append to it, then call spill
 	written uint64
 	sums    []byte
+	parity  []byte
 	err     error
 }
 
@@ -87,6 +88,7 @@ func (p *pageWriter) spill() {
 
 func (p *pageWriter) flush(n int) {
 	for page := range slices.Chunk(p.buf[:n], pageBytes) {
+		p.parity = addParity(p.parity, uint64(len(p.sums)/4)*pageBytes, page)
 		p.sums = le.AppendUint32(p.sums, checksum(page))
 	}
 	if p.err == nil {
@@ -96,11 +98,13 @@ func (p *pageWriter) flush(n int) {
 	p.buf = p.buf[:copy(p.buf, p.buf[n:])]
 }
 
-// finish ends the body, and writes the checksums and the footer after it.
-func (p *pageWriter) finish(footer []byte) error {
+// finish ends the body, and writes the checksums, the parity and the footer of l after it.
+func (p *pageWriter) finish(l *layout) error {
 	p.flush(len(p.buf))
-	if p.err == nil {
-		_, p.err = p.w.Write(append(p.sums, footer...))
+	l.Body, l.Parity, l.ParitySum = p.written, uint64(len(p.parity)), checksum(p.parity)
+	footer, err := l.footer()
+	if p.fail(err); p.err == nil {
+		_, p.err = p.w.Write(slices.Concat(p.sums, p.parity, footer))
 	}
 	return p.err
 }
@@ -109,6 +113,7 @@ func (p *pageWriter) finish(footer []byte) error {
 type body struct {
 	bytes   []byte
 	sums    []byte
+	parity  []byte          // empty in formats 2 and 3
 	checked []atomic.Uint64 // a bit for each page
 	alarm   func()          // if not nil, called when a page fails
 }
@@ -119,17 +124,44 @@ func newBody(bytes, sums []byte) body {
 
 func pageCount(bytes uint64) uint64 { return (bytes + pageBytes - 1) / pageBytes }
 
-func (b *body) check(page uint32) {
-	bytes, bit := b.bytes[uint64(page)*pageBytes:], uint64(1)<<(page%64)
-	if checksum(bytes[:min(len(bytes), pageBytes)]) != le.Uint32(b.sums[uint64(page)*4:]) {
-		b.checked[page/64].And(^bit)
-		if b.alarm != nil {
-			b.alarm()
-		}
-		panic(damage(fmt.Sprintf("page %d fails its checksum", page)))
-	}
-	b.checked[page/64].Or(bit)
+func (b *body) page(n uint32) []byte {
+	rest := b.bytes[uint64(n)*pageBytes:]
+	return rest[:min(len(rest), pageBytes)]
 }
+
+func (b *body) sum(page uint32) uint32 { return le.Uint32(b.sums[uint64(page)*4:]) }
+
+// sound reports whether a page can be read and has its checksum.
+func (b *body) sound(page uint32) (ok bool) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			if _, unreadable := cause.(fault); !unreadable {
+				panic(cause)
+			}
+		}
+	}()
+	return checksum(b.page(page)) == b.sum(page)
+}
+
+// check reports whether a page is sound, and notes that for later readers.
+func (b *body) check(page uint32) bool {
+	bit := uint64(1) << (page % 64)
+	if b.sound(page) {
+		b.checked[page/64].Or(bit)
+		return true
+	}
+	b.checked[page/64].And(^bit)
+	b.raiseAlarm()
+	return false
+}
+
+func (b *body) raiseAlarm() {
+	if b.alarm != nil {
+		b.alarm()
+	}
+}
+
+func badPage(page uint32) damage { return damage(fmt.Sprintf("page %d fails its checksum", page)) }
 
 // OnDamage has alarm called, by whichever goroutine is reading, each time that a page
 // fails its checksum. It must be called before s is shared, and alarm must not block.
@@ -152,6 +184,9 @@ type pages struct {
 	used   []uint32   // the pages read, with repeats, unless it is wary
 	recent [32]uint32 // one more than some of them
 
+	strict  bool              // a damaged page is an error, even if it could be restored
+	patches map[uint32][]byte // the pages that it has restored
+
 	disk  vfs.Mapping // set if pages are likely to be out of memory
 	asked uint64      // one more than the page last fetched from it
 }
@@ -164,16 +199,22 @@ func (p *pages) read(at, n uint64) []byte {
 			p.use(uint32(page))
 		}
 	}
+	if p.patches != nil {
+		return p.patched(at, n)
+	}
 	return b
 }
 
 func (p *pages) use(page uint32) {
-	if p.wary || p.checked[page/64].Load()&(1<<(page%64)) == 0 {
-		p.check(page)
+	switch known := !p.wary && p.checked[page/64].Load()&(1<<(page%64)) != 0; {
+	case known || p.patches[page] == nil && p.check(page):
+		if !p.wary {
+			p.used = append(p.used, page)
+		}
+	case p.patches[page] == nil && !p.patch(page):
+		panic(badPage(page))
 	}
-	if p.recent[page%uint32(len(p.recent))] = page + 1; !p.wary {
-		p.used = append(p.used, page)
-	}
+	p.recent[page%uint32(len(p.recent))] = page + 1
 }
 
 // warm prefetches what read will return.

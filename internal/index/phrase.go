@@ -1,6 +1,9 @@
 package index
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // spotDocs is the fewest docs of a leaf for which it pays to read the positions of all.
 const spotDocs = 4
@@ -11,25 +14,28 @@ type spots struct {
 	long uint64           // the docs in which that wrapped around
 }
 
-func (*reader) withPhrase(c *condition, leaf uint32, mask uint64, s *searcher) uint64 {
+func (seg *reader) withPhrase(c *condition, leaf uint32, mask uint64, s *searcher) uint64 {
 	unsure := mask
 	if bits.OnesCount64(mask) >= spotDocs {
-		var starts spots
-		c.kids[0].cursor.spot(leaf, &starts)
-		for i, kid := range c.kids[1:] {
+		var ends spots // of the phrase so far
+		c.kids[0].cursor.spot(leaf, &ends)
+		unsure = 0
+		for _, kid := range c.kids[1:] {
 			var next spots
 			kid.cursor.spot(leaf, &next)
-			starts.long |= next.long
+			ends.long |= next.long
 			for m := mask; m != 0; m &= m - 1 {
 				doc := firstDoc(0, m) % leafDocs
-				starts.at[doc] &= bits.RotateLeft64(next.at[doc], -(i + 1))
-				mask &^= m & -m & -uint64(bit(starts.at[doc] == 0))
+				shared := ends.at[doc] & next.at[doc]
+				// A phrase that has reached position 63 may go on by wrapping around.
+				unsure |= m & -m & -uint64(bit(shared != 0)|bit(ends.at[doc]>>63 != 0))
+				ends.at[doc] = bits.RotateLeft64(ends.at[doc], 1)&next.at[doc] | shared
+				mask &^= m & -m & -uint64(bit(ends.at[doc] == 0))
 			}
 		}
-		// Only a start near 64 could match by wrapping around.
-		unsure = mask&starts.long | keep(leaf, mask, func(doc uint32) bool { return bits.LeadingZeros64(starts.at[doc%leafDocs]) < len(c.kids) })
+		unsure = mask & (unsure | ends.long)
 	}
-	return mask&^unsure | keep(leaf, unsure, func(doc uint32) bool { return holdsPhrase(c, doc, s) })
+	return mask&^unsure | keep(leaf, unsure, func(doc uint32) bool { return seg.holdsPhrase(c, doc, s) })
 }
 
 // spot fills in a leaf, at whose first doc the cursor must be. The positions may be read again.
@@ -52,21 +58,47 @@ func (c *cursor) spot(leaf uint32, into *spots) {
 	}
 }
 
-func holdsPhrase(c *condition, doc uint32, s *searcher) bool {
-	starts := c.kids[0].cursor.appendPositions(s.positions[0][:0], doc)
-	s.positions[0] = starts
-	for i := 1; i < len(c.kids) && len(starts) > 0; i++ {
-		s.positions[1] = c.kids[i].cursor.appendPositions(s.positions[1][:0], doc)
-		kept, later := starts[:0], s.positions[1]
-		for _, start := range starts {
-			for len(later) > 0 && later[0] < start+uint32(i) {
-				later = later[1:]
-			}
-			if len(later) > 0 && later[0] == start+uint32(i) {
-				kept = append(kept, start)
-			}
-		}
-		starts = kept
+// holdsPhrase goes by positions. Those do not give the order of the parts of a word with
+// apostrophes, so where the phrase needs two of them, the record itself decides.
+func (seg *reader) holdsPhrase(c *condition, doc uint32, s *searcher) bool {
+	ends := phraseEnds(c, doc, s)
+	if sure := slices.ContainsFunc(ends, func(end uint32) bool { return end&sharing == 0 }); sure || len(ends) == 0 {
+		return sure
 	}
-	return len(starts) > 0
+	s.poll.spend(parseSteps)
+	r, err := seg.record(doc)
+	if err != nil {
+		s.poll.err = err
+		return false
+	}
+	return c.text.Match(r)
+}
+
+// sharing marks the end of a phrase that has two words at one position.
+const sharing = 1 << 31
+
+// phraseEnds returns the positions at which a phrase may end in a doc.
+func phraseEnds(c *condition, doc uint32, s *searcher) []uint32 {
+	ends := c.kids[0].cursor.appendPositions(s.positions[0][:0], doc)
+	for i := 1; i < len(c.kids) && len(ends) > 0; i++ {
+		positions := c.kids[i].cursor.appendPositions(s.positions[1][:0], doc)
+		kept, rest, last := positions[:0], ends, uint32(sharing)
+		repeats := c.kids[i].key == c.kids[i-1].key
+		for _, at := range positions {
+			for len(rest) > 0 && rest[0]&^sharing+1 < at {
+				rest = rest[1:]
+			}
+			switch {
+			case len(rest) == 0:
+			case rest[0]&^sharing+1 == at:
+				kept = append(kept, rest[0]+1)
+			case rest[0]&^sharing == at && (!repeats || last == at): // a word that follows itself must be there twice
+				kept = append(kept, at|sharing)
+			}
+			last = at
+		}
+		ends, s.positions[1] = kept, ends
+	}
+	s.positions[0] = ends
+	return ends
 }

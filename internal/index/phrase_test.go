@@ -1,10 +1,12 @@
 package index
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"tidewater/internal/query"
+	"tidewater/internal/record"
 )
 
 // With so few words, whole leaves have them all, at positions on both sides of 64.
@@ -28,6 +30,26 @@ func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 			q.Op = query.Word
 		}
 		p := query.Page{Order: query.Order(m.IntN(3)), Limit: 5, Count: m.IntN(2) == 0, Weights: query.Weights{IDF: []float32{1, 2, 3}, MeanWords: 70}}
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+	}
+}
+
+func TestPhrasesAcrossApostrophesAgreeWithScan(t *testing.T) {
+	m, a := newMaker(8), new(archive)
+	word := func() string { return []string{"a", "b", "c", "ab", "ba", "aa"}[m.IntN(6)] }
+	var records []*record.Record
+	for i := range 1000 {
+		text := word()
+		for range []int{2, 6, 90}[m.IntN(3)] {
+			text += string("   '"[m.IntN(4)]) + word()
+		}
+		records = append(records, must(record.Parse(fmt.Appendf(nil,
+			`{"type":"Feature","id":"%d","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":%q}}`, i, text))))
+	}
+	a.write(records, nil)
+	for range 100 {
+		q := &query.Query{Op: query.Phrase, Words: []string{word(), word(), word(), word(), word()}[:2+m.IntN(4)]}
+		p := query.Page{Limit: 5, Count: true}
 		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
 	}
 }

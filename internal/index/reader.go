@@ -17,9 +17,10 @@ import (
 // reader reads a segment for one goroutine, which runs under guard.
 type reader struct {
 	*Segment
-	pages    pages
-	since    uint64 // the stamp at which the checks that it relies on were good
-	bookRead bool
+	pages        pages
+	since        uint64 // the stamp at which the checks that it relies on were good
+	bookRead     bool
+	restoredBook book // if the reader had restored pages when it read the book
 	// Of the last body read.
 	shape geo.Shape
 	facts facts
@@ -64,7 +65,9 @@ func (s *reader) confirm(now *vfs.Moment, suspect bool) (err error) {
 	}
 	slices.Sort(s.pages.used)
 	for _, page := range slices.Compact(s.pages.used) {
-		s.body.check(page)
+		if s.pages.patches[page] == nil && !s.body.check(page) {
+			panic(badPage(page))
+		}
 	}
 	return nil
 }
@@ -115,6 +118,7 @@ func (s *Segment) forget() {
 			s.sieves[i][j].Store(0)
 		}
 	}
+	s.plain.forget()
 	s.memos.mu.Lock()
 	clear(s.memos.all[:])
 	s.memos.mu.Unlock()

@@ -30,7 +30,7 @@ func withFooter(file []byte, change func(*layout)) []byte {
 func (m *maker) parsed(n int) (records []*record.Record) {
 	for _, r := range m.records(n) {
 		lon, lat := m.position()
-		title, description, _ := strings.Cut(strings.ReplaceAll(r.Text, "\x1f", "'"), "\n")
+		title, description, _ := strings.Cut(strings.Replace(r.Text, " ", "'", m.IntN(3)), "\n")
 		records = append(records, must(record.Parse(fmt.Appendf(nil,
 			`{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%.2f,%.2f]},"properties":{"datetime":"19%d-01-01T00:00:00Z",
 			"title":%q,"description":%q,"keywords":[%q],"instruments":[%q]}}`, r.ID, lon, lat, 68+m.IntN(8), title, description, m.word(), m.word()))))
@@ -38,12 +38,14 @@ func (m *maker) parsed(n int) (records []*record.Record) {
 	return records
 }
 
-// writeStale adds a segment whose terms another tokenizer derived, and that are all wrong.
-func (a *archive) writeStale(m *maker, records []*record.Record) {
+// writeStale adds a segment whose terms another tokenizer derived, and that are wrong wherever it may differ.
+func (a *archive) writeStale(m *maker, tokenizer uint64, records []*record.Record) {
 	var misread []*record.Record
 	for _, r := range records {
-		other, wrong := *r, m.record()
-		other.Text, other.Tags = wrong.Text, wrong.Tags
+		other := *r
+		if wrong := m.record(); !record.SameTerms(tokenizer, r.JSON) {
+			other.Text, other.Tags = wrong.Text, wrong.Tags
+		}
 		misread = append(misread, &other)
 	}
 	var w bytes.Buffer
@@ -51,16 +53,16 @@ func (a *archive) writeStale(m *maker, records []*record.Record) {
 	for i, doc := range must(Write(&w, misread, nil)) {
 		byDoc[doc] = records[i]
 	}
-	a.add(must(openBytes(withFooter(w.Bytes(), func(l *layout) { l.sections[1].version += 100 }))), byDoc)
+	a.add(must(openBytes(withFooter(w.Bytes(), func(l *layout) { l.sections[1].version = tokenizer }))), byDoc)
 }
 
 func TestStaleTermsAreNeverUsed(t *testing.T) {
 	setFor(t, &runOccurrences, 500)
 	m, a := newMaker(21), new(archive)
 	all := m.parsed(1500)
-	a.writeStale(m, all[:700])
+	a.writeStale(m, 1, all[:700])
 	a.write(all[700:1000], nil)
-	a.writeStale(m, all[1000:])
+	a.writeStale(m, 100, all[1000:])
 	a.deleteSome(m)
 	for _, outdated := range []bool{true, false} {
 		if got := a.parts[0].Source.(*Segment).Outdated(); got != outdated {
@@ -145,6 +147,7 @@ func TestDerivedSection(t *testing.T) {
 	file := a.write(m.parsed(10), nil)
 	l, _, _ := readFooter(file)
 	file[l.section(section.Name).At]++
+	file[l.Body+4*pageCount(l.Body)+parityAt(l.section(section.Name).At)+1]++ // and its parity
 	s, err := openBytes(file)
 	if err == nil {
 		_, err = io.ReadAll(s.Section(section.Name, section.Version))

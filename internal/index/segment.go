@@ -17,6 +17,7 @@ type Segment struct {
 	stamp       atomic.Uint64 // of the mapping, before any of the checks that body has noted
 	layout      layout
 	staleTerms  bool // see stale.go
+	plain       plainDocs
 	levels      levels
 	sieves      []sieve
 	bookChecked atomic.Bool           // spares a search the bits of its many pages
@@ -40,6 +41,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
 	s.stamp.Store(m.Stamp(new(vfs.Moment)))
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
+	s.body.parity = rest[uint64(len(rest))-l.Parity:]
 	s.sieves = make([]sieve, s.levels.start[s.levels.top]>>fanBits+uint32(s.levels.top)+1)
 	if l.Docs > 0 {
 		s.wary().summary(s.levels.top, 0, &s.root)
@@ -47,10 +49,16 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	return s, nil
 }
 
-// Verify checks every page.
+// Verify checks every page, and the parity.
 func (s *Segment) Verify() (err error) {
 	defer guard(&err, trapFaults())
-	s.scanner().pages.read(0, s.layout.Body)
+	r := s.scanner()
+	r.pages.strict = true
+	r.pages.read(0, s.layout.Body)
+	if checksum(s.body.parity) != s.layout.ParitySum {
+		s.body.raiseAlarm()
+		panic(damage("its parity fails its checksum"))
+	}
 	return nil
 }
 
@@ -134,10 +142,15 @@ func (s *reader) book() book {
 		if s.pages.disk != nil {
 			s.pages.fetch(e.At, e.Len)
 		}
-		s.pages.read(e.At, e.Len)
-		s.bookChecked.Store(true)
+		whole := s.pages.read(e.At, e.Len)
+		if s.pages.patches != nil {
+			s.restoredBook = whole
+		}
+		s.bookChecked.Store(s.restoredBook == nil)
 	}
-	s.bookRead = true
+	if s.bookRead = true; s.restoredBook != nil {
+		return s.restoredBook
+	}
 	return s.pages.bytes[e.At : e.At+e.Len]
 }
 

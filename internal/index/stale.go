@@ -9,8 +9,8 @@ import (
 )
 
 // A segment's terms are stale if another tokenizer derived them. Until a merge has rebuilt
-// them, whatever needs terms reads the records instead. Only the statistics for relevance
-// still come from the stale terms: they weigh matches, and never choose them.
+// them, whatever needs terms reads the records instead, but for the plain docs of plain.go. The statistics
+// for relevance also still come from the stale terms: they weigh matches, and never choose them.
 
 const (
 	// parseSteps is the work of parsing one record, in a poller's steps.
@@ -34,17 +34,30 @@ func (p *plan) needsTerms() bool {
 	return slices.ContainsFunc(p.pool[:p.used], func(c *condition) bool { return c.op == opTerm || c.op == opPrefix || c.op == opTags })
 }
 
+// searchStale searches the plain docs by their postings, and the others by their records.
+func (seg *reader) searchStale(s *searcher, d doubts) {
+	plain := seg.plainDocs(&s.poll)
+	if len(plain) > 0 && s.enter(seg) {
+		s.walkAmong(plain, d)
+	}
+	seg.searchRecords(s, d, plain)
+}
+
 // searchRecords is search without postings. It parses each record that the tree and its row leave in doubt.
-func (seg *reader) searchRecords(s *searcher, above doubts) {
+func (seg *reader) searchRecords(s *searcher, above doubts, except set) {
 	var sum summary
 	for leaf := uint32(0); leaf < leaves(seg.layout.Docs) && !s.poll.step(); leaf++ {
+		done := except.mask(leaf)
+		if done == docsOfLeaf(seg.layout.Docs, leaf) {
+			continue
+		}
 		seg.summary(0, leaf, &sum)
 		if _, ok := s.screen(&sum, above); !ok {
 			continue
 		}
 		seg.liveDocs(leaf, s.deleted, func(rows *leafRows, doc uint32) {
 			sort := rows.sort(doc)
-			wanted := s.counting || s.top.wants(s.ranks(record.Span{Start: sort, End: sort}))
+			wanted := done&bitOf(doc) == 0 && (s.counting || s.top.wants(s.ranks(record.Span{Start: sort, End: sort})))
 			if wanted && rows.overlaps(doc, s.query.Span) && !s.poll.spend(parseSteps) {
 				seg.searchRecord(s, doc)
 			}

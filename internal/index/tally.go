@@ -87,17 +87,24 @@ func (s *searcher) countAmong(docs []uint32, d doubts) int64 {
 	for _, doc := range docs {
 		s.sets.add(doc>>leafBits, bitOf(doc))
 	}
-	plan, deleted := &s.plan, s.deleted
+	deleted := s.deleted
+	s.deleted, s.count = Bitmap{}, 0
+	s.walkAmong(s.sets.finish(), d&^doubtPage)
+	s.deleted = deleted
+	return s.count
+}
+
+// walkAmong is walkAll for some docs alone.
+func (s *searcher) walkAmong(docs set, d doubts) {
+	plan := &s.plan
 	root, used := plan.root, plan.used
 	among := plan.new(opIDs)
-	among.bindSet(s.sets.finish())
+	among.bindSet(docs)
 	both := plan.new(opAnd)
 	both.add(among)
 	both.add(root)
-	both.none, both.most, both.byRarity = false, uint32(len(docs)), append(both.byRarity[:0], among, root)
+	both.none, both.most, both.byRarity = false, min(root.most, among.mostDocs(s.docs)), append(both.byRarity[:0], among, root)
 	plan.root = both
-	s.deleted, s.count = Bitmap{}, 0
-	s.walkAll(d &^ doubtPage)
-	plan.root, plan.used, s.deleted = root, used, deleted
-	return s.count
+	s.walkAll(d)
+	plan.root, plan.used = root, used
 }

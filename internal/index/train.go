@@ -77,7 +77,9 @@ func (s *Segment) lend(b bodies) *coder {
 func (s *Segment) coder() *coder {
 	var err error
 	defer guard(&err, trapFaults())
-	if b := s.wary().book(); s.lent.Load() == nil {
+	r := s.wary()
+	r.pages.strict = true // a coder that was made earlier uses the file's own pages
+	if b := r.book(); s.lent.Load() == nil {
 		s.lent.Store(newCoder(b, s.layout.BookInfo))
 	}
 	return s.lent.Load()

@@ -17,19 +17,24 @@ const seekDocs = 4
 func (seg *reader) search(s *searcher) {
 	d, ok := s.screen(&seg.root, s.allDoubts())
 	if ok && seg.staleTerms && s.plan.needsTerms() {
-		seg.searchRecords(s, d)
+		seg.searchStale(s, d)
 		return
 	}
-	if !ok || !s.bind(seg, seg.layout.Docs) {
+	if !ok || !s.enter(seg) {
 		return
 	}
-	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
-	s.memo, s.sought, s.near = nil, false, 0
 	if s.counting && s.plan.root.most >= tallyDocs {
 		s.searchTallied(d)
 	} else {
 		s.walkAll(d)
 	}
+}
+
+// enter starts on a segment, and reports whether its terms and ids allow any match.
+func (s *searcher) enter(seg *reader) bool {
+	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
+	s.memo, s.sought, s.near = nil, false, 0
+	return s.bind(seg, seg.layout.Docs)
 }
 
 // walkAll searches the bound segment.

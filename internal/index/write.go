@@ -103,7 +103,7 @@ func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 	end := -1
 	for word := range r.Words() {
 		switch {
-		case end < 0 || r.Text[end] == words.Also:
+		case end < 0 || words.Shares(r.Text[end]):
 		case r.Text[end] == '\n':
 			position += 2 // one is skipped, so that no phrase spans two fields
 		default:

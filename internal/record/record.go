@@ -36,7 +36,7 @@ type Record struct {
 	Span  Span // what a search by time must overlap
 	Shape geo.Shape
 	// Text is the folded words, with ' ' between words and '\n' between fields
-	// or keywords, and words.Also between words that share a position. It has no empty word or field.
+	// or keywords, and words.Also or Then between words that share a position. It has no empty word or field.
 	Text string
 	// Tags are distinct terms from InstrumentTerm, KeywordTerm and SourceTerm, sorted.
 	Tags []string

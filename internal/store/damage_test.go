@@ -24,11 +24,57 @@ func withLargeSegment(t *testing.T, r *rand.Rand) (*vfs.Mem, *Store, string) {
 	return disk, s, fileName(s.current.Load().origins[0].segment.file, segmentSuffix)
 }
 
+// ruinPage damages the page at an offset of a segment, and another that the same parity covers.
+func ruinPage(t *testing.T, disk *vfs.Mem, name string, at uint64) {
+	const strip = 4 * 4096
+	must(t, disk.FlipBit(name, 8*at))
+	if at/strip%2 == 1 {
+		at -= 2 * strip
+	}
+	must(t, disk.FlipBit(name, 8*(at+strip)))
+}
+
+// In a segment of a few records, the ids and the rows share a page.
+func TestOneDamagedPageFailsNoWriteAndLosesNothing(t *testing.T) {
+	for _, records := range []int{3, 40, 400} {
+		r, sound := rand.New(rand.NewPCG(4, 0)), vfs.NewMem()
+		s := mustOpen(t, sound)
+		_, err := s.Apply(upserts(r, "old", records))
+		must(t, errors.Join(err, s.flush()))
+		settle(t, s)
+		seg := s.current.Load().origins[0].segment
+		name := fileName(seg.file, segmentSuffix)
+		ops := append(upserts(r, "new", 3), upserts(r, "old", 1)[0], Op{Kind: Delete, ID: "old2"})
+		before := sound.Clone()
+		_, err = s.Apply(ops)
+		must(t, err)
+		want, err := contents(s)
+		must(t, err)
+		for at := uint64(0); at < uint64(seg.Size())-300; at += 1500 { // all but the footer
+			disk := before.Clone()
+			must(t, disk.FlipBit(name, 8*at))
+			damaged := mustOpen(t, disk)
+			_, err := damaged.Apply(ops)
+			must(t, err)
+			if got, err := contents(damaged); err != nil || !got.equal(want) || damaged.current.Load().origins[0].segment.verify() == nil {
+				t.Fatalf("%d records, byte %d: %v", records, at, err)
+			}
+			if _, err := damaged.Maintain(); !errors.Is(err, vfs.ErrCorrupt) || !strings.Contains(err.Error(), name) {
+				t.Fatalf("%d records, byte %d: reported as %v", records, at, err)
+			}
+			settle(t, damaged)
+			_, err = Verify(disk)
+			must(t, err)
+			wantState(t, damaged, want)
+		}
+	}
+}
+
 func TestMergesGoRoundADamagedSegment(t *testing.T) {
 	for _, maintained := range []bool{true, false} {
 		r := rand.New(rand.NewPCG(1, 0))
 		disk, s, name := withLargeSegment(t, r)
-		must(t, disk.FlipBit(name, uint64(s.Stats().SegmentBytes)*8/3)) // among the records
+		ruinPage(t, disk, name, uint64(s.Stats().SegmentBytes)/3) // among the records
 		var reports []error
 		maintain := func() {
 			for more := true; more; {
@@ -67,11 +113,11 @@ func TestADamagedIndexIsMendedFromItsRecords(t *testing.T) {
 	want, err := contents(s)
 	must(t, err)
 	outcomes := map[bool]int{}
-	for at := uint64(0); at < uint64(s.Stats().SegmentBytes)-page; at += 3 * page {
+	for at := uint64(0); at < uint64(s.Stats().SegmentBytes)-9*page; at += 3 * page {
 		disk := sound.Clone()
 		damaged, err := open(Config{FS: disk, Archive: "a"}, s.limits)
 		must(t, err)
-		must(t, disk.FlipBit(name, 8*at))
+		ruinPage(t, disk, name, at)
 		if damaged.current.Load().origins[0].segment.verify() == nil || damaged.Stats().Damaged != 1 {
 			t.Fatalf("byte %d: the damage went unnoticed", at)
 		}
@@ -109,7 +155,7 @@ func contents(s *Store) (model, error) {
 	return m, err
 }
 
-func TestSalvageGivesUpOnlyTheRecordsOfADamagedPage(t *testing.T) {
+func TestSalvageGivesUpOnlyTheRecordsOfDamagedPages(t *testing.T) {
 	const page = 4096
 	r := rand.New(rand.NewPCG(3, 0))
 	sound, s, _ := withLargeSegment(t, r)
@@ -121,9 +167,9 @@ func TestSalvageGivesUpOnlyTheRecordsOfADamagedPage(t *testing.T) {
 	must(t, err)
 	s.current.Load().eachSegment(func(seg *segment) { // one that the catalogue names, and one that the log does
 		mended, small := 0, 0
-		for at := uint64(page); at < uint64(seg.Size())-page; at += 5 * page {
+		for at := uint64(page); at < uint64(seg.Size())-9*page; at += 5 * page {
 			disk := sound.Clone()
-			must(t, disk.FlipBit(fileName(seg.file, segmentSuffix), 8*at))
+			ruinPage(t, disk, fileName(seg.file, segmentSuffix), at)
 			before := disk.Names()
 			_, mendErr := Mend(disk)
 			if mendErr != nil {
@@ -145,7 +191,7 @@ func TestSalvageGivesUpOnlyTheRecordsOfADamagedPage(t *testing.T) {
 				t.Fatalf("byte %d: %d records lost at batch %d, after %v", at, lost, got.seq, mendErr)
 			case lost == 0:
 				mended++
-			case lost < 200:
+			case lost < 2*200:
 				small++
 			}
 		}

@@ -1,20 +1,48 @@
 package words
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // The text that these take is from Append, with '\n' between fields.
 
 // HasPrefix reports whether some word of text starts with prefix.
 func HasPrefix(text, prefix string) bool { return find(text, prefix, 0) >= 0 }
 
-// HasPhrase reports whether text has one or more words at successive positions of one field.
+// HasPhrase reports whether text has one or more words in a row within one field. A word
+// follows every word of the position before its own, and a part also follows the part before it.
 func HasPhrase(text string, phrase []string) bool {
-	for at := find(text, phrase[0], 0); at >= 0; at = find(text, phrase[0], at+1) {
-		if rest := text[at+len(phrase[0]):]; (rest == "" || rest[0] <= ' ') && follows(rest, phrase[1:]) {
-			return true
-		}
+	if len(phrase) == 1 {
+		return findWord(text, phrase[0], 0) >= 0
 	}
-	return false
+	var room [2][16]int
+	ends, next := room[0][:0], room[1][:0] // where the phrase so far ends, in ascending order
+	for at := findWord(text, phrase[0], 0); at >= 0; at = findWord(text, phrase[0], at+1) {
+		ends = append(ends, at)
+	}
+	for _, word := range phrase[1:] {
+		for _, at := range ends {
+			next = appendFollowers(next, text, at, word)
+		}
+		slices.Sort(next)
+		ends, next = slices.Compact(next), ends[:0]
+	}
+	return len(ends) > 0
+}
+
+// findWord is find for a whole word.
+func findWord(text, word string, from int) int {
+	at := find(text, word, from)
+	for at >= 0 && !isWordAt(text, at, word) {
+		at = find(text, word, at+1)
+	}
+	return at
+}
+
+func isWordAt(text string, at int, word string) bool {
+	rest, ok := strings.CutPrefix(text[at:], word)
+	return ok && (rest == "" || rest[0] <= ' ')
 }
 
 // find returns the offset of the first word at or after from that starts with prefix, or -1.
@@ -30,35 +58,29 @@ func find(text, prefix string, from int) int {
 	}
 }
 
-// follows reports whether the positions after the one that text starts in have those words.
-func follows(text string, phrase []string) bool {
-	_, text = cutPosition(text)
-	for _, word := range phrase {
-		if text == "" || text[0] != ' ' {
-			return false
-		}
-		var position string
-		position, text = cutPosition(text[1:])
-		if !holds(position, word) {
-			return false
-		}
+// appendFollowers appends the offsets at which word follows the word that starts at an offset.
+func appendFollowers(dst []int, text string, at int, word string) []int {
+	if at = wordEnd(text, at); at < len(text) && text[at] == Then && isWordAt(text, at+1, word) {
+		dst = append(dst, at+1)
 	}
-	return true
+	for at < len(text) && Shares(text[at]) {
+		at = wordEnd(text, at+1)
+	}
+	for more := at < len(text) && text[at] == ' '; more; more = at < len(text) && Shares(text[at]) {
+		if isWordAt(text, at+1, word) {
+			dst = append(dst, at+1)
+		}
+		at = wordEnd(text, at+1)
+	}
+	return dst
 }
 
-func holds(position, word string) bool {
-	for have := range strings.SplitSeq(position, string(Also)) {
-		if have == word {
-			return true
-		}
-	}
-	return false
-}
+// Shares reports whether the words on either side of a separator have one position.
+func Shares(separator byte) bool { return separator == Also || separator == Then }
 
-func cutPosition(text string) (position, rest string) {
-	end := 0
-	for end < len(text) && text[end] != ' ' && text[end] != '\n' {
-		end++
+func wordEnd(text string, at int) int {
+	for at < len(text) && text[at] > ' ' {
+		at++
 	}
-	return text[:end], text[end:]
+	return at
 }

@@ -51,11 +51,21 @@ func appendWord(dst []byte, start int, word []byte) []byte {
 		return append(dst, word...)
 	}
 	parts := bytes.FieldsFunc(word, isJoint)
+	dst = appendJoined(dst, parts)
+	for n := min(len(parts)-1, longestRun); n > 1; n-- {
+		for i := range len(parts) - n + 1 {
+			dst = appendJoined(append(dst, Also), parts[i:i+n])
+		}
+	}
+	return append(append(dst, Also), bytes.Join(parts, []byte{Then})...)
+}
+
+// longestRun is the most parts that are joined within a longer word. It keeps the words of a text in proportion to it.
+const longestRun = 3
+
+func appendJoined(dst []byte, parts [][]byte) []byte {
 	for _, part := range parts {
 		dst = append(dst, part...)
-	}
-	for _, part := range parts {
-		dst = append(append(dst, Also), part...)
 	}
 	return dst
 }

@@ -11,13 +11,15 @@ import (
 // segments name it, and are rebuilt if theirs is another.
 const Version = 2
 
-// Also stands between words that share one position in a text: a word with
-// apostrophes, written without them, and then each of its parts.
+// Also and Then stand between words that share one position in a text: a word with apostrophes,
+// written without them, any shorter runs of its parts, and the parts themselves, which Then puts in order.
 //
-//	Martha's Vineyard  →  marthas Also martha Also s ' ' vineyard
+//	Martha's Vineyard  →  marthas Also martha Then s ' ' vineyard
+//	O'Brien's          →  obriens Also obrien Also briens Also o Then brien Then s
 //
-// So "Marthas", "Martha's" and "Martha" all find it, alone or in a phrase, as "érosion" finds "l'érosion".
-const Also = '\x1f'
+// So "Marthas", "Martha's", "Martha" and "Martha s" all find the first, alone or in a phrase,
+// as "érosion" finds "l'érosion".
+const Also, Then = '\x1f', '\x1e'
 
 // Append appends the words of a record's text, with one space between positions.
 // A word is a run of letters and digits, folded so that case and accents do not count.
