@@ -163,6 +163,9 @@ func (m *Member) Ready() error {
 // peer sent something that no sound member would.
 func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
 	now := m.cfg.Clock()
+	if from.IsMirror() && kind != wire.Answer {
+		return nil
+	}
 	switch kind {
 	case wire.Gossip, wire.Bulk:
 		return m.Gossip.Receive(now, from, body)

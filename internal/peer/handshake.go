@@ -32,11 +32,11 @@ func (m *Mesh) newTLSConfig() (*tls.Config, error) {
 	return config, nil
 }
 
-// identify returns the link to the member with this key, or nil.
+// identify returns the link to the node or mirror with this key, or nil.
 func (m *Mesh) identify(key ed25519.PublicKey) *link {
 	t := m.table.Load()
-	if member, ok := t.roster.ByKey(key); ok {
-		return t.links[member.ID]
+	if id, ok := t.roster.MachineOf(key); ok {
+		return t.links[id.Place()]
 	}
 	return nil
 }

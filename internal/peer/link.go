@@ -101,7 +101,7 @@ func (l *link) markDownLocked() {
 	} else {
 		o.redial.Stop()
 	}
-	members, doublings := time.Duration(len(l.mesh.table.Load().links)), min(o.failures, 16)
+	members, doublings := time.Duration(l.mesh.table.Load().roster.Slots()), min(o.failures, 16)
 	o.failures++
 	if doublings > 0 {
 		o.quietUntil = time.Now().Add(min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond)))

@@ -19,7 +19,7 @@ import (
 	"tidewater/internal/wire"
 )
 
-// Config is what a Mesh needs. Every field is required.
+// Config is what a Mesh needs. Every field but Listener is required.
 type Config struct {
 	Key ed25519.PrivateKey
 	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
@@ -28,6 +28,8 @@ type Config struct {
 	CatchUp func(entry []byte) error
 	// Listen is the address to accept on. If it names a host, dials leave from that host too.
 	Listen string
+	// Listener, if set, is a socket on Listen that is open already.
+	Listener net.Listener
 	// Handle takes each message. body is valid only during the call. While it
 	// runs, that one link is not read. Calls for up to 64 links may overlap, so
 	// it must not wait for another message.
@@ -70,30 +72,40 @@ type Mesh struct {
 	counters
 }
 
-// table is immutable. links is indexed by ID, and nil for all but other members.
+// table is immutable. links is indexed by NodeID.Place. A node has one to every other
+// member's node and to every mirror, and a mirror has one to every node. The rest are nil.
 type table struct {
 	roster *roster.Roster
 	links  []*link
 }
 
+// ownID returns the ID of the node or mirror that has key.
+func ownID(r *roster.Roster, key ed25519.PrivateKey) (wire.NodeID, error) {
+	if id, ok := r.MachineOf(key.Public().(ed25519.PublicKey)); ok {
+		return id, nil
+	}
+	_, err := r.Own(key)
+	return 0, err
+}
+
 // New opens the listening socket. Run, which closes it, or Abandon must follow.
 func New(cfg Config) (*Mesh, error) {
 	r := cfg.Chain.Current()
-	self, err := r.Own(cfg.Key)
+	self, err := ownID(r, cfg.Key)
 	if err != nil {
 		return nil, err
 	}
 	m := &Mesh{
-		cfg: cfg, self: self.ID, speaks: spoken, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
+		cfg: cfg, self: self, speaks: spoken, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
 		dials: newGate(), accepts: newGate(), readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
 		return nil, err
 	}
-	listen := net.ListenConfig{KeepAlive: -1}
-	listen.SetMultipathTCP(false) // it lacks the options that tune sets
-	if m.listener, err = listen.Listen(context.Background(), "tcp", cfg.Listen); err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
+	if m.listener = cfg.Listener; m.listener == nil {
+		if m.listener, err = Listen(cfg.Listen); err != nil {
+			return nil, err
+		}
 	}
 	m.dialer = net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
 	if local, ok := m.listener.Addr().(*net.TCPAddr); ok && !local.IP.IsUnspecified() {
@@ -104,6 +116,17 @@ func New(cfg Config) (*Mesh, error) {
 	m.table.Store(&table{})
 	m.SetRoster(r)
 	return m, nil
+}
+
+// Listen opens a socket that suits a Mesh.
+func Listen(addr string) (net.Listener, error) {
+	listen := net.ListenConfig{KeepAlive: -1}
+	listen.SetMultipathTCP(false) // it lacks the options that tune sets
+	listener, err := listen.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	return listener, nil
 }
 
 // Run accepts connections and warms links until ctx ends. When it returns,
@@ -134,18 +157,24 @@ func (m *Mesh) SetRoster(r *roster.Roster) {
 	if m.ctx.Err() != nil || old.roster != nil && r.Number <= old.roster.Number {
 		return
 	}
-	links := make([]*link, r.Slots())
+	links := make([]*link, 2*r.Slots())
 	copy(links, old.links)
-	_, stillMember := r.ByID(m.self)
-	for i, l := range links {
-		switch member, ok := r.ByID(wire.NodeID(i)); {
-		case !ok || !stillMember || member.ID == m.self:
-			l.retire()
-			links[i] = nil
-		case l == nil:
-			links[i] = &link{mesh: m, id: member.ID, addr: member.Addr}
-		default:
-			l.move(member.Addr)
+	own, err := ownID(r, m.cfg.Key)
+	stays := err == nil && own == m.self
+	for member := range wire.NodeID(r.Slots()) {
+		for _, id := range [...]wire.NodeID{member, member.Mirror()} {
+			l := &links[id.Place()]
+			addr, ok := r.Machine(id)
+			if wanted := ok && stays && id != m.self && !(id.IsMirror() && m.self.IsMirror()); !wanted || *l != nil && rekeyed(old.roster, r, id) {
+				(*l).retire()
+				if *l = nil; !wanted {
+					continue
+				}
+			}
+			if *l == nil {
+				*l = &link{mesh: m, id: id, addr: addr}
+			}
+			(*l).move(addr)
 		}
 	}
 	m.table.Store(&table{r, links})
@@ -153,6 +182,13 @@ func (m *Mesh) SetRoster(r *roster.Roster) {
 	case m.joined <- struct{}{}:
 	default:
 	}
+}
+
+// rekeyed reports whether id is that of a mirror which has been replaced by another. Both rosters have its member.
+func rekeyed(old, next *roster.Roster, id wire.NodeID) bool {
+	was, _ := old.ByID(id.Member())
+	is, _ := next.ByID(id.Member())
+	return id.IsMirror() && !was.Mirror.Key.Equal(is.Mirror.Key)
 }
 
 // Link reports what is known of the way to a peer. It takes no lock.
@@ -166,8 +202,8 @@ func (m *Mesh) Link(to wire.NodeID) wire.Link {
 }
 
 func (m *Mesh) linkTo(id wire.NodeID) *link {
-	if links := m.table.Load().links; int(id) < len(links) {
-		return links[id]
+	if links := m.table.Load().links; id.Place() < len(links) {
+		return links[id.Place()]
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func (m *Mesh) Stats() Stats {
 		s.Received[kind] = m.received[kind].Load()
 	}
 	for _, l := range m.table.Load().links {
-		if l == nil {
+		if l == nil || l.id.IsMirror() {
 			continue
 		}
 		switch l.state() {

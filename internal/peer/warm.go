@@ -2,6 +2,7 @@ package peer
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tidewater/internal/clock"
@@ -57,10 +58,14 @@ func (m *Mesh) warmAll() {
 		m.warmPass(true)
 		m.awaitDials()
 		m.introduced.Store(true)
-		for m.Stats().Cold > 0 && clock.Sleep(m.ctx, time.Second) {
+		for m.anyCold() && clock.Sleep(m.ctx, time.Second) {
 			m.warmPass(false)
 		}
 	}
+}
+
+func (m *Mesh) anyCold() bool {
+	return slices.ContainsFunc(m.table.Load().links, func(l *link) bool { return l != nil && l.state() == wire.Cold })
 }
 
 // awaitDials lets the dials under way finish, but for those that a paused peer holds up.

@@ -77,11 +77,11 @@ func reconcile(seed, stored *Roster) *Roster {
 func (c *Chain) Current() *Roster { return c.current.Load() }
 
 // Owed returns the entries after roster held that the holder of key may be shown: all for
-// a member, those up to its removal for one that was, and none for a stranger.
+// a member or its mirror, those up to its removal for one that was, and none for a stranger.
 func (c *Chain) Owed(key ed25519.PublicKey, held uint64) [][]byte {
 	r := c.Current()
 	last := r.removedBy(key)
-	if _, member := r.ByKey(key); member {
+	if _, member := r.MachineOf(key); member {
 		last = r.Number
 	}
 	return r.Entries(0)[min(held, last):last]

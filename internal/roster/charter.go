@@ -13,15 +13,15 @@ import (
 type Charter struct {
 	Name     string
 	Stewards []ed25519.PublicKey
-	// Founders need only Archive, Key and Addr. They get IDs in this order.
+	// Founders need only Archive, Key and Addr, and may have a Mirror. They get IDs in this order.
 	Founders []Member
 }
 
 // Sign returns the charter as entry 1. The signer must be one of its stewards.
 //
-//	body: name | count, steward keys | count, (archive | key | address)...
+//	body: name | count, steward keys | count, (archive | key | address)... | (ID | key | address) of each mirror...
 //
-// Counts are uvarints, and every other field comes after its length.
+// Counts and IDs are uvarints, and every other field comes after its length.
 func (c Charter) Sign(steward ed25519.PrivateKey) ([]byte, error) {
 	b := binary.AppendUvarint(wire.AppendBytes(nil, c.Name), uint64(len(c.Stewards)))
 	for _, key := range c.Stewards {
@@ -30,6 +30,11 @@ func (c Charter) Sign(steward ed25519.PrivateKey) ([]byte, error) {
 	b = binary.AppendUvarint(b, uint64(len(c.Founders)))
 	for _, m := range c.Founders {
 		b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, m.Archive), m.Key), m.Addr)
+	}
+	for id, m := range c.Founders {
+		if m.Mirror.Key != nil {
+			b = wire.AppendBytes(wire.AppendBytes(binary.AppendUvarint(b, uint64(id)), m.Mirror.Key), m.Mirror.Addr)
+		}
 	}
 	signed := sign(steward, 1, b)
 	if _, err := found(signed); err != nil {
@@ -60,6 +65,10 @@ func found(signed []byte) (*Roster, error) {
 	for i := range r.Members {
 		r.Members[i] = Member{ID: wire.NodeID(i), Archive: in.Text(), Key: in.Bytes(), Addr: in.Text(), Admitted: 1}
 	}
+	for in.Len() > 0 && in.Err() == nil && len(r.Members) > 0 {
+		m := &r.Members[in.Int(len(r.Members)-1)]
+		m.Mirror, m.EverMirrored = Mirror{Key: in.Bytes(), Addr: in.Text()}, true
+	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)
 	}
@@ -74,10 +83,20 @@ func (r *Roster) checkFounders() error {
 	if len(r.Members) == 0 {
 		return errors.New("a charter needs at least one founding member")
 	}
+	mirrors := map[string]bool{}
 	for i := range r.Members {
 		m := &r.Members[i]
 		if err := m.check(); err != nil {
 			return err
+		}
+		if m.EverMirrored {
+			if _, taken := r.ByKey(m.Mirror.Key); taken || mirrors[string(m.Mirror.Key)] {
+				return fmt.Errorf("the charter holds the key of the mirror of %s twice", m.Archive)
+			}
+			if err := m.Mirror.check(m.Archive); err != nil {
+				return err
+			}
+			mirrors[string(m.Mirror.Key)] = true
 		}
 		byArchive, _ := r.ByArchive(m.Archive)
 		byKey, _ := r.ByKey(m.Key)

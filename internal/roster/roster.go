@@ -35,6 +35,9 @@ type Member struct {
 	WitnessReset uint64
 	// EarlierKeys counts the removed members whose archive had the same name.
 	EarlierKeys uint64
+	Mirror      Mirror
+	// EverMirrored says that this roster or an earlier one gives it a mirror.
+	EverMirrored bool
 }
 
 // Roster is the membership at one point of the chain. It is immutable.

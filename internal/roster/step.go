@@ -21,6 +21,7 @@ const (
 	Remove                           // ends Archive's membership, and bars its key for ever
 	ResetWitnesses                   // lets Archive choose witnesses without the consent of its old ones
 	SetStewards                      // replaces the stewards with Stewards
+	SetMirror                        // gives Archive the mirror with Key and Addr, or with neither takes its mirror away
 )
 
 // Waits reports whether a step needs the roster before it to be settled. A removal or a change
@@ -151,6 +152,8 @@ func (r *Roster) apply(e *entry) error {
 	case Move:
 		m.Addr = s.Addr
 		return m.check()
+	case SetMirror:
+		return r.setMirror(m, Mirror{s.Key, s.Addr})
 	case ResetWitnesses:
 		m.WitnessReset = r.Number
 	case Remove:
@@ -174,7 +177,8 @@ func (r *Roster) admit(m Member) error {
 	if _, taken := r.ByArchive(m.Archive); taken {
 		return fmt.Errorf("%s is already a member", m.Archive)
 	}
-	if holder, taken := r.ByKey(m.Key); taken {
+	if id, taken := r.MachineOf(m.Key); taken {
+		holder, _ := r.ByID(id.Member())
 		return fmt.Errorf("the key of %s already belongs to %s", m.Archive, holder.Archive)
 	}
 	if r.Removed(m.Key) {

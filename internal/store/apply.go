@@ -77,10 +77,14 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	} else {
 		seq, err = s.applyLogged(&request{ops: ops, ids: sightingOf(ops), bytes: bytes, done: make(chan struct{})})
 	}
+	s.wakeIfDue()
+	return seq, err
+}
+
+func (s *Store) wakeIfDue() {
 	if s.flushDue() || slices.ContainsFunc(s.current.Load().parts, wasteful) {
 		s.wake()
 	}
-	return seq, err
 }
 
 func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
@@ -175,7 +179,7 @@ func (s *Store) commitLocked(group []*request) {
 		if err = s.log.Settle(); err != nil {
 			err = fmt.Errorf("discard a failed write from the log: %w", err)
 		}
-	} else if err = s.appendLocked(frame, plan.seq); err == nil {
+	} else if err = s.appendLocked(commit{last: plan.seq, frame: frame}); err == nil {
 		s.carryOutLocked(plan)
 	}
 	finish(group, err)
@@ -202,19 +206,20 @@ func (s *Store) skipFailedLocked() error {
 	if frame == nil {
 		return nil
 	}
-	if err := s.appendLocked(frame, plan.seq); err != nil {
+	if err := s.appendLocked(commit{last: plan.seq, frame: frame}); err != nil {
 		return err
 	}
 	s.carryOutLocked(plan)
 	return nil
 }
 
-// appendLocked logs a frame whose last batch is seq.
-func (s *Store) appendLocked(frame []byte, seq uint64) error {
-	s.offered = seq
-	if err := s.log.Append(frame); err != nil {
+// appendLocked logs a commit.
+func (s *Store) appendLocked(c commit) error {
+	s.offered = c.last
+	if err := s.log.Append(c.frame); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
+	s.keep(c)
 	s.logSize.Store(s.log.Size())
 	s.counters.commits.Add(1)
 	return nil

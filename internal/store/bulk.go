@@ -41,7 +41,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		err = rivals.checkAll(ops)
 	}
 	if err == nil {
-		err = s.appendLocked(appendEntry(nil, s.Seq()+1, seg, nil), s.Seq()+1)
+		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg})
 	}
 	if err != nil {
 		if unsettled := s.log.Settle(); unsettled == nil { // otherwise the log may name the file after all

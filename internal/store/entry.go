@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 
+	"tidewater/internal/record"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -19,6 +20,23 @@ type entry struct {
 type change struct {
 	deletes bool
 	data    []byte // the id to delete, or the JSON to write
+}
+
+// ops returns the changes of a batch that is not a bulk one.
+func (e entry) ops() ([]Op, error) {
+	ops := make([]Op, len(e.changes))
+	for i, c := range e.changes {
+		if c.deletes {
+			ops[i] = Op{Kind: Delete, ID: string(c.data)}
+			continue
+		}
+		r, err := record.ParseStored(c.data)
+		if err != nil {
+			return nil, fmt.Errorf("batch %d: %w", e.seq, err)
+		}
+		ops[i] = Op{Record: r}
+	}
+	return ops, nil
 }
 
 // appendEntry encodes an entry. A frame of the log holds one or more, and its

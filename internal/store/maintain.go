@@ -24,9 +24,11 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		return false, nil
 	}
 	defer s.working.RUnlock()
-	if s.flushDue() && s.flushing.TryLock() {
+	if s.flushDue() && !s.awaitsMirror() && s.flushing.TryLock() {
 		defer s.flushing.Unlock()
-		err = s.flush()
+		if err = s.freeze(); err == nil && !s.awaitsMirror() {
+			err = s.flush()
+		}
 		return err == nil, err
 	}
 	if s.unsaved.Load() {

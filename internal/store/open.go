@@ -7,7 +7,6 @@ import (
 
 	"tidewater/internal/commitlog"
 	"tidewater/internal/index"
-	"tidewater/internal/record"
 	"tidewater/internal/vfs"
 )
 
@@ -76,7 +75,7 @@ func (s *Store) numberAfter(names []string) {
 func (s *Store) load(c *catalogue) error {
 	next := s.draft()
 	next.seq, next.flushed, next.removed = c.flushed, c.flushed, c.removed
-	next.origins[0].after = c.flushed
+	next.origins[0].after, s.tail.after = c.flushed, c.flushed
 	for _, listed := range slices.Backward(c.segments) {
 		seg, spilled, err := listed.open(s.cfg.FS)
 		if err != nil {
@@ -110,22 +109,17 @@ func (s *Store) redo(e entry) error {
 	if e.segment != 0 {
 		return s.redoBulk(e)
 	}
-	ops := make([]Op, len(e.changes))
-	for i, c := range e.changes {
-		if c.deletes {
-			ops[i] = Op{Kind: Delete, ID: string(c.data)}
-			continue
-		}
-		r, err := record.ParseStored(c.data)
-		if err != nil {
-			return fmt.Errorf("batch %d: %w", e.seq, err)
-		}
-		ops[i] = Op{Record: r}
+	ops, err := e.ops()
+	if err != nil {
+		return err
 	}
 	plan := newPlan(s.current.Load())
 	plan.lenient = true
 	if err := plan.add(ops, sightingOf(ops)); err != nil {
 		return err
+	}
+	if s.cfg.Mirrored {
+		s.keep(commit{last: e.seq, frame: appendEntry(nil, e.seq, nil, ops)})
 	}
 	s.carryOutLocked(plan)
 	return nil
@@ -138,15 +132,21 @@ func (s *Store) redoBulk(e entry) error {
 	}
 	defer seg.release()
 	s.watch(seg)
-	var rivals sighting
-	err = seg.IDs(index.Bitmap{}, func(id []byte) { rivals.seek(string(id)) })
-	if err != nil {
-		return err
-	}
-	if err = s.look(&rivals, nil); err == nil {
+	rivals, err := s.rivalsOf(seg)
+	if err == nil {
+		s.keep(commit{e.seq, appendEntry(nil, e.seq, seg, nil), seg})
 		s.attachLocked(seg, rivals.byPart())
 	}
 	return err
+}
+
+// rivalsOf finds the records that a bulk batch's segment replaces.
+func (s *Store) rivalsOf(seg *segment) (*sighting, error) {
+	rivals := new(sighting)
+	if err := seg.IDs(index.Bitmap{}, func(id []byte) { rivals.seek(string(id)) }); err != nil {
+		return nil, err
+	}
+	return rivals, s.look(rivals, nil)
 }
 
 // resume makes what was read from the logs durable, and goes on in the last.

@@ -15,6 +15,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,8 @@ type Config struct {
 	Archive string
 	// Wake asks for calls to Maintain. It must not block, and may be nil.
 	Wake func()
+	// Mirrored keeps each commit for AppendCommits, until Shipped lets it go.
+	Mirrored bool
 }
 
 // limits are the sizes that shape the files. Tests shrink them.
@@ -49,9 +52,10 @@ type limits struct {
 	segment int   // most records in a segment
 	bytes   int64 // most bytes in the inputs of a merge
 	tiny    int   // segments with fewer records count as this large
+	tail    int64 // most bytes kept for a mirror that writes do not wait for
 }
 
-var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024}
+var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
 
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
@@ -91,6 +95,7 @@ type Store struct {
 	queueMu sync.Mutex
 	queue   []*request
 
+	tail     tail
 	counters counters
 }
 
@@ -124,6 +129,7 @@ func (s *Store) Close() error {
 	s.working.Lock()
 	defer s.working.Unlock()
 	s.publish(&Snapshot{seq: s.Seq(), err: ErrClosed})
+	s.Shipped(math.MaxUint64, false)
 	var err error
 	for _, log := range []*commitlog.Writer{s.log, s.nextLog} {
 		if log != nil {

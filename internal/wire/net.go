@@ -8,6 +8,21 @@ import "time"
 // never reused, so it can index a slice.
 type NodeID uint32
 
+// mirrorBit turns a member's ID into that of its mirror. Only links and asks use such an ID.
+const mirrorBit NodeID = 1 << 30
+
+// Mirror returns the ID under which a member's mirror is reached.
+func (id NodeID) Mirror() NodeID { return id | mirrorBit }
+
+// Member returns the ID of the member whose node or mirror this is.
+func (id NodeID) Member() NodeID { return id &^ mirrorBit }
+
+// Place indexes a list of machines in which each member's mirror follows its node.
+func (id NodeID) Place() int { return 2*int(id.Member()) + int(id&mirrorBit/mirrorBit) }
+
+// IsMirror reports whether id is a mirror's.
+func (id NodeID) IsMirror() bool { return id&mirrorBit != 0 }
+
 // Kind says which protocol a message belongs to, and so which lane it takes.
 // A protocol with several messages tells them apart in the body.
 type Kind uint8

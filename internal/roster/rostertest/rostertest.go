@@ -68,6 +68,11 @@ func (a *Alliance) Admit(addr string) []byte {
 	return a.Step(roster.Step{Action: roster.Admit, Archive: m.Archive, Key: m.Key, Addr: m.Addr})
 }
 
+// MirrorKey returns the key of a member's nth mirror.
+func (a *Alliance) MirrorKey(archive string, n int) ed25519.PrivateKey {
+	return a.key(fmt.Sprint("mirror ", n, " of ", archive))
+}
+
 // Public returns the public half of key.
 func Public(key ed25519.PrivateKey) ed25519.PublicKey {
 	return ed25519.PublicKey(key[ed25519.SeedSize:])
