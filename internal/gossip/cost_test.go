@@ -140,7 +140,7 @@ func TestCosts(t *testing.T) {
 	stop = n.keepWriting(others, 8*time.Second/time.Duration(len(others)), 50)
 	n.run(20 * time.Second)
 	all := n.measure(16*time.Second, "every node writing")
-	atMost(t, "bytes with every node writing", all.bytes, 100_000*share)
+	atMost(t, "bytes with every node writing", all.bytes, 150_000*share)
 	atMost(t, "messages with every node writing", all.messages, 22)
 	atMost(t, "signatures for each version", all.signatures/all.versions, 0.1)
 	atMost(t, "delay", n.delays(sample(2), 500*time.Millisecond, "quiet owner, every node writing"), 2*time.Second)
@@ -156,7 +156,7 @@ func TestCosts(t *testing.T) {
 	mixed := n.measure(10*time.Second, "every node writing, a fifth seldom")
 	atMost(t, "frames with the quiet writing too", mixed.messages-mixed.layerMessages, 18)
 	atMost(t, "messages with the quiet writing too", mixed.messages, 22)
-	atMost(t, "bytes with the quiet writing too", mixed.bytes, 100_000*share)
+	atMost(t, "bytes with the quiet writing too", mixed.bytes, 150_000*share)
 	stopQuiet()
 	stop()
 

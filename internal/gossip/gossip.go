@@ -121,7 +121,7 @@ type Gossip struct {
 func New(cfg Config) (*Gossip, error) {
 	r := cfg.Chain.Current()
 	keeper, err := kept.Open(kept.Config{
-		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes,
+		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes, MaxDuties: kept.MaxDuties,
 		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake,
 	})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/manifest"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/query"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -45,7 +46,17 @@ func oneHuge(i int) int {
 	return 3000
 }
 
-func (a *node) layers() []manifest.LayerRef { return a.entry(a.id).Manifest.Layers() }
+// listed returns the layers of a's folded tiers that pass a test.
+func (a *node) listed(test func(slice int) bool) (refs []manifest.LayerRef) {
+	for l := range a.entry(a.id).Manifest.Layers {
+		if !l.Fresh && test(l.Slice) {
+			refs = append(refs, l.LayerRef)
+		}
+	}
+	return refs
+}
+
+func (a *node) layers() []manifest.LayerRef { return a.listed(func(int) bool { return true }) }
 
 func (a *node) holds(owner *node, refs []manifest.LayerRef) bool {
 	for _, ref := range refs {
@@ -60,9 +71,9 @@ func (a *node) keeps(owner *node) bool { return a.holds(owner, owner.layers()) }
 
 // duties returns those of an owner's layers that fall to a's group.
 func (a *node) duties(owner *node) []manifest.LayerRef {
-	m, groups := owner.entry(owner.id).Manifest, manifest.Groups(a.roster)
-	return slices.DeleteFunc(slices.Clone(m.Layers()), func(ref manifest.LayerRef) bool {
-		return !m.Keeps(manifest.Group(a.id, groups), groups, ref)
+	groups := manifest.Groups(a.roster)
+	return owner.listed(func(slice int) bool {
+		return manifest.SliceGroup(owner.id, slice, groups) == manifest.Group(a.id, groups)
 	})
 }
 
@@ -245,7 +256,7 @@ func TestLayersThatRotWhileInUseHideNothingAndAreReplaced(t *testing.T) {
 		}
 	}
 	judge := func(word string) (byOwner, byKeeper bool) {
-		p := manifest.NewProbe(&query.Query{Op: query.Word, Words: []string{word}})
+		p := manifest.NewProbe(&query.Query{Op: query.Word, Words: []string{word}}, query.Page{})
 		return owner.pub.JudgeSelf(p).RuledOut(), p.Judge(keeper.entry(owner.id).Manifest, keeper.Layers()).RuledOut()
 	}
 	findsAll := func() bool {
@@ -293,22 +304,42 @@ func TestASmallNewLayerComesUnaskedAndIsFetchedIfThatIsLost(t *testing.T) {
 
 func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 	n := stocked(t, 3, 16<<20, func(int) int { return 0 })
-	owner, other, a := n.nodes[0], n.nodes[1], n.nodes[2]
-	offer := func(from *node, key filter.Key) {
-		b := filter.NewBuilder(100, 16)
-		b.Add(key)
-		ref, data := b.Finish()
-		from.Send(a.id, wire.Bulk, slices.Concat([]byte{kept.FirstMessage + 1, byte(owner.id)}, ref.Root[:], []byte{0}, data))
+	owner, a := n.nodes[0], n.nodes[2]
+	for i := range 100 {
+		b, key := filter.NewBuilder(owner.id, 1), summary.TermKey(fmt.Sprint(i))
+		b.Add(key, 0)
+		l := b.Finish()[key.Slice()]
+		ref := l.Ref()
+		layer := l.AppendChunk(append([]byte{byte(owner.id), 1}, ref.Root[:]...), 0, ref.Size())
+		owner.Send(a.id, wire.Bulk, wire.AppendBlob([]byte{kept.FirstMessage + 2}, wire.Field|wire.Blob, layer))
 		n.run(10 * time.Millisecond)
 	}
-	if offer(other, 1); a.Stats().Kept.Layers != 0 {
-		t.Error("a layer was taken unasked from another than its owner")
-	}
-	for key := range filter.Key(100) {
-		offer(owner, key)
-	}
-	if held := a.Stats().Kept.Layers; held != 8 {
+	if held := a.Stats().Kept.Layers; held != 16 {
 		t.Errorf("%d layers are held", held)
 	}
 	n.within(2*manifest.Lease, "dropping them", func() bool { return a.Stats().Kept.Layers == 0 })
+}
+
+func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
+	n := stocked(t, 256, 16<<20, func(int) int { return 0 })
+	n.run(2 * time.Second)
+	offers, requests := 0, 0
+	n.tamper = func(_, _ wire.NodeID, body []byte) []byte {
+		if body[0] == kept.FirstMessage {
+			requests++
+		} else if body[0] > kept.FirstMessage {
+			offers++
+		}
+		return body
+	}
+	writers := n.nodes[:40]
+	for _, owner := range writers {
+		owner.write(200)
+	}
+	n.run(time.Second)
+	n.within(10*time.Second, "the versions", n.converged)
+	keepers := len(writers) * 8 * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
+	if held := n.nodes[100].Stats().Kept.Layers; held < 10 || requests > 0 || offers > keepers/4 {
+		t.Errorf("%d layers went to %d keepers in %d messages and after %d requests", held, keepers, offers, requests)
+	}
 }

@@ -245,11 +245,7 @@ func (a *node) publisher() *manifest.Publisher {
 	cfg.Alliance = a.net.alliance.Roster.Alliance()
 	cfg.FS, cfg.Entropy = a.summary, rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", a.net.rand.Uint64())))
 	cfg.Wake, cfg.WakeMaintain = a.wake, func() { a.later(0, a.maintain) }
-	pub, err := manifest.OpenPublisher(cfg)
-	if err != nil {
-		a.net.t.Fatal(err)
-	}
-	return pub
+	return manifest.OpenPublisher(cfg, a.clock())
 }
 
 // start runs a new process on the node's disk.

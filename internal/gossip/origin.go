@@ -159,13 +159,13 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	if o.awaited != nil && o.awaited.Version <= m.Version {
 		o.awaited = nil
 	}
-	own := m.Owner == g.cfg.Self
+	concerned := g.keeper.Concerns(m)
 	g.cfg.View.Write(func(s *view.State) {
 		s.Set(m, vouched)
 		e := &s.Entries[m.Owner]
-		e.Synced = own || len(m.Layers()) == 0 || e.Synced && sameLayers
+		e.Synced = m.Owner == g.cfg.Self || !concerned || !m.HasLayers() || e.Synced && sameLayers
 	})
-	if !sameLayers && g.keeper.Changed(m.Owner) {
+	if concerned && !sameLayers && g.keeper.Changed(m.Owner) {
 		g.wakeBy(g.now.Mono)
 	}
 	g.caughtUp(m.Owner)

@@ -277,10 +277,7 @@ func TestAHeadFromAnotherAllianceIsRefused(t *testing.T) {
 	other := roster.Digest{1}
 	cfg := new(manifesttest.Store).Config(owner.id, n.alliance.Keys[owner.id])
 	cfg.Alliance = other
-	elsewhere, err := manifest.OpenPublisher(cfg)
-	if err != nil {
-		t.Fatal(err)
-	}
+	elsewhere := manifest.OpenPublisher(cfg, owner.clock())
 	elsewhere.Start(owner.incarnation + 1)
 	release, _ := elsewhere.Tick(owner.clock())
 	it, before := whole(t, release.Manifest), victim.entry(owner.id)

@@ -315,3 +315,6 @@ func openBytes(file []byte) (*Segment, error) { return Open(&medium{bytes: file}
 func sameHits(a, b []Hit) bool {
 	return slices.EqualFunc(a, b, func(a, b Hit) bool { return reflect.DeepEqual(a, b) })
 }
+
+// The maker's records cannot be parsed again, so merges build on their summaries whatever was deleted.
+func init() { derived[0].Reusable = nil }

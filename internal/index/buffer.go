@@ -47,7 +47,7 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	}
 	b.mu.Unlock()
 
-	sum := summarize(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
+	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
 	v.root.add(&sum)
 	v.sortSum += float64(r.Sort)
 	v.records = append(v.records, r)

@@ -18,7 +18,7 @@ type builder struct {
 	coded []byte
 
 	rows    rowWriter
-	leaves  []summary
+	leaves  []envelope
 	spans   []record.Span // of the open leaf
 	ticks   []byte
 	ids     table
@@ -37,7 +37,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	}
 	b := &builder{
 		out:    pageWriter{w: w},
-		leaves: make([]summary, leaves(uint32(docs))),
+		leaves: make([]envelope, leaves(uint32(docs))),
 		ticks:  make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:    newTable(docs),
 	}
@@ -71,7 +71,7 @@ func (b *builder) addRow(r *row) uint32 {
 	b.sortSum += float64(r.sort)
 	b.rows.add(r)
 	b.ids.add(keyOf(r.id).hash, doc)
-	s := summarize(r)
+	s := envelopeOf(r)
 	b.leaves[doc>>leafBits].add(&s)
 	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
 		b.closeLeaf()

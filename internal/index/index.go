@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -65,8 +66,8 @@ type Source interface {
 	AppendBody(dst []byte, doc uint32) ([]byte, error)
 	// Bodies is AppendBody for many docs.
 	Bodies(docs []uint32, yield func(i int, body []byte)) error
-	// Terms yields each word and tag that a live doc holds.
-	Terms(deleted Bitmap, yield func(term []byte)) error
+	// Summary returns a summary of the live docs, which may cover deleted ones too.
+	Summary(deleted Bitmap) summary.Source
 	// Footprints yields the place and time of each live doc. Where a large source
 	// has many within a few kilometres, it may yield one box and span for them all.
 	Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error

@@ -31,13 +31,13 @@ type pendingLeaf struct {
 	doubts doubts
 	tested uint64 // the docs that came to the test of area
 	unsure uint64 // the docs of mask whose footprints must be read
-	sum    summary
+	sum    envelope
 	rows   leafRows
 }
 
 func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	b, seg := &s.batch, s.segment
-	seg.pages.warm(seg.summaryAt(0, leaf), summaryBytes)
+	seg.pages.warm(seg.envelopeAt(0, leaf), envelopeBytes)
 	if d&^doubtArea != 0 && bits.OnesCount64(mask) >= tickDocs {
 		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
 	}
@@ -73,10 +73,10 @@ func (s *searcher) flush() {
 	}
 }
 
-// screenLeaf goes by a leaf's summary and ticks. It counts the matches that they
+// screenLeaf goes by a leaf's envelope and ticks. It counts the matches that they
 // settle, leaves in the mask the docs whose entries are needed, and reports whether any are.
 func (s *searcher) screenLeaf(p *pendingLeaf) bool {
-	s.segment.summary(0, p.leaf, &p.sum)
+	s.segment.envelope(0, p.leaf, &p.sum)
 	var ok bool
 	if p.doubts, ok = s.screen(&p.sum, p.doubts); !ok {
 		p.mask = 0

@@ -8,31 +8,6 @@ import (
 // In a segment of huddleDocs or more, a leaf that is at most huddleDegrees across is listed as one footprint.
 const huddleDocs, huddleDegrees = 1 << 16, 0.1
 
-// Terms implements Source. They come in ascending order, unless the segment is Outdated.
-func (s *Segment) Terms(deleted Bitmap, yield func(term []byte)) (err error) {
-	if s.staleTerms {
-		return s.termsOfRecords(deleted, yield)
-	}
-	defer guard(&err, trapFaults())
-	var c cursor
-	r := s.scanner()
-	for terms := r.termsFrom(0, nil); terms.next(); {
-		live := int(terms.list.docs) > deleted.Len()
-		if !live {
-			c.reset(r, terms.list)
-			doc := c.seek(0)
-			for deleted.Has(doc) {
-				doc = c.seek(doc + 1)
-			}
-			live = doc != exhausted
-		}
-		if live {
-			yield(terms.term)
-		}
-	}
-	return nil
-}
-
 // Footprints implements Source. Of a point at an instant it reads only the entry.
 func (s *Segment) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) (err error) {
 	defer guard(&err, trapFaults())
@@ -60,8 +35,8 @@ func (s *reader) huddle(leaf uint32) (_ geo.Shape, _ record.Span, ok bool) {
 	if s.layout.Docs < huddleDocs {
 		return nil, record.Span{}, false
 	}
-	var sum summary
-	s.summary(0, leaf, &sum)
+	var sum envelope
+	s.envelope(0, leaf, &sum)
 	b := sum.box
 	if sum.traits&hasNull != 0 || max(b.East-b.West, b.North-b.South) > huddleDegrees {
 		return nil, record.Span{}, false

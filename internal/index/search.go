@@ -202,9 +202,9 @@ func (s *searcher) allDoubts() doubts {
 	return d
 }
 
-// screen applies the tests of a summary that take a few comparisons. It returns
+// screen applies the tests of an envelope that take a few comparisons. It returns
 // the doubts that remain, and false if the docs need no further look.
-func (s *searcher) screen(sum *summary, d doubts) (doubts, bool) {
+func (s *searcher) screen(sum *envelope, d doubts) (doubts, bool) {
 	q := &s.query
 	if d&doubtPage != 0 && !s.top.wants(s.ranks(sum.sorts)) {
 		if d &^= doubtPage; !s.counting {
@@ -223,7 +223,7 @@ func (s *searcher) screen(sum *summary, d doubts) (doubts, bool) {
 }
 
 // relate is like screen, for the tests against the outline of a region.
-func (s *searcher) relate(sum *summary, d doubts) (doubts, bool) {
+func (s *searcher) relate(sum *envelope, d doubts) (doubts, bool) {
 	for doubt, region := range [...]*geo.Region{&s.intersects, &s.within} {
 		if doubt := doubtIntersects << doubt; d&doubt != 0 {
 			switch relation := region.Relate(sum.box); {

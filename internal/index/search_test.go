@@ -137,7 +137,7 @@ func checkListings(t *testing.T, p Part, live []*record.Record) {
 		want["id "+r.ID], want[fmt.Sprint(string(r.Shape), r.Span)] = true, true
 	}
 	err := errors.Join(
-		p.Source.Terms(p.Deleted, func(term []byte) { got["term "+string(term)] = true }),
+		p.Source.(termLister).Terms(p.Deleted, func(term []byte) { got["term "+string(term)] = true }),
 		p.Source.IDs(p.Deleted, func(id []byte) { got["id "+string(id)] = true }),
 		p.Source.Footprints(p.Deleted, func(s geo.Shape, span record.Span) { got[fmt.Sprint(string(s), span)] = true }))
 	if err != nil || !maps.Equal(got, want) {

@@ -72,17 +72,6 @@ func TestStaleTermsAreNeverUsed(t *testing.T) {
 			q, p := m.query(all)
 			a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
 		}
-		for i, part := range a.parts {
-			var got, want []string
-			for _, r := range a.live(i) {
-				want = slices.AppendSeq(append(want, r.Tags...), r.Words())
-			}
-			err := part.Source.Terms(part.Deleted, func(term []byte) { got = append(got, string(term)) })
-			slices.Sort(got)
-			if slices.Sort(want); err != nil || !slices.Equal(got, slices.Compact(want)) {
-				t.Fatalf("part %d has other terms than its records: %v", i, err)
-			}
-		}
 		a.merge(nil)
 	}
 	checkDocs(t, a.parts[0].Source, a.records[0])

@@ -10,7 +10,7 @@ import (
 // Segment is an immutable index over mapped bytes. Its heap is a bit for each
 // 4 KiB of the file, a byte for every seven docs, its memos and its tallies.
 type Segment struct {
-	root        summary
+	root        envelope
 	mapping     vfs.Mapping
 	cold        atomic.Bool // the stamp changed during the last reading, or since the one before
 	body        body
@@ -44,7 +44,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
 	s.sieves = make([]sieve, s.levels.start[s.levels.top]>>fanBits+uint32(s.levels.top)+1)
 	if l.Docs > 0 {
-		s.wary().summary(s.levels.top, 0, &s.root)
+		s.wary().envelope(s.levels.top, 0, &s.root)
 	}
 	return s, nil
 }

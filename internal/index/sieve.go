@@ -7,7 +7,7 @@ import (
 )
 
 // A search looks at the children of hundreds of nodes, and most lie far from its area. Their
-// summaries take eight cache lines. A sieve has their rough boxes in one, and is made on first use.
+// envelopes take eight cache lines. A sieve has their rough boxes in one, and is made on first use.
 type sieve [1 << fanBits]atomic.Uint64
 
 // roughBox is four numbers of 15 bits, none of them 0, each in 16: how far west,
@@ -25,20 +25,20 @@ func roughen(west, south, east, north float64) roughBox {
 // reachOf returns how far a box must reach, on every side, to meet b.
 func reachOf(b geo.Box) roughBox { return roughen(b.East, b.North, b.West, b.South) }
 
-// sieveOf returns the sieve of the eight summaries of a level among which is the i'th.
+// sieveOf returns the sieve of the eight envelopes of a level among which is the i'th.
 func (s *reader) sieveOf(level int, i uint32) *sieve {
 	return &s.sieves[s.levels.start[level]>>fanBits+uint32(level)+i>>fanBits]
 }
 
-// sift has a bit for each of the n summaries from first that may have that reach.
+// sift has a bit for each of the n envelopes from first that may have that reach.
 // They must be all the children of one node.
 func (s *reader) sift(level int, first, n uint32, reach roughBox) (near uint) {
 	boxes := s.sieveOf(level, first)
 	if boxes[0].Load() == 0 {
-		s.pages.warm(s.summaryAt(level, first), uint64(n)*summaryBytes)
-		var sum summary
+		s.pages.warm(s.envelopeAt(level, first), uint64(n)*envelopeBytes)
+		var sum envelope
 		for i := range n {
-			s.summary(level, first+i, &sum)
+			s.envelope(level, first+i, &sum)
 			boxes[i].Store(uint64(roughen(sum.box.West, sum.box.South, sum.box.East, sum.box.North)))
 		}
 	}

@@ -15,8 +15,6 @@ import (
 const (
 	// parseSteps is the work of parsing one record, in a poller's steps.
 	parseSteps = 32
-	// rememberedTerms bounds the memory that listing stale terms spends on leaving out repeats.
-	rememberedTerms = 1 << 20
 )
 
 // record parses a doc's stored body.
@@ -45,13 +43,13 @@ func (seg *reader) searchStale(s *searcher, d doubts) {
 
 // searchRecords is search without postings. It parses each record that the tree and its row leave in doubt.
 func (seg *reader) searchRecords(s *searcher, above doubts, except set) {
-	var sum summary
+	var sum envelope
 	for leaf := uint32(0); leaf < leaves(seg.layout.Docs) && !s.poll.step(); leaf++ {
 		done := except.mask(leaf)
 		if done == docsOfLeaf(seg.layout.Docs, leaf) {
 			continue
 		}
-		seg.summary(0, leaf, &sum)
+		seg.envelope(0, leaf, &sum)
 		if _, ok := s.screen(&sum, above); !ok {
 			continue
 		}
@@ -80,25 +78,4 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 	} else {
 		s.top.offer(candidate{s.order.Rank(r.Sort), s.part, doc})
 	}
-}
-
-// termsOfRecords is Terms without postings. A term may come more than once.
-func (s *Segment) termsOfRecords(deleted Bitmap, yield func(term []byte)) error {
-	var seen lexicon
-	note := func(term string) {
-		if seen.len() == rememberedTerms {
-			seen = lexicon{}
-		}
-		if next := uint32(seen.len()); seen.intern(NewKey(term)) == next {
-			yield(seen.text(next))
-		}
-	}
-	return s.Records(deleted, func(_ uint32, r *record.Record) {
-		for _, tag := range r.Tags {
-			note(tag)
-		}
-		for word := range r.Words() {
-			note(word)
-		}
-	})
 }

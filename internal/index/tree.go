@@ -7,17 +7,17 @@ import (
 	"tidewater/internal/record"
 )
 
-// The tree is implicit: level 0 has a summary of each leaf, and each level above
-// has one of every eight below, up to a single root. A summary is a cache line:
+// The tree is implicit: level 0 has an envelope of each leaf, and each level above
+// has one of every eight below, up to a single root. An envelope is a cache line:
 //
 //	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | 0 × 15 |
 const (
-	fanBits      = 3
-	summaryBytes = cacheLine
-	maxLevels    = (docBits-leafBits)/fanBits + 2
+	fanBits       = 3
+	envelopeBytes = cacheLine
+	maxLevels     = (docBits-leafBits)/fanBits + 2
 )
 
-// Traits say that some doc under a summary...
+// Traits say that some doc under an envelope...
 const (
 	hasShape = 1 << iota // has a footprint
 	hasNull              // has none
@@ -25,16 +25,16 @@ const (
 	hasStray             // has a span that does not hold its sort time
 )
 
-// summary bounds a run of docs.
-type summary struct {
+// envelope bounds a run of docs.
+type envelope struct {
 	box    geo.Box // of the footprints, if hasShape
 	sorts  record.Span
 	spans  record.Span
-	traits byte // 0 only for a summary of no docs
+	traits byte // 0 only for an envelope of no docs
 }
 
-func summarize(r *row) summary {
-	s := summary{sorts: record.Span{Start: r.sort, End: r.sort}, spans: r.span, traits: hasNull}
+func envelopeOf(r *row) envelope {
+	s := envelope{sorts: record.Span{Start: r.sort, End: r.sort}, spans: r.span, traits: hasNull}
 	if len(r.shape) > 0 {
 		s.box, s.traits = r.shape.Bounds(), hasShape
 	}
@@ -48,7 +48,7 @@ func summarize(r *row) summary {
 	return s
 }
 
-func (s *summary) add(o *summary) {
+func (s *envelope) add(o *envelope) {
 	switch {
 	case s.traits == 0:
 		*s = *o
@@ -62,7 +62,7 @@ func (s *summary) add(o *summary) {
 	s.traits |= o.traits
 }
 
-func (s *summary) append(dst []byte) []byte {
+func (s *envelope) append(dst []byte) []byte {
 	for _, edge := range [...]float32{roundDown(s.box.West), roundDown(s.box.South), -roundDown(-s.box.East), -roundDown(-s.box.North)} {
 		dst = le.AppendUint32(dst, math.Float32bits(edge))
 	}
@@ -83,7 +83,7 @@ func roundDown(v float64) float32 {
 // levels is the shape of the tree over some number of docs.
 type levels struct {
 	top   int
-	start [maxLevels]uint32 // summaries before each level
+	start [maxLevels]uint32 // envelopes before each level
 }
 
 func levelsOver(docs uint32) (l levels) {
@@ -94,8 +94,8 @@ func levelsOver(docs uint32) (l levels) {
 	return l
 }
 
-// writeTree writes all levels, and uses up level, the summaries of the leaves.
-func writeTree(out *pageWriter, level []summary) extent {
+// writeTree writes all levels, and uses up level, the envelopes of the leaves.
+func writeTree(out *pageWriter, level []envelope) extent {
 	out.align()
 	start := out.offset()
 	for len(level) > 0 {
@@ -114,13 +114,13 @@ func writeTree(out *pageWriter, level []summary) extent {
 	return extent{start, out.offset() - start}
 }
 
-func (s *Segment) summaryAt(level int, i uint32) uint64 {
-	return s.layout.Tree.At + uint64(s.levels.start[level]+i)*summaryBytes
+func (s *Segment) envelopeAt(level int, i uint32) uint64 {
+	return s.layout.Tree.At + uint64(s.levels.start[level]+i)*envelopeBytes
 }
 
-// summary reads the i'th summary of a level.
-func (s *reader) summary(level int, i uint32, into *summary) {
-	b := (*[summaryBytes]byte)(s.pages.read(s.summaryAt(level, i), summaryBytes))
+// envelope reads the i'th envelope of a level.
+func (s *reader) envelope(level int, i uint32, into *envelope) {
+	b := (*[envelopeBytes]byte)(s.pages.read(s.envelopeAt(level, i), envelopeBytes))
 	edge := func(at int) float64 { return float64(math.Float32frombits(le.Uint32(b[at:]))) }
 	time := func(at int) record.Time { return record.Time(le.Uint64(b[at:])) }
 	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}

@@ -12,7 +12,7 @@ import (
 
 // View is the first docs of a Buffer. Later additions do not show in it.
 type View struct {
-	root    summary
+	root    envelope
 	buffer  *Buffer
 	records []*record.Record
 	docs    []bufferDoc
@@ -75,21 +75,6 @@ func (v *View) AppendBody(dst []byte, doc uint32) ([]byte, error) {
 func (v *View) appendBody(dst []byte, doc uint32) []byte { return append(dst, v.records[doc].JSON...) }
 
 func (v *View) open(*reading) contents { return v }
-
-// Terms implements Source. A term comes once for each use.
-func (v *View) Terms(deleted Bitmap, yield func(term []byte)) error {
-	var term []byte
-	return v.liveRecords(deleted, func(r *record.Record) {
-		for _, tag := range r.Tags {
-			term = append(term[:0], tag...)
-			yield(term)
-		}
-		for word := range r.Words() {
-			term = append(term[:0], word...)
-			yield(term)
-		}
-	})
-}
 
 // Footprints implements Source.
 func (v *View) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error {

@@ -49,9 +49,9 @@ func (s *searcher) walkAll(d doubts) {
 }
 
 // walk searches the leaves in [leaf, end), which ends a node, by way of its children's
-// summaries on one level. It returns a leaf, at or after end, before which nothing more matches.
+// envelopes on one level. It returns a leaf, at or after end, before which nothing more matches.
 func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
-	// The summaries of leaves rule out more than postings only where most have the terms, and only the page is wanted.
+	// The envelopes of leaves rule out more than postings only where most have the terms, and only the page is wanted.
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
 	if level < 0 || above == 0 || byPostings && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
@@ -83,7 +83,7 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 // warmNode prefetches what is first read of a child.
 func (s *searcher) warmNode(level int, i uint32, byPostings bool, d doubts) {
 	if !byPostings {
-		s.segment.pages.warm(s.segment.summaryAt(level, i), summaryBytes)
+		s.segment.pages.warm(s.segment.envelopeAt(level, i), envelopeBytes)
 	}
 	switch {
 	case d&doubtArea == 0:
@@ -96,9 +96,9 @@ func (s *searcher) warmNode(level int, i uint32, byPostings bool, d doubts) {
 
 // walkNode is walk for one of the children.
 func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
-	var sum summary
+	var sum envelope
 	shift := level * fanBits
-	s.segment.summary(level, leaf>>shift, &sum)
+	s.segment.envelope(level, leaf>>shift, &sum)
 	d, ok := s.screen(&sum, above)
 	if ok && level > 0 {
 		// A seek may decode a block, which is wasted where the terms are sure to occur.

@@ -35,9 +35,10 @@ const (
 type disk struct {
 	packs    []*pack
 	lastPack uint64
-	onHeap   int64
-	nextPack time.Duration
-	leftover map[entry]slot
+	// The bytes on the heap that wait for a pack, and those that never will.
+	onHeap, transient int64
+	nextPack          time.Duration
+	leftover          map[entry]slot
 }
 
 // scan opens the packs of an earlier run, and removes those that a crash tore.
@@ -77,10 +78,13 @@ func (k *Keeper) account(copies []copyOf, sign int64) {
 		size := sign * int64(c.ref.Size())
 		k.stats.Layers += sign
 		k.stats.Bytes += size
-		if c.pack == nil {
-			k.onHeap += size
-		} else {
+		switch {
+		case c.pack != nil:
 			c.pack.live += size
+		case c.lasting:
+			k.onHeap += size
+		default:
+			k.transient += size
 		}
 	}
 }
@@ -227,7 +231,7 @@ func (k *Keeper) repack(old []*pack) {
 	var copies []copyOf
 	for i := range k.owners {
 		for _, c := range k.copies(wire.NodeID(i)) {
-			if c.pack == nil || slices.Contains(old, c.pack) {
+			if c.pack == nil && c.lasting || slices.Contains(old, c.pack) {
 				entries, copies = append(entries, entry{wire.NodeID(i), c.ref}), append(copies, c)
 			}
 		}

@@ -1,5 +1,5 @@
 // Package kept holds other members' filter layers. A node keeps the slices that
-// fall to its group, and as many whole filters as its budget allows, smallest first. It
+// fall to its group, and in a small alliance as many whole filters as its budget allows. It
 // is sent the small ones by their owners, fetches the rest by their roots from whoever
 // has them, checks them, and serves them in turn.
 //
@@ -32,8 +32,8 @@ type Config struct {
 	Net  wire.Net
 	FS   vfs.FS
 	Rand *rand.Rand
-	// Budget is the bytes of layers to hold. The slices of the node's group are kept even past it.
-	Budget int64
+	// Budget is the bytes of layers to hold. The slices of the node's group, its duties, are kept past it up to MaxDuties.
+	Budget, MaxDuties int64
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
 }
@@ -59,16 +59,19 @@ type copyOf struct {
 	// until is when a layer that its owner no longer lists is dropped, or zero.
 	// Planners that hold the version before may name it until their lease ends.
 	until time.Duration
+	// lasting says that it is wanted and of a folded tier, and so worth writing to disk.
+	lasting bool
 }
 
 // owner is the keeper's account of one other member.
 type owner struct {
-	listed []manifest.LayerRef // by its manifest in the view
-	duties []manifest.LayerRef // those of them that are this node's group's to keep
-	size   int64               // of all that are listed
-	extra  int64               // of those beyond the duties
-	choice choice
-	fetch  *fetch // of the first listed layer that is not held
+	head *manifest.Head // of its manifest in the view, which lists these layers:
+	// those that are this node's group's to keep, and the others that this node may keep.
+	duties, others      []manifest.ListedLayer
+	dutySize, otherSize int64
+	offeredBy           time.Duration // until then, its small layers may still come unasked
+	choice              choice
+	fetch               *fetch // of the first listed layer that is not held
 }
 
 // shelf is the copies of one owner's layers. It is replaced, never changed.
@@ -85,17 +88,21 @@ type Keeper struct {
 		sync.Mutex
 		changed []wire.NodeID
 	}
-	small atomic.Bool // the alliance is
+	small        atomic.Bool  // the alliance is
+	sharedGroups atomic.Int64 // groups, for reading without the lock
 
-	mu       sync.Mutex
-	now      time.Duration
-	roster   *roster.Roster
-	groups   int
-	owners   []owner       // by NodeID
-	served   []pace.Bucket // by NodeID
-	serving  pace.Bucket
-	fetching []*fetch
-	offered  *manifest.Manifest // this node's own, when its layers last changed
+	mu              sync.Mutex
+	now             time.Duration
+	roster          *roster.Roster
+	groups          int
+	group           int             // this node's
+	members         [][]wire.NodeID // by group
+	owners          []owner         // by NodeID
+	served, relayed []pace.Bucket   // by NodeID
+	relay           relay
+	serving         pace.Bucket
+	fetching        []*fetch
+	offered         *manifest.Manifest // this node's own, when its layers last changed
 	plan
 	disk
 	nextTidy time.Duration
@@ -138,18 +145,13 @@ func (k *Keeper) copies(id wire.NodeID) []copyOf {
 	return nil
 }
 
-// edit replaces an owner's copies with what change makes of a clone of them.
+// edit replaces an owner's copies with what change makes of a clone of them, and retires those that are not wanted.
 func (k *Keeper) edit(id wire.NodeID, change func([]copyOf) []copyOf) {
 	old := k.copies(id)
-	// Nearly always there are few, and then a look-up finds them beside the slice that names them.
-	next := new(struct {
-		copies []copyOf
-		few    [3]copyOf
-	})
-	next.copies = append(next.few[:0], change(slices.Clone(old))...)
+	next := k.retire(change(append(make([]copyOf, 0, len(old)+1), old...)), k.owners[id].wanted())
 	k.account(old, -1)
-	k.account(next.copies, 1)
-	(*k.shelves.Load())[id].Store(&next.copies)
+	k.account(next, 1)
+	(*k.shelves.Load())[id].Store(&next)
 }
 
 // put holds c, in place of any other copy of the same layer.
@@ -159,13 +161,19 @@ func (k *Keeper) put(id wire.NodeID, c copyOf) {
 	})
 }
 
+// Concerns reports whether this node may want any of the layers that a manifest lists.
+func (k *Keeper) Concerns(m *manifest.Manifest) bool {
+	groups := int(k.sharedGroups.Load())
+	return m.Owner == k.cfg.Self || k.small.Load() || manifest.KeepsAny(manifest.Group(k.cfg.Self, groups), groups, m.Owner)
+}
+
 // Changed says that an owner's manifest in the view lists other layers than
 // before. It reports whether that is worth an early Tick.
 func (k *Keeper) Changed(id wire.NodeID) bool {
 	k.inbox.Lock()
 	defer k.inbox.Unlock()
 	k.inbox.changed = append(k.inbox.changed, id)
-	return k.small.Load()
+	return k.small.Load() || id == k.cfg.Self
 }
 
 // Stats returns the counters.
@@ -178,7 +186,7 @@ func (k *Keeper) Stats() Stats {
 }
 
 // Tick does what is due, and returns how long it is until the next Tick. The
-// caller must tick every few seconds in any case: retries do not ask for one.
+// caller must tick every few seconds in any case: a layer that does not come unasked does not ask for one.
 func (k *Keeper) Tick(now time.Duration) time.Duration {
 	k.inbox.Lock()
 	changed := k.inbox.changed
@@ -196,10 +204,7 @@ func (k *Keeper) Tick(now time.Duration) time.Duration {
 			k.relist(id)
 		}
 	}
-	wait := k.replan()
-	if k.pump() {
-		wait = 0
-	}
+	wait := min(k.passOn(), k.replan(), k.pump())
 	if now >= k.nextTidy {
 		k.nextTidy = now + tidyEvery
 		k.tidy()
@@ -215,11 +220,15 @@ func (k *Keeper) followRoster() {
 		return
 	}
 	k.roster, k.stale = r, true
-	regrouped := k.groups != manifest.Groups(r)
-	k.groups = manifest.Groups(r)
-	k.small.Store(len(r.Members) < largeAlliance)
+	small := len(r.Members) < largeAlliance
+	regrouped := k.groups != manifest.Groups(r) || small != k.small.Load()
+	k.members = manifest.GroupMembers(r)
+	k.groups, k.group = len(k.members), manifest.Group(k.cfg.Self, len(k.members))
+	k.sharedGroups.Store(int64(k.groups))
+	k.small.Store(small)
 	k.owners = append(k.owners, make([]owner, r.Slots()-len(k.owners))...)
 	k.served = append(k.served, make([]pace.Bucket, r.Slots()-len(k.served))...)
+	k.relayed = append(k.relayed, make([]pace.Bucket, r.Slots()-len(k.relayed))...)
 	shelves, old := make([]shelf, r.Slots()), *k.shelves.Load()
 	for id := range old {
 		shelves[id].Store(old[id].Load())

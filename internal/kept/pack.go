@@ -14,7 +14,7 @@ import (
 
 const (
 	packMagic  = "TWKP"
-	packFormat = 1
+	packFormat = 2
 	packAlign  = 64 // a cache line
 )
 
@@ -27,7 +27,7 @@ type entry struct {
 // appendDirectory starts a pack: an immutable file of layers. Each layer is
 // covered by its root, so the checksum is only of the directory.
 //
-//	"TWKP" | format | count | count × (owner | pages | root (16)) | xxh3 of all before, u64 LE
+//	"TWKP" | format | count | count × (owner | pages | bytes | root (16)) | xxh3 of all before, u64 LE
 //	zeros up to a multiple of 64 | the layers, in that order
 //
 // Numbers are varints.
@@ -35,7 +35,7 @@ func appendDirectory(dst []byte, entries []entry) []byte {
 	dst = binary.AppendUvarint(append(append(dst, packMagic...), packFormat), uint64(len(entries)))
 	for _, e := range entries {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.owner)), uint64(e.ref.Pages))
-		dst = append(dst, e.ref.Root[:]...)
+		dst = append(binary.AppendUvarint(dst, uint64(e.ref.Bytes)), e.ref.Root[:]...)
 	}
 	dst = binary.LittleEndian.AppendUint64(dst, xxh3.Hash(dst))
 	return append(dst, make([]byte, -len(dst)&(packAlign-1))...)
@@ -57,7 +57,7 @@ func readPack(file []byte) ([]slot, error) {
 	slots := make([]slot, r.Count(len(manifest.Digest{})))
 	for i := range slots {
 		s := &slots[i]
-		s.owner, s.ref.Pages = r.NodeID(), uint32(r.Int(1<<32-1))
+		s.owner, s.ref.Pages, s.ref.Bytes = r.NodeID(), uint32(r.Int(1<<32-1)), uint32(r.Int(1<<32-1))
 		copy(s.ref.Root[:], r.Take(len(s.ref.Root)))
 	}
 	if sum := xxh3.Hash(file[:len(file)-r.Len()]); r.Uint64() != sum {

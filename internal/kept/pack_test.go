@@ -7,12 +7,13 @@ import (
 	"tidewater/internal/manifest"
 	"tidewater/internal/roster/rostertest"
 	"tidewater/internal/view"
+	"tidewater/internal/wire"
 )
 
 func samplePack() (file []byte, entries []entry) {
 	entries = []entry{
-		{owner: 7, ref: manifest.LayerRef{Root: manifest.Digest{1}, Pages: 1}},
-		{owner: 300, ref: manifest.LayerRef{Root: manifest.Digest{2}, Pages: 3}},
+		{owner: 7, ref: manifest.LayerRef{Root: manifest.Digest{1}, Pages: 1, Bytes: 80}},
+		{owner: 300, ref: manifest.LayerRef{Root: manifest.Digest{2}, Pages: 3, Bytes: 208}},
 	}
 	file = appendDirectory(nil, entries)
 	for i, e := range entries {
@@ -62,19 +63,23 @@ func FuzzReadPack(f *testing.F) {
 // FuzzReceive answers a fetch of a root that no bytes hash to.
 func FuzzReceive(f *testing.F) {
 	members := rostertest.New(2, 1).Roster
-	ref := manifest.LayerRef{Pages: 1}
+	ref := manifest.LayerRef{Pages: 1, Bytes: 80}
 	for _, kind := range []byte{msgGet, msgChunk} {
 		var k Keeper
 		k.startMessage(kind, 1, ref.Root, 0)
 		f.Add(k.out)
 		f.Add(append(k.out, make([]byte, ref.Size())...))
 	}
+	f.Add(wire.AppendBlob([]byte{msgRelay}, tagLayer, append([]byte{1, 1}, make([]byte, 96)...)))
 	f.Fuzz(func(t *testing.T, body []byte) {
+		if len(body) == 0 {
+			return
+		}
 		k := lonely(t, view.New(members))
-		k.startFetch(1, ref)
+		k.startFetch(1, manifest.ListedLayer{LayerRef: ref})
 		k.ask()
 		_ = k.Receive(0, 1, body)
-		if k.Stats().Layers != 0 {
+		if k.Layer(1, ref.Root) != nil {
 			t.Error("a layer was taken")
 		}
 	})

@@ -8,81 +8,91 @@ import (
 	"tidewater/internal/wire"
 )
 
-// keeps reports whether a member has the duty to keep one of m's layers.
-func (k *Keeper) keeps(member wire.NodeID, m *manifest.Manifest, ref manifest.LayerRef) bool {
-	return m.Keeps(manifest.Group(member, k.groups), k.groups, ref)
-}
-
 // relist reads from the view which layers an owner has now.
 func (k *Keeper) relist(id wire.NodeID) {
 	o := &k.owners[id]
-	listed, duties := o.listed, o.duties
-	o.listed, o.duties, o.size, o.extra = nil, nil, 0, 0
-	if m := k.manifest(id); m != nil {
-		o.listed = m.Layers()
-		for _, ref := range o.listed {
-			if o.size += int64(ref.Size()); k.keeps(k.cfg.Self, m, ref) {
-				o.duties = append(o.duties, ref)
-			} else {
-				o.extra += int64(ref.Size())
+	before := *o
+	o.head, o.duties, o.others, o.dutySize, o.otherSize = nil, nil, nil, 0, 0
+	if m := k.manifest(id); m != nil && id != k.cfg.Self {
+		o.head = m.Head
+		for l := range m.Layers {
+			switch {
+			case manifest.SliceGroup(id, l.Slice, k.groups) == k.group:
+				o.duties, o.dutySize = append(o.duties, l), o.dutySize+int64(l.Size())
+			case !l.Fresh && k.small.Load():
+				o.others, o.otherSize = append(o.others, l), o.otherSize+int64(l.Size())
 			}
 		}
 	}
-	if o.size > maxOwner {
-		o.duties, o.extra = nil, o.size
+	if before.head != nil {
+		o.offeredBy = k.now + offerWait
 	}
 	// Others probe a keeper only for its duties, so no other layer need outlast the list.
 	k.drop(id, func(c copyOf) bool {
-		return slices.Contains(listed, c.ref) && !slices.Contains(duties, c.ref) && !slices.Contains(o.listed, c.ref)
+		return lists(before.others, c.ref) && !lists(o.others, c.ref) && !lists(before.duties, c.ref) && !lists(o.duties, c.ref)
 	})
-	k.reconsider(id)
+	k.reconsider(id, o.dutySize-before.dutySize)
 	k.pursue(id)
+}
+
+func find(layers []manifest.ListedLayer, ref manifest.LayerRef) int {
+	return slices.IndexFunc(layers, func(l manifest.ListedLayer) bool { return l.LayerRef == ref })
+}
+
+func lists(layers []manifest.ListedLayer, ref manifest.LayerRef) bool { return find(layers, ref) >= 0 }
+
+// wanted returns the layers of an owner that this node means to hold.
+func (o *owner) wanted() []manifest.ListedLayer {
+	switch o.choice {
+	case nothing:
+		return nil
+	case everything:
+		return slices.Concat(o.duties, o.others)
+	}
+	return o.duties
 }
 
 // pursue brings an owner's copies, fetch and Synced in line with what is wanted of it.
 func (k *Keeper) pursue(id wire.NodeID) {
 	o := &k.owners[id]
-	wanted := o.duties
-	if o.choice == optional {
-		wanted = o.listed
-	}
+	wanted := o.wanted()
 	if len(k.copies(id)) > 0 {
-		k.edit(id, func(copies []copyOf) []copyOf { return k.retire(copies, wanted) })
+		k.edit(id, func(copies []copyOf) []copyOf { return copies })
 	}
-	if o.fetch != nil && !slices.Contains(wanted, o.fetch.ref) {
+	if o.fetch != nil && !lists(wanted, o.fetch.ref) {
 		k.endFetch(o.fetch)
 	}
-	for _, ref := range wanted {
-		if o.fetch == nil && k.Layer(id, ref.Root) == nil {
-			if !k.afford(id, ref) {
-				o.choice, k.stale = skipped, true
+	for _, l := range wanted {
+		if o.fetch == nil && k.Layer(id, l.Root) == nil {
+			if !k.afford(id, l.LayerRef) {
+				o.choice, k.stale = dutiesOnly, true
 				k.pursue(id)
 				return
 			}
-			k.startFetch(id, ref)
+			k.startFetch(id, l)
 		}
 	}
-	synced := o.fetch == nil && (o.choice != undecided || o.extra == 0)
+	synced := o.fetch == nil && (o.choice != undecided || o.otherSize == 0)
 	k.cfg.View.Write(func(s *view.State) {
 		// If the list has moved on, its owner is in the inbox again.
-		if e := &s.Entries[id]; e.Manifest != nil && slices.Equal(e.Manifest.Layers(), o.listed) {
-			e.Synced = synced || len(o.listed) == 0
+		if e := &s.Entries[id]; e.Manifest != nil && o.head != nil && e.Manifest.SameLayers(o.head) {
+			e.Synced = synced
 		}
 	})
 }
 
 // retire starts the last lease of the copies that are not wanted, and drops the
 // oldest of them if an owner changes its layers very often.
-func (k *Keeper) retire(copies []copyOf, wanted []manifest.LayerRef) []copyOf {
-	maxRetired := 8 + len(wanted)
+func (k *Keeper) retire(copies []copyOf, wanted []manifest.ListedLayer) []copyOf {
+	maxRetired := 16 + len(wanted)
 	retired := 0
 	for i := len(copies) - 1; i >= 0; i-- {
 		c := &copies[i]
-		if slices.Contains(wanted, c.ref) {
-			c.until = 0
+		if at := find(wanted, c.ref); at >= 0 {
+			c.until, c.lasting = 0, !wanted[at].Fresh
 			continue
 		}
-		if c.until == 0 {
+		if c.lasting = false; c.until == 0 {
 			c.until = k.now + manifest.Lease
 		}
 		if retired++; retired > maxRetired {

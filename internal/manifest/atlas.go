@@ -1,7 +1,8 @@
 package manifest
 
 import (
-	"tidewater/internal/manifest/cells"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func (a *Atlas) Draw(old, m *Manifest) {
 		drawn = &old.cells
 	}
 	a.sheets[sheet].Draw(i, drawn, &m.cells)
-	if a.known[sheet] &^= 1 << i; m.gaps&gapCells == 0 {
+	if a.known[sheet] &^= 1 << i; m.gaps&summary.AnyPlace == 0 {
 		a.known[sheet] |= 1 << i
 	}
 }

@@ -5,54 +5,76 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
 
+// The checkpoint lists the folded tiers, so that after a restart the owner builds none and keepers fetch none.
+// It names what they cover by content. So it is safe beside any store, even one that was rolled back or replaced.
 const (
 	checkpointName   = "checkpoint"
-	checkpointFormat = 3
+	checkpointFormat = 4
 )
 
-func layerName(ref LayerRef) string { return fmt.Sprintf("%x.layer", ref.Root) }
+// fileName names the file that holds a tier's layers, one after another.
+func (t *tier) fileName() string { return fmt.Sprintf("%x.tier", filter.Sum(t[:])) }
 
-// saveLayer moves a new layer from the heap to a mapped file.
-func (p *Publisher) saveLayer(ref LayerRef, data []byte) (*Layer, error) {
-	if err := vfs.WriteFile(p.cfg.FS, layerName(ref), data); err != nil {
-		return nil, err
+// save moves a new tier from the heap to a mapped file.
+func (p *Publisher) save(t *ownTier) error {
+	var data []byte
+	for _, l := range t.layers {
+		data = l.AppendChunk(data, 0, l.Ref().Size())
 	}
-	return p.mapLayer(ref)
+	if err := vfs.WriteFile(p.cfg.FS, t.fileName(), data); err != nil {
+		return err
+	}
+	return p.mapLayers(t)
 }
 
-func (p *Publisher) mapLayer(ref LayerRef) (*Layer, error) {
-	mapping, err := p.cfg.FS.Map(layerName(ref))
+func (p *Publisher) mapLayers(t *ownTier) error {
+	mapping, err := p.cfg.FS.Map(t.fileName())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return OpenLayer(ref, mapping.Bytes(), func() { _ = mapping.Close() }) // nobody is left to tell
-}
-
-// checkpoint records which layers are in use, and removes the other files.
-//
-//	length | tiers, as in a manifest | keys of each | gaps | prefix | removed when last narrowed | owner
-func (p *Publisher) checkpoint(tiers stack) error {
-	body := wire.AppendBytes(nil, appendTiers(nil, tiers.names(), len(tiers)))
-	inUse := []string{checkpointName}
-	for _, t := range tiers {
-		body = binary.AppendUvarint(body, uint64(t.keys))
-		for _, ref := range t.refs {
-			inUse = append(inUse, layerName(ref))
+	var users atomic.Int32
+	users.Store(summary.Slices)
+	release := func() {
+		if users.Add(-1) == 0 {
+			_ = mapping.Close() // nobody is left to tell
 		}
 	}
-	p.mu.Lock()
-	body = p.words.append(body)
-	body = binary.AppendUvarint(body, p.wordsBuilt.store.removed)
-	p.mu.Unlock()
-	body = binary.AppendUvarint(body, uint64(p.cfg.Self))
+	r := wire.NewReader(mapping.Bytes())
+	for slice := range t.layers {
+		var failed error
+		t.layers[slice], failed = OpenLayer(t.layer(slice), r.Take(t.layer(slice).Size()), release)
+		err = errors.Join(err, failed)
+	}
+	return err
+}
 
+// checkpoint records which tiers are in use, and removes the other files. Numbers are varints.
+//
+//	owner | version of the summaries | purged when last narrowed
+//	for each tier: its name | keys | gaps | length | unkeyed cells | count | names of what it covers (16 each)
+func (p *Publisher) checkpoint(folded stack, purged uint64) error {
+	var body []byte
+	for _, n := range [...]uint64{uint64(p.cfg.Self), summary.SectionVersion, purged} {
+		body = binary.AppendUvarint(body, n)
+	}
+	inUse := []string{checkpointName}
+	for _, t := range folded {
+		body = append(binary.AppendUvarint(append(body, t.tier[:]...), uint64(t.keys)), byte(t.gaps))
+		body = binary.AppendUvarint(wire.AppendBytes(body, t.unkeyed), uint64(len(t.covers)))
+		for _, name := range t.covers {
+			body = append(body, name[:]...)
+		}
+		inUse = append(inUse, t.fileName())
+	}
 	err := vfs.Save(p.cfg.FS, checkpointName, checkpointFormat, body)
 	names, listErr := p.cfg.FS.List(".")
 	for _, name := range names {
@@ -66,66 +88,25 @@ func (p *Publisher) checkpoint(tiers stack) error {
 	return nil
 }
 
-// restore gives a draft the layers of the checkpoint, if they can be read, so that
-// keepers need fetch nothing after a restart. The store may have been replaced
-// since, so they cover nothing until a survey has shown it.
-func (p *Publisher) restore(d *draft) bool {
+// restore returns the tiers of the checkpoint, up to the first that cannot be read.
+func (p *Publisher) restore() (folded stack, purged uint64) {
 	body, err := vfs.Load(p.cfg.FS, checkpointName, checkpointFormat)
-	if err != nil {
-		return false
+	r := wire.NewReader(body)
+	if err != nil || r.NodeID() != p.cfg.Self || r.Uvarint() != summary.SectionVersion { // the data may have moved to a new key
+		return nil, 0
 	}
-	r, v := wire.NewReader(body), &vocabulary{owner: p.cfg.Self}
-	names := wire.NewReader(r.Bytes())
-	tiers, _, _ := readTiers(&names)
-	for _, t := range tiers {
-		own := &ownTier{tier: t, keys: r.Int(filter.MaxPages * filter.PageSize * filter.Slices)}
-		for _, ref := range t.refs {
-			l, err := p.mapLayer(ref)
-			if err != nil {
-				return false
-			}
-			own.layers = append(own.layers, l)
+	for purged = r.Uvarint(); r.Len() > 0 && len(folded) < maxFolded; {
+		t := &ownTier{tier: new(tier)}
+		copy(t.tier[:], r.Take(tierSize))
+		t.keys, t.gaps, t.unkeyed = r.Int(1<<40), summary.Gaps(r.Byte()), r.Bytes()
+		t.covers = make([]summary.Name, r.Count(len(summary.Name{})))
+		for i := range t.covers {
+			copy(t.covers[i][:], r.Take(len(summary.Name{})))
 		}
-		v.tiers = append(v.tiers, own)
-	}
-	v.reach = readReach(&r)
-	v.gaps &= gapIDs
-	removed, owner := r.Uvarint(), r.NodeID()
-	if r.Done() != nil || names.Done() != nil || owner != v.owner { // the data may have moved to a new key
-		return false
-	}
-	d.words, d.built.store.removed = v, min(removed, d.built.store.removed)
-	return true
-}
-
-// retiredTier is one that planners with an older version may still name.
-type retiredTier struct {
-	*ownTier
-	at time.Duration
-}
-
-// retireLocked notes the live tiers that next does not have, and forgets those
-// that no lease can name any more.
-func (p *Publisher) retireLocked(now time.Duration, next stack) {
-	p.retired = slices.DeleteFunc(p.retired, func(t retiredTier) bool { return now-t.at > Lease })
-	for _, t := range p.words.tiers {
-		if !slices.Contains(next, t) {
-			p.retired = append(p.retired, retiredTier{t, now})
+		if r.Err() != nil || len(t.unkeyed)%cells.Size != 0 || p.mapLayers(t) != nil {
+			break
 		}
+		folded = append(folded, t)
 	}
-}
-
-// serveLocked sets the layers that Layer finds.
-func (p *Publisher) serveLocked() {
-	var served []*Layer
-	for _, t := range p.words.tiers {
-		served = append(served, t.layers...)
-	}
-	if p.draft != nil && p.draft.tier != nil {
-		served = append(served, p.draft.tier.layers...)
-	}
-	for _, t := range p.retired {
-		served = append(served, t.layers...)
-	}
-	p.served.Store(&served)
+	return folded, purged
 }

@@ -103,22 +103,30 @@ func TestProofsBindToOneVersion(t *testing.T) {
 	o.write(notes("more", 3000))
 	after := o.settle()
 
-	p := manifest.NewProbe(textQuery("flooding"))
-	reply := must(manifest.Prove(nil, p.AppendRequest(nil, claimsOf(p, before)), old))
-	out := func(int) { t.Error("ruled out a word that the archive has") }
-	if err := p.Check(claimsOf(p, before), reply, out); err != nil {
-		t.Error(err)
+	p := probeOf(textQuery("flooding"))
+	reply := answer(p, before, old)
+	if believes(p, before, reply) || believes(p, after, reply) {
+		t.Error("ruled out a word that the archive has")
 	}
-	if err := p.Check(claimsOf(p, after), reply, out); !errors.Is(err, manifest.ErrForged) {
-		t.Errorf("a proof about the older layer: %v", err)
+	if _, claims := claimsOf(p, after); !errors.Is(p.Check(claims, reply), manifest.ErrForged) {
+		t.Error("a proof about the older layer passed")
 	}
+}
+
+func requestOf(p *manifest.Probe, m *manifest.Manifest) []byte {
+	_, claims := claimsOf(p, m)
+	return p.AppendRequest(nil, claims)
+}
+
+func answer(p *manifest.Probe, m *manifest.Manifest, keeper manifest.Layers) []byte {
+	return must(manifest.Prove(nil, requestOf(p, m), keeper))
 }
 
 func TestAKeeperCannotHideAMatch(t *testing.T) {
 	o, m := harbour()
 	for _, c := range [][2]string{{"erosion", "kelp"}, {"kelp OR erosion", "kelp"}, {"kelp OR erosion", "kelp OR seal"}} {
-		asked, answered := manifest.NewProbe(textQuery(c[0])), manifest.NewProbe(textQuery(c[1]))
-		lie := must(manifest.Prove(nil, answered.AppendRequest(nil, claimsOf(answered, m)), o))
+		asked, answered := probeOf(textQuery(c[0])), probeOf(textQuery(c[1]))
+		lie := answer(answered, m, o)
 		for _, reply := range slices.AppendSeq([][]byte{lie}, spoiled(lie)) {
 			if believes(asked, m, reply) {
 				t.Fatalf("a proof about %q ruled out %q", c[1], c[0])
@@ -127,31 +135,33 @@ func TestAKeeperCannotHideAMatch(t *testing.T) {
 	}
 }
 
-// believes reports whether a keeper's reply rules m out, even if it is then refused.
+// believes reports whether a keeper's reply rules m out or bounds it below its notes, even if the reply is then refused.
 func believes(p *manifest.Probe, m *manifest.Manifest, reply []byte) bool {
-	var e manifest.Evidence
-	claims := claimsOf(p, m)
-	_ = p.Check(claims, reply, func(i int) { e.Lacks |= 1 << claims[i].Key })
-	return p.RulesOut(e)
+	j, claims := claimsOf(p, m)
+	_ = p.Check(claims, reply)
+	return j.RuledOut() || j.Bound() < 1e15
 }
 
 // Another slice truly lacks every word of this one.
 func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 	o := newOwner()
 	o.write(notes("w", 20_000))
-	m, p := o.settle(), manifest.NewProbe(wordQuery("w77"))
-	if len(m.Layers()) != 8 {
-		t.Fatalf("%d layers", len(m.Layers()))
+	m, p := o.settle(), probeOf(wordQuery("w77"))
+	if len(folded(m)) != 8 {
+		t.Fatalf("%d layers", len(folded(m)))
 	}
-	lies := 0
-	for _, ref := range m.Layers() {
-		reply := must(manifest.Prove(nil, p.AppendRequest(nil, claimsOf(p, m)), oneLayer{o.Layer(m.Owner, ref.Root)}))
-		if lies += int(reply[0]); believes(p, m, reply) {
+	refused := 0
+	for _, ref := range folded(m) {
+		reply := answer(p, m, oneLayer{o.Layer(m.Owner, ref.Root)})
+		if believes(p, m, reply) {
 			t.Errorf("layer %x hides the word", ref.Root)
 		}
+		if _, claims := claimsOf(p, m); p.Check(claims, reply) != nil {
+			refused++
+		}
 	}
-	if lies != 7 {
-		t.Errorf("%d slices lack the word", lies)
+	if refused != 7 {
+		t.Errorf("the proofs of %d slices were refused", refused)
 	}
 }
 
@@ -190,10 +200,10 @@ func FuzzDeltas(f *testing.F) {
 
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()
-	absent := manifest.NewProbe(textQuery("kelp* OR (seal AND erosion)"))
-	f.Add(absent.AppendRequest(nil, claimsOf(absent, m)))
-	f.Add(must(manifest.Prove(nil, absent.AppendRequest(nil, claimsOf(absent, m)), o)))
-	present := manifest.NewProbe(textQuery("kelp* OR (flooding AND erosion)"))
+	absent := probeOf(textQuery("kelp* OR (seal AND erosion)"))
+	f.Add(requestOf(absent, m))
+	f.Add(answer(absent, m, o))
+	present := probeOf(textQuery("kelp* OR (flooding AND erosion)"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reply, _ := manifest.Prove(nil, b, o)
 		for _, reply := range [][]byte{reply, b} {

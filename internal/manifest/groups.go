@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -18,6 +19,16 @@ func Groups(r *roster.Roster) int {
 	return groups
 }
 
+// GroupMembers returns the members of each group. Removals can leave one empty.
+func GroupMembers(r *roster.Roster) [][]wire.NodeID {
+	members := make([][]wire.NodeID, Groups(r))
+	for i := range r.Members {
+		id := r.Members[i].ID
+		members[Group(id, len(members))] = append(members[Group(id, len(members))], id)
+	}
+	return members
+}
+
 // Group returns the group of keepers that a member is in.
 func Group(id wire.NodeID, groups int) int { return dealt(id) % groups }
 
@@ -25,30 +36,21 @@ func Group(id wire.NodeID, groups int) int { return dealt(id) % groups }
 // that members dealt to machines in turn do not put a group on one machine.
 func dealt(id wire.NodeID) int { return int(id) + int(uint32(id/32)*0x9e3779b1>>22) }
 
-// sliceGroup returns the group that keeps one slice of an owner's keys. Every
-// owner's slices start at a multiple of fewSlices, so all that is kept about one
-// key is in one group of every fewSlices, and the others need no probe.
-func sliceGroup(owner wire.NodeID, slice, groups int) int {
-	return (fewSlices*dealt(owner) + slice) % groups
+// SliceGroup returns the group that keeps one slice of an owner's keys. Every owner's slices start at a multiple
+// of their number, so all that is kept about one key is in one group of every eight, and the others need no probe.
+func SliceGroup(owner wire.NodeID, slice, groups int) int {
+	return (summary.Slices*dealt(owner) + slice) % groups
 }
 
 // GroupsOfKey returns how many of the groups keep all there is about one key.
-func GroupsOfKey(groups int) int { return max(groups/fewSlices, 1) }
+func GroupsOfKey(groups int) int { return max(groups/summary.Slices, 1) }
 
-// Keeps reports whether a group has the duty to keep one of m's layers.
-func (m *Manifest) Keeps(group, groups int, ref LayerRef) bool {
-	for _, t := range m.listed {
-		for slice := range t.slices {
-			if t.refs[slice%len(t.refs)] == ref && sliceGroup(m.owner, slice, groups) == group {
-				return true
-			}
-		}
-	}
-	return false
+// KeepsAny reports whether a group keeps any slice of an owner's keys.
+func KeepsAny(group, groups int, owner wire.NodeID) bool {
+	return SliceGroup(owner, group%summary.Slices, groups) == group
 }
 
-// Keepers returns the group that can prove one of p's keys absent from m's layers.
-// The key must be one of the Open in m's Evidence.
+// Keepers returns the group that can prove what m's layers have of one of p's keys.
 func (p *Probe) Keepers(m *Manifest, key, groups int) int {
-	return sliceGroup(m.owner, p.keys[key].Slice(m.tiers[0].slices), groups)
+	return SliceGroup(m.owner, p.keys[key].Slice(), groups)
 }

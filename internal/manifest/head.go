@@ -11,7 +11,9 @@ import (
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -53,20 +55,23 @@ type Head struct {
 	Signed  int64  // microseconds since 1970, by the owner's clock
 
 	// The versions of the code that read the owner's records: its geometry, times and grid, and its words and keys.
-	placeMeaning, wordMeaning uint64
+	placeVersion, wordVersion uint64
 	// later says that the head or a part has something that this build may not skip.
-	later  bool
-	reach  reach
-	anchor Digest    // link 0 of the chain of beats
-	parts  []partRef // those that are not empty, in order of tag
-	signed []byte
+	later      bool
+	signedGaps summary.Gaps
+	signedLull lull
+	anchor     Digest    // link 0 of the chain of beats
+	parts      []partRef // those that are not empty, in order of tag
+	signed     []byte
 }
 
 // Bytes returns the signed head, for relaying. The caller must not change it.
 func (h *Head) Bytes() []byte { return h.signed }
 
 // SameLayers reports whether two versions list the same layers, without reading the lists.
-func (h *Head) SameLayers(other *Head) bool { return h.samePart(other, partLayers) }
+func (h *Head) SameLayers(other *Head) bool {
+	return h.samePart(other, partFolded) && h.samePart(other, partNext) && h.samePart(other, partFresh)
+}
 
 // SameButPledges reports whether two versions differ in nothing that a search of a live owner depends on.
 func (h *Head) SameButPledges(other *Head) bool {
@@ -75,7 +80,8 @@ func (h *Head) SameButPledges(other *Head) bool {
 			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
 		})
 	}
-	return h.Roster == other.Roster && h.reach == other.reach && h.Version.Incarnation() == other.Version.Incarnation() &&
+	return h.Roster == other.Roster && h.signedGaps == other.signedGaps && h.signedLull == other.signedLull &&
+		h.Version.Incarnation() == other.Version.Incarnation() &&
 		!differs(h, other) && !differs(other, h)
 }
 
@@ -87,10 +93,11 @@ const (
 	headRoster
 	headRecords
 	headSigned
-	headPlaceMeaning
-	headWordMeaning
+	headPlaceVersion
+	headWordVersion
 	headGaps
-	headPrefix
+	headLullFrom
+	headLullLength
 	headAnchor = (iota+1)*wire.Field | wire.Required | wire.Blob
 	headParts  // for each: tag | size | added | digest (16)
 )
@@ -102,10 +109,11 @@ func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headRoster, h.Roster)
 	b = wire.AppendUint(b, headRecords, h.Records)
 	b = wire.AppendInt(b, headSigned, h.Signed)
-	b = wire.AppendUint(b, headPlaceMeaning, h.placeMeaning)
-	b = wire.AppendUint(b, headWordMeaning, h.wordMeaning)
-	b = wire.AppendUint(b, headGaps, h.reach.gaps)
-	b = wire.AppendUint(b, headPrefix, h.reach.prefix)
+	b = wire.AppendUint(b, headPlaceVersion, h.placeVersion)
+	b = wire.AppendUint(b, headWordVersion, h.wordVersion)
+	b = wire.AppendUint(b, headGaps, h.signedGaps)
+	b = wire.AppendInt(b, headLullFrom, h.signedLull.from/second)
+	b = wire.AppendUint(b, headLullLength, h.signedLull.seconds)
 	b = wire.AppendBlob(b, headAnchor, h.anchor[:])
 	return wire.AppendNested(b, headParts, h.appendParts)
 }
@@ -178,14 +186,16 @@ func ReadSealed(signed []byte) (*Head, error) {
 			h.Records = int64(f.Bounded(math.MaxInt64))
 		case headSigned:
 			h.Signed = f.Int()
-		case headPlaceMeaning:
-			h.placeMeaning = f.Uint()
-		case headWordMeaning:
-			h.wordMeaning = f.Uint()
+		case headPlaceVersion:
+			h.placeVersion = f.Uint()
+		case headWordVersion:
+			h.wordVersion = f.Uint()
 		case headGaps:
-			h.reach.gaps = gaps(f.Bounded(int(allGaps)))
-		case headPrefix:
-			h.reach.prefix = f.Bounded(maxPrefix)
+			h.signedGaps = summary.Gaps(f.Bounded(int(summary.Anything)))
+		case headLullFrom:
+			h.signedLull.from = record.Time(f.Int()) * second
+		case headLullLength:
+			h.signedLull.seconds = uint32(f.Bounded(math.MaxUint32))
 		case headAnchor:
 			f.Fixed(h.anchor[:])
 		case headParts:

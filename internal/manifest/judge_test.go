@@ -26,9 +26,13 @@ func harbour() (*owner, *manifest.Manifest) {
 
 func TestWhatRulesOut(t *testing.T) {
 	o, m := harbour()
+	var absent []string // more words than a probe has keys for
+	for i := range 70 {
+		absent = append(absent, fmt.Sprint("kelp", i))
+	}
 	check := func(name string, q *query.Query, want manifest.Cause) {
 		t.Helper()
-		p := manifest.NewProbe(q)
+		p := probeOf(q)
 		if got, own := p.Judge(m, o), o.JudgeSelf(p); got.Cause != want || own != got || got.RuledOut() != (want != manifest.None) {
 			t.Errorf("%s: %+v, by the owner %+v, want %v", name, got, own, want)
 		}
@@ -39,7 +43,7 @@ func TestWhatRulesOut(t *testing.T) {
 	for _, text := range []string{
 		"erosion", "flooding", "erosion OR kelp", "erosion AND flooding", `"tidewater erosion"`, "NOT erosion", "NOT kelp",
 		"kelp OR NOT erosion", "NOT (NOT kelp AND NOT erosion)", "NOT (kelp AND seal)", "xy*", "eros*", "erosion*",
-		"tidewater*", "flood*", "floodin*", strings.Repeat("kelp OR ", 70) + "seal",
+		"tidewater*", "flood*", "floodin*", strings.Join(absent, " OR "),
 	} {
 		check(text, textQuery(text), manifest.None)
 	}
@@ -82,7 +86,7 @@ func TestManyKeywordsBecomeKeys(t *testing.T) {
 			t.Errorf("keyword %s: ruled out is %v", tag, got)
 		}
 	}
-	p := manifest.NewProbe(query.AnyTag(record.InstrumentTerm("3")))
+	p := probeOf(query.AnyTag(record.InstrumentTerm("3")))
 	if j := p.Judge(m, kept{}); j.Cause != manifest.Tags || m.Size() > 2000 {
 		t.Errorf("an absent instrument gives %+v, from a manifest of %d bytes", j, m.Size())
 	}
@@ -91,35 +95,35 @@ func TestManyKeywordsBecomeKeys(t *testing.T) {
 func TestMissingLayersProveNothing(t *testing.T) {
 	o, m := harbour()
 	q := textQuery("kelp")
-	if j := manifest.NewProbe(q).Judge(m, kept{}); j != (manifest.Judgement{Evidence: manifest.Evidence{Open: 1}}) {
+	if j := probeOf(q).Judge(m, kept{}); j.RuledOut() || j.Evidence != (manifest.Evidence{Open: 1}) {
 		t.Errorf("without the layers: %+v", j)
 	}
 	if ruledOut(t, q, m, kept{}) {
 		t.Error("a keeper without the layers ruled it out")
 	}
-	if j := manifest.NewProbe(textQuery("erosion")).Judge(m, o); j != (manifest.Judgement{Evidence: manifest.Evidence{Has: 1}}) {
+	if j := probeOf(textQuery("erosion")).Judge(m, o); j.RuledOut() || j.Evidence != (manifest.Evidence{Has: 1}) {
 		t.Errorf("with the layers: %+v", j)
 	}
-	if cause := manifest.NewProbe(q).Sift(&manifest.Atlas{}, nil).Of(m.Owner); cause != manifest.None {
+	if cause := probeOf(q).Sift(&manifest.Atlas{}, nil).Of(m.Owner); cause != manifest.None {
 		t.Errorf("the zero atlas misses by %v", cause)
 	}
 }
 
 func TestFewAbsentWordsPassAllLayersTogether(t *testing.T) {
 	o := newOwner()
-	for i, n := range []int{60_000, 3000, 1100} {
+	for i, n := range []int{60_000, 9000, 2600} {
 		o.write(notes(fmt.Sprint("stem", i, "x"), n))
 		o.settle()
 	}
 	m, passed := o.settle(), 0
 	const tries = 50_000
 	for i := range tries {
-		if !manifest.NewProbe(wordQuery(fmt.Sprint("absent", i))).Judge(m, o).RuledOut() {
+		if !probeOf(wordQuery(fmt.Sprint("absent", i))).Judge(m, o).RuledOut() {
 			passed++
 		}
 	}
-	if len(m.Layers()) != 8+1 || passed > tries*15/10_000 {
-		t.Errorf("%d of %d absent words pass %d layers and the newest words", passed, tries, len(m.Layers()))
+	if len(folded(m)) != 3*8 || passed > tries*15/10_000 {
+		t.Errorf("%d of %d absent words pass %d layers and the newest words", passed, tries, len(folded(m)))
 	}
 }
 
@@ -156,7 +160,7 @@ func TestArchivesWithTheSameWordsErrApart(t *testing.T) {
 		layers.fetch(ms[id], o)
 	}
 	for i := range tries {
-		p, passed := manifest.NewProbe(wordQuery(fmt.Sprint("absent", i))), 0
+		p, passed := probeOf(wordQuery(fmt.Sprint("absent", i))), 0
 		for _, m := range ms {
 			if !p.Judge(m, layers).RuledOut() {
 				passed++

@@ -1,65 +1,69 @@
 package manifest_test
 
 import (
-	"math/rand/v2"
-	"strconv"
+	"errors"
 	"testing"
+	"time"
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 )
 
-// large adds to a snapshot more random words and ids than their budgets allow keys for.
+// large is a snapshot that is too large for a start to fold.
 type large struct{ manifest.Snapshot }
-
-const largeWords, largeIDs = 400_000, 700_000
 
 func (large) Records() int64 { return 50_000_000 }
 
-func codes(n int, since uint64, yield func([]byte)) {
-	rng, buf := rand.New(rand.NewPCG(1, 1)), make([]byte, 0, 16)
-	for i := 0; i < n && since == 0; i++ {
-		yield(strconv.AppendUint(buf, rng.Uint64(), 36))
+func TestALargeArchiveIsNarrowAtOnceFromItsCheckpoint(t *testing.T) {
+	o := newOwner()
+	o.store.Apply(notes("w", 20_000))
+	o.store.Merge(1)
+	o.cfg.Snapshot = func() manifest.Snapshot { return large{o.store.Snapshot()} }
+	for incarnation, checkpointed := range []bool{false, true} {
+		o.open(2 + uint64(incarnation))
+		early, _ := o.Tick(o.now)
+		if !ruledOut(t, query.Intersecting(box(0, 0, 1, 1)), early.Manifest, o) || ruledOut(t, wordQuery("kelp"), early.Manifest, o) != checkpointed {
+			t.Errorf("the first version is too wide or too narrow, with a checkpoint: %v", checkpointed)
+		}
+		if m := o.settle(); !ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("w77"), m, o) {
+			t.Errorf("wrong after the start, with a checkpoint: %v", checkpointed)
+		}
 	}
 }
 
-func (l large) Terms(since uint64, yield func([]byte)) error {
-	codes(largeWords, since, yield)
-	return l.Snapshot.Terms(since, yield)
+// unreadable adds to a snapshot a part whose summary is *part, or cannot be read.
+type unreadable struct {
+	manifest.Snapshot
+	part **summary.Summary
 }
 
-func (l large) IDs(since uint64, yield func([]byte)) error {
-	codes(largeIDs, since, yield)
-	return l.Snapshot.IDs(since, yield)
+func (u unreadable) Summaries() []summary.Source {
+	return append(u.Snapshot.Summaries(), summary.Source{Load: func() (*summary.Summary, error) {
+		if *u.part == nil {
+			return nil, errors.New("damaged")
+		}
+		return *u.part, nil
+	}})
 }
 
-func TestALargeArchive(t *testing.T) {
-	o := newOwner()
-	o.write([]*record.Record{note("survey-1", "tidewater")})
-	o.cfg.Snapshot = func() manifest.Snapshot { return large{o.store.Snapshot()} }
-	absent := []*query.Query{wordQuery("kelp"), textQuery("kelpy*"), query.Intersecting(box(0, 0, 1, 1))}
-	for incarnation := range uint64(2) { // the second time from the checkpoint
-		o.open(2 + incarnation)
-		early, _ := o.Tick(o.now)
-		id := "late" + strconv.Itoa(int(incarnation)) + "x"
-		o.write([]*record.Record{note(id, "floodplain")})
-		m := o.settle()
-		for _, q := range absent {
-			if ruledOut(t, q, early.Manifest, o) || !ruledOut(t, q, m, o) {
-				t.Errorf("%+v must be ruled out once the summary is built, and not before", q)
-			}
+func TestAPartWithoutASummaryMatchesAnythingUntilItHasOne(t *testing.T) {
+	for name, part := range map[string]*summary.Summary{"damaged": nil, "outdated": {Outline: summary.Outline{Gaps: summary.Anything}}} {
+		o := newOwner()
+		o.cfg.Snapshot = func() manifest.Snapshot { return unreadable{o.store.Snapshot(), &part} }
+		o.open(2)
+		o.now = o.now.Add(time.Minute)
+		if _, err := o.Maintain(o.now); (err != nil) != (part == nil) {
+			t.Errorf("%s: %v", name, err)
 		}
-		for _, q := range []*query.Query{
-			textQuery("tidewate*"), textQuery("floodpla*"),
-			query.AnyID("survey-1"), query.AnyID(id),
-		} {
-			if ruledOut(t, q, m, o) {
-				t.Errorf("%+v is ruled out", q)
-			}
+		absent := query.All(wordQuery("kelp"), query.Intersecting(box(0, 0, 1, 1)))
+		if r, _ := o.Tick(o.now); ruledOut(t, absent, r.Manifest, o) {
+			t.Errorf("%s: it is ruled out", name)
 		}
-		if size := m.Layers()[0].Size(); len(m.Layers()) != 8 || 8*size > 2_100_000 {
-			t.Errorf("%d layers, the first of %d bytes", len(m.Layers()), size)
+		part = summary.Of([]*record.Record{note("mended", "seal")})
+		if m := o.settle(); !ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("seal"), m, o) {
+			t.Errorf("%s: wrong once it has a summary", name)
 		}
 	}
 }

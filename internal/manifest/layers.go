@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -12,6 +13,34 @@ type LayerRef = filter.Ref
 
 // Layer is a whole, verified filter layer.
 type Layer = filter.Layer
+
+// ListedLayer is a layer that a manifest names.
+type ListedLayer struct {
+	LayerRef
+	Slice int
+	// Fresh says that it only lowers bounds, and will soon be replaced.
+	Fresh bool
+}
+
+// HasLayers reports whether m lists any.
+func (m *Manifest) HasLayers() bool { return !m.later && !m.SameLayers(nothing.Head) }
+
+// Layers yields the layers that keepers should hold between them. A new fold is listed a
+// little before its first use, so that it leaves no gap in the proofs.
+func (m *Manifest) Layers(yield func(ListedLayer) bool) {
+	if m.later {
+		return
+	}
+	for _, tag := range [...]wire.Tag{partFolded, partNext, partFresh} {
+		for list, i := tiers(m.part(tag)), 0; i < list.len(); i++ {
+			for slice := range summary.Slices {
+				if !yield(ListedLayer{list.at(i).layer(slice), slice, tag == partFresh}) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // Layers is the filter layers that a node keeps.
 type Layers interface {

@@ -5,47 +5,43 @@ import (
 	"fmt"
 
 	"tidewater/internal/geo"
-	"tidewater/internal/manifest/cells"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/pledge"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
-// summary is what a probe is judged by. It is immutable. Planners read it with
+// cover is what a probe is judged by. It is immutable. Planners read it with
 // cold caches, so what every judgement needs comes first, and is not behind a pointer.
-type summary struct {
-	reach
-	cells cells.Table
+type cover struct {
+	gaps  summary.Gaps
 	owner wire.NodeID
-	// Every key is in one of the first used tiers, or else in newest.
-	used   int32
-	tiers  [maxTiers]tier
+	lull  lull
+	cells cells.Table
+	// Every key is in a folded tier, or else in newest.
+	folded tiers
 	newest filter.List
-	tags   filter.List
+	// Every word of a record has a time no earlier than the record's in some tier, unless open
+	// covers the record. So has that word in each of the record's places, unless unkeyed does.
+	fresh         tiers
+	open, unkeyed cells.List
+	tags          filter.List
+	steps         steps
 }
-
-func (s *summary) inUse() []tier { return s.tiers[:s.used] }
-
-func (s *summary) use(tiers []tier) { s.used = int32(copy(s.tiers[:], tiers)) }
 
 // Manifest is one whole version. It is immutable and safe to share.
 type Manifest struct {
-	summary
+	cover
 	*Head
 	Span     record.Span // around every record's time
 	Box      geo.Box     // around every footprint
 	Standing pledge.Standing
 	Release  string // of its owner's program
 
-	listed []tier     // those in use, then any that the next versions will use
-	layers []LayerRef // of those
-	parts  []part     // as Head.parts lists them
+	parts []part // as Head.parts lists them
 }
-
-// Layers returns the layers that keepers should hold between them. A new one is listed a
-// little before its first use, so that a fold leaves no gap in the proofs.
-func (m *Manifest) Layers() []LayerRef { return m.layers }
 
 // Size returns the bytes of the head and the parts.
 func (m *Manifest) Size() int {
@@ -63,44 +59,46 @@ func (m *Manifest) decode(prev *Manifest) error {
 		prev = nothing
 		*m = Manifest{Head: m.Head, parts: m.parts}
 	}
-	m.owner, m.summary.reach, m.Span, m.Box = m.Owner, m.Head.reach, record.AllTime, geo.World
+	m.owner, m.gaps, m.lull, m.Span, m.Box = m.Owner, m.signedGaps, m.signedLull, record.AllTime, geo.World
 	if !m.samePart(prev.Head, partRelease) {
 		m.Release = string(m.part(partRelease))
 	}
 	switch {
 	case m.later:
-		m.gaps = allGaps
+		m.gaps = summary.Anything
 		return nil
-	case m.placeMeaning != placeMeaning:
-		m.gaps = allGaps
-	case m.wordMeaning != wordMeaning:
-		m.gaps |= allGaps &^ gapCells
+	case m.placeVersion != summary.PlaceVersion:
+		m.gaps = summary.Anything
+	case m.wordVersion != summary.WordVersion:
+		m.gaps |= summary.Anything &^ summary.AnyPlace
 	}
-	for _, tag := range [...]wire.Tag{partPledge, partHeld, partLayers} {
-		if m.samePart(prev.Head, tag) {
-			continue
-		}
-		r := wire.NewReader(m.part(tag))
-		switch tag {
-		case partPledge:
-			m.Standing.Own = pledge.ReadLog(&r)
-		case partHeld:
-			m.Standing.Held = pledge.ReadStanding(&r).Held
-		case partLayers:
-			var inUse int
-			m.listed, inUse, m.layers = readTiers(&r)
-			m.use(m.listed[:inUse])
-		}
-		if err := r.Done(); err != nil {
-			return fmt.Errorf("part %d: %w", tag/wire.Field, err)
+	for _, tag := range [...]wire.Tag{partPledge, partHeld, partFolded, partNext, partFresh} {
+		if !m.samePart(prev.Head, tag) && !m.decodePart(tag) {
+			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
 		}
 	}
-	m.tags, m.newest = m.part(partTags), m.part(partNewest)
+	m.folded, m.newest, m.fresh = m.part(partFolded), m.part(partNewest), m.part(partFresh)
+	m.open, m.unkeyed, m.tags, m.steps = m.part(partOpen), m.part(partUnkeyed), m.part(partTags), m.part(partSteps)
 
-	if !m.samePart(prev.Head, partCells) || !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
+	if !m.samePart(prev.Head, partCells) || !m.samePart(prev.Head, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
 		m.cells = cells.NewTable(m.part(partCells))
 	}
 	m.cells.ExtendLog(m.part(partLog))
 	m.Span, m.Box = m.cells.Span(), m.cells.Box()
 	return nil
+}
+
+func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
+	r := wire.NewReader(m.part(tag))
+	switch tag {
+	case partPledge:
+		m.Standing.Own = pledge.ReadLog(&r)
+	case partHeld:
+		m.Standing.Held = pledge.ReadStanding(&r).Held
+	case partFresh:
+		return tiers(m.part(tag)).valid(maxFreshBytes)
+	default:
+		return tiers(m.part(tag)).valid(filter.MaxBytes)
+	}
+	return r.Done() == nil
 }

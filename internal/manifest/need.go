@@ -3,6 +3,8 @@ package manifest
 import (
 	"iter"
 	"math/bits"
+
+	"tidewater/internal/record"
 )
 
 // maxKeys is the most keys of one probe. Conditions beyond them may hold.
@@ -19,7 +21,7 @@ func (s KeySet) All() iter.Seq[int] {
 	}
 }
 
-// need is the keys that an archive must have to hold a match: all of keys and
+// need is the keys that a record must have to match: all of keys and
 // kids, or any of them. It has no negation, since a filter can prove a word
 // absent from an archive, but never present in each record. The zero need is always met.
 type need struct {
@@ -73,4 +75,33 @@ func (n *need) refute(absent KeySet) KeySet {
 		enough |= more
 	}
 	return enough
+}
+
+// latest returns the latest time of any record that meets n, by what is known of its keys.
+func (n *need) latest(j *Judgement) record.Time {
+	time := whenever
+	if n.any && !n.trivial() {
+		time = never
+	}
+	combine := func(t record.Time) {
+		if n.any {
+			time = max(time, t)
+		} else {
+			time = min(time, t)
+		}
+	}
+	for key := range n.keys.All() {
+		switch {
+		case j.Lacks&(1<<key) != 0:
+			combine(never)
+		case key < timedKeys:
+			combine(j.times[key])
+		default:
+			combine(whenever)
+		}
+	}
+	for i := range n.kids {
+		combine(n.kids[i].latest(j))
+	}
+	return time
 }

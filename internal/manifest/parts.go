@@ -7,22 +7,28 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewater/internal/manifest/cells"
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
 // The parts of a manifest. Each changes rarely or only near its end, so a delta is the last bytes of each.
 // A member holds and relays parts that it does not know, and a required one makes the archive match anything.
 const (
-	partPledge  = (iota+1)*wire.Field | wire.Blob | wire.Required // the owner's own pledge
-	partHeld                                                      // the pledges that it stores as a witness
-	partCells                                                     // the base of the table of cells
-	partLog                                                       // its log
-	partTags                                                      // a list of keys
-	partLayers                                                    // the names of the filter layers
-	partNewest                                                    // a list of the keys that no layer has
-	partRelease = (iota+1)*wire.Field | wire.Blob                 // the version of the owner's program
+	partPledge = (iota+1)*wire.Field | wire.Blob | wire.Required // the owner's own pledge
+	partHeld                                                     // the pledges that it stores as a witness
+	partCells                                                    // the base of the table of cells
+	partLog                                                      // its log
+	partSteps                                                    // this and the next six are described in cover
+	partTags
+	partFolded
+	partNewest
+	partFresh
+	partOpen
+	partUnkeyed
+	partNext    = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
+	partRelease                                   // the version of the owner's program
 )
 
 const (
@@ -43,12 +49,22 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return cells.Size, cells.MaxBase, true
 	case partLog:
 		return cells.Size, cells.MaxLog, true
+	case partSteps:
+		return stepSize, summary.MaxSteps, true
 	case partTags:
-		return filter.ItemSize, maxInstruments, true
-	case partLayers:
-		return 1, (maxTiers + 1) * (filter.Slices + 1) * len(Digest{}), true
+		return filter.ItemSize, 2 * summary.MaxTags, true
+	case partFolded:
+		return tierSize, maxFolded, true
 	case partNewest:
 		return filter.ItemSize, maxNewest, true
+	case partFresh:
+		return tierSize, maxFresh, true
+	case partOpen:
+		return cells.Size, maxOpen, true
+	case partUnkeyed:
+		return cells.Size, maxUnkeyed, true
+	case partNext:
+		return tierSize, 1, true
 	case partRelease:
 		return 1, maxRelease, true
 	}

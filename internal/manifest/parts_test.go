@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"testing"
 
-	"tidewater/internal/manifest/cells"
+	"tidewater/internal/geo"
+	"tidewater/internal/manifest/filter"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -24,7 +26,7 @@ func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Ma
 }
 
 func ours() *Head {
-	return &Head{placeMeaning: placeMeaning, wordMeaning: wordMeaning, reach: reach{prefix: maxPrefix}}
+	return &Head{placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion}
 }
 
 type noLayers struct{}
@@ -34,13 +36,13 @@ func (noLayers) Layer(wire.NodeID, Digest) *Layer { return nil }
 var anyProbe = NewProbe(query.All(
 	&query.Query{Op: query.Prefix, Words: []string{"erosion"}}, query.Overlapping(record.Span{Start: 1, End: 2}),
 	query.AnyTag(record.InstrumentTerm("lidar")), query.AnyID("r-1"),
-))
+), query.Page{})
 
 func TestOnlyWhatIsUnderstoodRulesOut(t *testing.T) {
 	const later = 40 * wire.Field
 	otherPlaces, otherWords := ours(), ours()
-	otherPlaces.placeMeaning++
-	otherWords.wordMeaning++
+	otherPlaces.placeVersion++
+	otherWords.wordVersion++
 	var previous *Manifest
 	for _, c := range []struct {
 		name   string
@@ -75,15 +77,13 @@ func TestOnlyWhatIsUnderstoodRulesOut(t *testing.T) {
 }
 
 func TestAnotherTokenizerIsRuledOutByTimeButNotByWords(t *testing.T) {
-	var b cells.Builder
-	b.Add(nil, record.Span{Start: 1, End: 2})
-	table, h := b.Finish(), ours()
-	h.wordMeaning++
-	m, err := signParts(h, nil, nil, content{partCells, table.Base()})
+	s, h := summary.Of([]*record.Record{{Sort: 1, Span: record.Span{Start: 1, End: 2}}}), ours()
+	h.wordVersion++
+	m, err := signParts(h, nil, nil, content{partCells, s.Cells.List(2)}, content{partSteps, encodeSteps(s.Steps)})
 	if err != nil {
 		t.Fatal(err)
 	}
-	later := NewProbe(query.Overlapping(record.Span{Start: 1e15, End: 1e15}))
+	later := NewProbe(query.Overlapping(record.Span{Start: 1e15, End: 1e15}), query.Page{})
 	if words, times := anyProbe.Judge(m, noLayers{}), later.Judge(m, noLayers{}); words.RuledOut() || times.Cause != Time {
 		t.Errorf("by words %+v, and by time %+v", words, times)
 	}
@@ -108,26 +108,31 @@ func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
 }
 
 func FuzzSignedParts(f *testing.F) {
-	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), appendTiers(nil, []tier{{fewSlices, []LayerRef{{Pages: 9}}}}, 1), byte(0))
-	f.Fuzz(func(t *testing.T, standing, items, layers []byte, unknown byte) {
+	t := newTier(filter.NewBuilder(0, 3).Finish(), 0, 1<<64-1)
+	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), t[:], byte(0))
+	f.Fuzz(func(t *testing.T, standing, items, layers []byte, gaps byte) {
 		h := ours()
-		h.reach.gaps = gaps(unknown)
+		h.signedGaps = summary.Gaps(gaps)
 		m, err := signParts(h, nil, nil, content{partPledge, standing}, content{partHeld, standing}, content{partCells, items},
-			content{partLog, items}, content{partTags, items}, content{partLayers, layers}, content{partNewest, items})
+			content{partLog, items}, content{partSteps, items}, content{partTags, items}, content{partFolded, layers},
+			content{partNewest, items}, content{partFresh, layers}, content{partOpen, items}, content{partUnkeyed, items})
 		if err != nil {
 			return
 		}
-		var claims []Claim
-		for key := range anyProbe.Judge(m, noLayers{}).Open.All() {
-			claims = append(claims, Claim{m, key})
-			if group := anyProbe.Keepers(m, key, 32); !m.Keeps(group, 32, *m.tiers[0].of(anyProbe.keys[key])) {
-				t.Errorf("group %d would be asked for a layer that it does not keep", group)
-			}
-		}
 		new(Atlas).Draw(nil, m)
-		reply, err := Prove(nil, anyProbe.AppendRequest(nil, claims), noLayers{})
-		if err != nil || anyProbe.Check(claims, reply, func(int) {}) != nil {
-			t.Errorf("an owner's manifest makes an honest planner or keeper look bad: %v", err)
+		world, _ := geo.BoxShape(-180, -90, 180, 90)
+		region, _ := geo.NewRegion(world)
+		word := &query.Query{Op: query.Word, Words: []string{"kelp"}}
+		for _, p := range []*Probe{anyProbe, NewProbe(word, query.Page{}), NewProbe(query.All(word, query.Intersecting(region)), query.Page{})} {
+			var claims []Claim
+			j := p.Judge(m, noLayers{})
+			for key := range j.Open.All() {
+				claims = append(claims, Claim{m, &j, key})
+			}
+			reply, err := Prove(nil, p.AppendRequest(nil, claims), noLayers{})
+			if err != nil || p.Check(claims, reply) != nil {
+				t.Errorf("an owner's manifest makes an honest planner or keeper look bad: %v", err)
+			}
 		}
 	})
 }

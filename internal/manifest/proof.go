@@ -7,6 +7,8 @@ import (
 
 	"tidewater/internal/cpu"
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
@@ -14,119 +16,193 @@ const (
 	// maxClaims is the most claims in one request.
 	maxClaims = 4096
 	// proofRun is how many claims a keeper waits for memory for at once.
-	proofRun = 32
-	// maxProofBytes is where a keeper stops proving and says "maybe" of the rest.
-	maxProofBytes = 512 << 10
+	proofRun = 16
+	// maxProofBytes is where a keeper stops proving and says nothing of the rest.
+	maxProofBytes = 1 << 20
 )
 
-// Claim is that a manifest lacks one of a probe's keys, which must be Open in its Evidence.
+// Claim asks what a manifest's layers have of one of a probe's keys, which must be Open in the judgement.
 type Claim struct {
-	Manifest *Manifest
-	Key      int
+	Manifest  *Manifest
+	Judgement *Judgement
+	Key       int
 }
 
-// AppendRequest asks a keeper to prove some claims.
+// The fields of a request.
 //
-//	count | keys (8 each) | count | (owner | index of the key | count | the root for it in each tier (16))...
+//	keys:    8 bytes each
+//	claims:  for each: owner | index of the key | folded tiers | all tiers | places | each place
+//	         for each tier: mask | root of its layer for the key (16), unless it is fresh and the mask is empty
+const (
+	tagKeys = (iota+1)*wire.Field | wire.Blob | wire.Required
+	tagClaims
+)
+
+// AppendRequest asks a keeper for the pages that would settle some claims.
 func (p *Probe) AppendRequest(dst []byte, claims []Claim) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(p.keys)))
-	for _, k := range p.keys {
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(k))
-	}
 	claims = claims[:min(len(claims), maxClaims)]
-	dst = binary.AppendUvarint(slices.Grow(dst, len(claims)*(4+2*len(Digest{}))), uint64(len(claims)))
-	for _, c := range claims {
-		tiers := c.Manifest.inUse()
-		dst = append(binary.AppendUvarint(dst, uint64(c.Manifest.owner)), byte(c.Key), byte(len(tiers)))
-		for i := range tiers {
-			dst = append(dst, tiers[i].of(p.keys[c.Key]).Root[:]...)
+	dst = wire.AppendNested(slices.Grow(dst, 80*len(claims)), tagKeys, func(dst []byte) []byte {
+		for _, k := range p.keys {
+			dst = binary.LittleEndian.AppendUint64(dst, uint64(k))
 		}
-	}
-	return dst
+		return dst
+	})
+	return wire.AppendNested(dst, tagClaims, func(dst []byte) []byte {
+		var u lookUp
+		for _, c := range claims {
+			p.plan(&u, &c.Manifest.cover, c.Judgement, c.Key)
+			dst = append(binary.AppendUvarint(dst, uint64(c.Manifest.owner)), byte(c.Key), byte(u.folded), byte(u.tiers), byte(len(u.places)))
+			for _, place := range u.places {
+				dst = binary.AppendUvarint(dst, uint64(place))
+			}
+			for i, mask := range u.masks[:u.tiers] {
+				if dst = binary.AppendUvarint(dst, uint64(mask)); mask != 0 || i < u.folded {
+					ref := c.Manifest.tier(i).layer(u.key.Slice())
+					dst = append(dst, ref.Root[:]...)
+				}
+			}
+		}
+		return dst
+	})
 }
 
 // Prove is a keeper's side: it appends the reply to a request. For each claim:
 //
-//	0 for "maybe", or 1 and a proof for each tier
+//	the depth to which it looked (1) | a proof of each page on the way
 func Prove(dst, request []byte, layers Layers) ([]byte, error) {
-	r, start := wire.NewReader(request), len(dst)
-	keys := make([]filter.Key, r.Int(maxKeys))
-	for i := range keys {
-		keys[i] = filter.Key(r.Uint64())
+	var keys, claims []byte
+	f := wire.NewFields(request)
+	for f.Next() {
+		switch f.Tag {
+		case tagKeys:
+			keys = f.Blob()
+		case tagClaims:
+			claims = f.Blob()
+		default:
+			f.Unknown()
+		}
 	}
-	for left := r.Int(maxClaims); left > 0; left -= proofRun {
-		var buf [proofRun]lookUp
-		run := buf[:min(left, proofRun)]
-		for i := range run {
-			run[i].read(&r, keys, layers)
+	r, start := wire.NewReader(claims), len(dst)
+	var run [proofRun]keptLookUp
+	var page []byte
+	for read := 0; r.Len() > 0 && f.Err() == nil; {
+		n := 0
+		for ; n < proofRun && r.Len() > 0; n++ {
+			run[n].read(&r, keys, layers)
 		}
-		for i := range run {
-			run[i].each(func(l *Layer) bool {
-				l.Prefetch(run[i].key)
-				return true
-			})
+		if read += n; read > maxClaims || r.Err() != nil {
+			f.Fail()
+			break
 		}
-		for i := range run {
-			u := &run[i]
-			absent := len(dst)-start < maxProofBytes && u.each(func(l *Layer) bool { return l.Lacks(u.key) })
-			dst = wire.AppendBool(dst, absent)
-			for tier := 0; absent && tier < u.tiers; tier++ {
-				dst = u.layers[tier].AppendProof(dst, u.key)
+		for i := range run[:n] {
+			run[i].prefetch()
+		}
+		for i := range run[:n] {
+			d := noDepth
+			if len(dst)-start < maxProofBytes {
+				d = run[i].choose(&page)
 			}
+			dst = run[i].appendProofs(append(dst, byte(d)), d)
 		}
 	}
-	if err := r.Done(); err != nil {
+	if err := f.Err(); err != nil {
 		return nil, fmt.Errorf("request for proofs: %w", err)
 	}
 	return dst, nil
 }
 
-// lookUp is a claim as its keeper sees it.
-type lookUp struct {
-	key    filter.Key
-	tiers  int
-	layers [maxTiers]*Layer // nil for one that is not held
+// keptLookUp is a claim as its keeper sees it.
+type keptLookUp struct {
+	lookUp
+	owner     wire.NodeID
+	placeRoom [cells.MaxPlaces]cells.Place
+	layers    [maxTiers]*Layer // nil for one that is not held
 }
 
-func (u *lookUp) read(r *wire.Reader, keys []filter.Key, layers Layers) {
-	owner, key := r.NodeID(), int(r.Byte())
-	if key >= len(keys) {
+func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
+	u.owner = r.NodeID()
+	if key := r.Int(maxKeys); 8*key+8 <= len(keys) {
+		u.key = summary.Key(binary.LittleEndian.Uint64(keys[8*key:]))
+	} else {
 		r.Fail()
-		return
 	}
-	u.key, u.tiers = keys[key].For(owner), r.Int(maxTiers)
+	u.folded, u.tiers, u.places = r.Int(maxFolded), r.Int(maxTiers), u.placeRoom[:r.Int(cells.MaxPlaces)]
+	for i := range u.places {
+		u.places[i] = cells.Place(r.Int(1<<cells.PlaceBits - 1))
+	}
+	u.overall, u.byPlace = false, len(u.places) > 0
 	for i := range u.tiers {
-		var root Digest
-		copy(root[:], r.Take(len(root)))
-		if u.layers[i] = layers.Layer(owner, root); u.layers[i] != nil {
-			cpu.PrefetchAt(u.layers[i])
-		}
-	}
-}
-
-// each reports whether every layer is held and passes a test.
-func (u *lookUp) each(test func(*Layer) bool) bool {
-	return !slices.ContainsFunc(u.layers[:u.tiers], func(l *Layer) bool { return l == nil || !test(l) })
-}
-
-// Check reads a keeper's reply to AppendRequest for the same claims, and calls
-// proved with the index of each that holds. An error means a bad keeper, but takes
-// nothing from the proofs that came before it.
-func (p *Probe) Check(claims []Claim, reply []byte, proved func(i int)) error {
-	r := wire.NewReader(reply)
-	for i, c := range claims[:min(len(claims), maxClaims)] {
-		if p.warmClaims(claims[i:]); !r.Bool() {
-			continue
-		}
-		m, k := c.Manifest, p.keys[c.Key].For(c.Manifest.owner)
-		for _, t := range m.inUse() {
-			if !t.of(k).ProvesAbsent(&r, k) {
-				return fmt.Errorf("proof about member %d: %w", m.owner, ErrForged)
+		u.masks[i], u.layers[i] = uint16(r.Int(2<<len(u.places)-1)), nil
+		if u.overall = u.overall || u.masks[i]&1 != 0; u.masks[i] != 0 || i < u.folded {
+			var root Digest
+			copy(root[:], r.Take(len(root)))
+			if u.layers[i] = layers.Layer(u.owner, root); u.layers[i] != nil {
+				cpu.PrefetchAt(u.layers[i])
 			}
 		}
-		if !m.newest.Has(p.listed[c.Key].For(m.owner)) {
-			proved(i)
+	}
+}
+
+func (u *keptLookUp) prefetch() {
+	for _, l := range u.layers[:u.tiers] {
+		if l != nil {
+			l.Prefetch(filter.PageOf(u.key, l.Ref().Pages))
 		}
+	}
+}
+
+// choose returns the depth whose proofs are worth sending. A key that the archive lacks needs no times.
+func (u *keptLookUp) choose(page *[]byte) depth {
+	lacks := func(tier int, k summary.Key) (sound bool) {
+		if l := u.layers[tier]; l != nil {
+			*page, sound = l.AppendPage((*page)[:0], filter.PageOf(k, l.Ref().Pages))
+		}
+		return sound && filter.Find(*page, u.owner, k) == filter.Absent
+	}
+	timed := u.timed() && u.each(times, func(tier int, _ summary.Key) bool { return u.layers[tier] != nil })
+	switch absent := u.each(presence, lacks); {
+	case absent && timed:
+		for tier := u.folded; tier < u.tiers; tier++ {
+			if u.layers[tier] != nil && !lacks(tier, u.key) {
+				return times // it is among the newest keys
+			}
+		}
+		return presence
+	case absent:
+		return presence
+	case timed:
+		return times
+	}
+	return noDepth
+}
+
+func (u *keptLookUp) appendProofs(dst []byte, d depth) []byte {
+	lastTier, lastAt := -1, 0
+	_ = d != noDepth && u.each(d, func(tier int, k summary.Key) bool {
+		if at := filter.PageOf(k, u.layers[tier].Ref().Pages); tier != lastTier || at != lastAt {
+			dst, lastTier, lastAt = u.layers[tier].AppendProof(dst, at), tier, at
+		}
+		return true
+	})
+	return dst
+}
+
+// Check reads a keeper's reply to AppendRequest for the same claims, and adds what it proves to their
+// judgements. An error means a bad keeper, but takes nothing from the proofs that came before it.
+func (p *Probe) Check(claims []Claim, reply []byte) error {
+	r := wire.NewReader(reply)
+	proved := func(ref LayerRef, at int) ([]byte, bool) { return ref.ReadProof(&r, at) }
+	var u lookUp
+	for i, c := range claims[:min(len(claims), maxClaims)] {
+		warmClaims(claims[i:])
+		d := depth(r.Int(int(times)))
+		if d == noDepth {
+			continue
+		}
+		if p.plan(&u, &c.Manifest.cover, c.Judgement, c.Key); !p.learn(&c.Manifest.cover, c.Judgement, c.Key, &u, d, proved) {
+			return fmt.Errorf("proof about member %d: %w", c.Manifest.owner, ErrForged)
+		}
+		p.conclude(&c.Manifest.cover, c.Judgement)
 	}
 	if err := r.Done(); err != nil {
 		return fmt.Errorf("proofs: %w", err)

@@ -8,28 +8,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/manifest/cells"
+	"tidewater/internal/clock"
 	"tidewater/internal/pledge"
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
 
-// Snapshot is what a publisher reads of its store. Each scan yields at least what
-// the live records written after the given sequence number hold, repeats allowed.
+// Snapshot is what a publisher reads of its store.
 type Snapshot interface {
 	Seq() uint64
 	Records() int64
-	// Removed counts deletes and replacements. It only decides when to narrow.
-	Removed() uint64
-	Terms(since uint64, yield func(term []byte)) error
-	IDs(since uint64, yield func(id []byte)) error
-	Footprints(since uint64, yield func(geo.Shape, record.Span)) error
-	// Dated yields all terms, and all ids unless id is nil, each with a sequence number.
-	// While its record lives, every scan since a lower number yields it too.
-	Dated(term, id func(text []byte, seq uint64)) error
+	// Purged counts the deleted and replaced records that Summaries no longer covers. It only decides when to narrow.
+	Purged() uint64
+	// Summaries returns sources that together cover every live record.
+	Summaries() []summary.Source
 	Release()
 }
 
@@ -56,16 +51,18 @@ type Publisher struct {
 	cfg Config
 
 	// These are written under mu and read without it.
-	live    atomic.Pointer[summary]
-	served  atomic.Pointer[[]*Layer]
+	live    atomic.Pointer[cover]
+	served  atomic.Pointer[stack]
 	version atomic.Uint64
 
-	// mu is never held across a scan or the disk.
+	// mu is never held across the disk.
 	mu       sync.Mutex
+	outline  *outline
 	words    *vocabulary
-	cells    *cells.Table // nil until built
+	writing  []*[]*record.Record // the writes that are unfinished
 	draft    *draft
-	writers  *int // counts the unfinished writes that began since the last draft did
+	backlog  *backlog    // set from just before a draft's snapshot until its adoption
+	wall     record.Time // when the last version was gossiped
 	standing pledge.Standing
 	roster   uint64
 	members  int
@@ -76,26 +73,44 @@ type Publisher struct {
 	upkeep
 }
 
-// buildAtOpen is the most records that OpenPublisher summarises before it
-// returns. A larger archive says that it may match anything until Maintain has.
-const buildAtOpen = 2_000_000
+// foldAtOpen is the most records whose keys OpenPublisher folds before it returns, if the
+// checkpoint lacks them. A larger archive says that it may match any word until Maintain has.
+const foldAtOpen = 2_000_000
 
-// OpenPublisher prepares the summary of a store. It signs nothing until Start.
-func OpenPublisher(cfg Config) (*Publisher, error) {
-	p := &Publisher{cfg: cfg, words: &vocabulary{owner: cfg.Self, reach: reach{gaps: allGaps &^ gapCells}}, writers: new(int)}
-	p.showLocked()
+// OpenPublisher prepares the summary of a store, from its segments' summaries and the checkpoint. What
+// it cannot read leaves the summary wide, for Maintain to report. It signs nothing until Start.
+func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
+	folded, purged := (&Publisher{cfg: cfg}).restore()
+	p := &Publisher{cfg: cfg, words: newVocabulary(cfg.Self, folded), wall: record.Time(now.Wall)}
 	snap := cfg.Snapshot()
-	small := snap.Records() <= buildAtOpen
-	snap.Release()
-	if !small {
-		cfg.WakeMaintain()
-		return p, nil
+	defer snap.Release()
+	from, store := &sources{list: snap.Summaries()}, measure(snap)
+	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
+	if len(folded) > 0 {
+		p.keysBuilt.store.purged = min(purged, store.purged)
 	}
-	return p, p.buildNow()
+	var err error
+	if p.outline, err = p.buildOutline(from); err != nil {
+		p.outline = &outline{owner: cfg.Self, gaps: outlineGaps}
+	}
+	if s, _, err := from.beyond(folded); err == nil {
+		p.words.widen(s)
+	} else {
+		p.words.giveUp()
+	}
+	p.serveLocked()
+	p.showLocked()
+	for more := store.records <= foldAtOpen; more && p.words.lost(); {
+		if more, err = p.Maintain(now); err != nil {
+			p.retryAt = 0
+		}
+	}
+	cfg.WakeMaintain()
+	return p
 }
 
 // widenRun is how many records Widen takes at a time, so that a bulk load does not hold up beats.
-const widenRun = 128
+const widenRun = 256
 
 // Widen makes the summary cover records, and must come before they are applied.
 // If the signed version does not cover them, it gets no more beats. The caller
@@ -103,63 +118,57 @@ const widenRun = 128
 func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	bulk := len(records) >= bulkRecords
 	p.mu.Lock()
-	writers := p.writers
-	*writers++
+	p.writing = append(p.writing, &records)
 	if bulk {
-		p.bulkWrites++
+		p.load.writes++
 	}
-	p.mu.Unlock()
-
 	wake := bulk
 	for run := range slices.Chunk(records, widenRun) {
+		// A backlog that begins later finds this write among the unfinished ones.
+		b := p.backlog
+		keyed := !p.words.lost() || b.wantsKeys()
+		p.mu.Unlock()
+		s := summarise(run, keyed)
 		p.mu.Lock()
-		changed := false
-		for _, r := range run {
-			changed = widen(p.words, p.cells, r) || changed
-			if p.draft != nil {
-				widen(p.draft.words, p.draft.cells, r)
-			}
+		if b != nil {
+			b.add(s, len(run))
 		}
-		if changed {
+		if changed := p.outline.widen(&s.Outline); p.words.widen(s) || changed {
 			p.showLocked()
 			wake = p.noteLocked(widened) || wake
 		}
-		p.mu.Unlock()
 	}
+	p.mu.Unlock()
 	if wake {
 		p.cfg.Wake()
 	}
 	return func() {
 		p.mu.Lock()
-		*writers--
+		defer p.mu.Unlock()
+		p.writing = slices.DeleteFunc(p.writing, func(w *[]*record.Record) bool { return w == &records })
 		if bulk {
-			p.bulkWrites, p.bulkEnded = p.bulkWrites-1, true
-		}
-		drained := *writers == 0 && writers != p.writers
-		p.mu.Unlock()
-		if drained {
-			p.cfg.WakeMaintain()
+			p.load.writes, p.load.ended = p.load.writes-1, true
 		}
 	}
-}
-
-// widen adds r to whichever of words and table is not nil.
-func widen(words *vocabulary, table *cells.Table, r *record.Record) bool {
-	changed := words != nil && words.widen(r)
-	return table != nil && table.Widen(r.Shape, r.Span) || changed
 }
 
 // showLocked makes the summary as it now stands the one that others read.
 func (p *Publisher) showLocked() {
-	v := p.words
-	s := &summary{owner: p.cfg.Self, reach: v.reach, tags: v.tags, newest: v.newest}
-	s.use(v.tiers.names())
-	if p.cells == nil {
-		s.gaps |= gapCells
-	} else {
-		s.cells = *p.cells
+	o, v := p.outline, p.words
+	p.live.Store(&cover{
+		owner: p.cfg.Self, gaps: o.gaps | v.gaps, lull: lullAfter(o.steps, p.wall), cells: o.cells, steps: encodeSteps(o.steps), tags: o.tags,
+		folded: v.names, newest: v.newest, fresh: v.freshNames, open: v.open, unkeyed: v.unkeyed,
+	})
+}
+
+// gradeLocked moves the keys of the writes since the last gossiped version into a fresh tier, for the next to name.
+func (p *Publisher) gradeLocked(now clock.Instant) {
+	if before := p.words.fresh; p.words.grade(record.Time(now.Wall)) {
+		p.retireLocked(now.Mono, before, p.words.fresh)
+		p.serveLocked()
 	}
-	p.live.Store(s)
+	p.wall = record.Time(now.Wall)
+	p.showLocked()
 }
 
 // SetStanding changes what the manifest says of pledges. Once it returns, no
@@ -231,16 +240,4 @@ func (p *Publisher) Covering() Version {
 		return p.Version() + 1
 	}
 	return p.Version()
-}
-
-// Layer returns one of the node's own layers, or nil.
-func (p *Publisher) Layer(owner wire.NodeID, root Digest) *Layer {
-	if served := p.served.Load(); served != nil && owner == p.cfg.Self {
-		for _, l := range *served {
-			if l.Ref().Root == root {
-				return l
-			}
-		}
-	}
-	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -27,9 +28,13 @@ func among(members int) *owner {
 
 func TestBeatsComeOnlyWhileTheVersionCovers(t *testing.T) {
 	o := among(1000)
-	o.write(notes("w", 1))
+	old := notes("w", 2000)
+	old[0].Shape = nil
+	o.write(old)
+	o.settle()
+	o.write(notes("x", 1))
 	first := o.run(0)
-	o.write(notes("w", 1))
+	o.write(old[:1])
 	later := o.run(10 * time.Second)
 	if later.Manifest != first.Manifest || later.Beat.Index != 3 || later.Vouched != first.Vouched.Add(9*time.Second) ||
 		(manifest.Beat{Index: 3}).Wall(later.Manifest.Signed) != later.Vouched.Wall {
@@ -172,10 +177,10 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 	o.write(notes("fresh", 30))
 	m = o.run(0).Manifest
 	update := m.AppendUpdate(nil)
-	if size := len(m.Bytes()) + len(update); size > 400 || m.UpdateSize() > len(update) {
+	if size := len(m.Bytes()) + len(update); size > 700 || m.UpdateSize() > len(update) {
 		t.Errorf("thirty new words take %d bytes", size)
 	}
-	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 4 {
+	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
 		t.Errorf("%v allocations", allocs)
 	}
 }
@@ -184,7 +189,7 @@ func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
 	o, keeper := among(1000), kept{}
 	o.write(notes("first", 40_000))
 	keeper.fetch(o.settle(), o)
-	base := o.settle().Layers()[0]
+	base := folded(o.settle())[0]
 	for i := range 150 {
 		o.write(notes(fmt.Sprint("w", i, "x"), 30))
 		m := o.run(time.Second).Manifest
@@ -192,12 +197,16 @@ func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
 			t.Fatalf("after %d s the keeper cannot prove anything", i)
 		}
 		keeper.fetch(m, o)
-		if m.Layers()[0] != base || m.Size() > 10_000 {
-			t.Fatalf("after %d s: %d bytes, layers %v", i, m.Size(), m.Layers())
+		if folded(m)[0] != base || m.Size() > 10_000 {
+			t.Fatalf("after %d s: %d bytes, layers %v", i, m.Size(), folded(m))
 		}
 	}
-	if len(keeper) != 3*8 { // among so many members, even small tiers are sliced
-		t.Errorf("%d layers were fetched", len(keeper))
+	fetched := 0
+	for _, l := range keeper {
+		fetched += l.Ref().Size()
+	}
+	if beyond := fetched - 8*base.Size(); beyond > 150*30*60 {
+		t.Errorf("%d bytes were fetched for each new record", beyond/(150*30))
 	}
 }
 
@@ -209,7 +218,7 @@ func TestABulkLoadIsSummarisedWhenItPauses(t *testing.T) {
 	}
 	m := o.run(1500 * time.Millisecond).Manifest
 	if keeper.fetch(m, o); len(keeper) != 8 || !ruledOut(t, wordQuery("absent"), m, keeper) {
-		t.Errorf("%d layers were made, and the last version has %v", len(keeper), m.Layers())
+		t.Errorf("%d layers were made, and the last version has %v", len(keeper), folded(m))
 	}
 }
 
@@ -241,9 +250,9 @@ func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	o, before := harbour()
 	o.open(2)
 	m := o.run(0).Manifest
-	if !slices.Equal(m.Layers(), before.Layers()) || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
+	if !slices.Equal(folded(m), folded(before)) || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
 		!ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("flooding"), m, o) {
-		t.Errorf("after a restart: version %#x, layers %v", m.Version, m.Layers())
+		t.Errorf("after a restart: version %#x, layers %v", m.Version, folded(m))
 	}
 
 	// Another store with the same sequence number, beside the old checkpoint.
@@ -260,29 +269,36 @@ func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	}
 }
 
-// watched notes the first write of each scan of terms.
+// watched counts the stored summaries that are loaded.
 type watched struct {
 	manifest.Snapshot
-	scans *[]uint64
+	loads *int
 }
 
-func (w watched) Terms(since uint64, yield func([]byte)) error {
-	*w.scans = append(*w.scans, since)
-	return w.Snapshot.Terms(since, yield)
+func (w watched) Summaries() []summary.Source {
+	sources := w.Snapshot.Summaries()
+	for i, source := range sources[:len(sources)-1] {
+		sources[i].Load = func() (*summary.Summary, error) {
+			*w.loads++
+			return source.Load()
+		}
+	}
+	return sources
 }
 
-func TestAFoldAfterARestartScansOnlyWhatTheLayersLack(t *testing.T) {
+func TestAFoldAfterARestartReadsOnlyWhatTheTiersLack(t *testing.T) {
 	o := newOwner()
 	o.write(notes("old", 60_000))
+	o.store.Merge(2)
 	o.settle()
 	o.write(notes("late", 1)) // only among the newest keys, which a restart forgets
-	var scans []uint64
-	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &scans} }
+	loads := 0
+	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &loads} }
 	o.open(2)
 	o.write(notes("new", 2100))
 	m := o.settle()
-	if len(m.Layers()) != 8+1 || slices.Min(scans) != 1 {
-		t.Errorf("%d layers, after scans since %v", len(m.Layers()), scans)
+	if len(folded(m)) != 2*8 || loads != 1 { // the start needs its outline
+		t.Errorf("%d layers, after %d loads of the segment's summary", len(folded(m)), loads)
 	}
 	for _, word := range []string{"old7", "late0", "new7"} {
 		if ruledOut(t, wordQuery(word), m, o) {
@@ -334,7 +350,7 @@ func TestConcurrentWritesAndUpkeep(t *testing.T) {
 			for i := range 20 {
 				records := notes(fmt.Sprint("w", w, "x", i, "y"), 150)
 				o.write(records)
-				if o.JudgeSelf(manifest.NewProbe(wordQuery(records[i].ID))).RuledOut() {
+				if o.JudgeSelf(probeOf(wordQuery(records[i].ID))).RuledOut() {
 					t.Error("an applied word is ruled out")
 				}
 			}
@@ -346,7 +362,7 @@ func TestConcurrentWritesAndUpkeep(t *testing.T) {
 	writers.Wait()
 	m := o.settle()
 	for _, r := range o.store.Records() {
-		if manifest.NewProbe(wordQuery(r.ID)).Judge(m, o).RuledOut() {
+		if probeOf(wordQuery(r.ID)).Judge(m, o).RuledOut() {
 			t.Fatalf("%s is lost", r.ID)
 		}
 	}

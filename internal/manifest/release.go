@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/pledge"
+	"tidewater/internal/summary"
 )
 
 const (
@@ -200,14 +200,16 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	if _, err := io.ReadFull(p.cfg.Entropy, seed[:]); err != nil {
 		return fmt.Errorf("seed the beats: %w", err)
 	}
+	p.gradeLocked(now)
 	s := p.live.Load()
-	toKeep := s.inUse()
+	var next []byte
 	if p.draft != nil && p.draft.tier != nil {
-		toKeep = append(slices.Clip(toKeep), p.draft.tier.tier)
+		next = p.draft.tier.tier[:]
 	}
 	h := &Head{
 		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
-		Signed: now.Wall, placeMeaning: placeMeaning, wordMeaning: wordMeaning, reach: s.reach, anchor: walk(seed, MaxBeat),
+		Signed: now.Wall, placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion, signedGaps: s.gaps, signedLull: s.lull,
+		anchor: walk(seed, MaxBeat),
 	}
 	prev := orNothing(p.release.Manifest)
 	delta := h.describe(prev, []content{
@@ -215,9 +217,14 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 		{partHeld, pledge.Standing{Held: p.standing.Held}.Append(nil)},
 		{partCells, s.cells.Base()},
 		{partLog, s.cells.Log()},
+		{partSteps, s.steps},
 		{partTags, s.tags},
-		{partLayers, appendTiers(nil, toKeep, len(s.inUse()))},
+		{partFolded, s.folded},
 		{partNewest, s.newest},
+		{partFresh, s.fresh},
+		{partOpen, s.open},
+		{partUnkeyed, s.unkeyed},
+		{partNext, next},
 		{partRelease, []byte(p.cfg.Release[:min(len(p.cfg.Release), maxRelease)])},
 	})
 	h.signed = signFields(h.appendFields(nil), p.cfg.Key, p.cfg.Alliance)

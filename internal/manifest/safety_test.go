@@ -8,17 +8,18 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/geo"
 	"tidewater/internal/manifest"
 	"tidewater/internal/manifest/manifesttest"
+	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 )
 
 var seeds = flag.Int("seeds", 32, "how many histories TestNoMatchIsEliminated tries")
 
-// TestNoMatchIsEliminated runs random histories of writes, deletes, rebuilds,
+// TestNoMatchIsEliminated runs random histories of writes, deletes, merges, rebuilds,
 // restarts, rollbacks and lagging copies. After every step, no query that a live
-// record matches may be ruled out: by the owner from the moment it is applied,
+// record matches may be ruled out, or bounded below that record: by the owner from the moment it is applied,
 // or by any copy of a version with a beat later than its acknowledgement.
 func TestNoMatchIsEliminated(t *testing.T) {
 	if testing.Short() {
@@ -62,19 +63,16 @@ type racing struct {
 	meanwhile func()
 }
 
-func (r racing) Terms(since uint64, yield func([]byte)) error {
-	defer r.meanwhile()
-	return r.Snapshot.Terms(since, yield)
-}
-
-func (r racing) Dated(term, id func([]byte, uint64)) error {
-	defer r.meanwhile()
-	return r.Snapshot.Dated(term, id)
-}
-
-func (r racing) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
-	defer r.meanwhile()
-	return r.Snapshot.Footprints(since, yield)
+func (r racing) Summaries() []summary.Source {
+	r.meanwhile()
+	sources := r.Snapshot.Summaries()
+	for i, source := range sources {
+		sources[i].Load = func() (*summary.Summary, error) {
+			defer r.meanwhile()
+			return source.Load()
+		}
+	}
+	return sources
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -104,6 +102,8 @@ func (h *history) step() {
 		h.writeLuckyWord()
 	case n < 48:
 		h.deleteMany()
+	case n < 53:
+		h.store.Merge(1 + h.d.IntN(12))
 	case n < 70:
 		h.tick()
 	case n < 88:
@@ -182,12 +182,12 @@ func (h *history) finishWrite() {
 // passes its one new word by chance. Another summary will not.
 func (h *history) writeLuckyWord() {
 	live, long := h.store.Records(), h.d.IntN(2) == 0
-	for try := 0; try < 3000 && len(live) > 0; try++ {
+	for try := 0; try < 6000 && len(live) > 0; try++ {
 		word := string(rune(0x4e00 + h.d.IntN(20000))) // too short to have a prefix key
 		if long {
 			word += "abcdef"
 		}
-		if !h.JudgeSelf(manifest.NewProbe(wordQuery(word))).RuledOut() {
+		if !h.JudgeSelf(probeOf(wordQuery(word))).RuledOut() {
 			r := *pick(h.d, live...)
 			r.Text = word
 			h.begin([]*record.Record{&r})()
@@ -241,15 +241,19 @@ func (h *history) check() {
 			continue
 		}
 		h.matched++
-		probe := manifest.NewProbe(q)
-		if j := h.JudgeSelf(probe); j.RuledOut() {
-			h.t.Fatalf("the owner rules itself out by %v for %+v, which %+v matches", j.Cause, q, r)
+		page := query.Page{Order: pick(h.d, query.Newest, query.Newest, query.Oldest), Count: h.d.IntN(6) == 0}
+		probe := manifest.NewProbe(q, page)
+		verify := func(judge string, j manifest.Judgement) {
+			if j.RuledOut() || j.Bound() < page.Order.Rank(r.Sort) {
+				h.t.Fatalf("%s gives %v and the bound %d for %v, %+v, which %+v matches", judge, j.Cause, j.Bound(), q, page, r)
+			}
 		}
+		verify("the owner", h.JudgeSelf(probe))
 		for i, held := range h.copies {
-			if m := held.Manifest; m != nil && h.ackedAt[r] < held.Vouched.Mono &&
-				(probe.Sift(&h.atlases[i], nil).Of(m.Owner) != manifest.None ||
-					probe.Judge(m, h.keeper).RuledOut() || ruledOut(h.t, q, m, h.keeper)) {
-				h.t.Fatalf("version %d rules out %+v, which %+v matches", m.Version, q, r)
+			if m := held.Manifest; m != nil && h.ackedAt[r] < held.Vouched.Mono {
+				verify("the atlas", manifest.Judgement{Cause: probe.Sift(&h.atlases[i], nil).Of(m.Owner)})
+				verify("a keeper", probe.Judge(m, h.keeper))
+				verify("a proof", proved(h.t, probe, m, h.keeper))
 			}
 		}
 	}

@@ -2,82 +2,109 @@ package manifest
 
 import (
 	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
 
 	"tidewater/internal/manifest/filter"
-	"tidewater/internal/wire"
+	"tidewater/internal/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 )
 
 const (
-	// maxTiers is the most tiers in use by one version. Each costs a proof.
-	maxTiers = 3
-	// An owner's keys fall into fewSlices, each with keepers of its own, or into
-	// all filter.Slices if its first tier has more than hugeBytes, so that the groups hold even shares.
-	fewSlices = 8
-	hugeBytes = 8 << 20
-	// A tier of up to wholeBytes is one layer, which the keepers of every slice hold.
-	// That spares files and messages where most members hold every filter. From
-	// manyMembers on they do not, and slicing spares each keeper most of the bytes.
-	wholeBytes  = 16 << 10
-	manyMembers = 256
+	// maxFolded and maxFresh are the most tiers of each kind in one version. Each may cost a proof.
+	maxFolded = 12
+	maxFresh  = 6
+	maxTiers  = maxFolded + maxFresh
+
+	layerNameSize = len(Digest{}) + 4
+	tierSize      = 20 + summary.Slices*layerNameSize
 )
 
-// tier is a filter of the keys that one fold found.
-type tier struct {
-	slices int
-	refs   []LayerRef // of one size: one for each slice, or one for all
-}
+// never and whenever are before and after the time of every record.
+const never, whenever record.Time = math.MinInt64, math.MaxInt64
 
-// cut returns the slices and layers of a tier of so many bytes, on top of some others.
-func cut(bytes int, below []tier, members int) (slices, layers int) {
-	slices = fewSlices
-	if len(below) > 0 {
-		slices = below[0].slices
-	} else if bytes > hugeBytes {
-		slices = filter.Slices
-	}
-	if bytes <= wholeBytes && members < manyMembers {
-		return slices, 1
-	}
-	return slices, slices
-}
-
-// of returns the layer that answers for k.
-func (t *tier) of(k filter.Key) *LayerRef { return &t.refs[k.Slice(len(t.refs))] }
-
-// appendTiers encodes the tiers to keep, of which the first inUse hold the keys.
+// tier names a filter of some of an owner's keys, which is a layer for each slice. Numbers are little-endian.
 //
-//	in use | (slices | pages of a layer | count | roots (16 each))...
-func appendTiers(dst []byte, tiers []tier, inUse int) []byte {
-	dst = binary.AppendUvarint(dst, uint64(inUse))
-	for _, t := range tiers {
-		for _, n := range [...]int{t.slices, int(t.refs[0].Pages), len(t.refs)} {
-			dst = binary.AppendUvarint(dst, uint64(n))
-		}
-		for _, ref := range t.refs {
-			dst = append(dst, ref.Root[:]...)
-		}
+//	pages of a layer u32 | epoch i64 | tiles u64 | for each slice: root (16) | bytes u32
+//
+// A key's grade gives its time as an age before the epoch. Tiles has a bit for every tile in which it keys a word.
+type tier [tierSize]byte
+
+func newTier(layers [summary.Slices]*Layer, epoch record.Time, tiles uint64) *tier {
+	b := binary.LittleEndian.AppendUint32(make([]byte, 0, tierSize), layers[0].Ref().Pages)
+	b = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(b, uint64(epoch)), tiles)
+	for _, l := range layers {
+		ref := l.Ref()
+		b = binary.LittleEndian.AppendUint32(append(b, ref.Root[:]...), ref.Bytes)
 	}
-	return dst
+	return (*tier)(b)
 }
 
-// readTiers reads to the end of r. It also returns the layers of all the tiers together.
-func readTiers(r *wire.Reader) (tiers []tier, inUse int, refs []LayerRef) {
-	inUse, refs = r.Int(maxTiers), make([]LayerRef, 0, r.Len()/len(Digest{}))
-	for r.Len() > 0 {
-		slices, pages, count := r.Int(filter.Slices), r.Int(filter.MaxPages), r.Int(filter.Slices)
-		roots := r.Take(count * len(Digest{}))
-		if r.Err() != nil || len(tiers) > maxTiers || pages == 0 ||
-			slices != fewSlices && slices != filter.Slices || count != 1 && count != slices {
-			r.Fail()
-			break
+func (t *tier) pages() uint32 { return binary.LittleEndian.Uint32(t[:]) }
+
+func (t *tier) epoch() record.Time { return record.Time(binary.LittleEndian.Uint64(t[4:])) }
+
+// tileBit returns the bit that stands for a place among a tier's tiles.
+func tileBit(p cells.Place) uint64 { return 1 << (p.Tile() * 0x9e3779b1 >> 26) }
+
+// reaches reports whether the tier may key any word in a place. If not, it is never looked into for one.
+func (t *tier) reaches(p cells.Place) bool { return binary.LittleEndian.Uint64(t[12:])&tileBit(p) != 0 }
+
+func (t *tier) layer(slice int) LayerRef {
+	name := t[20+slice*layerNameSize:]
+	return LayerRef{Root: Digest(name), Pages: t.pages(), Bytes: binary.LittleEndian.Uint32(name[len(Digest{}):])}
+}
+
+// ages has the least age of each grade but the top one, which is for any time. They double
+// from two seconds to 24 days, and then grow by three sixteenths to 68 years.
+var ages = func() (ages [filter.Top]record.Time) {
+	age := record.Time(2_000_000)
+	for grade := len(ages) - 2; grade >= 0; grade-- {
+		if ages[grade] = age; age < 2_000_000_000_000 {
+			age *= 2
+		} else {
+			age += age * 3 / 16
 		}
-		for ; len(roots) > 0; roots = roots[len(Digest{}):] {
-			refs = append(refs, LayerRef{Root: Digest(roots), Pages: uint32(pages)})
+	}
+	return ages
+}()
+
+// gradeOf returns the lowest grade whose time is no earlier than a key's.
+func gradeOf(e summary.Entry, epoch record.Time) filter.Grade {
+	if !e.Key.Kind().Timed() {
+		return filter.Top
+	}
+	return filter.Grade(sort.Search(len(ages), func(grade int) bool { return epoch-ages[grade] >= e.Time }))
+}
+
+// timeOf returns the latest time that a key of some grade can have.
+func (t *tier) timeOf(grade filter.Grade) record.Time {
+	switch grade {
+	case filter.Absent:
+		return never
+	case filter.Top:
+		return whenever
+	}
+	return t.epoch() - ages[grade]
+}
+
+// tiers is a part that lists tiers, oldest first.
+type tiers []byte
+
+func (ts tiers) len() int { return len(ts) / tierSize }
+
+func (ts tiers) at(i int) *tier { return (*tier)(ts[i*tierSize:]) }
+
+// valid reports whether every layer could exist, and has at most that many bytes.
+func (ts tiers) valid(most int) bool {
+	for t := range slices.Chunk(ts, tierSize) {
+		for slice := range summary.Slices {
+			if ref := (*tier)(t).layer(slice); !ref.Valid() || ref.Size() > most {
+				return false
+			}
 		}
-		tiers = append(tiers, tier{slices, refs[len(refs)-count:]})
 	}
-	if inUse > len(tiers) {
-		r.Fail()
-	}
-	return tiers, min(inUse, len(tiers)), refs
+	return true
 }

@@ -1,22 +1,28 @@
 package manifest
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/summary"
 )
 
 const (
-	// Writes of bulkRecords or more are a bulk load, which is summarised once it
-	// pauses for calmTime, or every loadTime.
+	// Writes of bulkRecords or more are a bulk load, which is summarised once it pauses for minCalm, or has gone
+	// on for loadCalms times that. Every member must fetch the result, so each time that the load
+	// turns out to go on, the pause that counts doubles, up to maxCalm.
 	bulkRecords = 64
-	calmTime    = 700 * time.Millisecond
-	loadTime    = 10 * time.Second
-	// fetchTime is how long keepers get for a new layer, once they have heard of it.
+	minCalm     = 700 * time.Millisecond
+	maxCalm     = 16 * minCalm
+	loadCalms   = 16
+	// fetchTime is how long keepers get for a new fold, once they have heard of it.
 	fetchTime = 2 * time.Second
-	// retryTime is the wait after a rebuild has failed.
+	// regradeEvery is the least time between two folds that only empty the fresh tiers.
+	regradeEvery = time.Minute
+	// retryTime is the wait after a job has failed.
 	retryTime = 10 * time.Second
 	// minGrowth is the fewest new records for which the cells are tightened.
 	minGrowth = 64
@@ -26,17 +32,16 @@ const (
 
 // storeSize is what a snapshot says without a scan.
 type storeSize struct {
-	seq, removed uint64
-	records      int64
+	seq, purged uint64
+	records     int64
 }
 
 func measure(s Snapshot) storeSize {
-	return storeSize{seq: s.Seq(), removed: s.Removed(), records: s.Records()}
+	return storeSize{seq: s.Seq(), purged: s.Purged(), records: s.Records()}
 }
 
-// built records when the words or the cells were last built from nothing.
+// built records when the keys or the outline were last built from nothing.
 type built struct {
-	done  bool
 	at    time.Duration
 	store storeSize
 }
@@ -45,10 +50,10 @@ type built struct {
 // and everybody's fetch. The wait falls with the square of the share removed:
 // at a pace of 9 s, 72 s for a half and 30 minutes for a tenth.
 func (b built) narrowingDue(now, pace time.Duration, store storeSize) bool {
-	if store.removed <= b.store.removed {
+	if store.purged <= b.store.purged {
 		return false
 	}
-	removed := float64(store.removed - b.store.removed)
+	removed := float64(store.purged - b.store.purged)
 	share := removed / (removed + float64(store.records))
 	return share*share*float64(now-b.at) >= 2*float64(pace)
 }
@@ -57,84 +62,101 @@ func (b built) narrowingDue(now, pace time.Duration, store storeSize) bool {
 type job uint8
 
 const (
-	adoptDraft job = iota
-	buildCells
-	restoreWords
-	foldWords
-	narrowWords
+	adoptDraft   job = iota
+	buildOutline     // from the outlines of all the store's parts
+	foldKeys         // those that the larger tiers lack, into one new tier
+	rebuildKeys      // all of them
 )
+
+// load follows the bulk writes.
+type load struct {
+	writes  int           // unfinished
+	ended   bool          // one has, since the last look at the time
+	lastAt  time.Duration // when one was last seen
+	calm    time.Duration // how long a pause ends the load
+	waiting bool          // a job is waiting for that
+	since   time.Duration // and has been since then
+	folded  bool          // a job has taken the load for ended
+}
+
+// observe is called with the time before each use.
+func (l *load) observe(now time.Duration) {
+	if !l.ended && l.writes == 0 {
+		return
+	}
+	switch {
+	case l.calm == 0 || now-l.lastAt > 2*maxCalm:
+		l.calm = minCalm
+	case l.folded:
+		l.calm = min(2*l.calm, maxCalm)
+	}
+	l.ended, l.folded, l.lastAt = false, false, now
+}
+
+// untilCalm returns how long until the load has paused, or has gone on for too long to wait for.
+func (l *load) untilCalm(now time.Duration) time.Duration {
+	if !l.waiting {
+		l.waiting, l.since = true, now
+	}
+	return min(l.lastAt+l.calm, l.since+loadCalms*l.calm) - now
+}
 
 // upkeep is the part of a Publisher's state that decides what to rebuild and when. mu guards it.
 type upkeep struct {
-	cellsBuilt, wordsBuilt built
-	bulkWrites             int           // unfinished
-	bulkEnded              bool          // since the last look at the time
-	calmAt                 time.Duration // when the bulk writes count as over, if no more come
-	loading                bool          // a job is waiting for the writes to pause
-	loadingSince           time.Duration
-	retryAt                time.Duration
-	retired                []retiredTier
+	outlineBuilt, keysBuilt built
+	foldedAt, retryAt       time.Duration
+	load                    load
+	retired                 []retiredTier
 }
 
 // nextJobLocked returns the next job and how long until it is due.
 func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time.Duration) {
-	if p.bulkEnded || p.bulkWrites > 0 {
-		p.bulkEnded, p.calmAt = false, now+calmTime
-	}
-	wordsLost := p.words.gaps&gapWords != 0
+	p.load.observe(now)
+	v := p.words
 	if d := p.draft; d != nil {
-		switch {
-		case *d.earlier > 0:
-			return adoptDraft, forever
-		case wordsLost: // the keepers have nothing to lose
+		if v.lost() { // the keepers have nothing to lose
 			return adoptDraft, 0
 		}
 		return adoptDraft, d.readyAt - now
 	}
-	grown := store.records-p.cellsBuilt.store.records >= max(p.cellsBuilt.store.records/4, minGrowth)
+	grown := store.records-p.outlineBuilt.store.records >= max(p.outlineBuilt.store.records/4, minGrowth)
+	// Each owner has thresholds of its own, or archives that were loaded together would fold together.
+	stagger := func(n int) int { return n*3/4 + int(p.phase()*float64(n)/2) }
 	switch pace := p.paceLocked(); {
 	case now < p.retryAt:
-		return buildCells, p.retryAt - now
-	case !p.cellsBuilt.done:
-		return buildCells, 0
-	case !p.wordsBuilt.done:
-		return restoreWords, 0
-	case slices.ContainsFunc(p.words.tiers, (*ownTier).damaged):
-		return narrowWords, 0 // which reads only the store
-	case wordsLost:
-		return foldWords, p.untilCalmLocked(now)
-	case grown:
-		return buildCells, p.untilCalmLocked(now)
-	case p.words.newest.Len() >= foldAt*3/4+int(p.phase()*foldAt/2): // or archives loaded together would fold together
-		return foldWords, 0
-	case p.cellsBuilt.narrowingDue(now, pace, store):
-		return buildCells, 0
-	case p.wordsBuilt.narrowingDue(now, pace, store):
-		return narrowWords, 0
+		return buildOutline, p.retryAt - now
+	case p.outline.gaps&summary.AnyPlace != 0:
+		return buildOutline, 0
+	case slices.ContainsFunc(v.folded.stack, (*ownTier).damaged):
+		return rebuildKeys, 0
+	case grown || p.outline.cells.Full():
+		return buildOutline, p.load.untilCalm(now)
+	case v.lost():
+		return foldKeys, p.load.untilCalm(now)
+	case v.newest.Len() >= stagger(foldAt):
+		return foldKeys, 0
+	case (v.spilled || v.fresh.keys() >= stagger(maxFreshKeys/2)) && (p.foldedAt == 0 || now-p.foldedAt >= regradeEvery):
+		return foldKeys, p.load.untilCalm(now)
+	case p.outlineBuilt.narrowingDue(now, pace, store):
+		return buildOutline, 0
+	case p.keysBuilt.narrowingDue(now, pace, store):
+		return rebuildKeys, 0
 	}
-	p.loading = false
-	return buildCells, forever
-}
-
-// untilCalmLocked returns how long until the load that is going on has paused,
-// or has gone on for too long to wait for.
-func (p *Publisher) untilCalmLocked(now time.Duration) time.Duration {
-	if !p.loading {
-		p.loading, p.loadingSince = true, now
-	}
-	return min(p.calmAt, p.loadingSince+loadTime) - now
+	p.load.waiting = false
+	return buildOutline, forever
 }
 
 // Maintain does one step of folding or rebuilding, if one is due, and reports
 // whether to call it again. After an error the summary is as safe as before.
 func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	snap := p.cfg.Snapshot()
-	defer snap.Release()
+	store := measure(snap)
+	snap.Release()
 	p.mu.Lock()
-	next, wait := p.nextJobLocked(now.Mono, measure(snap))
+	next, wait := p.nextJobLocked(now.Mono, store)
 	signErr := p.signErr
-	if wait <= 0 && (next == foldWords || next == buildCells) {
-		p.loadingSince = now.Mono
+	if wait <= 0 && next == foldKeys {
+		p.load.since, p.load.folded = now.Mono, true
 	}
 	p.mu.Unlock()
 	if wait > 0 {
@@ -143,27 +165,16 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	if next == adoptDraft {
 		err = p.adopt(now.Mono)
 	} else {
-		err = p.prepare(next, snap, now.Mono)
+		err = p.prepare(next, now)
 	}
-	if err != nil {
-		p.change(func() urgency {
-			p.draft, p.retryAt = nil, now.Mono+retryTime
-			return current
-		})
+	if err == nil {
+		return true, nil
 	}
-	return err == nil, err
-}
-
-// buildNow builds the first summary. The layers are only an aid, so a disk that
-// cannot take them is left for Maintain to report.
-func (p *Publisher) buildNow() error {
-	for {
-		more, err := p.Maintain(clock.Instant{})
-		if err != nil && p.cells == nil {
-			return err
-		}
-		if !more {
-			return nil
-		}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.draft, p.backlog, p.retryAt = nil, nil, now.Mono+retryTime
+	if errors.Is(err, errUnsummarised) {
+		return false, nil
 	}
+	return false, err
 }

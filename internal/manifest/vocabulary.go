@@ -1,121 +1,158 @@
 package manifest
 
 import (
+	"slices"
+
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
 const (
-	// foldAt is how many of the newest keys make a layer, give or take a quarter: 6 KiB at every member.
+	// foldAt is how many of the newest keys call for a fold, give or take a quarter: 6 KiB at every member.
 	foldAt = 2048
 	// maxNewest leaves room for the writes that come during a fold. Past it the
 	// keys are given up until the next fold, which is what makes a bulk load cheap.
 	maxNewest = 4 * foldAt
+	// maxFreshKeys bounds the keys of the fresh tiers, which take 16 bytes of their owner's heap each.
+	maxFreshKeys = 1 << 16
+	// maxFreshBytes is more than a layer of that many keys takes, even if they all fall in one slice.
+	maxFreshBytes = 4 * maxFreshKeys
 
-	// Keywords stop being listed first, so that many of them do not crowd out the instruments.
-	maxKeywords    = 256
-	maxInstruments = 2 * maxKeywords
+	// The most cells of records that are not keyed by place, and of those that are in no tier yet.
+	maxUnkeyed = 384
+	maxOpen    = 64
 )
 
-// vocabulary is an owner's words, tags and ids while they are being added to.
-// A key that the layers pass by chance is not listed in newest, so the list is
-// good only with these layers, and never moves to another vocabulary.
+// vocabulary is an owner's keys while they are being added to.
+//
+// Whether the archive has a key at all is told by the folded tiers and newest. When and where it has a word
+// is told by all the tiers and open. Only what the folded tiers do not cover is added to the
+// rest, and they cover some keys by chance. So the rest is good only with these tiers.
 type vocabulary struct {
-	reach
-	tags filter.List
-	// newest and tiers hold keys as they are for this owner.
 	owner  wire.NodeID
+	gaps   summary.Gaps // AnyWord and AnyID
+	folded finder
+	names  tiers // of the folded tiers
+
 	newest filter.List
-	tiers  stack
-
-	// covered has some of the words that are known to be covered with all their
-	// prefixes, which spares the commonest the look-ups.
-	covered [2048]filter.Key
-	// listed has a bit for the low 16 bits of each of newest, which spares a new key the scan.
+	// listed has a bit for the first 16 bits of each of newest, which spares a new key the scan.
 	listed [1 << 16 / 8]byte
+
+	fresh      stack
+	freshNames tiers
+	// pending is the keys for the next fresh tier, and open covers their records. Once they
+	// have been too many, spilled is set: no more are kept, and open grows until the next fold.
+	pending []summary.Entry
+	open    cells.List
+	spilled bool
+
+	unkeyed cells.List // covers the records whose words no tier keys by place
 }
 
-// widen covers a record, and reports whether that changed anything.
-func (v *vocabulary) widen(r *record.Record) bool {
-	gaps, listed := v.gaps, len(v.tags)+len(v.newest)
-	for _, tag := range r.Tags {
-		v.addTerm(tag)
+func newVocabulary(owner wire.NodeID, folded stack) *vocabulary {
+	v := &vocabulary{owner: owner, folded: finder{owner: owner, stack: folded}, names: folded.names()}
+	var unkeyed cells.Set
+	for _, t := range folded {
+		v.gaps |= t.gaps
+		unkeyed.AddList(t.unkeyed)
 	}
-	if v.gaps&gapWords == 0 {
-		for word := range r.Words() {
-			v.addWord(word)
+	unkeyed.Settle()
+	v.unkeyed = unkeyed.List(maxUnkeyed * 2 / 3)
+	return v
+}
+
+func (v *vocabulary) lost() bool { return v.gaps&summary.AnyWord != 0 }
+
+// giveUp makes the archive match any word until the next fold.
+func (v *vocabulary) giveUp() {
+	v.gaps |= summary.AnyWord
+	v.newest, v.fresh, v.freshNames, v.pending, v.open = nil, nil, nil, nil, nil
+}
+
+// widen covers a summary, and reports whether that changed anything.
+func (v *vocabulary) widen(s *summary.Summary) (changed bool) {
+	if v.lost() {
+		return false
+	}
+	gaps, listed, timed := v.gaps, len(v.newest), false
+	v.gaps |= s.Gaps & (summary.AnyWord | summary.AnyID)
+	err := s.Keys(func(e summary.Entry) bool {
+		kind := e.Key.Kind()
+		if kind == summary.ID && v.gaps&summary.AnyID != 0 || kind == summary.Placed && v.spilled && timed {
+			return true
 		}
-		v.addID(r.ID)
-	}
-	return v.gaps != gaps || len(v.tags)+len(v.newest) != listed
-}
-
-func (v *vocabulary) addTerm(term string) {
-	if tagGap(term) == 0 {
-		v.addWord(term)
-		return
-	}
-	v.addTag(term)
-	v.addKey(termKey(term))
-}
-
-func (v *vocabulary) addWord(word string) {
-	if v.gaps&gapWords != 0 {
-		return
-	}
-	k := termKey(word)
-	slot := &v.covered[k%filter.Key(len(v.covered))]
-	if *slot == k {
-		return
-	}
-	*slot = k
-	v.addKey(k)
-	// Even if the layers pass the word: that may be by chance.
-	for size := minPrefix; size <= min(len(word), v.prefix); size++ {
-		if !v.tiers.has(prefixKey(word, size).For(v.owner)) {
-			v.list(listedKey(word, size).For(v.owner))
-			if size >= listedPrefix {
-				return
-			}
+		have := v.folded.find(e.Key, e.Time)
+		if have == never && kind != summary.Placed {
+			v.list(filter.ItemOf(e.Key, v.owner))
 		}
+		if have < e.Time && kind.Timed() {
+			timed = true
+			v.hold(e)
+		}
+		return !v.lost()
+	})
+	if err != nil || v.lost() { // the fold that follows meets the error too, and reports it
+		v.giveUp()
+		return true
 	}
+	open, unkeyed := v.open, v.unkeyed
+	if timed {
+		v.open = v.open.Widen(&s.Cells, maxOpen)
+	}
+	v.unkeyed = v.unkeyed.Widen(s.Unkeyed(), maxUnkeyed)
+	return v.gaps != gaps || len(v.newest) != listed || !slices.Equal(open, v.open) || !slices.Equal(unkeyed, v.unkeyed)
 }
 
-func (v *vocabulary) addID(id string) {
-	if v.gaps&gapIDs == 0 {
-		v.addKey(idKey(id))
-	}
-}
-
-// addTag lists a term if it is a tag.
-func (v *vocabulary) addTag(term string) {
-	gap := tagGap(term)
-	if gap == 0 || v.gaps&gap != 0 {
-		return
-	}
-	switch k := termKey(term); {
-	case v.tags.Has(k):
-	case v.tags.Len() >= maxInstruments || gap == gapKeywords && v.tags.Len() >= maxKeywords:
-		v.gaps |= gap
-	default:
-		v.tags = v.tags.Append(k)
-	}
-}
-
-func (v *vocabulary) addKey(k filter.Key) {
-	if k = k.For(v.owner); !v.tiers.has(k) {
-		v.list(k)
-	}
-}
-
-func (v *vocabulary) list(k filter.Key) {
-	switch at, bit := uint16(k)/8, byte(1)<<(k%8); {
-	case v.gaps&gapWords != 0 || v.listed[at]&bit != 0 && v.newest.Has(k):
+func (v *vocabulary) list(item filter.Item) {
+	switch at, bit := int(item[0])<<5|int(item[1]>>3), byte(1)<<(item[1]%8); {
+	case v.listed[at]&bit != 0 && v.newest.Has(item):
 	case v.newest.Len() >= maxNewest:
-		v.gaps, v.newest = v.gaps|gapWords, nil
+		v.gaps |= summary.AnyWord
 	default:
-		v.newest = v.newest.Append(k)
+		v.newest = v.newest.Append(item)
 		v.listed[at] |= bit
 	}
+}
+
+func (v *vocabulary) hold(e summary.Entry) {
+	if v.spilled {
+		return
+	}
+	if v.pending = append(v.pending, e); len(v.pending) > 2*maxFreshKeys {
+		v.settle()
+	}
+}
+
+// settle leaves each pending key once, or none if they are too many.
+func (v *vocabulary) settle() {
+	if v.pending = summary.Settle(v.pending); v.fresh.keys()+len(v.pending) > maxFreshKeys {
+		v.pending, v.spilled = nil, true
+	}
+}
+
+// grade turns the pending keys into a fresh tier, which takes in the smaller ones. It reports whether it did.
+func (v *vocabulary) grade(now record.Time) bool {
+	if v.settle(); len(v.pending) == 0 {
+		return false
+	}
+	kept, entries := v.fresh.survivors(len(v.pending), maxFresh), v.pending
+	if len(kept) < len(v.fresh) {
+		for _, t := range v.fresh[len(kept):] {
+			entries = append(entries, t.entries...)
+		}
+		entries = summary.Settle(entries)
+	}
+	keys := func(yield func(summary.Entry) bool) error {
+		slices.Values(entries)(yield)
+		return nil
+	}
+	c, _ := count(keys, now)
+	t, _ := c.build(v.owner, keys)
+	t.entries = slices.Clone(entries)
+	v.fresh, v.pending, v.open = kept.with(t), nil, nil
+	v.freshNames = v.fresh.names()
+	return true
 }

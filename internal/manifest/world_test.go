@@ -44,7 +44,7 @@ func newOwner() *owner {
 }
 
 func (o *owner) open(incarnation uint64) {
-	o.Publisher = must(manifest.OpenPublisher(o.cfg))
+	o.Publisher = manifest.OpenPublisher(o.cfg, o.now)
 	o.Start(incarnation)
 }
 
@@ -76,7 +76,8 @@ func (k kept) Layer(_ wire.NodeID, root manifest.Digest) *manifest.Layer { retur
 
 // fetch copies and verifies the layers of m that k lacks.
 func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
-	for _, ref := range m.Layers() {
+	for listed := range m.Layers {
+		ref := listed.LayerRef
 		if l := from.Layer(m.Owner, ref.Root); l != nil && k[ref.Root] == nil {
 			k[ref.Root] = must(manifest.OpenLayer(ref, l.AppendChunk(nil, 0, ref.Size()), nil))
 		}
@@ -93,30 +94,38 @@ func pull(held, m *manifest.Manifest) *manifest.Manifest {
 	return must(manifest.Assemble(head, held, must(m.AppendDelta(nil, manifest.AppendHave(nil, held)))))
 }
 
-// ruledOut reports whether a planner that holds no layers drops m, with a keeper's help.
+func probeOf(q *query.Query) *manifest.Probe { return manifest.NewProbe(q, query.Page{}) }
+
+func folded(m *manifest.Manifest) []manifest.ListedLayer {
+	return slices.DeleteFunc(slices.Collect(m.Layers), func(l manifest.ListedLayer) bool { return l.Fresh })
+}
+
+// proved returns the judgement of a planner that holds no layers, with a keeper's help.
+func proved(t *testing.T, p *manifest.Probe, m *manifest.Manifest, keeper manifest.Layers) manifest.Judgement {
+	t.Helper()
+	j, claims := claimsOf(p, m)
+	if err := p.Check(claims, must(manifest.Prove(nil, p.AppendRequest(nil, claims), keeper))); err != nil {
+		t.Fatalf("an honest proof was refused: %v", err)
+	}
+	return *j
+}
+
+// ruledOut reports whether that planner drops m.
 func ruledOut(t *testing.T, q *query.Query, m *manifest.Manifest, keeper manifest.Layers) bool {
 	t.Helper()
 	var atlas manifest.Atlas
 	atlas.Draw(nil, m)
-	p := manifest.NewProbe(q)
-	if p.Sift(&atlas, nil).Of(m.Owner) != manifest.None || p.Judge(m, kept{}).RuledOut() {
-		return true
-	}
-	e := p.Weigh(m, kept{})
-	claims := claimsOf(p, m)
-	reply := must(manifest.Prove(nil, p.AppendRequest(nil, claims), keeper))
-	if err := p.Check(claims, reply, func(i int) { e.Lacks |= 1 << claims[i].Key }); err != nil {
-		t.Fatalf("an honest proof was refused: %v", err)
-	}
-	return p.RulesOut(e)
+	p := probeOf(q)
+	return p.Sift(&atlas, nil).Of(m.Owner) != manifest.None || proved(t, p, m, keeper).RuledOut()
 }
 
 // claimsOf returns all that a planner with no layers could ask a keeper to prove.
-func claimsOf(p *manifest.Probe, m *manifest.Manifest) (claims []manifest.Claim) {
-	for key := range p.Weigh(m, kept{}).Open.All() {
-		claims = append(claims, manifest.Claim{Manifest: m, Key: key})
+func claimsOf(p *manifest.Probe, m *manifest.Manifest) (j *manifest.Judgement, claims []manifest.Claim) {
+	j = new(p.Judge(m, kept{}))
+	for key := range j.Open.All() {
+		claims = append(claims, manifest.Claim{Manifest: m, Judgement: j, Key: key})
 	}
-	return claims
+	return j, claims
 }
 
 func textQuery(text string) *query.Query {
@@ -132,7 +141,7 @@ func box(west, south, east, north float64) *geo.Region {
 }
 
 func note(id, text string) *record.Record {
-	return &record.Record{ID: id, Text: text, Shape: geo.Point(10, 50), Span: record.Span{Start: 1e15, End: 1e15}}
+	return &record.Record{ID: id, Text: text, Shape: geo.Point(10, 50), Sort: 1e15, Span: record.Span{Start: 1e15, End: 1e15}}
 }
 
 // notes returns n records that each have a word of their own, stem0 to stem(n-1).
@@ -195,6 +204,8 @@ func (d dice) time() record.Time {
 	switch d.IntN(12) {
 	case 0:
 		return pick(d, record.MinTime, record.MaxTime, -1, 0)
+	case 2, 3, 4: // about when the owner's clock starts, and on whole seconds or beside them
+		return 18e14 + record.Time(d.IntN(900)-200)*1e6 + record.Time(d.IntN(3)-1)
 	case 1: // beside a tick of the grid, before or after 1970
 		return record.Time(d.Int64N(1e6)-5e5)<<32 - record.Time(d.IntN(2))
 	}
@@ -217,7 +228,12 @@ func (d dice) record(id string, words int) *record.Record {
 		text[i] = d.word()
 	}
 	tags := []string{record.InstrumentTerm(d.tag()), record.KeywordTerm(d.tag())}
-	return &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, " "), Tags: tags[:d.IntN(3)]}
+	r := &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, " "), Tags: tags[:d.IntN(3)]}
+	r.Sort = pick(d, r.Span.Start, r.Span.Start, r.Span.Start, r.Span.End, d.time())
+	if d.IntN(4) == 0 { // a crowded place, whose older records are not keyed
+		r.Shape = geo.Point(11.25+pick(d, 0, 0.1, 0.25), 11.25)
+	}
+	return r
 }
 
 // text returns a random tree whose leaves are mostly taken from words.

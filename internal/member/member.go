@@ -104,15 +104,12 @@ func Open(cfg Config) (_ *Member, err error) {
 			err = errors.Join(err, m.Store.Close())
 		}
 	}()
-	m.Publisher, err = manifest.OpenPublisher(manifest.Config{
+	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
-	})
-	if err != nil {
-		return nil, fmt.Errorf("opening the summary: %w", err)
-	}
+	}, cfg.Clock())
 	m.Gossip, err = gossip.New(gossip.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
 		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged, Restarts: m.restarts,

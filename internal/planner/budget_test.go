@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/ask"
+	"tidewater/internal/query"
 )
 
 func TestBudgetThatCannotReachCoverageAsksNobody(t *testing.T) {
@@ -23,8 +24,8 @@ func TestBudgetThatCannotReachCoverageAsksNobody(t *testing.T) {
 func TestTightFanoutFavoursYieldAndSpreads(t *testing.T) {
 	w := crowd(t)
 	w.publish()
-	req := w.request("", 1000)
-	req.MaxFanout = 4
+	req := w.request("dune", 1000)
+	req.MaxFanout, req.Page.Order = 4, query.Relevance // which has no bounds to go by
 	const searches = 200
 	chosen := map[string]int{}
 	for range searches {

@@ -17,10 +17,9 @@ func (p *Planner) groupsOf(r *roster.Roster) *groups {
 	if g := p.groups.Load(); g != nil && g.roster == r {
 		return g
 	}
-	g := &groups{roster: r, members: make([][]wire.NodeID, manifest.Groups(r))}
+	g := &groups{roster: r, members: manifest.GroupMembers(r)}
 	for _, m := range r.Members {
-		n := manifest.Group(m.ID, len(g.members))
-		g.ids, g.members[n] = append(g.ids, m.ID), append(g.members[n], m.ID)
+		g.ids = append(g.ids, m.ID)
 	}
 	p.groups.Store(g)
 	return g

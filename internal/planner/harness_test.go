@@ -91,10 +91,8 @@ func (w *world) publish() {
 	for id, o := range w.owners {
 		var st manifesttest.Store
 		st.Apply(o.records)
-		pub, err := manifest.OpenPublisher(st.Config(wire.NodeID(id), w.members.Keys[id]))
-		if err != nil {
-			w.t.Fatal(err)
-		}
+		pub := manifest.OpenPublisher(st.Config(wire.NodeID(id), w.members.Keys[id]), clock.Instant{})
+		var err error
 		pub.SetRoster(w.members.Roster)
 		for more := true; more; {
 			if more, err = pub.Maintain(w.now); err != nil {
@@ -116,8 +114,10 @@ type keeper struct {
 
 func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
 	o, groups := k.owners[owner], manifest.Groups(k.members.Roster)
-	if l := o.pub.Layer(owner, root); owner == k.id || o.manifest.Keeps(manifest.Group(k.id, groups), groups, l.Ref()) {
-		return l
+	for l := range o.manifest.Layers {
+		if l.Root == root && (owner == k.id || manifest.SliceGroup(owner, l.Slice, groups) == manifest.Group(k.id, groups)) {
+			return o.pub.Layer(owner, root)
+		}
 	}
 	return nil
 }

@@ -14,6 +14,8 @@ const (
 	// probePays is how many asks a probe must be expected to save. It costs about
 	// one, and a round trip.
 	probePays = 2.5
+	// timesSave is the least share of an ask that is saved by learning when, or where, an archive last had a word.
+	timesSave = 0.3
 	// claimsPerAsk is how many proofs take the CPU of an ask to make and check.
 	claimsPerAsk = 64
 	// probeFrom is the fewest targets, for each group that a word is with, whose odds are worth working out.
@@ -31,7 +33,6 @@ const (
 type inquiry struct {
 	group   int
 	claims  []manifest.Claim
-	targets []int   // for each claim, an index in prober.targets
 	saves   float64 // asks, as expected
 	payload []byte
 	keepers []wire.NodeID // asked so far
@@ -79,23 +80,19 @@ func (p *prober) step(now time.Duration) (next time.Duration, done bool) {
 		if next = p.hedge(now); p.open > 0 && now < p.ends {
 			return next, false
 		}
-		if left := p.applyProofs(); p.open > 0 || p.rounds == maxProbings || !p.beginRound(now, left) {
+		if left := p.left(); p.open > 0 || p.rounds == maxProbings || !p.beginRound(now, left) {
 			p.cutShort = p.cutShort || p.open > len(p.inquiries)/4
 			return now, true
 		}
 	}
 }
 
-// applyProofs rules out the targets that it can, and returns how many are left.
-func (p *prober) applyProofs() (left int) {
+// left returns how many targets are not ruled out.
+func (p *prober) left() (n int) {
 	for i := range p.targets {
-		j := &p.targets[i].judgement
-		if len(p.inquiries) > 0 && p.probe.RulesOut(j.Evidence) {
-			j.Cause, j.Open = manifest.Words, 0
-		}
-		left += one(!j.RuledOut())
+		n += one(!p.targets[i].judgement.RuledOut())
 	}
-	return left
+	return n
 }
 
 // beginRound prepares an inquiry for each group in which that is likely to pay, and reports whether there is any.
@@ -119,8 +116,8 @@ func (p *prober) beginRound(now time.Duration, left int) bool {
 	}
 	for i := range round {
 		q := &round[i]
-		for c, claim := range q.claims {
-			p.targets[q.targets[c]].judgement.Open &^= 1 << claim.Key
+		for _, claim := range q.claims {
+			claim.Judgement.Open &^= 1 << claim.Key
 		}
 		q.payload = p.probe.AppendRequest(nil, q.claims)
 	}
@@ -136,7 +133,7 @@ func (p *prober) claims() []inquiry {
 	var wanted manifest.KeySet
 	for i := range p.targets {
 		t := &p.targets[i]
-		if t.judgement.Open == 0 || t.id == p.self {
+		if t.judgement.Open == 0 || t.judgement.RuledOut() || t.id == p.self {
 			continue
 		}
 		if byGroup == nil {
@@ -148,16 +145,20 @@ func (p *prober) claims() []inquiry {
 		if t.judgement.Evidence != last {
 			last, wanted = t.judgement.Evidence, p.probe.Wanted(t.judgement.Evidence, order)
 		}
-		saves := p.odds.ofLacking(wanted, t.records) / float64(bits.OnesCount64(uint64(wanted)))
+		lacking := p.odds.ofLacking(wanted, t.records)
 		for key := range wanted.All() {
+			saves := lacking
+			if p.probe.Timed(key) {
+				saves = max(saves, timesSave)
+			}
 			group := p.probe.Keepers(t.manifest, key, len(byGroup))
 			q := &byGroup[group]
 			if q.claims == nil {
 				room := min(len(p.targets), 8+len(p.targets)/manifest.GroupsOfKey(len(byGroup)))
-				q.claims, q.targets = make([]manifest.Claim, 0, room), make([]int, 0, room)
+				q.claims = make([]manifest.Claim, 0, room)
 			}
-			q.claims, q.targets = append(q.claims, manifest.Claim{Manifest: t.manifest, Key: key}), append(q.targets, i)
-			q.group, q.saves = group, q.saves+saves
+			q.claims = append(q.claims, manifest.Claim{Manifest: t.manifest, Judgement: &t.judgement, Key: key})
+			q.group, q.saves = group, q.saves+saves/float64(bits.OnesCount64(uint64(wanted)))
 		}
 	}
 	return byGroup
@@ -234,7 +235,7 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 	if q.settled {
 		return nil
 	}
-	err := p.probe.Check(q.claims, reply.Payload, func(c int) { p.targets[q.targets[c]].judgement.Lacks |= 1 << q.claims[c].Key })
+	err := p.probe.Check(q.claims, reply.Payload)
 	if err == nil {
 		p.settle(q)
 	}

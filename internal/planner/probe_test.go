@@ -41,7 +41,7 @@ func TestKeepers(t *testing.T) {
 	t.Run("alternatives are each proved absent", func(t *testing.T) { search(t, "petrel OR skua OR fulmar", 8, 6) })
 	t.Run("a wrong guess at the rarer word costs a round", func(t *testing.T) { search(t, "foreshore AND skua", 16, 4) })
 	t.Run("a prefix is probed once", func(t *testing.T) { search(t, "petrels*", 15, 2) })
-	t.Run("a common word is not probed", func(t *testing.T) { search(t, "dune", 300, 0) })
+	t.Run("a common word is probed once, for its age", func(t *testing.T) { search(t, "dune", 300, 2) })
 	for name, spoil := range map[string]func(*ask.Reply){
 		"an altered proof": func(r *ask.Reply) { r.Payload[len(r.Payload)-1] ^= 1 },
 		"a refusal":        func(r *ask.Reply) { r.Status = ask.Busy },

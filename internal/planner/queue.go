@@ -5,17 +5,13 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"tidewater/internal/query"
 )
 
 // unbounded is the bound of an archive that may have a match of any rank.
 const unbounded = math.MaxInt64
 
-// manifestBound returns the function that gives a target's bound: the best rank that any of its matches could have.
-func manifestBound(query.Order) func(*target) int64 {
-	return func(*target) int64 { return unbounded }
-}
+// manifestBound returns a target's bound: the best rank that any of its matches could have.
+func manifestBound(t *target) int64 { return t.judgement.Bound() }
 
 // prospect is a target with its bound. It is outranked while that is strictly below the floor of the page.
 type prospect struct {

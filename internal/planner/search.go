@@ -42,7 +42,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
-	s := &Search{planner: p, probe: manifest.NewProbe(req.Query), scratch: scratches.Get().(*scratch)}
+	s := &Search{planner: p, probe: manifest.NewProbe(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
 	s.job = job{
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.Lag(now.Mono),
 		self: p.cfg.Self, net: &s.calls, admission: p.admission, stats: &p.Stats,
@@ -84,7 +84,7 @@ func (s *Search) nextStage(now time.Duration) stage {
 	s.calls.forget()
 	if s.queue == nil {
 		s.plan.dropRuledOut()
-		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound(s.job.Page.Order))
+		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
 		s.scratch.prospects = s.queue.waiting
 		s.queue.admit(now, s.prober.sent, s.prober.cutShort)
 		if page := &s.job.Page; page.Order == query.Relevance && len(page.Weights.IDF) == 0 {

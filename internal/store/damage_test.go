@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 )
 
@@ -74,7 +75,8 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 	for _, maintained := range []bool{true, false} {
 		r := rand.New(rand.NewPCG(1, 0))
 		disk, s, name := withLargeSegment(t, r)
-		ruinPage(t, disk, name, uint64(s.Stats().SegmentBytes)/3) // among the records
+		summaryBytes := s.current.Load().origins[0].segment.Section(summary.SectionName, summary.SectionVersion).Size()
+		ruinPage(t, disk, name, uint64(s.Stats().SegmentBytes-summaryBytes)/3) // among the records
 		var reports []error
 		maintain := func() {
 			for more := true; more; {
@@ -144,7 +146,7 @@ func contents(s *Store) (model, error) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	m := model{snap.Seq(), map[string]string{}}
-	err := snap.IDs(0, func(id []byte) { m.bodies[string(id)] = "" })
+	err := snap.eachID(func(id []byte) { m.bodies[string(id)] = "" })
 	for id := range m.bodies {
 		body, _, getErr := snap.Get(id)
 		m.bodies[id], err = string(body), cmp.Or(err, getErr)

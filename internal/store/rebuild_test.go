@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/index"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 )
 
@@ -38,13 +39,13 @@ func released(t *testing.T) (*vfs.Mem, model) {
 	return disk, m
 }
 
-// checkWords compares searches, and the terms that summaries are built from, with the records themselves.
+// checkWords compares searches, and the summaries, with the records themselves.
 func checkWords(s *Store) error {
 	snap := s.Snapshot()
 	defer snap.Release()
 	m, err := read(snap)
-	listed := map[string]bool{}
-	if err = errors.Join(err, snap.Terms(0, func(term []byte) { listed[string(term)] = true })); err != nil {
+	listed, keysErr := snap.keys()
+	if err = errors.Join(err, keysErr); err != nil {
 		return err
 	}
 	var records []*record.Record
@@ -54,7 +55,7 @@ func checkWords(s *Store) error {
 			return err
 		}
 		for word := range r.Words() {
-			if !listed[word] {
+			if !listed[summary.TermKey(word)] {
 				return fmt.Errorf("%q is not among the terms", word)
 			}
 		}

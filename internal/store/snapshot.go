@@ -204,44 +204,11 @@ func (snap *Snapshot) WordStats(words []string) (records, totalWords int64, docF
 	return records, totalWords, docFreq, snap.err
 }
 
-// Terms yields, with repeats, the words and tags of the live records written after
-// batch since, and maybe those of older live records. A term is valid only during the call.
-func (snap *Snapshot) Terms(since uint64, yield func(term []byte)) error {
-	return snap.eachPart(since, func(p index.Part) error { return p.Source.Terms(p.Deleted, yield) })
-}
-
-// Footprints is like Terms, for the place and time of each record, or of a few close together.
-func (snap *Snapshot) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
-	return snap.eachPart(since, func(p index.Part) error { return p.Source.Footprints(p.Deleted, yield) })
-}
-
-// IDs is like Terms, for the id of each record.
-func (snap *Snapshot) IDs(since uint64, yield func(id []byte)) error {
-	return snap.eachPart(since, func(p index.Part) error { return p.Source.IDs(p.Deleted, yield) })
-}
-
-// Dated yields all terms, and all ids unless id is nil, each with the last batch in its
-// part. That never falls in a flush or merge, so a scan since any earlier batch yields it too.
-func (snap *Snapshot) Dated(term, id func(text []byte, seq uint64)) error {
-	for i, p := range snap.parts {
-		seq := snap.origins[i].newest
-		err := p.Source.Terms(p.Deleted, func(text []byte) { term(text, seq) })
-		if err == nil && id != nil {
-			err = p.Source.IDs(p.Deleted, func(text []byte) { id(text, seq) })
-		}
-		if err != nil {
+// Footprints yields the place and time of each live record, or of a few close together.
+func (snap *Snapshot) Footprints(yield func(geo.Shape, record.Span)) error {
+	for _, part := range snap.parts {
+		if err := part.Source.Footprints(part.Deleted, yield); err != nil {
 			return err
-		}
-	}
-	return snap.err
-}
-
-func (snap *Snapshot) eachPart(since uint64, visit func(index.Part) error) error {
-	for i, part := range snap.parts {
-		if snap.origins[i].newest > since {
-			if err := visit(part); err != nil {
-				return err
-			}
 		}
 	}
 	return snap.err

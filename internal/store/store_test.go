@@ -4,13 +4,14 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 
+	"tidewater/internal/record"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 )
 
@@ -138,36 +139,55 @@ func TestDeletingEverythingFreesTheSpace(t *testing.T) {
 	wantState(t, mustOpen(t, disk.Crash(1)), m)
 }
 
-func TestTermsCoverNewWritesAndNoDeletedOnes(t *testing.T) {
+func TestSummariesCoverEveryRecordAndShedTheDeleted(t *testing.T) {
 	r, disk := rand.New(rand.NewPCG(4, 0)), vfs.NewMem()
 	s := mustOpen(t, disk)
-	history := []model{{}}
+	ever := map[summary.Key]bool{}
 	for m := (model{}); m.seq < 150; {
 		m.apply(t, s, randomBatch(r))
 		settle(t, s)
 		if r.IntN(20) == 0 {
 			s = mustOpen(t, disk)
 		}
-		history = append(history, m)
-		then := history[max(0, len(history)-1-r.IntN(30))]
-
 		snap := s.Snapshot()
-		var unique []string
-		must(t, snap.Terms(then.seq, func(term []byte) {
-			if term[0] == 'u' {
-				unique = append(unique, string(term))
-			}
-		}))
+		keys, err := snap.keys()
+		must(t, err)
 		snap.Release()
 		for id, body := range m.bodies {
-			had := len(unique)
-			unique = slices.DeleteFunc(unique, func(word string) bool { return strings.Contains(body, " "+word+`"`) })
-			if len(unique) == had && then.bodies[id] != body {
-				t.Fatalf("batch %d: %s is newer than batch %d, and its word is missing", m.seq, id, then.seq)
+			rec, err := record.ParseStored([]byte(body))
+			must(t, err)
+			for word := range rec.Words() {
+				if !keys[summary.TermKey(word)] || !keys[summary.IDKey(id)] {
+					t.Fatalf("batch %d: %s or its word %q is missing", m.seq, id, word)
+				}
 			}
 		}
-		if len(unique) > 0 {
-			t.Fatalf("batch %d: no live record has %v", m.seq, unique)
+		if maps.Copy(ever, keys); m.seq == 150 && len(keys) > len(ever)/2 {
+			t.Errorf("%d keys are left of %d", len(keys), len(ever))
 		}
 	}
+}
+
+func (snap *Snapshot) eachID(yield func(id []byte)) error {
+	for _, part := range snap.parts {
+		if err := part.Source.IDs(part.Deleted, yield); err != nil {
+			return err
+		}
+	}
+	return snap.err
+}
+
+// keys returns the keys of the snapshot's summaries.
+func (snap *Snapshot) keys() (map[summary.Key]bool, error) {
+	keys := map[summary.Key]bool{}
+	for _, source := range snap.Summaries() {
+		s, err := source.Load()
+		if err == nil {
+			err = s.Keys(func(e summary.Entry) bool { keys[e.Key] = true; return true })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/geo"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 )
 
 // someQuery draws from few queries, so that they meet their own memos and tallies.
@@ -35,20 +36,22 @@ func (l *life) read(r *rand.Rand) {
 		snap.Distrust(0, 1)
 	}
 	var found Result
-	q, id, since, recent, polls := someQuery(r), fmt.Sprint("r", r.IntN(l.IDs)), least-min(least, r.Uint64N(20)), map[string]bool{}, r.IntN(20)
+	q, id, polls := someQuery(r), fmt.Sprint("r", r.IntN(l.IDs)), r.IntN(20)
 	_ = snap.Search(&found, q, query.Page{Count: true}, Fetch{}, func() bool { polls--; return polls < 0 }) // must leave nothing false behind
 	body, _, err := snap.Get(id)
-	err = errors.Join(err, snap.Search(&found, q, query.Page{Limit: 20, Count: true}, Fetch{Hits: 20, Bytes: 1 << 30}, nil),
-		snap.IDs(since, func(id []byte) { recent[string(id)] = true }))
+	keys, keysErr := snap.keys()
+	err = errors.Join(err, keysErr, snap.Search(&found, q, query.Page{Limit: 20, Count: true}, Fetch{Hits: 20, Bytes: 1 << 30}, nil))
 	if l.allow("read", err); err != nil {
 		return
 	}
 	records := snap.Records()
-	l.sights.add(sight{what: "snapshot", least: least, seq: snap.Seq(), check: func(want state, written map[string]uint64) error {
+	l.sights.add(sight{what: "snapshot", least: least, seq: snap.Seq(), check: func(want state, _ map[string]uint64) error {
 		var matches []*record.Record
 		for id, rec := range want {
-			if written[id] > since && !recent[id] {
-				return fmt.Errorf("%s is missing from the ids since batch %d", id, since)
+			for word := range rec.Words() {
+				if !keys[summary.TermKey(word)] || !keys[summary.IDKey(id)] {
+					return fmt.Errorf("%s or its word %q is missing from the summaries", id, word)
+				}
 			}
 			if q.Match(rec) {
 				matches = append(matches, rec)
@@ -68,7 +71,7 @@ func text(r *record.Record) string { return string(cmp.Or(r, &record.Record{}).J
 func (l *life) contents(s *Store) (seq uint64, found state) {
 	snap, found := s.Snapshot(), state{}
 	defer snap.Release()
-	must(l.t, snap.IDs(0, func(id []byte) { found[string(id)] = nil }))
+	must(l.t, snap.eachID(func(id []byte) { found[string(id)] = nil }))
 	for id := range found {
 		body, _, err := snap.Get(id)
 		must(l.t, err)

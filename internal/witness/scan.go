@@ -38,7 +38,7 @@ func (w *Witness) Maintain() error {
 	}
 	var found pledge.Sketch
 	snap := w.cfg.Store.Snapshot()
-	err := snap.Footprints(0, func(s geo.Shape, _ record.Span) { found.Add(s) })
+	err := snap.Footprints(func(s geo.Shape, _ record.Span) { found.Add(s) })
 	snap.Release()
 
 	g.mu.Lock()

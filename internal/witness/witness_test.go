@@ -259,7 +259,7 @@ func TestConcurrentWritesStayInsideThePledge(t *testing.T) {
 	net.run(15 * time.Second)
 	snap := n.cfg.Store.Snapshot()
 	defer snap.Release()
-	must(t, snap.Footprints(0, func(s geo.Shape, _ record.Span) {
+	must(t, snap.Footprints(func(s geo.Shape, _ record.Span) {
 		if own := n.standing.Own; own.Kind != pledge.Area || !own.Allows(s) {
 			t.Errorf("a pledge of kind %v does not allow %v", own.Kind, s.Bounds())
 		}

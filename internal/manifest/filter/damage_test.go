@@ -6,19 +6,20 @@ import (
 	"path/filepath"
 	"testing"
 
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 )
 
 func TestAChangedPageSaysNothing(t *testing.T) {
-	keys, others := randomKeys(1, 3*32), randomKeys(2, 200)
-	sound := build(t, keys, 16)
+	keys := keysOf("x", summary.Term, 3*32)
+	sound := build(t, keys, 3)
 	for bit := range 8 * len(sound.data) {
-		l := build(t, keys, 16)
+		l := build(t, keys, 3)
 		l.data[bit/8] ^= 1 << (bit % 8)
-		for _, k := range append(others, keys...) {
-			hit := k.page(l.ref.Pages) == bit/8/PageSize
-			if l.Has(k) != (sound.Has(k) && !hit) || l.Lacks(k) != (sound.Lacks(k) && !hit) {
-				t.Fatalf("after a flip of bit %d, Has is %v and Lacks is %v", bit, l.Has(k), l.Lacks(k))
+		for _, k := range keys {
+			want, _ := sound.find(k)
+			if got, believed := l.find(k); believed && got != want {
+				t.Fatalf("after a flip of bit %d, grade %d is believed in place of %d", bit, got, want)
 			}
 		}
 		if len(l.AppendChunk(nil, 0, math.MaxInt)) > 0 || !l.Damaged() {
@@ -31,8 +32,8 @@ func TestAChangedPageSaysNothing(t *testing.T) {
 }
 
 func TestAFileCutShortSaysNothing(t *testing.T) {
-	keys, dir := randomKeys(1, 50_000), t.TempDir()
-	built := build(t, keys, 16)
+	keys, dir := keysOf("x", summary.Term, 50_000), t.TempDir()
+	built := build(t, keys, 1000)
 	if err := vfs.WriteFile(vfs.OS(dir), "layer", built.data); err != nil {
 		t.Fatal(err)
 	}
@@ -45,8 +46,9 @@ func TestAFileCutShortSaysNothing(t *testing.T) {
 	if err := os.Truncate(filepath.Join(dir, "layer"), 20_000); err != nil || !ok {
 		t.Fatal(ok, err)
 	}
-	for _, k := range keys[:2000] {
-		if l.Lacks(k) || proves(l.ref, l.AppendProof(nil, k), k) {
+	for i := 0; i < len(keys); i += 25 {
+		k := keys[i]
+		if got, sound := l.find(k); sound && got < gradeFor(k) || proves(l.ref, l.proof(k), k) < gradeFor(k) {
 			t.Fatalf("key %#x is lost", k)
 		}
 	}
@@ -55,14 +57,5 @@ func TestAFileCutShortSaysNothing(t *testing.T) {
 	}
 	if _, ok := Open(built.ref, mapping.Bytes(), nil); ok {
 		t.Error("the layer opens again")
-	}
-}
-
-// BenchmarkLacks looks keys up in 16 MB of layer, which is more than most caches hold.
-func BenchmarkLacks(b *testing.B) {
-	l, keys := build(b, randomKeys(1, 8_000_000), 16), randomKeys(2, 1<<20)
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		l.Lacks(keys[i%len(keys)])
 	}
 }

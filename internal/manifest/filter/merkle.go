@@ -35,27 +35,26 @@ func family(parent, width int) (from, to int) {
 	return parent * arity, min(parent*arity+arity, width)
 }
 
-// Size returns the bytes of the layer as it is stored and fetched.
-func (r Ref) Size() int {
-	size := int(r.Pages) * PageSize
-	for width := parents(int(r.Pages)); ; width = parents(width) {
-		size += width * digestSize
-		if width <= 1 {
+// treeSize returns the bytes of the stored digests over so many pages.
+func treeSize(pages uint32) (size int) {
+	for width := parents(int(pages)); ; width = parents(width) {
+		if size += width * digestSize; width <= 1 {
 			return size
 		}
 	}
 }
 
+func (l *Layer) tree() []byte { return l.data[len(l.data)-treeSize(l.ref.Pages):] }
+
 // eachDigest computes the stored digests from the bottom up, hands each to visit
-// with its place in data, and returns the root.
-func eachDigest(pages uint32, data []byte, visit func(stored []byte, d Digest)) (root Digest) {
-	width := parents(int(pages))
-	level := data[int(pages)*PageSize:]
+// with its place in the layer, and returns the root.
+func (l *Layer) eachDigest(visit func(stored []byte, d Digest)) (root Digest) {
+	width, level := parents(int(l.ref.Pages)), l.tree()
 	for parent := range width {
 		var children [arity * digestSize]byte
-		from, to := family(parent, int(pages))
+		from, to := family(parent, int(l.ref.Pages))
 		for i := from; i < to; i++ {
-			d := Sum(data[i*PageSize:][:PageSize])
+			d := Sum(l.page(i))
 			copy(children[(i-from)*digestSize:], d[:])
 		}
 		root = Sum(children[:(to-from)*digestSize])
@@ -73,43 +72,32 @@ func eachDigest(pages uint32, data []byte, visit func(stored []byte, d Digest)) 
 	return root
 }
 
-func treeMatches(ref Ref, data []byte) bool {
-	same := true
-	root := eachDigest(ref.Pages, data, func(stored []byte, d Digest) { same = same && Digest(stored) == d })
-	return same && root == ref.Root
+// Prefetch brings the start of a look-up in a page into the cache.
+func (l *Layer) Prefetch(page int) {
+	cpu.PrefetchAt(&l.pageSums[page])
+	cpu.PrefetchAt(&l.data[page*offsetSize])
 }
 
-// Prefetch brings what a look-up of k and its proof read into the cache.
-func (l *Layer) Prefetch(k Key) {
-	width, at := int(l.ref.Pages), k.page(l.ref.Pages)
-	cpu.PrefetchAt(&l.sums[at])
-	for level, size := l.data, PageSize; width > 1; width, at = parents(width), at/arity {
-		from, to := family(at/arity, width)
-		cpu.Prefetch(level[from*size : to*size])
-		level, size = level[width*size:], digestSize
-	}
-}
-
-// AppendProof appends the page that answers for k, then the digests of its
+// AppendProof appends a page after its length, then the digests of its
 // siblings at each level from the bottom up. Damage makes a proof that fails.
-func (l *Layer) AppendProof(dst []byte, k Key) []byte {
+func (l *Layer) AppendProof(dst []byte, page int) []byte {
 	l.read(func() bool {
-		dst = l.appendProof(dst, k)
+		dst = l.appendProof(dst, page)
 		return true
 	})
 	return dst
 }
 
-func (l *Layer) appendProof(dst []byte, k Key) []byte {
-	width, at := int(l.ref.Pages), k.page(l.ref.Pages)
-	dst = append(dst, l.data[at*PageSize:][:PageSize]...)
+func (l *Layer) appendProof(dst []byte, at int) []byte {
+	width := int(l.ref.Pages)
+	dst = wire.AppendBytes(dst, l.page(at))
 	for i, to := family(at/arity, width); i < to; i++ {
 		if i != at {
-			d := Sum(l.data[i*PageSize:][:PageSize])
+			d := Sum(l.page(i))
 			dst = append(dst, d[:]...)
 		}
 	}
-	level := l.data[width*PageSize:]
+	level := l.tree()
 	for width, at = parents(width), at/arity; width > 1; width, at = parents(width), at/arity {
 		from, to := family(at/arity, width)
 		dst = append(dst, level[from*digestSize:at*digestSize]...)
@@ -119,15 +107,11 @@ func (l *Layer) appendProof(dst []byte, k Key) []byte {
 	return dst
 }
 
-// ProvesAbsent reads what AppendProof wrote, and reports whether it shows that
-// the layer lacks k. The page's position is worked out here, never taken on trust.
-func (r Ref) ProvesAbsent(proof *wire.Reader, k Key) bool {
-	page := proof.Take(PageSize)
-	if len(page) != PageSize || k.in(page) {
-		return false
-	}
+// ReadProof reads what AppendProof wrote, and returns the page if it is the layer's page of that number.
+func (r Ref) ReadProof(proof *wire.Reader, at int) (page []byte, ok bool) {
+	page = proof.Bytes()
 	d := Sum(page)
-	for width, at := int(r.Pages), k.page(r.Pages); ; width, at = parents(width), at/arity {
+	for width := int(r.Pages); ; width, at = parents(width), at/arity {
 		var buf [arity * digestSize]byte
 		from, to := family(at/arity, width)
 		children := append(buf[:0], proof.Take((at-from)*digestSize)...)
@@ -135,7 +119,7 @@ func (r Ref) ProvesAbsent(proof *wire.Reader, k Key) bool {
 		children = append(children, proof.Take((to-at-1)*digestSize)...)
 		d = Sum(children)
 		if width <= arity {
-			return proof.Err() == nil && d == r.Root
+			return page, proof.Err() == nil && d == r.Root
 		}
 	}
 }

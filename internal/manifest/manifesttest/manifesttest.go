@@ -2,14 +2,16 @@
 package manifesttest
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
 
-	"tidewater/internal/geo"
 	"tidewater/internal/manifest"
 	"tidewater/internal/record"
+	"tidewater/internal/summary"
 	"tidewater/internal/vfs"
 	"tidewater/internal/wire"
 )
@@ -20,16 +22,16 @@ type Store struct {
 	now snapshot
 }
 
-type row struct {
-	*record.Record
-	seq uint64
+// part is the records of one write, or of several that were merged.
+type part struct {
+	records []*record.Record // those that live
+	stored  []byte           // their summary, which also covers some that do not; nil until Merge
 }
 
-// snapshot yields exactly what the interface requires and no more, which is the
-// hardest case for a publisher.
+// snapshot keeps its parts as a real store does: a delete narrows no stored summary.
 type snapshot struct {
-	rows         []row
-	seq, removed uint64
+	parts       []part
+	seq, purged uint64
 }
 
 // Apply deletes some ids and inserts or replaces some records, as one write.
@@ -43,21 +45,56 @@ func (s *Store) Apply(records []*record.Record, deleted ...string) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	rows := slices.DeleteFunc(slices.Clone(s.now.rows), func(r row) bool { return gone[r.ID] })
-	s.now.seq++
-	s.now.removed += uint64(len(s.now.rows) - len(rows))
-	for _, r := range records {
-		rows = append(rows, row{r, s.now.seq})
+	var parts []part
+	for _, p := range s.now.parts {
+		before := len(p.records)
+		if p.records = slices.DeleteFunc(slices.Clone(p.records), func(r *record.Record) bool { return gone[r.ID] }); len(p.records) > 0 {
+			parts = append(parts, p)
+		}
+		s.now.purged += uint64(before - len(p.records))
 	}
-	s.now.rows = rows
+	s.now.parts, s.now.seq = append(parts, part{records: slices.Clone(records)}), s.now.seq+1
+}
+
+// Merge replaces up to n of the newest parts by one with a stored summary.
+func (s *Store) Merge(n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	kept := max(len(s.now.parts)-n, 0)
+	var merged part
+	var b summary.Builder
+	var stored bytes.Buffer
+	for _, p := range s.now.parts[kept:] {
+		merged.records = append(merged.records, p.records...)
+		if p.stored != nil {
+			must(b.Merge(reader(p.stored)))
+			continue
+		}
+		for _, r := range p.records {
+			b.Add(0, r)
+		}
+	}
+	must(b.Summary().Write(&stored))
+	merged.stored = stored.Bytes()
+	s.now.parts = append(s.now.parts[:kept:kept], merged)
+}
+
+func reader(b []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(b), 0, int64(len(b)))
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
 }
 
 // Records returns the live records.
 func (s *Store) Records() (records []*record.Record) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, r := range s.now.rows {
-		records = append(records, r.Record)
+	for _, p := range s.now.parts {
+		records = append(records, p.records...)
 	}
 	return records
 }
@@ -81,45 +118,27 @@ func (s *Store) Config(self wire.NodeID, key ed25519.PrivateKey) manifest.Config
 	}
 }
 
-func (s snapshot) Seq() uint64     { return s.seq }
-func (s snapshot) Records() int64  { return int64(len(s.rows)) }
-func (s snapshot) Removed() uint64 { return s.removed }
-func (s snapshot) Release()        {}
+func (s snapshot) Seq() uint64    { return s.seq }
+func (s snapshot) Purged() uint64 { return s.purged }
+func (s snapshot) Release()       {}
 
-func (s snapshot) each(since uint64, visit func(*record.Record)) error {
-	for _, r := range s.rows {
-		if r.seq > since {
-			visit(r.Record)
-		}
+func (s snapshot) Records() (n int64) {
+	for _, p := range s.parts {
+		n += int64(len(p.records))
 	}
-	return nil
+	return n
 }
 
-func (s snapshot) Terms(since uint64, yield func([]byte)) error {
-	var buf []byte
-	return s.each(since, func(r *record.Record) {
-		for _, term := range slices.AppendSeq(slices.Clone(r.Tags), r.Words()) {
-			buf = append(buf[:0], term...)
-			yield(buf)
+func (s snapshot) Summaries() (sources []summary.Source) {
+	var buffered []*record.Record
+	for _, p := range s.parts {
+		if p.stored == nil {
+			buffered = append(buffered, p.records...)
+			continue
 		}
-	})
-}
-
-func (s snapshot) IDs(since uint64, yield func([]byte)) error {
-	return s.each(since, func(r *record.Record) { yield([]byte(r.ID)) })
-}
-
-func (s snapshot) Footprints(since uint64, yield func(geo.Shape, record.Span)) error {
-	return s.each(since, func(r *record.Record) { yield(r.Shape, r.Span) })
-}
-
-func (s snapshot) Dated(term, id func([]byte, uint64)) error {
-	for i, r := range s.rows {
-		one := snapshot{rows: s.rows[i : i+1]}
-		_ = one.Terms(0, func(text []byte) { term(text, r.seq) })
-		if id != nil {
-			id([]byte(r.ID), r.seq)
-		}
+		name, err := summary.NameOf(reader(p.stored))
+		must(err)
+		sources = append(sources, summary.Source{Name: name, Load: func() (*summary.Summary, error) { return summary.Read(reader(p.stored)) }})
 	}
-	return nil
+	return append(sources, summary.Source{Load: func() (*summary.Summary, error) { return summary.Of(buffered), nil }})
 }

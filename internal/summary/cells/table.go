@@ -3,38 +3,30 @@ package cells
 import (
 	"math"
 	"slices"
-
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
 )
 
 const (
 	// MaxBase is the most cells in a table's base: 32 KiB.
 	MaxBase = 2048
 	// MaxLog is the most cells in a table's log.
-	MaxLog = minLog + MaxBase/8
+	MaxLog = 2 * (minLog + MaxBase/8)
 
 	// minLog and an eighth of the base make a full log. A longer one slows every
 	// planner, and a shorter one has everybody fetch a new base more often.
 	minLog = 64
 	// groupSize is the bytes of the cells under one cell of the index.
 	groupSize = 16 * Size
-
-	// A widening is padded, so that the writes which follow it need none: in space
-	// to 0.09°, and in time to 25 days and one such step ahead.
-	padUnits = 1<<4 - 1
-	padTicks = 1<<9 - 1
 )
 
-// Table is a set of cells, judged in place. A copy is a snapshot: Widen only
-// appends to the log or makes a new base.
+// Table is a set of cells, judged in place. A copy is a snapshot, since
+// Widen changes no byte that can be read.
 type Table struct {
 	extent
 	// levels[0] is the base, in an order that keeps neighbours together. Each
 	// further level has one cell around each group of the level below.
 	levels [3][]byte
-	top    int    // the highest level
-	log    []byte // cells added since the base was built
+	top    int  // the highest level
+	log    List // cells added since the base was built
 	// logged spares most searches the log, which is in no order.
 	logged sketch
 }
@@ -111,35 +103,46 @@ func (t *Table) under(level, at int) (group []byte, from int) {
 	return below[from:min(from+groupSize, len(below))], from
 }
 
-// Widen makes the table cover a record, and reports whether that changed it.
-func (t *Table) Widen(shape geo.Shape, span record.Span) (changed bool) {
-	eachCell(shape, span, func(c cell) {
-		if !t.find(c.window(), t.log, func(have cell) bool { return have.contains(c) }) {
-			t.widenTo(c)
-			changed = true
+// Widen makes the table cover a set, and reports whether that changed it. It leaves the base
+// alone, which is costly to send. A log that has grown to twice its full length is coarsened.
+func (t *Table) Widen(s *Set) (changed bool) {
+	for _, square := range s.squares {
+		c := square.cell
+		if t.find(c.window(), t.log, func(have cell) bool { return have.contains(c) }) {
+			continue
 		}
-	})
+		if len(t.log) >= 2*t.fullLog()*Size {
+			coarse := t.log.coarsen(t.fullLog())
+			*t = NewTable(t.Base())
+			t.ExtendLog(coarse)
+		}
+		// Taking in a small neighbour lets one cell serve the next writes nearby, whatever their dates.
+		c = c.padded()
+		t.find(c.window(), t.log, func(near cell) bool {
+			if both := c.union(near); both.extent() <= 3<<leafBits {
+				c = both
+			}
+			return false
+		})
+		t.ExtendLog(c.append(t.log))
+		changed = true
+	}
 	return changed
 }
 
-func (t *Table) widenTo(c cell) {
-	if len(t.log) >= minLog*Size+len(t.Base())/(8*Size)*Size {
-		var b Builder
-		b.AddTable(t)
-		*t = b.Finish()
-	}
+func (t *Table) fullLog() int { return minLog + len(t.Base())/Size/8 }
+
+// Full reports whether the log is long enough for a new base to be worth building.
+func (t *Table) Full() bool { return len(t.log) >= t.fullLog()*Size }
+
+// padded returns c with room for the writes that follow it: in space
+// to the squares that it touches, and in time to 25 days and one such step ahead.
+func (c cell) padded() cell {
+	const padUnits, padTicks = 1<<leafBits - 1, 1<<9 - 1
 	c.x0, c.x1, c.t0 = c.x0&^padUnits, c.x1|padUnits, c.t0&^padTicks
 	c.t1 = int32(min(int64(c.t1|padTicks)+padTicks+1, math.MaxInt32))
 	if c.placed() {
 		c.y0, c.y1 = c.y0&^padUnits, c.y1|padUnits
 	}
-	// Taking in a small neighbour lets one cell serve the next writes nearby,
-	// whatever their dates.
-	t.find(c.window(), t.log, func(near cell) bool {
-		if both := c.union(near); both.extent() <= 2<<leafBits {
-			c = both
-		}
-		return false
-	})
-	t.ExtendLog(c.append(t.log))
+	return c
 }

@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/geo"
 	"tidewater/internal/record"
+	"tidewater/internal/wire"
 )
 
 const year = 365 * 24 * 3600e6
@@ -27,19 +28,55 @@ func drawn(t *Table) *Sheet {
 
 func finds(t *Table, sheet *Sheet, west, south, side float64, span record.Span) bool {
 	s := NewSearch(must(geo.NewRegion(must(geo.BoxShape(west, south, min(west+side, 180), min(south+side, 90))))), span)
-	_, then := s.Finds(t)
-	return then && sheet.Then(&s, sheet.There(&s)) != 0
+	return s.Find(t, Latest|Places).Then && sheet.Then(&s, sheet.There(&s)) != 0
 }
 
 // both returns a table built at once, and one widened a record at a time.
 func both(shapes []geo.Shape, span func(i int) record.Span) map[string]*Table {
-	var b Builder
+	var all Set
 	var widened Table
 	for i, shape := range shapes {
-		b.Add(shape, span(i))
-		widened.Widen(shape, span(i))
+		one := setOf(shape, span(i))
+		all.Merge(one)
+		widened.Widen(one)
 	}
-	return map[string]*Table{"built": new(b.Finish()), "widened": &widened}
+	all.Settle()
+	return map[string]*Table{"built": new(NewTable(all.List(MaxBase))), "widened": &widened}
+}
+
+func setOf(shape geo.Shape, span record.Span) *Set {
+	s := new(Set)
+	shape.Boxes(func(b geo.Box) bool {
+		s.Add(b, span)
+		return true
+	})
+	if shape == nil {
+		s.AddUnplaced(span)
+	}
+	s.Settle()
+	return s
+}
+
+func TestAUnionIsTheSameInAnyOrder(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	var parts [8]Set
+	var whole Set
+	for range 30_000 { // enough for the grid to lose a level
+		west, south, side := 300*rng.Float64()-180, 120*rng.Float64()-90, rng.ExpFloat64()/4
+		box, at := geo.Box{West: west, South: south, East: west + side, North: south + side}, record.Time(rng.Int64N(1e15))
+		whole.Add(box, record.Span{Start: at, End: at})
+		parts[rng.IntN(len(parts))].Add(box, record.Span{Start: at, End: at})
+	}
+	var merged Set
+	for i := range parts {
+		parts[i].Settle()
+		r := wire.NewReader(parts[i].Append(nil))
+		merged.Merge(new(ReadSet(&r)))
+	}
+	whole.Settle()
+	if merged.Settle(); !slices.Equal(merged.squares, whole.squares) || whole.coarser == 0 {
+		t.Errorf("%d squares against %d, %d levels up", len(merged.squares), len(whole.squares), whole.coarser)
+	}
 }
 
 func TestScatteredRecordsAreAllFoundInABoundedTable(t *testing.T) {
@@ -101,7 +138,7 @@ func TestTheClockAloneSeldomWidens(t *testing.T) {
 	var table Table
 	changes := 0
 	for now := record.Time(55 * year); now < 56*year; now += 3600e6 {
-		if table.Widen(geo.Point(4, 52), record.Span{Start: now, End: now}) {
+		if table.Widen(setOf(geo.Point(4, 52), record.Span{Start: now, End: now})) {
 			changes++
 		}
 	}
@@ -115,7 +152,7 @@ func TestASheetAgreesWithOneSpotAtATime(t *testing.T) {
 	var got Sheet
 	var old *Table
 	for range 500 {
-		c := cell{x0: uint16(rng.IntN(60_000)), y0: uint16(rng.IntN(28_000))}
+		c := cell{x0: uint16(rng.IntN(40_000)), y0: uint16(rng.IntN(18_000))}
 		c.x1, c.y1 = c.x0+uint16(rng.IntN(5500)), c.y0+uint16(rng.IntN(4700))
 		table := NewTable(c.append(nil))
 		got.Draw(3, old, &table) // which must leave nothing of the table before
@@ -123,7 +160,7 @@ func TestASheetAgreesWithOneSpotAtATime(t *testing.T) {
 		want := Sheet{filled: 1 << 3}
 		for x := c.x0 >> spotBits; x <= c.x1>>spotBits; x++ {
 			for y := c.y0 >> spotBits; y <= c.y1>>spotBits; y++ {
-				want.tiles[y/8*32+x/8] = 1 << 3
+				want.tiles[y/8*tileColumns+x/8] = 1 << 3
 				want.spots[(x/8+19*(y/8))%64][y%8*8+x%8] = 1 << 3
 			}
 		}

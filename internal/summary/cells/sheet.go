@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// The world has 16 rows of 32 tiles of 11.25°, and a tile 8 rows of 8 spots of 1.4°.
-	tileBits = 11
-	spotBits = 8
-	allTiles = 16 * 32
-	lastY    = 1<<15 - 1 // the pole joins the row below it
-	// Eight tiles far apart share each set of 64 spots.
+	// The world has 23 rows of 45 tiles of 8°, and a tile 8 rows of 8 spots of 1°.
+	tileBits    = 10
+	spotBits    = 7
+	tileColumns = 45
+	allTiles    = 23 * tileColumns
+	lastX       = 360<<spotBits - 1
+	lastY       = 180<<spotBits - 1
+	// Tiles far apart share each set of 64 spots.
 	spotSets = 64
 )
 
@@ -22,12 +24,12 @@ func bitRange(from, to uint16) uint64 { return uint64(2)<<to - uint64(1)<<from }
 // eachTile visits the tiles that c touches, each with its set of spots and a bit for each of those that c touches.
 func eachTile(c cell, visit func(tile, set uint16, spots uint64)) {
 	const side = 1 << (tileBits - spotBits)
-	x0, x1, y0, y1 := c.x0>>spotBits, c.x1>>spotBits, min(c.y0, lastY)>>spotBits, min(c.y1, lastY)>>spotBits
+	x0, x1, y0, y1 := min(c.x0, lastX)>>spotBits, min(c.x1, lastX)>>spotBits, min(c.y0, lastY)>>spotBits, min(c.y1, lastY)>>spotBits
 	for y := y0 / side; y <= y1/side; y++ {
 		// A bit at the start of each row of spots.
 		rows := 0x0101010101010101 & bitRange(side*(max(y0, y*side)%side), side*(min(y1, y*side+side-1)%side))
 		for x := x0 / side; x <= x1/side; x++ {
-			visit(32*y+x, (x+19*y)%spotSets, rows*bitRange(max(x0, x*side)%side, min(x1, x*side+side-1)%side))
+			visit(tileColumns*y+x, (x+19*y)%spotSets, rows*bitRange(max(x0, x*side)%side, min(x1, x*side+side-1)%side))
 		}
 	}
 }

@@ -1,9 +1,10 @@
-// Package cells summarises where and when an archive's records are, as a few
-// hundred boxes that each have a time range.
+// Package cells summarises where and when records are, as boxes that each have a time range.
 //
-// Records and queries are put on one integer grid by the same functions, which
-// never reverse an order, and bounds are inclusive. So whatever touches in
-// degrees and microseconds also touches on the grid.
+// A [Set] has one such cell for each occupied square of a fixed grid, and merges exactly by union.
+// A [Table] is a set coarsened to what every member can hold, and a [List] is a few cells in no order.
+//
+// Records and queries are put on the grid by the same functions, which never reverse an order,
+// and bounds are inclusive. So whatever touches in degrees and microseconds also touches on the grid.
 package cells
 
 import (
@@ -18,45 +19,23 @@ const (
 	// Size is the bytes of an encoded cell.
 	Size = 16
 
-	unitsPerDegree = 65536.0 / 360 // a unit is about 600 m
-	nowhere        = math.MaxUint16
-	tickBits       = 32 // a tick is 2^32 µs, or 72 minutes; every record.Time fits
+	units    geo.Grid = 0
+	nowhere           = math.MaxUint16
+	tickBits          = 32 // a tick is 2^32 µs, or 72 minutes; every record.Time fits
 )
 
-// cell is a box in grid units and a range in ticks. Records without a footprint
+// cell is a box in the grid's finest units and a range in ticks. Records without a footprint
 // are at y = nowhere, far north of any area.
 type cell struct {
 	x0, y0, x1, y1 uint16
 	t0, t1         int32
 }
 
-func unit(degrees float64) uint16 {
-	return uint16(min(max(degrees*unitsPerDegree, 0), math.MaxUint16))
-}
-
-func newCell(b geo.Box, s record.Span) cell {
+func newCell(box geo.Box, s record.Span) cell {
+	b := units.Block(box)
 	return cell{
-		x0: unit(b.West + 180), y0: unit(b.South + 90), x1: unit(b.East + 180), y1: unit(b.North + 90),
+		x0: uint16(b.West), y0: uint16(b.South), x1: uint16(b.East), y1: uint16(b.North),
 		t0: int32(s.Start >> tickBits), t1: int32(s.End >> tickBits),
-	}
-}
-
-// eachCell calls visit with cells that together cover a record.
-func eachCell(shape geo.Shape, span record.Span, visit func(cell)) {
-	if lon, lat, ok := shape.AsPoint(); ok {
-		visit(newCell(geo.Box{West: lon, South: lat, East: lon, North: lat}, span))
-		return
-	}
-	placed := false
-	shape.Boxes(func(b geo.Box) bool {
-		placed = true
-		visit(newCell(b, span))
-		return true
-	})
-	if !placed {
-		c := newCell(geo.Box{}, span)
-		c.y0, c.y1 = nowhere, nowhere
-		visit(c)
 	}
 }
 
@@ -64,13 +43,7 @@ func (c cell) placed() bool { return c.y0 != nowhere }
 
 // box returns a box around every position that falls in c.
 func (c cell) box() geo.Box {
-	const slack = 1e-9 // far above the rounding in unit
-	return geo.Box{
-		West:  max(float64(c.x0)/unitsPerDegree-180-slack, -180),
-		South: max(float64(c.y0)/unitsPerDegree-90-slack, -90),
-		East:  min((float64(c.x1)+1)/unitsPerDegree-180+slack, 180),
-		North: min((float64(c.y1)+1)/unitsPerDegree-90+slack, 90),
-	}
+	return units.Box(geo.Block{West: int(c.x0), South: int(c.y0), East: int(c.x1), North: int(c.y1)})
 }
 
 func (c cell) span() record.Span {

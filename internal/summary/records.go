@@ -1,0 +1,125 @@
+package summary
+
+import (
+	"slices"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+	"tidewater/internal/summary/cells"
+)
+
+const (
+	// maxBoxPlaces is the most places that one box of a footprint is keyed under.
+	maxBoxPlaces = 9
+	// wordBytes is about the length of a word with its space.
+	wordBytes = 7
+)
+
+func timeOf(r *record.Record) record.Time { return roundUp(max(r.Span.End, r.Sort)) }
+
+// OutlineOf returns a summary of records that has no keys, and so matches any word. It costs a fifth of [Of].
+func OutlineOf(records []*record.Record) *Summary {
+	s := &Summary{Outline: Outline{Gaps: AnyWord}}
+	for _, r := range records {
+		s.outline(r, func(geo.Box, record.Span) {})
+	}
+	s.settle()
+	return s
+}
+
+// Of returns the summary of records.
+func Of(records []*record.Record) *Summary {
+	s, text := new(Summary), 0
+	var places []cells.Place          // of each record in turn
+	ends := make([]int, len(records)) // of each record's places
+	for i, r := range records {
+		start := len(places)
+		s.outline(r, func(box geo.Box, times record.Span) {
+			var ok bool
+			if places, ok = cells.AppendPlaces(places, box, maxBoxPlaces); !ok {
+				s.wide.Add(box, times)
+			}
+		})
+		slices.Sort(places[start:])
+		places = places[:start+len(slices.Compact(places[start:]))]
+		for _, p := range places[start:] {
+			s.visits = append(s.visits, visit{p, int32(1 + len(r.Text)/wordBytes + len(r.Tags)), timeOf(r)})
+		}
+		ends[i], text = len(places), text+len(r.Text)
+	}
+	s.settle()
+
+	floors, start := s.visits.floors(), 0
+	k := keyer{terms: make(map[Key]int32, min(text/wordBytes/2, 1<<16)), entries: make([]Entry, 0, min(text/2, 1<<18))}
+	for i, r := range records {
+		k.add(r, slices.DeleteFunc(places[start:ends[i]], func(p cells.Place) bool { return !floors.keys(p, timeOf(r)) }))
+		start = ends[i]
+	}
+	entries := Settle(k.entries)
+	for _, e := range entries {
+		if e.Key.Kind() == ID {
+			s.ids++
+		}
+	}
+	s.runs = []run{{entries: entries}}
+	return s
+}
+
+// outline adds a record to the outline, and passes on each box of its footprint.
+func (o *Outline) outline(r *record.Record, each func(geo.Box, record.Span)) {
+	times, placed := r.Span.Union(record.Span{Start: r.Sort, End: r.Sort}), false
+	r.Shape.Boxes(func(box geo.Box) bool {
+		placed = true
+		o.Cells.Add(box, times)
+		each(box, times)
+		return true
+	})
+	if !placed {
+		o.Cells.AddUnplaced(times)
+	}
+	o.Steps = append(o.Steps, stepOf(r))
+	for _, tag := range r.Tags {
+		switch ListOf(tag) {
+		case AnyInstrument:
+			o.Instruments = append(o.Instruments, TermKey(tag))
+		case AnyKeyword:
+			o.Keywords = append(o.Keywords, TermKey(tag))
+		}
+	}
+}
+
+// keyer gathers the keys of records, in no order and with repeats.
+type keyer struct {
+	entries []Entry
+	terms   map[Key]int32 // the index in entries of each term's key
+}
+
+func (k *keyer) add(r *record.Record, places []cells.Place) {
+	time := timeOf(r)
+	for _, tag := range r.Tags {
+		k.addTerm(tag, time, places)
+	}
+	for word := range r.Words() {
+		if k.addTerm(word, time, places) {
+			for size := MinPrefix; size <= min(len(word), maxPrefix); size++ {
+				k.entries = append(k.entries, Entry{Key: PrefixKey(word[:size])})
+			}
+		}
+	}
+	k.entries = append(k.entries, Entry{Key: IDKey(r.ID)})
+}
+
+// addTerm reports whether the term is new.
+func (k *keyer) addTerm(term string, time record.Time, places []cells.Place) bool {
+	key := TermKey(term)
+	for _, p := range places {
+		k.entries = append(k.entries, Entry{key.At(p), time})
+	}
+	i, seen := k.terms[key]
+	if seen {
+		k.entries[i].Time = max(k.entries[i].Time, time)
+	} else {
+		k.terms[key], k.entries = int32(len(k.entries)), append(k.entries, Entry{key, time})
+	}
+	return !seen
+}

@@ -1,0 +1,73 @@
+package summary
+
+import (
+	"io"
+
+	"tidewater/internal/record"
+)
+
+// The name and version of a segment's summary.
+const (
+	SectionName    = "summary"
+	SectionVersion = PlaceVersion<<16 | WordVersion
+)
+
+// Reusable reports whether a merge may take on the summary of an input that has lost some records.
+// A union never narrows, so otherwise the merge reads the records that are left.
+func Reusable(docs, dropped int) bool {
+	const cheap = 1024
+	return dropped == 0 || docs > cheap && dropped < docs/8
+}
+
+// Builder gathers records and stored summaries, of any number, into one summary. The zero Builder is empty.
+type Builder struct {
+	records []*record.Record
+	made    []*Summary // of earlier records
+	stored  []*Summary
+}
+
+// A Builder holds up to builderRecords, and the keys of up to builderRuns times as many, before it reduces them.
+const builderRecords, builderRuns = 1 << 14, 16
+
+// Add covers a record, which must not change afterwards.
+func (b *Builder) Add(_ uint32, r *record.Record) {
+	if b.records = append(b.records, r); len(b.records) < builderRecords {
+		return
+	}
+	if b.made, b.records = append(b.made, Of(b.records)), b.records[:0]; len(b.made) < builderRuns {
+		return
+	}
+	all := Union(b.made...)
+	var entries []Entry
+	_ = all.Keys(func(e Entry) bool { // none is stored, so none can fail
+		entries = append(entries, e)
+		return true
+	})
+	all.runs, b.made = []run{{entries: entries}}, []*Summary{all}
+}
+
+// Merge covers all that a stored summary does.
+func (b *Builder) Merge(stored *io.SectionReader) error {
+	s, err := Read(stored)
+	if err == nil {
+		b.stored = append(b.stored, s)
+	}
+	return err
+}
+
+// Summary returns the summary of all that was added and merged.
+func (b *Builder) Summary() *Summary {
+	last := Of(b.records)
+	if len(b.made)+len(b.stored) == 0 {
+		return last
+	}
+	return Union(append(append([]*Summary{last}, b.made...), b.stored...)...)
+}
+
+// Source is one part of a store, which can be summarised.
+type Source struct {
+	// Name is that of its stored summary, or zero if it has none.
+	Name Name
+	// Load returns its summary, which may be used as long as the source's snapshot is.
+	Load func() (*Summary, error)
+}

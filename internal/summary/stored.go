@@ -1,0 +1,193 @@
+package summary
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/record"
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/wire"
+)
+
+// A stored summary. Numbers are varints, times are in seconds, and each block follows its length.
+//
+//	first block:   gaps | cells | wide cells | steps | instruments | keywords | visits | count of ids
+//	other blocks:  base time | entries, in order of key
+//	entry:         (position less the one before)<<2 + kind | place, if Placed | time less the base, if it has one
+//	at the end:    XXH3-128 of all before, which is its Name
+//
+// The segment around it has the version and the checksums.
+const blockEntries = 2048
+
+// Name names a stored summary by its content. The zero Name stands for none.
+type Name [16]byte
+
+// Write stores s.
+func (s *Summary) Write(w io.Writer) error {
+	hash := xxh3.New()
+	out, failed := io.MultiWriter(w, hash), error(nil)
+	var framed, block []byte
+	emit := func(block []byte) bool {
+		framed = wire.AppendBytes(framed[:0], block)
+		_, failed = out.Write(framed)
+		return failed == nil
+	}
+	if !emit(s.appendFirstBlock(nil)) {
+		return failed
+	}
+	var base record.Time
+	if len(s.Steps) > 0 {
+		base = s.Steps[len(s.Steps)/2].End
+	}
+	n, position := 0, Key(0)
+	err := s.Keys(func(e Entry) bool {
+		if n == 0 {
+			block, position = appendTime(block[:0], base), 0
+		}
+		kind := e.Key.Kind()
+		block, position = binary.AppendUvarint(block, uint64(e.Key>>lowBits-position)<<2|uint64(kind)), e.Key>>lowBits
+		if kind == Placed {
+			block = binary.AppendUvarint(block, uint64(e.Key.Place()))
+		}
+		if kind.Timed() {
+			block = appendTime(block, e.Time-base)
+		}
+		n = (n + 1) % blockEntries
+		return n > 0 || emit(block)
+	})
+	if err != nil || failed != nil || n > 0 && !emit(block) {
+		return errors.Join(err, failed)
+	}
+	name := hash.Sum128().Bytes()
+	_, err = w.Write(name[:])
+	return err
+}
+
+func appendTime(dst []byte, t record.Time) []byte { return binary.AppendVarint(dst, int64(t/second)) }
+
+func readTime(r *wire.Reader) record.Time { return record.Time(r.Varint()) * second }
+
+func (s *Summary) appendFirstBlock(dst []byte) []byte {
+	dst = s.wide.Append(s.Cells.Append(append(dst, byte(s.Gaps))))
+	dst = binary.AppendUvarint(dst, uint64(len(s.Steps)))
+	for _, step := range s.Steps {
+		dst = appendTime(appendTime(dst, step.Start), step.End-step.Start)
+	}
+	for _, tags := range s.tags {
+		dst = binary.AppendUvarint(dst, uint64(len(*tags)))
+		for _, k := range *tags {
+			dst = binary.AppendUvarint(dst, uint64(k>>lowBits))
+		}
+	}
+	dst = binary.AppendUvarint(dst, uint64(len(s.visits)))
+	var last visit
+	for _, v := range s.visits {
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(v.place-last.place)), uint64(v.weight))
+		dst, last = appendTime(dst, v.time-last.time), v
+	}
+	return binary.AppendUvarint(dst, uint64(s.ids))
+}
+
+func (s *Summary) readFirstBlock(block []byte) error {
+	r := wire.NewReader(block)
+	s.Gaps, s.Cells, s.wide = Gaps(r.Byte()), cells.ReadSet(&r), cells.ReadSet(&r)
+	for range r.Int(MaxSteps) {
+		start := readTime(&r)
+		s.Steps = append(s.Steps, record.Span{Start: start, End: start + readTime(&r)})
+	}
+	for _, tags := range s.tags {
+		for range r.Int(MaxTags) {
+			*tags = append(*tags, Key(r.Uvarint()<<lowBits))
+		}
+	}
+	s.visits = make(visits, r.Count(3))
+	var last visit
+	for i := range s.visits {
+		last = visit{last.place + cells.Place(r.Int(1<<cells.PlaceBits)), int32(r.Int(leftOut)), last.time + readTime(&r)}
+		s.visits[i] = last
+	}
+	s.ids = r.Int(1 << 40)
+	return r.Done()
+}
+
+// NameOf reads the name of a stored summary.
+func NameOf(stored *io.SectionReader) (name Name, err error) {
+	_, err = stored.ReadAt(name[:], stored.Size()-int64(len(name)))
+	return name, err
+}
+
+// Read reads the outline of a stored summary. The result refers to stored for its keys.
+func Read(stored *io.SectionReader) (*Summary, error) {
+	end := max(stored.Size()-int64(len(Name{})), 0)
+	blocks := newBlockReader(io.NewSectionReader(stored, 0, end))
+	s := new(Summary)
+	first, err := blocks.read()
+	if err == nil || errors.Is(err, io.EOF) {
+		err = s.readFirstBlock(first)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read a summary: %w", err)
+	}
+	s.runs = []run{{stored: io.NewSectionReader(stored, end-blocks.left, blocks.left)}}
+	return s, nil
+}
+
+// blockReader reads the blocks of a stored summary. Each is valid until the next is read.
+type blockReader struct {
+	in      *bufio.Reader
+	left    int64 // bytes
+	bytes   []byte
+	entries []Entry
+}
+
+func newBlockReader(r *io.SectionReader) *blockReader {
+	return &blockReader{in: bufio.NewReaderSize(io.NewSectionReader(r, 0, r.Size()), 1<<10), left: r.Size()}
+}
+
+func (b *blockReader) read() ([]byte, error) {
+	start, err := b.in.Peek(binary.MaxVarintLen64)
+	if len(start) == 0 || err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	size, n := binary.Uvarint(start)
+	if n <= 0 || size == 0 || size > uint64(b.left-int64(n)) {
+		return nil, wire.ErrMalformed
+	}
+	b.bytes, b.left = append(b.bytes[:0], make([]byte, n+int(size))...), b.left-int64(n)-int64(size)
+	_, err = io.ReadFull(b.in, b.bytes)
+	return b.bytes[n:], err
+}
+
+// next returns the entries of the next block, or none at the end.
+func (b *blockReader) next() ([]Entry, error) {
+	block, err := b.read()
+	if errors.Is(err, io.EOF) {
+		return nil, nil
+	}
+	r := wire.NewReader(block)
+	base, position := readTime(&r), uint64(0)
+	for b.entries = b.entries[:0]; r.Len() > 0; {
+		step := r.Uvarint()
+		position += step >> 2
+		e := Entry{Key: newKey(position<<lowBits, Kind(step&3))}
+		if e.Key.Kind() == Placed {
+			e.Key |= Key(r.Int(1<<cells.PlaceBits - 1))
+		}
+		if e.Key.Kind().Timed() {
+			e.Time = base + readTime(&r)
+		}
+		b.entries = append(b.entries, e)
+	}
+	if err == nil {
+		err = r.Err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the keys of a summary: %w", err)
+	}
+	return b.entries, nil
+}

@@ -1,0 +1,118 @@
+// Package summary says what some records could match, in one form that merges by union.
+// A write, a segment and a whole archive each have such a summary, so a node never needs
+// its records to learn what to publish.
+//
+// A [Summary] has two halves. Its [Outline] is where and when the records are, and their tags.
+// Its keys are whole hashes of words, prefixes and ids, and of words paired with places; a
+// word's key has the time of the newest record with that word.
+//
+// A record's time, here, is the later of its sort time and the end of its span.
+package summary
+
+import (
+	"slices"
+
+	"tidewater/internal/geo"
+	"tidewater/internal/record"
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/words"
+)
+
+// The versions of what a summary means. Raise the low byte of one with any change to that half.
+const (
+	// PlaceVersion covers the geometry, the grid and the reading of times.
+	PlaceVersion = uint64(geo.Version)<<8 | 2
+	// WordVersion covers the tokenizer, and what a key is.
+	WordVersion = uint64(words.Version)<<8 | 3
+)
+
+// Gaps says what a summary does not cover. Nothing may be ruled out by those things.
+type Gaps uint8
+
+// The gaps.
+const (
+	AnyPlace      Gaps = 1 << iota // and any time
+	AnyWord                        // there are no keys at all
+	AnyInstrument                  // too many to list, so they are only keys
+	AnyKeyword                     // likewise
+	AnyID                          // too many to be keys
+
+	Anything = AnyPlace | AnyWord | AnyInstrument | AnyKeyword | AnyID
+)
+
+const (
+	// MaxTags is the most instruments that are listed, and the most keywords.
+	MaxTags = 256
+	// maxIDs is the most ids that are keys. Serial ids share theirs, so only random ones come to it.
+	maxIDs = 1 << 22
+)
+
+// Outline is the half of a summary that is small enough for every member to hold.
+type Outline struct {
+	Gaps                  Gaps
+	Cells                 cells.Set
+	Steps                 Steps
+	Instruments, Keywords []Key // in order
+}
+
+// Summary covers some records. It is immutable.
+type Summary struct {
+	Outline
+	// wide covers the parts of footprints that are too large to be keyed by place.
+	wide   cells.Set
+	visits visits
+	ids    int   // at least as many as there are keys of ids
+	runs   []run // together they have every key, and maybe some that visits has since left out
+}
+
+// Union returns the summary of all that some others cover. It reads none of their keys.
+func Union(parts ...*Summary) *Summary {
+	s := new(Summary)
+	for _, p := range parts {
+		s.Gaps |= p.Gaps
+		s.Cells.Merge(&p.Cells)
+		s.wide.Merge(&p.wide)
+		s.Steps = append(s.Steps, p.Steps...)
+		s.Instruments, s.Keywords = append(s.Instruments, p.Instruments...), append(s.Keywords, p.Keywords...)
+		s.ids, s.runs = s.ids+p.ids, append(s.runs, p.runs...)
+		if s.visits = append(s.visits, p.visits...); len(s.visits) > 4*maxVisits {
+			s.visits = s.visits.settle()
+		}
+	}
+	s.settle()
+	return s
+}
+
+// settle brings what has been gathered into order, and within its limits.
+func (s *Summary) settle() {
+	s.Cells.Settle()
+	s.wide.Settle()
+	s.Steps, s.visits = s.Steps.settle(), s.visits.settle()
+	for gap, tags := range s.tags {
+		slices.Sort(*tags)
+		if *tags = slices.Compact(*tags); len(*tags) > MaxTags || s.Gaps&gap != 0 {
+			s.Gaps, *tags = s.Gaps|gap, nil
+		}
+	}
+	if s.ids > maxIDs {
+		s.Gaps |= AnyID
+	}
+}
+
+func (o *Outline) tags(yield func(Gaps, *[]Key) bool) {
+	_ = yield(AnyInstrument, &o.Instruments) && yield(AnyKeyword, &o.Keywords)
+}
+
+// Unkeyed returns cells that cover the records whose words are not keyed by place:
+// those with large footprints, and the older ones of each place that has many.
+func (s *Summary) Unkeyed() *cells.Set {
+	unkeyed := new(cells.Set)
+	unkeyed.Merge(&s.wide)
+	for _, v := range s.visits {
+		if v.weight == leftOut {
+			unkeyed.Add(v.place.Box(), record.Span{Start: record.MinTime, End: v.time})
+		}
+	}
+	unkeyed.Settle()
+	return unkeyed
+}

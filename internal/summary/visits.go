@@ -1,0 +1,84 @@
+package summary
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tidewater/internal/record"
+	"tidewater/internal/summary/cells"
+)
+
+// Keys of words by place would grow with the records. So each place keys only its newest, up to a depth,
+// and remembers the time of the first that it left out. That is enough for a page of the newest matches.
+const (
+	// maxDepth is counted in words: about 128 ordinary records.
+	maxDepth = 3200
+	// maxWeight bounds the words of all places together. Past it, every place has less depth.
+	maxWeight = 1 << 22
+	// maxVisits is about as many as maxWeight allows.
+	maxVisits = maxWeight / 16
+	// leftOut is the weight of a visit that stands for all records of its place at or before its time.
+	leftOut = math.MaxInt32
+)
+
+// visit is a record in one place.
+type visit struct {
+	place  cells.Place
+	weight int32 // about how many words it has
+	time   record.Time
+}
+
+// visits are in order of place, and then newest first. Only the last of a place may be leftOut.
+type visits []visit
+
+// settle sorts any visits in place, and cuts each place to the depth.
+func (v visits) settle() visits {
+	slices.SortFunc(v, func(a, b visit) int {
+		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(b.time, a.time), cmp.Compare(b.weight, a.weight))
+	})
+	for depth := maxDepth; ; depth /= 2 {
+		var weight int
+		if v, weight = v.cut(depth); weight <= maxWeight {
+			return v
+		}
+	}
+}
+
+func (v visits) cut(depth int) (kept visits, weight int) {
+	kept, used := v[:0], 0
+	for _, next := range v {
+		if last := len(kept) - 1; last < 0 || kept[last].place != next.place {
+			used = 0
+		} else if kept[last].weight == leftOut {
+			continue
+		}
+		if used += int(next.weight); used > depth {
+			next.weight = leftOut
+		} else {
+			weight += int(next.weight)
+		}
+		kept = append(kept, next)
+	}
+	return kept, weight
+}
+
+// floors has the time up to which each crowded place keys nothing.
+type floors map[cells.Place]record.Time
+
+func (v visits) floors() (f floors) {
+	for _, last := range v {
+		if last.weight == leftOut {
+			if f == nil {
+				f = floors{}
+			}
+			f[last.place] = last.time
+		}
+	}
+	return f
+}
+
+func (f floors) keys(place cells.Place, time record.Time) bool {
+	floor, crowded := f[place]
+	return !crowded || time > floor
+}
