@@ -41,7 +41,7 @@ const (
 	quickTries = 10
 	// After a failure, a layer of up to cheapBytes is asked of further sources at once.
 	cheapBytes, maxExtraSources = 4 << 10, 2
-	maxBackoff = 30 * time.Second
+	maxBackoff                  = 30 * time.Second
 	// restoreBytes is how much of the disk one Tick checks, as beats wait for it.
 	restoreBytes = 8 << 20
 )

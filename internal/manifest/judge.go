@@ -118,7 +118,7 @@ func (p *Probe) judgeCells(c *cover, j *Judgement) Cause {
 			j.bounded, j.bound = p.order == query.Oldest, query.Oldest.Rank(found.Times.Start)
 		}
 	}
-	if p.span.End < j.latest {
+	if p.span.End < j.latest || !p.placed && p.order == query.Newest {
 		if j.latest = min(j.latest, c.steps.latest(p.span.End)); j.latest == never {
 			return Time
 		}
