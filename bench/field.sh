@@ -39,10 +39,10 @@ done
 
 scratch=$(mktemp -d)
 dir=${dir:-$scratch/net}
-paused=() driver=''
+paused=()
 
 finish() {
-	[[ -z $driver ]] || kill "$driver" || true
+	wait
 	((${#paused[@]} == 0)) || kill -CONT "${paused[@]}" || true
 	"$tidewater" cluster down --dir "$dir" >/dev/null || true
 	rm -rf "$scratch"
@@ -88,23 +88,19 @@ measure_rates() {
 		--refine 2 --seed $((seed + 100)) --sample 300 "${timing[@]}"
 }
 
-# draw N sends the baseline's searches again. Its nodes stop 2 s into a warm-up that outlasts their lease.
+# draw N sends the baseline's searches again. Its nodes stop 4 s into a warm-up that outlasts their lease.
 draw() {
-	local down pids
+	local down pids signal=KILL
 	down=$(jq -r '.nodes[] | "\(.archive) \(.dir)"' "$dir/cluster.json" |
 		awk -v seed=$((seed * 100 + $1)) 'BEGIN { srand(seed) } { printf "%.9f %s\n", rand(), $0 }' | sort | sed -n "1,$(((nodes + 49) / 50))p")
 	mapfile -t pids < <(while read -r _ _ folder; do echo "$(<"$dir/$folder/pid")"; done <<<"$down")
-	run draws "${same_searches[@]}" --warmup 35s --baseline "$scratch/baseline" --down "$(cut -d' ' -f2 <<<"$down" | paste -sd,)" &
-	driver=$!
-	sleep 2
-	if [[ $by == kill ]] || { [[ $by == both ]] && (($1 % 2)); }; then
-		kill -KILL "${pids[@]}"
-	else
-		paused=("${pids[@]}") && kill -STOP "${paused[@]}"
+	if [[ $by == pause ]] || { [[ $by == both ]] && (($1 % 2 == 0)); }; then
+		signal=STOP paused=("${pids[@]}")
 	fi
-	wait "$driver"
+	{ sleep 4 && kill -"$signal" "${pids[@]}"; } &
+	run draws "${same_searches[@]}" --warmup 37s --baseline "$scratch/baseline" --down "$(cut -d' ' -f2 <<<"$down" | paste -sd,)"
 	((${#paused[@]} == 0)) || kill -CONT "${paused[@]}"
-	paused=() driver=''
+	paused=()
 	up
 }
 
