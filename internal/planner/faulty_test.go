@@ -26,6 +26,15 @@ func sends(rank int64, id, body string) func(ask.Op, *ask.Reply) {
 	}
 }
 
+func box(t testing.TB, west, south, east, north float64) *geo.Region {
+	shape, errShape := geo.BoxShape(west, south, east, north)
+	region, err := geo.NewRegion(shape)
+	if errShape != nil || err != nil {
+		t.Fatal(errShape, err)
+	}
+	return region
+}
+
 func feature(id, geometry, properties string) string {
 	return `{"type":"Feature","id":"` + id + `","geometry":` + geometry + `,"properties":{"datetime":"2100-01-01T00:00:00Z",` + properties + `}}`
 }
@@ -33,20 +42,17 @@ func feature(id, geometry, properties string) string {
 func TestABuggyMembersRecordsNeverReachAPage(t *testing.T) {
 	const here, there, dune = `{"type":"Point","coordinates":[1,1]}`, `{"type":"Point","coordinates":[9,9]}`, `"title":"dune","keywords":["sand"]`
 	rank, long := time.Date(2100, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro(), strings.Repeat("x", 900<<10)
-	shape, err := geo.BoxShape(0, 0, 2, 2)
-	must(t, err)
-	box, err := geo.NewRegion(shape)
-	must(t, err)
+	bay := box(t, 0, 0, 2, 2)
 	for name, c := range map[string]struct {
 		alter func(ask.Op, *ask.Reply)
 		also  *query.Query
 		order query.Order
 		sound bool
 	}{
-		"sound":               {alter: sends(rank, "x", feature("x", here, dune)), also: query.All(query.Inside(box), query.AnyTag(record.KeywordTerm("sand"))), sound: true},
+		"sound":               {alter: sends(rank, "x", feature("x", here, dune)), also: query.All(query.Inside(bay), query.AnyTag(record.KeywordTerm("sand"))), sound: true},
 		"marked text":         {alter: sends(rank, "x", feature("x", here, `"soil":"dune","`+record.TextProperty+`":["soil"]`)), sound: true},
 		"another word":        {alter: sends(rank, "x", feature("x", here, `"title":"dunes"`))},
-		"another place":       {alter: sends(rank, "x", feature("x", there, dune)), also: query.Intersecting(box)},
+		"another place":       {alter: sends(rank, "x", feature("x", there, dune)), also: query.Intersecting(bay)},
 		"another time":        {alter: sends(rank, "x", feature("x", here, dune)), also: query.Overlapping(record.Span{End: 1e15})},
 		"another tag":         {alter: sends(rank, "x", feature("x", here, dune)), also: query.AnyTag(record.KeywordTerm("mud"))},
 		"an id not asked for": {alter: sends(rank, "x", feature("x", here, dune)), also: query.AnyID("r1")},
@@ -218,10 +224,8 @@ func BenchmarkCheck(b *testing.B) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	world, _ := geo.BoxShape(-180, -90, 180, 90)
-	region, _ := geo.NewRegion(world)
 	text, _ := query.ParseText("-unheard")
-	q, page := query.All(text, query.Intersecting(region)), new(query.Page)
+	q, page := query.All(text, query.Intersecting(box(b, -180, -90, 180, 90))), new(query.Page)
 	var hits []ask.Hit
 	size := 0
 	for i := range uint64(c.Members[0].Size) {
