@@ -222,6 +222,29 @@ func TestAPageAsksOnlyThoseThatCanReachIt(t *testing.T) {
 	}
 }
 
+func TestNearMembersSetAFloorForFarOnes(t *testing.T) {
+	g := ladder(t, 100)
+	for m, o := range g.owners {
+		o.link.RTT = []time.Duration{time.Millisecond, 200 * time.Millisecond}[m%2]
+	}
+	if r, took := g.search(pageOf(10)); r.Coverage.Asked > 13 || took != 201*time.Millisecond {
+		t.Errorf("after %v: %+v", took, r.Coverage)
+	}
+}
+
+func TestMembersThatAreDownAndUnboundedDoNotCrowdOutTheFirstWave(t *testing.T) {
+	g := ladder(t, 200)
+	for m, o := range g.owners {
+		if o.link.RTT = 100 * time.Millisecond; m >= 170 {
+			o.paused, o.link.State = true, wire.Down
+		}
+	}
+	g.loosen = func(member int, best int64) int64 { return []int64{best, unbounded}[member/170] }
+	if r, _ := g.search(pageOf(10)); r.Coverage.Asked > 60 || len(r.Coverage.Missing) != 30 {
+		t.Errorf("asked %d, and %d are missing", r.Coverage.Asked, len(r.Coverage.Missing))
+	}
+}
+
 func TestAnOutrankedMemberIsNeverWaitedFor(t *testing.T) {
 	g := ladder(t, 5)
 	g.owners[3].paused = true

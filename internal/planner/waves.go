@@ -19,6 +19,8 @@ const (
 
 	// Round trips of up to cheapTrip are cheap enough for waves that double, for up to doublingTime.
 	cheapTrip, doublingTime = 10 * time.Millisecond, 100 * time.Millisecond
+	// While the page is not full, each such wave is hungryGrowth times all before it. Most of those searches never fill it.
+	hungryGrowth = 3
 	// waveWait is the time, beyond its round trip and the lag, that the next wave waits for a member.
 	waveWait = 20 * time.Millisecond
 	// distant is a round trip that an analyst would notice.
@@ -52,6 +54,8 @@ type schedule struct {
 	ends time.Duration
 	// slowest is the longest round trip to a target that has been looked at.
 	slowest time.Duration
+	// far is how many of the first wave were held back behind its near members.
+	far int
 }
 
 // hasten leaves a little of the deadline for writing the reply, and more if this process has to wait for a CPU.
@@ -78,32 +82,53 @@ func (s *schedule) patience(rtt time.Duration) time.Duration { return rtt + rtt/
 
 // size returns how many of the queue's contenders under a floor the next wave asks.
 func (s *schedule) size(now time.Duration, q *queue, floor int64) int {
+	// Those with no bound will be asked in any case. They go at once, and take no place in a wave, since many are down.
 	n, certain := q.contenders(floor), q.contenders(unbounded)
-	cheap := s.slowest+s.lag <= cheapTrip
+	first, doubling := q.taken == 0, s.slowest+s.lag <= cheapTrip && now < s.began+doublingTime
 	var size int
 	switch {
 	case now+s.patience(s.slowest)+s.slowest+turnaround/2 > s.ends: // no other wave would fit
 		return n
-	case certain == n && (q.taken > 0 || n < floorFrom || s.slowest > distant/4):
-		return n
-	case certain == n:
+	case certain == n && first && n >= floorFrom && s.slowest <= distant/4:
 		size = leaders
-	case cheap && now < s.began+doublingTime:
-		if size = max(int(leaders*pageFactor(s.job)), q.taken); q.taken > 0 {
-			size = max(size, certain)
-		}
-	case q.taken == 0:
-		size = firstWave(s.job, n)
+	case doubling && first:
+		size = certain + int(leaders*pageFactor(s.job))
+	case doubling && floor == noFloor:
+		size = certain + hungryGrowth*q.taken
+	case doubling:
+		size = certain + q.taken
+	case first:
+		size = certain + firstWave(s.job, n-certain)
+	case s.far > 0:
+		size, s.far = s.far, 0
 	default:
 		return n
 	}
-	if n > q.left() { // each wave's floor may save asks for the next
+	switch {
+	case n > q.left() && certain < n: // each wave's floor may save asks for the next
 		return min(size, (q.left()+1)/2)
-	}
-	if 2*n <= 3*size {
+	case 2*n <= 3*size:
 		return n
+	case first && !doubling && certain < n:
+		return s.nearFirst(q, size)
 	}
 	return size
+}
+
+// nearFirst splits a first wave whose members are not all near. The near ones cost it little time, and give the others a floor.
+func (s *schedule) nearFirst(q *queue, size int) (near int) {
+	wave := q.waiting[:size]
+	for i, p := range wave {
+		if s.net.route(p.id).RTT <= cheapTrip {
+			copy(wave[near+1:i+1], wave[near:i])
+			wave[near], near = p, near+1
+		}
+	}
+	if near == 0 {
+		return size
+	}
+	s.far = size - near
+	return near
 }
 
 // bodies returns how many records the member at some place in a wave of n sends with its sort keys.
