@@ -51,9 +51,11 @@ func For(cluster *testbed.Cluster, c *corpus.Corpus, options string) (Engine, er
 	case "":
 		return &tidewater{c, cluster.Archives(), options}, nil
 	case "opensearch":
-		return &openSearch{c, cluster.Archives()}, nil
+		return &openSearch{c, cluster.Archives(), len(cluster.Nodes)}, nil
+	case "opensearch-index":
+		return &openSearch{c, cluster.Archives(), 1}, nil
 	}
-	return nil, fmt.Errorf("cluster.json names the engine %q, and only opensearch is known", cluster.Engine)
+	return nil, fmt.Errorf("cluster.json names the engine %q, and only opensearch and opensearch-index are known", cluster.Engine)
 }
 
 // appendLines generates each version and appends what line makes of it, and a newline.

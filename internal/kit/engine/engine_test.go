@@ -23,7 +23,7 @@ func open(t *testing.T, name string) (Engine, *corpus.Corpus) {
 }
 
 func TestRequestsAreJSON(t *testing.T) {
-	for _, name := range []string{"", "opensearch"} {
+	for _, name := range []string{"", "opensearch", "opensearch-index"} {
 		e, c := open(t, name)
 		for _, recipe := range mix.Names() {
 			m, _ := mix.New(c, recipe, 1)
@@ -54,6 +54,7 @@ func TestGlanceTakesNoBadReplyForAGoodOne(t *testing.T) {
 		{"", 400, `{"description":"no such parameter"}`, Glance{Reason: "no such parameter"}},
 		{"opensearch", 200, `{"_shards":{"successful":2}}`, Glance{oracle.Complete, 2, 2, 0, 0, ""}},
 		{"opensearch", 200, `{"_shards":{"successful":1}}`, Glance{Reason: "a shard did not answer"}},
+		{"opensearch-index", 200, `{"_shards":{"successful":1}}`, Glance{oracle.Complete, 2, 2, 0, 0, ""}},
 		{"opensearch", 429, `{"error":{"root_cause":[{"type":"rejected"}]}}`, Glance{Reason: "rejected"}},
 	} {
 		if e, _ := open(t, test.engine); e.Glance(test.status, []byte(test.reply)) != test.want {

@@ -21,21 +21,28 @@ import (
 //go:embed opensearch.json
 var openSearchIndex []byte
 
-// openSearch drives one single-node cluster for each archive. Each has an index named records, and knows the
-// others as remote clusters.
+// openSearch drives single-node clusters: one for each archive, or one for all. Each has an index named
+// records, and knows any others as remote clusters.
 type openSearch struct {
 	corpus   *corpus.Corpus
 	archives []string
+	clusters int
 }
 
-func (*openSearch) BeforeLoad(int) []Request {
+func (o *openSearch) BeforeLoad(archive int) []Request {
+	if archive >= o.clusters {
+		return nil
+	}
 	return []Request{{http.MethodPut, "/records", jsonType, openSearchIndex}}
 }
 
 // AfterLoad turns refreshing on, which the load does without, and commits what was loaded.
-func (*openSearch) AfterLoad(int) []Request {
+func (o *openSearch) AfterLoad(archive int) []Request {
+	if archive >= o.clusters {
+		return nil
+	}
 	return []Request{
-		{http.MethodPut, "/records/_settings", jsonType, []byte(`{"refresh_interval":"5s"}`)},
+		{http.MethodPut, "/records/_settings", jsonType, []byte(`{"refresh_interval":"20s"}`)},
 		{Method: http.MethodPost, Path: "/records/_refresh"},
 		{Method: http.MethodPost, Path: "/records/_flush"},
 	}
@@ -47,7 +54,11 @@ func (*openSearch) Lag() time.Duration { return oracle.Lease * time.Microsecond 
 func (o *openSearch) Write(buffer []byte, w mix.Write) Request {
 	action := func(dst []byte, name string, key corpus.Key) []byte {
 		dst = append(append(append(dst, `{"`...), name...), `":{"_id":"`...)
-		return append(o.corpus.Members[key.Archive].AppendID(dst, key.Index), "\"}}\n"...)
+		dst = o.corpus.Members[key.Archive].AppendID(dst, key.Index)
+		if o.clusters < len(o.archives) { // two archives may have the same id
+			dst = append(append(dst, '@'), o.archives[key.Archive]...)
+		}
+		return append(dst, "\"}}\n"...)
 	}
 	if w.Delete {
 		buffer = action(buffer, "delete", w.Versions[0].Key)
@@ -66,15 +77,15 @@ func (*openSearch) Acknowledged(_ mix.Write, status int, reply []byte) bool {
 
 func (o *openSearch) Search(buffer []byte, q *mix.Query) Request {
 	path := "/records/_search"
-	if len(o.archives) > 1 {
+	if o.clusters > 1 {
 		path = "/records,*:records/_search?ccs_minimize_roundtrips=true"
 	}
 	return Request{http.MethodPost, path, jsonType, fmt.Appendf(buffer,
 		`{"size":%d,"track_total_hits":%t,"sort":[{"start":"desc"},"collection","id"],"query":{"bool":{"filter":[%s]}}}`,
-		q.PageSize(), q.Count, strings.Join(filters(q), ","))}
+		q.PageSize(), q.Count, strings.Join(o.filters(q), ","))}
 }
 
-func filters(q *mix.Query) (all []string) {
+func (o *openSearch) filters(q *mix.Query) (all []string) {
 	add := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
 	if q.Phrase {
 		add(`{"match_phrase":{"text":%s}}`, q.Text())
@@ -108,7 +119,11 @@ func filters(q *mix.Query) (all []string) {
 	if q.Keyword != 0 {
 		add(`{"term":{"properties.keywords":"%s"}}`, q.Keyword)
 	}
-	if q.IDs != nil {
+	switch {
+	case q.IDs == nil:
+	case o.clusters < len(o.archives):
+		add(`{"terms":{"id":%s}}`, q.AppendIDs(nil))
+	default:
 		add(`{"ids":{"values":%s}}`, q.AppendIDs(nil))
 	}
 	return all
@@ -119,7 +134,7 @@ func (o *openSearch) Glance(status int, reply []byte) Glance {
 	if status != http.StatusOK {
 		return Glance{Reason: gjson.GetBytes(reply, "error.root_cause.0.type").Str}
 	}
-	if int(gjson.GetBytes(reply, "_shards.successful").Int()) != len(o.archives) {
+	if int(gjson.GetBytes(reply, "_shards.successful").Int()) != o.clusters {
 		return Glance{Reason: "a shard did not answer"}
 	}
 	return Glance{Status: oracle.Complete, Eligible: len(o.archives), Asked: len(o.archives)}
