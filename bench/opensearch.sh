@@ -135,7 +135,7 @@ keep_opensearch() {
 	to_each POST /records/_refresh
 	echo "$side: $(($(disk_bytes) / records)) bytes a record after a forced merge"
 	to_each PUT /records/_block/write
-	to_each POST /records/_clone/loaded
+	to_each POST /records/_clone/loaded '{"settings":{"index.number_of_replicas":0}}'
 }
 keep_tidewater() { :; }
 
@@ -143,7 +143,7 @@ keep_tidewater() { :; }
 # and outlasts the 10 s for which Tidewater holds deletes after a start.
 reset_opensearch() {
 	to_each DELETE '/records?ignore_unavailable=true'
-	to_each POST /loaded/_clone/records '{"settings":{"index.blocks.write":null}}'
+	to_each POST /loaded/_clone/records '{"settings":{"index.number_of_replicas":0,"index.blocks.write":null}}'
 	to_each GET '/_cluster/health?wait_for_status=green&timeout=120s'
 	find "$dir/bench" -type f ! -name corpus.json -delete
 	bench run --rate $(($1 / 2 + 1)) --settle 0s --warmup 0s --duration 5s --sample 0 >>"$work/$side-untimed.txt"

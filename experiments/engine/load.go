@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"runtime"
 
@@ -54,8 +55,5 @@ func write(s *store.Store, c *corpus.Corpus, key corpus.Key, n int64) error {
 		ops[i] = store.Op{ID: r.ID, Record: r}
 	}
 	_, err := s.Apply(ops)
-	for more := true; more && err == nil; {
-		more, err = s.Maintain()
-	}
-	return err
+	return errors.Join(err, maintain(s))
 }

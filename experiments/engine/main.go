@@ -27,10 +27,12 @@ var (
 	archives = flag.Int("archives", 1, "how many; each search is timed at those that hold a match")
 	seed     = flag.Uint64("seed", 1, "of the corpus and the queries")
 	batch    = flag.Int("batch", 5000, "records in each write")
-	kinds    = flag.String("kinds", "standard,absent,bay,outline,area,rare,phrase,prefix,ids,sea,everywhere,common-phrase,relevance,ranked,paging", "what to time")
+	kinds    = flag.String("kinds", "field,subject,pan,area,rare,place,known,latest,prefix,sea,pair,quote", "mixes to time, or outline, relevance, ranked or paging")
 	queries  = flag.Int("queries", 2000, "asks of each kind")
 	cold     = flag.Bool("cold", false, "empty the CPU's caches before each query")
 	tidy     = flag.Bool("tidy", true, "first merge as a node does once writes pause")
+	name     = flag.String("corpus", corpus.Field, "the corpus")
+	live     = flag.Int("live", 0, "first time the writing of so many records as the mix writes them, and keep them")
 	profile  = flag.String("profile", "", "write a CPU profile to this file")
 )
 
@@ -48,7 +50,7 @@ func cpuTime(clock int32) time.Duration {
 }
 
 func run() error {
-	c, err := corpus.New(corpus.Spec{Seed: *seed, Archives: *archives, Records: *records})
+	c, err := corpus.New(corpus.Spec{Name: *name, Seed: *seed, Archives: *archives, Records: *records})
 	if err != nil {
 		return err
 	}
@@ -86,6 +88,11 @@ func run() error {
 		}
 		if !more {
 			i++
+		}
+	}
+	if *live > 0 {
+		if err := writeLive(stores, c); err != nil {
+			return err
 		}
 	}
 	var segments, size int64

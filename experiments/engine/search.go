@@ -26,6 +26,7 @@ var variants = map[string]string{"outline": "bay", "relevance": "bay", "ranked":
 type ask struct {
 	*store.Snapshot
 	query *query.Query
+	limit int
 }
 
 // timeKind times asks with the reading of their hits' bodies, without and then with a count. A first
@@ -52,7 +53,7 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 		}
 		for _, snap := range snaps {
 			if len(snaps) == 1 || kind == "absent" {
-				asks = append(asks, ask{snap, q})
+				asks = append(asks, ask{snap, q, drawn.PageSize()})
 				continue
 			}
 			var result store.Result
@@ -60,18 +61,16 @@ func timeKind(stores []*store.Store, c *corpus.Corpus, kind string) error {
 				return err
 			}
 			if result.More {
-				asks = append(asks, ask{snap, q})
+				asks = append(asks, ask{snap, q, drawn.PageSize()})
 			}
 		}
 	}
 	fmt.Printf("%-14s", kind)
 	for pass, count := range []bool{true, false, true} {
-		page := query.Page{Limit: mix.Limit, Count: count}
+		page := query.Page{Count: count}
 		switch kind {
 		case "relevance", "ranked":
 			page.Order, page.Weights = query.Relevance, query.Weights{IDF: []float32{3, 5}, MeanWords: 25}
-		case "paging":
-			page.Limit = query.MaxLimit
 		}
 		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("pass", [...]string{"first", "page", "count"}[pass])))
 		times, matches, err := timePass(asks[pass**queries:][:*queries], page, kind == "paging", *cold && pass > 0)
@@ -98,6 +97,9 @@ func timePass(asks []ask, page query.Page, follow, cold bool) (micros []float64,
 	for _, a := range asks {
 		if cold {
 			emptyCaches()
+		}
+		if page.Limit = a.limit; follow {
+			page.Limit = query.MaxLimit
 		}
 		began, start := time.Now(), cpuTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		if err := a.Search(&result, a.query, page, store.Fetch{Hits: page.Limit, Bytes: math.MaxInt}, nil); err != nil {

@@ -40,6 +40,7 @@ type writeOrder struct {
 	finished   []finishedWrite
 	forgotten  time.Time
 	remembered int // the size of finished, as maxRemembered counts it
+	recent     recentIDs
 }
 
 // place is one request's place in the order.
@@ -84,6 +85,11 @@ func (p *place) inTurn(ctx context.Context, ids idset.Set, write func() error) e
 	p.ids, p.over = ids, make(chan struct{})
 	o.named = append(o.named, p)
 	defer p.endTurn()
+	if o.recent.add(ids, p.arrived) && !p.arrived.Before(o.forgotten) {
+		p.running = true
+		o.mu.Unlock()
+		return write()
+	}
 	for ahead := p.aheadLocked(); ahead != nil; ahead = p.aheadLocked() {
 		over := ahead.over
 		o.mu.Unlock()
@@ -140,12 +146,15 @@ func (p *place) endTurn() {
 	defer o.mu.Unlock()
 	o.named = slices.DeleteFunc(o.named, func(other *place) bool { return other == p })
 	close(p.over)
-	if p.running {
-		p.running = false
-		o.finished = append(o.finished, finishedWrite{p.element, p.arrived, time.Now(), p.ids})
-		o.remembered += len(p.ids) + entryCost
-		o.forgetLocked()
+	if !p.running {
+		o.recent.count(p.ids, -1)
+		return
 	}
+	p.running = false
+	done := finishedWrite{p.element, p.arrived, time.Now(), p.ids}
+	o.finished, o.recent.finished = append(o.finished, done), append(o.recent.finished, done)
+	o.remembered += len(p.ids) + entryCost
+	o.forgetLocked()
 }
 
 func (o *writeOrder) forgetLocked() {
