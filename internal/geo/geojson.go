@@ -204,17 +204,49 @@ func numbers(text string, dst []float64) (n int) {
 	if len(text) < 2 || text[0] != '[' || text[len(text)-1] != ']' {
 		return 0
 	}
-	for field := range strings.SplitSeq(text[1:len(text)-1], ",") {
-		v, err := strconv.ParseFloat(strings.TrimSpace(field), 64)
-		if err != nil {
-			return 0
+	for text = text[1:]; text != ""; n++ {
+		v, size := decimal(text)
+		if size == 0 {
+			if size = strings.IndexByte(text, ','); size < 0 {
+				size = len(text) - 1
+			}
+			var err error
+			if v, err = strconv.ParseFloat(strings.TrimSpace(text[:size]), 64); err != nil {
+				return 0
+			}
 		}
-		if n < len(dst) {
+		if text = text[size+1:]; n < len(dst) {
 			dst[n] = v
 		}
-		n++
 	}
 	return n
+}
+
+// decimal reads a number of up to 15 digits with no exponent, if a comma or the text's last byte follows it.
+// Otherwise size is 0. Such digits and their power of ten are exact floats, so one division rounds correctly.
+func decimal(text string) (v float64, size int) {
+	const mostDigits = 15
+	sign, whole, digits, point := 1.0, int64(0), 0, -1
+	if text[0] == '-' {
+		sign, size = -1, 1
+	}
+	for ; size < len(text)-1 && text[size] != ','; size++ {
+		switch c := text[size]; {
+		case c-'0' < 10:
+			whole, digits = 10*whole+int64(c-'0'), digits+1
+		case c == '.' && point < 0:
+			point = digits
+		default:
+			return 0, 0
+		}
+	}
+	if digits == 0 || digits > mostDigits {
+		return 0, 0
+	}
+	if v = sign * float64(whole); point >= 0 {
+		v /= math.Pow10(digits - point)
+	}
+	return v, size
 }
 
 // CheckBBox refuses a bbox that says s crosses the antimeridian while its edges

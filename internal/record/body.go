@@ -120,10 +120,10 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 func ParseSent(body []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	if err := checkJSON(body); err != nil {
+	if err := p.checkJSON(body); err != nil {
 		return nil, err
 	}
-	r, err := p.read(string(body))
+	r, err := p.read()
 	if err != nil {
 		return nil, err
 	}

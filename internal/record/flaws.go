@@ -70,7 +70,7 @@ func tokenFlaws(body []byte) (flaws []flaw) {
 			flaws = append(flaws, flaw{edit{i, i + len(value), text}, fmt.Sprintf("the record nests more than %d deep", readableNesting)})
 			i += len(value) - 1
 		case c == '"':
-			for i++; body[i] != '"'; i++ {
+			for i = skipPlain(body, i+1); body[i] != '"'; i = skipPlain(body, i+1) {
 				if body[i] != '\\' {
 					continue
 				}
@@ -147,7 +147,22 @@ func memberFlaws(body []byte) (flaws []flaw) {
 // mayHaveMemberFlaws spares most stored bodies the parsing. An escape could hide any of the other signs.
 func mayHaveMemberFlaws(body []byte) bool {
 	has := func(text string) bool { return bytes.Contains(body, []byte(text)) }
-	return bytes.HasPrefix(body, []byte(fullBody)) || has(`\u`) || has("60") && has(":60") || has("0000-") || has("_extensions")
+	return bytes.HasPrefix(body, []byte(fullBody)) || has(`\u`) || has("_extensions") || hasOddTime(body)
+}
+
+// hasOddTime reports whether the text has the year 0000 or the second 60 anywhere.
+func hasOddTime(body []byte) bool {
+	for i := 0; ; i++ {
+		// A time has hyphens, which are rare elsewhere. Its first follows the year.
+		next := bytes.IndexByte(body[i:], '-')
+		if i += next; next < 0 {
+			return false
+		}
+		if start := i - len("2006"); start >= 0 && len(body) > start+afterSeconds &&
+			(string(body[start:i]) == "0000" || string(body[start+16:start+afterSeconds]) == ":60") {
+			return true
+		}
+	}
 }
 
 func appendExtensionFlaws(flaws []flaw, list gjson.Result) []flaw {

@@ -14,11 +14,13 @@ import (
 	"github.com/tidwall/pretty"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/wire"
 )
 
 // parser holds the members of one Feature, and buffers that outlive it.
 type parser struct {
 	feature
+	scanner
 	heights geo.Heights
 	buffer  []byte
 	others  []string // keys and values, as written, of members that we do not read
@@ -40,11 +42,14 @@ var parsers = sync.Pool{New: func() any { return new(parser) }}
 func Parse(data []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	if err := checkJSON(data); err != nil {
+	err := p.checkJSON(data)
+	if err == nil && p.spaced {
+		err = p.checkJSON(pretty.Ugly(data))
+	}
+	if err != nil {
 		return nil, err
 	}
-	p.buffer = pretty.UglyInPlace(append(p.buffer[:0], data...))
-	r, err := p.read(string(p.buffer))
+	r, err := p.read()
 	if err == nil {
 		err = p.writeBody(r)
 	}
@@ -62,10 +67,10 @@ func Parse(data []byte) (*Record, error) {
 func ParseStored(body []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	if err := checkJSON(body); err != nil {
+	if err := p.checkJSON(body); err != nil {
 		return nil, err
 	}
-	r, err := p.read(string(body))
+	r, err := p.read()
 	if err != nil {
 		return nil, err
 	}
@@ -73,28 +78,29 @@ func ParseStored(body []byte) (*Record, error) {
 	return r, nil
 }
 
-func checkJSON(data []byte) error {
+// checkJSON scans data, which must not change until the record has been read.
+func (p *parser) checkJSON(data []byte) error {
 	switch {
 	case len(data) > MaxSize:
 		return errTooLarge
 	case !utf8.Valid(data):
 		return errors.New("the record is not valid UTF-8")
+	case p.scan(data):
+		return nil
 	case NestsTooDeep(data):
 		return fmt.Errorf("the record nests more than %d deep", MaxNesting)
-	case !gjson.ValidBytes(data): // six times as quick as encoding/json, which only says why
-		return fmt.Errorf("the record is not valid JSON: %w", json.Compact(new(bytes.Buffer), data))
 	}
-	return nil
+	return fmt.Errorf("the record is not valid JSON: %w", json.Compact(new(bytes.Buffer), data)) // which only says why
 }
 
-// read fills in all of a record but its JSON.
-func (p *parser) read(text string) (*Record, error) {
+// read makes a record, all but its JSON, of the text that was scanned. It shares no memory with that.
+func (p *parser) read() (*Record, error) {
 	p.feature, p.others = feature{}, p.others[:0]
-	if err := p.split(gjson.Parse(text)); err != nil {
+	if err := p.split(wire.Lent(p.text)); err != nil {
 		return nil, err
 	}
 	r := new(Record)
-	for _, step := range []func(*parser, *Record) error{
+	for _, step := range [...]func(*parser, *Record) error{
 		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText,
 	} {
 		if err := step(p, r); err != nil {
@@ -131,19 +137,24 @@ func NestsTooDeep(data []byte) bool {
 
 // split finds the members that we read. One that appears twice is refused,
 // since a client might read the other value than the index did.
-func (p *parser) split(root gjson.Result) error {
-	if !root.IsObject() {
+func (p *parser) split(text string) error {
+	if text[p.skipSpace(0)] != '{' {
 		return errors.New("a record must be a JSON object")
 	}
-	for key, value := range root.ForEach {
-		if member := p.member(key.Str); member != nil {
-			if err := setOnce(member, key.Str, value); err != nil {
+	var properties []member
+	for _, m := range p.outer {
+		name := unquoted(m.key.in(text))
+		if member := p.member(name); member != nil {
+			if err := setOnce(member, name, m.value.in(text)); err != nil {
 				return err
 			}
-		} else if setByNode(key.Str) {
+			if member == &p.properties {
+				properties = p.inner[m.from:m.to]
+			}
+		} else if setByNode(name) {
 			p.hasNodesMember = true
 		} else {
-			p.others = append(p.others, key.Raw, value.Raw)
+			p.others = append(p.others, m.key.in(text), m.value.in(text))
 		}
 	}
 	if p.kind.Str != "Feature" {
@@ -152,24 +163,25 @@ func (p *parser) split(root gjson.Result) error {
 	if !p.properties.IsObject() {
 		return errors.New(`a record needs a "properties" object with a datetime`)
 	}
-	for key, value := range p.properties.ForEach {
-		if member := p.property(key.Str); member != nil {
-			if err := setOnce(member, key.Str, value); err != nil {
-				if !strings.HasPrefix(key.Str, ownPrefix) {
+	for _, m := range properties {
+		name := unquoted(m.key.in(text))
+		if member := p.property(name); member != nil {
+			if err := setOnce(member, name, m.value.in(text)); err != nil {
+				if !strings.HasPrefix(name, ownPrefix) {
 					return err
 				}
-				p.repeated = key.Str
+				p.repeated = name
 			}
 		}
 	}
 	return nil
 }
 
-func setOnce(member *gjson.Result, name string, value gjson.Result) error {
+func setOnce(member *gjson.Result, name, value string) error {
 	if member.Exists() {
 		return fmt.Errorf("member %q appears twice", name)
 	}
-	*member = value
+	setResult(member, value)
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
-	"github.com/tidwall/gjson"
 )
 
 const example = `{"type": "Feature", "id": "r-17", "geometry": {"type": "Point", "coordinates": [-76.3, 37.10]},
@@ -218,9 +217,6 @@ func FuzzParse(f *testing.F) {
 		f.Add([]byte(text))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if json.Valid(data) != gjson.ValidBytes(data) && !NestsTooDeep(data) {
-			t.Fatalf("the validators disagree on %q", data)
-		}
 		if r, err := Parse(data); err == nil {
 			checkRoundTrip(t, data, r)
 		}

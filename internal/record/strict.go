@@ -19,10 +19,12 @@ func (p *parser) checkNew(r *Record) error {
 	if p.source.Type != gjson.Null && (p.source.Str == "" || len(p.source.Str) > MaxSourceSize) {
 		return fmt.Errorf("%s must be a string of 1 to %d bytes", SourceProperty, MaxSourceSize)
 	}
-	for _, find := range finders {
-		if flaws := find(r.JSON); flaws != nil {
-			return errors.New(flaws[0].why)
-		}
+	flaws := memberFlaws(r.JSON)
+	if flaws == nil && p.odd {
+		flaws = tokenFlaws(r.JSON)
+	}
+	if flaws != nil {
+		return errors.New(flaws[0].why)
 	}
 	if strings.Contains(p.geometry.Raw, "bbox") {
 		if own := p.geometry.Get("bbox"); own.Type != gjson.Null {
