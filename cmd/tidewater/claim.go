@@ -24,10 +24,18 @@ func claim(dir string) (release func(), err error) {
 	return release, err
 }
 
-// claimToRepair refuses root where the node runs as another user, who could not open the files that root made.
-func claimToRepair(dir string) (release func(), err error) {
+// refuseRoot refuses root where the node runs as another user, who could not open the files that root made.
+func refuseRoot(dir string) error {
 	if uid, known := config.Owner(dir); known && uid != 0 && os.Geteuid() == 0 {
-		return nil, fmt.Errorf("the node in %s runs as another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
+		return fmt.Errorf("the node in %s runs as another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
+	}
+	return nil
+}
+
+// claimToRepair is claim for a command that writes in the folder.
+func claimToRepair(dir string) (release func(), err error) {
+	if err := refuseRoot(dir); err != nil {
+		return nil, err
 	}
 	return claim(dir)
 }

@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newAcceptLossCommand(),
+		newVouchCommand(),
 		newDemoCommand(),
 		newVersionCommand(),
 		newJanitorCommand(),

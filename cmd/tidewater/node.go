@@ -30,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which other members will reach the node")
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
-	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what it accepts while cut off: area, sealed or anything, which cannot be undone")
+	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, area, sealed or anything, which cannot be undone")
 	return newGroupCommand("node", "Set up a node", cmd)
 }
 

@@ -43,7 +43,7 @@ const DefaultPort = 7700
 
 // Defaults returns the settings of a node that chose none.
 func Defaults() Settings {
-	return Settings{Listen: fmt.Sprint("127.0.0.1:", DefaultPort), PeerListen: fmt.Sprint(":", DefaultPort+1), Pledge: pledge.Area.String(), KeptMiB: 16}
+	return Settings{Listen: fmt.Sprint("127.0.0.1:", DefaultPort), PeerListen: fmt.Sprint(":", DefaultPort+1), Pledge: pledge.Manifest.String(), KeptMiB: 16}
 }
 
 // KeptBytes is the budget for keeping other members' word filters.
@@ -58,6 +58,7 @@ func (s *Settings) PledgeKind() pledge.Kind {
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
+	s.Pledge = pledge.Area.String() // a file that names none is from before there was a better
 	err := decode(path, &s, func() error { return cmp.Or(s.check(), s.checkName(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)

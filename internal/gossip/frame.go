@@ -174,7 +174,7 @@ func (it *item) read(r *wire.Reader) {
 		r.Bytes()
 		return
 	}
-	it.beat.Index = uint32(r.Int(manifest.MaxBeat))
+	it.beat.Index = uint32(r.Int(manifest.MaxIndex))
 	if it.kind >= itemBeat {
 		copy(it.beat.Link[:], r.Take(len(it.beat.Link)))
 		it.age = time.Duration(r.Int(int(maxTime/time.Millisecond))) * time.Millisecond

@@ -22,7 +22,7 @@ const (
 	suspectAge = 10 * time.Second
 )
 
-// position orders an origin's news.
+// position orders an origin's news: by version, then by beat, and then by addendum.
 type position struct {
 	version manifest.Version
 	index   uint32
@@ -31,6 +31,8 @@ type position struct {
 func (p position) before(q position) bool {
 	return p.version < q.version || p.version == q.version && p.index < q.index
 }
+
+func (p position) addendum() bool { return p.index > manifest.MaxBeat }
 
 // origin is what this node holds of one member, and how it gets more.
 type origin struct {
@@ -79,23 +81,39 @@ func (g *Gossip) publish(r manifest.Release) {
 	}
 }
 
+// Relay spreads a manifest that this node holds as its silent owner's witness, unless a later one
+// is held. The caller has checked the signature. Nobody knows how old it is, so it gets no beat of its own.
+func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now = now
+	if g.member(m.Owner) && g.origins[m.Owner].position().before(position{m.Version, m.FirstBeat().Index}) {
+		g.origins[m.Owner].keepSeals(nil)
+		g.advance(m.Owner, m, m.FirstBeat(), -maxTime, nil)
+		g.wakeBy(g.nextDue())
+	}
+}
+
 // advance moves an origin to a later position, which has been checked, and owes
 // the news to every neighbour but the one it came from.
 func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Beat, vouched time.Duration, from *link) {
 	o := &g.origins[id]
 	vouched = max(vouched, -maxTime)
+	if o.manifest != nil {
+		vouched = max(vouched, o.vouched) // a later link, version or addendum was not released earlier
+	}
 	newVersion := m != o.manifest
 	if newVersion {
 		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest.Head) {
 			o.pressing, o.changed = g.now.Wall-o.changed > quietAfter.Microseconds(), m.Signed
 		}
+		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 // the lease is running out
 		if !g.owesVersion(id) {
 			o.base = o.manifest
 			g.based.add(id)
 		}
 		g.install(o, m, clock.Instant{Wall: beat.Wall(m.Signed), Mono: vouched})
 	} else {
-		vouched = max(vouched, o.vouched) // a later link was not released earlier
 		g.renewed = append(g.renewed, id)
 	}
 	o.beat, o.vouched = beat, vouched
@@ -156,7 +174,7 @@ func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant)
 	sameLayers := o.manifest != nil && m.SameLayers(o.manifest.Head)
 	anchor := m.FirstBeat().Link
 	o.manifest, o.version, o.signed, o.tag = m, m.Version, m.Signed, tag(anchor[:])
-	if o.awaited != nil && o.awaited.Version <= m.Version {
+	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
 		o.awaited = nil
 	}
 	concerned := g.keeper.Concerns(m)
@@ -191,7 +209,7 @@ func (g *Gossip) await(head *manifest.Head) {
 func (g *Gossip) noticed(l *link, it *item, p position) {
 	id := it.origin
 	o := &g.origins[id]
-	if p.version < o.version && !l.owedVersion.has(id) {
+	if (p.version < o.version || o.position().addendum() && p.before(o.position())) && !l.owedVersion.has(id) {
 		l.owedNotice.add(id)
 	}
 	if p.before(o.position()) {
@@ -231,11 +249,13 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		signed = m.Signed
 	}
 	byClock := g.now.Age(clock.Instant{Wall: it.beat.Wall(signed), Mono: now})
-	if h.pull == 0 {
+	// An addendum, and a version past its lease, come from a witness at any age.
+	timely := m.Addendum == 0 && byClock < manifest.Lease
+	if h.pull == 0 && timely {
 		g.spread.observe(now - vouched)
 	}
 	switch {
-	case (now-vouched-suspectAge)/2 > byClock:
+	case timely && (now-vouched-suspectAge)/2 > byClock:
 		if o.parent == l {
 			o.parent = nil
 		}

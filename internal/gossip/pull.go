@@ -34,7 +34,7 @@ func (g *Gossip) patience(o *origin, l *link, p position, pressing bool) time.Du
 	switch {
 	case o.parent == nil || o.parent == l || o.parent.late(now):
 		return now
-	case p.version == o.version:
+	case p.version == o.version && !p.addendum():
 		return g.onRound(now+3*slowRound+o.parent.lag, slowRound)
 	case pressing:
 		return g.onRound(now+o.parent.lag/2, fastRound)
@@ -176,7 +176,7 @@ func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
 	}
 	f := g.startFrame(l, 0, h.pull)
 	for n := 0; r.Len() > 0; n++ {
-		id, held := r.NodeID(), position{manifest.Version(r.Uvarint()), uint32(r.Int(manifest.MaxBeat))}
+		id, held := r.NodeID(), position{manifest.Version(r.Uvarint()), uint32(r.Int(manifest.MaxIndex))}
 		have := r.Take(r.Int(maxHave))
 		if n == pullOrigins || id < f.previous || r.Err() != nil || g.member(id) && f.addAnswer(id, held, have) != nil {
 			r.Fail()
@@ -197,7 +197,7 @@ func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error
 	switch {
 	case o.manifest == nil || !held.before(o.position()):
 		return nil
-	case held.version == o.version:
+	case held.version == o.version && !o.position().addendum():
 		f.add(itemBeat, id, nil)
 	case len(g.out) > answerBytes:
 		f.add(itemNotice, id, nil)

@@ -196,7 +196,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 		return err
 	case owner != id:
 		return fmt.Errorf("head of member %d: %w", owner, manifest.ErrForged)
-	case version < o.version:
+	case version < o.version, version == o.version && o.position().addendum() && it.beat.Index < o.beat.Index:
 		g.replayed(l, id)
 		return nil
 	case version == o.version && o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
@@ -244,7 +244,7 @@ func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
 		g.stats.Signatures++
 		head, err = g.checker.verify(it.head, member.Key, g.roster.Alliance())
 	}
-	if err == nil && head.Version <= o.version {
+	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}
 	return head, err

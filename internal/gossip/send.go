@@ -124,7 +124,7 @@ func (g *Gossip) makeDelta(o *origin) bool {
 	if m.UpdateSize() > most {
 		return false
 	}
-	if o.base == nil || o.base.Version+1 == m.Version {
+	if o.base == nil || m.Follows(o.base.Head) {
 		g.part = m.AppendUpdate(g.part[:0])
 		return true
 	}

@@ -26,15 +26,25 @@ type Beat struct {
 }
 
 // FirstBeat returns the beat that signing the head amounts to.
-func (h *Head) FirstBeat() Beat { return Beat{Link: h.anchor} }
+func (h *Head) FirstBeat() Beat {
+	if h.Addendum > 0 {
+		return Beat{Index: MaxBeat + h.Addendum, Link: h.anchor}
+	}
+	return Beat{Link: h.anchor}
+}
 
 // Wall returns the time that b vouches for, by the clock by which its head was signed at the given time.
-func (b Beat) Wall(signed int64) int64 { return signed + int64(b.Index)*BeatEvery.Microseconds() }
+func (b Beat) Wall(signed int64) int64 {
+	if b.Index > MaxBeat {
+		return signed
+	}
+	return signed + int64(b.Index)*BeatEvery.Microseconds()
+}
 
 // Check reports whether later is on the same chain as b, which must be a
 // head's FirstBeat or have passed Check. It takes one hash for each step.
 func (b Beat) Check(later Beat) error {
-	if later.Index < b.Index || later.Index > MaxBeat || walk(later.Link, later.Index-b.Index) != b.Link {
+	if later.Index < b.Index || later.Index > MaxBeat && later != b || walk(later.Link, later.Index-b.Index) != b.Link {
 		return fmt.Errorf("beat %d after %d: %w", later.Index, b.Index, ErrForged)
 	}
 	return nil

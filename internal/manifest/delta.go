@@ -64,7 +64,7 @@ func assemble(h *Head, prev *Manifest, delta []byte) (*Manifest, error) {
 		if m.parts[i] = had.extend(kept, ends[i]); filter.Sum(m.parts[i].bytes) == ref.digest {
 			continue
 		}
-		if kept == 0 || h.Version == prev.Version+1 && len(ends[i]) >= int(ref.added) {
+		if kept == 0 || h.Follows(prev.Head) && len(ends[i]) >= int(ref.added) {
 			return nil, fmt.Errorf("part %d: %w", ref.tag/wire.Field, ErrForged)
 		}
 		return nil, ErrMissing
@@ -79,7 +79,7 @@ func appendEnd(delta []byte, tag wire.Tag, end []byte) []byte {
 	return wire.AppendBlob(delta, tag, end)
 }
 
-// AppendUpdate appends the delta from the version before m.
+// AppendUpdate appends the delta from the last version gossiped before m.
 func (m *Manifest) AppendUpdate(dst []byte) []byte {
 	for i, ref := range m.Head.parts {
 		dst = appendEnd(dst, ref.tag, m.parts[i].bytes[ref.size-ref.added:])

@@ -49,10 +49,12 @@ type Digest = filter.Digest
 type Head struct {
 	Owner   wire.NodeID
 	Version Version
-	Seq     uint64 // this version covers at least the writes up to Seq
-	Roster  uint64 // the version of the owner's newest roster
-	Records int64  // an estimate: writes that widen nothing make no new version
-	Signed  int64  // microseconds since 1970, by the owner's clock
+	// Addendum is 0 in a version, and counts the addenda to one from 1.
+	Addendum uint32
+	Seq      uint64 // this version covers at least the writes up to Seq
+	Roster   uint64 // the version of the owner's newest roster
+	Records  int64  // an estimate: writes that widen nothing make no new version
+	Signed   int64  // microseconds since 1970, by the owner's clock
 
 	// The versions of the code that read the owner's records: its geometry, times and grid, and its words and keys.
 	placeVersion, wordVersion uint64
@@ -98,6 +100,7 @@ const (
 	headGaps
 	headLullFrom
 	headLullLength
+	headAddendum
 	headAnchor = (iota+1)*wire.Field | wire.Required | wire.Blob
 	headParts  // for each: tag | size | added | digest (16)
 )
@@ -105,6 +108,7 @@ const (
 func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headOwner, h.Owner)
 	b = wire.AppendUint(b, headVersion, h.Version)
+	b = wire.AppendUint(b, headAddendum, h.Addendum)
 	b = wire.AppendUint(b, headSeq, h.Seq)
 	b = wire.AppendUint(b, headRoster, h.Roster)
 	b = wire.AppendUint(b, headRecords, h.Records)
@@ -178,6 +182,8 @@ func ReadSealed(signed []byte) (*Head, error) {
 			h.Owner = wire.NodeID(f.Bounded(math.MaxInt32))
 		case headVersion:
 			h.Version = Version(f.Bounded(maxVersion))
+		case headAddendum:
+			h.Addendum = uint32(f.Bounded(maxAddendum))
 		case headSeq:
 			h.Seq = f.Uint()
 		case headRoster:

@@ -182,6 +182,8 @@ func (p *Publisher) SetStanding(s pledge.Standing) {
 			return urgent
 		case s.Own != nil && s.Own.Number != old.Own.Number:
 			return pledged
+		case s.ListsMoreThan(old): // the silent member's lease is running out
+			return urgent
 		case !slices.Equal(old.Held, s.Held):
 			return tidied
 		}

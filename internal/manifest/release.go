@@ -60,6 +60,7 @@ type signer struct {
 	running     bool
 	incarnation uint64
 	due         urgency
+	addenda     uint32  // signed since the last version
 	release     Release // its Manifest is kept through a halt, for the next delta
 	signedAt    clock.Instant
 	changedAt   time.Duration // when the last version was signed that changed more than pledges
@@ -201,16 +202,32 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 		return fmt.Errorf("seed the beats: %w", err)
 	}
 	p.gradeLocked(now)
+	h, prev := &Head{Version: version, anchor: walk(seed, MaxBeat)}, orNothing(p.release.Manifest)
+	m, err := p.signLive(h, now, store)
+	if err != nil {
+		return err
+	}
+	if !h.SameButPledges(prev.Head) {
+		p.changedAt = now.Mono
+	}
+	p.release, p.signedAt, p.seed = Release{Manifest: m, Beat: h.FirstBeat(), Vouched: now}, now, seed
+	p.version.Store(uint64(version))
+	p.addenda = 0
+	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
+		d.readyAt = now.Mono + p.spread + fetchTime
+	}
+	return nil
+}
+
+// signLive completes a head from the live summary, and signs it. The caller holds mu.
+func (p *Publisher) signLive(h *Head, now clock.Instant, store storeSize) (*Manifest, error) {
 	s := p.live.Load()
 	var next []byte
 	if p.draft != nil && p.draft.tier != nil {
 		next = p.draft.tier.tier[:]
 	}
-	h := &Head{
-		Owner: p.cfg.Self, Version: version, Seq: store.seq, Roster: p.roster, Records: store.records,
-		Signed: now.Wall, placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion, signedGaps: s.gaps, signedLull: s.lull,
-		anchor: walk(seed, MaxBeat),
-	}
+	h.Owner, h.Seq, h.Roster, h.Records, h.Signed = p.cfg.Self, store.seq, p.roster, store.records, now.Wall
+	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps, s.lull
 	prev := orNothing(p.release.Manifest)
 	delta := h.describe(prev, []content{
 		{partPledge, pledge.ExtendLog(prev.part(partPledge), prev.Standing.Own, p.standing.Own)},
@@ -228,17 +245,5 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 		{partRelease, []byte(p.cfg.Release[:min(len(p.cfg.Release), maxRelease)])},
 	})
 	h.signed = signFields(h.appendFields(nil), p.cfg.Key, p.cfg.Alliance)
-	m, err := Assemble(h, p.release.Manifest, delta)
-	if err != nil {
-		return err
-	}
-	if !h.SameButPledges(prev.Head) {
-		p.changedAt = now.Mono
-	}
-	p.release, p.signedAt, p.seed = Release{Manifest: m, Beat: h.FirstBeat(), Vouched: now}, now, seed
-	p.version.Store(uint64(version))
-	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
-		d.readyAt = now.Mono + p.spread + fetchTime
-	}
-	return nil
+	return Assemble(h, p.release.Manifest, delta)
 }

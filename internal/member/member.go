@@ -122,6 +122,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
+		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())
 	if err != nil {
 		return nil, fmt.Errorf("opening the pledges: %w", err)
@@ -153,6 +154,9 @@ func (m *Member) Ready() error {
 	if !m.Gossip.Heard() {
 		return errors.New("waiting to hear from the other members")
 	}
+	if doing := m.Witness.Settling(); doing != "" {
+		return errors.New(doing)
+	}
 	return nil
 }
 
@@ -167,7 +171,7 @@ func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
 	case wire.Gossip, wire.Bulk:
 		return m.Gossip.Receive(now, from, body)
 	case wire.Witness:
-		return m.Witness.Receive(from, body)
+		return m.Witness.Receive(now, from, body)
 	case wire.Ask:
 		return m.Answerer.Receive(now, from, body)
 	case wire.Answer:

@@ -13,6 +13,8 @@ import (
 // Ack is the outcome of a write that reached the store.
 type Ack struct {
 	Token planner.Token
+	// Ticket, unless it is nil, must be done before any reply. The caller steps or abandons it.
+	Ticket *witness.Ticket
 	// Wait is how long to hold the reply back, until no search can return a deleted record.
 	Wait time.Duration
 }
@@ -22,11 +24,13 @@ type Ack struct {
 //  1. The pledge admits the records, so a silent node is never ruled out wrongly.
 //  2. The summary widens, so no beat vouches for a manifest that lacks them.
 //  3. The store syncs them.
-//  4. The mark and the witnesses learn the sequence, so a rolled-back disk is noticed.
-//  5. Deletes wait out the searches that hold their records.
+//  4. The mark learns the sequence, so a rolled-back data folder is noticed.
+//  5. A write quorum of witnesses sync the summary and the sequence, if the pledge is manifest.
+//     They can then describe a silent node, show up a rolled-back machine, and stop an outdated copy.
+//  6. Deletes wait out the searches that hold their records.
 //
-// store.ErrNotFound comes with an Ack too: it may be the retry of a delete whose
-// first attempt is still waiting.
+// A refusal by the store comes with an Ack too. It tells of earlier writes, which may
+// still be waiting: the first attempt of a delete, say.
 func (m *Member) Write(ops []store.Op) (Ack, error) {
 	records := make([]*record.Record, 0, len(ops))
 	var deleted []string
@@ -50,18 +54,19 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	if store.Refused(applied) && !m.Witness.Status().Answers {
 		return Ack{}, witness.ErrRecovering // the disk may be old, so it proves nothing about an id
 	}
-	if errors.Is(applied, store.ErrNotFound) {
+	if store.Refused(applied) {
 		seq = m.Store.Seq()
 	} else if applied != nil {
 		return Ack{}, applied
 	}
 
 	now := m.cfg.Clock()
-	if err := m.Witness.Committed(now, seq); err != nil {
+	ticket, err := m.Witness.Committed(now, seq)
+	if err != nil {
 		return Ack{}, err
 	}
-	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}}
-	if len(deleted) > 0 {
+	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}, Ticket: ticket}
+	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
 		ack.Wait = m.Answerer.Deleted(now, seq, deleted...)
 	}
 	return ack, applied

@@ -12,6 +12,7 @@ type meters struct {
 	written, writesRefused, deletesHeld *metrics.Counter
 	planSeconds                         *metrics.PrometheusHistogram
 	searchSeconds, writeSeconds         *metrics.PrometheusHistogram
+	witnessSeconds                      *metrics.PrometheusHistogram
 }
 
 // Metrics returns the node's metrics.
@@ -21,15 +22,16 @@ func (n *Node) registerMetrics() {
 	set := metrics.NewSet()
 	n.metrics = set
 	n.meters = meters{
-		rejected:      set.NewCounter("tidewater_peer_messages_rejected_total"),
-		failures:      set.NewCounter("tidewater_background_failures_total"),
-		written:       set.NewCounter("tidewater_records_written_total"),
-		writesRefused: set.NewCounter("tidewater_writes_refused_total"),
-		writesHeld:    set.NewCounter("tidewater_writes_held_total"),
-		deletesHeld:   set.NewCounter("tidewater_deletes_held_total"),
-		planSeconds:   set.NewPrometheusHistogramExt("tidewater_plan_seconds", []float64{50e-6, 100e-6, 150e-6, 200e-6, 300e-6, 500e-6, 1e-3, 5e-3}),
-		searchSeconds: set.NewPrometheusHistogram("tidewater_search_seconds"),
-		writeSeconds:  set.NewPrometheusHistogram("tidewater_write_seconds"),
+		rejected:       set.NewCounter("tidewater_peer_messages_rejected_total"),
+		failures:       set.NewCounter("tidewater_background_failures_total"),
+		written:        set.NewCounter("tidewater_records_written_total"),
+		writesRefused:  set.NewCounter("tidewater_writes_refused_total"),
+		writesHeld:     set.NewCounter("tidewater_writes_held_total"),
+		deletesHeld:    set.NewCounter("tidewater_deletes_held_total"),
+		planSeconds:    set.NewPrometheusHistogramExt("tidewater_plan_seconds", []float64{50e-6, 100e-6, 150e-6, 200e-6, 300e-6, 500e-6, 1e-3, 5e-3}),
+		searchSeconds:  set.NewPrometheusHistogram("tidewater_search_seconds"),
+		writeSeconds:   set.NewPrometheusHistogram("tidewater_write_seconds"),
+		witnessSeconds: set.NewPrometheusHistogram("tidewater_witness_seconds"),
 	}
 	set.RegisterMetricsWriter(func(w io.Writer) {
 		n.writeSearchMetrics(sheet{w})
@@ -117,6 +119,10 @@ func (n *Node) writeNetworkMetrics(s sheet) {
 	s.counter("pledges_total", w.Pledges)
 	s.counter("witnesses_replaced_total", w.Replaced)
 	s.counter("pledges_forged_total", w.Forged)
+	s.counter("witness_rounds_total", w.Rounds)
+	s.counter("addenda_sent_total", w.Addenda)
+	s.counter("addenda_syncs_total", w.Syncs)
+	s.counter("witness_merges_total", w.Merges)
 }
 
 func (n *Node) writeStoreMetrics(s sheet) {

@@ -10,44 +10,65 @@ import (
 	"tidewater/internal/witness"
 )
 
-// pledgeWait is how long a write waits for witnesses to store a wider pledge before it is turned away.
-// That normally takes one round trip and three syncs. But a load can stall disks, so a
-// long write waits on while the witnesses are heard from, up to longPledgeWait.
+// witnessWait is how long a write waits for its witnesses, to store a wider pledge or an addendum, before it is
+// turned away. That normally takes one round trip and a sync. But a load can stall disks, so a
+// long write waits on while the witnesses are heard from, up to longWitnessWait.
 const (
-	pledgeWait     = 3 * time.Second
-	longPledgeWait = time.Minute
+	witnessWait     = 3 * time.Second
+	longWitnessWait = time.Minute
+	// linkPoll is how often a write that was turned away looks whether the witnesses are back in reach.
+	linkPoll = 100 * time.Millisecond
 )
 
 // Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
-func (n *Node) Write(ctx context.Context, ops []store.Op) (member.Ack, error) {
-	began := time.Now()
+func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err error) {
+	began, long := time.Now(), len(ops) >= longWrite
 	for {
 		changed := n.nextChange()
-		ack, err := n.apply(ops)
-		if errors.Is(err, witness.ErrPending) && n.awaitPledge(ctx, changed, began, len(ops) >= longWrite) {
-			continue
+		if ack, err = n.apply(ops); !errors.Is(err, witness.ErrPending) && !errors.Is(err, witness.ErrCutOff) || !n.mayWait(ctx, began, long) {
+			break
 		}
-		if ack.Wait > 0 {
-			n.meters.deletesHeld.Inc()
+		wait(ctx, changed, linkPoll)
+	}
+	if ack.Ticket != nil {
+		applied := time.Now()
+		if unwitnessed := n.awaitWitnesses(ctx, ack.Ticket, long); unwitnessed != nil {
+			ack, err = member.Ack{}, unwitnessed
 		}
-		if err != nil {
-			n.meters.writesRefused.Inc()
-			return ack, err
+		n.meters.witnessSeconds.UpdateDuration(applied)
+		ack.Wait = max(ack.Wait-time.Since(applied), 0)
+	}
+	if ack.Wait > 0 {
+		n.meters.deletesHeld.Inc()
+	}
+	if err != nil {
+		n.meters.writesRefused.Inc()
+		return ack, err
+	}
+	n.meters.written.Add(len(ops))
+	n.meters.writeSeconds.Update((time.Since(began) + ack.Wait).Seconds())
+	return ack, nil
+}
+
+func (n *Node) awaitWitnesses(ctx context.Context, ticket *witness.Ticket, long bool) error {
+	began, woken := time.Now(), make(chan struct{}, 1)
+	for {
+		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
+		if done {
+			return err
 		}
-		n.meters.written.Add(len(ops))
-		n.meters.writeSeconds.Update((time.Since(began) + ack.Wait).Seconds())
-		return ack, nil
+		if !n.mayWait(ctx, began, long) {
+			ticket.Abandon()
+			return witness.ErrUnwitnessed
+		}
+		wait(ctx, woken, next)
 	}
 }
 
-// awaitPledge reports whether the pledge changed before a write had to give up.
-func (n *Node) awaitPledge(ctx context.Context, changed <-chan struct{}, began time.Time, long bool) bool {
-	for left := pledgeWait - time.Since(began); !wait(ctx, changed, left); left = time.Second {
-		if !long || ctx.Err() != nil || time.Since(began) > longPledgeWait || !n.member.Witness.InTouch(n.clock()) {
-			return false
-		}
-	}
-	return true
+// mayWait reports whether a write that has waited for its witnesses since began may go on waiting.
+func (n *Node) mayWait(ctx context.Context, began time.Time, long bool) bool {
+	waited := time.Since(began)
+	return ctx.Err() == nil && (waited < witnessWait || long && waited < longWitnessWait && n.member.Witness.InTouch(n.clock()))
 }
 
 // longWrite is how many records take about one of Go's turns to write.

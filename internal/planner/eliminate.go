@@ -141,16 +141,21 @@ func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 		if el.pledges == nil {
 			el.pledges = new(witness.ReadPledges(el.state, el.start))
 		}
+		if asOf, ok := el.pledges.NeverStarted(t.id); ok {
+			el.plan.oldest, t.judgement.Cause = max(el.plan.oldest, el.start.Age(asOf)), manifest.Empty
+			return true
+		}
 		p, asOf, ok := el.pledges.Of(t.id)
 		if !ok {
 			return true
 		}
+		t.vouched = p.Kind == pledge.Sealed || p.Kind == pledge.Manifest
 		el.plan.oldest = max(el.plan.oldest, el.start.Age(asOf))
 		if p.RulesOut(el.Query) {
 			el.plan.ruledOut.byPledge(t.id)
 			return false
 		}
-		if p.Kind != pledge.Sealed {
+		if !t.vouched {
 			return true
 		}
 	}

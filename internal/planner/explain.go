@@ -95,7 +95,7 @@ func explain(c *Coverage, j *job, p *plan, probes int) {
 
 func (t *target) whyEligible() string {
 	switch {
-	case t.silent:
+	case t.silent && !t.vouched:
 		return "eligible, since it has not vouched for a manifest lately and no pledge rules it out"
 	case t.watched:
 		return "eligible, since the search must see one of its writes"

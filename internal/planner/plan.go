@@ -53,6 +53,7 @@ type target struct {
 	after     []ask.Write
 	watched   bool // the request has a token for it
 	silent    bool // it has no live beat
+	vouched   bool // it is silent, but its witnesses vouch for its manifest
 	confirms  bool // it is counted in plan.confirmed
 
 	fate

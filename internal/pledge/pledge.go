@@ -21,9 +21,10 @@ const (
 	Anything Kind = iota // every write
 	Area                 // writes inside a set of cells, and deletes
 	Sealed               // deletes only
+	Manifest             // writes that a quorum of witnesses can describe
 )
 
-var kindNames = [...]string{Anything: "anything", Area: "area", Sealed: "sealed"}
+var kindNames = [...]string{Anything: "anything", Area: "area", Sealed: "sealed", Manifest: "manifest"}
 
 func (k Kind) String() string { return kindNames[k] }
 
@@ -31,20 +32,17 @@ func (k Kind) String() string { return kindNames[k] }
 func ParseKind(name string) (Kind, error) {
 	i := slices.Index(kindNames[:], name)
 	if i < 0 {
-		return 0, fmt.Errorf("pledge %q is not one of anything, area and sealed", name)
+		return 0, fmt.Errorf("pledge %q is not one of manifest, area, anything and sealed", name)
 	}
 	return Kind(i), nil
 }
-
-// MaxWitnesses is the number of witnesses that a pledge names, where the alliance has that many other members.
-const MaxWitnesses = 5
 
 // Pledge is immutable once it is shared.
 type Pledge struct {
 	// Number rises with each pledge of an owner. See First.
 	Number uint64
 	Kind   Kind
-	// Witnesses are in ascending order. A majority of them store the next pledge before it binds.
+	// Witnesses are in ascending order. A write quorum of them store the next pledge before it binds.
 	Witnesses []wire.NodeID
 	// Cells cover every record that the owner holds or may acknowledge, if Kind is Area.
 	Cells Cells
@@ -57,7 +55,7 @@ func First(reset uint64) uint64 { return reset << 32 }
 
 // Allows reports whether a record with this footprint is inside the pledge.
 func (p *Pledge) Allows(s geo.Shape) bool {
-	return p.Kind == Anything || p.Kind == Area && p.Cells.Covers(s)
+	return p.Kind == Anything || p.Kind == Manifest || p.Kind == Area && p.Cells.Covers(s)
 }
 
 // RulesOut reports whether the pledged area proves that no record matches q.
@@ -86,7 +84,7 @@ func Read(r *wire.Reader) *Pledge {
 }
 
 func readTerms(r *wire.Reader) *Pledge {
-	return &Pledge{Number: r.Uvarint(), Kind: Kind(r.Int(int(Sealed))), Witnesses: ReadWitnesses(r)}
+	return &Pledge{Number: r.Uvarint(), Kind: Kind(r.Int(int(Manifest))), Witnesses: ReadWitnesses(r)}
 }
 
 // AppendWitnesses encodes an ascending list of witnesses.
@@ -98,7 +96,7 @@ func AppendWitnesses(dst []byte, ids []wire.NodeID) []byte {
 	return dst
 }
 
-// ReadWitnesses decodes what AppendWitnesses wrote. It refuses repeats, which would count twice toward a majority.
+// ReadWitnesses decodes what AppendWitnesses wrote. It refuses repeats, which would count twice toward a quorum.
 func ReadWitnesses(r *wire.Reader) []wire.NodeID {
 	var ids []wire.NodeID
 	for i := range r.Int(MaxWitnesses) {

@@ -144,7 +144,7 @@ func TestManyStraysStaySmall(t *testing.T) {
 
 func FuzzReadStanding(f *testing.F) {
 	own := &Pledge{Number: 7, Kind: Area, Witnesses: []wire.NodeID{1, 2, 3}, Cells: Cells{list: []uint32{0, 5, 900, 4000}}}
-	f.Add(Standing{Own: own, Held: []Held{{1, 2}, {4, 1}}}.Append(nil))
+	f.Add(Standing{Own: own, Held: []Held{{Owner: 1, Number: 2}, {Owner: 4, Number: 1, Listed: true, Edition: Edition{9, 3}}}}.Append(nil))
 	region := wholeWorld(f)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)

@@ -3,6 +3,7 @@ package pledge
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"tidewater/internal/wire"
@@ -16,24 +17,46 @@ type Standing struct {
 	Held []Held
 }
 
-// Held is the highest pledge number that a witness has stored for an owner.
-type Held struct {
-	Owner  wire.NodeID
-	Number uint64
+// Edition orders all the manifests that an owner signs: the versions that it
+// gossips, and after each the addenda that it sends only to its witnesses.
+type Edition struct {
+	Version  uint64
+	Addendum uint32 // 0 for the version itself
 }
 
-// Holds returns the number held for owner, or false if the witness abstains.
-func (s Standing) Holds(owner wire.NodeID) (uint64, bool) {
+// Before reports whether e was signed before o.
+func (e Edition) Before(o Edition) bool {
+	return e.Version < o.Version || e.Version == o.Version && e.Addendum < o.Addendum
+}
+
+// Held is what a witness vouches for of one owner.
+type Held struct {
+	Owner wire.NodeID
+	// Number is that of the highest pledge that it has stored.
+	Number uint64
+	// Listed is set while the owner is silent. Edition is then the highest that
+	// the witness has stored, or zero if the owner has never started.
+	Listed  bool
+	Edition Edition
+}
+
+// Holds returns what is held of owner, or false if the witness abstains.
+func (s Standing) Holds(owner wire.NodeID) (Held, bool) {
 	i, ok := slices.BinarySearchFunc(s.Held, owner, func(h Held, id wire.NodeID) int { return cmp.Compare(h.Owner, id) })
 	if !ok {
-		return 0, false
+		return Held{}, false
 	}
-	return s.Held[i].Number, true
+	return s.Held[i], true
+}
+
+// ListsMoreThan reports whether s lists an edition that old does not.
+func (s Standing) ListsMoreThan(old Standing) bool {
+	return slices.ContainsFunc(s.Held, func(h Held) bool { return h.Listed && !slices.Contains(old.Held, h) })
 }
 
 // Append encodes the standing:
 //
-//	has own | own pledge, if so | held count | (owner | number)...
+//	has own | own pledge, if so | held count | (owner | number | listed | version and addendum, if so)...
 func (s Standing) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, s.Own != nil)
 	if s.Own != nil {
@@ -41,8 +64,10 @@ func (s Standing) Append(dst []byte) []byte {
 	}
 	dst = binary.AppendUvarint(dst, uint64(len(s.Held)))
 	for _, h := range s.Held {
-		dst = binary.AppendUvarint(dst, uint64(h.Owner))
-		dst = binary.AppendUvarint(dst, h.Number)
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(h.Owner)), h.Number)
+		if dst = wire.AppendBool(dst, h.Listed); h.Listed {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Edition.Version), uint64(h.Edition.Addendum))
+		}
 	}
 	return dst
 }
@@ -53,9 +78,12 @@ func ReadStanding(r *wire.Reader) Standing {
 	if r.Bool() {
 		s.Own = Read(r)
 	}
-	for i := range r.Count(2) {
-		s.Held = append(s.Held, Held{Owner: r.NodeID(), Number: r.Uvarint()})
-		if i > 0 && s.Held[i].Owner <= s.Held[i-1].Owner {
+	for i := range r.Count(3) {
+		h := Held{Owner: r.NodeID(), Number: r.Uvarint(), Listed: r.Bool()}
+		if h.Listed {
+			h.Edition = Edition{Version: r.Uvarint(), Addendum: uint32(r.Int(math.MaxInt32))}
+		}
+		if s.Held = append(s.Held, h); i > 0 && h.Owner <= s.Held[i-1].Owner {
 			r.Fail()
 			return Standing{}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
+	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/view"
 	"tidewater/internal/witness"
@@ -48,12 +49,12 @@ func (n *Node) auditSaved() {
 // auditCurrent checks a node that has just begun to answer. If it lacks acknowledged
 // writes with good reason, the model goes on from its disk, as from a new write.
 func (n *Node) auditCurrent(incarnation uint64) {
-	w := n.world
+	w, alone := n.world, len(n.process.chain.Current().Members) == 1
 	for _, write := range n.writes {
 		if write.acked == never || write.forgiven || slices.Contains(n.disk.writes, write) {
 			continue
 		}
-		if !n.disk.accepting && (write.marked || write.settled && !n.unheard && !w.othersRestored(n)) {
+		if !n.disk.accepting && (write.marked || (write.settled || write.witnessed && !alone) && !n.unheard && !w.othersRestored(n)) {
 			w.violate("%s answers from a disk that lacks write %v", n.Archive, write.Token)
 		}
 		write.forgiven, write.forgivenAt = true, w.now
@@ -111,17 +112,33 @@ func (n *Node) auditPledges() {
 		for _, owner := range w.members() {
 			id, known := owner.idIn(v.Roster)
 			p, asOf, ok := pledges.Of(id)
-			if !known || !ok || p.Kind != pledge.Area {
+			var allows func(*record.Record) bool
+			switch emptyAsOf, empty := pledges.NeverStarted(id); {
+			case !known:
+				continue
+			case empty:
+				asOf, allows = emptyAsOf, func(*record.Record) bool { return false }
+			case ok && p.Kind == pledge.Area:
+				allows = func(r *record.Record) bool { return p.Allows(r.Shape) }
+			case ok && p.Kind != pledge.Anything:
+				allows = func(r *record.Record) bool { return n.process.covers(v.Entries[id].Manifest, r) }
+			default:
 				continue
 			}
 			for _, id := range owner.ids {
-				allowed := func(r *record.Record) bool { return r == nil || p.Allows(r.Shape) }
+				allowed := func(r *record.Record) bool { return r == nil || allows(r) }
 				if !slices.ContainsFunc(owner.possible(id, w.now-now.Age(asOf), nil), allowed) {
-					w.violate("%s trusts pledge %d of %s, which does not cover %s", n.Archive, p.Number, owner.Archive, id)
+					w.violate("%s trusts a pledge of %s which does not cover %s", n.Archive, owner.Archive, id)
 				}
 			}
 		}
 	})
+}
+
+// covers reports whether a manifest leaves its owner eligible for a search of a record's id and time.
+func (p *process) covers(m *manifest.Manifest, r *record.Record) bool {
+	probe := manifest.NewProbe(query.All(query.AnyID(r.ID), query.Overlapping(r.Span)), query.Page{})
+	return !probe.Judge(m, p.Gossip.Layers()).RuledOut()
 }
 
 // auditVersions checks that no version in the view has gone back.

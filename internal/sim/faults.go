@@ -83,7 +83,7 @@ func (f *faults) failDisk(n *Node) {
 	n.FailDisk(pick(f.World, []float64{0.1, 1}))
 	f.later(func() { n.FailDisk(0) })
 }
-func (f *faults) reconfigure(n *Node) { n.Setting = pledge.Kind(f.rng.IntN(3)); f.kill(n) }
+func (f *faults) reconfigure(n *Node) { n.Setting = pledge.Kind(f.rng.IntN(4)); f.kill(n) }
 
 func (f *faults) crashMidway(n *Node) {
 	if n.process != nil {

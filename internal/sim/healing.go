@@ -2,11 +2,15 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
+	"slices"
 	"time"
 
+	"tidewater/internal/manifest"
 	"tidewater/internal/planner"
 	"tidewater/internal/pledge"
 	"tidewater/internal/view"
+	"tidewater/internal/wire"
 	"tidewater/internal/witness"
 )
 
@@ -73,6 +77,9 @@ func (w *World) checkHealing(c *clients, f *faults) {
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {
 			w.violate("%s takes no write after healing: %v", n.Archive, write.Err)
 		}
+		if w.violation == nil && n.Setting == pledge.Manifest {
+			w.checkAbsence(n)
+		}
 	}
 }
 
@@ -90,6 +97,54 @@ func (w *World) incomplete(n *Node) string {
 	return ""
 }
 
+// holdsPledge reports whether all of a pledge's witnesses vouch for its number.
+func holdsPledge(v *view.State, owner wire.NodeID, p *pledge.Pledge) bool {
+	return !slices.ContainsFunc(p.Witnesses, func(id wire.NodeID) bool {
+		if int(id) >= len(v.Entries) || v.Entries[id].Manifest == nil {
+			return true
+		}
+		held, ok := v.Entries[id].Manifest.Standing.Holds(owner)
+		return !ok || held.Number != p.Number
+	})
+}
+
+// checkAbsence stops a member, and requires that its witnesses then let the others judge it.
+func (w *World) checkAbsence(n *Node) {
+	id, _ := n.idIn(n.process.chain.Current())
+	others := slices.DeleteFunc(w.members(), func(other *Node) bool { return other == n })
+	if len(others) < pledge.MinWitnesses {
+		return
+	}
+	n.Kill()
+	planner := pick(w, others)
+	reason := w.poll(manifest.Lease, time.Second, func() (reason string) {
+		planner.process.View.Read(func(v *view.State) {
+			if _, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(id); !ok {
+				reason = describeStanding(v, id)
+			}
+		})
+		return reason
+	})
+	if planner.auditPledges(); reason != "" {
+		w.violate("%s cannot judge %s a lease after it stopped: %s", planner.Archive, n.Archive, reason)
+	}
+}
+
+func describeStanding(v *view.State, id wire.NodeID) string {
+	m := v.Entries[id].Manifest
+	if m == nil || m.Standing.Own == nil {
+		return "it holds no pledge"
+	}
+	text := fmt.Sprintf("it holds %v with pledge %d", m.Edition(), m.Standing.Own.Number)
+	for _, witness := range m.Standing.Own.Witnesses {
+		if int(witness) < len(v.Entries) && v.Entries[witness].Manifest != nil {
+			held, _ := v.Entries[witness].Manifest.Standing.Holds(id)
+			text += fmt.Sprintf(", and %d lists %v", witness, held)
+		}
+	}
+	return text
+}
+
 // unvouched names a member whose pledge is not what its setting asks for, or is of no use to planner.
 func (w *World) unvouched(planner *Node) (reason string) {
 	members := w.members()
@@ -97,11 +152,15 @@ func (w *World) unvouched(planner *Node) (reason string) {
 		pledges := witness.ReadPledges(v, planner.process.clock())
 		for _, n := range members {
 			want := n.Setting
-			if len(members) <= pledge.MaxWitnesses || want == pledge.Area && n.process.Store.Seq() == 0 {
+			if len(members) <= pledge.MinWitnesses {
 				continue
 			}
 			id, _ := n.idIn(v.Roster)
-			if p, _, ok := pledges.Of(id); !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.roamed && !n.orphaned) {
+			p, _, ok := pledges.Of(id)
+			if m := v.Entries[id].Manifest; m != nil && m.Standing.Own != nil && m.Standing.Own.Kind == pledge.Manifest {
+				p, ok = m.Standing.Own, holdsPledge(v, id, m.Standing.Own) // witnesses list no owner that is running
+			}
+			if !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.roamed && !n.orphaned) {
 				reason = planner.Archive + " holds no usable pledge of " + n.Archive
 			}
 		}

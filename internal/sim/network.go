@@ -68,7 +68,7 @@ func (w *World) Heal() {
 // Send implements wire.Net. A message can reach a later process than the one that it was meant for.
 func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	w, from, dest := p.node.world, p.node, p.peer(to)
-	if !p.links(dest) || p.dead {
+	if !p.links(dest) || p.dead || from.hidden(dest, kind) {
 		return false
 	}
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
@@ -88,12 +88,12 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	}
 	body = bytes.Clone(body)
 	w.after(delay, nil, func() {
-		switch receiver := dest.process; {
-		case receiver == nil:
-		case receiver.paused:
-			receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
-		default:
-			receiver.receive(from, kind, body)
+		for _, receiver := range dest.receivers(from, kind) {
+			if receiver.paused {
+				receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
+			} else {
+				receiver.receive(from, kind, body)
+			}
 		}
 	})
 	return true

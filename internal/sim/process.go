@@ -29,6 +29,8 @@ type Node struct {
 	process   *process // nil while stopped
 	stoppedAt time.Duration
 	removed   bool
+	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
+	twin, original, deceived *Node
 	ledger
 }
 

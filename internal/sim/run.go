@@ -25,7 +25,7 @@ func run(seed uint64, members int, log io.Writer, forking bool) *World {
 	var maxEvents uint64
 	if members == 0 {
 		maxEvents = maxSmallEvents
-		members = []int{1, 2, 3, 4, 5, 6, 6, 6, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
+		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
 	w := New(seed, members)
 	w.Log, w.maxEvents = log, maxEvents
@@ -34,10 +34,11 @@ func run(seed uint64, members int, log io.Writer, forking bool) *World {
 	if forking {
 		f.kinds = append(f.kinds, f.fork, f.fork)
 	}
+	usual := pick(w, []pledge.Kind{pledge.Manifest, pledge.Manifest, pledge.Manifest, pledge.Area})
 	for _, n := range w.Nodes {
 		n.KeptBytes = pick(w, []int64{0, 1 << 20})
-		if w.chance(0.1) {
-			n.Setting = pledge.Anything
+		if n.Setting = usual; w.chance(0.2) {
+			n.Setting = pick(w, []pledge.Kind{pledge.Anything, pledge.Area})
 		}
 		w.after(w.upTo(time.Second), nil, n.Start)
 	}

@@ -23,8 +23,8 @@ import (
 // TestStories plays each file of testdata, with the model judging throughout. After
 // -rewrite, review the differences. A block holds one command a line, and then what they print.
 //
-// Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n1..n4 a
-// range, and "others" every node that the line does not name before. See story.do for the commands.
+// Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n2.x0 the first member that
+// was none, n2.twin its twin, n1..n4 a range, and "others" every node that the line does not name before. See story.do for the commands.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
@@ -84,6 +84,12 @@ func (s *story) parse(line string) command {
 		case scans(field, "n%d.w%d", &a, &b):
 			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
 			*group = append(*group, s.Nodes[first[b]])
+		case scans(field, "n%d.x%d", &a, &b):
+			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
+			rest := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return int(n.ID) == a || slices.Contains(first, n.ID) })
+			*group = append(*group, rest[b])
+		case scans(field, "n%d.twin", &a):
+			*group = append(*group, s.Nodes[a].twin)
 		case scans(field, "n%d", &a):
 			*group = append(*group, s.Nodes[a])
 		default:
@@ -138,7 +144,9 @@ func (s *story) do(c command) {
 		s.Weather = Weather{Delay: c.duration("delay")}
 	case "admit":
 		for range c.number("count") {
-			s.Admit(c.nodes[0]).Start()
+			if n := s.Admit(c.nodes[0]); !c.has("stopped") {
+				n.Start()
+			}
 		}
 	case "fork":
 		s.Fork(func() { s.step(c.nodes) }, func() { s.step(c.second) })
@@ -170,13 +178,15 @@ func (s *story) found(c command) {
 		s.Log = os.Stdout
 	}
 	for _, n := range s.Nodes {
-		n.KeptBytes = 1 << 20
+		if n.KeptBytes = 1 << 20; c.has("pledge") {
+			n.Setting = must(pledge.ParseKind(c.options["pledge"]))
+		}
 		n.Start()
 	}
 	s.AwaitReady(10 * time.Second)
 	for i, n := range s.Nodes {
 		if s.serial++; !c.has("empty") {
-			n.Write(Put("first", "survey", &[2]float64{float64(i * 10), 50}, s.serial))
+			n.Write(Put("first", "survey", &[2]float64{float64(i % 18 * 10), 50}, s.serial))
 		}
 	}
 	s.Advance(15 * time.Second)
@@ -188,6 +198,11 @@ func (s *story) doAt(n *Node, c command) {
 		"copy":     func() { s.copies[n] = n.Copy() },
 		"rollback": func() { n.Restore(s.copies[n], c.has("machine")) },
 		"wipe":     func() { n.Restore(EmptyDisk(), c.has("machine")) },
+		"twin":     func() { n.Twin(s.copies[n]) },
+		"lie":      func() { n.Lie(c.second[0]) },
+		"vouch":    func() { must(0, witness.Vouch(n.disk.home)) },
+		"ready":    func() { s.Await(time.Minute, n.Ready) },
+		"restart":  func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
 		"mute":     func() { n.process.muted = true },
 		"skew":     func() { n.Skew = c.duration("by") },
 		"set":      func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
@@ -236,10 +251,15 @@ func (s *story) send(n *Node, c command, ops ...store.Op) {
 	} else {
 		s.write = write
 	}
-	if c.verb == "delete" && s.now > began {
+	if c.verb == "delete" && s.now > began+s.witnessing() {
 		outcome += ", after a wait"
 	}
 	s.printf("%s n%d: %s", c.verb, n.ID, outcome)
+}
+
+// witnessing is the longest that sound witnesses take over a write.
+func (s *story) witnessing() time.Duration {
+	return 2 * (s.Weather.Delay + s.Weather.Jitter + taskDelay)
 }
 
 func (s *story) search(n *Node, c command) *Search {

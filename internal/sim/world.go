@@ -50,7 +50,7 @@ type World struct {
 	violation error
 }
 
-// New founds an alliance whose members pledge an area. None is running yet.
+// New founds an alliance whose members pledge their manifests. None is running yet.
 func New(seed uint64, members int) *World {
 	w := &World{
 		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
@@ -66,7 +66,7 @@ func New(seed uint64, members int) *World {
 func (w *World) addNode() *Node {
 	m, _ := w.alliance.Roster.ByKey(rostertest.Public(w.alliance.Keys[len(w.Nodes)]))
 	n := &Node{
-		ID: wire.NodeID(len(w.Nodes)), Archive: m.Archive, Setting: pledge.Area, world: w, seed: w.alliance.Seed,
+		ID: wire.NodeID(len(w.Nodes)), Archive: m.Archive, Setting: pledge.Manifest, world: w, seed: w.alliance.Seed,
 		disk: EmptyDisk(),
 	}
 	w.Nodes = append(w.Nodes, n)

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/member"
 	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/witness"
 )
 
-// pledgeWait is how long a write waits for a wider pledge, as in a real node.
-const pledgeWait = 3 * time.Second
+// A write waits for its witnesses for witnessWait, and looks every linkPoll whether they are in reach, as in a real node.
+const witnessWait, linkPoll = 3 * time.Second, 100 * time.Millisecond
 
 // ErrNoReply is the outcome of a request to a node that is not running.
 var ErrNoReply = errors.New("the node did not reply")
@@ -53,7 +54,7 @@ func (n *Node) Write(ops ...store.Op) *Write {
 	p := n.process
 	p.attempt(write, ops)
 	if write.began == 0 && !write.Done {
-		n.world.after(pledgeWait, p, func() { write.Done = write.Done || write.began == 0 })
+		n.world.after(witnessWait, p, func() { write.Done = write.Done || write.began == 0 })
 	}
 	return write
 }
@@ -71,6 +72,9 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	case errors.Is(err, witness.ErrPending):
 		p.blocked = append(p.blocked, func() { p.attempt(write, ops) })
 		return
+	case errors.Is(err, witness.ErrCutOff):
+		w.after(linkPoll, p, func() { p.attempt(write, ops) })
+		return
 	case errors.Is(err, witness.ErrSealed), errors.Is(err, witness.ErrRecovering), errors.Is(err, witness.ErrNotAdmitted):
 		write.Done = true
 		return
@@ -78,7 +82,7 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		// To a client this says that the record is gone, as much as a delete's acknowledgement does.
 		write.began = w.now
 		n.add(write)
-		w.after(ack.Wait, p, func() { write.Done, write.durable, write.acked = true, true, w.now })
+		p.reply(write, ack, func() { write.durable = true })
 		return
 	}
 	write.began, write.durable = w.now, err == nil && !p.dead
@@ -91,12 +95,48 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		return
 	}
 	write.marked = write.durable
-	acknowledge := func() { write.Done, write.acked = true, w.now }
-	if ack.Wait == 0 && !p.dead {
-		acknowledge()
-	} else {
-		w.after(ack.Wait, p, acknowledge)
+	p.reply(write, ack, func() {})
+}
+
+// reply acknowledges a write once its witnesses and its wait allow, and then calls also.
+func (p *process) reply(write *Write, ack member.Ack, also func()) {
+	w := p.node.world
+	acknowledge := func() {
+		write.Done, write.acked, write.witnessed = true, w.now, ack.Ticket != nil
+		also()
 	}
+	stepping, due := true, never
+	var step func()
+	step = func() {
+		if !stepping {
+			return
+		}
+		var wait time.Duration
+		var err error
+		if stepping = false; ack.Ticket != nil {
+			var done bool
+			wait, done, err = ack.Ticket.Step(p.clock(), func() { w.after(w.upTo(taskDelay), p, step) })
+			if stepping = !done && w.now < write.began+witnessWait; !done && !stepping {
+				ack.Ticket.Abandon()
+				err = witness.ErrUnwitnessed
+			}
+		}
+		switch left := write.began + ack.Wait - w.now; {
+		case stepping:
+			if at := w.now + wait; at < due || due <= w.now {
+				due = at
+				w.after(wait, p, step)
+			}
+		case err != nil:
+			w.logf("%s gives up write %v: %v", p.node.Archive, ack.Token, err)
+			write.Err, write.Done = err, true
+		case left <= 0 && !p.dead:
+			acknowledge()
+		default:
+			w.after(max(left, 0), p, acknowledge)
+		}
+	}
+	step()
 }
 
 func (v idValue) String() string {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
 	"tidewater/internal/roster"
+	"tidewater/internal/wire"
 )
 
 // Entry is what is known of one member. Its zero value rules nothing out.
@@ -48,6 +49,18 @@ type State struct {
 	Outdated bool
 
 	settled atomic.Pointer[roster.Roster] // the last that Disputed found settled
+	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
+}
+
+// FirstWitnesses returns the witnesses that a member starts with. It calls find once for each roster.
+func (s *State) FirstWitnesses(id wire.NodeID, find func() []wire.NodeID) []wire.NodeID {
+	found, ok := s.firsts.Load(id)
+	if !ok {
+		found = find()
+		s.firsts.Store(id, found)
+	}
+	ids, _ := found.([]wire.NodeID)
+	return ids
 }
 
 // Set makes m the manifest of its owner's entry. Nothing else may change Entry.Manifest.
@@ -67,7 +80,7 @@ func (s *State) SetRoster(r *roster.Roster) {
 			entries[m.ID] = s.Entries[m.ID]
 		}
 	}
-	s.Roster, s.Entries = r, entries
+	s.Roster, s.Entries, s.firsts = r, entries, new(sync.Map)
 }
 
 // Table guards a State. It is safe for concurrent use.

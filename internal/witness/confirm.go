@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
@@ -91,12 +92,14 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 }
 
 // canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.
-// Once most witnesses of a pledge are removed, or if it has none, a later one may be known to none of the rest.
+// Once a write quorum of a pledge's witnesses are removed, or if it has none, a later pledge or write may be known to none of the rest.
 func (w *Witness) canvassing() bool {
-	return !w.jointly(func(witnesses []wire.NodeID) bool { return len(witnesses) > 0 && w.halfRemain(witnesses) })
+	return !w.jointly(func(witnesses []wire.NodeID) bool {
+		return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.WriteQuorum(len(witnesses))
+	})
 }
 
-func (w *Witness) halfRemain(witnesses []wire.NodeID) bool {
+func (w *Witness) remaining(witnesses []wire.NodeID) int {
 	_, members := w.tally(witnesses, func(*contact) bool { return true })
-	return 2*members >= len(witnesses)
+	return members
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // A tell is repeated after retryFirst, and twice as long each time: up to retryMost
-// while the node is waiting for a majority, and otherwise up to watchEvery.
+// while the node is waiting for a quorum, and otherwise up to watchEvery.
 const (
 	retryFirst = 250 * time.Millisecond
 	retryMost  = time.Second
@@ -23,6 +23,7 @@ type contact struct {
 	claimed bool
 	last    message // its latest echo with that claim
 	heardAt time.Duration
+	askedAt time.Duration // when the tell was sent that last has answered
 
 	poked       bool // an echo is wanted even if it seems to know everything
 	sentAt      time.Duration
@@ -31,6 +32,9 @@ type contact struct {
 }
 
 func (c *contact) poke() { c.poked, c.wait = true, 0 }
+
+// lately reports whether the witness's last echo may still count toward a quorum.
+func (c *contact) lately(now clock.Instant) bool { return c.claimed && now.Mono-c.askedAt < quorumTime }
 
 func (w *Witness) contact(id wire.NodeID) *contact {
 	if i := slices.IndexFunc(w.contacts, func(c *contact) bool { return c.id == id }); i >= 0 {
@@ -73,11 +77,11 @@ func (w *Witness) tally(witnesses []wire.NodeID, agrees func(*contact) bool) (ag
 	return agreed, members
 }
 
-// majority reports whether more than half of the witnesses agree. If so many were
-// removed that none could, all that remain will do; but see released.
-func (w *Witness) majority(witnesses []wire.NodeID, agrees func(*contact) bool) bool {
+// quorum reports whether a quorum of the given kind agree. If so many witnesses were
+// removed that none could, all that remain will do; but see released and canvassing.
+func (w *Witness) quorum(size func(int) int, witnesses []wire.NodeID, agrees func(*contact) bool) bool {
 	agreed, members := w.tally(witnesses, agrees)
-	return agreed > len(witnesses)/2 || agreed == members
+	return agreed >= size(len(witnesses)) || agreed == members
 }
 
 // jointly reports whether test holds for the witnesses of the committed pledge and of the pending one.
@@ -94,23 +98,25 @@ func (w *Witness) sendTells(now clock.Instant) {
 	if w.phase > checked {
 		return
 	}
-	longest := watchEvery
-	if w.phase == checking || w.state.Pending.p != nil {
+	longest, waiting := watchEvery, w.phase == checking || w.state.Pending.p != nil
+	if waiting {
 		longest = retryMost
 	}
 	for _, c := range w.contacts {
 		behind := w.header.exists() && (!c.last.confirmed || !c.last.stamps[header].same(w.header))
-		if c.claimed && !c.poked && !behind {
+		stale := waiting && now.Mono-c.askedAt >= quorumTime-retryMost
+		if c.claimed && !c.poked && !behind && !stale {
 			c.wait = 0
 			continue
 		}
 		if now.Mono >= c.sentAt+c.wait {
-			m := message{kind: tell, asker: w.keeper.nonce}
+			m := message{kind: tell, asker: w.keeper.nonce, sent: now.Mono}
 			if w.mayClaim(c) {
 				m.stamps[claim] = w.claim
 			}
 			if c.claimed && w.phase == checked && w.begun() {
 				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce
+				m.confirmed = len(w.witnessing()) == 0
 			}
 			w.cfg.Net.Send(c.id, wire.Witness, m.encode())
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)

@@ -13,9 +13,11 @@ import (
 	"tidewater/internal/wire"
 )
 
-// The reasons for which Admit refuses a write.
+// The reasons for which a write is not acknowledged.
 var (
 	ErrPending     = errors.New("the write lies outside this node's pledge, and its witnesses have not stored a wider one yet")
+	ErrCutOff      = errors.New("too few of this node's witnesses can be reached, and its pledge needs them for every write")
+	ErrUnwitnessed = errors.New("too few of this node's witnesses have stored the write in time")
 	ErrSealed      = errors.New("this archive is sealed, and takes only deletes")
 	ErrRecovering  = errors.New("this node is recovering")
 	ErrNotAdmitted = errors.New("not enough members have stored the roster that admits this node")
@@ -29,8 +31,6 @@ type gate struct {
 	outgrown     bool // a write was refused for lying outside own
 	debt         time.Duration
 	bulk         bool // the last write that broke new ground was
-	// While hold is set, records wait for the node's first area. held says that some do.
-	hold, held bool
 	// roaming counts the watches for which the last outgrown pledge is recent. Outgrowing
 	// another in that time makes room ahead; doing so every time would widen every pledge.
 	roaming int
@@ -52,11 +52,14 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 	if len(records) > 0 && w.cfg.Setting == pledge.Sealed {
 		return nil, ErrSealed
 	}
-	g := &w.gate
+	g, cutOff := &w.gate, w.rounds.cutOff()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.refusal != nil {
 		return nil, g.refusal
+	}
+	if cutOff {
+		return nil, ErrCutOff
 	}
 	inside, grew, bulk := true, false, len(records) >= bulkRecords
 	for _, r := range records {
@@ -70,10 +73,8 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 		g.debt = max(g.debt, min(growthDebt+time.Duration(len(records))*recordDebt, mostDebt))
 		g.bulk = bulk
 	}
-	if g.hold && len(records) > 0 {
-		g.held = true
-		w.cfg.Wake()
-		return nil, ErrPending
+	if g.pending != nil && g.pending.Kind == pledge.Manifest && g.own.Kind != pledge.Manifest {
+		return nil, ErrPending // so that the write's addendum has that pledge
 	}
 	if !inside {
 		g.outgrown = g.pending == nil
@@ -94,7 +95,7 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 	}, nil
 }
 
-// InTouch reports whether a majority of the witnesses are connected and have lately vouched for
+// InTouch reports whether a write quorum of the witnesses are connected and have lately vouched for
 // their manifests. That needs no disk, so it tells witnesses that are slow from ones that are gone.
 func (w *Witness) InTouch(now clock.Instant) bool {
 	const lately = 15 * time.Second // a busy member's pace, and the time to spread
@@ -109,7 +110,7 @@ func (w *Witness) InTouch(now clock.Instant) bool {
 			heard++
 		}
 	}
-	return heard > len(witnesses)/2
+	return heard >= pledge.WriteQuorum(len(witnesses))
 }
 
 func (g *gate) note(s geo.Shape, allowed, bulk bool) (grew bool) {
@@ -133,11 +134,11 @@ func (g *gate) refuse(why error) (idle bool) {
 }
 
 // set installs saved pledges, and opens the gate if refusal is nil.
-func (g *gate) set(own, pending *pledge.Pledge, hold bool, refusal error) {
+func (g *gate) set(own, pending *pledge.Pledge, refusal error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.outgrown = g.outgrown && own == g.own
-	g.own, g.pending, g.hold, g.refusal = own, pending, hold, refusal
+	g.own, g.pending, g.refusal = own, pending, refusal
 }
 
 // propose gives next its cells and has it bind, in one step, so that no write slips between.
@@ -176,10 +177,10 @@ func (g *gate) assume(cells pledge.Cells) {
 	}
 }
 
-type areaState struct{ whole, outgrown, shrunk, bulk, held bool }
+type areaState struct{ whole, outgrown, shrunk, bulk bool }
 
 func (g *gate) area() areaState {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return areaState{g.whole, g.outgrown, g.shrunk, g.bulk, g.held}
+	return areaState{g.whole, g.outgrown, g.shrunk, g.bulk}
 }

@@ -18,7 +18,8 @@ func CheckHomeFormat(home vfs.FS) error {
 // CheckDataFormats is CheckHomeFormat for this package's files in the data folder.
 func CheckDataFormats(data vfs.FS) error {
 	_, err := readSlots(data, heardFile)
-	return errors.Join(vfs.CheckFormat(data, StateFile, stateFormat), vfs.OnlyNewer(err))
+	_, _, logErr := readAddenda(data)
+	return errors.Join(vfs.CheckFormat(data, StateFile, stateFormat), vfs.OnlyNewer(err), vfs.OnlyNewer(logErr))
 }
 
 // Acknowledged is what a node's folder says that its data must hold, as read at one moment.

@@ -1,11 +1,12 @@
 package witness
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
-	"tidewater/internal/pledge"
+	"tidewater/internal/clock"
+	"tidewater/internal/manifest"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
@@ -22,31 +23,54 @@ type ward struct {
 	// Doubt is set while the stamps may be older than some that this node has echoed.
 	Doubt bool
 
-	// confirmed is set once the owner has answered this process. No disk can show that its
-	// whole machine was not rolled back, so after every start a witness abstains until then.
-	confirmed bool
+	custody
+
+	// confirmed is set once the owner has told this process its header, and current once
+	// it has sent it a manifest or said that none is due. A merge sets both. Until then the witness abstains.
+	confirmed, current bool
+	merge
+	heardAt time.Duration // the last addendum
+	listed  bool
+	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
+	viewed *manifest.Manifest
+	silent bool
 }
 
 // keeper is the node's side as a witness of others.
 type keeper struct {
-	nonce  uint64
-	heard  *slotFile
-	owed   []request // answered once the state is saved
-	change bool      // what the node vouches for may have changed
+	nonce uint64
+	heard *slotFile
+	log   addendaLog
+	// unlogged says that the log may lack something, and change that what the node vouches for may have changed.
+	unlogged, change bool
+	// These leave once the state and the log are saved.
+	owed    []request
+	replies []reply
+	relays  []*manifest.Manifest
+
+	openedAt, mergeFrom, nextLook time.Duration
+}
+
+// reply is a receipt or a testimony that is due.
+type reply struct {
+	to wire.NodeID
+	message
 }
 
 // request is an echo that is due.
 type request struct {
 	owner wire.NodeID
 	asker uint64
+	sent  time.Duration
 }
 
-func (k *keeper) owe(owner wire.NodeID, asker uint64) {
-	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, asker})
+func (k *keeper) owe(owner wire.NodeID, m *message) {
+	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
 }
 
-func (w *Witness) openKeeper() (err error) {
+func (w *Witness) openKeeper(now clock.Instant) (err error) {
 	w.keeper.nonce = w.cfg.Rand.Uint64() | 1
+	w.keeper.openedAt, w.keeper.mergeFrom = now.Mono, now.Mono+mergeWait
 	w.reseatWards()
 	var heard [][]byte
 	if w.keeper.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
@@ -61,13 +85,31 @@ func (w *Witness) openKeeper() (err error) {
 			w.state.Wards[i].Stamps[progress] = s
 		}
 	}
-	if w.state.Generation < w.mark.generation {
-		w.state.Generation, w.state.Amnesia = w.mark.generation, true
-		for _, ward := range w.state.Wards {
-			ward.Doubt = true
+	whole, err := w.openAddenda()
+	old := !whole || w.state.Generation < w.mark.generation
+	if old {
+		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
+		w.dirty, w.keeper.unlogged = true, !whole
+	}
+	for _, d := range w.state.Wards {
+		if d.Doubt = d.Doubt || old; slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
+			w.keeper.owe(d.Owner, &message{}) // this asks the owner to confirm
 		}
 	}
-	return nil
+	if err == nil && old {
+		err = w.saveState() // before the log is written afresh, which would hide that it was old
+	}
+	return err
+}
+
+// ward returns an owner's ward, which is new if there was none.
+func (w *Witness) ward(owner wire.NodeID) *ward {
+	if i := w.findWard(owner); i >= 0 {
+		return w.state.Wards[i]
+	}
+	d := &ward{Owner: owner, Doubt: w.state.Amnesia}
+	w.state.Wards = append(w.state.Wards, d)
+	return d
 }
 
 func (w *Witness) findWard(owner wire.NodeID) int {
@@ -85,7 +127,7 @@ func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 }
 
 // hearTell stores what an owner says.
-func (w *Witness) hearTell(from wire.NodeID, m *message) {
+func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	owner, member := w.roster.ByID(from)
 	if !member {
 		return
@@ -95,65 +137,77 @@ func (w *Witness) hearTell(from wire.NodeID, m *message) {
 	if i >= 0 {
 		held = w.state.Wards[i].Stamps
 	}
-	if !w.genuine(owner, m.stamps, held) {
+	told := m.stamps
+	if m.kind == addendum {
+		told = [slots]stamp{claim: told[claim]}
+	}
+	if !w.genuine(owner, told, held) {
 		w.counts.forged.Add(1)
 		return
 	}
 	if m.kind == tell {
-		w.keeper.owe(from, m.asker)
+		w.keeper.owe(from, m)
 	}
-	if i < 0 {
-		if !m.stamps[claim].exists() {
-			return
-		}
-		i = len(w.state.Wards)
-		w.state.Wards = append(w.state.Wards, &ward{Owner: from, Doubt: w.state.Amnesia})
+	if !m.stamps[claim].exists() {
+		return
 	}
-	d := w.state.Wards[i]
+	d := w.ward(from)
 	if m.stamps[claim].outranks(d.Stamps[claim]) {
 		d.Stamps[claim], w.dirty = m.stamps[claim], true
+		if d.manifest == nil {
+			w.unlist(d) // it was listed as one that never started
+		}
+	}
+	current := m.stamps[claim].same(d.Stamps[claim])
+	if !current {
+		w.keeper.owe(from, m)
+	}
+	if m.kind == addendum {
+		if current {
+			w.hearAddendum(now.Mono, d, m)
+		}
+		return
 	}
 	// Even a fenced process's progress is kept: it may have acknowledged those writes.
 	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
 		d.Stamps[progress] = s
-		if w.keeper.heard.put(i, s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
+		if w.keeper.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
 			w.dirty = true // the state file holds it too, and reports a failing disk
 		}
 	}
-	current := m.stamps[claim].same(d.Stamps[claim])
 	if current && m.stamps[header].outranks(d.Stamps[header]) {
 		d.Stamps[header], w.dirty, w.keeper.change = m.stamps[header], true, true
+		w.unlist(d)
 	}
-	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce && !d.confirmed {
-		w.dirty = w.dirty || d.Doubt
-		d.confirmed, d.Doubt, w.keeper.change = true, false, true
-	}
-	if !current {
-		w.keeper.owe(from, m.asker)
+	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce {
+		w.confirm(d, true, m.confirmed)
 	}
 }
 
-// held lists the pledge numbers to vouch for. A replaced witness abstains, which hides no newer pledge.
-func (w *Witness) held() []pledge.Held {
-	var held []pledge.Held
-	for _, d := range w.state.Wards {
-		if h := d.Stamps[header]; d.confirmed && slices.Contains(h.Witnesses, w.cfg.Self) {
-			held = append(held, pledge.Held{Owner: d.Owner, Number: h.Major})
-		}
+// confirm notes that a ward's header, its manifest or both are as high as any that this node may have forgotten.
+func (w *Witness) confirm(d *ward, header, manifest bool) {
+	w.keeper.change = w.keeper.change || header && !d.confirmed
+	d.confirmed, d.current = d.confirmed || header, d.current || manifest
+	if d.confirmed && d.current && d.Doubt {
+		d.Doubt, w.dirty = false, true
 	}
-	slices.SortFunc(held, func(a, b pledge.Held) int { return cmp.Compare(a.Owner, b.Owner) })
-	return held
 }
 
-// sendEchoes must follow the save, and show: an echoed header is durable, and no later beat hides it.
-func (w *Witness) sendEchoes() {
+// sendReplies must follow the save, and show: whatever is echoed is durable, and no later beat hides it.
+func (w *Witness) sendReplies() {
 	for _, due := range w.keeper.owed {
-		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, roster: w.roster.Version()}
+		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
 		w.cfg.Net.Send(due.owner, wire.Witness, m.encode())
 	}
-	w.keeper.owed = w.keeper.owed[:0]
+	for _, r := range w.keeper.replies {
+		w.cfg.Net.Send(r.to, wire.Witness, r.encode())
+	}
+	for _, m := range w.keeper.relays {
+		w.cfg.Relay(m)
+	}
+	w.keeper.owed, w.keeper.replies, w.keeper.relays = w.keeper.owed[:0], nil, nil
 }

@@ -31,7 +31,8 @@ type markValues struct {
 	generation uint64   // of the state file
 	written    position // the last write acknowledged
 	// keyed is 1 if the folder has only ever been run by releases that save state.Writer.
-	keyed uint64
+	keyed  uint64
+	logged uint64 // the generation of the log of addenda
 }
 
 // reservation is the part of the mark that is synced before it is relied on.
@@ -53,12 +54,12 @@ func openMark(home vfs.FS) (*mark, error) {
 }
 
 // fields gives the layout of the mark's one slot, each a little-endian u64.
-func (v *markValues) fields() [10]*uint64 {
+func (v *markValues) fields() [11]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
 		&v.written.incarnation, &v.written.nonce, &v.written.seq,
 		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
-		&v.unbound, &v.keyed,
+		&v.unbound, &v.keyed, &v.logged,
 	}
 }
 

@@ -34,7 +34,7 @@ func (w *Witness) self() *roster.Member {
 // origin returns the number of the roster from which the node's chain of pledges starts.
 func (w *Witness) origin() uint64 { return max(w.self().Admitted, w.self().WitnessReset) }
 
-// fill adds eligible members to witnesses until there are five, in an order that a stable hash fixes.
+// fill adds eligible members to witnesses until there are six, in an order that a stable hash fixes.
 func fill(witnesses []wire.NodeID, r *roster.Roster, owner wire.NodeID, salt uint64, eligible func(wire.NodeID) bool) []wire.NodeID {
 	type candidate struct {
 		id   wire.NodeID
@@ -112,7 +112,7 @@ func (w *Witness) watch(now clock.Instant) {
 					c.poke()
 				}
 			}
-			if written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
+			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
 				c.poke()
 			}
 			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter {

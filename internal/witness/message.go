@@ -3,12 +3,13 @@ package witness
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"errors"
+	"math"
 	"slices"
-	"sync"
+	"time"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
@@ -108,9 +109,13 @@ func readStamp(r *wire.Reader) stamp {
 type messageKind uint8
 
 const (
-	tell   messageKind = iota // owner to witness: store these, and echo. With no stamps it polls any member.
-	report                    // a tell that is echoed only to fence its sender
-	echo                      // witness to owner: what it holds
+	tell      messageKind = iota // owner to witness: store these, and echo. With no stamps it polls any member.
+	report                       // a tell that is echoed only to fence its sender
+	echo                         // witness to owner: what it holds
+	addendum                     // owner to witness: sync this manifest and this progress
+	receipt                      // witness to owner: it has, or the delta did not fit
+	inquiry                      // witness to witness: what do you hold of this owner?
+	testimony                    // the answer
 )
 
 type message struct {
@@ -122,10 +127,21 @@ type message struct {
 	// asker names the owner's process. An echo that repeats it was made after that process started.
 	asker uint64
 
-	// The rest is set only in an echo.
-	roster    uint64 // the version of the witness's roster
-	confirmed bool   // the witness vouches for the header's number
-	doubt     bool   // the witness knows that it may have forgotten something
+	// sent is when the owner made a request, by its own clock, and round numbers an addendum. The reply repeats both.
+	sent  time.Duration
+	round uint64
+	// about is the owner that an inquiry or a testimony concerns.
+	about wire.NodeID
+	// head and delta are a manifest. have, unless it is nil, lists the parts from which a delta must start.
+	head, delta, have []byte
+
+	// confirmed says in an echo that the witness vouches for the header's number, in a receipt
+	// that it may list the manifest, and in a tell that the owner's writes need no addenda.
+	confirmed bool
+
+	// The rest is set only by a witness.
+	roster uint64 // the version of the witness's roster
+	doubt  bool   // the witness knows that it may have forgotten something
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -139,18 +155,31 @@ const (
 	tagRoster    = 7*wire.Field | wire.Number
 	tagConfirmed = 8*wire.Field | wire.Number
 	tagDoubt     = 9*wire.Field | wire.Number
+	tagSent      = 10*wire.Field | wire.Number
+	tagRound     = 11*wire.Field | wire.Number
+	tagAbout     = 12*wire.Field | wire.Number
+	tagHead      = 13*wire.Field | wire.Blob
+	tagDelta     = 14*wire.Field | wire.Blob
+	tagHave      = 15*wire.Field | wire.Blob
 )
 
 var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
 
 func (m *message) encode() []byte {
-	dst := wire.AppendUint(make([]byte, 0, 320), tagKind, m.kind)
+	dst := wire.AppendUint(make([]byte, 0, 340+len(m.head)+len(m.delta)+len(m.have)), tagKind, m.kind)
 	for slot, s := range m.stamps {
 		if s.exists() {
 			dst = wire.AppendNested(dst, stampTags[slot], s.append)
 		}
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
+	if m.head != nil {
+		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
+	}
+	if m.have != nil {
+		dst = wire.AppendBlob(dst, tagHave, m.have)
+	}
 	return wire.AppendFlag(wire.AppendFlag(dst, tagConfirmed, m.confirmed), tagDoubt, m.doubt)
 }
 
@@ -160,7 +189,7 @@ func decode(body []byte) (m message, err error) {
 	for f.Next() {
 		switch f.Tag {
 		case tagKind:
-			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(echo) {
+			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(testimony) {
 				f.Unknown()
 			}
 		case tagClaim, tagProgress, tagHeader:
@@ -177,6 +206,18 @@ func decode(body []byte) (m message, err error) {
 			m.confirmed = f.Flag()
 		case tagDoubt:
 			m.doubt = f.Flag()
+		case tagSent:
+			m.sent = time.Duration(f.Bounded(math.MaxInt64))
+		case tagRound:
+			m.round = f.Uint()
+		case tagAbout:
+			m.about = wire.NodeID(f.Bounded(math.MaxInt32))
+		case tagHead:
+			m.head = copyBlob(&f, manifest.MaxHead)
+		case tagDelta:
+			m.delta = copyBlob(&f, manifest.MaxDelta)
+		case tagHave:
+			m.have = copyBlob(&f, manifest.MaxHead)
 		default:
 			f.Unknown()
 		}
@@ -184,50 +225,11 @@ func decode(body []byte) (m message, err error) {
 	return m, f.Err()
 }
 
-type received struct {
-	from wire.NodeID
-	message
-}
-
-// inbox holds the last message of each kind from each member, which bounds it.
-// Every message carries its sender's whole state, so the last is enough.
-type inbox struct {
-	mu     sync.Mutex
-	queued []received
-}
-
-func (b *inbox) put(in received) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for i := range b.queued {
-		if old := &b.queued[i]; old.from == in.from && old.kind == in.kind {
-			if !old.stamps[progress].outranks(in.stamps[progress]) {
-				*old = in
-			}
-			return
-		}
-	}
-	b.queued = append(b.queued, in)
-}
-
-func (b *inbox) take() []received {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	queued := b.queued
-	b.queued = nil
-	return queued
-}
-
-// Receive queues a message for the next Tick, so that no link waits for the disk.
-func (w *Witness) Receive(from wire.NodeID, body []byte) error {
-	m, err := decode(body)
-	if errors.Is(err, wire.ErrUnsupported) {
+// copyBlob returns a copy of a field of at most limit bytes, which is never nil.
+func copyBlob(f *wire.Fields, limit int) []byte {
+	if len(f.Blob()) > limit {
+		f.Fail()
 		return nil
 	}
-	if err != nil {
-		return err
-	}
-	w.inbox.put(received{from, m})
-	w.cfg.Wake()
-	return nil
+	return append([]byte{}, f.Blob()...)
 }

@@ -25,8 +25,6 @@ const (
 	smallCost   = 3 * growthDebt
 	waitCost    = 8
 	bulkRecords = 64
-	// holdFor is the longest that a node's first records wait for it to pledge their area.
-	holdFor = time.Second
 )
 
 // pledger decides on the node's next pledge.
@@ -36,8 +34,6 @@ type pledger struct {
 	loading    bool
 	paidUntil  time.Duration // when the allowance is whole again
 	proposedAt time.Duration // of a pending pledge that a write waits for, or else 0
-	hold       bool
-	holdEnds   time.Duration // 0 until a write is held
 	// forGood keeps the pledge at anything. A folder that may write unchecked could come back at
 	// any time, cut off, and nothing would tell it of a narrower pledge.
 	forGood  bool
@@ -92,39 +88,22 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		debt += max(w.calmAt-now.Mono, 0)
 		w.calmAt, w.loading = now.Mono+min(debt, mostDebt), debt > mostDebt
 	}
-	if w.hold = false; w.phase != checked || !w.begun() || !w.admitted() {
+	if w.phase != checked || !w.begun() || !w.admitted() {
 		return
 	}
 	if !w.header.exists() {
 		w.signHeader(now)
 	}
-	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) }
+	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) && c.lately(now) }
 	if w.state.Pending.p == nil {
-		if w.header.forGood() && w.trusted() && w.majority(w.state.Own.p.Witnesses, stored) {
+		if w.header.forGood() && w.trusted() && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
 			w.unbound = 1
 		}
 		w.propose(now)
-	} else if w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, stored) }) && w.released(now, stored) {
+	} else if w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.WriteQuorum, ids, stored) }) && w.released(now, stored) {
 		w.commit(now)
 		w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
 	}
-	w.hold = w.holdsFirst(now)
-}
-
-// holdsFirst reports whether the first records of an empty node wait until it has pledged their area,
-// so that it spoils no other searches if it stops straight after them. Nothing that is promised rests on this.
-func (w *Witness) holdsFirst(now clock.Instant) bool {
-	own := w.state.Own.p
-	if own.Kind != pledge.Anything || w.cfg.Setting != pledge.Area || !w.mayNarrow(len(own.Witnesses)) || w.cfg.Store.Seq() > 0 {
-		return false
-	}
-	if w.holdEnds == 0 && w.gate.area().held {
-		w.holdEnds = now.Mono + holdFor
-	}
-	if now.Mono < w.holdEnds {
-		w.dueBy(w.holdEnds)
-	}
-	return w.holdEnds == 0 || now.Mono < w.holdEnds
 }
 
 // pay draws on the allowance for a pledge that a write has waited for.
@@ -184,7 +163,7 @@ func (w *Witness) propose(now clock.Instant) {
 	}
 	kind := w.wantedKind(now, len(witnesses), area)
 	switch {
-	case !w.trusted() || area.outgrown:
+	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind:
 	case kind == own.Kind && w.successors == nil && (kind != pledge.Area || !area.shrunk):
 		w.wishedAt = 0
 		return
@@ -193,7 +172,7 @@ func (w *Witness) propose(now clock.Instant) {
 	}
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses}
 	w.gate.propose(next)
-	if w.proposedAt = 0; area.outgrown || area.held && w.holdsFirst(now) {
+	if w.proposedAt = 0; area.outgrown {
 		w.proposedAt = now.Mono
 	}
 	w.state.Pending.p, w.dirty, w.wishedAt = next, true, 0
@@ -204,7 +183,7 @@ func (w *Witness) propose(now clock.Instant) {
 }
 
 func (w *Witness) mayNarrow(witnesses int) bool {
-	return witnesses >= pledge.MaxWitnesses && w.trusted() && !w.forGood
+	return witnesses >= pledge.MinWitnesses && w.trusted() && !w.forGood
 }
 
 func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) pledge.Kind {
@@ -215,18 +194,14 @@ func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) p
 		return w.cfg.Setting
 	case !area.whole || area.outgrown && w.loading && w.paidUntil > now.Mono+allowance:
 		return pledge.Anything
-	case area.held && w.holdsFirst(now):
-		return pledge.Area
 	case own.Kind == pledge.Anything && now.Mono < w.calmAt:
 		w.dueBy(w.calmAt)
-		return pledge.Anything
-	case own.Kind == pledge.Anything && w.cfg.Store.Seq() == 0:
 		return pledge.Anything
 	}
 	return pledge.Area
 }
 
-// reachable reports whether a majority has echoed since the wish for a new pledge arose.
+// reachable reports whether a write quorum has echoed since the wish for a new pledge arose.
 // A pending pledge binds at once, so a node that is cut off must not narrow.
 func (w *Witness) reachable(now clock.Instant) bool {
 	if w.wishedAt == 0 {
@@ -235,5 +210,5 @@ func (w *Witness) reachable(now clock.Instant) bool {
 			c.poke()
 		}
 	}
-	return w.majority(w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
+	return w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
 }

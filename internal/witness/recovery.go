@@ -15,13 +15,13 @@ const (
 	incarnationEvery = 4          // seconds
 	maxIncarnation   = 1<<29 - 1  // what a manifest version has room for
 
-	// stragglerWait is how long a starting node that has its majority waits for the other
+	// stragglerWait is how long a starting node that has its quorum waits for the other
 	// witnesses, since one of them may be alone in having heard of the last write.
 	stragglerWait = 500 * time.Millisecond
 	// loneWait is how long a starting node that is the only member waits to be dialled, in case
 	// its folder is from before others joined. They redial it about once a second, or more often.
 	loneWait = 2 * time.Second
-	// After askOthersAfter without a majority, a node goes on to poll all members:
+	// After askOthersAfter without a quorum, a node goes on to poll all members:
 	// the witnesses that its disk names may have been replaced long ago.
 	askOthersAfter = 10 * time.Second
 )
@@ -50,7 +50,8 @@ type owner struct {
 	contacts      []*contact
 
 	checkingSince time.Duration
-	stragglersBy  time.Duration // zero until a majority has answered
+	nextVouch     time.Duration // when to look for the operator's word again
+	stragglersBy  time.Duration // zero until a quorum has answered
 
 	due, nextWatch time.Duration
 	poller
@@ -179,7 +180,10 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if !c.claimed || m.nonce != c.last.nonce {
 			c.wait = 0
 		}
-		c.claimed, c.poked, c.last, c.heardAt = true, false, *m, now.Mono
+		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, false, *m, now.Mono, now.Mono-quorumTime
+		if m.asker == w.keeper.nonce {
+			c.askedAt = min(m.sent, now.Mono)
+		}
 	}
 }
 
@@ -203,17 +207,17 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	w.recheck(now)
 }
 
-// answered reports whether enough witnesses have spoken: a majority that trust their own memory, or else all.
-func (w *Witness) answered(witnesses []wire.NodeID) bool {
-	heard, members := w.tally(witnesses, func(c *contact) bool { return c.claimed })
-	return heard == members || w.majority(witnesses, w.sure)
+// answered reports whether enough witnesses have spoken: a read quorum that trust their own memory, or else all.
+func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
+	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
+	return heard == members || w.quorum(pledge.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
 }
 
-// sure reports whether a witness has spoken, with no reason to doubt its memory. One
+// sure reports whether a witness that has spoken has no reason to doubt its memory. One
 // that knows of no pledge, though one was made, has lost its disk or has been away all along.
 func (w *Witness) sure(c *contact) bool {
 	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
-	return c.claimed && !c.last.doubt && !blank
+	return !c.last.doubt && !blank
 }
 
 func (w *Witness) stepRecovery(now clock.Instant) {
@@ -223,15 +227,21 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 	}
 	if w.phase == checking {
 		short, oldest := w.unconfirmed()
-		if short == 0 && !w.claimed.Swap(true) {
+		vouched := false
+		if now.Mono >= w.nextVouch {
+			vouched, w.nextVouch = w.takeVouch(), now.Mono+pollEvery
+		}
+		if w.dueBy(w.nextVouch); (short == 0 || vouched) && !w.claimed.Swap(true) {
 			w.meet(now)
 		}
 		switch {
+		case vouched:
+			w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
 		case short > 0:
 			w.seekConfirmers(now, short, oldest)
 		case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
 			w.dueBy(w.checkingSince + loneWait)
-		case !w.jointly(w.answered):
+		case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
 			if now.Mono >= w.checkingSince+askOthersAfter {
 				w.poll(now, w.roster.Number, pollDials, pollDials)
 			}
@@ -252,7 +262,7 @@ func (w *Witness) orphaned() bool {
 	if first := pledge.First(reset); reset > 0 && w.state.Own.p.Number == first && w.newest.Major < first {
 		return true
 	}
-	return !w.jointly(w.halfRemain)
+	return !w.jointly(func(ids []wire.NodeID) bool { return 2*w.remaining(ids) >= len(ids) })
 }
 
 func (w *Witness) awaitStragglers(now clock.Instant) bool {
@@ -267,7 +277,7 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 	return true
 }
 
-// writesUnchecked reports whether the node may take writes although no majority has answered yet.
+// writesUnchecked reports whether the node may take writes although no quorum has answered yet.
 // The setting alone is not enough: an old or empty disk does not know what was pledged under another.
 func (w *Witness) writesUnchecked() bool {
 	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && w.trusted()

@@ -23,28 +23,35 @@ type reporter struct {
 	unsent bool
 }
 
-// Committed records a durable write in the mark, and tells the witnesses: at once if
-// the node was quiet, and otherwise shortly. After an error the write must not be acknowledged.
-func (w *Witness) Committed(now clock.Instant, seq uint64) error {
+// Committed records a durable write in the mark. If writes are witnessed, it returns the ticket that the reply
+// must wait for. Otherwise it tells the witnesses: at once if the node was quiet, and else shortly.
+// After an error the write must not be acknowledged.
+func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
 	r := &w.reporter
 	r.mu.Lock()
-	waiting := r.unsent
-	if seq > r.written.seq {
-		r.written, r.signed, r.unsent = position{r.era.Incarnation, r.era.Nonce, seq}, stamp{}, true
+	moved := seq > r.written.seq
+	if moved {
+		r.written, r.signed = position{r.era.Incarnation, r.era.Nonce, seq}, stamp{}
 	}
 	written := r.written
 	r.mu.Unlock()
 	if err := w.mark.noteWrite(written); err != nil {
-		return err
-	}
-	// The first write ever also wakes the Tick, which can now narrow the pledge.
-	if _, later := w.sendReport(now); later && !waiting || seq == 1 {
-		w.cfg.Wake()
+		return nil, err
 	}
 	if !w.Status().Writes {
-		return ErrRecovering
+		return nil, ErrRecovering
 	}
-	return nil
+	if t := w.rounds.join(); t != nil || !moved {
+		return t, nil
+	}
+	r.mu.Lock()
+	waiting := r.unsent
+	r.unsent = true
+	r.mu.Unlock()
+	if _, later := w.sendReport(now); later && !waiting {
+		w.cfg.Wake()
+	}
+	return nil, nil
 }
 
 // sendReport sends the report if one is due, or else says when one will be.

@@ -39,6 +39,9 @@ func (w *Witness) inherited() bool {
 // signed, unless its ID is a removed member's and so will never be given again.
 func (w *Witness) reseatWards() {
 	w.state.Wards = slices.DeleteFunc(w.state.Wards, func(d *ward) bool {
+		if d.neverStarted() {
+			return true
+		}
 		signed := func(m roster.Member) bool { return w.wasSigned(d.Stamps[claim], claim, m.Key) }
 		m, member := w.roster.ByID(d.Owner)
 		removed := !member && int(d.Owner) < w.roster.Slots()

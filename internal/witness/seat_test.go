@@ -185,7 +185,7 @@ func TestMessagesOfALaterReleaseAreSkipped(t *testing.T) {
 		t.Errorf("with a further field: %+v, %v", m, err)
 	}
 	for _, body := range [][]byte{wire.AppendUint(nil, tagKind, 256), wire.AppendUint(poll, 99*wire.Field|wire.Required, 1)} {
-		if err := net.nodes[0].Receive(1, body); err != nil || len(net.nodes[0].inbox.take()) > 0 {
+		if err := net.nodes[0].Receive(net.now, 1, body); err != nil || len(net.nodes[0].inbox.take()) > 0 {
 			t.Errorf("%x was taken in, or gave %v", body, err)
 		}
 	}

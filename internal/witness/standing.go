@@ -52,33 +52,52 @@ func (ps Pledges) older(a, b clock.Instant) clock.Instant {
 	return b
 }
 
-// Of returns the pledge by which a silent node may be judged: every
-// write that it acknowledged before asOf is inside it. That holds while a majority of
-// the pledge's witnesses are fresh and hold nothing newer, since any majority that
-// stored a newer one shares a witness with them.
+// Of returns the pledge by which a silent node may be judged: every write that it acknowledged before asOf
+// is inside it. Under Sealed and Manifest, the view's manifest of the node covers those writes too.
+// That holds while a read quorum of the pledge's witnesses are fresh and hold nothing newer,
+// since any write quorum that stored something newer shares a witness with them.
 func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
-	v, now := ps.view, ps.now
-	member, ok := v.Roster.ByID(id)
-	m := entry(v, id).Manifest
-	if !ok || !ps.current || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+	member, ok := ps.view.Roster.ByID(id)
+	m := entry(ps.view, id).Manifest
+	if !ok || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
 		return nil, asOf, false
 	}
 	p = m.Standing.Own
+	asOf, ok = ps.vouched(member, p.Witnesses, func(h pledge.Held) bool {
+		// A listing with no edition says that the node never started.
+		return h.Number <= p.Number && (p.Kind != pledge.Manifest || h.Listed && h.Edition.Version != 0 && !m.Edition().Before(h.Edition))
+	})
+	return p, asOf, ok
+}
+
+// NeverStarted reports whether a member had not started by asOf, and so had no records.
+// It could not have, without a read quorum of its first witnesses storing its claim.
+func (ps Pledges) NeverStarted(id wire.NodeID) (asOf clock.Instant, ok bool) {
+	member, ok := ps.view.Roster.ByID(id)
+	if !ok || !ps.current || entry(ps.view, id).Manifest != nil || !mayBeEmpty(member) {
+		return asOf, false
+	}
+	return ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 })
+}
+
+// vouched reports whether a read quorum of fresh witnesses agree about a member, and since when they all have.
+func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
+	v, now := ps.view, ps.now
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)
-	for _, witness := range p.Witnesses {
+	for _, witness := range witnesses {
 		e := entry(v, witness)
 		// To a witness across a fork, any ID but a founder's may mean another member.
 		if _, stays := v.Roster.ByID(witness); !stays || !e.Fresh(now) || member.Admitted > 1 && !v.Roster.Includes(e.RosterVersion) {
 			continue
 		}
-		if number, holds := e.Manifest.Standing.Holds(id); holds && number <= p.Number {
+		if h, holds := e.Manifest.Standing.Holds(member.ID); holds && agrees(h) {
 			vouched = append(vouched, e.Vouched)
 		}
 	}
-	need := len(p.Witnesses)/2 + 1
-	if len(vouched) < need {
-		return nil, asOf, false
+	need := pledge.ReadQuorum(len(witnesses))
+	if !ps.current || len(vouched) < need {
+		return asOf, false
 	}
 	slices.SortFunc(vouched, func(a, b clock.Instant) int { return cmp.Compare(now.Age(a), now.Age(b)) })
-	return p, ps.older(vouched[need-1], ps.currentAt), true
+	return ps.older(vouched[need-1], ps.currentAt), true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
@@ -29,12 +30,11 @@ func (w *Witness) Status() Status { return *w.status.Load() }
 type shown struct {
 	started  uint64 // the incarnation that the publisher runs under, or 0
 	own      *pledge.Pledge
-	hold     bool
 	standing pledge.Standing
 }
 
 // show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
-func (w *Witness) show(unsaved error) {
+func (w *Witness) show(now clock.Instant, unsaved error) {
 	status, refusal := w.judge()
 	old := w.status.Load()
 	if unsaved != nil {
@@ -60,9 +60,14 @@ func (w *Witness) show(unsaved error) {
 	if unsaved != nil {
 		w.gate.refuse(refusal)
 	} else {
-		w.gate.set(w.state.Own.p, w.state.Pending.p, w.hold, refusal)
-		changed = changed || w.shown.own != w.state.Own.p || w.shown.hold != w.hold
-		w.shown.own, w.shown.hold = w.state.Own.p, w.hold
+		var claim stamp
+		if status.Answers {
+			claim = w.claim
+		}
+		w.rounds.address(now, claim, w.witnessing(), w.contacts)
+		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
+		changed = changed || w.shown.own != w.state.Own.p
+		w.shown.own = w.state.Own.p
 	}
 	var told []*contact
 	if w.phase == checked && status.Answers {
@@ -72,6 +77,20 @@ func (w *Witness) show(unsaved error) {
 	if changed && old != nil {
 		w.cfg.Changed()
 	}
+}
+
+// witnessing returns the sets of witnesses that must each store an addendum before a write is acknowledged.
+// The setting counts before it is pledged, so that the first writes too outlast a rollback.
+func (w *Witness) witnessing() [][]wire.NodeID {
+	own, pending := w.state.Own.p, w.state.Pending.p
+	var sets [][]wire.NodeID
+	if own.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(own.Witnesses) >= pledge.MinWitnesses {
+		sets = append(sets, own.Witnesses)
+	}
+	if pending != nil && (pending.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(pending.Witnesses) >= pledge.MinWitnesses) {
+		sets = append(sets, pending.Witnesses)
+	}
+	return sets
 }
 
 func (w *Witness) showStanding() {
@@ -144,7 +163,11 @@ func (w *Witness) describeLoss() string {
 }
 
 func (w *Witness) describeWait() string {
-	const remedy = ". If they are gone for good, a steward can remove them or reset this node's witnesses"
+	const vouch = ". If you know that this folder is the node's newest and that no copy of it is running, run `tidewater vouch --dir NODE_DIR`"
+	remedy := ". If they are gone for good, a steward can remove them or reset this node's witnesses"
+	if w.phase == checking {
+		remedy = vouch + ". If members are gone for good, a steward can remove them or reset this node's witnesses"
+	}
 	var silent []string
 	short, _ := w.unconfirmed()
 	reached := func(c *contact) bool { return c.claimed || !w.Claimed() && w.shows(c.id) != 0 }
@@ -161,9 +184,9 @@ func (w *Witness) describeWait() string {
 			return fmt.Sprintf("recovering: too few of this node's witnesses are members, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
-	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.majority(ids, reached) }):
+	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.ReadQuorum, ids, reached) }):
 		return fmt.Sprintf("recovering: waiting for %d members to confirm that this node's roster is current. "+
-			"Check that they are up, and the peer port both ways", w.confirmers())
+			"Check that they are up, and the peer port both ways", w.confirmers()) + vouch
 	}
 	for _, c := range w.contacts {
 		if m, ok := w.roster.ByID(c.id); ok && !reached(c) {
@@ -173,6 +196,6 @@ func (w *Witness) describeWait() string {
 	if len(silent) == 0 {
 		return "recovering: waiting for this node's witnesses to store its pledge"
 	}
-	return "recovering: waiting for a majority of this node's witnesses to confirm that its disk is current; not heard yet: " +
+	return "recovering: too few of this node's witnesses have confirmed that its disk is current; not heard yet: " +
 		strings.Join(silent, ", ") + remedy
 }

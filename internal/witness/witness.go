@@ -1,10 +1,17 @@
 // Package witness keeps a node's promises while it is silent, and across the loss of its disk.
 //
-// Each node has up to five witnesses. They store three things that it signs: which
-// process speaks for it, how far it has written, and its newest pledge. As an owner,
-// a node asks a majority of them at every start whether its disk is current, and has
-// a majority store each pledge before it relies on it. As a witness, it stores the
-// same for others, and vouches for their pledge numbers in its own manifest.
+// Each node has up to six witnesses. They store what it signs: which process speaks for it,
+// how far it has written, its newest pledge and, under the pledge manifest, its newest manifest.
+//
+// As an owner, a node asks a read quorum of them at every start whether its disk is current
+// (recovery.go). It has a write quorum store each pledge before it relies on it (pledging.go),
+// and an addendum to its manifest before it replies to a write (rounds.go).
+//
+// As a witness, it stores the same for others (keeper.go, addenda.go). In its own manifest it vouches
+// for their pledge numbers, and for the highest manifest of one that is silent (listing.go). After a
+// start it abstains until the owner, or a read quorum of the other witnesses, has answered it (merge.go).
+//
+// A planner judges a silent node by what a read quorum of its witnesses vouch for (standing.go).
 //
 // The package is a core: it starts no goroutine and reads no clock.
 package witness
@@ -34,6 +41,7 @@ type Publisher interface {
 	Halt()
 	Version() manifest.Version
 	SetStanding(pledge.Standing)
+	Addendum(clock.Instant) (*manifest.Manifest, error)
 }
 
 // Config is what a Witness works with.
@@ -57,6 +65,8 @@ type Config struct {
 	Wake, WakeMaintain, Changed func()
 	// Announce sends the publisher's newest version on its way.
 	Announce func()
+	// Relay gossips another member's manifest, whose signature has been checked.
+	Relay func(*manifest.Manifest)
 }
 
 // Witness is one node's part in the protocol, as owner and as witness of others.
@@ -69,10 +79,12 @@ type Witness struct {
 	inbox    inbox
 	gate     gate
 	reporter reporter
+	rounds   rounds
 	mark     *mark
 	counts   counters
 	doubted  atomic.Bool
 	claimed  atomic.Bool
+	settling atomic.Pointer[string]
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -89,6 +101,8 @@ type Witness struct {
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
+	w.rounds.w = w
+	w.settling.Store(new(string))
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
@@ -97,10 +111,10 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 		return nil, err
 	}
 	w.takeSeat()
-	if err = errors.Join(w.openKeeper(), w.openOwner(now)); err != nil {
+	if err = errors.Join(w.openKeeper(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
-	w.show(nil)
+	w.show(now, nil)
 	return w, nil
 }
 
@@ -110,26 +124,42 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	defer w.mu.Unlock()
 	w.followRoster(now)
 	for _, in := range w.inbox.take() {
-		if in.kind == echo {
+		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply
+			now = in.at
+		}
+		switch in.kind {
+		case echo:
 			w.hearEcho(now, in.from, &in.message)
-		} else {
-			w.hearTell(in.from, &in.message)
+		case inquiry:
+			w.hearInquiry(in.from, &in.message)
+		case testimony:
+			w.hearTestimony(in.from, &in.message)
+		default:
+			w.hearTell(now, in.from, &in.message)
 		}
 	}
 	w.due = w.nextWatch
 	w.stepRecovery(now)
-	if now.Mono >= w.nextWatch {
+	watching := now.Mono >= w.nextWatch
+	if watching {
 		w.watch(now)
 	}
 	w.stepPledge(now)
+	if w.lookAtWards(now); w.phase == checked {
+		w.dueBy(w.keeper.nextLook)
+	}
+
+	w.noteSettling(now)
 
 	err := w.save()
-	w.show(err)
+	w.show(now, err)
 	if err != nil {
+		w.keeper.replies, w.keeper.relays = nil, nil // they are asked for again
 		return retryMost
 	}
-	w.sendEchoes()
+	w.sendReplies()
 	w.sendTells(now)
+	w.dueBy(w.rounds.tend(now, w.shown.standing.Own, watching))
 	if at, waiting := w.sendReport(now); waiting {
 		w.dueBy(at)
 	}
@@ -144,6 +174,13 @@ func (w *Witness) save() error {
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
+	if err := w.saveAddenda(); err != nil { // first, since the state may say that a ward is in doubt no more
+		return err
+	}
+	return w.saveState()
+}
+
+func (w *Witness) saveState() error {
 	if !w.dirty {
 		return nil
 	}
@@ -184,7 +221,7 @@ func (w *Witness) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
-	return errors.Join(w.mark.file.close(), w.keeper.heard.close())
+	return errors.Join(w.mark.file.close(), w.keeper.heard.close(), w.keeper.log.close())
 }
 
 // Stats counts what a Witness has done since Open.
@@ -194,12 +231,19 @@ type Stats struct {
 	Reports  uint64 // rounds that told witnesses the write sequence
 	Saves    uint64 // of the state file
 	Forged   uint64 // messages that held a stamp which its owner never signed
+	Rounds   uint64 // addenda that a write quorum has stored
+	Addenda  uint64 // sent, to one witness each
+	Syncs    uint64 // of the log of other members' addenda
+	Merges   uint64 // owners vouched for again on the word of their other witnesses
 }
 
-type counters struct{ pledges, replaced, reports, saves, forged atomic.Uint64 }
+type counters struct{ pledges, replaced, reports, saves, forged, rounds, addenda, syncs, merges atomic.Uint64 }
 
 // Stats returns the counters.
 func (w *Witness) Stats() Stats {
 	c := &w.counts
-	return Stats{c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load()}
+	return Stats{
+		c.pledges.Load(), c.replaced.Load(), c.reports.Load(), c.saves.Load(), c.forged.Load(),
+		c.rounds.Load(), c.addenda.Load(), c.syncs.Load(), c.merges.Load(),
+	}
 }

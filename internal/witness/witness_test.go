@@ -41,14 +41,15 @@ type testNode struct {
 	standing   pledge.Standing
 }
 
-func (*testNode) Start(uint64)                    {}
-func (*testNode) Version() manifest.Version       { return 0 }
-func (*testNode) Halt()                           {}
-func (n *testNode) SetStanding(s pledge.Standing) { n.standing = s }
-func (*testNode) Link(wire.NodeID) wire.Link      { return wire.Link{} }
+func (*testNode) Start(uint64)                                       {}
+func (*testNode) Version() manifest.Version                          { return 0 }
+func (*testNode) Addendum(clock.Instant) (*manifest.Manifest, error) { return nil, manifest.ErrHalted }
+func (*testNode) Halt()                                              {}
+func (n *testNode) SetStanding(s pledge.Standing)                    { n.standing = s }
+func (*testNode) Link(wire.NodeID) wire.Link                         { return wire.Link{} }
 
 func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
-	return n.net.nodes[to].Receive(n.id, body) == nil
+	return n.net.nodes[to].Receive(n.net.now, n.id, body) == nil
 }
 
 func must(t *testing.T, err error) {
@@ -104,7 +105,8 @@ func (n *testNode) write(now clock.Instant, id string, lon, lat float64) error {
 	if err != nil {
 		return err
 	}
-	return n.Committed(now, seq)
+	_, err = n.Committed(now, seq)
+	return err
 }
 
 // insist repeats a write until the pledge allows it.
@@ -214,7 +216,9 @@ func TestNewerProcessFencesOlder(t *testing.T) {
 	net.nodes[0] = newer
 	net.run(time.Second)
 	net.nodes[0] = older
-	older.insist("late", 0, 0)
+	if err := older.write(net.now, "late", 0, 0); !errors.Is(err, ErrPending) {
+		t.Errorf("a write outside the pledge gave %v", err)
+	}
 	net.run(time.Second)
 	if s := older.Status(); s.Answers || s.Writes || !strings.Contains(s.Problem, "newer process") {
 		t.Errorf("the older process has status %+v", s)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"syscall"
 	"time"
 
@@ -149,9 +150,9 @@ func (n *nemesis) seal(node cluster.Node, wait func(time.Duration)) fault {
 		if err != nil {
 			return err
 		}
-		sealed := bytes.Replace(open, []byte(`pledge = "area"`), []byte(`pledge = "sealed"`), 1)
+		sealed := regexp.MustCompile(`(?m)^pledge = "(manifest|area)"`).ReplaceAll(open, []byte(`pledge = "sealed"`))
 		if bytes.Equal(open, sealed) {
-			return errors.New(path + " does not pledge an area")
+			return errors.New(path + " pledges neither its manifest nor an area")
 		}
 		set := func(kind string, settings []byte) error {
 			n.note(history.Fault{Kind: kind}, node)

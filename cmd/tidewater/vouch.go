@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tidewater/internal/config"
+	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
+)
+
+func newVouchCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use: "vouch", Short: "Tell a running node that its disk is current, when too few members can", Args: cobra.NoArgs,
+		Long: `A node that starts asks its witnesses whether its disk is current, and stays in
+recovery while too many of them are off. Run this beside it to give your word
+instead: that its folder was not restored from a copy, and that no copy of it is
+running. If that is untrue, acknowledged writes are lost and deleted records
+come back. It counts for this start alone, and overrules no loss that the node
+or a witness knows of.`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, cmd.OutOrStdout()) },
+	}
+	dirFlag(cmd, &dir, "the node's folder")
+	return cmd
+}
+
+func runVouch(dir string, out io.Writer) error {
+	settings, err := config.LoadSettings(dir)
+	if err != nil {
+		return err
+	}
+	if err := refuseRoot(dir); err != nil {
+		return err
+	}
+	release, err := config.Claim(dir)
+	if err == nil {
+		release()
+		return fmt.Errorf("%s is not running: start it first, since your word counts for one start alone", settings.Archive)
+	}
+	if !errors.Is(err, config.ErrClaimed) {
+		return err
+	}
+	if err := witness.Vouch(vfs.OS(dir)); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "If %s is waiting for its disk to be confirmed, it goes on within a second. See: tidewater status\n", settings.Archive)
+	return err
+}
