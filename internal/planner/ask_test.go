@@ -145,6 +145,8 @@ func randomRig(t *testing.T, seed uint64) (*rig, Request) {
 		from := 1 + random.IntN(2)
 		switch fault := random.IntN(20); {
 		case seed%2 == 0:
+		case seed%4 == 3 && fault < 10: // fails only if it is asked again, perhaps after setting a floor
+			o.alter = func(_ ask.Op, r *ask.Reply) { r.Status += ask.Status(one(o.asks > 1)) }
 		case fault == 0:
 			o.before = func(round int) { o.paused = round >= from }
 		case fault == 1:
@@ -154,6 +156,9 @@ func randomRig(t *testing.T, seed uint64) (*rig, Request) {
 		}
 	}
 	g.loosen = func(_ int, best int64) int64 {
+		if seed%5 == 0 { // bounds that say little of who is best
+			return best + random.Int64N(int64(times)*600e6)
+		}
 		return []int64{best, best, best, best + 1, best + random.Int64N(int64(times)*60e6), unbounded}[random.IntN(5+int(seed%3)/2)]
 	}
 	req := pageOf(1 + random.IntN(1<<random.IntN(6)))
@@ -169,7 +174,7 @@ func randomRig(t *testing.T, seed uint64) (*rig, Request) {
 
 func TestOutrankedPagesEqualOneIndex(t *testing.T) {
 	outranked := 0
-	for seed := range uint64(400) {
+	for seed := range uint64(500) {
 		g, req := randomRig(t, seed)
 		for range 5 {
 			r, took := g.run(req)
@@ -273,21 +278,21 @@ func TestAPageFilledExactlyLinksOnOnlyIfSomebodyIsOutranked(t *testing.T) {
 	}
 }
 
-// Member 9 looks unpromising, so it is asked for few records. It has the whole page, which outranks
-// most others and cuts the replies of the rest, until it is asked for the records.
+// The first wave is members 50 and up. Member 59 is not a leader, so it sends few records, but its sort keys fill the page.
+// They cut the replies of the even members below 50, and outrank the odd ones, until it is asked for the records.
 func TestTheFloorFallsWithTheArchiveThatSetIt(t *testing.T) {
 	for name, c := range map[string]struct {
 		second func(*owner)
 		want   []string
 	}{
-		"it stops":                 {func(o *owner) { o.paused = true }, []string{"a0009 timeout"}},
-		"it is busy":               {func(o *owner) { o.alter = func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy } }, []string{"a0009 busy"}},
-		"its records are unsound":  {func(o *owner) { o.alter = sends(1<<60, "x", "{}") }, []string{"a0009 error"}},
+		"it stops":                 {func(o *owner) { o.paused = true }, []string{"a0059 timeout"}},
+		"it is busy":               {func(o *owner) { o.alter = func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy } }, []string{"a0059 busy"}},
+		"its records are unsound":  {func(o *owner) { o.alter = sends(1<<60, "x", "{}") }, []string{"a0059 error"}},
 		"its records were deleted": {func(o *owner) { o.records = nil }, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := ladder(t, 100)
-			o := g.owners[9]
+			o := g.owners[59]
 			for i := range 40 {
 				o.add(t, fmt.Sprint("new", i), 100+i, "dune")
 			}
@@ -300,14 +305,17 @@ func TestTheFloorFallsWithTheArchiveThatSetIt(t *testing.T) {
 				o.link.RTT = 15 * time.Millisecond
 			}
 			g.loosen = func(member int, best int64) int64 {
-				if member < 10 || member%2 == 0 && member < 80 {
+				switch {
+				case member >= 50:
 					return 1<<60 - int64(member)
+				case member%2 == 0:
+					return 1 << 59
 				}
 				return best
 			}
 			r, _ := g.search(pageOf(30))
-			if wantMissing(t, r, []Status{Complete, Partial}[len(c.want)], c.want...); o.asks != 2 || r.Coverage.Outranked == 0 {
-				t.Errorf("asked %d times: %+v", o.asks, r.Coverage)
+			if wantMissing(t, r, []Status{Complete, Partial}[len(c.want)], c.want...); o.asks != 2 || g.owners[0].asks != 2 || g.owners[1].asks != 1 {
+				t.Errorf("asked %d times, a member that was cut %d, and one that was outranked %d", o.asks, g.owners[0].asks, g.owners[1].asks)
 			}
 		})
 	}
