@@ -94,7 +94,8 @@ func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
 	case partPledge:
 		m.Standing.Own = pledge.ReadLog(&r)
 	case partHeld:
-		m.Standing.Held = pledge.ReadStanding(&r).Held
+		s := pledge.ReadStanding(&r)
+		m.Standing.Held, m.Standing.Site = s.Held, s.Site
 	case partFresh:
 		return tiers(m.part(tag)).valid(maxFreshBytes)
 	default:

@@ -15,7 +15,15 @@ type Standing struct {
 	Own *Pledge
 	// Held is what the node stores as a witness, by ascending owner. It abstains for any other owner.
 	Held []Held
+	// Site only helps others to choose their witnesses.
+	Site Site
 }
+
+// Site names a group of members that are close to each other. Zero stands for one that is not known yet.
+type Site uint64
+
+// SiteOf returns the site that is named after a member.
+func SiteOf(id wire.NodeID) Site { return Site(id) + 1 }
 
 // Edition orders all the manifests that an owner signs: the versions that it
 // gossips, and after each the addenda that it sends only to its witnesses.
@@ -56,7 +64,7 @@ func (s Standing) ListsMoreThan(old Standing) bool {
 
 // Append encodes the standing:
 //
-//	has own | own pledge, if so | held count | (owner | number | listed | version and addendum, if so)...
+//	has own | own pledge, if so | held count | (owner | number | listed | version and addendum, if so)... | site, if known
 func (s Standing) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, s.Own != nil)
 	if s.Own != nil {
@@ -69,10 +77,13 @@ func (s Standing) Append(dst []byte) []byte {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, h.Edition.Version), uint64(h.Edition.Addendum))
 		}
 	}
+	if s.Site != 0 {
+		dst = binary.AppendUvarint(dst, uint64(s.Site))
+	}
 	return dst
 }
 
-// ReadStanding decodes what Append wrote. The result does not alias the input.
+// ReadStanding decodes what Append wrote, to the end of the input. The result does not alias the input.
 func ReadStanding(r *wire.Reader) Standing {
 	var s Standing
 	if r.Bool() {
@@ -87,6 +98,9 @@ func ReadStanding(r *wire.Reader) Standing {
 			r.Fail()
 			return Standing{}
 		}
+	}
+	if r.Len() > 0 {
+		s.Site = Site(r.Uvarint())
 	}
 	return s
 }

@@ -34,6 +34,9 @@ func run(seed uint64, members int, log io.Writer, forking bool) *World {
 	if forking {
 		f.kinds = append(f.kinds, f.fork, f.fork)
 	}
+	if w.chance(0.1) {
+		w.Sites = ThreeSites
+	}
 	usual := pick(w, []pledge.Kind{pledge.Manifest, pledge.Manifest, pledge.Manifest, pledge.Area})
 	for _, n := range w.Nodes {
 		n.KeptBytes = pick(w, []int64{0, 1 << 20})

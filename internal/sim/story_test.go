@@ -24,7 +24,7 @@ import (
 // -rewrite, review the differences. A block holds one command a line, and then what they print.
 //
 // Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n2.x0 the first member that
-// was none, n2.twin its twin, n1..n4 a range, and "others" every node that the line does not name before. See story.do for the commands.
+// was none, n2.twin its twin, n1..n4 a range, site0 every third node, and "others" every node that the line does not name before. See story.do for the commands.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
@@ -43,6 +43,9 @@ func TestStories(t *testing.T) {
 		})
 	})
 }
+
+// far is the round trip between any two of a story's sites, so that no node can tell the other two apart by itself.
+const far = 80 * time.Millisecond
 
 type story struct {
 	*World
@@ -78,6 +81,10 @@ func (s *story) parse(line string) command {
 				if !slices.Contains(c.nodes, n) && !slices.Contains(c.second, n) {
 					*group = append(*group, n)
 				}
+			}
+		case scans(field, "site%d", &a):
+			for i := a; i < len(s.Nodes); i += len(s.Sites) {
+				*group = append(*group, s.Nodes[i])
 			}
 		case scans(field, "n%d..n%d", &a, &b):
 			*group = append(*group, s.Nodes[a:b+1]...)
@@ -176,6 +183,9 @@ func (s *story) found(c command) {
 	s.World = New(1, c.number("size"))
 	if testing.Verbose() {
 		s.Log = os.Stdout
+	}
+	if c.has("sites") {
+		s.Sites = [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}}
 	}
 	for _, n := range s.Nodes {
 		if n.KeptBytes = 1 << 20; c.has("pledge") {

@@ -34,8 +34,8 @@ func (w *Witness) self() *roster.Member {
 // origin returns the number of the roster from which the node's chain of pledges starts.
 func (w *Witness) origin() uint64 { return max(w.self().Admitted, w.self().WitnessReset) }
 
-// fill adds eligible members to witnesses until there are six, in an order that a stable hash fixes.
-func fill(witnesses []wire.NodeID, r *roster.Roster, owner wire.NodeID, salt uint64, eligible func(wire.NodeID) bool) []wire.NodeID {
+// ranked returns an owner's eligible fellow members, in an order that a stable hash fixes.
+func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, eligible func(wire.NodeID) bool) (ids []wire.NodeID) {
 	type candidate struct {
 		id   wire.NodeID
 		rank uint64
@@ -43,22 +43,22 @@ func fill(witnesses []wire.NodeID, r *roster.Roster, owner wire.NodeID, salt uin
 	var candidates []candidate
 	var pair [8]byte
 	for i := range r.Members {
-		if id := r.Members[i].ID; id != owner && !slices.Contains(witnesses, id) && eligible(id) {
+		if id := r.Members[i].ID; id != owner && eligible(id) {
 			binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
 			candidates = append(candidates, candidate{id, xxh3.HashSeed(pair[:], salt)})
 		}
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
-	for _, c := range candidates[:min(len(candidates), pledge.MaxWitnesses-len(witnesses))] {
-		witnesses = append(witnesses, c.id)
+	for _, c := range candidates {
+		ids = append(ids, c.id)
 	}
-	slices.Sort(witnesses)
-	return witnesses
+	return ids
 }
 
 // First returns the witnesses that a member starts with, given the roster that admitted it or reset them.
 func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
-	return fill(nil, r, owner, r.Number, func(wire.NodeID) bool { return true })
+	ids := ranked(r, owner, r.Number, func(wire.NodeID) bool { return true })
+	return slices.Sorted(slices.Values(ids[:min(len(ids), pledge.MaxWitnesses)]))
 }
 
 // restart begins a new chain of pledges if there is none, or the roster has reset the witnesses.
@@ -102,6 +102,7 @@ func (w *Witness) watch(now clock.Instant) {
 	}
 	own, written := w.state.Own.p, w.reporter.position()
 	w.successors, w.wishedAt = nil, 0
+	w.findSite()
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID
 		for _, c := range w.contacts {
@@ -119,9 +120,7 @@ func (w *Witness) watch(now clock.Instant) {
 				kept = append(kept, c.id)
 			}
 		}
-		if len(kept) < pledge.MaxWitnesses {
-			w.chooseSuccessors(now, v, kept)
-		}
+		w.chooseSuccessors(now, v, kept)
 	})
 	w.gate.settle()
 	w.considerScan()
@@ -141,17 +140,4 @@ func (w *Witness) outversioned(now clock.Instant) bool {
 		return false
 	}
 	return true
-}
-
-// chooseSuccessors fills the free places with members that are fresh. A silent witness stays if there is no other.
-func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
-	own := w.state.Own.p
-	next := fill(kept, w.roster, w.cfg.Self, own.Number, func(id wire.NodeID) bool { return entry(v, id).Fresh(now) })
-	next = fill(next, w.roster, w.cfg.Self, own.Number, func(id wire.NodeID) bool { return slices.Contains(own.Witnesses, id) })
-	if !slices.Equal(next, own.Witnesses) {
-		w.successors = &next
-	}
-	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
-		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
-	}
 }

@@ -98,11 +98,11 @@ func (w *Witness) showStanding() {
 	if w.keeper.change {
 		next.Held, w.keeper.change = w.held(), false
 	}
-	next.Own = nil
+	next.Own, next.Site = nil, w.site
 	if w.trusted() && w.settled(w.self().Admitted) {
 		next.Own = w.state.Own.p
 	}
-	if next.Own != w.shown.standing.Own || !slices.Equal(next.Held, w.shown.standing.Held) {
+	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
 		w.cfg.Publisher.SetStanding(next)
 		// The witnesses no longer vouch for the pledge before, so this one leaves before the gate lets a write rely on it.
 		if before := w.shown.standing.Own; before != nil && before != next.Own {
