@@ -91,7 +91,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			}
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
-		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member):
+		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && (!w.state.Reseated || member.Admitted > 1):
 			d.listed, k.change = true, k.change || !d.listed
 		}
 	}

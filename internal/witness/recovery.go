@@ -50,6 +50,7 @@ type owner struct {
 	contacts      []*contact
 
 	checkingSince time.Duration
+	vouched       bool          // the operator has given their word for this check
 	nextVouch     time.Duration // when to look for the operator's word again
 	stragglersBy  time.Duration // zero until a quorum has answered
 
@@ -98,7 +99,7 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 
 func (w *Witness) recheck(now clock.Instant) {
 	if w.phase <= checked {
-		w.phase, w.header, w.checkingSince, w.stragglersBy = checking, stamp{}, now.Mono, 0
+		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
 	}
 	if w.state.Own.p != nil {
 		w.meet(now)
@@ -226,32 +227,41 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.recheck(now)
 	}
 	if w.phase == checking {
-		short, oldest := w.unconfirmed()
-		vouched := false
-		if now.Mono >= w.nextVouch {
-			vouched, w.nextVouch = w.takeVouch(), now.Mono+pollEvery
-		}
-		if w.dueBy(w.nextVouch); (short == 0 || vouched) && !w.claimed.Swap(true) {
-			w.meet(now)
-		}
-		switch {
-		case vouched:
-			w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
-		case short > 0:
-			w.seekConfirmers(now, short, oldest)
-		case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
-			w.dueBy(w.checkingSince + loneWait)
-		case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
-			if now.Mono >= w.checkingSince+askOthersAfter {
-				w.poll(now, w.roster.Number, pollDials, pollDials)
-			}
-		case !w.awaitStragglers(now):
-			w.forGood = w.forGood || !w.vetted && w.orphaned()
-			w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
-		}
+		w.check(now)
 	}
 	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
 		w.begin(now)
+	}
+}
+
+// check ends the check of the disk if it can, and otherwise asks those that it lacks.
+func (w *Witness) check(now clock.Instant) {
+	if now.Mono >= w.nextVouch {
+		w.vouched, w.nextVouch = w.takeVouch() || w.vouched, now.Mono+pollEvery
+	}
+	w.dueBy(w.nextVouch)
+	short, oldest := w.unconfirmed()
+	if (short == 0 || w.vouched) && !w.claimed.Swap(true) {
+		w.meet(now)
+	}
+	switch own := w.state.Own.p; {
+	case w.vouched:
+		// Witnesses that have no claim may list the node as one that never started, so no word makes up for them at first.
+		started := own.Number > 0 || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		if started && !w.awaitStragglers(now) {
+			w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+		}
+	case short > 0:
+		w.seekConfirmers(now, short, oldest)
+	case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
+		w.dueBy(w.checkingSince + loneWait)
+	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
+		if now.Mono >= w.checkingSince+askOthersAfter {
+			w.poll(now, w.roster.Number, pollDials, pollDials)
+		}
+	case !w.awaitStragglers(now):
+		w.forGood = w.forGood || !w.vetted && w.orphaned()
+		w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
 	}
 }
 

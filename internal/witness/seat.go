@@ -18,7 +18,7 @@ func (w *Witness) takeSeat() {
 	s, alliance := &w.state, w.roster.Alliance()
 	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
-		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer}
+		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
 	}
 	s.Seat, s.Settled = seat, min(s.Settled, w.roster.Number) // new stewards may have dropped rosters
 }

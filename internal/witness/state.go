@@ -44,6 +44,8 @@ type state struct {
 	Seat roster.Digest
 	// Writer is the key under which the last era began. It is nil until one begins in this format.
 	Writer ed25519.PublicKey
+	// Reseated is set if the disk has been in another alliance. Its founders may then bring records with them.
+	Reseated bool
 }
 
 // stateFormat1 is the state as format 1 stored it.

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -31,6 +32,9 @@ type testNet struct {
 	nodes    []*testNode
 	now      clock.Instant
 	rng      *rand.Rand
+	// A test with goroutines sets these.
+	clock clock.Clock
+	loses func() bool
 }
 
 type testNode struct {
@@ -39,17 +43,29 @@ type testNode struct {
 	id         wire.NodeID
 	home, data *vfs.Mem
 	standing   pledge.Standing
+	setting    pledge.Kind // Area if left out
+	publisher  *manifest.Publisher
 }
 
-func (*testNode) Start(uint64)                                       {}
-func (*testNode) Version() manifest.Version                          { return 0 }
-func (*testNode) Addendum(clock.Instant) (*manifest.Manifest, error) { return nil, manifest.ErrHalted }
-func (*testNode) Halt()                                              {}
-func (n *testNode) SetStanding(s pledge.Standing)                    { n.standing = s }
-func (*testNode) Link(wire.NodeID) wire.Link                         { return wire.Link{} }
+func (n *testNode) Start(incarnation uint64)  { n.publisher.Start(incarnation) }
+func (n *testNode) Version() manifest.Version { return n.publisher.Version() }
+func (n *testNode) Halt()                     { n.publisher.Halt() }
+func (*testNode) Link(wire.NodeID) wire.Link  { return wire.Link{} }
+
+func (n *testNode) Addendum(now clock.Instant) (*manifest.Manifest, error) {
+	return n.publisher.Addendum(now)
+}
+
+func (n *testNode) SetStanding(s pledge.Standing) {
+	n.standing = s
+	n.publisher.SetStanding(s)
+}
 
 func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
-	return n.net.nodes[to].Receive(n.net.now, n.id, body) == nil
+	if n.net.clock == nil {
+		return n.net.nodes[to].Receive(n.net.now, n.id, body) == nil
+	}
+	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id, body) == nil
 }
 
 func must(t *testing.T, err error) {
@@ -73,10 +89,15 @@ func (n *testNode) open() {
 	net, nothing := n.net, func() {}
 	st, err := store.Open(store.Config{FS: vfs.Sub(n.data, "store"), Archive: "a", Wake: nothing})
 	must(net.t, err)
+	n.publisher = manifest.OpenPublisher(manifest.Config{
+		FS: vfs.Sub(n.data, "summary"), Key: net.alliance.Keys[n.id], Self: n.id, Alliance: net.alliance.Roster.Alliance(),
+		Snapshot: func() manifest.Snapshot { return st.Snapshot() }, Entropy: rand.NewChaCha8([32]byte{}), Wake: nothing, WakeMaintain: nothing,
+	}, net.now)
 	n.Witness, err = Open(Config{
-		Self: n.id, Key: net.alliance.Keys[n.id], Chain: net.alliance.Chain(n.data), Setting: pledge.Area,
+		Self: n.id, Key: net.alliance.Keys[n.id], Chain: net.alliance.Chain(n.data), Setting: cmp.Or(n.setting, pledge.Area),
 		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(net.alliance.Roster), Net: n,
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, WakeMaintain: nothing, Changed: nothing, Announce: nothing,
+		Relay: func(*manifest.Manifest) {},
 	}, net.now)
 	must(net.t, err)
 }
@@ -302,8 +323,8 @@ func TestLineage(t *testing.T) {
 
 func FuzzReceive(f *testing.F) {
 	s := stamp{Major: 1 << 20, Witnesses: []wire.NodeID{0, 2}, Signature: make([]byte, 64)}
-	for _, kind := range []messageKind{tell, report, echo} {
-		f.Add((&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1}).encode())
+	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
+		f.Add((&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1, about: 1, head: make([]byte, 70), have: []byte{}}).encode())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		net := newNet(t, 2)
