@@ -29,7 +29,7 @@ func (s *server) forReaders(next handler) handler {
 			// A web page could reach the port through a name of its own that resolves here.
 			return problemf(http.StatusForbidden, "this node is private: reach it as localhost, or give it reader tokens")
 		case forwardedBy(r) != "":
-			return problemf(http.StatusForbidden, "this node is private, and the header %.40s shows that the request came through a proxy: give the node reader tokens", forwardedBy(r))
+			return problemf(http.StatusForbidden, "this node is private, and %.60s shows that the request came through a proxy: give the node reader tokens", forwardedBy(r))
 		}
 		return next(w, r)
 	}

@@ -38,14 +38,17 @@ func underBase(setting string, next http.Handler) http.Handler {
 	})
 }
 
-// forwardedBy returns the name of a header that shows that a proxy passed r on, or "".
+// forwardedBy returns what shows that a proxy passed r on, or "".
 func forwardedBy(r *http.Request) string {
 	for name := range r.Header {
 		switch {
 		case name == "Via", name == "Cdn-Loop", strings.HasPrefix(name, "X-Envoy-"), strings.Contains(name, "Forwarded"), strings.HasPrefix(name, "X-Original-"),
 			strings.HasSuffix(name, "-Ip"): // X-Real-Ip, True-Client-Ip, Cf-Connecting-Ip and their like
-			return name
+			return "the header " + name
 		}
+	}
+	if !r.ProtoAtLeast(1, 1) { // which nginx speaks by default, adding no header
+		return "HTTP/1.0"
 	}
 	return ""
 }

@@ -20,6 +20,12 @@ func TestAForwardedRequestIsNotLocal(t *testing.T) {
 		f.cfg.ReaderTokens = []string{"reader"}
 		f.call(200, "GET /search", "", header, "127.0.0.1", "Authorization", "Bearer reader")
 	}
+	f.cfg.ReaderTokens = nil
+	bare, reply := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "http://127.0.0.1/search", nil), httptest.NewRecorder()
+	bare.ProtoMinor = 0
+	if f.handler().ServeHTTP(reply, bare); reply.Code != http.StatusForbidden {
+		t.Errorf("as nginx passes it on by default: %d", reply.Code)
+	}
 }
 
 func TestEveryLinkStaysUnderTheBaseURL(t *testing.T) {
