@@ -13,12 +13,32 @@ type bitmapPage [bitmapPageLeaves]uint64
 
 // Bitmap is an immutable set of docs; the zero value is empty. Versions share
 // the pages in which they agree, so each snapshot can have its own.
-type Bitmap struct {
+type Bitmap struct{ *bitmap }
+
+type bitmap struct {
 	pages []*bitmapPage // nil where empty
-	order []uint32      // the docs, as they were added
+	docs  int
+	last  []uint32 // the docs that were added last, in that order
 	// line is shared by versions that each extend the one before, and so share
-	// the array of order. It is the length of the last.
+	// the array of last. It is the size of the newest.
 	line *atomic.Int64
+}
+
+// A Bitmap remembers the order of at least this many of the docs that With has added.
+const rememberedDocs = 4096
+
+// BitmapOf returns the set whose leaves have these masks. It keeps masks.
+func BitmapOf(masks []uint64) Bitmap {
+	b := &bitmap{line: new(atomic.Int64)}
+	for _, mask := range masks {
+		b.docs += bits.OnesCount64(mask)
+	}
+	b.pages = make([]*bitmapPage, 0, len(masks)/bitmapPageLeaves+1)
+	for page := range slices.Chunk(masks, bitmapPageLeaves) {
+		b.pages = append(b.pages, (*bitmapPage)(append(page, make([]uint64, bitmapPageLeaves-len(page))...)))
+	}
+	b.line.Store(int64(b.docs))
+	return Bitmap{b}
 }
 
 // version names a Bitmap without keeping its pages.
@@ -27,14 +47,23 @@ type version struct {
 	docs int
 }
 
-func (b Bitmap) version() version { return version{b.line, len(b.order)} }
+func (b Bitmap) version() version {
+	if b.bitmap == nil {
+		return version{}
+	}
+	return version{b.line, b.docs}
+}
 
-// since returns the docs added after v, unless b does not come from v.
+// since returns the docs added after v, unless b does not come from v or has forgotten them.
 func (b Bitmap) since(v version) (docs []uint32, ok bool) {
-	if v.docs > len(b.order) || v.docs > 0 && v.line != b.line {
+	if b.bitmap == nil {
+		return nil, v.docs == 0
+	}
+	added := b.docs - v.docs
+	if added < 0 || added > len(b.last) || v.docs > 0 && v.line != b.line {
 		return nil, false
 	}
-	return b.order[v.docs:], true
+	return b.last[len(b.last)-added:], true
 }
 
 // With returns the set with docs added.
@@ -42,12 +71,13 @@ func (b Bitmap) With(docs ...uint32) Bitmap {
 	if len(docs) == 0 {
 		return b
 	}
-	size := len(b.pages)
-	for _, doc := range docs {
-		size = max(size, int(doc/leafDocs/bitmapPageLeaves)+1)
+	var old bitmap
+	if b.bitmap != nil {
+		old = *b.bitmap
 	}
-	next := Bitmap{pages: make([]*bitmapPage, size)}
-	copy(next.pages, b.pages)
+	size := max(len(old.pages), int(slices.Max(docs)/leafDocs/bitmapPageLeaves)+1)
+	next := Bitmap{&bitmap{pages: make([]*bitmapPage, size)}}
+	copy(next.pages, old.pages)
 	added := make([]uint32, 0, len(docs))
 	for _, doc := range docs {
 		if next.Has(doc) {
@@ -58,17 +88,21 @@ func (b Bitmap) With(docs ...uint32) Bitmap {
 		switch page := next.pages[i]; {
 		case page == nil:
 			next.pages[i] = new(bitmapPage)
-		case i < len(b.pages) && page == b.pages[i]:
+		case i < len(old.pages) && page == old.pages[i]:
 			next.pages[i] = new(*page)
 		}
 		next.pages[i][leaf%bitmapPageLeaves] |= bitOf(doc)
 		added = append(added, doc)
 	}
-	if n := int64(len(b.order)); b.line == nil || !b.line.CompareAndSwap(n, n+int64(len(added))) {
-		b.order, b.line = slices.Clip(b.order), new(atomic.Int64)
-		b.line.Store(n + int64(len(added)))
+	next.docs = old.docs + len(added)
+	if old.line == nil || !old.line.CompareAndSwap(int64(old.docs), int64(next.docs)) {
+		old.last, old.line = slices.Clip(old.last), new(atomic.Int64)
+		old.line.Store(int64(next.docs))
 	}
-	next.order, next.line = append(b.order, added...), b.line
+	next.last, next.line = append(old.last, added...), old.line
+	if len(next.last) > 2*rememberedDocs {
+		next.last = slices.Clone(next.last[len(next.last)-rememberedDocs:])
+	}
 	return next
 }
 
@@ -76,12 +110,12 @@ func (b Bitmap) With(docs ...uint32) Bitmap {
 func (b Bitmap) Has(doc uint32) bool { return b.mask(doc/leafDocs)&bitOf(doc) != 0 }
 
 // Len is the number of docs in the set.
-func (b Bitmap) Len() int { return len(b.order) }
+func (b Bitmap) Len() int { return b.version().docs }
 
 // All yields the docs in ascending order.
 func (b Bitmap) All() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		for leaf := range uint32(len(b.pages) * bitmapPageLeaves) {
+		for leaf := uint32(0); b.bitmap != nil && int(leaf) < len(b.pages)*bitmapPageLeaves; leaf++ {
 			for m := b.mask(leaf); m != 0; m &= m - 1 {
 				if !yield(firstDoc(leaf, m)) {
 					return
@@ -93,7 +127,7 @@ func (b Bitmap) All() iter.Seq[uint32] {
 
 // countOf returns how many of docs are in the set.
 func (b Bitmap) countOf(docs []uint32) (n int) {
-	if len(b.order) == 0 {
+	if b.bitmap == nil {
 		return 0
 	}
 	for _, doc := range docs {
@@ -104,7 +138,7 @@ func (b Bitmap) countOf(docs []uint32) (n int) {
 
 // anyNear reports whether the set has a doc in the leaves of first to last.
 func (b Bitmap) anyNear(first, last uint32) bool {
-	for leaf := first / leafDocs; leaf <= last/leafDocs && len(b.order) > 0; leaf++ {
+	for leaf := first / leafDocs; leaf <= last/leafDocs && b.bitmap != nil; leaf++ {
 		if b.mask(leaf) != 0 {
 			return true
 		}
@@ -113,7 +147,7 @@ func (b Bitmap) anyNear(first, last uint32) bool {
 }
 
 func (b Bitmap) mask(leaf uint32) uint64 {
-	if i := int(leaf / bitmapPageLeaves); i < len(b.pages) && b.pages[i] != nil {
+	if i := int(leaf / bitmapPageLeaves); b.bitmap != nil && i < len(b.pages) && b.pages[i] != nil {
 		return b.pages[i][leaf%bitmapPageLeaves]
 	}
 	return 0

@@ -17,12 +17,13 @@ type builder struct {
 	coder *coder
 	coded []byte
 
-	rows    rowWriter
-	leaves  []envelope
-	spans   []record.Span // of the open leaf
-	ticks   []byte
-	ids     table
-	sortSum float64
+	rows     rowWriter
+	leaves   []envelope
+	spans    []record.Span // of the open leaf
+	ticks    []byte
+	ids      table
+	idFilter idFilter
+	sortSum  float64
 
 	terms   dictionary
 	derived []SectionWriter // in the order of the list of that name
@@ -36,10 +37,11 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 		return nil, fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
 	}
 	b := &builder{
-		out:    pageWriter{w: w},
-		leaves: make([]envelope, leaves(uint32(docs))),
-		ticks:  make([]byte, 0, leaves(uint32(docs))*tickBytes),
-		ids:    newTable(docs),
+		out:      pageWriter{w: w},
+		leaves:   make([]envelope, leaves(uint32(docs))),
+		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
+		ids:      newTable(docs),
+		idFilter: emptyIDFilter(docs),
 	}
 	b.rows.out, b.terms = &b.out, newDictionary(&b.out)
 	for _, d := range derived {
@@ -70,7 +72,9 @@ func (b *builder) addRow(r *row) uint32 {
 	b.layout.Words += int64(r.words)
 	b.sortSum += float64(r.sort)
 	b.rows.add(r)
-	b.ids.add(keyOf(r.id).hash, doc)
+	id := keyOf(r.id)
+	b.ids.add(id.hash, doc)
+	b.idFilter.add(id)
 	s := envelopeOf(r)
 	b.leaves[doc>>leafBits].add(&s)
 	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
@@ -95,6 +99,10 @@ func (b *builder) startTerms() {
 	b.layout.IDs = b.out.write(b.ids)
 	b.coder, b.leaves, b.ticks, b.ids = nil, nil, nil, nil
 	b.endSection(recordsSection, recordsVersion)
+	b.out.align()
+	b.out.write(b.idFilter.finish())
+	b.idFilter = nil
+	b.endSection(idFilterSection, idFilterVersion)
 }
 
 // endSection lists what was written since the last section.

@@ -60,7 +60,7 @@ func BenchmarkIngest(b *testing.B) {
 func BenchmarkOutdated(b *testing.B) {
 	file := ingest(corpusLines())
 	word := must(query.ParseText(corpus.Word(500).String()))
-	for name, file := range map[string][]byte{"current": file, "stale": withFooter(file, func(l *layout) { l.sections[1].version = 1 })} {
+	for name, file := range map[string][]byte{"current": file, "stale": withFooter(file, func(l *layout) { l.sections[2].version = 1 })} {
 		s := must(openBytes(file))
 		parts := []Part{{Source: s}}
 		for what, work := range map[string]func(){

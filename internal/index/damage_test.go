@@ -65,9 +65,7 @@ func TestLateDamageIsNeverAWrongAnswer(t *testing.T) {
 	body, errs := int(a.parts[0].Source.(*Segment).layout.Body), 0
 	for at := 0; at < body; at += pageBytes {
 		s := must(Open(file))
-		if err := s.Verify(); err != nil {
-			t.Fatal(err)
-		}
+		new(reading).of(s).pages.read(0, uint64(body)) // so that later searches rely on these checks
 		for _, damaged := range []bool{true, false} {
 			for i := at; i < min(at+pageBytes, body); i++ {
 				file.bytes[i] ^= 0x10
@@ -115,8 +113,7 @@ func TestEveryReadFindsLateDamage(t *testing.T) {
 		read  func(s *Segment) error
 	}{
 		"DocFreq":    {1, func(s *Segment) (err error) { _, err = s.DocFreq("absent"); return }},
-		"Lookup":     {1, func(s *Segment) (err error) { _, _, err = s.Lookup(id); return }},
-		"LookupAll":  {1, func(s *Segment) error { return s.LookupAll([]Key{id}, func(int, uint32) {}) }},
+		"FindIDs":    {1, func(s *Segment) error { return FindIDs([]Part{{Source: s}}, []Key{id}, func(int, int, uint32) {}) }},
 		"AppendBody": {1, func(s *Segment) (err error) { _, err = s.AppendBody(nil, 0); return }},
 		"Terms":      {0, func(s *Segment) error { return s.Terms(Bitmap{}, func([]byte) {}) }},
 		"Footprints": {0, func(s *Segment) error { return s.Footprints(Bitmap{}, func(geo.Shape, record.Span) {}) }},

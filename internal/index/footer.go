@@ -22,6 +22,8 @@ import (
 //	| ticks                |   |  ticks.go: roughly when each doc is
 //	| id table             |   |  table.go
 //	+----------------------+  -+
+//	| section "id filter"  |  idfilter.go; a segment may lack it
+//	+----------------------+  -+
 //	| postings, terms      |   |  postings.go, terms.go
 //	| term keys, blocks    |  section "terms"
 //	| term table           |   |

@@ -58,10 +58,6 @@ type Source interface {
 	Words() int64
 	// DocFreq is the number of docs that hold word, deleted ones included.
 	DocFreq(word string) (int64, error)
-	// Lookup finds the last doc with an id, deleted or not.
-	Lookup(id Key) (doc uint32, ok bool, err error)
-	// LookupAll yields the docs that Lookup finds for ids[i], in less time.
-	LookupAll(ids []Key, yield func(i int, doc uint32)) error
 	// AppendBody appends a doc's stored JSON to dst.
 	AppendBody(dst []byte, doc uint32) ([]byte, error)
 	// Bodies is AppendBody for many docs.
@@ -98,10 +94,14 @@ type Part struct {
 type Key struct {
 	text string
 	hash uint32
+	high uint32 // more bits of the hash
 }
 
 // NewKey hashes an id.
-func NewKey(text string) Key { return Key{text, uint32(xxh3.HashString(text))} }
+func NewKey(text string) Key {
+	hash := xxh3.HashString(text)
+	return Key{text, uint32(hash), uint32(hash >> 32)}
+}
 
 // keyOf is NewKey without a copy. The key is valid while text does not change.
 func keyOf(text []byte) Key { return NewKey(wire.Lent(text)) }

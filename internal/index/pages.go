@@ -111,15 +111,17 @@ func (p *pageWriter) finish(l *layout) error {
 
 // body is the part of a segment that has checksums, and which of its pages have passed theirs.
 type body struct {
-	bytes   []byte
-	sums    []byte
-	parity  []byte          // empty in formats 2 and 3
-	checked []atomic.Uint64 // a bit for each page
-	alarm   func()          // if not nil, called when a page fails
+	bytes  []byte
+	sums   []byte
+	parity []byte // empty in formats 2 and 3
+	// checked has a word for every 32 pages: the low half of a stamp, above a bit for each page
+	// that passed its check under that stamp. So a new stamp voids all the checks at no cost.
+	checked []atomic.Uint64
+	alarm   func() // if not nil, called when a page fails
 }
 
 func newBody(bytes, sums []byte) body {
-	return body{bytes: bytes, sums: sums, checked: make([]atomic.Uint64, pageCount(uint64(len(bytes)))/64+1)}
+	return body{bytes: bytes, sums: sums, checked: make([]atomic.Uint64, pageCount(uint64(len(bytes)))/32+1)}
 }
 
 func pageCount(bytes uint64) uint64 { return (bytes + pageBytes - 1) / pageBytes }
@@ -143,16 +145,33 @@ func (b *body) sound(page uint32) (ok bool) {
 	return checksum(b.page(page)) == b.sum(page)
 }
 
-// check reports whether a page is sound, and notes that for later readers.
+// check reports whether a page is sound.
 func (b *body) check(page uint32) bool {
-	bit := uint64(1) << (page % 64)
 	if b.sound(page) {
-		b.checked[page/64].Or(bit)
 		return true
 	}
-	b.checked[page/64].And(^bit)
+	b.checked[page/32].And(^(1 << (page % 32)))
 	b.raiseAlarm()
 	return false
+}
+
+// trust notes that a page has passed its check since the mapping had a stamp.
+func (b *body) trust(page uint32, stamp uint64) {
+	word := &b.checked[page/32]
+	for old := word.Load(); ; old = word.Load() {
+		next := stamp<<32 | 1<<(page%32)
+		if old>>32 == next>>32 {
+			next |= old
+		}
+		if next == old || word.CompareAndSwap(old, next) {
+			return
+		}
+	}
+}
+
+func (b *body) trusted(page uint32, stamp uint64) bool {
+	word := b.checked[page/32].Load()
+	return uint32(word>>32) == uint32(stamp) && word&(1<<(page%32)) != 0
 }
 
 func (b *body) raiseAlarm() {
@@ -181,7 +200,9 @@ func (b *body) distrust(i, n uint64) {
 type pages struct {
 	body
 	wary   bool       // it relies on no other reader's checks
-	used   []uint32   // the pages read, with repeats, unless it is wary
+	since  uint64     // otherwise, the stamp under which it does
+	begun  bool       // it has read a page
+	relied []uint32   // the pages that it read on the strength of those, with repeats
 	recent [32]uint32 // one more than some of them
 
 	strict  bool              // a damaged page is an error, even if it could be restored
@@ -206,12 +227,15 @@ func (p *pages) read(at, n uint64) []byte {
 }
 
 func (p *pages) use(page uint32) {
-	switch known := !p.wary && p.checked[page/64].Load()&(1<<(page%64)) != 0; {
-	case known || p.patches[page] == nil && p.check(page):
+	switch p.begun = true; {
+	case p.patches[page] != nil:
+	case !p.wary && p.trusted(page, p.since):
+		p.relied = append(p.relied, page)
+	case p.check(page):
 		if !p.wary {
-			p.used = append(p.used, page)
+			p.trust(page, p.since)
 		}
-	case p.patches[page] == nil && !p.patch(page):
+	case !p.patch(page):
 		panic(badPage(page))
 	}
 	p.recent[page%uint32(len(p.recent))] = page + 1

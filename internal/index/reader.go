@@ -12,15 +12,14 @@ import (
 // A page that has passed its check can still go bad: someone writes the file, or the kernel
 // drops the page and reads it anew from a disk that has rotted. A scan, which uses a page
 // once, checks every one. A search cannot afford to. It relies on earlier checks, notes the
-// pages that it uses, and checks those at its end if the mapping's stamp has changed.
+// pages for which it does, and checks those at its end if the mapping's stamp has changed.
 
 // reader reads a segment for one goroutine, which runs under guard.
 type reader struct {
 	*Segment
-	pages        pages
-	since        uint64 // the stamp at which the checks that it relies on were good
-	bookRead     bool
-	restoredBook book // if the reader had restored pages when it read the book
+	pages   pages
+	phrases book    // once it has read a body
+	sieves  []sieve // once it has used one
 	// Of the last body read.
 	shape geo.Shape
 	facts facts
@@ -43,31 +42,24 @@ func (s *Segment) open(r *reading) contents { return r.of(s) }
 
 // confirm checks the pages that were used, if they may have changed since their last check, or are suspect.
 func (s *reader) confirm(now *vfs.Moment, suspect bool) (err error) {
-	if len(s.pages.used) == 0 {
+	if !s.pages.begun {
 		return nil
 	}
 	stamp := s.mapping.Stamp(now)
-	if cold := stamp != s.since; cold != s.cold.Load() {
+	if cold := stamp != s.pages.since; cold != s.cold.Load() {
 		s.cold.Store(cold)
 	}
-	if stamp == s.since && !suspect {
+	if stamp == s.pages.since && !suspect {
 		return nil
 	}
 	defer guard(&err, trapFaults())
-	if s.stamp.Load() != stamp {
-		s.Distrust(0, 1)
-		s.stamp.Store(stamp)
-	}
-	if book := s.layout.Book; s.bookRead {
-		for page := book.At / pageBytes; page < pageCount(book.At+book.Len); page++ {
-			s.pages.used = append(s.pages.used, uint32(page))
-		}
-	}
-	slices.Sort(s.pages.used)
-	for _, page := range slices.Compact(s.pages.used) {
-		if s.pages.patches[page] == nil && !s.body.check(page) {
+	s.stamp.Store(stamp)
+	slices.Sort(s.pages.relied)
+	for _, page := range slices.Compact(s.pages.relied) {
+		if !s.body.check(page) {
 			panic(badPage(page))
 		}
+		s.body.trust(page, stamp)
 	}
 	return nil
 }
@@ -90,7 +82,7 @@ func (r *reading) of(s *Segment) *reader {
 	}
 	next := r.readers[r.n]
 	r.n++
-	next.Segment, next.since, next.pages.body = s, s.stamp.Load(), s.body
+	next.Segment, next.pages.since, next.pages.body = s, s.stamp.Load(), s.body
 	if s.cold.Load() {
 		next.pages.disk = s.mapping
 	}
@@ -104,7 +96,7 @@ func (r *reading) end(err *error) {
 			s.forget()
 			*err = damaged
 		}
-		*s = reader{pages: pages{used: s.pages.used[:0]}, shape: s.shape, facts: facts{coordinates: s.facts.coordinates}}
+		*s = reader{pages: pages{relied: s.pages.relied[:0]}, shape: s.shape, facts: facts{coordinates: s.facts.coordinates}}
 	}
 	r.n, r.now = 0, vfs.Moment{}
 	readings.Put(r)
@@ -113,11 +105,7 @@ func (r *reading) end(err *error) {
 // forget drops what searches have worked out, since one of them has used a damaged page.
 func (s *Segment) forget() {
 	s.Distrust(0, 1)
-	for i := range s.sieves {
-		for j := range s.sieves[i] {
-			s.sieves[i][j].Store(0)
-		}
-	}
+	s.allSieves.Store(nil)
 	s.plain.forget()
 	s.memos.mu.Lock()
 	clear(s.memos.all[:])

@@ -87,15 +87,20 @@ func TestSourcesGiveBackTheirRecords(t *testing.T) {
 	}
 }
 
+func lookup(s Source, id string) (doc uint32, ok bool, err error) {
+	err = FindIDs([]Part{{Source: s}}, []Key{NewKey(id)}, func(_, _ int, found uint32) { doc, ok = found, true })
+	return doc, ok, err
+}
+
 func checkDocs(t *testing.T, s Source, records []*record.Record) {
 	t.Helper()
 	var keys []Key
 	words, holders := int64(0), map[string]int64{"absent": 0}
 	for doc, r := range records {
-		if got, ok, err := s.Lookup(NewKey(r.ID)); got != uint32(doc) || !ok || err != nil {
+		if got, ok, err := lookup(s, r.ID); got != uint32(doc) || !ok || err != nil {
 			t.Fatalf("Lookup(%q) = %d, %v, %v; want doc %d", r.ID, got, ok, err, doc)
 		}
-		if _, ok, err := s.Lookup(NewKey(r.ID + "x")); ok || err != nil {
+		if _, ok, err := lookup(s, r.ID+"x"); ok || err != nil {
 			t.Fatalf("Lookup of an absent id = %v, %v", ok, err)
 		}
 		if body := must(s.AppendBody(nil, uint32(doc))); !bytes.Equal(body, r.JSON) {
@@ -109,13 +114,13 @@ func checkDocs(t *testing.T, s Source, records []*record.Record) {
 		}
 	}
 	found := 0
-	err := s.LookupAll(keys, func(i int, doc uint32) {
+	err := FindIDs([]Part{{Source: s}}, keys, func(i, _ int, doc uint32) {
 		if found++; i != 2*int(doc) {
-			t.Errorf("LookupAll found doc %d for id %d", doc, i)
+			t.Errorf("FindIDs found doc %d for id %d", doc, i)
 		}
 	})
 	if err != nil || found != len(records) {
-		t.Errorf("LookupAll found %d docs of %d; error %v", found, len(records), err)
+		t.Errorf("FindIDs found %d docs of %d; error %v", found, len(records), err)
 	}
 	if s.Words() != words {
 		t.Errorf("Words() = %d, want %d", s.Words(), words)
@@ -176,7 +181,7 @@ func TestViewFindsTheLastDocWithAnID(t *testing.T) {
 		views = append(views, buffer.View())
 	}
 	for want, v := range views {
-		if doc, ok, _ := v.Lookup(NewKey(r.ID)); !ok || doc != uint32(want) {
+		if doc, ok, _ := lookup(v, r.ID); !ok || doc != uint32(want) {
 			t.Fatalf("Lookup = %d, %v; want %d", doc, ok, want)
 		}
 	}

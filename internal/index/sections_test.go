@@ -53,7 +53,7 @@ func (a *archive) writeStale(m *maker, tokenizer uint64, records []*record.Recor
 	for i, doc := range must(Write(&w, misread, nil)) {
 		byDoc[doc] = records[i]
 	}
-	a.add(must(openBytes(withFooter(w.Bytes(), func(l *layout) { l.sections[1].version = tokenizer }))), byDoc)
+	a.add(must(openBytes(withFooter(w.Bytes(), func(l *layout) { l.sections[2].version = tokenizer }))), byDoc)
 }
 
 func TestStaleTermsAreNeverUsed(t *testing.T) {

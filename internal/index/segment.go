@@ -2,28 +2,31 @@ package index
 
 import (
 	"sync/atomic"
+	"unique"
 
 	"tidewater/internal/record"
 	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
 )
 
-// Segment is an immutable index over mapped bytes. Its heap is a bit for each
-// 4 KiB of the file, a byte for every seven docs, its memos and its tallies.
+// Segment is an immutable index over mapped bytes. Its heap is two bits for each 4 KiB of the file
+// and, once it is searched, a byte for every seven docs, its phrase book, its memos and its tallies.
 type Segment struct {
-	root        envelope
-	mapping     vfs.Mapping
-	cold        atomic.Bool // the stamp changed during the last reading, or since the one before
-	body        body
-	stamp       atomic.Uint64 // of the mapping, before any of the checks that body has noted
-	layout      layout
-	staleTerms  bool // see stale.go
-	plain       plainDocs
-	levels      levels
-	sieves      []sieve
-	bookChecked atomic.Bool           // spares a search the bits of its many pages
-	lent        atomic.Pointer[coder] // once a new segment has borrowed the book
-	memos       memos
-	tallies     tallies
+	root       envelope
+	mapping    vfs.Mapping
+	cold       atomic.Bool // the stamp changed during the last reading, or since the one before
+	body       body
+	stamp      atomic.Uint64 // of the mapping, at the end of the last reading
+	layout     layout
+	staleTerms bool // see stale.go
+	plain      plainDocs
+	levels     levels
+	idFilter   idFilter
+	allSieves  atomic.Pointer[[]sieve]
+	heldBook   atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
+	lent       atomic.Pointer[coder]                 // once a new segment has borrowed the book
+	memos      memos
+	tallies    tallies
 }
 
 // Open reads a segment's footer. The segment refers to m from then on.
@@ -42,7 +45,9 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	s.stamp.Store(m.Stamp(new(vfs.Moment)))
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
-	s.sieves = make([]sieve, s.levels.start[s.levels.top]>>fanBits+uint32(s.levels.top)+1)
+	if e := l.section(idFilterSection); e.version == idFilterVersion {
+		s.idFilter = newIDFilter(s.body.bytes, e.extent)
+	}
 	if l.Docs > 0 {
 		s.wary().envelope(s.levels.top, 0, &s.root)
 	}
@@ -89,39 +94,6 @@ func (s *Segment) DocFreq(word string) (_ int64, err error) {
 	return int64(r.of(s).findTerm(NewKey(word)).docs), nil
 }
 
-// Lookup implements Source.
-func (s *Segment) Lookup(id Key) (doc uint32, ok bool, err error) {
-	r := beginReading()
-	defer r.end(&err)
-	defer guard(&err, trapFaults())
-	doc, ok = r.of(s).findID(id)
-	return doc, ok, nil
-}
-
-// LookupAll implements Source.
-func (s *Segment) LookupAll(ids []Key, yield func(i int, doc uint32)) (err error) {
-	r := beginReading()
-	defer r.end(&err)
-	defer guard(&err, trapFaults())
-	r.of(s).findIDs(ids, yield)
-	return nil
-}
-
-func (s *reader) findIDs(ids []Key, yield func(i int, doc uint32)) {
-	const ahead = 16
-	for i := -min(ahead, len(ids)); i < len(ids); i++ {
-		if next := i + min(ahead, len(ids)); next < len(ids) {
-			s.pages.warmSlot(s.layout.IDs, ids[next].hash)
-		}
-		if i < 0 {
-			continue
-		}
-		if doc, ok := s.findID(ids[i]); ok {
-			yield(i, doc)
-		}
-	}
-}
-
 // AppendBody implements Source.
 func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
 	r := beginReading()
@@ -136,26 +108,25 @@ func (s *reader) appendBody(dst []byte, doc uint32) []byte {
 	return s.book().decode(dst, r.body, s.facts.of(r.id, r.sort, r.shape))
 }
 
+// book returns the phrase book. Searches use a copy on the heap, since its many pages would
+// all need checking for the sake of one body whenever the stamp changed.
 func (s *reader) book() book {
 	e := s.layout.Book
-	if !s.bookRead && (s.pages.wary || !s.bookChecked.Load()) {
-		if s.pages.disk != nil {
-			s.pages.fetch(e.At, e.Len)
+	switch {
+	case s.phrases != nil:
+	case s.pages.wary:
+		s.phrases = s.pages.read(e.At, e.Len)
+	default:
+		held := s.heldBook.Load()
+		if held == nil {
+			s.mapping.Fetch(e.At, e.At+e.Len)
+			held = new(unique.Make(wire.Lent(s.wary().book())))
+			s.heldBook.Store(held)
 		}
-		whole := s.pages.read(e.At, e.Len)
-		if s.pages.patches != nil {
-			s.restoredBook = whole
-		}
-		s.bookChecked.Store(s.restoredBook == nil)
+		s.phrases = wire.Borrowed(held.Value())
 	}
-	if s.bookRead = true; s.restoredBook != nil {
-		return s.restoredBook
-	}
-	return s.pages.bytes[e.At : e.At+e.Len]
+	return s.phrases
 }
 
 // Distrust has the pages of the i'th of n shares checked again at their next use.
-func (s *Segment) Distrust(i, n uint64) {
-	s.body.distrust(i, n)
-	s.bookChecked.Store(false)
-}
+func (s *Segment) Distrust(i, n uint64) { s.body.distrust(i, n) }

@@ -27,7 +27,20 @@ func reachOf(b geo.Box) roughBox { return roughen(b.East, b.North, b.West, b.Sou
 
 // sieveOf returns the sieve of the eight envelopes of a level among which is the i'th.
 func (s *reader) sieveOf(level int, i uint32) *sieve {
+	if s.sieves == nil {
+		s.sieves = s.sharedSieves()
+	}
 	return &s.sieves[s.levels.start[level]>>fanBits+uint32(level)+i>>fanBits]
+}
+
+func (s *Segment) sharedSieves() []sieve {
+	for {
+		if all := s.allSieves.Load(); all != nil {
+			return *all
+		}
+		all := make([]sieve, s.levels.start[s.levels.top]>>fanBits+uint32(s.levels.top)+1)
+		s.allSieves.CompareAndSwap(nil, &all)
+	}
 }
 
 // sift has a bit for each of the n envelopes from first that may have that reach.

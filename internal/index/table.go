@@ -7,7 +7,7 @@ import "iter"
 //
 //	slot: | fingerprint: 10 bits, never 0 | value: 22 bits |   u32, 0 if free
 //
-// A miss, which every insert makes in every segment, seldom leaves one cache line.
+// A miss seldom leaves one cache line.
 type table []byte
 
 const valueMask = 1<<docBits - 1

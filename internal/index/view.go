@@ -45,8 +45,8 @@ func (v *View) DocFreq(word string) (docs int64, _ error) {
 	return docs, nil
 }
 
-// Lookup implements Source.
-func (v *View) Lookup(id Key) (doc uint32, ok bool, _ error) {
+// findID finds the last doc with an id, deleted or not.
+func (v *View) findID(id Key) (doc uint32, ok bool) {
 	v.buffer.mu.RLock()
 	defer v.buffer.mu.RUnlock()
 	v.buffer.ids.lookup(id, v.size(), func(leaf uint32, mask uint64) {
@@ -54,17 +54,7 @@ func (v *View) Lookup(id Key) (doc uint32, ok bool, _ error) {
 			doc, ok = leaf<<leafBits|uint32(bits.Len64(mask)-1), true
 		}
 	})
-	return doc, ok, nil
-}
-
-// LookupAll implements Source.
-func (v *View) LookupAll(ids []Key, yield func(i int, doc uint32)) error {
-	for i, id := range ids {
-		if doc, ok, _ := v.Lookup(id); ok {
-			yield(i, doc)
-		}
-	}
-	return nil
+	return doc, ok
 }
 
 // AppendBody implements Source.

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"tidewater/internal/record"
 )
@@ -82,7 +81,7 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 }
 
 func (s *Store) wakeIfDue() {
-	if s.flushDue() || slices.ContainsFunc(s.current.Load().parts, wasteful) {
+	if s.flushDue() || s.current.Load().wasteful {
 		s.wake()
 	}
 }

@@ -11,10 +11,7 @@ import (
 	"tidewater/internal/wire"
 )
 
-const (
-	catalogueFormat = 1
-	deletedFormat   = 1
-)
+const catalogueFormat = 1
 
 // catalogue names the files of a store.
 //
@@ -117,21 +114,6 @@ func readDocs(r *wire.Reader) []uint32 {
 		docs[i] = last
 	}
 	return docs
-}
-
-func saveDeleted(dir vfs.FS, file uint64, docs []uint32) error {
-	return vfs.Save(dir, fileName(file, deletedSuffix), deletedFormat, appendDocs(nil, docs))
-}
-
-func loadDeleted(dir vfs.FS, file uint64) ([]uint32, error) {
-	name := fileName(file, deletedSuffix)
-	body, err := vfs.Load(dir, name, deletedFormat)
-	if err != nil {
-		return nil, mustExist(err)
-	}
-	r := wire.NewReader(body)
-	docs := readDocs(&r)
-	return docs, malformed(name, &r)
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -37,7 +37,7 @@ func (s *sighting) check(i int, op Op) (err error) {
 	case !at.live:
 		return op.check(nil)
 	}
-	if s.body, err = s.parts[at.part].Source.AppendBody(s.body[:0], at.doc); err == nil {
+	if s.body, err = s.seen.parts[at.part].Source.AppendBody(s.body[:0], at.doc); err == nil {
 		err = op.check(s.body)
 	}
 	s.met[i] = err == nil

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/commitlog"
+	"tidewater/internal/index"
 	"tidewater/internal/vfs"
 )
 
@@ -57,14 +58,14 @@ type pinned struct {
 	seq      uint64
 	c        *catalogue // nil for an empty directory
 	logs     [][]byte
-	spilled  map[uint64][]uint32
+	spilled  map[uint64]index.Bitmap
 	segments []*segment
 }
 
 // pin takes hold of the files that the catalogue and the logs name. The caller
 // releases the result even after an error.
 func pin(dir vfs.FS) (p *pinned, err error) {
-	p = &pinned{spilled: map[uint64][]uint32{}}
+	p = &pinned{spilled: map[uint64]index.Bitmap{}}
 	if p.c, _, err = findCatalogue(dir); p.c == nil {
 		return p, err
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"tidewater/internal/commitlog"
 	"tidewater/internal/index"
@@ -89,7 +88,8 @@ func (s *Store) freeze() error {
 
 func (s *Store) freezeBufferLocked() {
 	next := s.draft()
-	next.origins[len(next.origins)-1].until = next.seq
+	open := &next.origins[len(next.origins)-1]
+	open.newest, open.until = next.seq, next.seq
 	s.buffer = index.NewBuffer()
 	next.addBuffer(s.buffer)
 	s.publish(next)
@@ -142,8 +142,4 @@ func writeBuffer(w io.Writer, view *index.View, deleted index.Bitmap, like *inde
 		moved[from[i]] = doc
 	}
 	return err
-}
-
-func (snap *Snapshot) partOf(source index.Source) int {
-	return slices.IndexFunc(snap.parts, func(p index.Part) bool { return p.Source == source })
 }

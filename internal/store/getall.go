@@ -7,7 +7,7 @@ func (snap *Snapshot) GetAll(ops []Op, yield func(i int, body []byte)) error {
 	if err := ids.moveTo(snap); err != nil {
 		return err
 	}
-	indexes := make([][]int, len(snap.parts))
+	indexes := map[int][]int{}
 	for i, at := range ids.places {
 		if at.live {
 			indexes[at.part] = append(indexes[at.part], i)

@@ -60,7 +60,11 @@ func (s *Store) recover() error {
 	}
 	needed := c.files()
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
-	s.discard(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(needed, name) })...)
+	slices.Sort(needed)
+	s.discard(slices.DeleteFunc(names, func(name string) bool {
+		_, found := slices.BinarySearch(needed, name)
+		return found
+	})...)
 	return nil
 }
 
@@ -84,21 +88,22 @@ func (s *Store) load(c *catalogue) error {
 		defer seg.release()
 		s.watch(seg)
 		next.addSegment(seg, listed.newest)
-		next.parts[0].Deleted = index.Bitmap{}.With(append(spilled, listed.recent...)...)
+		next.parts[0].Deleted = spilled.With(listed.recent...)
 	}
 	s.publish(next)
 	return nil
 }
 
 // open returns the segment, which the caller releases, and its spilled deletions.
-func (l listedSegment) open(dir vfs.FS) (seg *segment, spilled []uint32, err error) {
-	if l.spilled != 0 {
-		if spilled, err = loadDeleted(dir, l.spilled); err != nil {
-			return nil, nil, err
-		}
-	}
+func (l listedSegment) open(dir vfs.FS) (seg *segment, spilled index.Bitmap, err error) {
 	if seg, err = openSegment(dir, l.file, int64(l.size)); err != nil {
-		return nil, nil, err
+		return nil, spilled, err
+	}
+	if l.spilled != 0 {
+		if spilled, err = loadDeleted(dir, l.spilled, seg.Len()); err != nil {
+			seg.release()
+			return nil, spilled, err
+		}
 	}
 	seg.spilled, seg.recent = l.spilled, l.recent
 	return seg, spilled, nil

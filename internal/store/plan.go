@@ -77,23 +77,22 @@ func (p *plan) add(ops []Op, ids *sighting) error {
 
 // carryOutLocked publishes a plan that was made on the current snapshot.
 func (s *Store) carryOutLocked(p *plan) {
-	next := s.draft()
+	next := s.revision()
 	next.seq = p.seq
 	if len(p.added) > 0 {
 		for _, r := range p.added {
 			s.buffer.Add(r)
 		}
-		buffer := len(next.parts) - 1
-		next.parts[buffer].Source, next.origins[buffer].newest = s.buffer.View(), p.seq
+		next.parts[len(next.parts)-1].Source = s.buffer.View()
 	}
 	if len(p.killed) > 0 {
-		next.remove(byPart(p.killed, len(next.parts)))
+		next.remove(byPart(p.killed))
 	}
 	s.publish(next)
 }
 
 // remove deletes live docs, given by part, from a draft and counts them.
-func (snap *Snapshot) remove(byPart [][]uint32) {
+func (snap *Snapshot) remove(byPart map[int][]uint32) {
 	for part, docs := range byPart {
 		snap.kill(part, docs...)
 		snap.removed += uint64(len(docs))

@@ -116,15 +116,7 @@ func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candi
 func (l limits) full(records int) bool { return records > l.segment/2 }
 
 // crowded is a quick test, with no lock, of whether pickSmallest may find work.
-func (s *Store) crowded(snap *Snapshot) bool {
-	n := 0
-	for _, part := range snap.parts {
-		if !s.limits.full(s.limits.size(part)) {
-			n++
-		}
-	}
-	return n > crowd
-}
+func (s *Store) crowded(snap *Snapshot) bool { return snap.shelf.small > crowd }
 
 // pickSmallest chooses the cheapest merge that thins out a crowd.
 func (s *Store) pickSmallest(idle []candidate) []candidate {

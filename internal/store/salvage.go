@@ -102,7 +102,7 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 	if cause == nil {
 		return listed, nil
 	}
-	part := index.Part{Source: seg.Segment, Deleted: index.Bitmap{}.With(append(spilled, listed.recent...)...)}
+	part := index.Part{Source: seg.Segment, Deleted: spilled.With(listed.recent...)}
 	lost := unreadable(part)
 	cause = fmt.Errorf("%w; %d of its %d records cannot be read", cause, len(lost), live(part))
 	if len(lost) == 0 {

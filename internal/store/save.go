@@ -51,15 +51,13 @@ func (snap *Snapshot) listed(part int) bool {
 	return o.segment != nil && o.newest <= snap.flushed
 }
 
-// spill moves long lists of deletions into files of their own, so that the
-// catalogue stays small however many records were ever deleted.
+// spill moves the longest lists of deletions into files of their own, so that the catalogue
+// stays small however many records were ever deleted, and from however many segments.
 func (s *Store) spill() error {
 	for {
 		s.lock()
 		snap := s.current.Load()
-		at := slices.IndexFunc(snap.origins, func(o origin) bool {
-			return o.segment != nil && len(o.segment.recent) >= s.limits.spill
-		})
+		at := s.nextSpillLocked(snap)
 		if at < 0 {
 			s.unlock()
 			return nil
@@ -70,7 +68,7 @@ func (s *Store) spill() error {
 
 		file := s.lastFile.Add(1)
 		name := fileName(file, deletedSuffix)
-		if err := saveDeleted(s.cfg.FS, file, slices.Collect(snap.parts[at].Deleted.All())); err != nil {
+		if err := saveDeleted(s.cfg.FS, file, snap.parts[at].Deleted); err != nil {
 			s.discard(name)
 			return err
 		}
@@ -84,6 +82,21 @@ func (s *Store) spill() error {
 		}
 		s.unlock()
 	}
+}
+
+// nextSpillLocked returns the part whose deletions should leave the catalogue, or -1.
+func (s *Store) nextSpillLocked(snap *Snapshot) int {
+	const mostLists = 8 // of the greatest length, or their equal in shorter ones
+	at, longest, all := -1, 0, 0
+	for i, seg := range snap.shelf.segments {
+		if all += len(seg.recent); len(seg.recent) > longest {
+			at, longest = i, len(seg.recent)
+		}
+	}
+	if longest < s.limits.spill && all < mostLists*s.limits.spill {
+		return -1
+	}
+	return at
 }
 
 func (seg *segment) spillFiles() []string {

@@ -1,7 +1,7 @@
 package store
 
 import (
-	"slices"
+	"iter"
 
 	"tidewater/internal/index"
 )
@@ -9,7 +9,7 @@ import (
 // sighting is where the ids of a batch were in some snapshot. Writers take theirs side by
 // side, which leaves for the turn only the parts that have appeared since.
 type sighting struct {
-	parts  []index.Part // only to tell them apart: their files may be gone
+	seen   *Snapshot // nil before the first move; it may have been released
 	keys   []index.Key
 	places []place
 	// met says of each id that the record in its place has met the condition of its op.
@@ -46,33 +46,47 @@ func (s *Store) look(ids *sighting, ops []Op) error {
 func (s *sighting) moveTo(snap *Snapshot) error {
 	for i, at := range s.places {
 		if at.live {
-			at.part = snap.partOf(s.parts[at.part].Source)
+			at.part = snap.partOf(s.seen.parts[at.part].Source)
 			at.live = at.part >= 0 && !snap.parts[at.part].Deleted.Has(at.doc)
 			s.places[i], s.met[i] = at, s.met[i] && at.live
 		}
 	}
-	for p, part := range snap.parts {
-		if slices.ContainsFunc(s.parts, func(seen index.Part) bool { return seen.Source == part.Source }) {
-			continue
-		}
-		err := part.Source.LookupAll(s.keys, func(i int, doc uint32) {
-			if !part.Deleted.Has(doc) {
-				s.places[i], s.met[i] = place{p, doc, true}, false
-			}
+	for from, to := range snap.partsSince(s.seen) {
+		err := index.FindIDs(snap.parts[from:to], s.keys, func(i, part int, doc uint32) {
+			s.places[i], s.met[i] = place{from + part, doc, true}, false
 		})
 		if err != nil {
 			return err
 		}
 	}
-	s.parts = snap.parts
+	s.seen = snap
 	return snap.err
 }
 
-// byPart returns the live docs that were found.
-func (s *sighting) byPart() [][]uint32 { return byPart(s.places, len(s.parts)) }
+// partsSince yields the runs of parts that an earlier snapshot, which may be nil, did not have.
+func (snap *Snapshot) partsSince(earlier *Snapshot) iter.Seq2[int, int] {
+	return func(yield func(from, to int) bool) {
+		if earlier == nil {
+			yield(0, len(snap.parts))
+			return
+		}
+		first := 0
+		if earlier.shelf == snap.shelf {
+			first = snap.firstBuffer()
+		}
+		for at := first; at < len(snap.parts); at++ {
+			if earlier.partOf(snap.parts[at].Source) < 0 && !yield(at, at+1) {
+				return
+			}
+		}
+	}
+}
 
-func byPart(places []place, parts int) [][]uint32 {
-	docs := make([][]uint32, parts)
+// byPart returns the live docs that were found.
+func (s *sighting) byPart() map[int][]uint32 { return byPart(s.places) }
+
+func byPart(places []place) map[int][]uint32 {
+	docs := map[int][]uint32{}
 	for _, at := range places {
 		if at.live {
 			docs[at.part] = append(docs[at.part], at.doc)

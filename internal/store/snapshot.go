@@ -28,16 +28,18 @@ type Snapshot struct {
 	flushed uint64
 	removed uint64
 	// parts hold each live id once. The last is the buffer that takes writes.
-	parts   []index.Part
-	origins []origin // by part
-	err     error    // set in the snapshot of a closed store
-	refs    atomic.Int32
+	parts    []index.Part
+	origins  []origin // by part
+	shelf    *shelf   // nil in a draft, until it is published
+	wasteful bool     // some segment is due to be rewritten for its deletions
+	err      error    // set in the snapshot of a closed store
+	refs     atomic.Int32
 }
 
 // origin says where a part comes from.
 type origin struct {
 	segment *segment // nil for a buffer
-	newest  uint64   // no record in the part was written later
+	newest  uint64   // no record in the part was written later; not set in the open buffer
 	// A buffer takes the batches that follow after, and once it is frozen none later than until.
 	after, until uint64
 }
@@ -55,7 +57,7 @@ func (s *Store) Snapshot() *Snapshot {
 // Release ends the use of the snapshot.
 func (snap *Snapshot) Release() {
 	if snap.refs.Add(-1) == 0 {
-		snap.eachSegment((*segment).release)
+		snap.shelf.release()
 	}
 }
 
@@ -74,16 +76,26 @@ func (snap *Snapshot) eachSegment(do func(*segment)) {
 
 // draft returns a copy of the current snapshot to change and publish, under the turn.
 func (s *Store) draft() *Snapshot {
+	next := s.revision()
+	next.origins, next.shelf = slices.Clone(next.origins), nil
+	return next
+}
+
+// revision is a draft in which only records are added to the buffer or deleted.
+func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
 		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed,
-		parts: slices.Clone(cur.parts), origins: slices.Clone(cur.origins),
+		parts: slices.Clone(cur.parts), origins: cur.origins, shelf: cur.shelf, wasteful: cur.wasteful,
 	}
 }
 
 func (s *Store) publish(next *Snapshot) {
+	if next.shelf == nil {
+		next.shelf, next.wasteful = newShelf(next, s.limits), slices.ContainsFunc(next.parts, wasteful)
+	}
+	next.shelf.refs.Add(1)
 	next.refs.Store(1)
-	next.eachSegment((*segment).retain)
 	if old := s.current.Swap(next); old != nil {
 		old.Release()
 	}
@@ -109,6 +121,7 @@ func (snap *Snapshot) kill(part int, docs ...uint32) {
 	snap.parts[part].Deleted = snap.parts[part].Deleted.With(docs...)
 	if seg := snap.origins[part].segment; seg != nil {
 		seg.recent = append(seg.recent, docs...)
+		snap.wasteful = snap.wasteful || wasteful(snap.parts[part])
 	}
 }
 
@@ -119,19 +132,33 @@ type place struct {
 	live bool
 }
 
-func (snap *Snapshot) find(id string) (place, error) {
-	key := index.NewKey(id)
-	for i, part := range snap.parts {
-		doc, ok, err := part.Source.Lookup(key)
-		if err != nil {
-			return place{}, err
+func (snap *Snapshot) find(id string) (at place, err error) {
+	err = index.FindIDs(snap.parts, []index.Key{index.NewKey(id)}, func(_, part int, doc uint32) { at = place{part, doc, true} })
+	if err != nil {
+		return place{}, err
+	}
+	return at, snap.err
+}
+
+// partOf returns the part with a source, or -1.
+func (snap *Snapshot) partOf(source index.Source) int {
+	first := 0
+	if snap.shelf != nil {
+		if at, ok := snap.shelf.places[source]; ok {
+			return at
 		}
-		if ok && !part.Deleted.Has(doc) {
-			return place{i, doc, true}, nil
+		first = snap.firstBuffer()
+	}
+	for at := first; at < len(snap.parts); at++ {
+		if snap.parts[at].Source == source {
+			return at
 		}
 	}
-	return place{}, snap.err
+	return -1
 }
+
+// firstBuffer returns the first part of a published snapshot that is no segment.
+func (snap *Snapshot) firstBuffer() int { return len(snap.shelf.segments) }
 
 func live(part index.Part) int { return part.Source.Len() - part.Deleted.Len() }
 
@@ -141,14 +168,15 @@ func (snap *Snapshot) openBuffer() *index.View {
 
 // frozen returns the part that is the oldest buffer closed to writes, or -1.
 func (snap *Snapshot) frozen() int {
-	return slices.IndexFunc(snap.origins[:len(snap.origins)-1], func(o origin) bool { return o.segment == nil })
+	if at := snap.firstBuffer(); at < len(snap.parts)-1 {
+		return at
+	}
+	return -1
 }
 
 func (snap *Snapshot) bufferBytes() (sum int) {
-	for _, part := range snap.parts {
-		if view, ok := part.Source.(*index.View); ok {
-			sum += view.Bytes()
-		}
+	for _, part := range snap.parts[snap.firstBuffer():] {
+		sum += part.Source.(*index.View).Bytes()
 	}
 	return sum
 }

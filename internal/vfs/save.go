@@ -35,6 +35,11 @@ func Load(fs FS, name string, format uint16) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	return Unwrap(name, data, format)
+}
+
+// Unwrap is Load for a file that has been read.
+func Unwrap(name string, data []byte, format uint16) ([]byte, error) {
 	if err := Check(name, data); err != nil {
 		return nil, err
 	}

@@ -56,7 +56,8 @@ type Mapping interface {
 	Fetch(from, to uint64)
 	// Stamp returns a number that changes before the bytes can: when anyone writes the file,
 	// and when this process reads any disk, which may have rotted since it last gave a page.
-	// It misses a page that left memory and was read again by another process.
+	// It misses a page that left memory and was read again by another process. Among
+	// many stamps of one Moment, it may miss a write for a tenth of a second.
 	Stamp(*Moment) uint64
 	Close() error
 }

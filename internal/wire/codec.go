@@ -17,6 +17,9 @@ func AppendBytes[T ~string | ~[]byte](dst []byte, b T) []byte {
 // Lent returns b as a string, without a copy. It is valid while b does not change.
 func Lent(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) } //nolint:gosec // see above
 
+// Borrowed returns the bytes of s, without a copy. Nobody may change them.
+func Borrowed(s string) []byte { return unsafe.Slice(unsafe.StringData(s), len(s)) } //nolint:gosec // see above
+
 // AppendBool appends one byte.
 func AppendBool(dst []byte, b bool) []byte {
 	if b {

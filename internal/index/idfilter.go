@@ -1,0 +1,75 @@
+package index
+
+import "math/bits"
+
+// idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and
+// the filter rules out all but one in 200 from one cache line. It is a third of the size of the
+// id table. Each block has a checksum of its own, so reading it needs no page check and no stamp.
+//
+//	block: | 7 words, u64, in each of which an id sets one bit | checksum u64 |
+//
+// The section ends with the blocks, and starts with the zeros that align them.
+type idFilter []byte
+
+const (
+	idFilterSection, idFilterVersion = "id filter", 1
+
+	idBlockWords = 7
+	idsPerBlock  = 36
+)
+
+type idBlock = [cacheLine]byte
+
+func emptyIDFilter(ids int) idFilter { return make(idFilter, (ids/idsPerBlock+1)*cacheLine) }
+
+// newIDFilter returns the filter in a section of a body.
+func newIDFilter(body []byte, section extent) idFilter {
+	return body[section.At+section.Len%cacheLine : section.At+section.Len]
+}
+
+// blockOf returns the number of an id's block. The filter must not be empty.
+func (f idFilter) blockOf(id Key) uint64 { return uint64(id.high) * uint64(len(f)/cacheLine) >> 32 }
+
+func (f idFilter) block(n uint64) *idBlock { return (*idBlock)(f[n*cacheLine:]) }
+
+// picks has six bits for each word of an id's block, from the top down.
+func (id Key) picks() uint64 { return (uint64(id.high)<<32 | uint64(id.hash)) * mixer }
+
+func (f idFilter) add(id Key) {
+	block, picks := f.block(f.blockOf(id)), id.picks()
+	for i := range idBlockWords {
+		le.PutUint64(block[8*i:], le.Uint64(block[8*i:])|1<<(picks>>58))
+		picks <<= 6
+	}
+}
+
+// finish follows the last add, and returns the filter as it is stored.
+func (f idFilter) finish() []byte {
+	for n := range uint64(len(f) / cacheLine) {
+		_, sum := scanBlock(f.block(n), n, 0)
+		le.PutUint64(f.block(n)[8*idBlockWords:], sum)
+	}
+	return f
+}
+
+// scanBlock reports whether the n'th block has all of an id's bits, and what its checksum must be.
+func scanBlock(block *idBlock, n, picks uint64) (has bool, sum uint64) {
+	all, sum := uint64(1), (n+1)*mixer
+	for i := range idBlockWords {
+		word := le.Uint64(block[8*i:])
+		all &= word >> (picks >> 58)
+		sum, picks = bits.RotateLeft64(sum, 23)+word, picks<<6
+	}
+	return all != 0, sum
+}
+
+// mayHaveID is false only if no doc has the id, whose block is the n'th. It must run under guard.
+func (s *Segment) mayHaveID(id Key, n uint64) bool {
+	block := s.idFilter.block(n)
+	has, sum := scanBlock(block, n, id.picks())
+	if sum != le.Uint64(block[8*idBlockWords:]) {
+		s.body.raiseAlarm()
+		return true
+	}
+	return has
+}
