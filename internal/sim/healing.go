@@ -115,7 +115,7 @@ func (w *World) checkAbsence(n *Node) {
 	if len(others) < pledge.MinWitnesses {
 		return
 	}
-	n.Kill()
+	n.Pause()
 	planner := pick(w, others)
 	reason := w.poll(manifest.Lease, time.Second, func() (reason string) {
 		planner.process.View.Read(func(v *view.State) {
@@ -130,6 +130,7 @@ func (w *World) checkAbsence(n *Node) {
 	}
 }
 
+// describeStanding says what a view holds of a member that it cannot judge, or "" if that stopped in the midst of a new pledge.
 func describeStanding(v *view.State, id wire.NodeID) string {
 	m := v.Entries[id].Manifest
 	if m == nil || m.Standing.Own == nil {
@@ -139,6 +140,9 @@ func describeStanding(v *view.State, id wire.NodeID) string {
 	for _, witness := range m.Standing.Own.Witnesses {
 		if int(witness) < len(v.Entries) && v.Entries[witness].Manifest != nil {
 			held, _ := v.Entries[witness].Manifest.Standing.Holds(id)
+			if held.Number > m.Standing.Own.Number {
+				return ""
+			}
 			text += fmt.Sprintf(", and %d lists %v", witness, held)
 		}
 	}

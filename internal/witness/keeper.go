@@ -36,6 +36,11 @@ type ward struct {
 	silent bool
 }
 
+// unconfirmed reports whether a witness abstains although the ward's pledge names it.
+func (d *ward) unconfirmed(witness wire.NodeID) bool {
+	return (!d.confirmed || !d.current) && slices.Contains(d.Stamps[header].Witnesses, witness)
+}
+
 // keeper is the node's side as a witness of others.
 type keeper struct {
 	nonce uint64
@@ -92,9 +97,7 @@ func (w *Witness) openKeeper(now clock.Instant) (err error) {
 		w.dirty, w.keeper.unlogged = true, !whole
 	}
 	for _, d := range w.state.Wards {
-		if d.Doubt = d.Doubt || old; slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
-			w.keeper.owe(d.Owner, &message{}) // this asks the owner to confirm
-		}
+		d.Doubt = d.Doubt || old
 	}
 	if err == nil && old {
 		err = w.saveState() // before the log is written afresh, which would hide that it was old

@@ -78,6 +78,10 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 	})
 	for _, d := range w.state.Wards {
 		member, ok := w.roster.ByID(d.Owner)
+		if ok && d.unconfirmed(w.cfg.Self) {
+			k.owe(d.Owner, &message{}) // an echo that nobody asked for has the owner confirm
+			lookBy(now.Mono + retryMost)
+		}
 		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
 			w.unlist(d)
 			continue

@@ -178,7 +178,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	// A witness with another roster may know of a reset, after which its word no longer counts.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
-		if !c.claimed || m.nonce != c.last.nonce {
+		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {
 			c.wait = 0
 		}
 		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, false, *m, now.Mono, now.Mono-quorumTime

@@ -47,9 +47,9 @@ type rounds struct {
 
 // holder is what rounds know of one witness.
 type holder struct {
-	id     wire.NodeID
-	nonce  uint64 // names its process
-	echoed uint64 // the nonce of its last echo
+	id       wire.NodeID
+	nonce    uint64        // names its process
+	echoedAt time.Duration // when its last echo came
 	// current is set once it has stored a request that repeats its nonce, and so may list this node.
 	current bool
 
@@ -321,8 +321,8 @@ func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, c
 			h, moved = &holder{id: c.id, usual: r.w.cfg.Net.Link(c.id).RTT}, true
 			r.holders = append(r.holders, h)
 		}
-		if h != nil && h.echoed != c.last.nonce {
-			h.nonce, h.echoed, h.current, h.retry = c.last.nonce, c.last.nonce, false, 0
+		if h != nil && (h.echoedAt != c.heardAt || h.nonce == 0) {
+			h.nonce, h.echoedAt, h.current, h.retry = c.last.nonce, c.heardAt, h.current && h.nonce == c.last.nonce, 0
 		}
 	}
 	if moved {

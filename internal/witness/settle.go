@@ -16,7 +16,7 @@ func (w *Witness) Settling() string { return *w.settling.Load() }
 func (w *Witness) noteSettling(now clock.Instant) {
 	const patience = time.Second
 	unmerged := func(d *ward) bool {
-		return d.silent && d.viewed != nil && (!d.current || !d.confirmed) && slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self)
+		return d.silent && d.viewed != nil && d.unconfirmed(w.cfg.Self)
 	}
 	var doing string
 	until := w.keeper.mergeFrom + patience
