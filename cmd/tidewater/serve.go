@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/datadir"
 	"tidewater/internal/headroom"
 	"tidewater/internal/hugepage"
+	"tidewater/internal/memory"
 	"tidewater/internal/mirror"
 	"tidewater/internal/node"
 	"tidewater/internal/store"
@@ -32,19 +33,18 @@ func newServeCommand() *cobra.Command {
 		Long:  "Run one node or mirror in the foreground, until it is interrupted or terminated. It logs to standard error.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if memoryMiB > 0 {
-				headroom.Keep(int64(memoryMiB) << 20)
-			}
-			return serve(cmd.Context(), dir, cmd.ErrOrStderr())
+			limits := memory.ReadLimits(int64(memoryMiB) << 20)
+			headroom.Keep(limits.Target)
+			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
 		},
 	}
 	dirFlag(cmd, &dir, "the node's folder")
-	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "collect garbage sooner to stay under this much memory, unless the work in hand needs more")
+	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "collect garbage sooner to stay under this much memory, unless the work in hand needs more (default 768)")
 	return cmd
 }
 
-func serve(ctx context.Context, dir string, logTo io.Writer) error {
-	load := loadNode
+func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
+	load := func(dir string, logTo io.Writer) (func(context.Context) error, error) { return loadNode(dir, limits, logTo) }
 	if config.IsMirror(dir) {
 		load = loadMirror
 	}
@@ -64,11 +64,12 @@ func serve(ctx context.Context, dir string, logTo io.Writer) error {
 }
 
 // loadNode reads a node's folder, and returns what runs it.
-func loadNode(dir string, logTo io.Writer) (run func(context.Context) error, err error) {
+func loadNode(dir string, limits memory.Limits, logTo io.Writer) (run func(context.Context) error, err error) {
 	cfg, err := config.Load(dir)
 	if err != nil {
 		return nil, err
 	}
+	cfg.Memory = limits
 	log := slog.New(slog.NewTextHandler(logTo, &slog.HandlerOptions{Level: cfg.LogLevel})).With("archive", cfg.Archive)
 	for _, path := range cfg.Exposed {
 		log.Warn("other users of this machine can read a secret; run chmod 600 on it", "file", path)

@@ -10,15 +10,7 @@ import (
 	"tidewater/internal/idset"
 )
 
-const (
-	// A node that hands out 20,000 records a second fills most of these slots, and
-	// then most of its deletes wait one deadline. A collision costs only that wait.
-	handoutSlots = 1 << 14
-	// handoutTick is the unit of handouts.until. Its 32 bits last for two years,
-	// and are compared as a difference, so wrapping costs one needless wait.
-	handoutTick = 16 * time.Millisecond
-	longestHold = ask.MaxDeadline + ask.Hold
-)
+const longestHold = ask.MaxDeadline + ask.Hold
 
 // handouts remembers which records are in the hands of searches, so that a
 // delete is not acknowledged while a search could still return its record.
@@ -28,7 +20,7 @@ const (
 // waits, or the search finds its snapshot outdated and reads again.
 type handouts struct {
 	mu    sync.Mutex
-	until [handoutSlots]uint32 // by hash of id: when the last search that holds it is over
+	holds holds
 	// deletions are those that a running search may have missed, in order of registration.
 	deletions []deletion
 	// forgotten is the highest write sequence that has left deletions.
@@ -64,11 +56,8 @@ func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) b
 			return false
 		}
 	}
-	until := deadline + ask.Hold
 	for _, id := range ids {
-		if slot := &h.until[id%handoutSlots]; heldUntil(*slot, now) < until {
-			*slot = uint32(until/handoutTick) + 1
-		}
+		h.holds.add(id, now, deadline+ask.Hold)
 	}
 	return true
 }
@@ -95,7 +84,7 @@ func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Dur
 	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
 	until := h.inherited
 	for _, id := range ids {
-		until = max(until, heldUntil(h.until[id%handoutSlots], now))
+		until = max(until, h.holds.end(id))
 	}
 	return until
 }
@@ -107,14 +96,4 @@ func (h *handouts) forget(now time.Duration) {
 		h.deletions[0] = deletion{}
 		h.deletions = h.deletions[1:]
 	}
-}
-
-// heldUntil decodes a slot. One that lies in the past gives zero.
-func heldUntil(slot uint32, now time.Duration) time.Duration {
-	tick := now / handoutTick
-	ahead := time.Duration(slot - uint32(tick))
-	if ahead > 2*longestHold/handoutTick {
-		return 0
-	}
-	return (tick + ahead) * handoutTick
 }

@@ -4,17 +4,11 @@ import (
 	"time"
 
 	"tidewater/internal/ask"
-	"tidewater/internal/record"
 	"tidewater/internal/store"
-	"tidewater/internal/wire"
 )
 
-const (
-	// maxScratch is the largest buffer that is kept for the next ask.
-	maxScratch = 256 << 10
-	// maxPayload leaves room in a message for one more record of the largest size, and the keys.
-	maxPayload = wire.MaxBody - 2*record.MaxSize
-)
+// maxScratch is the largest buffer that is kept for the next ask. It holds a piece of a large page, and the pool drops it when idle.
+const maxScratch = 2 << 20
 
 // scratch is one worker's buffers.
 type scratch struct {
@@ -62,7 +56,7 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 	snap := a.cfg.Store.Snapshot()
 	defer snap.Release()
 	a.trust.expire(now, snap)
-	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: maxPayload}
+	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: req.Room()}
 	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.cfg.Clock().Mono >= j.deadline }); err != nil {
 		return 0, err
 	}

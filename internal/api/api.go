@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/member"
+	"tidewater/internal/memory"
 	"tidewater/internal/node"
 	"tidewater/internal/planner"
 	"tidewater/internal/roster"
@@ -41,7 +42,8 @@ type server struct {
 	node Node
 	log  *slog.Logger
 
-	uploads, searches room
+	transit *memory.Budget
+	uploads uploads
 	// parsers has a place for each core. More would only stand in line ahead of searches.
 	parsers chan struct{}
 	order   writeOrder
@@ -54,13 +56,23 @@ type methods map[string]handler
 
 // Handler returns the whole API of a node.
 func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
-	s := &server{cfg: cfg, node: n, log: log, uploads: uploadRoom(), searches: searchRoom(), parsers: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	return newServer(cfg, n, log).handler()
+}
+
+func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
+	return &server{
+		cfg: cfg, node: n, log: log, transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
+		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
+}
+
+func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	for path, m := range s.routes() {
 		mux.Handle(path, s.dispatch(m))
 	}
 	mux.Handle("/map", s.dispatch(methods{"GET": toMapPage}))
-	return underBase(cfg.BaseURL, mux)
+	return underBase(s.cfg.BaseURL, mux)
 }
 
 func (s *server) routes() map[string]methods {

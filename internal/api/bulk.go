@@ -19,7 +19,7 @@ import (
 const chunkSize = 64 << 10
 
 func (s *server) bulk(w http.ResponseWriter, r *http.Request) error {
-	ops, err := s.readLines(http.MaxBytesReader(w, r.Body, maxUploadSize))
+	ops, err := s.readLines(r.Body)
 	if err != nil {
 		return err
 	}

@@ -38,10 +38,10 @@ func withClient(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, clientKey{}, conn)
 }
 
-// sendRecords starts a reply with one large write, or hangs up if it has expired: a delete
+// sendRecords starts the reply that write makes with one large write, or hangs up if it has expired: a delete
 // of one of its records may have been acknowledged since. Left to itself, net/http
 // writes a page in pieces, and a starved process can wait seconds between them.
-func sendRecords(w http.ResponseWriter, r *http.Request, expires time.Time, body []byte) {
+func sendRecords(w http.ResponseWriter, r *http.Request, expires time.Time, write func()) {
 	if c, ok := r.Context().Value(clientKey{}).(*client); ok {
 		c.mu.Lock()
 		c.gathered, c.expires = takeBuffer(), expires
@@ -53,7 +53,7 @@ func sendRecords(w http.ResponseWriter, r *http.Request, expires time.Time, body
 			_ = c.releaseLocked()
 		}()
 	}
-	send(w, http.StatusOK, geoJSONType, body)
+	write()
 }
 
 func (c *client) Write(p []byte) (int, error) {

@@ -10,13 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/memory"
 	"tidewater/internal/planner"
 )
 
 // fetchRecords gets body through sendRecords, from a server that listens as a node does.
 func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([]byte, error) {
 	srv := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		sendRecords(w, r, time.Now().Add(left), body)
+		sendRecords(w, r, time.Now().Add(left), func() { send(w, http.StatusOK, geoJSONType, body) })
 	}))
 	srv.Listener, srv.Config.ConnContext = &backlog{TCPListener: srv.Listener.(*net.TCPListener)}, withClient
 	if secure {
@@ -55,6 +56,7 @@ func TestRecordsThatHaveExpiredAreNotSent(t *testing.T) {
 
 func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
 	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil), expires: time.Now().Add(-time.Millisecond)}
+	s.Memory = memory.NewBudget(0).Open()
 	found := &planner.Result{Hits: []planner.Hit{{Body: []byte(`{"type":"Feature","id":"gone","geometry":null,"properties":{}}`)}}}
 	s.reply(w, found, new(bytes.Buffer))
 	if body := w.Body.String(); w.Code != http.StatusServiceUnavailable || strings.Contains(body, "gone") || !strings.Contains(body, `"status":"refused"`) {

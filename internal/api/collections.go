@@ -94,7 +94,7 @@ func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
 	if len(page) < len(rest) {
 		links = append(links, link{Rel: "next", Type: jsonType, Href: withCursor(r, rest[len(page)-1].Archive)})
 	}
-	return sendJSON(w, http.StatusOK, map[string]any{"collections": page, "numberReturned": len(page), "links": links})
+	return s.sendLargeJSON(w, r, map[string]any{"collections": page, "numberReturned": len(page), "links": links})
 }
 
 // hasExtent does not go by the count of records, which is only an estimate.

@@ -68,6 +68,11 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	if result.More = len(result.Hits) > req.Page.Limit; result.More {
 		result.Hits = result.Hits[:req.Page.Limit]
 	}
+	for _, hit := range result.Hits {
+		if !req.Memory.Take(len(hit.Body)) {
+			return planner.Result{Refusal: "no room", Coverage: planner.Coverage{Status: planner.Refused}}
+		}
+	}
 	return result
 }
 

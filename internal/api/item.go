@@ -21,12 +21,16 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	expires := countFrom(arrived, &req)
+	req.Memory = s.transit.Open()
+	defer req.Memory.Release()
 	hit, err := s.find(r.Context(), req, r.PathValue("archive"), r.PathValue("id"))
 	if err != nil {
 		return err
 	}
 	w.Header().Set("ETag", record.ETag(hit.Body))
-	sendRecords(w, r, expires, record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r)))
+	body := record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r))
+	// It is not compressed, since the ETag is that of these bytes.
+	sendSlowly(w, req.Memory, func() { sendRecords(w, r, expires, func() { send(w, http.StatusOK, geoJSONType, body) }) })
 	return nil
 }
 

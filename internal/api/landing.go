@@ -39,7 +39,7 @@ func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 		return toMapPage(w, r)
 	}
 	base := baseURL(r)
-	return sendJSON(w, http.StatusOK, map[string]any{
+	return s.sendLargeJSON(w, r, map[string]any{
 		"type":         "Catalog",
 		"stac_version": record.STACVersion,
 		"id":           "tidewater-" + s.cfg.Archive,
@@ -65,6 +65,5 @@ func (s *server) conformance(w http.ResponseWriter, _ *http.Request) error {
 
 func (s *server) openAPI(w http.ResponseWriter, r *http.Request) error {
 	servers := append(appendString([]byte(`{"servers":[{"url":`), baseURL(r)), "}],"...)
-	send(w, http.StatusOK, openAPIType, append(servers, openAPIDocument[1:]...))
-	return nil
+	return s.sendDocument(w, r, openAPIType, append(servers, openAPIDocument[1:]...))
 }

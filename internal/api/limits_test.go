@@ -74,23 +74,9 @@ func TestALongListIsRefusedBeforeItIsRead(t *testing.T) {
 	}
 }
 
-func TestStalledUploadsHoldUpNoSmallWrite(t *testing.T) {
-	f := start(t)
-	for _, size := range []int{maxUploadSize, maxUploadSize, uploadBudget - 2*maxUploadSize} {
-		if f.status(f.begin(bulk, authorised+fmt.Sprint("Expect: 100-continue\r\nContent-Length: ", size))) != http.StatusContinue {
-			t.Fatal("an upload within the budget was not admitted")
-		}
-	}
-	f.call(201, "POST"+items, feature(1))
-	conn := f.begin(bulk, authorised+"Transfer-Encoding: chunked")
-	if f.transmit(conn, chunked(lines(3))+chunked("")); f.status(conn) != 200 {
-		t.Error("a small write of unknown length failed")
-	}
-}
-
 func TestAnUploadThatIsCutShortWritesNothing(t *testing.T) {
 	f := start(t)
-	for _, text := range []string{lines(3), lines(smallUpload / 100)} {
+	for _, text := range []string{lines(3), lines(smallUpload / 100), lines(heldUpload / 100)} {
 		for headers, sent := range map[string]string{
 			"Transfer-Encoding: chunked": chunked(text), fmt.Sprint("Content-Length: ", len(text)+1): text,
 		} {
@@ -106,26 +92,4 @@ func TestAnUploadThatIsCutShortWritesNothing(t *testing.T) {
 	f.transmit(conn, chunked(lines(smallUpload/100))+chunked(""))
 	f.status(conn)
 	f.want(f.call(200, "GET /search?count=true", ""), "numberMatched", fmt.Sprint(smallUpload/100))
-}
-
-func TestLargeSearchesShareABudget(t *testing.T) {
-	f := start(t)
-	var stalled net.Conn
-	for _, size := range []int{maxSearchSize, maxSearchSize, searchBudget - 2*maxSearchSize} {
-		if stalled = f.begin("POST /search", fmt.Sprint("Expect: 100-continue\r\nContent-Length: ", size)); f.status(stalled) != http.StatusContinue {
-			t.Fatal("a search within the budget was not admitted")
-		}
-	}
-	f.call(200, "POST /search", `{"q":"dune"}`)
-	f.call(200, bulk, lines(smallUpload/100))
-	for _, size := range []int{smallSearch, maxSearchSize / 2} {
-		r := f.call(503, "POST /search", `{"explain":true}`+strings.Repeat(" ", size))
-		if f.want(r, "coverage.[status,eligible,asked,missing.#,eligible_archives.#]", `["refused",5,0,5,5]`); r.header.Get("Retry-After") == "" {
-			t.Error("no Retry-After")
-		}
-	}
-	f.transmit(stalled, "{}"+strings.Repeat(" ", searchBudget-2*maxSearchSize-2))
-	_, _ = f.status(stalled), stalled.(*net.TCPConn).CloseWrite()
-	_, _ = io.Copy(io.Discard, stalled) // its handler has returned
-	f.call(200, "POST /search", "{}"+strings.Repeat(" ", smallSearch))
 }

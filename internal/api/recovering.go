@@ -40,7 +40,7 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	if err != nil {
 		return nil, err
 	}
-	s := &server{cfg: cfg, log: log, searches: searchRoom()}
+	s := newServer(cfg, nil, log)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		cause := errors.New("see /readyz")

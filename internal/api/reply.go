@@ -82,11 +82,12 @@ func sendJSON(w http.ResponseWriter, status int, v any) error {
 	return err
 }
 
-// readBody appends a request's body, without a byte order mark, to buffer.
+// readBody appends a write's body, which has been admitted, without a byte order mark, to buffer.
 func readBody(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, limit int64) ([]byte, error) {
 	if r.ContentLength > limit {
 		return nil, tooLarge(limit)
 	}
+	buffer.Grow(int(max(r.ContentLength, 0)) + bytes.MinRead)
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, limit)); err != nil {
 		return nil, unreadable(err)
 	}

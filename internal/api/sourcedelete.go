@@ -74,7 +74,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := snap.Search(&found, q, page, fetch, func() bool { return r.Context().Err() != nil }); err != nil {
 		return err
 	}
-	return sendJSON(w, http.StatusOK, s.listing(&found, asked.IDsOnly))
+	return s.sendLargeJSON(w, r, s.listing(&found, asked.IDsOnly))
 }
 
 func (s *server) selected(asked *selection) (*query.Query, error) {
@@ -124,7 +124,7 @@ func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
 	}
 	if more {
 		last := hits[len(hits)-1]
-		page.Next = encodeCursor(query.Newest, query.Weights{}, query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID})
+		page.Next = query.Cursor{Order: query.Newest, After: query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID}}.String()
 	}
 	return page
 }

@@ -23,7 +23,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 			return unsupported(name)
 		}
 	}
-	rows, err := s.readLines(http.MaxBytesReader(w, r.Body, maxUploadSize))
+	rows, err := s.readLines(r.Body)
 	if err == nil {
 		err = checkImport(rows)
 	}

@@ -50,7 +50,7 @@ type memberReply struct {
 	LoadMS      float64 `json:"load_ms"`
 }
 
-func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	reply := networkReply{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
 	for _, m := range s.node.Members() {
 		out := memberReply{
@@ -64,7 +64,7 @@ func (s *server) network(w http.ResponseWriter, _ *http.Request) error {
 		}
 		reply.Members = append(reply.Members, out)
 	}
-	return sendJSON(w, http.StatusOK, reply)
+	return s.sendLargeJSON(w, r, reply)
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
@@ -76,20 +76,18 @@ func (s *server) metrics(w http.ResponseWriter, _ *http.Request) error {
 	return nil
 }
 
-func (s *server) places(w http.ResponseWriter, _ *http.Request) (err error) {
+func (s *server) places(w http.ResponseWriter, r *http.Request) (err error) {
 	places := []byte(`{"type":"FeatureCollection","features":[]}`)
 	if s.cfg.Places != "" {
 		if places, err = os.ReadFile(s.cfg.Places); err != nil {
 			return err
 		}
 	}
-	send(w, http.StatusOK, geoJSONType, places)
-	return nil
+	return s.sendDocument(w, r, geoJSONType, places)
 }
 
-func (s *server) roster(w http.ResponseWriter, _ *http.Request) error {
-	send(w, http.StatusOK, "application/x-pem-file", s.node.Chain().File())
-	return nil
+func (s *server) roster(w http.ResponseWriter, r *http.Request) error {
+	return s.sendDocument(w, r, "application/x-pem-file", s.node.Chain().File())
 }
 
 const maxRosterEntrySize = 1 << 20
@@ -97,7 +95,9 @@ const maxRosterEntrySize = 1 << 20
 // extendRoster needs no token: a steward's signature is the authority.
 func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
 	var entry bytes.Buffer
-	if _, err := readBody(w, r, &entry, maxRosterEntrySize); err != nil {
+	account := s.transit.Open()
+	defer account.Release()
+	if err := receive(w, r, account, &entry, maxRosterEntrySize); err != nil {
 		return err
 	}
 	switch err := s.node.SubmitRoster(entry.Bytes()); {

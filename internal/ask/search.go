@@ -2,6 +2,7 @@ package ask
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 
 	"tidewater/internal/query"
@@ -13,21 +14,35 @@ import (
 type Search struct {
 	// Bodies is how many of the leading hits come with their records.
 	Bodies int
-	Page   query.Page
-	Query  []byte // as encoded by query.Query.Append
+	// Bytes cuts those records short: none is added once the reply's ids and records come to
+	// so many. Zero, or more than MaxBytes, means MaxBytes.
+	Bytes int
+	Page  query.Page
+	Query []byte // as encoded by query.Query.Append
 }
+
+const (
+	// MaxBytes is the most that a Search can ask for.
+	MaxBytes = 4 << 20
+	// MaxHits bounds an encoded Hits, which may go past its Bytes by one record and the tags.
+	MaxHits = MaxBytes + record.MaxSize + 64*query.MaxLimit
+)
+
+// Room returns what s.Bytes means.
+func (s *Search) Room() int { return min(cmp.Or(s.Bytes, MaxBytes), MaxBytes) }
 
 // The fields of a Search.
 const (
 	tagBodies = 1*wire.Field | wire.Number | wire.Required
 	tagPage   = 2*wire.Field | wire.Blob | wire.Required
 	tagQuery  = 3*wire.Field | wire.Blob | wire.Required
+	tagBytes  = 4*wire.Field | wire.Number
 )
 
 // Append encodes s.
 func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
-	return wire.AppendBlob(dst, tagQuery, s.Query)
+	return wire.AppendBlob(wire.AppendUint(dst, tagBytes, s.Bytes), tagQuery, s.Query)
 }
 
 // ParseSearch decodes a search. Its query aliases payload.
@@ -37,6 +52,8 @@ func ParseSearch(payload []byte) (s Search, err error) {
 		switch f.Tag {
 		case tagBodies:
 			s.Bodies = f.Bounded(query.MaxLimit)
+		case tagBytes:
+			s.Bytes = int(min(f.Uint(), MaxBytes))
 		case tagPage:
 			s.Page, err = query.ParsePage(f.Blob())
 			f.Check(err)

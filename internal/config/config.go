@@ -15,6 +15,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"tidewater/internal/memory"
 )
 
 // The names inside a node's folder.
@@ -32,7 +34,10 @@ const (
 // Config is all that a node needs to start. Its paths are ready to open.
 type Config struct {
 	Settings
-	Key ed25519.PrivateKey
+	Dir string
+	// Memory is set by whoever runs the node.
+	Memory memory.Limits
+	Key    ed25519.PrivateKey
 	// Roster is the content of the roster file: the seed for roster.OpenChain.
 	Roster     []byte
 	WriteToken string
@@ -48,7 +53,7 @@ func Load(dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Config{Settings: settings}
+	c := &Config{Settings: settings, Dir: dir}
 	if c.Key, err = ReadKey(filepath.Join(dir, KeyFile)); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package exporter
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -37,6 +36,8 @@ type Result struct {
 	Missing []planner.Missing
 
 	spool *os.File // one Feature a line
+	// took is how long the last page took.
+	took time.Duration
 }
 
 // Searcher gives the pages of a search, as client.Client does.
@@ -62,44 +63,83 @@ func (r *Result) Close() error { return r.spool.Close() }
 
 func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search, progress func(int)) error {
 	search.Limit = query.MaxLimit
-	var lines bytes.Buffer
-	for more := true; more; more = search.Cursor != "" {
-		page, err := r.page(ctx, node, &search)
-		if err != nil {
-			return err
+	page, err := r.page(ctx, node, &search)
+	if err != nil {
+		return err
+	}
+	ranked := rankingFor(search.Q, page.Next)
+	if ranked != nil {
+		search.SortBy, r.Partial, r.Missing = "", false, nil
+		page, err = r.page(ctx, node, &search)
+	}
+	for ; err == nil; page, err = r.page(ctx, node, &search) {
+		if err = r.keep(page, ranked); err != nil || page.Next == "" {
+			break
 		}
-		for _, feature := range page.Features {
-			lines.Write(pretty.UglyInPlace(feature))
-			lines.WriteByte('\n')
-		}
-		if _, err := lines.WriteTo(r.spool); err != nil {
-			return err
-		}
-		r.Records, search.Cursor = r.Records+len(page.Features), page.Next
+		search.Cursor = page.Next
 		progress(r.Records)
 	}
-	return nil
+	if err != nil || ranked == nil {
+		return err
+	}
+	sorted, err := ranked.sort(r.spool)
+	if err == nil {
+		err, r.spool = r.spool.Close(), sorted
+	}
+	return err
+}
+
+// keep adds a page to the spool, and to the ranking unless that is nil.
+func (r *Result) keep(page *client.Page, ranked *ranking) error {
+	lines := make([]byte, 0, len(page.JSON))
+	for _, feature := range page.Features {
+		feature = pretty.UglyInPlace(feature)
+		if lines = append(append(lines, feature...), '\n'); ranked != nil {
+			if err := ranked.add(feature); err != nil {
+				return err
+			}
+		}
+	}
+	r.Records += len(page.Features)
+	_, err := r.spool.Write(lines)
+	return err
+}
+
+// ask first tries a deadline that fits the last page's time, and only then the export's own.
+// The delete of a record on a page waits for that page's whole deadline.
+func (r *Result) ask(ctx context.Context, node Searcher, search client.Search) (*client.Page, error) {
+	const slack = 4
+	began, brief := time.Now(), search
+	defer func() { r.took = time.Since(began) }()
+	if brief.DeadlineMS = max(planner.DefaultDeadline, slack*r.took).Milliseconds(); brief.DeadlineMS < search.DeadlineMS {
+		page, err := node.Search(ctx, brief)
+		if err != nil || page.Coverage.Status == planner.Complete || page.Coverage.Status == planner.Partial && r.Partial && len(r.unforeseen(page)) == 0 {
+			return page, err
+		}
+	}
+	return node.Search(ctx, search)
+}
+
+// unforeseen returns the archives that a page lacks, and that no page before it did.
+func (r *Result) unforeseen(page *client.Page) []planner.Missing {
+	return slices.DeleteFunc(slices.Clone(page.Coverage.Missing), func(m planner.Missing) bool {
+		return slices.ContainsFunc(r.Missing, func(known planner.Missing) bool { return known.Archive == m.Archive })
+	})
 }
 
 // page asks for fewer records after a refusal, since a page of large ones may be too much for a node.
 func (r *Result) page(ctx context.Context, node Searcher, search *client.Search) (*client.Page, error) {
 	for attempt := 1; ; attempt++ {
-		page, err := node.Search(ctx, *search)
+		page, err := r.ask(ctx, node, *search)
 		if err != nil {
 			return nil, err
 		}
-		refused, unforeseen := page.Coverage.Status == planner.Refused, !r.Partial
-		var missing []planner.Missing
-		for _, m := range page.Coverage.Missing {
-			if !slices.ContainsFunc(r.Missing, func(known planner.Missing) bool { return known.Archive == m.Archive }) {
-				missing, unforeseen = append(missing, m), true
-			}
-		}
+		refused, missing := page.Coverage.Status == planner.Refused, r.unforeseen(page)
 		switch {
 		case page.Coverage.Status == planner.Complete:
 			search.Limit = min(2*search.Limit, query.MaxLimit)
 			return page, nil
-		case attempt < attempts && (refused || unforeseen):
+		case attempt < attempts && (refused || !r.Partial || len(missing) > 0):
 			search.Limit = max(1, search.Limit/16)
 		case refused:
 			return nil, fmt.Errorf("refused, and nothing was written: %s%s", page.Refusal, ListMissing(page.Coverage.Missing))

@@ -145,7 +145,7 @@ func (a *asker) beginWave(now time.Duration, p *page, n int) {
 	}
 	broad := a.queue.granted > narrow
 	for i := range exchanges {
-		a.post(&exchanges[i], terms{a.times.bodies(now, first, i, len(exchanges)), floor}, broad)
+		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor, bytes: pieceBytes}, broad)
 	}
 }
 
@@ -153,13 +153,10 @@ func (a *asker) beginWave(now time.Duration, p *page, n int) {
 func (a *asker) post(e *exchange, t terms, broad bool) {
 	e.sent, e.pending = t, true
 	l := letter{to: e, broad: broad}
-	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t {
+	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
-		search := ask.Search{Bodies: t.bodies, Page: a.Page, Query: a.encoded}
-		if t.floor != noFloor {
-			search.Page.Floor = &t.floor
-		}
+		search := ask.Search{Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
 		l.payload = search.Append(nil)
 	}
 	a.outbox = append(a.outbox, l)
@@ -200,6 +197,7 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 func (a *asker) onFailure(subject int, why Reason) {
 	e := a.exchanges[subject]
 	e.pending, e.reason = false, cmp.Or(e.reason, why)
+	a.oversize = a.oversize || why == OverBudget
 }
 
 // drop gives a target up for good. The page is then exact over the others.
@@ -240,21 +238,27 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 
 // repair asks again each member whose reply does not suffice, or drops it if that cannot help.
 func (a *asker) repair(flaws []*exchange) {
+	owed := 0
 	for _, e := range flaws {
 		lacks := e.wins > 0 && len(e.hits.List[e.wins-1].Body) == 0
 		switch {
 		case e.pending:
-		case e.reason != "" || e.rounds >= maxRounds:
+		case e.reason != "" || e.rounds >= maxRounds && !e.full:
 			a.drop(e, Failed)
-		case lacks && e.wins <= e.got.bodies:
-			a.oversize = true
-			a.drop(e, Failed)
+		case lacks && !a.Memory.Reserve(owed+e.owed()):
+			a.onFailure(e.subject, OverBudget)
+			a.drop(e, OverBudget)
+		case lacks && (e.full || e.got.kept > 0):
+			if owed += e.owed(); e.full {
+				e.rounds = 1 // each piece brings a record, so pieces need no other bound
+			}
+			a.post(e, e.nextPiece(a.Page.Limit, a.net.route(e.id).RTT), false)
 		case e.rounds == 1 && lacks:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{min(e.wins+spareBodies, a.Page.Limit), noFloor}, false)
+			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor, bytes: pieceBytes}, false)
 		default:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{a.Page.Limit, noFloor}, false)
+			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor, bytes: pieceBytes}, false)
 		}
 	}
 }

@@ -88,7 +88,9 @@ func (cs *calls) deliver(now time.Duration, to stage) {
 	for i := range cs.spare {
 		if e := &cs.spare[i]; e.linkDown {
 			cs.linkBroke(now, e.from)
-		} else if c := &cs.list[e.reply.ID&callMask]; c.open {
+		} else if c := &cs.list[e.reply.ID&callMask]; c.open && e.noRoom {
+			cs.fail(c, OverBudget)
+		} else if c.open {
 			cs.receive(c, &e.reply)
 		}
 	}

@@ -18,7 +18,7 @@ type outcome struct {
 
 	overloaded bool // admission refused asks that the search could not do without
 	cramped    bool // max_fanout left an archive unasked that may have a record for the page
-	oversize   bool // one archive's share of the page was too large to send
+	oversize   bool // the node had no memory for some archive's share of the page
 }
 
 func ratio(covered, eligible int) float64 {
@@ -98,7 +98,7 @@ func refusal(req *Request, c *Coverage, o *outcome) string {
 		return fmt.Sprintf("%d archives could have a record for this page, and max_fanout allows %d; raise it, lower min_coverage or narrow the search",
 			c.Eligible-c.Outranked, req.MaxFanout)
 	case short && o.oversize:
-		return "one archive's records on this page are too large to send together; lower limit"
+		return "this node has no room for a page of such large records; lower limit, or try again shortly"
 	case short:
 		return fmt.Sprintf("%d of the %d archives that could have a record for this page answered; lower min_coverage to take a partial answer",
 			c.Answered, c.Eligible-c.Outranked)

@@ -2,16 +2,18 @@ package planner
 
 import (
 	"errors"
+	"slices"
 
 	"tidewater/internal/ask"
 	"tidewater/internal/query"
-	"tidewater/internal/wire"
 )
 
 // terms are what one ask wants beside the page: the records of the first few hits, and no hit below a floor.
 type terms struct {
 	bodies int
 	floor  int64
+	bytes  int // at which the records are cut short
+	kept   int // hits of the last reply that this one goes on from
 }
 
 // exchange is the asks to one target, and its latest reply.
@@ -30,23 +32,26 @@ type exchange struct {
 	// The rest is valid while the target has answered.
 	hits  ask.Hits
 	got   terms
-	sound int // how many of the first hits have passed their check
-	wins  int // as last counted by flaws
+	full  bool // the reply was cut short by its bytes
+	sound int  // how many of the first hits have passed their check
+	wins  int  // as last counted by flaws
 }
 
 // take makes a reply the latest.
 func (e *exchange) take(payload []byte, page *query.Page) error {
-	hits, err := ask.ParseHits(payload, e.archive, page)
+	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{floor: noFloor, kept: e.sent.kept})))
 	if err != nil {
 		return err
 	}
-	// Only a reply that is close to the size of a message may leave out records that were asked for.
-	for _, hit := range hits.List[:min(len(hits.List), e.sent.bodies)] {
-		if len(hit.Body) == 0 && len(payload) < wire.MaxBody/2 {
-			return errors.New("a record that was asked for is left out")
-		}
+	// Only a reply that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
+	lacking := slices.IndexFunc(hits.List[:min(len(hits.List), e.sent.bodies)], func(h ask.Hit) bool { return len(h.Body) == 0 })
+	if lacking == 0 || lacking > 0 && len(payload) < e.sent.bytes {
+		return errors.New("a record that was asked for is left out")
 	}
-	e.hits, e.got, e.sound, e.answered, e.pending = hits, e.sent, 0, true, false
+	if e.sent.kept > 0 {
+		hits = e.join(hits, page.Limit)
+	}
+	e.hits, e.got, e.full, e.sound, e.answered, e.pending = hits, e.sent, lacking > 0, min(e.sound, e.sent.kept), true, false
 	return nil
 }
 

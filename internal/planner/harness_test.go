@@ -183,10 +183,15 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 		count = int64(len(scan(q, query.Page{}, o)))
 	}
 	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, count)
-	for i, h := range hits[:min(len(hits), s.Page.Limit)] {
-		if i >= s.Bodies {
+	hits, bytes := hits[:min(len(hits), s.Page.Limit)], 0
+	for _, h := range hits {
+		bytes += len(h.ID)
+	}
+	for i, h := range hits {
+		if i >= s.Bodies || bytes >= s.Room() {
 			h.Body = nil
 		}
+		bytes += len(h.Body)
 		payload = ask.AppendHit(payload, h.Rank, h.ID, h.Body)
 	}
 	return payload

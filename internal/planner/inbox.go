@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"tidewater/internal/ask"
+	"tidewater/internal/memory"
 	"tidewater/internal/wire"
 )
 
@@ -24,12 +25,14 @@ type event struct {
 	from     wire.NodeID
 	reply    ask.Reply
 	linkDown bool
+	noRoom   bool // the reply's payload was not kept
 }
 
 // inbox holds what arrives for a search between its steps. It takes one reply to each request, from the
 // member that was asked, so that nobody can fill it or answer for another. It is safe for concurrent use.
 type inbox struct {
-	wake func()
+	wake   func()
+	memory *memory.Account
 
 	mu      sync.Mutex
 	awaited []wire.NodeID // by the index of the request
@@ -51,9 +54,25 @@ func (in *inbox) postReply(from wire.NodeID, reply ask.Reply) bool {
 	if index >= len(in.awaited) || in.awaited[index] != from {
 		return false
 	}
-	in.awaited[index], reply.Payload = replied, bytes.Clone(reply.Payload)
-	in.postLocked(event{from: from, reply: reply})
+	e, payload := event{from: from, reply: reply}, reply.Payload
+	switch e.reply.Payload = nil; {
+	case len(payload) > ask.MaxHits: // no sound member sends so much
+		e.reply.Status = ask.Failed
+	case in.memory.Take(len(payload)):
+		e.reply.Payload = bytes.Clone(payload)
+	default:
+		e.noRoom = true
+	}
+	in.awaited[index] = replied
+	in.postLocked(e)
 	return true
+}
+
+// close makes the inbox take no more replies, so that its account is not charged once the search is over.
+func (in *inbox) close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.awaited = nil
 }
 
 func (in *inbox) postLinkDown(peer wire.NodeID) {

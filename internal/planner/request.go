@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/memory"
 	"tidewater/internal/query"
 )
 
@@ -30,6 +31,8 @@ type Request struct {
 	Explain bool
 	// Why names archives whose fate Coverage.Verdicts should explain.
 	Why []string
+	// Memory is charged for members' replies. One that finds no room makes its sender missing.
+	Memory *memory.Account
 }
 
 // Token names one acknowledged write. With no incarnation it names whatever the

@@ -47,7 +47,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.Lag(now.Mono),
 		self: p.cfg.Self, net: &s.calls, admission: p.admission, stats: &p.Stats,
 	}
-	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, inbox: &inbox{wake: wake}, list: s.scratch.calls, nextExpiry: never}
+	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
 	s.plan.targets = s.scratch.targets
 
@@ -110,6 +110,7 @@ func (s *Search) overdue(now clock.Instant) bool { return now.Mono > s.job.deadl
 // done, it gives up on whoever has not answered.
 func (s *Search) Finish(now clock.Instant) Result {
 	s.planner.forget(s.calls.serial)
+	s.calls.inbox.close()
 	o := outcome{probes: s.prober.sent, overloaded: s.plan.unjudged}
 	if s.asker != nil {
 		s.asker.conclude(&o, s.overdue(now))

@@ -45,8 +45,11 @@ func CreateOnce(path string, content []byte) error {
 }
 
 // ScratchFile returns a temporary file that has no name, so nothing is left behind however the process ends.
-func ScratchFile() (*os.File, error) {
-	f, err := os.CreateTemp("", "tidewater-scratch-")
+func ScratchFile() (*os.File, error) { return ScratchFileIn("") }
+
+// ScratchFileIn is ScratchFile on the disk of dir.
+func ScratchFileIn(dir string) (*os.File, error) {
+	f, err := os.CreateTemp(dir, "tidewater-scratch-")
 	if err != nil {
 		return nil, err
 	}
