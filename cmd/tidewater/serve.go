@@ -44,7 +44,9 @@ func newServeCommand() *cobra.Command {
 }
 
 func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
-	load := func(dir string, logTo io.Writer) (func(context.Context) error, error) { return loadNode(dir, limits, logTo) }
+	load := func(dir string, logTo io.Writer) (func(context.Context) error, error) {
+		return loadNode(dir, limits, logTo)
+	}
 	if config.IsMirror(dir) {
 		load = loadMirror
 	}
