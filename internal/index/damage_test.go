@@ -237,6 +237,7 @@ func FuzzSegment(f *testing.F) {
 	file := a.write(m.records(200), nil)
 	body := int(a.parts[0].Source.(*Segment).layout.Body)
 	layoutAt, layoutEnd := body+4*int(pageCount(uint64(body)))+int(parityLen(uint64(body))), len(file)-tailBytes
+	layoutAt += (len(file) - layoutAt) / 2 // past the copy
 	for range 100 {
 		f.Add(m.Uint32(), le.AppendUint64(nil, m.Uint64())[:1+m.IntN(8)], m.Uint64())
 	}

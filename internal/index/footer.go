@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -32,6 +33,7 @@ import (
 //	+----------------------+
 //	| page checksums       |  u32 for each 4 KiB of the body, which is all above
 //	| parity               |  parity.go
+//	| copy of the footer   |  which is all below
 //	| directory            |  wire fields: the lengths of the body and the parity, and an entry for each section
 //	| directory length u32 |
 //	| checksum u32         |  of the directory, its length and the format
@@ -47,8 +49,9 @@ const (
 	// Version is the segment format that this package writes.
 	Version = 4
 
-	magic     = "TWSG"
-	tailBytes = 12 // from the checksum on
+	magic          = "TWSG"
+	maxFooterBytes = 64 << 10 // as far as a copy is sought
+	tailBytes      = 12       // from the checksum on
 
 	recordsSection, recordsVersion = "records", 1
 	// The version of termsSection is that of the tokenizer.
@@ -61,6 +64,7 @@ const (
 	tagSection   = 2*wire.Field | wire.Blob | wire.Required
 	tagParity    = 3*wire.Field | wire.Number | wire.Required
 	tagParitySum = 4*wire.Field | wire.Number | wire.Required
+	tagCopied    = 5*wire.Field | wire.Number | wire.Required
 
 	tagName     = 1*wire.Field | wire.Blob | wire.Required
 	tagVersion  = 2*wire.Field | wire.Number | wire.Required
@@ -73,6 +77,8 @@ const (
 // layout says where everything is.
 type layout struct {
 	Body, Parity uint64 // lengths in bytes
+	copied       bool   // the footer is there twice
+	oneCopy      bool   // and only one of the two is sound
 	ParitySum    uint32
 	recordsHead
 	termsHead
@@ -123,6 +129,7 @@ func (l *layout) section(name string) sectionEntry {
 func (l *layout) footer() (b []byte, err error) {
 	b = wire.AppendUint(b, tagBody, l.Body)
 	b = wire.AppendUint(wire.AppendUint(b, tagParity, l.Parity), tagParitySum, l.ParitySum)
+	b = wire.AppendFlag(b, tagCopied, true)
 	for _, e := range l.sections {
 		entry := wire.AppendUint(wire.AppendBlob(nil, tagName, e.name), tagVersion, e.version)
 		entry = wire.AppendFlag(entry, tagRequired, e.required)
@@ -136,7 +143,7 @@ func (l *layout) footer() (b []byte, err error) {
 		}
 		b = wire.AppendBlob(b, tagSection, entry)
 	}
-	return appendTail(b, Version), nil
+	return bytes.Repeat(appendTail(b, Version), 2), nil
 }
 
 func appendTail(directory []byte, format uint32) []byte {
@@ -151,6 +158,23 @@ func footerSum(directory []byte, format uint32) uint32 {
 
 // readFooter returns a file's layout, and its body with the page checksums and the parity.
 func readFooter(data []byte) (l layout, rest []byte, err error) {
+	if l, rest, err = readLastFooter(data, 1); !errors.Is(err, ErrCorrupt) {
+		return l, rest, err
+	}
+	// The copy ends its own length before the end of the file.
+	for n := 4 + tailBytes; n <= min(len(data)/2, maxFooterBytes); n++ {
+		if end := len(data) - n; string(data[end-len(magic):end]) == magic && int(le.Uint32(data[end-tailBytes-4:])) == n-tailBytes-4 {
+			if copied, rest, err := readLastFooter(data[:end], 0); err == nil && copied.copied {
+				copied.oneCopy = true
+				return copied, rest, nil
+			}
+		}
+	}
+	return l, nil, err
+}
+
+// readLastFooter is readFooter for the footer that data ends with. So many copies precede it, if it has any.
+func readLastFooter(data []byte, copies int) (l layout, rest []byte, err error) {
 	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
 		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
 	}
@@ -163,6 +187,9 @@ func readFooter(data []byte) (l layout, rest []byte, err error) {
 	}
 	if err != nil {
 		return l, nil, err
+	}
+	if footer := data[len(rest):]; l.copied && copies > 0 {
+		l.oneCopy, rest = !bytes.HasSuffix(rest, footer), rest[:max(len(rest)-len(footer), 0)]
 	}
 	outside := func(e sectionEntry) bool { return e.At > l.Body || e.Len > l.Body-e.At }
 	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || slices.ContainsFunc(l.sections, outside) ||
@@ -194,6 +221,8 @@ func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ err
 			l.Parity = f.Uint()
 		case tagParitySum:
 			l.ParitySum = uint32(f.Uint())
+		case tagCopied:
+			l.copied = f.Flag()
 		case tagSection:
 			f.Check(l.readEntry(f.Blob()))
 		default:
@@ -265,10 +294,10 @@ func (l *layout) readFixed(data []byte, sum uint32) (rest []byte, _ error) {
 	_, err := binary.Decode(data[start:], le, &f)
 	terms := f.IDs.At + f.IDs.Len
 	*l = layout{
-		f.Body, 0, 0,
-		recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
-		termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
-		[]sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
+		Body:        f.Body,
+		recordsHead: recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
+		termsHead:   termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
+		sections:    []sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
 	}
 	return data[:start], err
 }

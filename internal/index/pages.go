@@ -184,7 +184,11 @@ func badPage(page uint32) damage { return damage(fmt.Sprintf("page %d fails its 
 
 // OnDamage has alarm called, by whichever goroutine is reading, each time that a page
 // fails its checksum. It must be called before s is shared, and alarm must not block.
-func (s *Segment) OnDamage(alarm func()) { s.body.alarm = alarm }
+func (s *Segment) OnDamage(alarm func()) {
+	if s.body.alarm = alarm; s.layout.oneCopy {
+		alarm()
+	}
+}
 
 // distrust has the i'th of n shares of the pages checked again at their next use.
 func (b *body) distrust(i, n uint64) {

@@ -168,6 +168,11 @@ func TestWhatALaterVersionWrote(t *testing.T) {
 	for bit := range 8 * (4 + tailBytes) {
 		flipped := slices.Clone(file)
 		flipped[len(file)-1-bit/8] ^= 1 << (bit % 8)
+		s, err := openBytes(flipped)
+		if err != nil || s.Len() != 100 || !errors.Is(s.Verify(), ErrCorrupt) {
+			t.Fatalf("bit %d from the end flipped: %v", bit, err)
+		}
+		flipped[len(file)-1-bit/8-len(must(s.layout.footer()))/2] ^= 1 << (bit % 8) // and in the footer's copy
 		if _, err := openBytes(flipped); !errors.Is(err, ErrCorrupt) || errors.Is(err, vfs.ErrNewerFormat) {
 			t.Errorf("bit %d from the end flipped: %v", bit, err)
 		}

@@ -54,15 +54,15 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	return s, nil
 }
 
-// Verify checks every page, and the parity.
+// Verify checks every page, the parity and both footers.
 func (s *Segment) Verify() (err error) {
 	defer guard(&err, trapFaults())
 	r := s.scanner()
 	r.pages.strict = true
 	r.pages.read(0, s.layout.Body)
-	if checksum(s.body.parity) != s.layout.ParitySum {
+	if checksum(s.body.parity) != s.layout.ParitySum || s.layout.oneCopy {
 		s.body.raiseAlarm()
-		panic(damage("its parity fails its checksum"))
+		panic(damage("its parity or one copy of its footer fails its checksum"))
 	}
 	return nil
 }

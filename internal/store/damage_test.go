@@ -51,7 +51,7 @@ func TestOneDamagedPageFailsNoWriteAndLosesNothing(t *testing.T) {
 		must(t, err)
 		want, err := contents(s)
 		must(t, err)
-		for at := uint64(0); at < uint64(seg.Size())-300; at += 1500 { // all but the footer
+		for at := uint64(0); at < uint64(seg.Size()); at += min(1500, (uint64(seg.Size())-at)/4+9) { // more closely among the footers
 			disk := before.Clone()
 			must(t, disk.FlipBit(name, 8*at))
 			damaged := mustOpen(t, disk)
