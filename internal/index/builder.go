@@ -19,6 +19,7 @@ type builder struct {
 
 	rows     rowWriter
 	leaves   []envelope
+	leaders  *leaderFinder
 	spans    []record.Span // of the open leaf
 	ticks    []byte
 	ids      table
@@ -39,6 +40,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	b := &builder{
 		out:      pageWriter{w: w},
 		leaves:   make([]envelope, leaves(uint32(docs))),
+		leaders:  newLeaderFinder(uint32(docs)),
 		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
 		ids:      newTable(docs),
 		idFilter: emptyIDFilter(docs),
@@ -72,6 +74,7 @@ func (b *builder) addRow(r *row) uint32 {
 	b.layout.Words += int64(r.words)
 	b.sortSum += float64(r.sort)
 	b.rows.add(r)
+	b.leaders.add(doc, r)
 	id := keyOf(r.id)
 	b.ids.add(id.hash, doc)
 	b.idFilter.add(id)
@@ -94,10 +97,10 @@ func (b *builder) startTerms() {
 	if len(b.spans) > 0 {
 		b.closeLeaf()
 	}
-	b.layout.Tree = writeTree(&b.out, b.leaves)
+	b.layout.Tree = writeTree(&b.out, b.leaves, b.leaders.levels)
 	b.layout.Ticks = b.out.write(b.ticks)
 	b.layout.IDs = b.out.write(b.ids)
-	b.coder, b.leaves, b.ticks, b.ids = nil, nil, nil, nil
+	b.coder, b.leaves, b.leaders, b.ticks, b.ids = nil, nil, nil, nil, nil
 	b.endSection(recordsSection, recordsVersion)
 	b.out.align()
 	b.out.write(b.idFilter.finish())

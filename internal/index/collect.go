@@ -19,6 +19,12 @@ type candidate struct {
 	doc  uint32
 }
 
+// kept is a candidate that the collector holds. Its id is empty until it has been read.
+type kept struct {
+	candidate
+	id string
+}
+
 // collector keeps the best matches: a page, and one more to show that more exist.
 type collector struct {
 	parts   []contents
@@ -27,7 +33,7 @@ type collector struct {
 	size    int
 	// No match ranked outside [floor, ceiling] can make the page.
 	floor, ceiling int64
-	best           []candidate // once full, a heap with the worst at its root
+	best           []kept // once full, a heap with the worst at its root
 }
 
 func (c *collector) reset(parts []contents, archive string, p query.Page) {
@@ -43,10 +49,20 @@ func (c *collector) reset(parts []contents, archive string, p query.Page) {
 // wants reports whether a match ranked from low to high may make the page.
 func (c *collector) wants(low, high int64) bool { return high >= c.floor && low <= c.ceiling }
 
-func (c *collector) id(m candidate) string { return c.parts[m.part].id(m.doc) }
+func (c *collector) id(m *kept) string {
+	if m.id == "" {
+		m.id = c.parts[m.part].id(m.doc)
+	}
+	return m.id
+}
+
+// losesTie reports whether the page is full, and m has the rank of the last that is kept and comes after it.
+func (c *collector) losesTie(m candidate) bool {
+	return len(c.best) == c.size && m.rank == c.floor && c.compare(&kept{candidate: m}, &c.best[0]) > 0
+}
 
 // compare is negative if a comes first.
-func (c *collector) compare(a, b candidate) int {
+func (c *collector) compare(a, b *kept) int {
 	switch {
 	case a.rank > b.rank:
 		return -1
@@ -56,11 +72,12 @@ func (c *collector) compare(a, b candidate) int {
 	return strings.Compare(c.id(a), c.id(b))
 }
 
-func (c *collector) offer(m candidate) {
-	if !c.wants(m.rank, m.rank) {
+func (c *collector) offer(offered candidate) {
+	if !c.wants(offered.rank, offered.rank) {
 		return
 	}
-	if c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(m)}) >= 0 {
+	m := kept{candidate: offered}
+	if c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0 {
 		return
 	}
 	if len(c.best) < c.size {
@@ -70,7 +87,7 @@ func (c *collector) offer(m candidate) {
 		for i := c.size/2 - 1; i >= 0; i-- {
 			c.sink(i)
 		}
-	} else if c.compare(m, c.best[0]) < 0 {
+	} else if c.compare(&m, &c.best[0]) < 0 {
 		c.best[0] = m
 		c.sink(0)
 	}
@@ -81,10 +98,10 @@ func (c *collector) offer(m candidate) {
 func (c *collector) sink(i int) {
 	for h := c.best; 2*i+1 < len(h); {
 		worse := 2*i + 1
-		if worse+1 < len(h) && c.compare(h[worse+1], h[worse]) > 0 {
+		if worse+1 < len(h) && c.compare(&h[worse+1], &h[worse]) > 0 {
 			worse++
 		}
-		if c.compare(h[worse], h[i]) <= 0 {
+		if c.compare(&h[worse], &h[i]) <= 0 {
 			return
 		}
 		h[i], h[worse], i = h[worse], h[i], worse
@@ -96,11 +113,14 @@ func (c *collector) page(r *Result, f Fetch) {
 	for _, m := range c.best {
 		c.parts[m.part].warmRow(m.doc)
 	}
-	slices.SortFunc(c.best, c.compare)
+	for i := range c.best {
+		c.id(&c.best[i])
+	}
+	slices.SortFunc(c.best, func(a, b kept) int { return c.compare(&a, &b) })
 	for _, m := range c.best[:min(len(c.best), c.size-1)] {
 		// The id must outlive the mapping. Should r.text move, the earlier ones keep the old array.
 		start := len(r.text)
-		r.text = append(r.text, c.id(m)...)
+		r.text = append(r.text, m.id...)
 		r.Hits = append(r.Hits, Hit{Rank: m.rank, ID: wire.Lent(r.text[start:]), Part: int(m.part), Doc: m.doc})
 	}
 	for i := 0; i < min(f.Hits, len(r.Hits)) && len(r.text) < f.Bytes; i++ {

@@ -15,7 +15,7 @@ const (
 	batchLeaves = 24
 	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
 	lensDocs = 4
-	// tickDocs is the same for its ticks.
+	// tickDocs is the same for its ticks, and for its leaders.
 	tickDocs = 3
 )
 
@@ -80,6 +80,11 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	var ok bool
 	if p.doubts, ok = s.screen(&p.sum, p.doubts); !ok {
 		p.mask = 0
+	}
+	if p.doubts&doubtPage != 0 && bits.OnesCount64(p.mask) >= tickDocs && s.outdone(&p.sum) {
+		if p.doubts &^= doubtPage; !s.counting {
+			p.mask = 0
+		}
 	}
 	open := uint64(allDocs) // the docs whose time or place on the page is in doubt
 	if p.doubts&^doubtArea == 0 {

@@ -158,6 +158,7 @@ func (s *searcher) warmTerms() {
 
 func (s *searcher) release() {
 	clear(s.parts)
+	clear(s.top.best) // their ids lie in mappings
 	s.whole, s.query = nil, query.Parts{}
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
 	searchers.Put(s)

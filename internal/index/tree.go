@@ -10,7 +10,7 @@ import (
 // The tree is implicit: level 0 has an envelope of each leaf, and each level above
 // has one of every eight below, up to a single root. An envelope is a cache line:
 //
-//	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | 0 × 15 |
+//	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | 0 × 3 | leaders u32 × 2 | 0 × 4 |
 const (
 	fanBits       = 3
 	envelopeBytes = cacheLine
@@ -27,10 +27,11 @@ const (
 
 // envelope bounds a run of docs.
 type envelope struct {
-	box    geo.Box // of the footprints, if hasShape
-	sorts  record.Span
-	spans  record.Span
-	traits byte // 0 only for an envelope of no docs
+	box     geo.Box // of the footprints, if hasShape
+	sorts   record.Span
+	spans   record.Span
+	leaders leaders // only as stored; add leaves them alone
+	traits  byte    // 0 only for an envelope of no docs
 }
 
 func envelopeOf(r *row) envelope {
@@ -69,7 +70,10 @@ func (s *envelope) append(dst []byte) []byte {
 	for _, t := range [...]record.Time{s.sorts.Start, s.sorts.End, s.spans.Start, s.spans.End} {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
-	return append(append(dst, s.traits), make([]byte, 15)...)
+	for _, v := range [...]uint32{uint32(s.traits), s.leaders[0], s.leaders[1], 0} {
+		dst = le.AppendUint32(dst, v)
+	}
+	return dst
 }
 
 func roundDown(v float64) float32 {
@@ -95,12 +99,13 @@ func levelsOver(docs uint32) (l levels) {
 }
 
 // writeTree writes all levels, and uses up level, the envelopes of the leaves.
-func writeTree(out *pageWriter, level []envelope) extent {
+func writeTree(out *pageWriter, level []envelope, leaders [][]leaders) extent {
 	out.align()
 	start := out.offset()
-	for len(level) > 0 {
+	for ; len(level) > 0; leaders = leaders[1:] {
 		above := level[:0]
 		for i, s := range level {
+			s.leaders = leaders[0][i]
 			out.buf = s.append(out.buf)
 			out.spill()
 			if i%(1<<fanBits) != 0 {
@@ -126,5 +131,5 @@ func (s *reader) envelope(level int, i uint32, into *envelope) {
 	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}
 	into.sorts = record.Span{Start: time(16), End: time(24)}
 	into.spans = record.Span{Start: time(32), End: time(40)}
-	into.traits = b[48]
+	into.traits, into.leaders = b[48], leaders{le.Uint32(b[52:]), le.Uint32(b[56:])}
 }

@@ -107,7 +107,9 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 				return leaf
 			}
 		}
-		d, ok = s.relate(&sum, d)
+		if d, ok = s.relate(&sum, d); ok && d&doubtPage != 0 && s.outdone(&sum) {
+			d, ok = d&^doubtPage, s.counting
+		}
 	}
 	if !ok {
 		return end
