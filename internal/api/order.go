@@ -4,6 +4,7 @@ import (
 	linked "container/list"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +20,7 @@ const (
 	unreadFor = 15 * time.Second
 	// maxRemembered bounds the ids of finished writes, at 8 bytes each. A write counts for entryCost more.
 	maxRemembered = 32 << 20
-	entryCost     = 12
+	entryCost     = 16
 )
 
 var errOvertaken = errors.New("one of its records was written by another request while this one was on its way; nothing was written")
@@ -35,12 +36,13 @@ var errOvertaken = errors.New("one of its records was written by another request
 type writeOrder struct {
 	mu     sync.Mutex
 	places linked.List // of *place, in the order taken
-	named  []*place    // those that have named their ids and have not finished
-	// finished holds, in order, every write that finished after the moment forgotten.
-	finished   []finishedWrite
+	named  linked.List // of *turn: those that are not over
+	turns  uint64      // so far
+	// finished holds, in order, every turn that ran and finished after the moment forgotten.
+	finished   []*turn
 	forgotten  time.Time
 	remembered int // the size of finished, as maxRemembered counts it
-	recent     recentIDs
+	recent     recentTurns
 }
 
 // place is one request's place in the order.
@@ -49,17 +51,16 @@ type place struct {
 	element *linked.Element
 	arrived time.Time
 	hungUp  func() bool
-
-	// The rest is guarded by order.mu, and set anew for each turn.
-	ids     idset.Set
-	running bool
-	over    chan struct{} // closed when the turn ends or is given up
 }
 
-type finishedWrite struct {
+// turn is one write of a request, from when it names its ids. The order's lock guards it.
+type turn struct {
 	by          *linked.Element // tells a request's own earlier turns from those of others
-	arrived, at time.Time
+	number      uint64
+	arrived, at time.Time // at is when it finished, or zero
 	ids         idset.Set
+	running     bool
+	over        chan struct{} // closed when it ends or is given up
 }
 
 // join gives a request a place, which it must leave.
@@ -82,15 +83,11 @@ func (p *place) leave() {
 func (p *place) inTurn(ctx context.Context, ids idset.Set, write func() error) error {
 	o := p.order
 	o.mu.Lock()
-	p.ids, p.over = ids, make(chan struct{})
-	o.named = append(o.named, p)
-	defer p.endTurn()
-	if o.recent.add(ids, p.arrived) && !p.arrived.Before(o.forgotten) {
-		p.running = true
-		o.mu.Unlock()
-		return write()
-	}
-	for ahead := p.aheadLocked(); ahead != nil; ahead = p.aheadLocked() {
+	o.turns++
+	t := &turn{by: p.element, number: o.turns, arrived: p.arrived, ids: ids, over: make(chan struct{})}
+	o.recent.add(t)
+	defer o.end(t, o.named.PushBack(t))
+	for ahead := o.aheadLocked(t); ahead != nil; ahead = o.aheadLocked(t) {
 		over := ahead.over
 		o.mu.Unlock()
 		select {
@@ -100,37 +97,53 @@ func (p *place) inTurn(ctx context.Context, ids idset.Set, write func() error) e
 		}
 		o.mu.Lock()
 	}
-	p.running = !p.overtakenLocked()
+	t.running = !p.overtakenLocked(t)
 	o.mu.Unlock()
-	if !p.running {
+	if !t.running {
 		return errOvertaken
 	}
 	return write()
 }
 
-// aheadLocked returns a write that p must wait for, or nil. It prefers the last, so that a line wakes one at a time.
-func (p *place) aheadLocked() *place {
-	for _, other := range slices.Backward(p.order.named) {
-		if (other.running || other.arrived.Before(p.arrived)) && other.ids.Overlaps(p.ids) {
-			return other
+// rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it arrived.
+func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
+	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.arrived) {
+		return o.recent.sharing(t.ids)
+	}
+	return func(yield func(*turn) bool) {
+		for e := o.named.Front(); e != nil; e = e.Next() {
+			if other, _ := e.Value.(*turn); other != t && other.ids.Overlaps(t.ids) && !yield(other) {
+				return
+			}
+		}
+		for _, other := range slices.Backward(o.finished) {
+			if other.at.Before(t.arrived) || other.ids.Overlaps(t.ids) && !yield(other) {
+				return
+			}
 		}
 	}
-	return nil
 }
 
-func (p *place) overtakenLocked() bool {
+// aheadLocked returns a turn that t must wait for, or nil. It prefers the last, so that a line wakes one at a time.
+func (o *writeOrder) aheadLocked(t *turn) (ahead *turn) {
+	for other := range o.rivalsLocked(t) {
+		if other.at.IsZero() && (other.running || other.arrived.Before(t.arrived)) && (ahead == nil || other.number > ahead.number) {
+			ahead = other
+		}
+	}
+	return ahead
+}
+
+func (p *place) overtakenLocked(t *turn) bool {
 	if p.arrived.Before(p.order.forgotten) {
 		return true
 	}
 	contested := false
-	for _, w := range slices.Backward(p.order.finished) {
-		if w.at.Before(p.arrived) {
-			break
-		}
-		if w.by == p.element || !w.ids.Overlaps(p.ids) {
+	for other := range p.order.rivalsLocked(t) {
+		if other.at.Before(p.arrived) || other.by == p.element {
 			continue
 		}
-		if w.arrived.Sub(p.arrived) > simultaneous {
+		if other.arrived.Sub(p.arrived) > simultaneous {
 			return true
 		}
 		contested = true
@@ -138,22 +151,20 @@ func (p *place) overtakenLocked() bool {
 	return contested && p.hungUp()
 }
 
-// endTurn remembers a write that ran, whatever came of it: one that failed may still
+// end remembers a turn that ran, whatever came of it: a write that failed may still
 // have happened, and a delete that found nothing has told its client so.
-func (p *place) endTurn() {
-	o := p.order
+func (o *writeOrder) end(t *turn, named *linked.Element) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.named = slices.DeleteFunc(o.named, func(other *place) bool { return other == p })
-	close(p.over)
-	if !p.running {
-		o.recent.count(p.ids, -1)
+	o.named.Remove(named)
+	close(t.over)
+	if !t.running {
+		o.recent.remove(t)
 		return
 	}
-	p.running = false
-	done := finishedWrite{p.element, p.arrived, time.Now(), p.ids}
-	o.finished, o.recent.finished = append(o.finished, done), append(o.recent.finished, done)
-	o.remembered += len(p.ids) + entryCost
+	t.at, t.over = time.Now(), nil
+	o.finished, o.recent.finished = append(o.finished, t), append(o.recent.finished, t)
+	o.remembered += len(t.ids) + entryCost
 	o.forgetLocked()
 }
 
@@ -163,7 +174,7 @@ func (o *writeOrder) forgetLocked() {
 	for len(o.finished) > 0 && (o.finished[0].at.Before(needed) || o.remembered > maxRemembered) {
 		o.forgotten = o.finished[0].at
 		o.remembered -= len(o.finished[0].ids) + entryCost
-		o.finished[0] = finishedWrite{}
+		o.finished[0] = nil
 		o.finished = o.finished[1:]
 	}
 }

@@ -1,51 +1,88 @@
 package api
 
 import (
+	"iter"
+	"slices"
 	"time"
 
 	"tidewater/internal/idset"
 )
 
 const (
-	// recentFor is how long the ids of a finished write stay in recentIDs.
-	recentFor = 2 * time.Second
-	// mostListed is the most ids that a write may have there. A larger one counts as having every id.
+	// recentFor is how long a finished turn stays in recentTurns.
+	recentFor = 3 * time.Second
+	// mostListed is the most ids under which a turn is listed there. A larger one is compared with every other.
 	mostListed = 1024
 )
 
-// recentIDs counts, for each id, the writes that are under way or finished a moment ago. It shows at once that
-// a write shares no id with them. Comparing each write with every other would make a backlog feed itself.
-type recentIDs struct {
-	writes   map[uint64]int32
-	large    int             // writes whose ids are not listed
-	finished []finishedWrite // those still counted, in order
-	dropped  time.Time       // when the last write that is no longer counted finished
+// recentTurns finds, by id, the turns that are not over or finished a moment ago.
+// Comparing each write with all of those would make a backlog feed itself.
+type recentTurns struct {
+	byID     map[uint64]*listing
+	large    []*turn
+	finished []*turn   // those still listed, in order
+	dropped  time.Time // when the last one that is no longer listed finished
 }
 
-func (r *recentIDs) count(ids idset.Set, change int32) {
-	if len(ids) > mostListed {
-		r.large += int(change)
+// listing is a link in the chain of the turns that have one id, latest first.
+type listing struct {
+	turn *turn
+	next *listing
+}
+
+func (r *recentTurns) add(t *turn) {
+	for len(r.finished) > 0 && t.arrived.Sub(r.finished[0].at) > recentFor {
+		r.remove(r.finished[0])
+		r.dropped, r.finished[0] = r.finished[0].at, nil
+		r.finished = r.finished[1:]
+	}
+	if len(t.ids) > mostListed {
+		r.large = append(r.large, t)
 		return
 	}
-	if r.writes == nil {
-		r.writes = map[uint64]int32{}
+	if r.byID == nil {
+		r.byID = map[uint64]*listing{}
 	}
-	for _, id := range ids {
-		if r.writes[id] += change; change < 0 && r.writes[id] == 0 {
-			delete(r.writes, id)
+	listings := make([]listing, len(t.ids))
+	for i, id := range t.ids {
+		listings[i] = listing{t, r.byID[id]}
+		r.byID[id] = &listings[i]
+	}
+}
+
+func (r *recentTurns) remove(t *turn) {
+	if len(t.ids) > mostListed {
+		r.large = slices.DeleteFunc(r.large, func(other *turn) bool { return other == t })
+		return
+	}
+	for _, id := range t.ids {
+		first := r.byID[id]
+		link := &first
+		for (*link).turn != t {
+			link = &(*link).next
+		}
+		if *link = (*link).next; first == nil {
+			delete(r.byID, id)
+		} else {
+			r.byID[id] = first
 		}
 	}
 }
 
-// add counts a write, and reports whether it is sure that no other with one of its ids
-// is under way, or has finished since it arrived.
-func (r *recentIDs) add(ids idset.Set, arrived time.Time) (alone bool) {
-	for len(r.finished) > 0 && arrived.Sub(r.finished[0].at) > recentFor {
-		r.count(r.finished[0].ids, -1)
-		r.dropped, r.finished[0] = r.finished[0].at, finishedWrite{}
-		r.finished = r.finished[1:]
+// sharing yields the listed turns that have one of ids, with repeats.
+func (r *recentTurns) sharing(ids idset.Set) iter.Seq[*turn] {
+	return func(yield func(*turn) bool) {
+		for _, id := range ids {
+			for l := r.byID[id]; l != nil; l = l.next {
+				if !yield(l.turn) {
+					return
+				}
+			}
+		}
+		for _, t := range r.large {
+			if t.ids.Overlaps(ids) && !yield(t) {
+				return
+			}
+		}
 	}
-	before := len(r.writes)
-	r.count(ids, 1)
-	return r.large == 0 && len(r.writes) == before+len(ids) && r.dropped.Before(arrived)
 }
