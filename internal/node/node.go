@@ -68,7 +68,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	}
 	// One worker more than cores, so that a long ask or a page fault does not hold up the rest.
 	n.runners[member.Answering] = runtime.GOMAXPROCS(0) + 1
-	n.runners[member.Compacting] = 2
+	n.runners[member.Compacting] = min(max(runtime.GOMAXPROCS(0)/2, 2), 4) // a flush, a long merge and short ones
 	n.longWrites = make(chan struct{}, runtime.GOMAXPROCS(0)+1)
 	for task := range n.wake {
 		n.wake[task] = make(chan struct{}, n.runners[task])

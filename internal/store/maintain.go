@@ -7,6 +7,8 @@ const (
 	backlogFactor = 4
 	// logFactor bounds the log, in buffers, when writes are small or all deletes.
 	logFactor = 4
+	// largestBuffer is how many times its least size the buffer may grow.
+	largestBuffer = 8
 )
 
 // Maintain does one flush, merge or rebuild, if any is due, and reports whether to call it
@@ -48,17 +50,28 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 	return more, err
 }
 
+// bufferSize returns the bytes of heap that call for a flush. A large archive has a larger buffer, since it tends
+// to take more writes. Each flush has a fixed cost, and each tier of small segments costs a merge and slows searches.
+func (s *Store) bufferSize(snap *Snapshot) int {
+	return min(max(s.limits.buffer, s.limits.perRecord*int(snap.Records())), largestBuffer*s.limits.buffer)
+}
+
+// bufferFull reports whether the buffer that takes writes may take no more.
+func (s *Store) bufferFull() bool {
+	snap := s.current.Load()
+	return snap.openBuffer().Bytes() >= s.limits.backlog+s.bufferSize(snap)-s.limits.buffer
+}
+
 // flushDue reports whether a flush's worth of writes need the log.
 func (s *Store) flushDue() bool {
 	snap := s.current.Load()
-	return snap.bufferBytes() >= s.limits.buffer || s.unflushed(snap, 1)
+	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1)
 }
 
 // backlogged reports whether writers must wait. A buffer that is being flushed
 // does not count, so that the next one fills meanwhile.
 func (s *Store) backlogged() bool {
-	snap := s.current.Load()
-	return snap.openBuffer().Bytes() >= s.limits.backlog || s.unflushed(snap, backlogFactor)
+	return s.bufferFull() || s.unflushed(s.current.Load(), backlogFactor)
 }
 
 // unflushed reports whether the bulk batches or the log are that many flushes' worth.
@@ -69,7 +82,7 @@ func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
 			bulks++
 		}
 	}
-	return bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.limits.buffer)
+	return bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
 }
 
 // makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer
@@ -88,7 +101,7 @@ func (s *Store) makeRoom() (err error) {
 		err = s.flush()
 	}
 	// A full buffer is only frozen, so that writes go on while Maintain flushes it.
-	if err == nil && s.current.Load().openBuffer().Bytes() >= s.limits.backlog {
+	if err == nil && s.bufferFull() {
 		err = s.freeze()
 	}
 	if err == nil && s.backlogged() {

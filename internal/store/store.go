@@ -45,17 +45,18 @@ type Config struct {
 
 // limits are the sizes that shape the files. Tests shrink them.
 type limits struct {
-	buffer  int   // bytes of heap at which buffered records become a segment
-	backlog int   // the same, at which writers wait; a flush takes eight syncs whatever its size
-	bulk    int   // bytes of JSON from which a batch becomes a segment at once
-	spill   int   // deletions from a segment that the catalogue carries itself
-	segment int   // most records in a segment
-	bytes   int64 // most bytes in the inputs of a merge
-	tiny    int   // segments with fewer records count as this large
-	tail    int64 // most bytes kept for a mirror that writes do not wait for
+	buffer    int   // bytes of heap at which buffered records become a segment
+	perRecord int   // the buffer is this many bytes for each record of the archive, if that is more
+	backlog   int   // like buffer, at which writers wait, and it grows as much; a flush takes eight syncs whatever its size
+	bulk      int   // bytes of JSON from which a batch becomes a segment at once
+	spill     int   // deletions from a segment that the catalogue carries itself
+	segment   int   // most records in a segment
+	bytes     int64 // most bytes in the inputs of a merge
+	tiny      int   // segments with fewer records count as this large
+	tail      int64 // most bytes kept for a mirror that writes do not wait for
 }
 
-var standardLimits = limits{buffer: 1 << 20, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
+var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
 
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
