@@ -1,4 +1,4 @@
-// Package headroom keeps a process near a memory target by collecting garbage sooner.
+// Package headroom decides how much garbage a process lets gather: less, to keep near a memory target, or more, to save CPU.
 package headroom
 
 import (
