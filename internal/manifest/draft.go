@@ -25,6 +25,7 @@ type draft struct {
 	tier    *ownTier // what is new to the keepers, if anything
 
 	readyAt time.Duration
+	took    time.Duration // to prepare, as the next call of Maintain finds
 	built   built
 	whole   bool // it owes nothing to the live summary
 }
@@ -138,6 +139,9 @@ func (p *Publisher) adopt(now time.Duration) error {
 		p.retireLocked(now, slices.Concat(before, p.words.fresh), d.words.folded.stack)
 		if p.words, p.foldedAt = d.words, now; d.whole {
 			p.keysBuilt = d.built
+		}
+		if d.words.lost() {
+			p.restUntil = now + min(restFactor*d.took, maxRest)
 		}
 	}
 	p.draft, p.backlog = nil, nil

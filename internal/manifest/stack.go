@@ -126,11 +126,22 @@ func (f *finder) find(k summary.Key, enough record.Time) record.Time {
 	return time
 }
 
-// missing returns those of a summary's keys that the stack does not cover.
+// missing returns those of a summary's keys that the stack does not cover. It looks each up only at the first call.
 func (f *finder) missing(s *summary.Summary, gaps summary.Gaps) keySource {
+	var covered []uint64 // a bit for each key
+	known := 0
 	return func(yield func(summary.Entry) bool) error {
+		i := -1
 		return s.Keys(func(e summary.Entry) bool {
-			return e.Key.Kind() == summary.ID && gaps&summary.AnyID != 0 || f.find(e.Key, e.Time) >= e.Time || yield(e)
+			if i++; i == known {
+				if known++; i%64 == 0 {
+					covered = append(covered, 0)
+				}
+				if e.Key.Kind() == summary.ID && gaps&summary.AnyID != 0 || f.find(e.Key, e.Time) >= e.Time {
+					covered[i/64] |= 1 << (i % 64)
+				}
+			}
+			return covered[i/64]>>(i%64)&1 != 0 || yield(e)
 		})
 	}
 }

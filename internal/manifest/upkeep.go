@@ -22,6 +22,10 @@ const (
 	fetchTime = 2 * time.Second
 	// regradeEvery is the least time between two folds that only empty the fresh tiers.
 	regradeEvery = time.Minute
+	// Writes may bring new keys faster than a fold takes them in, so that they are given up again at once.
+	// The next fold then waits restFactor times as long as that one took, up to maxRest.
+	restFactor = 7
+	maxRest    = time.Minute
 	// retryTime is the wait after a job has failed.
 	retryTime = 10 * time.Second
 	// minGrowth is the fewest new records for which the cells are tightened.
@@ -106,6 +110,7 @@ type upkeep struct {
 	outlineBuilt, keysBuilt built
 	foldedAt, retryAt       time.Duration
 	load                    load
+	restUntil               time.Duration
 	retired                 []retiredTier
 }
 
@@ -132,7 +137,7 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 	case grown || p.outline.cells.Full():
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost():
-		return foldKeys, p.load.untilCalm(now)
+		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
 	case v.newest.Len() >= stagger(foldAt):
 		return foldKeys, 0
 	case (v.spilled || v.fresh.keys() >= stagger(maxFreshKeys/2)) && (p.foldedAt == 0 || now-p.foldedAt >= regradeEvery):
@@ -153,6 +158,9 @@ func (p *Publisher) Maintain(now clock.Instant) (more bool, err error) {
 	store := measure(snap)
 	snap.Release()
 	p.mu.Lock()
+	if d := p.draft; d != nil && d.took == 0 {
+		d.took = now.Mono - d.built.at
+	}
 	next, wait := p.nextJobLocked(now.Mono, store)
 	signErr := p.signErr
 	if wait <= 0 && next == foldKeys {

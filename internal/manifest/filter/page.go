@@ -82,6 +82,9 @@ type bitString []byte
 
 // get returns n bits, up to 32, that the string has.
 func (s bitString) get(at, n int) uint32 {
+	if at/8+8 <= len(s) {
+		return uint32(binary.LittleEndian.Uint64(s[at/8:]) >> (at % 8) & (1<<n - 1))
+	}
 	var word [8]byte
 	copy(word[:], s[at/8:])
 	return uint32(binary.LittleEndian.Uint64(word[:]) >> (at % 8) & (1<<n - 1))
