@@ -27,7 +27,7 @@ Only winners are checked, each once, and only when the planner is about to act o
 A page of ten costs about 50 µs, a quarter of what one ask costs its two ends. The old test of form took 1.4 µs, and ran again at every merge.
 
 Two things are bounded so that the check cannot make a search late. A step checks 1 MiB and then looks at the clock. And comparing two shapes can take
-quadratic time, so after 4 million edges a search trusts the rest of its records to match. Blaming an archive for the planner's lack of time would be worse.
+quadratic time, so after 4 million edges a search checks the rest of its footprints only by their boxes. Blaming an archive for the planner's lack of time would be worse.
 
 ## Statistics
 

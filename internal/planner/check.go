@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/ask"
 	"tidewater/internal/query"
@@ -10,7 +11,7 @@ import (
 )
 
 // maxEdges bounds the geometry that one search spends on checking its records, at some tens of milliseconds.
-// Comparing two shapes can take quadratic time. Past the bound, owners are trusted that their records match.
+// Comparing two shapes can take quadratic time. Past the bound, footprints are checked only by their boxes.
 const maxEdges = 1 << 22
 
 // checker holds a member's records against the search that they were sent for.
@@ -50,8 +51,19 @@ func (c *checker) fault(hit *ask.Hit) error {
 		return fmt.Errorf("its own id is %.80q", r.ID)
 	case c.page.Rank(r, c.scored) != hit.Rank:
 		return errors.New("it does not have the rank that was claimed for it")
-	case !c.query.Match(r) && c.edges <= maxEdges:
+	case !c.query.Match(r) && (c.edges <= maxEdges || !mayMatch(c.query, r)):
 		return errors.New("it does not match the search")
 	}
 	return nil
+}
+
+// mayMatch is false only if r fails q for a reason that needs no comparison of outlines.
+func mayMatch(q *query.Query, r *record.Record) bool {
+	switch {
+	case q.Op == query.And:
+		return !slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return !mayMatch(kid, r) })
+	case q.Region != nil:
+		return len(r.Shape) > 0 && q.Region.Bounds().Intersects(r.Shape.Bounds())
+	}
+	return q.Has(query.Intersects, query.Within) || q.Match(r)
 }
