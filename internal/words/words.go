@@ -19,7 +19,10 @@ const Version = 2
 //
 // So "Marthas", "Martha's", "Martha" and "Martha s" all find the first, alone or in a phrase,
 // as "érosion" finds "l'érosion".
-const Also, Then = '\x1f', '\x1e'
+const (
+	Also = '\x1f'
+	Then = '\x1e'
+)
 
 // Append appends the words of a record's text, with one space between positions.
 // A word is a run of letters and digits, folded so that case and accents do not count.
