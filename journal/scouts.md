@@ -1,5 +1,7 @@
 # Scouts: a floor for the page before most archives are asked
 
+[Outranking](outranking.md) has since replaced scouts.
+
 ## The problem
 
 The heavy mix passed 1,400 searches a second, against a target of 2,000. We gave the planner in `experiments/elimination` the true newest matches of
