@@ -61,9 +61,18 @@ func (s *Segment) Section(name string, version uint64) *io.SectionReader {
 // checkedBody reads a segment's body, within its bounds.
 type checkedBody struct{ segment *Segment }
 
+// ReadAt asks the disk for little more than p. A scan's read-ahead would cost
+// megabytes for each segment to a start, which reads only the two ends of a section.
 func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
+	const ahead = 128 << 10
 	defer guard(&err, trapFaults())
-	return copy(p, b.segment.scanner().pages.read(uint64(at), uint64(len(p)))), nil
+	from, to := uint64(at), uint64(at)+uint64(len(p))
+	if from/ahead != to/ahead {
+		b.segment.mapping.Fetch(from, min(to+ahead, b.segment.layout.Body))
+	} else if len(p) > pageBytes {
+		b.segment.mapping.Fetch(from, to)
+	}
+	return copy(p, b.segment.wary().pages.read(from, to-from)), nil
 }
 
 // Records yields each live doc with its record, parsed from the stored body. That takes

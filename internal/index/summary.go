@@ -53,7 +53,11 @@ func (s *Segment) Summary(deleted Bitmap) summary.Source {
 	if err != nil {
 		return summary.Source{Load: func() (*summary.Summary, error) { return nil, err }}
 	}
-	return summary.Source{Name: name, Load: func() (*summary.Summary, error) { return summary.Read(stored) }}
+	return summary.Source{
+		Name:        name,
+		Load:        func() (*summary.Summary, error) { return summary.Read(stored) },
+		LoadOutline: func() (*summary.Summary, error) { return summary.ReadOutline(stored) },
+	}
 }
 
 // Summary implements Source.

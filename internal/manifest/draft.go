@@ -62,7 +62,7 @@ func (p *Publisher) prepare(next job, now clock.Instant) error {
 		}
 	}
 
-	d, sources := &draft{built: built{now.Mono, measure(snap)}}, &sources{list: snap.Summaries()}
+	d, sources := &draft{built: built{now.Mono, measure(snap)}}, sources(snap.Summaries())
 	var err error
 	switch next {
 	case buildOutline:
@@ -100,8 +100,8 @@ func (b *backlog) add(s *summary.Summary, records int) {
 	b.writes, b.records = append(b.writes, s), b.records+records
 }
 
-func (p *Publisher) buildOutline(from *sources) (*outline, error) {
-	s, _, err := from.beyond(nil)
+func (p *Publisher) buildOutline(from sources) (*outline, error) {
+	s, err := from.union(summary.UnionOfOutlines)
 	if err != nil {
 		return nil, err
 	}

@@ -1,50 +1,45 @@
 package manifest
 
 import (
+	"slices"
+
 	"tidewater/internal/record"
 	"tidewater/internal/summary"
 )
 
-// sources is the summaries of a snapshot's parts. Each is loaded at most once.
-type sources struct {
-	list   []summary.Source
-	loaded []*summary.Summary
-}
+// sources is the summaries of a snapshot's parts.
+type sources []summary.Source
 
 // beyond returns the union of the summaries that some tiers are not known to cover, and the names of those that are stored.
-func (from *sources) beyond(below stack) (_ *summary.Summary, names []summary.Name, err error) {
+func (from sources) beyond(below stack) (_ *summary.Summary, names []summary.Name, err error) {
 	covered := map[summary.Name]bool{}
 	for _, t := range below {
 		for _, name := range t.covers {
 			covered[name] = true
 		}
 	}
-	if from.loaded == nil {
-		from.loaded = make([]*summary.Summary, len(from.list))
-	}
-	var parts []*summary.Summary
-	for i, source := range from.list {
-		if covered[source.Name] {
-			continue
-		}
-		if from.loaded[i] == nil {
-			if from.loaded[i], err = source.Load(); err != nil {
-				return nil, nil, err
-			}
-		}
-		if from.loaded[i].Gaps&summary.AnyPlace != 0 {
-			return nil, nil, errUnsummarised
-		}
-		if parts = append(parts, from.loaded[i]); source.Name != (summary.Name{}) {
+	from = slices.DeleteFunc(slices.Clone(from), func(source summary.Source) bool { return covered[source.Name] })
+	for _, source := range from {
+		if source.Name != (summary.Name{}) {
 			names = append(names, source.Name)
 		}
 	}
-	return summary.Union(parts...), names, nil
+	all, err := from.union(summary.UnionOf)
+	return all, names, err
+}
+
+// union joins the summaries in one of the ways that package summary has.
+func (from sources) union(join func([]summary.Source) (*summary.Summary, error)) (*summary.Summary, error) {
+	all, err := join(from)
+	if err == nil && all.Gaps&summary.AnyPlace != 0 {
+		err = errUnsummarised
+	}
+	return all, err
 }
 
 // fold gives a draft the larger of some tiers, and one new tier with every key of a snapshot that those
 // do not cover. It holds no list of the keys: it reads them once to count them, and once more to add them.
-func (p *Publisher) fold(d *draft, from *sources, below stack, now record.Time) error {
+func (p *Publisher) fold(d *draft, from sources, below stack, now record.Time) error {
 	for {
 		s, names, err := from.beyond(below)
 		if err != nil {

@@ -84,7 +84,7 @@ func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 	p := &Publisher{cfg: cfg, words: newVocabulary(cfg.Self, folded), wall: record.Time(now.Wall)}
 	snap := cfg.Snapshot()
 	defer snap.Release()
-	from, store := &sources{list: snap.Summaries()}, measure(snap)
+	from, store := sources(snap.Summaries()), measure(snap)
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
 	if len(folded) > 0 {
 		p.keysBuilt.store.purged = min(purged, store.purged)

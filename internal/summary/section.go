@@ -2,6 +2,7 @@ package summary
 
 import (
 	"io"
+	"slices"
 
 	"tidewater/internal/record"
 )
@@ -70,4 +71,33 @@ type Source struct {
 	Name Name
 	// Load returns its summary, which may be used as long as the source's snapshot is.
 	Load func() (*Summary, error)
+	// LoadOutline, if not nil, is a quicker Load whose result has no keys.
+	LoadOutline func() (*Summary, error)
+}
+
+// UnionOf returns the union of what sources load. It holds a few at a time, since that of a full segment takes megabytes.
+func UnionOf(sources []Source) (*Summary, error) {
+	const atOnce = 16
+	var parts []*Summary
+	for _, source := range sources {
+		s, err := source.Load()
+		if err != nil {
+			return nil, err
+		}
+		if parts = append(parts, s); len(parts) > atOnce {
+			parts = []*Summary{Union(parts...)}
+		}
+	}
+	return Union(parts...), nil
+}
+
+// UnionOfOutlines is a quicker UnionOf, whose result may have no keys.
+func UnionOfOutlines(sources []Source) (*Summary, error) {
+	sources = slices.Clone(sources)
+	for i, source := range sources {
+		if source.LoadOutline != nil {
+			sources[i].Load = source.LoadOutline
+		}
+	}
+	return UnionOf(sources)
 }

@@ -93,18 +93,23 @@ func (s *Summary) appendFirstBlock(dst []byte) []byte {
 	return binary.AppendUvarint(dst, uint64(s.ids))
 }
 
-func (s *Summary) readFirstBlock(block []byte) error {
-	r := wire.NewReader(block)
-	s.Gaps, s.Cells, s.wide = Gaps(r.Byte()), cells.ReadSet(&r), cells.ReadSet(&r)
+// readOutline reads the start of a first block.
+func (s *Summary) readOutline(r *wire.Reader) {
+	s.Gaps, s.Cells, s.wide = Gaps(r.Byte()), cells.ReadSet(r), cells.ReadSet(r)
 	for range r.Int(MaxSteps) {
-		start := readTime(&r)
-		s.Steps = append(s.Steps, record.Span{Start: start, End: start + readTime(&r)})
+		start := readTime(r)
+		s.Steps = append(s.Steps, record.Span{Start: start, End: start + readTime(r)})
 	}
 	for _, tags := range s.tags {
 		for range r.Int(MaxTags) {
 			*tags = append(*tags, Key(r.Uvarint()<<lowBits))
 		}
 	}
+}
+
+func (s *Summary) readFirstBlock(block []byte) error {
+	r := wire.NewReader(block)
+	s.readOutline(&r)
 	s.visits = make(visits, r.Count(3))
 	var last visit
 	for i := range s.visits {
@@ -121,7 +126,26 @@ func NameOf(stored *io.SectionReader) (name Name, err error) {
 	return name, err
 }
 
-// Read reads the outline of a stored summary. The result refers to stored for its keys.
+// ReadOutline reads only the outline of a stored summary, which is a small part of its first block. The result has no keys.
+func ReadOutline(stored *io.SectionReader) (*Summary, error) {
+	for size := int64(64 << 10); ; size *= 2 {
+		start := make([]byte, min(size, stored.Size()))
+		if _, err := stored.ReadAt(start, 0); err != nil {
+			return nil, fmt.Errorf("read a summary: %w", err)
+		}
+		s, r := new(Summary), wire.NewReader(start)
+		r.Uvarint() // the block's length
+		if s.readOutline(&r); r.Err() == nil {
+			s.Gaps |= AnyWord
+			return &Summary{Outline: s.Outline}, nil
+		}
+		if size >= stored.Size() {
+			return nil, fmt.Errorf("read a summary: %w", r.Err())
+		}
+	}
+}
+
+// Read reads the first block of a stored summary. The result refers to stored for its keys.
 func Read(stored *io.SectionReader) (*Summary, error) {
 	end := max(stored.Size()-int64(len(Name{})), 0)
 	blocks := newBlockReader(io.NewSectionReader(stored, 0, end))

@@ -75,9 +75,9 @@ func Union(parts ...*Summary) *Summary {
 		s.Steps = append(s.Steps, p.Steps...)
 		s.Instruments, s.Keywords = append(s.Instruments, p.Instruments...), append(s.Keywords, p.Keywords...)
 		s.ids, s.runs = s.ids+p.ids, append(s.runs, p.runs...)
-		if s.visits = append(s.visits, p.visits...); len(s.visits) > 4*maxVisits {
-			s.visits = s.visits.settle()
-		}
+	}
+	if s.visits = mergeVisits(parts); len(parts) == 1 {
+		s.visits = slices.Clone(s.visits)
 	}
 	s.settle()
 	return s

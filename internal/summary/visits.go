@@ -32,11 +32,43 @@ type visit struct {
 // visits are in order of place, and then newest first. Only the last of a place may be leftOut.
 type visits []visit
 
+func (a visit) compare(b visit) int {
+	if a.place != b.place {
+		return cmp.Compare(a.place, b.place)
+	}
+	return cmp.Or(cmp.Compare(b.time, a.time), cmp.Compare(b.weight, a.weight))
+}
+
+// merge returns the visits of both in order, without those that no depth would keep. It changes neither.
+func (v visits) merge(other visits) visits {
+	both := make(visits, 0, len(v)+len(other))
+	for len(v) > 0 && len(other) > 0 {
+		if other[0].compare(v[0]) < 0 {
+			v, other = other, v
+		}
+		both, v = append(both, v[0]), v[1:]
+	}
+	both, _ = append(append(both, v...), other...).cut(maxDepth)
+	return both
+}
+
+// mergeVisits merges those of some summaries in pairs, so that none is copied many times.
+func mergeVisits(parts []*Summary) visits {
+	switch half := len(parts) / 2; len(parts) {
+	case 0:
+		return nil
+	case 1:
+		return parts[0].visits
+	default:
+		return mergeVisits(parts[:half]).merge(mergeVisits(parts[half:]))
+	}
+}
+
 // settle sorts any visits in place, and cuts each place to the depth.
 func (v visits) settle() visits {
-	slices.SortFunc(v, func(a, b visit) int {
-		return cmp.Or(cmp.Compare(a.place, b.place), cmp.Compare(b.time, a.time), cmp.Compare(b.weight, a.weight))
-	})
+	if !slices.IsSortedFunc(v, visit.compare) {
+		slices.SortFunc(v, visit.compare)
+	}
 	for depth := maxDepth; ; depth /= 2 {
 		var weight int
 		if v, weight = v.cut(depth); weight <= maxWeight {

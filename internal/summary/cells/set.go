@@ -54,9 +54,23 @@ func (s *Set) AddList(l List) {
 // Merge covers all that o does.
 func (s *Set) Merge(o *Set) {
 	s.coarser = max(s.coarser, o.coarser)
-	for _, q := range o.squares {
-		s.add(q)
+	if s.sorted < len(s.squares) || o.sorted < len(o.squares) || 8*o.sorted < s.sorted {
+		for _, q := range o.squares {
+			s.add(q)
+		}
+		return
 	}
+	// Two lists of like length are merged in order, which leaves Settle nothing to move.
+	a, b := s.squares, o.squares
+	both := make([]square, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		if b[0].id < a[0].id {
+			a, b = b, a
+		}
+		both, a = append(both, a[0]), a[1:]
+	}
+	s.squares = append(append(both, a...), b...)
+	s.Settle()
 }
 
 func (s *Set) addCell(c cell) {
