@@ -54,6 +54,7 @@ type Answerer struct {
 	cache    cache
 	scratch  sync.Pool
 	trust    trust
+	help     help
 
 	mu    sync.Mutex
 	queue queue
@@ -62,7 +63,13 @@ type Answerer struct {
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
 	a := &Answerer{cfg: cfg, queue: queue{workers: cfg.Workers, flows: map[flowKey]*flow{}}}
-	a.scratch.New = func() any { return new(scratch) }
+	a.scratch.New = func() any {
+		s := new(scratch)
+		if cfg.Workers > 1 {
+			s.result.Share = a.share
+		}
+		return s
+	}
 	return a
 }
 
@@ -109,7 +116,7 @@ func (a *Answerer) Serve() (more bool) {
 	j, ok := a.queue.pop()
 	a.mu.Unlock()
 	if !ok {
-		return false
+		return a.lendAHand()
 	}
 	s := a.scratch.Get().(*scratch)
 	start := a.cfg.Clock().Mono

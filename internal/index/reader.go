@@ -40,13 +40,14 @@ func (s *Segment) scanner() *reader {
 
 func (s *Segment) open(r *reading) contents { return r.of(s) }
 
-// confirm checks the pages that were used, if they may have changed since their last check, or are suspect.
-func (s *reader) confirm(now *vfs.Moment, suspect bool) (err error) {
+// confirm checks the pages that were relied on, if they may have changed since their last check, or are suspect.
+func (s *reader) confirm(now *vfs.Moment, readers int, suspect bool) (err error) {
 	if !s.pages.begun {
 		return nil
 	}
 	stamp := s.mapping.Stamp(now)
-	if cold := stamp != s.pages.since; cold != s.cold.Load() {
+	// Fetching ahead costs a system call in each segment, which one stray page does not repay in hundreds.
+	if cold := stamp-s.pages.since > uint64(readers/2); cold != s.cold.Load() {
 		s.cold.Store(cold)
 	}
 	if stamp == s.pages.since && !suspect {
@@ -92,7 +93,7 @@ func (r *reading) of(s *Segment) *reader {
 func (r *reading) end(err *error) {
 	suspect := errors.Is(*err, ErrInternal) // a page that went bad unnoticed looks like a bug
 	for _, s := range r.readers[:r.n] {
-		if damaged := s.confirm(&r.now, suspect); damaged != nil {
+		if damaged := s.confirm(&r.now, r.n, suspect); damaged != nil {
 			s.forget()
 			*err = damaged
 		}

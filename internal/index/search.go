@@ -30,13 +30,16 @@ type Result struct {
 	More  bool  // some match comes after the last hit
 	Count int64 // of all matches, if the page asked for it
 
+	// Share, if not nil, is offered the parts that a costly search has left. It must not block.
+	Share func(Helper)
+
 	text []byte // holds the ids and bodies of Hits
 }
 
 // searcher is the state of one search. It is pooled, so a miss allocates nothing.
 type searcher struct {
-	whole    *query.Query
-	query    query.Parts // of whole
+	request  request
+	query    query.Parts // of the request's
 	order    query.Order
 	counting bool
 	count    int64
@@ -73,63 +76,84 @@ type searcher struct {
 
 	parts     []contents
 	queue     []candidate // parts, in the order of searching
+	left      []candidate // those of them that are still to do, unless the crew has them
+	share     func(Helper)
+	crew      *crew // nil until the search has proved costly
 	scratch   cursor
 	term      []byte
 	shape     geo.Shape
 	positions [2][]uint32
 }
 
-var searchers = sync.Pool{New: func() any {
-	s := new(searcher)
-	s.meter = s.poll.spend
-	return s
-}}
+var searchers = sync.Pool{New: func() any { return new(searcher) }}
 
 // Search finds the live docs of parts that match q, and sets r to the page that p asks for.
 // It overwrites r's earlier hits, ids and bodies. Archive, the docs' owner, is only compared
 // with p.After. Stop, if not nil, is polled now and then.
 func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Page, f Fetch, stop func() bool) (err error) {
-	*r = Result{Hits: r.Hits[:0], text: r.text[:0]}
+	*r = Result{Hits: r.Hits[:0], Share: r.Share, text: r.text[:0]}
 	s := searchers.Get().(*searcher)
 	defer s.release()
 	read := beginReading()
 	defer read.end(&err)
 	defer guard(&err, trapFaults())
-	s.whole, s.query = q, q.Split()
-	s.order, s.counting, s.count, s.nearInAll, s.poll = p.Order, p.Count, 0, 0, poller{stop: stop}
-	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
-	s.confine(&s.intersects, s.query.Intersects)
-	s.confine(&s.within, s.query.Within)
-	if err := s.plan.compile(s.query.Rest); err != nil {
+	if err := s.begin(request{parts, archive, q, p, stop}, read); err != nil {
 		return err
 	}
-	if p.Order == query.Relevance {
-		s.start(q, p)
+	if s.share = r.Share; s.share != nil {
+		s.poll.costly = s
 	}
 
 	// The part with the best chance goes first, so that its hits rule out the others'.
 	// It is judged by its mean time, since one mistyped date would spoil its latest.
 	s.queue = s.queue[:0]
 	for i, part := range parts {
-		s.parts = append(s.parts, part.Source.open(read))
 		if part.Source.Len() > part.Deleted.Len() {
 			s.queue = append(s.queue, candidate{rank: p.Order.Rank(part.Source.meanSort()), part: int32(i)})
 		}
 	}
-	s.top.reset(s.parts, archive, p)
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
 	s.warmTerms()
-	for _, next := range s.queue {
-		s.part, s.deleted = next.part, parts[next.part].Deleted
-		if s.parts[next.part].search(s); s.poll.err != nil {
-			return s.poll.err
+	s.left = s.queue
+	for part, ok := s.nextPart(); ok; part, ok = s.nextPart() {
+		if err := s.searchPart(part); err != nil {
+			return err
 		}
+	}
+	if err := s.gatherHelp(); err != nil {
+		return err
 	}
 	s.top.page(r, f)
 	if s.counting {
 		r.Count = s.count
 	}
 	return nil
+}
+
+// begin readies the searcher for any of a request's parts.
+func (s *searcher) begin(req request, read *reading) error {
+	if s.meter == nil {
+		s.meter = s.poll.spend
+	}
+	s.request, s.query = req, req.query.Split()
+	s.order, s.counting, s.count, s.nearInAll, s.poll = req.page.Order, req.page.Count, 0, 0, poller{stop: req.stop}
+	s.bounds, s.encoded = geo.Box{West: math.Inf(-1), South: math.Inf(-1), East: math.Inf(1), North: math.Inf(1)}, s.encoded[:0]
+	s.confine(&s.intersects, s.query.Intersects)
+	s.confine(&s.within, s.query.Within)
+	if s.order == query.Relevance {
+		s.start(req.query, req.page)
+	}
+	for _, part := range req.parts {
+		s.parts = append(s.parts, part.Source.open(read))
+	}
+	s.top.reset(s.parts, req.archive, req.page)
+	return s.plan.compile(s.query.Rest)
+}
+
+func (s *searcher) searchPart(part int32) error {
+	s.part, s.deleted = part, s.request.parts[part].Deleted
+	s.parts[part].search(s)
+	return s.poll.err
 }
 
 func (s *searcher) confine(metered, region *geo.Region) {
@@ -157,9 +181,10 @@ func (s *searcher) warmTerms() {
 }
 
 func (s *searcher) release() {
+	s.dismiss()
 	clear(s.parts)
 	clear(s.top.best) // their ids lie in mappings
-	s.whole, s.query = nil, query.Parts{}
+	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
 	searchers.Put(s)
 }

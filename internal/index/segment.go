@@ -14,7 +14,7 @@ import (
 type Segment struct {
 	root       envelope
 	mapping    vfs.Mapping
-	cold       atomic.Bool // the stamp changed during the last reading, or since the one before
+	cold       atomic.Bool // the disk was read during the last reading, or since the one before
 	body       body
 	stamp      atomic.Uint64 // of the mapping, at the end of the last reading
 	layout     layout

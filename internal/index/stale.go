@@ -69,7 +69,7 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 		s.poll.err = err
 		return
 	}
-	if !s.whole.Match(r) {
+	if !s.request.query.Match(r) {
 		return
 	}
 	s.count++

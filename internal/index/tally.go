@@ -55,7 +55,7 @@ func (ts *tallies) put(key *[sha256.Size]byte, t tally, most int) {
 func (s *searcher) searchTallied(d doubts) {
 	seg, before, steps := s.segment, s.count, s.poll.total
 	if len(s.encoded) == 0 {
-		s.encoded = s.whole.Append(s.encoded)
+		s.encoded = s.request.query.Append(s.encoded)
 		s.key = sha256.Sum256(s.encoded)
 	}
 	t, known := seg.tallies.get(&s.key)

@@ -16,6 +16,9 @@ type Result = index.Result
 // Hit is one match. It belongs to the snapshot that found it.
 type Hit = index.Hit
 
+// Helper lets another goroutine take part in a costly search.
+type Helper = index.Helper
+
 // Fetch says which hits get their bodies.
 type Fetch = index.Fetch
 
