@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,12 +39,21 @@ func decodeDeleted(masks []uint64, name string, file []byte) error {
 		return err
 	}
 	r := wire.NewReader(body)
-	doc := uint64(0)
-	for range r.Count(1) {
-		if doc += r.Uvarint(); doc/64 >= uint64(len(masks)) {
-			return fmt.Errorf("%s names a record that its segment lacks: %w", name, vfs.ErrCorrupt)
+	count := r.Count(1)
+	steps, doc := r.Take(r.Len()), uint64(0)
+	for ; count > 0 && len(steps) > 0; count-- {
+		step, n := uint64(steps[0]), 1
+		if step >= 0x80 { // rare in the long lists, for which this loop is written out
+			step, n = binary.Uvarint(steps)
+		}
+		if doc += step; n <= 0 || doc/64 >= uint64(len(masks)) {
+			break
 		}
 		masks[doc/64] |= 1 << (doc % 64)
+		steps = steps[n:]
+	}
+	if count > 0 || len(steps) > 0 {
+		r.Fail()
 	}
 	return malformed(name, &r)
 }

@@ -221,26 +221,21 @@ func benchOpen(b *testing.B, dir vfs.FS) {
 	}
 }
 
-// benchSummaries does what a start does with the segments' summaries.
+// benchSummaries names every segment's summary, as each fold does. It then joins their outlines, as
+// a start does, and all but their keys, as a fold does when it builds every tier anew.
 func benchSummaries(b *testing.B, dir vfs.FS) {
 	snap := openMaintained(b, dir).Snapshot()
 	defer snap.Release()
-	for b.Loop() {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
+	var sources []summary.Source
+	timed := func(what string, do func() (*summary.Summary, error)) {
 		began := cpuTime()
-		sources := snap.Summaries()
-		b.ReportMetric((cpuTime()-began).Seconds()*1000, "cpu-ms-naming")
-		parts := make([]*summary.Summary, len(sources))
-		for i, source := range sources {
-			var err error
-			parts[i], err = source.Load()
-			must(b, err)
-		}
-		b.ReportMetric((cpuTime()-began).Seconds()*1000, "cpu-ms-reading")
-		summary.Union(parts...)
-		b.ReportMetric((cpuTime()-began).Seconds()*1000, "cpu-ms")
-		runtime.ReadMemStats(&after)
-		b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/(1<<20), "MiB-allocated")
+		_, err := do()
+		must(b, err)
+		b.ReportMetric((cpuTime()-began).Seconds()*1000, "cpu-ms/"+what)
+	}
+	for b.Loop() {
+		timed("naming", func() (*summary.Summary, error) { sources = snap.Summaries(); return nil, nil })
+		timed("outlines", func() (*summary.Summary, error) { return summary.UnionOfOutlines(sources) })
+		timed("whole", func() (*summary.Summary, error) { return summary.UnionOf(sources) })
 	}
 }

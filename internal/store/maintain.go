@@ -53,7 +53,7 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 // bufferSize returns the bytes of heap that call for a flush. A large archive has a larger buffer, since it tends
 // to take more writes. Each flush has a fixed cost, and each tier of small segments costs a merge and slows searches.
 func (s *Store) bufferSize(snap *Snapshot) int {
-	return min(max(s.limits.buffer, s.limits.perRecord*int(snap.Records())), largestBuffer*s.limits.buffer)
+	return min(max(s.limits.buffer, s.limits.perRecord*int(snap.shelf.records)), largestBuffer*s.limits.buffer)
 }
 
 // bufferFull reports whether the buffer that takes writes may take no more.
@@ -76,13 +76,7 @@ func (s *Store) backlogged() bool {
 
 // unflushed reports whether the bulk batches or the log are that many flushes' worth.
 func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
-	bulks := 0
-	for i, o := range snap.origins {
-		if o.segment != nil && !snap.listed(i) {
-			bulks++
-		}
-	}
-	return bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
+	return snap.shelf.bulks >= flushes || s.logSize.Load() >= int64(flushes*logFactor*s.bufferSize(snap))
 }
 
 // makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer

@@ -12,12 +12,13 @@ type shelf struct {
 	refs     atomic.Int32
 	segments []*segment // the first parts; the others are buffers
 	places   map[index.Source]int
-	small    int // parts that were not full when the shelf was made
-	bulks    int // segments that only the log names
+	small    int   // parts that were not full when the shelf was made
+	records  int64 // live at that time
+	bulks    int   // segments that only the log names
 }
 
 func newShelf(snap *Snapshot, l limits) *shelf {
-	sh := &shelf{places: make(map[index.Source]int, len(snap.parts))}
+	sh := &shelf{places: make(map[index.Source]int, len(snap.parts)), records: snap.Records()}
 	for i, part := range snap.parts {
 		if !l.full(l.size(part)) {
 			sh.small++
