@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewater/internal/clock"
+	"tidewater/internal/pace"
 	"tidewater/internal/wire"
 )
 
@@ -20,9 +21,16 @@ const maxQueued = 32
 // inbox holds messages until the next Tick. A tell, a report and an echo carry
 // their sender's whole state, so the last of each is enough.
 type inbox struct {
-	mu     sync.Mutex
-	queued []received
+	mu      sync.Mutex
+	queued  []received
+	budgets map[wire.NodeID]pace.Bucket
 }
+
+// senderBudget bounds the bytes that one member can make this node sync, or send in testimonies.
+var senderBudget = pace.Limit{PerSecond: 8 << 20, Burst: 16 << 20}
+
+// inquiryCost is about the size of a whole manifest.
+const inquiryCost = 48 << 10
 
 func (b *inbox) put(in received) {
 	b.mu.Lock()
@@ -40,8 +48,12 @@ func (b *inbox) put(in received) {
 			return
 		}
 	}
-	if alike < maxQueued {
-		b.queued = append(b.queued, in)
+	budget, cost := b.budgets[in.from], len(in.delta)
+	if in.kind == inquiry {
+		cost = inquiryCost
+	}
+	if alike < maxQueued && senderBudget.Take(&budget, in.at.Mono, int64(cost)) {
+		b.queued, b.budgets[in.from] = append(b.queued, in), budget
 	}
 }
 

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -34,31 +33,28 @@ func (w *Witness) self() *roster.Member {
 // origin returns the number of the roster from which the node's chain of pledges starts.
 func (w *Witness) origin() uint64 { return max(w.self().Admitted, w.self().WitnessReset) }
 
-// ranked returns an owner's eligible fellow members, in an order that a stable hash fixes.
-func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, eligible func(wire.NodeID) bool) (ids []wire.NodeID) {
-	type candidate struct {
-		id   wire.NodeID
-		rank uint64
-	}
-	var candidates []candidate
+// ranked returns the first count of an owner's eligible fellow members, in an order that a stable hash fixes.
+func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, count int, eligible func(wire.NodeID) bool) (ids []wire.NodeID) {
+	var ranks []uint64
 	var pair [8]byte
 	for i := range r.Members {
-		if id := r.Members[i].ID; id != owner && eligible(id) {
-			binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
-			candidates = append(candidates, candidate{id, xxh3.HashSeed(pair[:], salt)})
+		id := r.Members[i].ID
+		binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
+		rank := xxh3.HashSeed(pair[:], salt)
+		if id != owner && (len(ids) < count || rank < ranks[count-1]) && eligible(id) {
+			at, _ := slices.BinarySearch(ranks, rank)
+			ranks, ids = slices.Insert(ranks, at, rank), slices.Insert(ids, at, id)
+			ranks, ids = ranks[:min(len(ids), count)], ids[:min(len(ids), count)]
 		}
-	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.id, b.id)) })
-	for _, c := range candidates {
-		ids = append(ids, c.id)
 	}
 	return ids
 }
 
 // First returns the witnesses that a member starts with, given the roster that admitted it or reset them.
 func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
-	ids := ranked(r, owner, r.Number, func(wire.NodeID) bool { return true })
-	return slices.Sorted(slices.Values(ids[:min(len(ids), pledge.MaxWitnesses)]))
+	ids := ranked(r, owner, r.Number, pledge.MaxWitnesses, func(wire.NodeID) bool { return true })
+	slices.Sort(ids)
+	return ids
 }
 
 // restart begins a new chain of pledges if there is none, or the roster has reset the witnesses.

@@ -107,9 +107,11 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 // crowd each other. A silent witness stays if there is no other.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
-	others := ranked(w.roster, w.cfg.Self, w.origin(), func(id wire.NodeID) bool { return entry(v, id).Fresh(now) && !slices.Contains(kept, id) })
+	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
+		return entry(v, id).Fresh(now) && !slices.Contains(kept, id)
+	})
 	var places []place
-	for _, id := range slices.Concat(kept, others[:min(len(others), shortlist)]) {
+	for _, id := range slices.Concat(kept, others) {
 		places = append(places, w.placeOf(v, id))
 	}
 	next, cost := spread(places, home)

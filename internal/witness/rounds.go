@@ -81,8 +81,9 @@ func (h *holder) outdated(own *pledge.Pledge) bool {
 	return h.base == nil || own != nil && (h.base.Standing.Own == nil || h.base.Standing.Own.Number != own.Number)
 }
 
+// smooth moves a usual wait toward a sample. One pause must not make a witness seem slow for long.
 func smooth(usual, sample time.Duration) time.Duration {
-	if usual == 0 {
+	if sample = min(sample, retryMost); usual == 0 {
 		return sample
 	}
 	return usual + (sample-usual)/4

@@ -14,23 +14,22 @@ import (
 func (w *Witness) Settling() string { return *w.settling.Load() }
 
 func (w *Witness) noteSettling(now clock.Instant) {
-	const patience = time.Second
-	unmerged := func(d *ward) bool {
-		return d.silent && d.viewed != nil && d.unconfirmed(w.cfg.Self)
+	const patience, poll = time.Second, 20 * time.Millisecond
+	if w.Settling() == "" || w.phase != checked {
+		return
 	}
+	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
 	var doing string
-	until := w.keeper.mergeFrom + patience
-	switch {
-	case now.Mono >= until:
-	case w.state.Pending.p != nil || w.state.Own.p.Kind == pledge.Manifest && w.rounds.unheld(w.state.Own.p):
-		doing = "starting: waiting for this node's witnesses to store its pledge"
+	switch own := w.state.Own.p; {
+	case now.Mono >= w.keeper.mergeFrom+patience:
+	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && w.rounds.unheld(own):
+		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):
-		doing = "starting: learning from their other witnesses what silent members have written"
+		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
-	if doing != "" {
-		w.dueBy(min(until, now.Mono+20*time.Millisecond))
-	}
-	if doing != w.Settling() {
-		w.settling.Store(&doing)
+	if w.settling.Store(&doing); doing != "" {
+		w.dueBy(now.Mono + poll)
 	}
 }
+
+const storingPledge = "starting: waiting for this node's witnesses to store its pledge"

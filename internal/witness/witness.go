@@ -27,6 +27,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
+	"tidewater/internal/pace"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/store"
@@ -101,8 +102,8 @@ type Witness struct {
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
-	w.rounds.w = w
-	w.settling.Store(new(string))
+	w.rounds.w, w.inbox.budgets = w, map[wire.NodeID]pace.Bucket{}
+	w.settling.Store(new(storingPledge))
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
