@@ -72,6 +72,9 @@ func (w *World) checkHealing(c *clients, f *faults) {
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
 	}
+	if len(members) == 3 {
+		w.Advance(2 * time.Second) // a witness that has just started cannot merge among three, so it needs time to hear from its owners
+	}
 	if n := pick(w, members); n.Setting != pledge.Sealed {
 		write := c.leap(n)
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {
