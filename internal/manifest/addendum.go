@@ -32,6 +32,12 @@ func (h *Head) Follows(prev *Head) bool {
 	return prev.Addendum == 0 && prev.Version+1 == h.Version
 }
 
+// SameFolds reports whether two manifests tell by the same filters which words their owner has.
+// Keepers let go of the filters that its newest version does not name.
+func (h *Head) SameFolds(other *Head) bool {
+	return h.samePart(other, partFolded) && h.signedGaps == other.signedGaps
+}
+
 // Addendum returns a signed manifest that covers every write so far, and follows all that it has returned
 // before. That is the current version if no write has come since, and otherwise an addendum to it.
 func (p *Publisher) Addendum(now clock.Instant) (*Manifest, error) {

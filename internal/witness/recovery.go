@@ -176,6 +176,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if h.outranks(w.newest) {
 		w.adopt(now, h)
 	}
+	if c == nil && m.asker == 0 && w.header.exists() { // it has missed that it was replaced
+		w.cfg.Net.Send(from, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+	}
 	// A witness with another roster may know of a reset, after which its word no longer counts.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
 		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {

@@ -18,8 +18,6 @@ const (
 	quorumTime = 3 * time.Second
 	// While a round is unanswered, the next starts after a quarter of the usual wait, but no sooner than minRoundGap.
 	minRoundGap = 5 * time.Millisecond
-	// A witness is overdue, and another is asked as well, after twice its usual wait and overdueSlack.
-	overdueSlack = 25 * time.Millisecond
 )
 
 // rounds has witnesses store addenda, so that writes can be acknowledged. A round is one signed
@@ -43,50 +41,6 @@ type rounds struct {
 
 	complete uint64    // the latest round that a write quorum has stored
 	tickets  []*Ticket // those that wait, oldest first
-}
-
-// holder is what rounds know of one witness.
-type holder struct {
-	id       wire.NodeID
-	nonce    uint64        // names its process
-	echoedAt time.Duration // when its last echo came
-	// current is set once it has stored a request that repeats its nonce, and so may list this node.
-	current bool
-
-	// The next delta starts from have, which it sent on finding that one did not fit, or else from base.
-	base       *manifest.Manifest
-	have       []byte
-	repairedAt time.Duration
-
-	sent      uint64 // the last round sent
-	pledgedIn uint64 // the first round sent with the pledge that base has
-	sentAt    time.Duration
-	owes      bool // a request is unanswered, and one has been since owedSince
-	owedSince time.Duration
-	retry     time.Duration // from sentAt until tend asks again
-	usual     time.Duration // how long it takes to answer, smoothed
-
-	stored  uint64        // the latest round that it has stored
-	askedAt clock.Instant // when the request was sent by which it last said so
-}
-
-func (h *holder) overdueAt() time.Duration { return h.owedSince + 2*h.usual + overdueSlack }
-
-func (h *holder) holds(now clock.Instant, round uint64) bool {
-	return h.stored >= round && now.Age(h.askedAt) < quorumTime
-}
-
-// outdated reports whether the last manifest sent lacks the committed pledge, if there is one to show.
-func (h *holder) outdated(own *pledge.Pledge) bool {
-	return h.base == nil || own != nil && (h.base.Standing.Own == nil || h.base.Standing.Own.Number != own.Number)
-}
-
-// smooth moves a usual wait toward a sample. One pause must not make a witness seem slow for long.
-func smooth(usual, sample time.Duration) time.Duration {
-	if sample = min(sample, retryMost); usual == 0 {
-		return sample
-	}
-	return usual + (sample-usual)/4
 }
 
 // Ticket is one write's wait for its witnesses.
@@ -192,38 +146,6 @@ func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration)
 	return due
 }
 
-func (r *rounds) send(now clock.Instant, h *holder) {
-	m := message{kind: addendum, nonce: h.nonce, asker: r.w.keeper.nonce, sent: now.Mono, round: r.round, head: r.manifest.Bytes()}
-	m.stamps[claim], m.stamps[progress] = r.claim, r.progress
-	m.delta = deltaFor(r.manifest, h.have, h.base)
-	r.w.cfg.Net.Send(h.id, wire.Witness, m.encode())
-	r.w.counts.addenda.Add(1)
-	if !h.owes {
-		h.owes, h.owedSince = true, now.Mono
-	}
-	if h.outdated(r.manifest.Standing.Own) {
-		h.pledgedIn = r.round
-	}
-	h.base, h.have, h.sent, h.sentAt = r.manifest, nil, r.round, now.Mono
-}
-
-// deltaFor returns what leads to m from the parts that have describes or, failing that, from base.
-func deltaFor(m *manifest.Manifest, have []byte, base *manifest.Manifest) []byte {
-	if have != nil {
-		if delta, err := m.AppendDelta(nil, have); err == nil {
-			return delta
-		}
-	}
-	return m.AppendSince(nil, base)
-}
-
-func (r *rounds) holder(id wire.NodeID) *holder {
-	if i := slices.IndexFunc(r.holders, func(h *holder) bool { return h.id == id }); i >= 0 {
-		return r.holders[i]
-	}
-	return nil
-}
-
 // hear takes a witness's receipt.
 func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	r.mu.Lock()
@@ -243,6 +165,9 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	h.owes, h.owedSince, h.usual = m.sent < h.sentAt, now.Mono, smooth(h.usual, now.Mono-m.sent)
 	if m.round >= h.stored {
 		h.stored, h.askedAt = m.round, now.Add(m.sent-now.Mono)
+	}
+	if h.current {
+		h.retry = 0
 	}
 	if !h.current || now.Mono-m.sent >= quorumTime {
 		r.prompt()
@@ -331,55 +256,6 @@ func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, c
 			r.tickets[0].wake()
 		}
 	}
-}
-
-// tend brings witnesses up to date though no write waits for them: one that may not list this node
-// yet, one whose manifest lacks the committed pledge and, if idle is set, one that was not sent the latest
-// for a watch. It returns when to call it again.
-func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, idle bool) (due time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	due, begun := now.Mono+watchEvery, false
-	for _, h := range r.holders {
-		outdated := h.outdated(own)
-		behind := !h.current || outdated || h.owes && len(r.tickets) == 0
-		if !behind {
-			h.retry = 0
-		}
-		wait := h.retry
-		if h.owes && h.current && !outdated {
-			wait = max(wait, quorumTime)
-		}
-		if behind && now.Mono >= h.sentAt+wait || idle && now.Mono >= h.sentAt+watchEvery {
-			if begun = begun || r.begin(now) == nil; !begun {
-				return now.Mono + retryMost
-			}
-			if behind || h.base != r.manifest {
-				r.send(now, h)
-				h.retry = min(max(2*h.retry, retryFirst), watchEvery)
-			}
-		}
-		if behind {
-			due = min(due, h.sentAt+max(wait, h.retry))
-		}
-	}
-	if begun && len(r.tickets) > 0 {
-		r.tickets[0].wake()
-	}
-	return due
-}
-
-// unheld reports whether no read quorum is yet able to list this node, with a manifest that has the pledge.
-func (r *rounds) unheld(own *pledge.Pledge) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	held := 0
-	for _, h := range r.holders {
-		if h.current && !h.outdated(own) && h.stored >= h.pledgedIn {
-			held++
-		}
-	}
-	return held < pledge.ReadQuorum(len(own.Witnesses))
 }
 
 // cutOff reports whether so many witnesses are out of reach that a write could not be acknowledged.
