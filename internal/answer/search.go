@@ -61,7 +61,14 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 		return 0, err
 	}
 	s.payload, s.handed = ask.AppendHits(s.payload[:0], res.More, res.Count), s.handed[:0]
+	bytes := 0
 	for _, hit := range res.Hits {
+		bytes += len(hit.ID)
+	}
+	for _, hit := range res.Hits {
+		if bytes += len(hit.Body); !req.Keeps(bytes) {
+			hit.Body = nil
+		}
 		if hit.Body != nil {
 			s.handed = append(s.handed, hashID(hit.ID))
 		}

@@ -14,22 +14,27 @@ import (
 type Search struct {
 	// Bodies is how many of the leading hits come with their records.
 	Bodies int
-	// Bytes cuts those records short: none is added once the reply's ids and records come to
-	// so many. Zero, or more than MaxBytes, means MaxBytes.
+	// Bytes cuts those records short: none is added once the reply's ids and records come
+	// to so many. If it is zero, none is added that would take them past FirstBytes.
 	Bytes int
 	Page  query.Page
 	Query []byte // as encoded by query.Query.Append
 }
 
 const (
+	// FirstBytes holds the largest page of ordinary records.
+	FirstBytes = 512 << 10
 	// MaxBytes is the most that a Search can ask for.
 	MaxBytes = 4 << 20
 	// MaxHits bounds an encoded Hits, which may go past its Bytes by one record and the tags.
 	MaxHits = MaxBytes + record.MaxSize + 64*query.MaxLimit
 )
 
-// Room returns what s.Bytes means.
-func (s *Search) Room() int { return min(cmp.Or(s.Bytes, MaxBytes), MaxBytes) }
+// Room returns the bytes of ids and records from which no record is added.
+func (s *Search) Room() int { return cmp.Or(s.Bytes, FirstBytes) }
+
+// Keeps reports whether a record that was added within Room stays in the reply, if it brings the ids and records to some bytes.
+func (s *Search) Keeps(bytes int) bool { return s.Bytes > 0 || bytes <= FirstBytes }
 
 // The fields of a Search.
 const (

@@ -138,7 +138,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Planner = planner.New(planner.Config{
 		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
-		BadReply: cfg.BadReply,
+		BadReply: cfg.BadReply, Workers: cfg.Workers,
 	})
 	return m, nil
 }

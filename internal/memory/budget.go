@@ -47,7 +47,7 @@ type Account struct {
 	used   atomic.Int64
 
 	// budget.mu guards the rest.
-	held   int64 // drawn on the budget: what is used or reserved beyond the allowance
+	held   int64 // drawn on the budget: what is used beyond the allowance
 	cut    bool
 	cutOff func() // nil unless the request waits for its client
 	since  time.Time
@@ -64,9 +64,6 @@ func (a *Account) Take(n int) bool {
 	a.used.Add(-int64(n))
 	return false
 }
-
-// Reserve sets room aside for the next n bytes that are taken, and reports whether there was any.
-func (a *Account) Reserve(n int) bool { return a == nil || a.hold(a.used.Load()+int64(n)) }
 
 func (a *Account) hold(total int64) bool {
 	want, b := total-Allowance, a.budget

@@ -35,19 +35,6 @@ func TestLargeRequestsLeaveRoomForSmallerOnes(t *testing.T) {
 	}
 }
 
-func TestWhatIsReservedCanBeTaken(t *testing.T) {
-	b := NewBudget(100 * mib)
-	a := b.Open()
-	if !a.Reserve(40 * mib) {
-		t.Fatal("no room")
-	}
-	for b.Open().Take(mib) {
-	}
-	if !a.Take(30*mib) || !a.Take(10*mib) || a.Take(mib) {
-		t.Error("it did not get just what it had reserved")
-	}
-}
-
 func TestSlowClientsAreCutOffOnlyToMakeRoomAndLargestFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := NewBudget(100 * mib)

@@ -38,6 +38,7 @@ type asker struct {
 	queue   *queue
 	times   schedule
 	checker *checker
+	pieces
 
 	exchanges []*exchange // in the order of their first asks
 	outbox    []letter
@@ -65,6 +66,7 @@ type letter struct {
 
 func newAsker(now time.Duration, j *job, q *queue) *asker {
 	a := &asker{job: j, queue: q, times: schedule{job: j, began: now, ends: never}, page: page{limit: j.Page.Limit}}
+	a.turn.wake, a.turnAt = j.wake, never
 	for _, p := range q.allowed()[:min(q.left(), looked)] {
 		a.times.slowest = max(a.times.slowest, j.net.route(p.id).RTT)
 	}
@@ -81,8 +83,10 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		early := now < a.times.fetchAt()
 		switch floor := a.floor(); {
 		case now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
+			a.leaveLine(now)
 			return min(a.waveEnds, a.times.ends), false
 		case early && !a.queue.offers(floor) && a.awaitsAny():
+			a.leaveLine(now)
 			return a.times.fetchAt(), false
 		case !a.checkPage(&a.page, stepBytes):
 		case a.queue.offers(floor):
@@ -92,8 +96,8 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 			if len(flaws) == 0 && !a.awaitsAny() {
 				return now, true
 			}
-			if a.repair(flaws); !a.stale && len(a.outbox) == 0 && !a.insure(now) {
-				return a.nextAlarm(), false
+			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.insure(now) {
+				return min(a.nextAlarm(), a.turnAt), false
 			}
 		}
 	}
@@ -145,7 +149,7 @@ func (a *asker) beginWave(now time.Duration, p *page, n int) {
 	}
 	broad := a.queue.granted > narrow
 	for i := range exchanges {
-		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor, bytes: pieceBytes}, broad)
+		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor}, broad)
 	}
 }
 
@@ -237,30 +241,25 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 }
 
 // repair asks again each member whose reply does not suffice, or drops it if that cannot help.
-func (a *asker) repair(flaws []*exchange) {
-	owed := 0
+// It returns those that must send pieces instead.
+func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 	for _, e := range flaws {
 		lacks := e.wins > 0 && len(e.hits.List[e.wins-1].Body) == 0
 		switch {
 		case e.pending:
 		case e.reason != "" || e.rounds >= maxRounds && !e.full:
 			a.drop(e, Failed)
-		case lacks && !a.Memory.Reserve(owed+e.owed()):
-			a.onFailure(e.subject, OverBudget)
-			a.drop(e, OverBudget)
-		case lacks && (e.full || e.got.kept > 0):
-			if owed += e.owed(); e.full {
-				e.rounds = 1 // each piece brings a record, so pieces need no other bound
-			}
-			a.post(e, e.nextPiece(a.Page.Limit, a.net.route(e.id).RTT), false)
+		case lacks && (e.full || e.got.bytes > 0):
+			large = append(large, e)
 		case e.rounds == 1 && lacks:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor, bytes: pieceBytes}, false)
+			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor}, false)
 		default:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor, bytes: pieceBytes}, false)
+			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor}, false)
 		}
 	}
+	return large
 }
 
 // insure asks, once and when it is time, for all that the page would need if every open ask failed. It reports whether it did.

@@ -12,7 +12,7 @@ import (
 type terms struct {
 	bodies int
 	floor  int64
-	bytes  int // at which the records are cut short
+	bytes  int // of a piece, and otherwise 0
 	kept   int // hits of the last reply that this one goes on from
 }
 
@@ -43,15 +43,15 @@ func (e *exchange) take(payload []byte, page *query.Page) error {
 	if err != nil {
 		return err
 	}
-	// Only a reply that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
+	// Only a piece that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
 	lacking := slices.IndexFunc(hits.List[:min(len(hits.List), e.sent.bodies)], func(h ask.Hit) bool { return len(h.Body) == 0 })
-	if lacking == 0 || lacking > 0 && len(payload) < e.sent.bytes {
+	if e.sent.bytes > 0 && (lacking == 0 || lacking > 0 && len(payload) < e.sent.bytes) {
 		return errors.New("a record that was asked for is left out")
 	}
 	if e.sent.kept > 0 {
 		hits = e.join(hits, page.Limit)
 	}
-	e.hits, e.got, e.full, e.sound, e.answered, e.pending = hits, e.sent, lacking > 0, min(e.sound, e.sent.kept), true, false
+	e.hits, e.got, e.full, e.sound, e.answered, e.pending = hits, e.sent, lacking >= 0, min(e.sound, e.sent.kept), true, false
 	return nil
 }
 

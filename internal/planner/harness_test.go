@@ -188,10 +188,10 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 		bytes += len(h.ID)
 	}
 	for i, h := range hits {
-		if i >= s.Bodies || bytes >= s.Room() {
+		full := bytes >= s.Room()
+		if bytes += len(h.Body); i >= s.Bodies || full || !s.Keeps(bytes) {
 			h.Body = nil
 		}
-		bytes += len(h.Body)
 		payload = ask.AppendHit(payload, h.Rank, h.ID, h.Body)
 	}
 	return payload

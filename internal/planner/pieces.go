@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,21 +9,61 @@ import (
 	"tidewater/internal/query"
 )
 
-// A member's part of a page comes in pieces if its records are large. Each piece is the member's next page after
-// the records that are here. So no reply holds up a worker or a link for long, and the search
-// learns what the page will take, and sets that memory aside, before most of it is sent.
+// A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is
+// the member's next page after the records that are here, so no reply holds up a worker or a link for long.
 
-// pieceBytes is the size of a first reply, and of later ones from a member that is near. It is more than a page's ids can take.
+// pieceBytes is the size of a piece from a member that is near. It is more than a page's ids can take.
 const pieceBytes = 1 << 20
 
-// nextPiece returns the terms of the ask that follows a full reply. A distant member is
-// asked for as much as TCP carries in one round trip.
-func (e *exchange) nextPiece(limit int, rtt time.Duration) terms {
-	t := terms{kept: e.records(), floor: noFloor, bytes: pieceBytes}
-	if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, limit); rtt > cheapTrip {
-		t.bytes = ask.MaxBytes
+// pieces is the part of an asker that fetches pieces.
+type pieces struct {
+	turn     turn
+	inLine   bool
+	turnEnds time.Duration
+	turnAt   time.Duration // when to try for a turn again, or never
+}
+
+// fetchPieces asks for the next piece of each of some exchanges, if it is this search's turn.
+func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
+	if len(exchanges) == 0 && !a.inLine {
+		return
 	}
-	return t
+	inFlight := slices.ContainsFunc(a.exchanges, func(e *exchange) bool { return e.pending && e.sent.bytes > 0 })
+	switch {
+	case len(exchanges) == 0:
+		if a.turnAt = never; !inFlight || now >= a.turnEnds {
+			a.leaveLine(now)
+		}
+		return
+	case inFlight && now < a.turnEnds:
+		a.turnAt = a.turnEnds
+		return
+	}
+	owed := 0
+	for _, e := range exchanges {
+		owed += e.owed()
+	}
+	if a.turnAt, a.inLine = now+longestTurn, true; !a.turns.take(now, &a.turn, owed) {
+		return
+	}
+	a.turnAt, a.turnEnds = never, now+longestTurn
+	for _, e := range exchanges {
+		if e.full {
+			e.rounds = 1 // each piece brings a record, so pieces need no other bound
+		}
+		t := terms{kept: e.records(), floor: noFloor, bytes: pieceBytes}
+		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit); a.net.route(e.id).RTT > cheapTrip {
+			t.bytes = ask.MaxBytes // as much as TCP carries in one round trip
+		}
+		a.post(e, t, false)
+	}
+}
+
+func (a *asker) leaveLine(now time.Duration) {
+	if a.turnAt = never; a.inLine {
+		a.inLine = false
+		a.turns.leave(now, &a.turn)
+	}
 }
 
 // records returns how many of the first hits have their records.
@@ -39,7 +80,7 @@ func (e *exchange) owed() int {
 	for _, hit := range e.hits.List[:here] {
 		bytes += len(hit.Body)
 	}
-	return bytes / max(here, 1) * max(e.wins-here, 0)
+	return cmp.Or(bytes/max(here, 1), ask.FirstBytes) * max(e.wins-here, 0)
 }
 
 // pageOf returns the page that an ask on some terms is for.

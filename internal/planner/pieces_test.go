@@ -69,7 +69,7 @@ func TestWritesBetweenPiecesNeitherRepeatARecordNorHoldThePageUp(t *testing.T) {
 	}
 }
 
-func TestAPageThatMemoryCannotHoldIsGivenUpAfterOnePiece(t *testing.T) {
+func TestAPageThatMemoryCannotHoldIsGivenUp(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	for i := range 100 {
 		w.owners[1].addLarge(t, fmt.Sprint("r", i), 100+i, 100_000)
@@ -77,10 +77,10 @@ func TestAPageThatMemoryCannotHoldIsGivenUpAfterOnePiece(t *testing.T) {
 	w.add(2, "small", 1, "dune")
 	w.publish()
 	req := w.request("dune", 1000)
-	for _, size := range []int64{10 << 20, 1 << 20} {
+	for _, size := range []int64{10 << 20, 1 << 19} {
 		w.owners[1].asks, req.MinCoverage, req.Memory = 0, 0, memory.NewBudget(size).Open()
 		r, _ := w.search(req)
-		if wantMissing(t, r, Partial, "a0001 budget"); w.owners[1].asks != 1 || len(w.blamed) > 0 {
+		if wantMissing(t, r, Partial, "a0001 budget"); w.owners[1].asks > int(size>>21)+1 || len(w.blamed) > 0 {
 			t.Errorf("asked %d times, and blamed %v", w.owners[1].asks, w.blamed)
 		}
 		req.MinCoverage, req.Memory = 1, memory.NewBudget(size).Open()
@@ -100,5 +100,23 @@ func TestAReplyLargerThanAnyAskIsNotKept(t *testing.T) {
 	r, _ := w.search(req)
 	if wantMissing(t, r, Partial, "a0001 error"); budget.Free() != 1<<30 {
 		t.Error("it was kept")
+	}
+}
+
+func TestTheSearchWithLeastToFetchHasTheNextTurn(t *testing.T) {
+	ts, woken := turns{places: 1}, ""
+	named := func(name string) *turn { return &turn{wake: func() { woken += name }} }
+	first, large, small := named("first"), named("large"), named("small")
+	if !ts.take(0, first, 50) || ts.take(0, large, 60) || ts.take(0, small, 2) || woken != "" {
+		t.Fatal("one place was not one turn")
+	}
+	if ts.take(1, first, 49) || woken != "small" || !ts.take(2, small, 2) {
+		t.Fatalf("%q was woken, and the small search did not pass", woken)
+	}
+	if ts.take(3, first, 49) || !ts.take(2+longestTurn, first, 49) {
+		t.Fatal("a turn did not lapse when it should")
+	}
+	if ts.leave(3+longestTurn, first); woken != "smalllarge" {
+		t.Errorf("%q were woken", woken)
 	}
 }

@@ -43,6 +43,8 @@ type Config struct {
 	// BadReply is told of each reply that no sound member would have sent.
 	BadReply func(archive string, fault error)
 	Rand     *rand.Rand
+	// Workers is how many cores the node has. Searches for large pages get about half of them.
+	Workers int
 }
 
 // Stats counts searches and what they cost.
@@ -60,6 +62,7 @@ type Planner struct {
 
 	cfg       Config
 	peers     peers
+	turns     turns
 	admission admission
 	groups    atomic.Pointer[groups]
 
@@ -73,6 +76,7 @@ type Planner struct {
 // New returns a Planner.
 func New(cfg Config) *Planner {
 	p := &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), inboxes: map[uint64]*inbox{}}
+	p.turns.places = cfg.Workers / 2
 	p.admission = newBudget(cfg.Lag, p.open)
 	return p
 }

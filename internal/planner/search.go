@@ -45,7 +45,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	s := &Search{planner: p, probe: manifest.NewProbe(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
 	s.job = job{
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.Lag(now.Mono),
-		self: p.cfg.Self, net: &s.calls, admission: p.admission, stats: &p.Stats,
+		self: p.cfg.Self, net: &s.calls, admission: p.admission, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
@@ -113,6 +113,7 @@ func (s *Search) Finish(now clock.Instant) Result {
 	s.calls.inbox.close()
 	o := outcome{probes: s.prober.sent, overloaded: s.plan.unjudged}
 	if s.asker != nil {
+		s.asker.leaveLine(now.Mono)
 		s.asker.conclude(&o, s.overdue(now))
 	}
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.probe.Judge(m, s.planner.cfg.Layers).RuledOut() })

@@ -38,6 +38,8 @@ type job struct {
 	admission admission
 	rand      *rand.Rand
 	stats     *Stats
+	turns     *turns
+	wake      func() // has the search stepped
 }
 
 // network is how a stage reaches other members.
