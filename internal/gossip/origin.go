@@ -278,7 +278,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	}
 	if m != o.manifest {
 		// Only what is accepted is charged, so that no relay can use up an owner's budget.
-		originBudget.Spend(&o.budget, now, it.cost())
+		originBudget.Borrow(&o.budget, now, it.cost())
 		g.stats.Versions++
 		if h.pull == 0 {
 			idleVersions.Spend(&g.idle, now, 1)

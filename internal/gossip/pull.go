@@ -118,7 +118,7 @@ func (g *Gossip) pull(l *link) {
 	g.out = (&header{pull: l.pulls + 1}).append(g.out[:0], msgPull)
 	for id := range union(l.claims) {
 		o := &g.origins[id]
-		due := o.due
+		due := max(o.due, originBudget.When(o.budget, versionCost))
 		if o.doubts(l, now) {
 			due += 2 * slowRound // any other neighbour goes first
 		}

@@ -202,7 +202,11 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	case version == o.version && o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
 		return g.receiveBeat(l, h, it)
 	}
-	if !originBudget.Has(o.budget, g.now.Mono, it.cost()) {
+	need := it.cost()
+	if h.pull != 0 && l.asked(id) {
+		need = 0 // its bytes have come, so it is taken on credit, and the next pull waits
+	}
+	if !originBudget.Has(o.budget, g.now.Mono, need) {
 		g.stats.Limited++
 		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
 		return nil

@@ -27,6 +27,16 @@ func (l Limit) Spend(b *Bucket, now time.Duration, n int64) {
 	*b = Bucket(min(max(time.Duration(*b), now)+l.time(n), now+l.time(l.Burst)))
 }
 
+// Borrow takes n tokens from b, and leaves it in debt for those that it lacks.
+func (l Limit) Borrow(b *Bucket, now time.Duration, n int64) {
+	*b = Bucket(max(time.Duration(*b), now) + l.time(n))
+}
+
+// When returns the time from which b holds n tokens.
+func (l Limit) When(b Bucket, n int64) time.Duration {
+	return time.Duration(b) + l.time(n) - l.time(l.Burst)
+}
+
 // Take spends n tokens if b holds them, and reports whether it did.
 func (l Limit) Take(b *Bucket, now time.Duration, n int64) bool {
 	ok := l.Has(*b, now, n)

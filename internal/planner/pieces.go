@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/ask"
 	"tidewater/internal/query"
+	"tidewater/internal/record"
 )
 
 // A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is
@@ -39,14 +40,16 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 		a.turnAt = a.turnEnds
 		return
 	}
-	owed := 0
+	owed, lasts := 0, longestTurn
 	for _, e := range exchanges {
-		owed += e.owed()
+		if owed += e.owed(); a.net.route(e.id).RTT > cheapTrip {
+			lasts = distantTurn
+		}
 	}
-	if a.turnAt, a.inLine = now+longestTurn, true; !a.turns.take(now, &a.turn, owed) {
+	if a.turnAt, a.inLine = now+distantTurn, true; !a.turns.take(now, &a.turn, owed, lasts) {
 		return
 	}
-	a.turnAt, a.turnEnds = never, now+longestTurn
+	a.turnAt, a.turnEnds = never, now+lasts
 	for _, e := range exchanges {
 		if e.full {
 			e.rounds = 1 // each piece brings a record, so pieces need no other bound
@@ -80,7 +83,7 @@ func (e *exchange) owed() int {
 	for _, hit := range e.hits.List[:here] {
 		bytes += len(hit.Body)
 	}
-	return cmp.Or(bytes/max(here, 1), ask.FirstBytes) * max(e.wins-here, 0)
+	return cmp.Or(bytes/max(here, 1), record.MaxSize) * max(e.wins-here, 0)
 }
 
 // pageOf returns the page that an ask on some terms is for.

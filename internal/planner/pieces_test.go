@@ -107,13 +107,13 @@ func TestTheSearchWithLeastToFetchHasTheNextTurn(t *testing.T) {
 	ts, woken := turns{places: 1}, ""
 	named := func(name string) *turn { return &turn{wake: func() { woken += name }} }
 	first, large, small := named("first"), named("large"), named("small")
-	if !ts.take(0, first, 50) || ts.take(0, large, 60) || ts.take(0, small, 2) || woken != "" {
+	if !ts.take(0, first, 50, longestTurn) || ts.take(0, large, 60, longestTurn) || ts.take(0, small, 2, longestTurn) || woken != "" {
 		t.Fatal("one place was not one turn")
 	}
-	if ts.take(1, first, 49) || woken != "small" || !ts.take(2, small, 2) {
+	if ts.take(1, first, 49, longestTurn) || woken != "small" || !ts.take(2, small, 2, longestTurn) {
 		t.Fatalf("%q was woken, and the small search did not pass", woken)
 	}
-	if ts.take(3, first, 49) || !ts.take(2+longestTurn, first, 49) {
+	if ts.take(3, first, 49, longestTurn) || !ts.take(2+longestTurn, first, 49, longestTurn) {
 		t.Fatal("a turn did not lapse when it should")
 	}
 	if ts.leave(3+longestTurn, first); woken != "smalllarge" {

@@ -7,8 +7,9 @@ import (
 	"time"
 )
 
-// longestTurn ends the turn of a search whose members are distant or paused, and so cost this node nothing meanwhile.
-const longestTurn = 50 * time.Millisecond
+// A turn lasts until its pieces have come and are checked. But a search costs this node nothing while it waits for a
+// member that is distant or paused, so such a turn lapses after distantTurn, and any after longestTurn.
+const distantTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond
 
 // turns lets a few searches at a time fetch a round of pieces, so that however many want large pages, other
 // searches wait behind little of their work. The search with the least left to fetch goes first: a page of
@@ -31,8 +32,8 @@ type turn struct {
 }
 
 // take ends any turn that t holds, and reports whether it has the next. If not, it is woken
-// when that may have changed, but for the lapse of another's turn within longestTurn.
-func (ts *turns) take(now time.Duration, t *turn, owed int) bool {
+// when that may have changed, unless by the lapse of another's turn.
+func (ts *turns) take(now time.Duration, t *turn, owed int, lasts time.Duration) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if !slices.Contains(ts.line, t) {
@@ -40,7 +41,7 @@ func (ts *turns) take(now time.Duration, t *turn, owed int) bool {
 	}
 	t.owed, t.waiting, t.ends = owed, true, 0
 	if ts.nextLocked(now) == t {
-		t.waiting, t.ends = false, now+longestTurn
+		t.waiting, t.ends = false, now+lasts
 	}
 	ts.wakeLocked(now)
 	return !t.waiting
