@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"runtime"
 	"syscall"
 	"time"
@@ -31,7 +33,7 @@ func newServeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "serve --dir NODE_DIR",
 		Short: "Run one node in the foreground",
-		Long:  "Run one node or mirror in the foreground, until it is interrupted or terminated. It logs to standard error.",
+		Long:  "Run one node or mirror in the foreground, until it is interrupted or terminated. It logs to standard error.\nSIGHUP makes a node read its tokens and TLS certificate again.",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
@@ -46,8 +48,11 @@ func newServeCommand() *cobra.Command {
 }
 
 func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Writer) error {
+	hangUps := make(chan os.Signal, 1) // a mirror has nothing to reload, and ignores them
+	signal.Notify(hangUps, syscall.SIGHUP)
+	defer signal.Stop(hangUps)
 	load := func(dir string, logTo io.Writer) (func(context.Context) error, error) {
-		return loadNode(dir, limits, logTo)
+		return loadNode(dir, limits, hangUps, logTo)
 	}
 	if config.IsMirror(dir) {
 		load = loadMirror
@@ -68,7 +73,7 @@ func serve(ctx context.Context, dir string, limits memory.Limits, logTo io.Write
 }
 
 // loadNode reads a node's folder, and returns what runs it.
-func loadNode(dir string, limits memory.Limits, logTo io.Writer) (run func(context.Context) error, err error) {
+func loadNode(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo io.Writer) (run func(context.Context) error, err error) {
 	cfg, err := config.Load(dir)
 	if err != nil {
 		return nil, err
@@ -79,11 +84,30 @@ func loadNode(dir string, limits memory.Limits, logTo io.Writer) (run func(conte
 		log.Warn("other users of this machine can read a secret; run chmod 600 on it", "file", path)
 	}
 	return func(ctx context.Context) error {
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		go reloadOn(ctx, hangUps, cfg, log)
 		if cfg.Mirror != "" {
 			return serveMirrored(ctx, dir, cfg, log)
 		}
 		return serveNode(ctx, dir, cfg, nil, log)
 	}, nil
+}
+
+// reloadOn reads a node's tokens and certificate again at each signal, until ctx ends.
+func reloadOn(ctx context.Context, signals <-chan os.Signal, cfg *config.Config, log *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-signals:
+		}
+		if err := cfg.Reload(); err != nil {
+			log.Error("cannot reload, so the tokens and certificate stay as they were", "error", err)
+		} else {
+			log.Info("reloaded the tokens and certificate", "reader_tokens", len(cfg.Current().ReaderTokens))
+		}
+	}
 }
 
 // serveOver runs base until serve has returned, so that requests in progress can finish.

@@ -13,15 +13,15 @@ import (
 // there are reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		switch {
+		switch current := s.cfg.Current(); {
 		case s.cfg.Public:
-		case len(s.cfg.ReaderTokens) > 0:
+		case len(current.ReaderTokens) > 0:
 			given := bearer(r)
 			if _, password, ok := r.BasicAuth(); ok { // what browsers and GIS programs can send
 				given = password
 			}
 			matches := func(token string) bool { return sameToken(given, token) }
-			if !matches(s.cfg.WriteToken) && !slices.ContainsFunc(s.cfg.ReaderTokens, matches) {
+			if !matches(current.WriteToken) && !slices.ContainsFunc(current.ReaderTokens, matches) {
 				w.Header()["Www-Authenticate"] = []string{`Basic realm="Tidewater"`, "Bearer"}
 				return problemf(http.StatusUnauthorized, "this node needs a reader token, as Authorization: Bearer TOKEN or as a password")
 			}
@@ -48,7 +48,7 @@ func (s *server) forWriter(next handler) handler {
 // forOperator admits only the holder of the write token.
 func (s *server) forOperator(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if !sameToken(bearer(r), s.cfg.WriteToken) {
+		if !sameToken(bearer(r), s.cfg.Current().WriteToken) {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 			return problemf(http.StatusUnauthorized, "this needs the node's write token, as Authorization: Bearer TOKEN")
 		}

@@ -9,10 +9,12 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/VictoriaMetrics/metrics"
 
 	"tidewater/internal/config"
+	"tidewater/internal/logs"
 	"tidewater/internal/member"
 	"tidewater/internal/memory"
 	"tidewater/internal/node"
@@ -47,6 +49,8 @@ type server struct {
 	// parsers has a place for each core. More would only stand in line ahead of searches.
 	parsers chan struct{}
 	order   writeOrder
+
+	unauthorized atomic.Uint64
 }
 
 // A handler that returns an error has written nothing.
@@ -61,7 +65,7 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 
 func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
-		cfg: cfg, node: n, log: log, transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
+		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
 		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 	}
 }

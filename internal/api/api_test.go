@@ -2,16 +2,12 @@ package api
 
 import (
 	"context"
-	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
 	"errors"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -113,22 +109,15 @@ func TestServeStopsWhenToldAndReportsBadSettings(t *testing.T) {
 	if f.cfg.Listen = "127.0.0.1:0"; serve() != nil {
 		t.Error("a clean stop is an error")
 	}
-	if f.cfg.TLSCert = "absent.pem"; serve() == nil {
-		t.Error("served without the certificate")
+	if f.cfg.Listen = "127.0.0.1:none"; serve() == nil {
+		t.Error("served without a port")
 	}
 }
 
 func TestTLS(t *testing.T) {
 	f, lender := start(t), httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
 	defer lender.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(lender.TLS.Certificates[0].PrivateKey)
-	both := filepath.Join(t.TempDir(), "both.pem")
-	f.cfg.Listen, f.cfg.TLSCert, f.cfg.TLSKey = "127.0.0.1:0", both, both
-	if err := errors.Join(err, os.WriteFile(both, slices.Concat(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: lender.Certificate().Raw}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})), 0o600)); err != nil {
-		t.Fatal(err)
-	}
+	f.cfg.Listen, f.cfg.Certificate = "127.0.0.1:0", &lender.TLS.Certificates[0]
 	listener, err := listen(f.cfg)
 	if err != nil {
 		t.Fatal(err)

@@ -135,7 +135,7 @@ type fixture struct {
 }
 
 func start(t testing.TB) *fixture {
-	f := &fixture{t: t, alliance: rostertest.New(5, 1), cfg: &config.Config{WriteToken: "secret"}}
+	f := &fixture{t: t, alliance: rostertest.New(5, 1), cfg: &config.Config{Credentials: config.Credentials{WriteToken: "secret"}}}
 	f.fakeNode = &fakeNode{chain: f.alliance.Chain(vfs.NewMem()), records: map[string]*record.Record{}}
 	f.cfg.Archive = "a0000"
 	var err error

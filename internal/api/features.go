@@ -17,7 +17,7 @@ import (
 const itemOverhead = 640
 
 // reply sends a page. One that is larger than maxGathered is made as the client reads it, so it is never held twice.
-func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *bytes.Buffer) {
+func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *bytes.Buffer) (sent *planner.Result) {
 	size := 0
 	for _, hit := range result.Hits {
 		size += len(hit.Body) + itemOverhead
@@ -27,7 +27,7 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 	page, rest := s.appendHits(s.appendHead(buffer.AvailableBuffer(), result), result, result.Hits)
 	switch {
 	case len(result.Hits) > 0 && time.Now().After(s.expires): // a refusal tells more than hanging up would
-		s.reply(w, result.Withheld(), buffer)
+		return s.reply(w, result.Withheld(), buffer)
 	case result.Coverage.Status == planner.Refused:
 		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
 	case len(page) < largeReply:
@@ -37,6 +37,7 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 			compress(w, s.http, s.Memory, func(w http.ResponseWriter, _ *http.Request) { s.stream(w, result, page, rest) })
 		})
 	}
+	return result
 }
 
 func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result, write func()) {

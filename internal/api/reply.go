@@ -41,6 +41,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 		s.log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
 		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
 	}
+	s.logProblem(r, p)
 	body, _ := json.Marshal(p) // strings always encode
 	sendEarly(w, r, p.status, jsonType, body)
 }

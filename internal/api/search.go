@@ -48,6 +48,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		account.Release()
 		refusal := nobodyAsked(chain.Current(), planner.OverBudget, err.Error()+"; try again shortly, or ask another node")
 		listEligible(&refusal.Coverage) // explain may be in the body, which is not parsed
+		s.logRefusal(r, refusal)
 		w.Header().Set("Connection", "close")
 		sendEarly(w, r, http.StatusServiceUnavailable, geoJSONType, (&search{http: r}).appendPage(nil, refusal))
 		return nil
@@ -61,10 +62,13 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	}
 	asked.Memory = account
 	result, err := run(asked)
-	if err == nil {
-		asked.reply(w, result, buffer)
+	if err != nil {
+		return err
 	}
-	return err
+	if sent := asked.reply(w, result, buffer); sent.Coverage.Status == planner.Refused {
+		s.logRefusal(r, sent)
+	}
+	return nil
 }
 
 func parseSearch(r *http.Request, body []byte) (*search, error) {

@@ -5,12 +5,14 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	stdlog "log"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/logs"
 )
 
 const (
@@ -36,7 +38,7 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 		IdleTimeout:       5 * time.Minute,
 		MaxHeaderBytes:    maxHeaderSize,
 		ConnContext:       withClient,
-		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
 	}
 	defer srv.Close()
 	failed := make(chan error, 1)
@@ -58,20 +60,13 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 }
 
 func listen(cfg *config.Config) (net.Listener, error) {
-	var secure *tls.Config
-	if cfg.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(cfg.TLSCert, cfg.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("loading tls_cert and tls_key: %w", err)
-		}
-		secure = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
-	}
 	listener, err := listenWithBacklog(cfg.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listening for clients: %w", err)
 	}
-	if secure != nil {
-		return tls.NewListener(listener, secure), nil
+	if cfg.Certificate != nil {
+		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return cfg.Current().Certificate, nil }
+		return tls.NewListener(listener, &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}), nil
 	}
 	return listener, nil
 }

@@ -7,8 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/VictoriaMetrics/metrics"
-
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
@@ -68,13 +66,6 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
-
-func (s *server) metrics(w http.ResponseWriter, _ *http.Request) error {
-	w.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
-	s.node.Metrics().WritePrometheus(w)
-	metrics.WriteProcessMetrics(w)
-	return nil
-}
 
 func (s *server) places(w http.ResponseWriter, r *http.Request) (err error) {
 	places := []byte(`{"type":"FeatureCollection","features":[]}`)

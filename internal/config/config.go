@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"tidewater/internal/memory"
 )
@@ -39,10 +40,10 @@ type Config struct {
 	Memory memory.Limits
 	Key    ed25519.PrivateKey
 	// Roster is the content of the roster file: the seed for roster.OpenChain.
-	Roster     []byte
-	WriteToken string
-	// ReaderTokens, unless empty, are needed to read from a node that is not Public.
-	ReaderTokens []string
+	Roster []byte
+	// Credentials are those read at the start. Current has any later ones.
+	Credentials
+	reloaded atomic.Pointer[Credentials]
 	// Exposed lists the secret files that other users of the machine can read.
 	Exposed []string
 }
@@ -57,12 +58,8 @@ func Load(dir string) (*Config, error) {
 	if c.Key, err = ReadKey(filepath.Join(dir, KeyFile)); err != nil {
 		return nil, err
 	}
-	if err := c.loadTokens(dir); err != nil {
+	if c.Credentials, err = c.readCredentials(); err != nil {
 		return nil, err
-	}
-	if opening := c.opening(); opening != "" && !c.Public && len(c.ReaderTokens) == 0 {
-		return nil, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
-			opening, filepath.Join(dir, ReaderTokensFile), SettingsFile)
 	}
 	c.Roster, err = os.ReadFile(filepath.Join(dir, RosterFile))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -64,17 +64,6 @@ func ReadWriteToken(dir string) (string, error) {
 	return tokens[0], nil
 }
 
-func (c *Config) loadTokens(dir string) (err error) {
-	if c.WriteToken, err = ReadWriteToken(dir); err != nil {
-		return err
-	}
-	c.ReaderTokens, err = readTokens(filepath.Join(dir, ReaderTokensFile))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
-}
-
 // readTokens reads one token a line. A # starts a comment.
 func readTokens(path string) ([]string, error) {
 	file, err := os.ReadFile(path)

@@ -10,6 +10,19 @@ import (
 	"tidewater/internal/wire"
 )
 
+// noticesOnly rewrites a frame as if its versions were too large to push.
+func noticesOnly(h header, r *wire.Reader) []byte {
+	out, previous := h.append(nil, msgFrame), wire.NodeID(0)
+	for it := (item{}); r.Len() > 0; previous = it.origin {
+		if it.read(r); it.kind == itemVersion {
+			_, it.version, _ = manifest.Peek(it.head)
+			it.kind = itemPressingNotice
+		}
+		out = it.append(out, previous)
+	}
+	return out
+}
+
 // The owner signs with several publishers in turn, whose words differ, so that each version is large.
 func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
 	const lasts = 30 * time.Second
@@ -30,9 +43,14 @@ func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
 		n.run(5 * time.Second)
 		owner.pub.Halt()
 		pulled, size := int64(0), 0
-		n.tamper = func(_, to wire.NodeID, body []byte) []byte {
+		n.tamper = func(from, to wire.NodeID, body []byte) []byte {
 			r := wire.NewReader(body[1:])
-			if h, _ := readHeader(&r); to == victim.id && body[0] == msgFrame && h.pull != 0 {
+			h, _ := readHeader(&r)
+			switch {
+			case body[0] != msgFrame:
+			case h.pull == 0 && from == owner.id:
+				return noticesOnly(h, &r)
+			case h.pull != 0 && to == victim.id:
 				pulled += int64(len(body))
 			}
 			return body

@@ -15,10 +15,10 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/config"
+	"tidewater/internal/logs"
 	"tidewater/internal/member"
 	"tidewater/internal/mirror"
 	"tidewater/internal/peer"
@@ -35,8 +35,8 @@ type Node struct {
 	mirrored *mirror.Disk // nil without a mirror
 	clock    clock.Clock
 	log      *slog.Logger
-	// noisy spaces the log lines that a peer or a broken disk could cause without end.
-	noisy   rate.Sometimes
+	// noisy takes the log lines that a peer or a broken disk could cause without end.
+	noisy   *slog.Logger
 	metrics *metrics.Set
 	meters  meters
 
@@ -62,7 +62,7 @@ var ErrRestart = errors.New("restarting")
 func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
 	n.restart = make(chan string, 1)
-	n.noisy.First, n.noisy.Interval = 10, 5*time.Second
+	n.noisy = logs.Bounded(log)
 	for task := range n.wake {
 		n.runners[task] = 1
 	}
@@ -121,6 +121,10 @@ func (n *Node) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
+		n.logSilence(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		select {
 		case why := <-n.restart:
 			return fmt.Errorf("%w: %s", ErrRestart, why)
@@ -148,11 +152,9 @@ func (n *Node) Close() error { return n.member.Close() }
 func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()
-		n.noisy.Do(func() {
-			if m, ok := n.chain.Current().ByID(from); ok {
-				n.log.Warn("rejected a message", "from", m.Archive, "error", err)
-			}
-		})
+		if m, ok := n.chain.Current().ByID(from); ok {
+			n.noisy.Warn("rejected a message", "from", m.Archive, "error", err)
+		}
 	}
 }
 
@@ -170,13 +172,11 @@ func (n *Node) askRestart(why string) {
 
 func (n *Node) failed(err error) {
 	n.meters.failures.Inc()
-	n.noisy.Do(func() { n.log.Error("work failed", "error", err) })
+	n.noisy.Error("work failed", "error", err)
 }
 
 func (n *Node) badReply(archive string, fault error) {
-	n.noisy.Do(func() {
-		n.log.Warn("a member sent a bad reply; exclude_collections leaves it out", "from", archive, "error", fault)
-	})
+	n.noisy.Warn("a member sent a bad reply; exclude_collections leaves it out", "from", archive, "error", fault)
 }
 
 // Chain returns the rosters that the node has stored.

@@ -21,13 +21,18 @@ func (n *Node) Ready() error {
 // that pass in a moment, as at every start, are not worth a line.
 func (n *Node) logStatus(ctx context.Context) {
 	const settle = 500 * time.Millisecond
-	logged, noticed := "starting", ""
+	logged, noticed, lossLogged := "starting", "", false
 	for ctx.Err() == nil {
 		wait(ctx, nil, settle)
 		status := n.member.Witness.Status()
 		if status.Notice != noticed {
 			noticed = status.Notice
 			n.log.Warn(noticed)
+		}
+		if loss := status.Loss; loss.Accepted && !lossLogged {
+			lossLogged = true
+			n.log.Warn("accept-loss took effect: later writes stay lost, and records that they deleted are back",
+				"last_write_held", loss.Held, "last_write_acknowledged", loss.Acknowledged, "writes_lost", loss.Writes(), "damage_set_aside", loss.Gaps)
 		}
 		if problem := status.Problem; problem != logged {
 			if logged = problem; problem == "" {

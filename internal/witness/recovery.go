@@ -41,6 +41,7 @@ type owner struct {
 	reservation
 	accepting     bool // the operator has accepted a loss
 	gaps          bool // of more than the latest writes
+	loss          Loss
 	ranBefore     bool // set only by Open
 	vetted        bool // this process has passed a check, and so knows what its key has pledged
 	trustsUnbound bool // see vet
@@ -108,7 +109,11 @@ func (w *Witness) recheck(now clock.Instant) {
 
 // expect stops the node unless its disk holds the write at p.
 func (w *Witness) expect(p position) {
-	if !w.accepting && !w.state.Lineage.explains(p, w.cfg.Store.Seq()) {
+	switch {
+	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
+	case w.accepting:
+		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
+	default:
 		w.phase, w.missing = lost, p
 	}
 }
@@ -310,6 +315,9 @@ func (w *Witness) begin(now clock.Instant) {
 	}
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
+	if e.Loss {
+		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
+	}
 	if e.Loss && (w.gaps || w.inherited()) {
 		s.Lineage = nil
 	}

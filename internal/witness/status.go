@@ -21,7 +21,19 @@ type Status struct {
 	Problem string
 	// Notice says where the node does not follow its settings.
 	Notice string
+	Loss   Loss
 }
+
+// Loss is what accept-loss gave up, once it has taken effect in this process.
+type Loss struct {
+	Accepted bool
+	// Held is the last write on the disk. Acknowledged is the last that the mark or a witness knew of and the disk lacked, or 0.
+	Held, Acknowledged uint64
+	Gaps               bool // damaged parts of earlier writes were set aside
+}
+
+// Writes returns how many writes, at least, were lost.
+func (l Loss) Writes() uint64 { return l.Acknowledged - min(l.Held, l.Acknowledged) }
 
 // Status returns the current status without waiting.
 func (w *Witness) Status() Status { return *w.status.Load() }
@@ -114,7 +126,7 @@ func (w *Witness) showStanding() {
 
 // judge gives the status, and the error for a write if the node takes none.
 func (w *Witness) judge() (Status, error) {
-	s := Status{Incarnation: w.incarnation}
+	s := Status{Incarnation: w.incarnation, Loss: w.loss}
 	if w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
 			"while it is down, every search needs it. A narrower pledge needs a new key"

@@ -1,0 +1,28 @@
+# Each fault begins at minute 10. A restart at minute 2 must raise no alert.
+rule_files: [../docs/alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="tidewater",instance="n"}', values: 1 1 0 1x20 }
+      - { series: 'up{job="tidewater",instance="gone"}', values: 1x9 0x13 }
+      - { series: 'tidewater_ready{instance="n"}', values: 1 1 stale 0 1x5 0x13 }
+      - { series: 'tidewater_member_silent{instance="n",archive="harbor"}', values: _ _ 1 1 stale _x5 1x13 }
+      - { series: 'tidewater_mirror_connected{instance="n"}', values: 1 1 0 1x6 0x13 }
+      - { series: 'tidewater_segments_damaged{instance="n"}', values: 0x9 2x13 }
+      - { series: 'tidewater_members_forked{instance="n"}', values: 0 0 3 0x6 3x13 }
+      - { series: 'tidewater_roster_forks_merged{instance="n"}', values: 1x9 2x13 }
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[9m])
+        eval_time: 9m
+        exp_samples: []
+      - expr: count without (alertstate, job) (ALERTS{alertstate="firing"})
+        eval_time: 16m
+        exp_samples:
+          - { labels: '{alertname="TidewaterNotReady",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterNotReady",instance="gone"}', value: 1 }
+          - { labels: '{alertname="TidewaterMemberSilent",instance="n",archive="harbor"}', value: 1 }
+          - { labels: '{alertname="TidewaterMirrorLost",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterDamage",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterRosterFork",instance="n"}', value: 1 }
+          - { labels: '{alertname="TidewaterRosterForkMerged",instance="n"}', value: 1 }

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"regexp"
+	"strings"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"tidewater/docs"
+)
+
+const metricPrefix = "tidewater_"
+
+func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
+	var samples bytes.Buffer
+	s.node.Metrics().WritePrometheus(&samples)
+	metrics.WriteGaugeUint64(&samples, metricPrefix+"request_bytes", uint64(transitBudget-s.transit.Free()))
+	metrics.WriteCounterUint64(&samples, metricPrefix+"unauthorized_total", s.unauthorized.Load())
+	metrics.WriteProcessMetrics(&samples)
+	return s.sendDocument(w, r, "text/plain; version=0.0.4; charset=utf-8", withMetadata(samples.String(), metricHelp(docs.Metrics)))
+}
+
+// metricHelp reads tables whose rows name some metrics and then say what they mean.
+func metricHelp(page string) map[string]string {
+	help := map[string]string{}
+	markup, name := regexp.MustCompile("\\]\\([^)]*\\)|[[`\\\\]"), regexp.MustCompile("`([a-z_]+)[{`]")
+	for line := range strings.Lines(page) {
+		if cells := strings.Split(line, "|"); len(cells) == 4 {
+			for _, match := range name.FindAllStringSubmatch(cells[1], -1) {
+				help[metricPrefix+match[1]] = markup.ReplaceAllString(strings.TrimSpace(cells[2]), "")
+			}
+		}
+	}
+	return help
+}
+
+// withMetadata puts HELP and TYPE lines before each family of samples. The library's own figures
+// stay untyped, since the names of some break the conventions of their types.
+func withMetadata(samples string, help map[string]string) (text []byte) {
+	family, histogram := "", false
+	for line := range strings.Lines(samples) {
+		name := line[:max(strings.IndexAny(line, "{ "), 0)]
+		switch base, bucket := strings.CutSuffix(name, "_bucket"); {
+		case bucket && strings.HasPrefix(name, metricPrefix):
+			name, histogram = base, true
+		case histogram && (name == family+"_sum" || name == family+"_count"):
+			name = family
+		default:
+			histogram = false
+		}
+		if name != family {
+			text = appendMetadata(text, name, help[name], histogram)
+		}
+		family, text = name, append(text, line...)
+	}
+	return text
+}
+
+func appendMetadata(b []byte, family, help string, histogram bool) []byte {
+	kind := "gauge"
+	switch {
+	case !strings.HasPrefix(family, metricPrefix):
+		kind, help = "untyped", "A standard figure of the Go runtime or the process."
+	case histogram:
+		kind = "histogram"
+	case strings.HasSuffix(family, "_total"):
+		kind = "counter"
+	}
+	if help != "" {
+		b = fmt.Appendf(b, "# HELP %s %s\n", family, help)
+	}
+	return fmt.Appendf(b, "# TYPE %s %s\n", family, kind)
+}

@@ -1,0 +1,56 @@
+package config
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+)
+
+// Credentials are the secrets of the client port, which can be replaced while a node runs.
+type Credentials struct {
+	WriteToken string
+	// ReaderTokens, unless empty, are needed to read from a node that is not Public.
+	ReaderTokens []string
+	Certificate  *tls.Certificate // nil without tls_cert
+}
+
+// Current returns the credentials as they were last read.
+func (c *Config) Current() *Credentials {
+	if reloaded := c.reloaded.Load(); reloaded != nil {
+		return reloaded
+	}
+	return &c.Credentials
+}
+
+// Reload reads the credentials again. If any of them is unfit, all stay as they were.
+func (c *Config) Reload() error {
+	read, err := c.readCredentials()
+	if err == nil {
+		c.reloaded.Store(&read)
+	}
+	return err
+}
+
+func (c *Config) readCredentials() (read Credentials, err error) {
+	if read.WriteToken, err = ReadWriteToken(c.Dir); err != nil {
+		return read, err
+	}
+	readers := filepath.Join(c.Dir, ReaderTokensFile)
+	if read.ReaderTokens, err = readTokens(readers); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return read, err
+	}
+	if opening := c.opening(); opening != "" && !c.Public && len(read.ReaderTokens) == 0 {
+		return read, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",
+			opening, readers, SettingsFile)
+	}
+	if c.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return read, fmt.Errorf("loading tls_cert and tls_key: %w", err)
+		}
+		read.Certificate = &certificate
+	}
+	return read, nil
+}
