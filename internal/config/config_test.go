@@ -35,8 +35,8 @@ func TestSettingsSurviveTheFile(t *testing.T) {
 		Pledge: "sealed", Places: "bays.json", KeptMiB: 3, LogLevel: slog.LevelWarn}
 	dir := newFolder(t, want)
 	want.Places = filepath.Join(dir, "bays.json")
-	c, err := Load(dir)
-	if err != nil || c.Settings != want {
+	c, err := LoadSettings(dir)
+	if err != nil || c != want {
 		t.Fatalf("got %+v, %v", c, err)
 	}
 }
