@@ -314,7 +314,7 @@ func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 		owner.Send(a.id, wire.Bulk, wire.AppendBlob([]byte{kept.FirstMessage + 2}, wire.Field|wire.Blob, layer))
 		n.run(10 * time.Millisecond)
 	}
-	if held := a.Stats().Kept.Layers; held != 16 {
+	if held := a.Stats().Kept.Layers; held != 3*summary.Slices {
 		t.Errorf("%d layers are held", held)
 	}
 	n.within(2*manifest.Lease, "dropping them", func() bool { return a.Stats().Kept.Layers == 0 })
@@ -338,7 +338,7 @@ func TestALargeAllianceGetsItsFreshLayersThroughRelays(t *testing.T) {
 	}
 	n.run(time.Second)
 	n.within(10*time.Second, "the versions", n.converged)
-	keepers := len(writers) * 8 * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
+	keepers := len(writers) * summary.Slices * len(n.nodes) / manifest.Groups(n.nodes[0].roster)
 	if held := n.nodes[100].Stats().Kept.Layers; held < 10 || requests > 0 || offers > keepers/4 {
 		t.Errorf("%d layers went to %d keepers in %d messages and after %d requests", held, keepers, offers, requests)
 	}

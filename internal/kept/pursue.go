@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/manifest"
+	"tidewater/internal/summary"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
 )
@@ -84,7 +85,7 @@ func (k *Keeper) pursue(id wire.NodeID) {
 // retire starts the last lease of the copies that are not wanted, and drops the
 // oldest of them if an owner changes its layers very often.
 func (k *Keeper) retire(copies []copyOf, wanted []manifest.ListedLayer) []copyOf {
-	maxRetired := 16 + len(wanted)
+	maxRetired := 3*summary.Slices + len(wanted)
 	retired := 0
 	for i := len(copies) - 1; i >= 0; i-- {
 		c := &copies[i]

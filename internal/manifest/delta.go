@@ -61,7 +61,8 @@ func assemble(h *Head, prev *Manifest, delta []byte) (*Manifest, error) {
 		if kept > len(had.bytes) {
 			return nil, ErrMissing
 		}
-		if m.parts[i] = had.extend(kept, ends[i]); filter.Sum(m.parts[i].bytes) == ref.digest {
+		var digest Digest
+		if m.parts[i], digest = had.extend(kept, ends[i]); digest == ref.digest {
 			continue
 		}
 		if kept == 0 || h.Follows(prev.Head) && len(ends[i]) >= int(ref.added) {

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/manifest"
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -147,7 +148,7 @@ func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 	o := newOwner()
 	o.write(notes("w", 20_000))
 	m, p := o.settle(), probeOf(wordQuery("w77"))
-	if len(folded(m)) != 8 {
+	if len(folded(m)) != summary.Slices {
 		t.Fatalf("%d layers", len(folded(m)))
 	}
 	refused := 0
@@ -160,7 +161,7 @@ func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 			refused++
 		}
 	}
-	if refused != 7 {
+	if refused != summary.Slices-1 {
 		t.Errorf("the proofs of %d slices were refused", refused)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 func TestOneKeyNeedsFewGroups(t *testing.T) {
-	for groups, want := range map[int]int{1: 1, 4: 1, 8: 1, 32: 4, 128: 16} {
+	for groups, want := range map[int]int{1: 1, 4: 1, 16: 1, 64: 4, 256: 16} {
 		for slice := range summary.Slices {
 			probed := map[int]bool{}
 			for owner := range wire.NodeID(200) {

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/roster"
+	"tidewater/internal/summary"
 	"tidewater/internal/wire"
 )
 
@@ -122,19 +123,19 @@ func TestFewAbsentWordsPassAllLayersTogether(t *testing.T) {
 			passed++
 		}
 	}
-	if len(folded(m)) != 3*8 || passed > tries*15/10_000 {
+	if len(folded(m)) != 3*summary.Slices || passed > tries*15/10_000 {
 		t.Errorf("%d of %d absent words pass %d layers and the newest words", passed, tries, len(folded(m)))
 	}
 }
 
 func TestGroupsAreEvenAndSplitInPlace(t *testing.T) {
 	of := func(n int) *roster.Roster { return &roster.Roster{Members: make([]roster.Member, n)} }
-	for n, want := range map[int]int{1: 1, 15: 1, 16: 2, 100: 8, 1000: 32, 10_000: 128} {
+	for n, want := range map[int]int{1: 1, 15: 1, 16: 2, 100: 8, 1000: 64, 10_000: 256} {
 		if got := manifest.Groups(of(n)); got != want {
 			t.Errorf("%d members are in %d groups, want %d", n, got, want)
 		}
 	}
-	sizes, small, large := make([]int, 32), of(300), of(1000)
+	sizes, small, large := make([]int, 64), of(300), of(1000)
 	for id := range wire.NodeID(1000) {
 		group := manifest.Group(id, manifest.Groups(large))
 		sizes[group]++
@@ -142,7 +143,7 @@ func TestGroupsAreEvenAndSplitInPlace(t *testing.T) {
 			t.Fatalf("member %d left its group as the roster grew", id)
 		}
 	}
-	if slices.Min(sizes) < 31 || slices.Max(sizes) > 32 {
+	if slices.Min(sizes) < 15 || slices.Max(sizes) > 16 {
 		t.Errorf("groups of %v", sizes)
 	}
 }

@@ -25,7 +25,8 @@ type ListedLayer struct {
 // HasLayers reports whether m lists any.
 func (m *Manifest) HasLayers() bool { return !m.later && !m.SameLayers(nothing.Head) }
 
-// Layers yields the layers that keepers should hold between them. A new fold is listed a
+// Layers yields the layers that keepers should hold between them, but none that could not exist.
+// A new fold is listed a
 // little before its first use, so that it leaves no gap in the proofs.
 func (m *Manifest) Layers(yield func(ListedLayer) bool) {
 	if m.later {
@@ -34,7 +35,8 @@ func (m *Manifest) Layers(yield func(ListedLayer) bool) {
 	for _, tag := range [...]wire.Tag{partFolded, partNext, partFresh} {
 		for list, i := tiers(m.part(tag)), 0; i < list.len(); i++ {
 			for slice := range summary.Slices {
-				if !yield(ListedLayer{list.at(i).layer(slice), slice, tag == partFresh}) {
+				l := ListedLayer{list.at(i).layer(slice), slice, tag == partFresh}
+				if l.Valid() && (!l.Fresh || l.Size() <= maxFreshBytes) && !yield(l) {
 					return
 				}
 			}

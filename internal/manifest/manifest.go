@@ -72,7 +72,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 	case m.wordVersion != summary.WordVersion:
 		m.gaps |= summary.Anything &^ summary.AnyPlace
 	}
-	for _, tag := range [...]wire.Tag{partPledge, partHeld, partFolded, partNext, partFresh} {
+	for _, tag := range [...]wire.Tag{partPledge, partHeld} {
 		if !m.samePart(prev.Head, tag) && !m.decodePart(tag) {
 			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
 		}
@@ -96,10 +96,6 @@ func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
 	case partHeld:
 		s := pledge.ReadStanding(&r)
 		m.Standing.Held, m.Standing.Site = s.Held, s.Site
-	case partFresh:
-		return tiers(m.part(tag)).valid(maxFreshBytes)
-	default:
-		return tiers(m.part(tag)).valid(filter.MaxBytes)
 	}
 	return r.Done() == nil
 }

@@ -2,10 +2,12 @@ package manifest
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"math"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/summary"
@@ -144,20 +146,39 @@ func (m *Manifest) part(tag wire.Tag) []byte { return m.held(tag).bytes }
 // part is the bytes of a part, in an array that successive versions share.
 type part struct {
 	bytes []byte
-	// used is how much of the array belongs to some version. Only the version that
-	// moves it forward may write there, so no byte that can be read ever changes.
-	used *atomic.Int64
+	end   *arrayEnd // nil if the array has no room to grow
 }
 
-// extend returns the first kept bytes of p followed by more.
-func (p part) extend(kept int, more []byte) part {
-	size := kept + len(more)
-	if kept > 0 && size <= cap(p.bytes) && p.used.CompareAndSwap(int64(kept), int64(size)) {
-		return part{bytes: append(p.bytes[:kept], more...), used: p.used}
-	}
-	// A part that has grown once will grow again.
-	next := part{bytes: slices.Grow([]byte(nil), size+kept/2), used: new(atomic.Int64)}
-	next.bytes = append(append(next.bytes, p.bytes[:kept]...), more...)
-	next.used.Store(int64(size))
-	return next
+// arrayEnd says how much of an array belongs to some version. Only the version that
+// moves it forward may write there, so no byte that can be read ever changes.
+type arrayEnd struct {
+	mu   sync.Mutex
+	used int
+	hash hash.Hash // of the bytes used, so that a version hashes only those that it adds
 }
+
+// extend returns the first kept bytes of p followed by more, and their digest.
+func (p part) extend(kept int, more []byte) (part, Digest) {
+	var sum [sha256.Size]byte
+	size := kept + len(more)
+	if e := p.end; e != nil && size <= cap(p.bytes) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.used == kept {
+			e.used = size
+			e.hash.Write(more)
+			return part{append(p.bytes[:kept], more...), e}, Digest(e.hash.Sum(sum[:0]))
+		}
+	}
+	if kept < len(p.bytes) || kept < growsFrom {
+		bytes := slices.Concat(p.bytes[:kept], more)
+		return part{bytes: bytes}, filter.Sum(bytes)
+	}
+	// A part that has grown at its end will grow again.
+	next := part{append(append(make([]byte, 0, size+kept/2), p.bytes...), more...), &arrayEnd{used: size, hash: sha256.New()}}
+	next.end.hash.Write(next.bytes)
+	return next, Digest(next.end.hash.Sum(sum[:0]))
+}
+
+// growsFrom is the size from which a part is worth extending in place.
+const growsFrom = 1024

@@ -177,7 +177,7 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 	o.write(notes("fresh", 30))
 	m = o.run(0).Manifest
 	update := m.AppendUpdate(nil)
-	if size := len(m.Bytes()) + len(update); size > 700 || m.UpdateSize() > len(update) {
+	if size := len(m.Bytes()) + len(update); size > 800 || m.UpdateSize() > len(update) {
 		t.Errorf("thirty new words take %d bytes", size)
 	}
 	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
@@ -205,7 +205,7 @@ func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
 	for _, l := range keeper {
 		fetched += l.Ref().Size()
 	}
-	if beyond := fetched - 8*base.Size(); beyond > 150*30*60 {
+	if beyond := fetched - summary.Slices*base.Size(); beyond > 150*30*60 {
 		t.Errorf("%d bytes were fetched for each new record", beyond/(150*30))
 	}
 }
@@ -217,7 +217,7 @@ func TestABulkLoadIsSummarisedWhenItPauses(t *testing.T) {
 		keeper.fetch(o.run(500*time.Millisecond).Manifest, o)
 	}
 	m := o.run(1500 * time.Millisecond).Manifest
-	if keeper.fetch(m, o); len(keeper) != 8 || !ruledOut(t, wordQuery("absent"), m, keeper) {
+	if keeper.fetch(m, o); len(keeper) != summary.Slices || !ruledOut(t, wordQuery("absent"), m, keeper) {
 		t.Errorf("%d layers were made, and the last version has %v", len(keeper), folded(m))
 	}
 }
@@ -297,7 +297,7 @@ func TestAFoldAfterARestartReadsOnlyWhatTheTiersLack(t *testing.T) {
 	o.open(2)
 	o.write(notes("new", 2100))
 	m := o.settle()
-	if len(folded(m)) != 2*8 || loads != 1 { // the start needs its outline
+	if len(folded(m)) != 2*summary.Slices || loads != 1 { // the start needs its outline
 		t.Errorf("%d layers, after %d loads of the segment's summary", len(folded(m)), loads)
 	}
 	for _, word := range []string{"old7", "late0", "new7"} {

@@ -3,7 +3,6 @@ package manifest
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 	"sort"
 
 	"tidewater/internal/manifest/filter"
@@ -96,15 +95,3 @@ type tiers []byte
 func (ts tiers) len() int { return len(ts) / tierSize }
 
 func (ts tiers) at(i int) *tier { return (*tier)(ts[i*tierSize:]) }
-
-// valid reports whether every layer could exist, and has at most that many bytes.
-func (ts tiers) valid(most int) bool {
-	for t := range slices.Chunk(ts, tierSize) {
-		for slice := range summary.Slices {
-			if ref := (*tier)(t).layer(slice); !ref.Valid() || ref.Size() > most {
-				return false
-			}
-		}
-	}
-	return true
-}

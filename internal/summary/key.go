@@ -33,7 +33,7 @@ const (
 	PositionBits = 40
 	lowBits      = 64 - PositionBits
 	// SliceBits is how many of those say which keepers hold it. All of a term's keys are in one slice.
-	SliceBits = 3
+	SliceBits = 4
 	// Slices is the number of slices.
 	Slices = 1 << SliceBits
 

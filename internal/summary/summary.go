@@ -23,7 +23,7 @@ const (
 	// PlaceVersion covers the geometry, the grid and the reading of times.
 	PlaceVersion = uint64(geo.Version)<<8 | 2
 	// WordVersion covers the tokenizer, and what a key is.
-	WordVersion = uint64(words.Version)<<8 | 3
+	WordVersion = uint64(words.Version)<<8 | 4
 )
 
 // Gaps says what a summary does not cover. Nothing may be ruled out by those things.
