@@ -78,6 +78,13 @@ func (g *Gossip) forgetClaims(id wire.NodeID) {
 	}
 }
 
+// lapsing reports whether an origin's lease is running out, so that every neighbour with news of it
+// is asked at once. One at a time, a few lost pulls would outlast the lease.
+func (o *origin) lapsing(now time.Duration) bool {
+	age := now - o.vouched
+	return o.manifest != nil && manifest.Lease/2 < age && age < manifest.Lease
+}
+
 // request is one origin in a pull that has not been answered.
 type request struct {
 	origin wire.NodeID
@@ -123,7 +130,7 @@ func (g *Gossip) pull(l *link) {
 			due += 2 * slowRound // any other neighbour goes first
 		}
 		switch {
-		case o.asked:
+		case o.asked && (!o.lapsing(now) || l.asked(id)):
 			continue
 		case due > now:
 			g.nextPull = min(g.nextPull, due)
