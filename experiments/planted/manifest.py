@@ -2,6 +2,7 @@
 """Plants one fault at a time in the summaries and manifests, and checks that the safety test finds it.
 
 Run from the root of the repository. The faults go in through `go test -overlay`, so no file changes.
+ONLY=PATTERN picks faults by name.
 """
 import json, os, re, subprocess, sys, tempfile
 
@@ -20,7 +21,7 @@ FAULTS = [
     ("Rebuild race: writes in flight are forgotten", "manifest/draft.go", "range unfinished {", "range unfinished[:0] {"),
     ("Rebuild race: later writes miss the backlog", "manifest/publisher.go", "if b != nil {", "if b != nil && false {"),
     ("Rebuild race: the old version is vouched for after the swap", "manifest/draft.go", "due, before := tidied,", "due, before := current,"),
-    ("Checkpoint: it is trusted beside any store", "manifest/fold.go", "if covered[source.Name] {", "if len(below) > 0 && source.Name != (summary.Name{}) {"),
+    ("Checkpoint: it is trusted beside any store", "manifest/fold.go", "return covered[source.Name] }", "return len(below) > 0 && source.Name != (summary.Name{}) }"),
     ("Grades: a time is rounded down", "manifest/tiers.go", "return t.epoch() - ages[grade]", "return t.epoch() - ages[max(grade-1, 0)]"),
     ("Grades: a future record counts as of the epoch", "manifest/tiers.go", "return whenever", "return t.epoch()"),
     ("Grades: a newer use of a folded word is not sent", "manifest/vocabulary.go", "have < e.Time && kind.Timed()", "have == never && kind.Timed()"),
@@ -55,6 +56,8 @@ FAULTS = [
 
 missed = 0
 for name, file, old, new in FAULTS:
+    if not re.search(os.environ.get("ONLY", ""), name):
+        continue
     path = os.path.abspath("internal/" + file)
     source = open(path).read()
     assert source.count(old) == 1, f"{name}: the code has moved on"

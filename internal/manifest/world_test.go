@@ -286,8 +286,8 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 		}
 	}
 	others := func(own string, term func(string) string) (list []string) {
-		for range pick(d, 0, 1, 1, 70) {
-			list = append(list, term(d.word()))
+		for i := range pick(d, 0, 1, 1, 70) {
+			list = append(list, term(fmt.Sprint(d.word(), i, "x")))
 		}
 		return append(list, own)
 	}
