@@ -3,6 +3,7 @@ package commitlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/vfs"
 )
@@ -24,6 +25,7 @@ type Writer struct {
 	size int64 // from end to here the file is durably zero, unless doubt
 	// doubt is set while part or all of a refused frame may lie after end.
 	doubt bool
+	data  []byte // the memory of the last frame, if it was small
 }
 
 // Create makes an empty log. The caller syncs the directory.
@@ -67,7 +69,10 @@ func (w *Writer) Append(payload []byte) error {
 	if err := w.Settle(); err != nil {
 		return err
 	}
-	data := appendFrame(make([]byte, 0, (len(payload)/sectorPayload+1)*sectorSize), uint32(w.end/sectorSize), payload)
+	data := appendFrame(slices.Grow(w.data[:0], (len(payload)/sectorPayload+1)*sectorSize), uint32(w.end/sectorSize), payload)
+	if cap(data) <= 2*largeFrame {
+		w.data = data
+	}
 	end := w.end + int64(len(data))
 	if end > w.size && len(data) < largeFrame {
 		data = append(data, make([]byte, min(max(4*end, minRoom), maxRoom))...)

@@ -1,9 +1,11 @@
 package index
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/query"
 	"tidewater/internal/record"
 )
 
@@ -49,12 +51,34 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 
 	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
 	v.root.add(&sum)
-	v.sortSum += float64(r.Sort)
-	v.records = append(v.records, r)
-	v.docs = append(v.docs, bufferDoc{r.Sort, r.Span, r.Shape.Bounds()})
+	box := r.Shape.Bounds()
+	v.records = append(roomy(v.records), r)
+	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box})
+	v.boxes = append(roomy(v.boxes), roughen(box.West, box.South, box.East, box.North))
+	v.last.add(&sum)
+	for i, order := range leaderOrders {
+		if leader := &v.last.leaders[i]; *leader == 0 || comesFirst(order, r, v.records[*leader-1]) {
+			*leader = doc + 1
+		}
+	}
+	if doc%leafDocs == leafDocs-1 {
+		v.full, v.last = append(v.full, v.last), envelope{}
+	}
 	const overhead, postingsPerTextByte = 300, 3
 	v.bytes += overhead + len(r.JSON) + len(r.Shape) + (1+postingsPerTextByte)*len(r.Text)
 	return doc
+}
+
+func comesFirst(order query.Order, a, b *record.Record) bool {
+	return order.Rank(a.Sort) > order.Rank(b.Sort) || a.Sort == b.Sort && a.ID < b.ID
+}
+
+// roomy doubles the room in a full slice. Append's own steps of a quarter would copy each element four times.
+func roomy[T any](s []T) []T {
+	if len(s) < cap(s) {
+		return s
+	}
+	return slices.Grow(s, len(s)+1)
 }
 
 // View returns what has been added so far. Only the writer may call it.
@@ -88,11 +112,11 @@ func (p *postings) add(term string, doc uint32) {
 	t, leaf := p.intern(NewKey(term)), doc>>leafBits
 	if int(t) == len(p.latest) {
 		chain := &p.firstKin[kinChain(term)]
-		p.latest, p.nextKin, *chain = append(p.latest, run{leaf: leaf}), append(p.nextKin, *chain), t+1
+		p.latest, p.nextKin, *chain = append(roomy(p.latest), run{leaf: leaf}), append(roomy(p.nextKin), *chain), t+1
 	}
 	r := &p.latest[t]
 	if r.leaf != leaf {
-		p.older = append(p.older, *r)
+		p.older = append(roomy(p.older), *r)
 		*r = run{leaf: leaf, before: uint32(len(p.older))}
 	}
 	r.mask |= bitOf(doc)

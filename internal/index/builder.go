@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/record"
 	"tidewater/internal/words"
@@ -24,7 +25,6 @@ type builder struct {
 	ticks    []byte
 	ids      table
 	idFilter idFilter
-	sortSum  float64
 
 	terms   dictionary
 	derived []SectionWriter // in the order of the list of that name
@@ -72,7 +72,6 @@ func (b *builder) addRow(r *row) uint32 {
 	doc := b.layout.Docs
 	b.layout.Docs++
 	b.layout.Words += int64(r.words)
-	b.sortSum += float64(r.sort)
 	b.rows.add(r)
 	b.leaders.add(doc, r)
 	id := keyOf(r.id)
@@ -92,7 +91,7 @@ func (b *builder) closeLeaf() {
 
 // startTerms follows the last row.
 func (b *builder) startTerms() {
-	b.layout.MeanSort = record.Time(b.sortSum / float64(max(b.layout.Docs, 1)))
+	b.layout.UsualSort = usualSort(b.leaves)
 	b.layout.Groups = b.rows.finish()
 	if len(b.spans) > 0 {
 		b.closeLeaf()
@@ -106,6 +105,16 @@ func (b *builder) startTerms() {
 	b.out.write(b.idFilter.finish())
 	b.idFilter = nil
 	b.endSection(idFilterSection, idFilterVersion)
+}
+
+// usualSort returns the median of the leaves' latest times. A few old or mistyped dates do not move it, as they would a mean.
+func usualSort(leaves []envelope) record.Time {
+	ends := make([]record.Time, max(len(leaves), 1))
+	for i := range leaves {
+		ends[i] = leaves[i].sorts.End
+	}
+	slices.Sort(ends)
+	return ends[len(ends)/2]
 }
 
 // endSection lists what was written since the last section.

@@ -97,7 +97,7 @@ type sectionEntry struct {
 type recordsHead struct {
 	Docs                           uint32
 	BookInfo                       bookInfo
-	MeanSort                       record.Time
+	UsualSort                      record.Time
 	Book, Groups, Tree, Ticks, IDs extent
 }
 

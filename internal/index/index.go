@@ -70,7 +70,7 @@ type Source interface {
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
 
-	meanSort() record.Time
+	usualSort() record.Time
 	open(*reading) contents
 }
 

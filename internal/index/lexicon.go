@@ -1,6 +1,9 @@
 package index
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // lexicon numbers distinct strings from 0. Unlike a map it holds no pointers,
 // so the collector never scans it, and it takes a hash that is already known.
@@ -45,8 +48,11 @@ func (l *lexicon) intern(key Key) uint32 {
 	}
 	slot := l.probe(key)
 	if *slot == 0 {
+		if len(l.arena)+len(key.text) > cap(l.arena) {
+			l.arena = slices.Grow(l.arena, len(l.arena)+len(key.text))
+		}
 		l.arena = append(l.arena, key.text...)
-		l.ends = append(l.ends, uint32(len(l.arena)))
+		l.ends = append(roomy(l.ends), uint32(len(l.arena)))
 		*slot = uint64(key.hash)<<32 | uint64(l.len())
 	}
 	return uint32(*slot) - 1

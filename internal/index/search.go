@@ -105,11 +105,11 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	}
 
 	// The part with the best chance goes first, so that its hits rule out the others'.
-	// It is judged by its mean time, since one mistyped date would spoil its latest.
+	// It is judged by its usual time, since one mistyped date would spoil its latest.
 	s.queue = s.queue[:0]
 	for i, part := range parts {
 		if part.Source.Len() > part.Deleted.Len() {
-			s.queue = append(s.queue, candidate{rank: p.Order.Rank(part.Source.meanSort()), part: int32(i)})
+			s.queue = append(s.queue, candidate{rank: p.Order.Rank(part.Source.usualSort()), part: int32(i)})
 		}
 	}
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })

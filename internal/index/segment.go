@@ -84,7 +84,7 @@ func (s *Segment) Len() int { return int(s.layout.Docs) }
 // Words implements Source.
 func (s *Segment) Words() int64 { return s.layout.Words }
 
-func (s *Segment) meanSort() record.Time { return s.layout.MeanSort }
+func (s *Segment) usualSort() record.Time { return s.layout.UsualSort }
 
 // DocFreq implements Source.
 func (s *Segment) DocFreq(word string) (_ int64, err error) {

@@ -25,6 +25,8 @@ func roughen(west, south, east, north float64) roughBox {
 // reachOf returns how far a box must reach, on every side, to meet b.
 func reachOf(b geo.Box) roughBox { return roughen(b.East, b.North, b.West, b.South) }
 
+func (b roughBox) has(reach roughBox) bool { return ((reach|roughTops)-b)&roughTops == roughTops }
+
 // sieveOf returns the sieve of the eight envelopes of a level among which is the i'th.
 func (s *reader) sieveOf(level int, i uint32) *sieve {
 	if s.sieves == nil {
@@ -56,7 +58,7 @@ func (s *reader) sift(level int, first, n uint32, reach roughBox) (near uint) {
 		}
 	}
 	for i := range boxes {
-		near |= bit(((reach|roughTops)-roughBox(boxes[i].Load()))&roughTops == roughTops) << i
+		near |= bit(roughBox(boxes[i].Load()).has(reach)) << i
 	}
 	return near & (1<<n - 1)
 }

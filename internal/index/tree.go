@@ -30,7 +30,7 @@ type envelope struct {
 	box     geo.Box // of the footprints, if hasShape
 	sorts   record.Span
 	spans   record.Span
-	leaders leaders // only as stored; add leaves them alone
+	leaders leaders // add leaves them alone
 	traits  byte    // 0 only for an envelope of no docs
 }
 

@@ -2,7 +2,6 @@ package index
 
 import (
 	"math/bits"
-	"slices"
 
 	"tidewater/internal/cpu"
 	"tidewater/internal/geo"
@@ -16,8 +15,10 @@ type View struct {
 	buffer  *Buffer
 	records []*record.Record
 	docs    []bufferDoc
+	boxes   []roughBox // of each doc
+	full    []envelope // of each full leaf
+	last    envelope   // of the docs after those
 	words   int64
-	sortSum float64
 	bytes   int
 }
 
@@ -35,7 +36,8 @@ func (v *View) size() uint32 { return uint32(len(v.records)) }
 // Words implements Source.
 func (v *View) Words() int64 { return v.words }
 
-func (v *View) meanSort() record.Time { return record.Time(v.sortSum / float64(v.Len())) }
+// usualSort puts a buffer among the newest parts, as it most likely is.
+func (v *View) usualSort() record.Time { return v.root.sorts.End }
 
 // DocFreq implements Source.
 func (v *View) DocFreq(word string) (docs int64, _ error) {
@@ -100,19 +102,58 @@ func (v *View) search(s *searcher) {
 	if d, ok = s.relate(&v.root, d); !ok {
 		return
 	}
-	// Docs are taken last first, since the latest to arrive tend to be the newest.
 	root := s.plan.root
 	for leaf := root.seek(0); leaf < leaves(v.size()) && !s.poll.spend(s.plan.used); leaf = root.seek(leaf + 1) {
-		mask := root.mask(leaf, docsOfLeaf(v.size(), leaf)&^s.deleted.mask(leaf), s)
-		for s.sets.add(leaf, mask); mask != 0; mask &= mask - 1 {
-			cpu.PrefetchAt(&v.docs[firstDoc(leaf, mask)])
-		}
+		s.sets.add(leaf, root.mask(leaf, docsOfLeaf(v.size(), leaf)&^s.deleted.mask(leaf), s))
 	}
-	for _, m := range slices.Backward(s.sets.finish()) {
+	// The best leaves should go first. The last to arrive tend to be the newest, and of those
+	// that tie, the first tend to have the least ids.
+	for rest := s.sets.finish(); len(rest) > 0; {
+		from := len(rest) - 1
+		for from > 0 && v.envelope(rest[from-1].leaf).sorts.End >= v.envelope(rest[len(rest)-1].leaf).sorts.End {
+			from--
+		}
+		for _, m := range rest[from:] {
+			v.searchLeaf(s, m, d)
+		}
+		rest = rest[:from]
+	}
+}
+
+func (v *View) envelope(leaf uint32) *envelope {
+	if int(leaf) < len(v.full) {
+		return &v.full[leaf]
+	}
+	return &v.last
+}
+
+// searchLeaf takes some docs that have the right terms.
+func (v *View) searchLeaf(s *searcher, m leafMask, above doubts) {
+	sum := v.envelope(m.leaf)
+	d, ok := s.screen(sum, above)
+	if ok && d&doubtArea != 0 {
+		m.mask = reaching(v.boxes[m.leaf<<leafBits:], m.mask, s.reach)
+	}
+	if ok && d&doubtPage != 0 && bits.OnesCount64(m.mask) >= tickDocs && s.outdone(sum) {
+		d, ok = d&^doubtPage, s.counting
+	}
+	switch {
+	case !ok:
+	case d == 0:
+		s.count += int64(bits.OnesCount64(m.mask))
+	default:
 		for ; m.mask != 0; m.mask &= m.mask - 1 {
 			v.searchDoc(s, firstDoc(m.leaf, m.mask), d)
 		}
 	}
+}
+
+// reaching returns the docs of a leaf's mask whose boxes may have that reach.
+func reaching(boxes []roughBox, mask uint64, reach roughBox) (near uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		near |= mask & -mask & -uint64(bit(boxes[bits.TrailingZeros64(mask)].has(reach)))
+	}
+	return near
 }
 
 // searchDoc takes a doc that has the right terms.
@@ -127,8 +168,9 @@ func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
 	case s.order == query.Relevance:
 		rank = s.scoreRecord(v.records[doc])
 	}
-	s.count++
-	s.top.offer(candidate{rank, s.part, doc})
+	if s.count++; d&doubtPage != 0 {
+		s.top.offer(candidate{rank, s.part, doc})
+	}
 }
 
 // footprint spares a point the reading of its record.
