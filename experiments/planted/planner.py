@@ -4,7 +4,7 @@
 Run from the root of the repository. The faults go in through `go test -overlay`, so no file changes.
 Arguments go to the simulation, such as `-seeds 200`.
 """
-import json, os, re, subprocess, sys, tempfile
+from plant import plant
 
 FAULTS = [
     ("Ties: a bound equal to the floor is outranked", "queue.go", "return t.judgement.Bound() }",
@@ -22,24 +22,4 @@ FAULTS = [
     ("A write in `after` does not lift a bound", "eliminate.go", "t.after[0].Seq > e.Seq", "false"),
 ]
 
-
-def failures(overlay: str, package: str, *args: str) -> str:
-    out = subprocess.run(["go", "test", "-vet=off", "-timeout", "3m", "-overlay", overlay, package, *args], capture_output=True, text=True, errors="replace")
-    assert "build failed" not in out.stdout, out.stderr
-    return out.stdout
-
-
-missed = 0
-print("| fault | planner tests that fail | seeds of the simulation that fail |\n| --- | --- | --- |")
-for name, file, old, new in FAULTS:
-    path = os.path.abspath("internal/planner/" + file)
-    source = open(path).read()
-    assert source.count(old) == 1, f"{name}: the code has moved on"
-    with tempfile.TemporaryDirectory() as tmp:
-        open(tmp + "/planted.go", "w").write(source.replace(old, new))
-        json.dump({"Replace": {path: tmp + "/planted.go"}}, open(tmp + "/overlay.json", "w"))
-        tests = len(re.findall(r"^--- FAIL", failures(tmp + "/overlay.json", "./internal/planner"), re.M))
-        seeds = len(re.findall(r": seed \d+: ", failures(tmp + "/overlay.json", "./internal/sim", "-run", "TestSeeds$", *sys.argv[1:])))
-    missed += tests == 0
-    print(f"| {name} | {tests} | {seeds} |", flush=True)
-sys.exit(missed)
+plant("internal/planner", FAULTS)

@@ -166,7 +166,8 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		w.keeper.owe(from, m)
 	}
 	if m.kind == addendum {
-		if current {
+		// A process that is old or fenced may run beside the one that vouches for this node.
+		if current && w.phase <= checked {
 			w.hearAddendum(now.Mono, d, m)
 		}
 		return

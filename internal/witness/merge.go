@@ -51,7 +51,8 @@ func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
 // counts reports whether a witness has testified. One that knows of no pledge, though one was
 // made, has lost its disk or has been away all along, and must merge first.
 func (d *ward) counts(witness wire.NodeID) bool {
-	return slices.ContainsFunc(d.testified, func(t testified) bool { return t.witness == witness && !(t.blank && d.Stamps[header].exists()) })
+	pledged := d.Stamps[header].exists()
+	return slices.ContainsFunc(d.testified, func(t testified) bool { return t.witness == witness && (!t.blank || !pledged) })
 }
 
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""Plants one fault of witnessed writes at a time in internal/witness, and shows which tests find it.
+
+Run from the root of the repository. Arguments go to the simulation, such as `-seeds 200`.
+"""
+from plant import plant
+
+FAULTS = [
+    ("No write waits for its witnesses", "rounds.go", "\tif len(r.sets) == 0 {\n\t\treturn nil", "\tif true {\n\t\treturn nil"),
+    ("A write rides on a round that began before it", "rounds.go", "round: r.round + 1, wake", "round: max(r.round, r.complete+1), wake"),
+    ("One witness is a write quorum", "rounds.go", "len(stored) - pledge.WriteQuorum(len(set))", "len(stored) - 1"),
+    ("A reply counts for ever", "holder.go", " && now.Age(h.askedAt) < quorumTime", ""),
+    ("A witness confirms before it syncs", "witness.go", "w.saveAddenda(); err != nil", "error(nil); err != nil"),
+    ("A witness confirms an outdated process", "keeper.go", "if current && w.phase <= checked {", "if w.phase <= checked {"),
+    ("A listing outlives a higher addendum", "listing.go", "d.listed, w.keeper.change = false, true", "_ = d"),
+    ("A witness that starts does not abstain", "keeper.go", "d.Doubt = d.Doubt || old", "d.confirmed, d.current = true, true"),
+    ("A merge needs one other", "merge.go", "len(others) < pledge.ReadQuorum(len(set))", "len(others) < 1"),
+    ("A merge does not wait", "merge.go", "mergeWait = quorumTime + time.Second", "mergeWait = 0 * time.Second"),
+    ("A planner takes any listing", "standing.go", " && !m.Edition().Before(h.Edition)", ""),
+    ("A planner takes one witness too few", "standing.go", "need := pledge.ReadQuorum(len(witnesses))", "need := max(pledge.ReadQuorum(len(witnesses))-1, 1)"),
+]
+
+plant("internal/witness", FAULTS)
