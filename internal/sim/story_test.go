@@ -301,8 +301,9 @@ func (s *story) report(search *Search) {
 	s.Await(time.Minute, func() bool { return search.Done })
 	c := search.Coverage
 	line := fmt.Sprintf("search n%d: %s, %d eligible, %d asked", search.planner.ID, c.Status, c.Eligible, c.Asked)
-	if c.Outranked > 0 {
-		line += fmt.Sprintf(", %d outranked", c.Outranked)
+	// Whether one that was asked answers before it is outranked is chance.
+	if unasked := min(c.Outranked, c.Eligible-c.Asked); unasked > 0 {
+		line += fmt.Sprintf(", %d outranked", unasked)
 	}
 	if c.RosterInDoubt {
 		line += ", roster in doubt"

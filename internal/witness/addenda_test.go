@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
+	"tidewater/internal/view"
 	"tidewater/internal/wire"
 )
 
@@ -219,5 +220,42 @@ func TestWitnessesAreSpreadOverMachines(t *testing.T) {
 	ids, _ := spread(candidates, "0")
 	if got := fmt.Sprint(ids); got != "[1 7 8 13 14 19]" {
 		t.Errorf("with six members on each machine, the first machine's owner chose %s", got)
+	}
+}
+
+func TestAWitnessConfirmsNoAddendumOfAnOutdatedProcess(t *testing.T) {
+	net, older := witnessedNet(t, 3)
+	newer := &testNode{net: net, setting: pledge.Manifest, home: older.home.Clone(), data: older.data.Clone()}
+	newer.open()
+	net.nodes[0] = newer
+	net.run(time.Second)
+	net.done(older.mustBegin("late")) // the replies go to the newer, so nothing tells it to stop
+	if net.run(time.Second); net.holders("late", 1) != 0 || !newer.Status().Writes {
+		t.Errorf("%d witnesses hold the write, and the newer process has status %+v", net.holders("late", 1), newer.Status())
+	}
+}
+
+func TestAPlannerNeedsTheHighestEditionThatIsListed(t *testing.T) {
+	net, n := witnessedNet(t, 4)
+	version, _ := n.publisher.Tick(net.now)
+	for ticket := n.mustBegin("a"); !net.done(ticket); {
+		net.run(10 * time.Millisecond)
+	}
+	addendum := n.rounds.manifest
+	table := view.New(net.alliance.Roster)
+	for _, w := range net.nodes[1:] {
+		w.publisher.SetRoster(net.alliance.Roster)
+		later := net.now.Add(listAfter)
+		w.Tick(later)
+		release, _ := w.publisher.Tick(later)
+		table.Write(func(v *view.State) { v.Set(release.Manifest, release.Vouched) })
+	}
+	for _, held := range []*manifest.Manifest{version.Manifest, addendum} {
+		table.Write(func(v *view.State) {
+			v.Set(held, clock.Instant{})
+			if _, _, ok := ReadPledges(v, net.now.Add(listAfter)).Of(0); ok != (held == addendum) {
+				t.Errorf("with %v listed, judging by %v gives %v", addendum.Edition(), held.Edition(), ok)
+			}
+		})
 	}
 }

@@ -93,9 +93,10 @@ func (n *testNode) open() {
 		FS: vfs.Sub(n.data, "summary"), Key: net.alliance.Keys[n.id], Self: n.id, Alliance: net.alliance.Roster.Alliance(),
 		Snapshot: func() manifest.Snapshot { return st.Snapshot() }, Entropy: rand.NewChaCha8([32]byte{}), Wake: nothing, WakeMaintain: nothing,
 	}, net.now)
+	chain := net.alliance.Chain(n.data)
 	n.Witness, err = Open(Config{
-		Self: n.id, Key: net.alliance.Keys[n.id], Chain: net.alliance.Chain(n.data), Setting: cmp.Or(n.setting, pledge.Area),
-		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(net.alliance.Roster), Net: n,
+		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Setting: cmp.Or(n.setting, pledge.Area),
+		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: n,
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, WakeMaintain: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},
 	}, net.now)
