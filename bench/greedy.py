@@ -112,12 +112,15 @@ class Bench:
 
     def stall(self, request: str, length: int = 0, sent: bytes = b"") -> None:
         """Begins a request, and then neither sends nor reads."""
+        head = f"{request} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {self.first['token']}\r\nContent-Length: {length}\r\n\r\n"
+        self.stall_with(head.encode() + sent)
+
+    def stall_with(self, sent: bytes) -> None:
         address = urllib.parse.urlsplit(self.first["url"])
         conn = socket.create_connection((address.hostname, address.port or 80), timeout=0.5)
         self.sockets.append(conn)
-        head = f"{request} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {self.first['token']}\r\nContent-Length: {length}\r\n\r\n"
         try:
-            conn.sendall(head.encode() + sent)
+            conn.sendall(sent)
         except OSError:
             pass  # the node is not reading it
 
@@ -194,6 +197,14 @@ def stalled_searches(b: Bench) -> Iterator[None]:
     b.repeat(1, lambda: call(b.first, "POST", "/search", b'{"q":"cheap"}' + b" " * MIB)[0])
 
 
+def stalled_heads(b: Bench) -> Iterator[None]:
+    yield
+    for _ in range(100 * b.times):
+        b.stall_with(b"GET /search?q=" + b"x" * 1_000_000)
+    time.sleep(2)
+    b.repeat(1, lambda: call(b.first, "POST", "/search", b'{"q":"cheap"}' + b" " * MIB)[0])
+
+
 def delete_beside_export(b: Bench) -> Iterator[None]:
     owner = b.nodes[1]
     load(owner, list(reports("e", 400_000)), 20_000)
@@ -217,7 +228,8 @@ def export_by_relevance(b: Bench) -> Iterator[None]:
 
 
 CASES = {case.__name__: case for case in [
-    fields, slow_readers, largest_replies, bulks, largest_bulk, stalled_uploads, stalled_searches, delete_beside_export, export_by_relevance,
+    fields, slow_readers, largest_replies, bulks, largest_bulk, stalled_uploads, stalled_searches, stalled_heads,
+    delete_beside_export, export_by_relevance,
 ]}
 
 

@@ -35,4 +35,8 @@ func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {
 	clustertest.MustRun(t, "accept-loss", "--dir", c.Folder(0))
 	c.Up()
 	clustertest.Eventually(t, "a write is acknowledged again", writes)
+	awaitLog(t, c, 0, "accept-loss took effect", 1)
+	if log := logOf(t, c, 0); !strings.Contains(log, "last_write_held=0 ") || strings.Contains(log, "writes_lost=0") {
+		t.Error("the log does not say what was lost")
+	}
 }

@@ -22,6 +22,7 @@ const (
 // client is one client's connection, beneath any TLS.
 type client struct {
 	*net.TCPConn
+	head head
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil unless a reply is being gathered
@@ -32,10 +33,14 @@ type clientKey struct{}
 
 // withClient lets the requests of a connection find it.
 func withClient(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, clientKey{}, beneathTLS(conn))
+}
+
+func beneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
+		return secure.NetConn()
 	}
-	return context.WithValue(ctx, clientKey{}, conn)
+	return conn
 }
 
 // sendRecords starts the reply that write makes with one large write, or hangs up if it has expired: a delete
@@ -46,14 +51,19 @@ func sendRecords(w http.ResponseWriter, r *http.Request, expires time.Time, writ
 		c.mu.Lock()
 		c.gathered, c.expires = takeBuffer(), expires
 		c.mu.Unlock()
-		defer func() {
-			_ = http.NewResponseController(w).Flush() // a client that has left cannot be told
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			_ = c.releaseLocked()
-		}()
+		defer startSending(w, r)
 	}
 	write()
+}
+
+// startSending hands the kernel all that has been written, and ends any gathering.
+func startSending(w http.ResponseWriter, r *http.Request) {
+	_ = http.NewResponseController(w).Flush() // a client that has left cannot be told
+	if c, ok := r.Context().Value(clientKey{}).(*client); ok {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		_ = c.releaseLocked()
+	}
 }
 
 func (c *client) Write(p []byte) (int, error) {

@@ -57,7 +57,9 @@ func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []by
 		return
 	}
 	w.Header().Set("Content-Type", geoJSONType)
-	for _, err := w.Write(part); err == nil && len(rest) > 0; _, err = w.Write(part) {
+	_, err := w.Write(part)
+	startSending(w, s.http) // or a page that compresses well would be gathered whole, and expire meanwhile
+	for ; err == nil && len(rest) > 0; _, err = w.Write(part) {
 		part, rest = s.appendHits(append(part[:0], ','), result, rest)
 	}
 }

@@ -24,7 +24,10 @@ func startWith(t *testing.T, budget int64) (*fixture, *server) {
 	f.cfg.Dir = t.TempDir()
 	s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
 	s.transit = memory.NewBudget(budget)
-	srv := httptest.NewServer(s.handler())
+	srv := httptest.NewUnstartedServer(s.handler())
+	srv.Listener, srv.Config.ConnContext = &backlog{TCPListener: srv.Listener.(*net.TCPListener)}, withClient
+	chargeHeads(srv.Config, s.transit)
+	srv.Start()
 	t.Cleanup(srv.Close)
 	f.url = srv.URL
 	return f, s
@@ -118,6 +121,20 @@ func TestStalledSearchesAreChargedForWhatTheySentAndGiveWay(t *testing.T) {
 	if status := f.status(stalled); status != http.StatusServiceUnavailable {
 		t.Errorf("the stalled search got %d", status)
 	}
+}
+
+func TestAStalledHeadIsChargedAndGivesWay(t *testing.T) {
+	t.Parallel()
+	const budget = 4 * mib
+	f, s := startWith(t, budget)
+	stalled := f.begin("GET /readyz", "Accept: */*")
+	f.status(stalled)
+	f.transmit(stalled, "GET /search?q="+strings.Repeat("x", 900_000))
+	until(func() bool { return s.transit.Free() < budget-1_600_000 })
+	time.Sleep(memory.Patience)
+	f.call(200, "GET /search", "", "X-Padding", strings.Repeat("x", 900_000))
+	_, _ = io.Copy(io.Discard, stalled) // which ends once the node has hung up
+	until(func() bool { return s.transit.Free() == budget })
 }
 
 func TestASlowReaderGivesWayAndSeesThatItsPageIsCut(t *testing.T) {

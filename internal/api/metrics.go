@@ -16,7 +16,11 @@ const metricPrefix = "tidewater_"
 
 func (s *server) metrics(w http.ResponseWriter, r *http.Request) error {
 	var samples bytes.Buffer
-	s.node.Metrics().WritePrometheus(&samples)
+	if s.node != nil {
+		s.node.Metrics().WritePrometheus(&samples)
+	} else { // it cannot open its disk
+		metrics.WriteGaugeUint64(&samples, metricPrefix+"ready", 0)
+	}
 	metrics.WriteGaugeUint64(&samples, metricPrefix+"request_bytes", uint64(transitBudget-s.transit.Free()))
 	metrics.WriteCounterUint64(&samples, metricPrefix+"unauthorized_total", s.unauthorized.Load())
 	metrics.WriteProcessMetrics(&samples)

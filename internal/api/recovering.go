@@ -8,13 +8,14 @@ import (
 	"net/http"
 
 	"tidewater/internal/config"
+	"tidewater/internal/memory"
 	"tidewater/internal/planner"
 	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
 )
 
 // ServeRecovering stands in for a node that cannot open its disk yet. Until ctx ends
-// or retry is closed, every request gets a 503. Only /readyz says why.
+// or retry is closed, every request but /metrics gets a 503. Only /readyz says why.
 func ServeRecovering(ctx context.Context, home vfs.FS, cfg *config.Config, retry <-chan struct{}, why func() error, log *slog.Logger) error {
 	handler, err := recoveringHandler(home, cfg, why, log)
 	if err != nil {
@@ -29,7 +30,7 @@ func ServeRecovering(ctx context.Context, home vfs.FS, cfg *config.Config, retry
 		case <-ctx.Done():
 		}
 	}()
-	return serve(ctx, cfg, log, handler)
+	return serve(ctx, cfg, log, handler, memory.NewBudget(transitBudget))
 }
 
 func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *slog.Logger) (http.Handler, error) {
@@ -57,6 +58,7 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	for _, pattern := range []string{"GET /search", "POST /search", "GET /collections/{archive}/items"} {
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
+	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))
 	return underBase(cfg.BaseURL, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		mux.ServeHTTP(w, r)

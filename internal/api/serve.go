@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/logs"
+	"tidewater/internal/memory"
 )
 
 const (
@@ -22,10 +23,11 @@ const (
 
 // Serve answers clients until ctx ends, then lets requests in progress finish.
 func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
-	return serve(ctx, cfg, log, Handler(cfg, n, log))
+	s := newServer(cfg, n, log)
+	return serve(ctx, cfg, log, s.handler(), s.transit)
 }
 
-func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler) error {
+func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler, transit *memory.Budget) error {
 	listener, err := listen(cfg)
 	if err != nil {
 		return err
@@ -40,6 +42,7 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 		ConnContext:       withClient,
 		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
 	}
+	chargeHeads(srv, transit)
 	defer srv.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- srv.Serve(listener) }()

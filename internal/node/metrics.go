@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"io"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -85,6 +86,10 @@ func (n *Node) writeNetworkMetrics(s sheet) {
 	}
 	s.gauge("members", float64(len(members)))
 	s.gauge("members_fresh", float64(fresh))
+	silent, _ := n.silentMembers()
+	for _, archive := range silent {
+		s.gauge(fmt.Sprintf("member_silent{archive=%q}", archive), 1)
+	}
 	s.gauge("members_forked", float64(forked))
 	s.gauge("roster_forks_merged", float64(n.chain.Current().Forks()))
 	s.gauge("manifest_bytes", float64(bytes))

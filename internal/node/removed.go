@@ -79,7 +79,7 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 	}
 	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}
 	for _, hit := range found.Hits {
-		if hit.Body == nil {
+		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
 			return planner.Result{}, errors.New("the records of this page are too large to send together; lower limit")
 		}
 		at := query.Position{Rank: hit.Rank, Archive: n.member.Self.Archive, ID: hit.ID}
