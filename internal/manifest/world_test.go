@@ -158,6 +158,9 @@ type dice struct{ *rand.Rand }
 func pick[T any](d dice, from ...T) T { return from[d.IntN(len(from))] }
 
 func (d dice) word() string {
+	if d.IntN(4) == 0 { // one that recurs, but seldom
+		return fmt.Sprint("w", d.IntN(3000))
+	}
 	if d.IntN(2) == 0 {
 		return pick(d, "a", "tide", "tides", "tidewater", "erosion", "erode", "é", "漂砂漂砂", "marsh")
 	}
@@ -186,7 +189,7 @@ func (d dice) shape() geo.Shape {
 	a, b, c := d.position(), d.position(), d.position()
 	geometry := `{"type":"Point","coordinates":` + a + `}`
 	switch d.IntN(40) {
-	case 0:
+	case 0, 5, 6:
 		return nil
 	case 1:
 		geometry = fmt.Sprintf(`{"type":"LineString","coordinates":[%s,%s]}`, a, b)
@@ -230,8 +233,8 @@ func (d dice) record(id string, words int) *record.Record {
 	tags := []string{record.InstrumentTerm(d.tag()), record.KeywordTerm(d.tag())}
 	r := &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, " "), Tags: tags[:d.IntN(3)]}
 	r.Sort = pick(d, r.Span.Start, r.Span.Start, r.Span.Start, r.Span.End, d.time())
-	if d.IntN(4) == 0 { // a crowded place, whose older records are not keyed
-		r.Shape = geo.Point(11.25+pick(d, 0, 0.1, 0.25), 11.25)
+	if d.IntN(2) == 0 { // a crowded place, whose older records are not keyed
+		r.Shape = geo.Point(21.25+pick(d, 0, 0.1, 0.25), 21.25)
 	}
 	return r
 }
