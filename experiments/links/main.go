@@ -25,13 +25,14 @@ import (
 )
 
 var (
-	nodes   = flag.Int("nodes", 200, "processes")
-	port    = flag.Int("port", 12500, "port on each process's own loopback address")
-	rate    = flag.Float64("rate", 5, "queries a second from each process")
-	fanout  = flag.Int("fanout", 20, "asks for each query")
-	reply   = flag.Int("reply", 600, "bytes of an answer")
-	window  = flag.Duration("for", 10*time.Second, "length of the load")
-	process = flag.Int("process", -1, "set by the driver")
+	nodes     = flag.Int("nodes", 200, "processes")
+	port      = flag.Int("port", 12500, "port on each process's own loopback address")
+	rate      = flag.Float64("rate", 5, "queries a second from each process")
+	fanout    = flag.Int("fanout", 20, "asks for each query")
+	reply     = flag.Int("reply", 600, "bytes of an answer")
+	datagrams = flag.Bool("datagrams", true, "send asks and answers as datagrams")
+	window    = flag.Duration("for", 10*time.Second, "length of the load")
+	process   = flag.Int("process", -1, "set by the driver")
 )
 
 // report is what a process has used so far.
@@ -95,6 +96,7 @@ func runNode() {
 	mesh, err := peer.New(peer.Config{
 		Key: a.Keys[*process], Chain: a.Chain(vfs.NewMem()), Listen: addrs[*process], Log: slog.Default(),
 		LinkDown: func(wire.NodeID) {}, CatchUp: func([]byte) error { return nil },
+		IsRequest: func(kind wire.Kind, _ []byte) bool { return *datagrams && kind == wire.Ask },
 		Handle: func(from wire.NodeID, kind wire.Kind, _ []byte) {
 			if kind == wire.Ask {
 				mesh.Send(from, wire.Answer, answer)

@@ -25,7 +25,7 @@ const (
 // backlog is what one link has yet to send. A nil one is empty.
 type backlog struct {
 	lanes [laneCount][]message
-	held  [len(lanes)]int // by kind
+	held  [len(lanes)]int // by account
 }
 
 type message struct {
@@ -34,11 +34,14 @@ type message struct {
 	cost int
 }
 
+// account is the kind, but that notes take the place of zero, which no message has.
+func account(kind wire.Kind) wire.Kind { return kind % noteKind }
+
 // hasRoom says whether a message may wait, given the bytes queued on all links.
 func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 	held := 0
 	if b != nil {
-		held = b.held[kind]
+		held = b.held[account(kind)]
 	}
 	cost := length + messageCost
 	total += int64(cost)
@@ -50,7 +53,7 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 func (b *backlog) push(kind wire.Kind, body []byte) int {
 	lane, cost := &b.lanes[laneOf(kind)], len(body)+messageCost
 	*lane = append(*lane, message{kind, bytes.Clone(body), cost})
-	b.held[kind] += cost
+	b.held[account(kind)] += cost
 	return cost
 }
 
@@ -63,7 +66,7 @@ func (b *backlog) appendFrame(dst []byte) (frame []byte, freed int) {
 		}
 		first := &lane[0]
 		if frame, first.rest = appendFrame(dst, first.kind, first.rest); len(first.rest) == 0 {
-			b.held[first.kind] -= first.cost
+			b.held[account(first.kind)] -= first.cost
 			freed, *first, b.lanes[i] = first.cost, message{}, lane[1:]
 		}
 		return frame, freed

@@ -105,6 +105,7 @@ func (l *link) dial(ctx context.Context, a *attempt, addr string) (err error) {
 	if c.link != l {
 		return fmt.Errorf("another node answers at %s", addr)
 	}
+	c.dialled = true
 	if err := l.greet(c, a); err != nil {
 		return fmt.Errorf("greet %s: %w", addr, err)
 	}

@@ -43,16 +43,18 @@ func (m *Mesh) identify(key ed25519.PublicKey) *link {
 
 // conn is one connection of a link.
 type conn struct {
-	link   *link
-	socket *socket
-	tls    *tls.Conn
-	speaks versions
-	peer   greeting
+	link    *link
+	socket  *socket
+	tls     *tls.Conn
+	speaks  versions
+	peer    greeting
+	dialled bool // by this end
 
 	// Guarded by link.mu.
-	flushing bool  // a goroutine is writing the backlog, so Send must join it
-	sends    uint8 // counts towards the next reading of the round trip
-	cause    error // why the link gave it up
+	flushing  bool       // a goroutine is writing the backlog, so Send must join it
+	sends     uint8      // counts towards the next reading of the round trip
+	cause     error      // why the link gave it up
+	exchanges *exchanges // nil before the first, and once it is given up
 
 	partial *assembly // used only by the watcher; nil between messages
 }

@@ -85,8 +85,9 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 			defer n.paused.RUnlock()
 			n.inbox <- delivery{from, kind, bytes.Clone(body)}
 		},
-		LinkDown: func(id wire.NodeID) { n.downs <- id },
-		CatchUp:  n.store,
+		LinkDown:  func(id wire.NodeID) { n.downs <- id },
+		CatchUp:   n.store,
+		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
 	})
 	if err != nil {
 		t.Fatal(err)

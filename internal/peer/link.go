@@ -80,6 +80,7 @@ func (l *link) installLocked(c *conn) {
 func (l *link) disconnectLocked(cause error) {
 	l.conn.cause = cause
 	l.conn.socket.interrupt()
+	l.conn.endExchangesLocked()
 	l.conn = nil
 	l.dropBacklogLocked()
 }

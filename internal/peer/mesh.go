@@ -1,5 +1,6 @@
 // Package peer carries messages between members, over one mutual-TLS connection
-// for each pair. An idle link has no timer, no buffer of ours and no traffic.
+// for each pair. Short requests and their replies go as datagrams instead, where those get
+// through. An idle link has no timer, no buffer of ours and no traffic.
 package peer
 
 import (
@@ -19,7 +20,7 @@ import (
 	"tidewater/internal/wire"
 )
 
-// Config is what a Mesh needs. Every field but Listener is required.
+// Config is what a Mesh needs. Every field but Listener and IsRequest is required.
 type Config struct {
 	Key ed25519.PrivateKey
 	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
@@ -31,9 +32,12 @@ type Config struct {
 	// Listener, if set, is a socket on Listen that is open already.
 	Listener net.Listener
 	// Handle takes each message. body is valid only during the call. While it
-	// runs, that one link is not read. Calls for up to 64 links may overlap, so
-	// it must not wait for another message.
+	// runs, that one connection is not read, or for a datagram no other datagram.
+	// Up to 65 calls may overlap, so it must not wait for another message.
 	Handle func(from wire.NodeID, kind wire.Kind, body []byte)
+	// IsRequest reports whether a message will soon be answered by one other: an Ask by an Answer, and
+	// the rest by their own kind. Such pairs may go as datagrams. A wrong guess costs only time.
+	IsRequest func(kind wire.Kind, body []byte) bool
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call to the Mesh.
 	LinkDown func(wire.NodeID)
@@ -48,6 +52,11 @@ type Mesh struct {
 	speaks   versions
 	listener net.Listener
 	dialer   net.Dialer
+	began    time.Time
+
+	port    *port // nil if there can be no datagrams
+	replies replies
+	awaited atomic.Int64 // open requests that are not overdue
 
 	// ctx ends with Run, which then waits for tasks.
 	ctx   context.Context
@@ -97,7 +106,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, self: self, speaks: spoken, lag: pace.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
-		dials: newGate(), accepts: newGate(), readers: newReaders(),
+		began: time.Now(), dials: newGate(), accepts: newGate(), readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
 		return nil, err
@@ -108,8 +117,12 @@ func New(cfg Config) (*Mesh, error) {
 		}
 	}
 	m.dialer = net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
-	if local, ok := m.listener.Addr().(*net.TCPAddr); ok && !local.IP.IsUnspecified() {
+	local := m.listener.Addr().(*net.TCPAddr)
+	if !local.IP.IsUnspecified() {
 		m.dialer.LocalAddr, m.dialer.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, shareSourcePorts
+	}
+	if m.port, err = openPort(local); err != nil {
+		cfg.Log.Warn("cannot open the peer port for UDP, so all messages take TCP", "cause", err)
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.congestion.Store(int64(assumedCongestion))
@@ -134,6 +147,9 @@ func Listen(addr string) (net.Listener, error) {
 func (m *Mesh) Run(ctx context.Context) error {
 	m.tasks.Go(m.acceptAll)
 	m.tasks.Go(m.warmAll)
+	if m.port != nil {
+		m.tasks.Go(func() { m.port.receive(m.receiveDatagram) })
+	}
 	<-ctx.Done()
 
 	m.stop()
@@ -143,6 +159,7 @@ func (m *Mesh) Run(ctx context.Context) error {
 		l.retire()
 	}
 	m.changing.Unlock()
+	m.port.close()
 	m.tasks.Wait()
 	m.readers.close()
 	return err
@@ -208,8 +225,9 @@ func (m *Mesh) linkTo(id wire.NodeID) *link {
 	return nil
 }
 
-// Abandon closes the socket of a mesh that will never run.
+// Abandon closes the sockets of a mesh that will never run.
 func (m *Mesh) Abandon() error {
 	m.stop()
+	m.port.close()
 	return m.listener.Close()
 }

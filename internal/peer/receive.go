@@ -133,15 +133,24 @@ func (c *conn) handleFrame(frame []byte) error {
 			return err
 		}
 	}
-	if knownKind(kind) {
-		m.received[kind].Add(1)
-		m.cfg.Handle(c.link.id, kind, body)
+	if kind != noteKind {
+		m.deliver(c.link.id, kind, body)
+	} else if err := c.receiveNote(body); err != nil {
+		return err
 	}
 	if c.partial != nil && c.partial.size == 0 {
 		assemblies.Put(c.partial)
 		c.partial = nil
 	}
 	return nil
+}
+
+// deliver hands a message over, unless its kind is of a later release.
+func (m *Mesh) deliver(from wire.NodeID, kind wire.Kind, body []byte) {
+	if knownKind(kind) {
+		m.received[kind].Add(1)
+		m.cfg.Handle(from, kind, body)
+	}
 }
 
 func (c *conn) assemble(kind wire.Kind, payload []byte, more bool) ([]byte, error) {

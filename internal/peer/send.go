@@ -41,20 +41,24 @@ func (l *link) send(kind wire.Kind, body []byte) bool {
 	if l.retired || !l.backlog.hasRoom(kind, len(body), l.mesh.queued.Load()) {
 		return false
 	}
-	switch c := l.conn; {
-	case c == nil:
-		if l.attempt == nil && l.outage != nil && time.Now().Before(l.outage.quietUntil) {
-			return false
-		}
-		l.queueLocked(kind, body)
-		l.dialLocked(false)
-	case c.flushing:
-		l.queueLocked(kind, body)
-	default:
-		if err := c.writeNowLocked(kind, body); err != nil {
-			l.breakLocked(c, err)
-			return false
-		}
+	if c := l.conn; c != nil {
+		return c.exchangeLocked(kind, body) || l.conn == c && c.streamLocked(kind, body)
+	}
+	if l.attempt == nil && l.outage != nil && time.Now().Before(l.outage.quietUntil) {
+		return false
+	}
+	l.queueLocked(kind, body)
+	l.dialLocked(false)
+	return true
+}
+
+// streamLocked sends a message over the connection, and reports false if that broke it.
+func (c *conn) streamLocked(kind wire.Kind, body []byte) bool {
+	if c.flushing {
+		c.link.queueLocked(kind, body)
+	} else if err := c.writeNowLocked(kind, body); err != nil {
+		c.link.breakLocked(c, err)
+		return false
 	}
 	return true
 }
@@ -89,7 +93,7 @@ func (c *conn) writeNowLocked(kind wire.Kind, body []byte) error {
 	if n < len(b.sealed) || len(body) > 0 {
 		c.startFlushLocked(b.sealed[n:])
 	}
-	if c.sends++; c.sends%sendsPerRoundTripReading == 0 {
+	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && (c.exchanges == nil || !c.exchanges.proven) {
 		c.link.rtt.Store(int64(c.socket.roundTrip()))
 	}
 	return nil

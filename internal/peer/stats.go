@@ -24,12 +24,16 @@ type Stats struct {
 	Refused uint64
 	// Violations counts the connections closed for bad framing or for taking too much memory.
 	Violations uint64
+	// Exchanged counts the requests sent as datagrams, Chased those whose reply was overdue,
+	// and Lost those that, or whose reply, first came by the stream.
+	Exchanged, Chased, Lost uint64
 }
 
 type counters struct {
 	queued, assembling                                            atomic.Int64
 	received                                                      [wire.Bulk + 1]atomic.Uint64
 	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
+	exchanged, chased, lost                                       atomic.Uint64
 }
 
 // Stats reads the gauges and counters.
@@ -38,6 +42,7 @@ func (m *Mesh) Stats() Stats {
 		QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
 		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
+		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(),
 	}
 	for kind := range s.Received {
 		s.Received[kind] = m.received[kind].Load()

@@ -1,0 +1,159 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"net"
+	"net/netip"
+	"runtime"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// wantedBuffer holds the replies to a search that asks everybody. The kernel may grant less.
+	wantedBuffer = 4 << 20
+	// readBatch is the datagrams that one system call reads.
+	readBatch = 8
+)
+
+// port is the UDP socket that all links share.
+type port struct {
+	conn *net.UDPConn
+	raw  syscall.RawConn
+	// fd is valid while any link has a connection, since Run retires the links before it closes the port.
+	fd       uintptr
+	buffer   int // the bytes that the kernel holds for it
+	six      bool
+	wildcard bool
+}
+
+func openPort(addr *net.TCPAddr) (*port, error) {
+	conn, err := net.ListenUDP("udp", &net.UDPAddr{IP: addr.IP, Port: addr.Port, Zone: addr.Zone})
+	if err != nil {
+		return nil, err
+	}
+	p := &port{conn: conn, wildcard: addr.IP.IsUnspecified()}
+	if p.raw, err = conn.SyscallConn(); err == nil {
+		err = p.raw.Control(func(fd uintptr) { p.fd = fd })
+	}
+	if err = errors.Join(err, conn.SetReadBuffer(wantedBuffer), p.configure(int(p.fd))); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return p, nil
+}
+
+// configure has the kernel stamp arrivals, and refuse a datagram rather than fragment it.
+func (p *port) configure(fd int) error {
+	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+	if p.six = family == unix.AF_INET6; p.six {
+		err = unix.SetsockoptInt(fd, unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_DO)
+	}
+	p.buffer, _ = unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF) // with none, no request is a datagram
+	return errors.Join(err,
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1))
+}
+
+func (p *port) close() {
+	if p != nil {
+		_ = p.conn.Close()
+	}
+}
+
+// route is a pair of addresses as the kernel takes them.
+type route struct {
+	to     unix.RawSockaddrInet6 // or the shorter RawSockaddrInet4
+	source []byte                // a control message, if the port listens on every address
+}
+
+func (p *port) route(from netip.Addr, to netip.AddrPort) (r route) {
+	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&r.to.Port))[:], to.Port())
+	switch remote := to.Addr().Unmap(); {
+	case p.six:
+		r.to.Family, r.to.Addr = unix.AF_INET6, remote.As16()
+		if p.wildcard {
+			r.source = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: from.As16()})
+		}
+	case remote.Is4():
+		four := (*unix.RawSockaddrInet4)(unsafe.Pointer(&r.to))
+		four.Family, four.Addr = unix.AF_INET, remote.As4()
+		if p.wildcard {
+			r.source = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: from.As4()})
+		}
+	}
+	return r
+}
+
+// mmsghdr is Linux's struct of that name.
+type mmsghdr struct {
+	unix.Msghdr
+	length uint32
+}
+
+// send cuts b into datagrams of the given size, and returns how many of them the kernel took.
+func (p *port) send(r *route, b []byte, size int) int {
+	var vectors [maxPieces + 1]unix.Iovec
+	var headers [len(vectors)]mmsghdr
+	count := len(b) / size
+	for i := range count {
+		vectors[i].Base = &b[i*size]
+		vectors[i].SetLen(size)
+		headers[i].Msghdr = unix.Msghdr{
+			Name: (*byte)(unsafe.Pointer(&r.to)), Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[i], Iovlen: 1, Control: unsafe.SliceData(r.source),
+		}
+		headers[i].SetControllen(len(r.source))
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, p.fd, uintptr(unsafe.Pointer(&headers)), uintptr(count), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
+}
+
+// batch is what one read fills.
+type batch struct {
+	headers [readBatch]mmsghdr
+	vectors [readBatch]unix.Iovec
+	stamps  [readBatch]struct {
+		unix.Cmsghdr
+		unix.Timeval
+	}
+	data [readBatch][overhead + maxLetter]byte
+}
+
+// receive passes on each datagram, with the kernel's stamp in microseconds since 1970, until the port is closed.
+// Like a connection's watcher it stays inside one call of RawConn.Read. A batch that is not full has emptied the socket.
+func (p *port) receive(handle func(datagram []byte, stamp int64)) {
+	b := new(batch)
+	for i := range b.headers {
+		h, v := &b.headers[i], &b.vectors[i]
+		v.Base = &b.data[i][0]
+		v.SetLen(len(b.data[i]))
+		h.Iov, h.Iovlen, h.Control = v, 1, (*byte)(unsafe.Pointer(&b.stamps[i]))
+		h.SetControllen(int(unsafe.Sizeof(b.stamps[i])))
+	}
+	for ; ; runtime.Gosched() { // a flood must not keep the rest waiting, nor the port open
+		err := p.raw.Read(func(fd uintptr) bool {
+			n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), readBatch, 0, 0, 0)
+			if errno != 0 {
+				return errno != unix.EAGAIN
+			}
+			for i := range n {
+				handle(b.data[i][:b.headers[i].length], b.stamps[i].Nano()/1000)
+			}
+			return n == readBatch
+		})
+		if err != nil {
+			return
+		}
+	}
+}
+
+// segmentSize is the most that TCP puts in one packet on this path. A datagram's header is shorter, so as much fits there.
+func (s *socket) segmentSize() (size int) {
+	_ = s.raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG) })
+	return size
+}
