@@ -116,6 +116,7 @@ func (l *link) dial(ctx context.Context, a *attempt, addr string) (err error) {
 	}
 	c.socket.endHandshake()
 	l.installLocked(c)
+	c.tryLocked()
 	m.noteHandshake(time.Since(began), time.Duration(l.rtt.Load()))
 	return nil
 }

@@ -39,6 +39,7 @@ type exchanges struct {
 
 	// proven says that the last news of the path was a reply by datagram. Until then requests take the
 	// stream, and a trial, which is an empty request that nobody chases, goes beside one now and then.
+	// The dialler makes the first at once, and a trial prompts one in return.
 	proven    bool
 	failures  uint8
 	trial     uint64 // the number of the last one
@@ -112,14 +113,14 @@ func (c *conn) exchangeLocked(kind wire.Kind, body []byte) bool {
 
 func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
 	m, x := c.link.mesh, c.exchangesLocked()
-	if x == nil || x.overdue > 0 || x.last == maxNumber || len(x.open) > 0 && x.last+1-x.open[0].number >= windowSize {
+	if x == nil || !x.hasRoom() {
+		return false
+	}
+	if !x.proven {
+		c.tryLocked()
 		return false
 	}
 	now := m.uptime()
-	if !x.proven {
-		c.tryLocked(now)
-		return false
-	}
 	if m.awaited.Load() >= int64(m.port.buffer/replyRoom) {
 		return false
 	}
@@ -140,8 +141,18 @@ func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
 	return true
 }
 
-func (c *conn) tryLocked(now time.Duration) {
-	if x := c.exchanges; now >= x.nextTrial {
+// hasRoom reports whether another request may be numbered.
+func (x *exchanges) hasRoom() bool {
+	return x.overdue == 0 && x.last < maxNumber && (len(x.open) == 0 || x.last+1-x.open[0].number < windowSize)
+}
+
+// tryLocked sends a trial if one is needed and due.
+func (c *conn) tryLocked() {
+	m := c.link.mesh
+	if m.cfg.IsRequest == nil {
+		return
+	}
+	if x, now := c.exchangesLocked(), m.uptime(); x != nil && !x.proven && x.hasRoom() && now >= x.nextTrial {
 		x.nextTrial, x.failures = now+firstTrialWait<<x.failures, min(x.failures+1, maxFailures)
 		x.last++
 		x.trial = x.last
@@ -275,7 +286,8 @@ func (x *exchanges) awaits(l label) bool {
 func (c *conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
 	x := c.exchanges
 	if x.seen.add(number); !knownKind(kind) {
-		c.postLocked(label{number, true}, letter{held: c.link.mesh.uptime() - arrived})
+		c.postLocked(label{number, true}, letter{})
+		c.tryLocked()
 		return
 	}
 	if len(x.owed) == windowSize { // no sound peer has so many open
