@@ -37,7 +37,9 @@ Its nodes are public: with --hosts, anyone who reaches them can search.`,
 		Use: "up", Short: "Start the nodes that are not running, and wait until all are ready", Args: cobra.NoArgs,
 		Long: `Starts the nodes that are not running, and waits until all are ready. Makes the
 cluster first if the folder is new. With several hosts, run it on all of them
-at once: a node is not ready until most of its witnesses have answered.`,
+at once: a node is not ready until most of its witnesses have answered.
+
+The nodes are tuned for sharing a machine, unless TIDEWATER_TUNING=off is set.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runClusterUp(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
 	down := &cobra.Command{

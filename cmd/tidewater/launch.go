@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
@@ -14,13 +15,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/cluster"
+	"tidewater/internal/tuning"
 )
 
 // sessionSize is how many of a cluster's processes share a session. Linux divides
 // CPU between sessions first. With one for each of 1,000 busy nodes, a shell or a
 // client gets a thousandth of the machine. With one for all, each node weighs so
 // little that the kernel stops balancing them, and leaves a sixth of the cores idle.
-const sessionSize = 48
+func sessionSize() int {
+	if !tuning.Wanted() {
+		return math.MaxInt32
+	}
+	return 48
+}
 
 // launchInSessions starts the processes of o's host, and waits until they are ready.
 func launchInSessions(ctx context.Context, o clusterOptions, processes int) error {
@@ -29,7 +36,7 @@ func launchInSessions(ctx context.Context, o clusterOptions, processes int) erro
 		return err
 	}
 	var group errgroup.Group
-	for first := 0; first < processes; first += sessionSize {
+	for first := 0; first < processes; first += sessionSize() {
 		group.Go(func() error {
 			var said strings.Builder
 			cmd := exec.CommandContext(ctx, binary, "cluster", "launch",
@@ -71,6 +78,6 @@ func runLaunch(ctx context.Context, o clusterOptions, first int) error {
 		return err
 	}
 	all := append(c.Mirrors(o.host), nodes...)
-	share := all[min(first, len(all)):min(first+sessionSize, len(all))]
+	share := all[min(first, len(all)):min(first+sessionSize(), len(all))]
 	return c.Up(ctx, cluster.Launcher{Binary: binary, Neighbours: len(all)}, share, o.patience)
 }

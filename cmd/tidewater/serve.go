@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/mirror"
 	"tidewater/internal/node"
 	"tidewater/internal/store"
+	"tidewater/internal/tuning"
 	"tidewater/internal/vfs"
 )
 
@@ -124,7 +125,9 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 }
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) error {
-	hugepage.Advise()
+	if tuning.On() {
+		hugepage.Advise()
+	}
 	for {
 		n, err := openNode(ctx, dir, cfg, mirrored, log)
 		if n == nil {

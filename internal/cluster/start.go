@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/tuning"
 )
 
 // Launcher says how nodes are started.
@@ -57,6 +58,9 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOGC=", 50+rand.N(50)))
 		cmd.Args = append(cmd.Args, fmt.Sprint("--memory-mib=", crowdMiB))
 	}
+	if tuning.Wanted() {
+		cmd.Env = append(cmd.Env, tuning.Setting)
+	}
 	cmd.Env = append(cmd.Env, os.Environ()...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if l.Janitor != nil {
@@ -64,7 +68,7 @@ func (l Launcher) Start(dir string) (pid int, err error) {
 	}
 	forking.Lock()
 	defer forking.Unlock()
-	if procs == 1 {
+	if procs == 1 && tuning.Wanted() {
 		defer scheduleAsCrowd()()
 	}
 	if err := cmd.Start(); err != nil {
