@@ -16,7 +16,7 @@ const (
 	// quorumTime is the longest from a request to the moment at which its reply still counts toward a quorum.
 	// A witness that starts can therefore wait out every quorum that rests on what it may have forgotten.
 	quorumTime = 3 * time.Second
-	// While a round is unanswered, the next starts after a quarter of the usual wait, but no sooner than minRoundGap.
+	// While a round is unanswered, the next starts after an eighth of the usual wait, but no sooner than minRoundGap.
 	minRoundGap = 5 * time.Millisecond
 )
 
@@ -78,7 +78,7 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 		return 0, true, t.err
 	}
 	if r.round < t.round {
-		if wait := r.beganAt + max(r.usual/4, minRoundGap) - now.Mono; r.complete < r.round && wait > 0 {
+		if wait := r.beganAt + max(r.usual/8, minRoundGap) - now.Mono; r.complete < r.round && wait > 0 {
 			return wait, false, nil
 		}
 		if err := r.begin(now); err != nil {
