@@ -89,7 +89,9 @@ func ReadStanding(r *wire.Reader) Standing {
 	if r.Bool() {
 		s.Own = Read(r)
 	}
-	for i := range r.Count(3) {
+	count := r.Count(3)
+	s.Held = slices.Grow(s.Held, count)
+	for i := range count {
 		h := Held{Owner: r.NodeID(), Number: r.Uvarint(), Listed: r.Bool()}
 		if h.Listed {
 			h.Edition = Edition{Version: r.Uvarint(), Addendum: uint32(r.Int(math.MaxInt32))}

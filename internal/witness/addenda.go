@@ -70,7 +70,6 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 		}
 		w.confirm(d, false, m.nonce == w.keeper.nonce)
 		d.heardAt, w.keeper.unlogged, answer.confirmed = now, true, d.current
-		w.unlist(d)
 	}
 	w.keeper.replies = append(w.keeper.replies, reply{d.Owner, answer})
 }

@@ -223,6 +223,37 @@ func TestWitnessesAreSpreadOverMachines(t *testing.T) {
 	}
 }
 
+func TestASiteWithMostOfTheMembersMayHaveEveryWitness(t *testing.T) {
+	var candidates []place
+	for id := range wire.NodeID(12) {
+		p := place{id: id, machine: fmt.Sprint(id), site: 1, central: true}
+		if id > 8 {
+			p.site, p.central = pledge.SiteOf(id), false
+		}
+		candidates = append(candidates, p)
+	}
+	if ids, cost := spread(candidates, ""); cost != 0 || fmt.Sprint(ids) != "[0 1 2 3 4 5]" {
+		t.Errorf("a few members with sites of their own drew the choice to %v, at a cost of %d", ids, cost)
+	}
+}
+
+func TestAnOwnerThatAnswersIsNotListedThoughGossipIsSlow(t *testing.T) {
+	net, _ := witnessedNet(t, 4) // it has no gossip at all
+	listed := func() bool { h, _ := net.nodes[1].standing.Holds(0); return h.Listed }
+	for range 60 {
+		if net.run(time.Second); listed() {
+			t.Fatalf("listed after %v", net.now.Mono)
+		}
+	}
+	for range 10 {
+		net.now = net.now.Add(time.Second)
+		net.nodes[1].Tick(net.now)
+	}
+	if !listed() {
+		t.Error("not listed, though it has stopped")
+	}
+}
+
 func TestAWitnessConfirmsNoAddendumOfAnOutdatedProcess(t *testing.T) {
 	net, older := witnessedNet(t, 3)
 	newer := &testNode{net: net, setting: pledge.Manifest, home: older.home.Clone(), data: older.data.Clone()}
@@ -246,6 +277,7 @@ func TestAPlannerNeedsTheHighestEditionThatIsListed(t *testing.T) {
 	for _, w := range net.nodes[1:] {
 		w.publisher.SetRoster(net.alliance.Roster)
 		later := net.now.Add(listAfter)
+		w.Tick(later.Add(-lookEvery))
 		w.Tick(later)
 		release, _ := w.publisher.Tick(later)
 		table.Write(func(v *view.State) { v.Set(release.Manifest, release.Vouched) })

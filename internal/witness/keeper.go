@@ -29,8 +29,9 @@ type ward struct {
 	// it has sent it a manifest or said that none is due. A merge sets both. Until then the witness abstains.
 	confirmed, current bool
 	merge
-	heardAt time.Duration // the last addendum
-	listed  bool
+	// heardAt is when the checked owner last spoke, and calledAt when this witness last asked it to.
+	heardAt, calledAt time.Duration
+	listed            bool
 	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
 	viewed *manifest.Manifest
 	silent bool
@@ -185,6 +186,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce {
 		w.confirm(d, true, m.confirmed)
+		d.heardAt = now.Mono
 	}
 }
 

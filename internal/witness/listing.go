@@ -17,7 +17,7 @@ const (
 	// listAfter is the age of an owner's last beat at which its witnesses list it.
 	// The rest of the lease is for the listings to spread.
 	listAfter = 15 * time.Second
-	// lookEvery is how often a witness looks at an owner that is silent. It lists none that has sent an addendum in that time.
+	// lookEvery is how often a witness looks at an owner that is silent. It lists none that it has heard from in that time.
 	lookEvery = 3 * time.Second
 )
 
@@ -71,7 +71,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			e := entry(v, d.Owner)
 			d.viewed, d.silent = e.Manifest, true
 			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
-				d.silent = false
+				d.silent, d.calledAt = false, 0
 				lookBy(now.Mono + left)
 			}
 		}
@@ -93,12 +93,26 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			if now.Mono >= k.mergeFrom {
 				lookBy(w.inquire(now, d, member))
 			}
+		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
 		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && (!w.state.Reseated || member.Admitted > 1):
 			d.listed, k.change = true, k.change || !d.listed
 		}
 	}
+}
+
+// mayBeRunning calls on a ward that has no recent beat, and reports whether it may still answer. If gossip is only
+// slow, listings would slow it further, and planners can ask the owner.
+func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
+	if w.cfg.Net.Link(d.Owner).State == wire.Down {
+		return false
+	}
+	if d.calledAt <= d.heardAt {
+		d.calledAt = now.Mono
+		w.keeper.owe(d.Owner, &message{})
+	}
+	return now.Mono < d.calledAt+lookEvery
 }
 
 // list vouches for a silent ward's highest edition, and gossips it unless a later one is known.

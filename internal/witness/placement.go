@@ -13,15 +13,28 @@ import (
 
 // A node's witnesses bear two being off. So no machine and no site should have more than two
 // of them: otherwise its loss leaves the node unable to write, or spoiling every search.
+// A site with most of the members is exempt, since no search is complete without it anyway.
 
 const (
 	// near is the round trip below which two members are in one site.
 	near = 15 * time.Millisecond
 	// A node chooses among so many members, which bounds how many can choose one that has a site to itself.
 	shortlist = 48
-	// respreadAfter is how long a better choice must last before the node makes it. Members learn their sites at different times.
+	// respreadAfter is how long a better choice must last before the node makes it, since members learn their
+	// sites at different times. Load blurs round trips, so the wait doubles with each such change, up to mostRespreads times.
 	respreadAfter = 25 * time.Second
+	mostRespreads = 6
+	// leaveAfter is how many watches in a row must find a node far from its site before it leaves.
+	leaveAfter = 3
 )
+
+// placer is what a node remembers in order to place its witnesses.
+type placer struct {
+	site         pledge.Site
+	farWatches   int           // in a row
+	crowdedSince time.Duration // when the witnesses were last found to be spread as well as they could be
+	respreads    int
+}
 
 // findSite names the node's site after the first member that is near and up, which may be itself.
 // It keeps the name that it has while it has yet to measure an earlier member.
@@ -34,11 +47,14 @@ func (w *Witness) findSite() {
 		}
 		switch {
 		case id != w.cfg.Self && link.State == wire.Down:
+		case w.site == pledge.SiteOf(id) && link.RTT >= limit && w.farWatches < leaveAfter:
+			w.farWatches++
+			return
 		case id != w.cfg.Self && link.RTT == 0:
 			w.question(id)
 			return
 		case id == w.cfg.Self || link.RTT < limit:
-			w.site = pledge.SiteOf(id)
+			w.site, w.farWatches = pledge.SiteOf(id), 0
 			return
 		}
 	}
@@ -49,6 +65,7 @@ type place struct {
 	id      wire.NodeID
 	machine string
 	site    pledge.Site
+	central bool // that site has most of the members
 }
 
 func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
@@ -60,6 +77,19 @@ func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
 		p.site = m.Standing.Site
 	}
 	return p
+}
+
+// centre returns the site that more than half of the members name, or 0.
+func centre(v *view.State) pledge.Site {
+	counts := map[pledge.Site]int{}
+	for i := range v.Entries {
+		if m := v.Entries[i].Manifest; m != nil {
+			if counts[m.Standing.Site]++; 2*counts[m.Standing.Site] > len(v.Roster.Members) {
+				return m.Standing.Site
+			}
+		}
+	}
+	return 0
 }
 
 // crowding returns how much worse a set of witnesses is spread for having p too.
@@ -77,7 +107,7 @@ func crowding(chosen []place, p place, home string) (cost int) {
 	if onMachine >= 2 {
 		cost += pledge.MaxWitnesses
 	}
-	if inSite >= 2 || p.site == 0 {
+	if inSite >= 2 && !p.central || p.site == 0 {
 		cost += pledge.MaxWitnesses
 	}
 	if onMachine >= 1 && p.machine == home {
@@ -111,17 +141,22 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 		return entry(v, id).Fresh(now) && !slices.Contains(kept, id)
 	})
 	var places []place
+	central := centre(v)
 	for _, id := range slices.Concat(kept, others) {
-		places = append(places, w.placeOf(v, id))
+		p := w.placeOf(v, id)
+		p.central = p.site == central
+		places = append(places, p)
 	}
 	next, cost := spread(places, home)
 	if len(kept) == pledge.MaxWitnesses {
-		if _, present := spread(places[:len(kept)], home); cost >= present {
+		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
+		if _, present := spread(places[:len(kept)], home); cost >= present || unplaced {
 			w.crowdedSince = now.Mono
 		}
-		if now.Mono < w.crowdedSince+respreadAfter {
+		if now.Mono < w.crowdedSince+respreadAfter<<w.respreads {
 			return
 		}
+		w.crowdedSince, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)
 	}
 	for _, c := range w.contacts {
 		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {

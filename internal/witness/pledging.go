@@ -29,13 +29,11 @@ const (
 
 // pledger decides on the node's next pledge.
 type pledger struct {
-	successors   *[]wire.NodeID // the witnesses to name next, if they are to change
-	site         pledge.Site
-	crowdedSince time.Duration // when the witnesses were last found to be spread as well as they could be
-	calmAt       time.Duration // when the debt runs out
-	loading      bool
-	paidUntil    time.Duration // when the allowance is whole again
-	proposedAt   time.Duration // of a pending pledge that a write waits for, or else 0
+	successors *[]wire.NodeID // the witnesses to name next, if they are to change
+	calmAt     time.Duration  // when the debt runs out
+	loading    bool
+	paidUntil  time.Duration // when the allowance is whole again
+	proposedAt time.Duration // of a pending pledge that a write waits for, or else 0
 	// forGood keeps the pledge at anything. A folder that may write unchecked could come back at
 	// any time, cut off, and nothing would tell it of a narrower pledge.
 	forGood  bool

@@ -58,6 +58,7 @@ type owner struct {
 	due, nextWatch time.Duration
 	poller
 	pledger
+	placer
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
@@ -189,7 +190,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {
 			c.wait = 0
 		}
-		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, false, *m, now.Mono, now.Mono-quorumTime
+		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
 		if m.asker == w.keeper.nonce {
 			c.askedAt = min(m.sent, now.Mono)
 		}
