@@ -188,7 +188,10 @@ func (s *story) found(c command) {
 		s.Sites = [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}}
 	}
 	for _, n := range s.Nodes {
-		if n.KeptBytes = 1 << 20; c.has("pledge") {
+		if !c.has("lean") { // a lean node keeps only the filters that fall to its group
+			n.KeptBytes = 1 << 20
+		}
+		if c.has("pledge") {
 			n.Setting = must(pledge.ParseKind(c.options["pledge"]))
 		}
 		n.Start()
