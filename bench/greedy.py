@@ -143,6 +143,12 @@ class Bench:
 LARGE_PAGE = "/search?q=large&limit=1000&deadline_ms=10000"
 
 
+def nobody(_: Bench) -> Iterator[None]:
+    """Shows the noise of the machine."""
+    yield
+    time.sleep(SECONDS)
+
+
 def fields(b: Bench) -> Iterator[None]:
     b.load_large(b.nodes, 1000, 50_000)
     yield
@@ -228,7 +234,7 @@ def export_by_relevance(b: Bench) -> Iterator[None]:
 
 
 CASES = {case.__name__: case for case in [
-    fields, slow_readers, largest_replies, bulks, largest_bulk, stalled_uploads, stalled_searches, stalled_heads,
+    nobody, fields, slow_readers, largest_replies, bulks, largest_bulk, stalled_uploads, stalled_searches, stalled_heads,
     delete_beside_export, export_by_relevance,
 ]}
 

@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+
+	"tidewater/internal/config"
 )
 
 // Client talks to one node.
@@ -39,6 +41,9 @@ func (c Client) do(ctx context.Context, method, path string, body []byte) (http.
 	}
 	if c.Token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if config.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
+		req.Header.Set("Accept-Encoding", "identity")
 	}
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
