@@ -45,10 +45,17 @@ func sortEntries(entries []Entry) []Entry {
 		starts[e.Key>>shift]--
 		sorted[starts[e.Key>>shift]] = e
 	}
+	const few = 16
 	for i, end := range starts[1:] {
-		if end-starts[i] > 1 {
+		if end-starts[i] > few {
 			slices.SortFunc(sorted[starts[i]:end], func(a, b Entry) int { return cmp.Compare(a.Key, b.Key) })
 		}
+	}
+	for i, e := range sorted { // an insertion sort, in which no entry has far to go
+		for ; i > 0 && sorted[i-1].Key > e.Key; i-- {
+			sorted[i] = sorted[i-1]
+		}
+		sorted[i] = e
 	}
 	return sorted
 }
@@ -77,7 +84,8 @@ func (c *cursor) refill() (bool, error) {
 
 // Keys yields each key once, in order, until yield returns false. What it has yielded counts only if it returns no error.
 func (s *Summary) Keys(yield func(Entry) bool) error {
-	var heap []cursor // by next key
+	var cursors []cursor
+	var heap []head
 	for _, r := range s.runs {
 		c := cursor{block: r.entries}
 		if r.stored != nil {
@@ -86,21 +94,28 @@ func (s *Summary) Keys(yield func(Entry) bool) error {
 		if ok, err := c.refill(); err != nil {
 			return err
 		} else if ok {
-			heap = append(heap, c)
+			heap, cursors = append(heap, head{c.block[0].Key, len(cursors)}), append(cursors, c)
 		}
 	}
-	slices.SortFunc(heap, func(a, b cursor) int { return cmp.Compare(a.block[0].Key, b.block[0].Key) })
+	slices.SortFunc(heap, func(a, b head) int { return cmp.Compare(a.key, b.key) })
 	floors := s.visits.floors()
 	for len(heap) > 0 {
-		e := heap[0].block[0]
-		for len(heap) > 0 && heap[0].block[0].Key == e.Key {
-			e.Time, heap[0].block = max(e.Time, heap[0].block[0].Time), heap[0].block[1:]
-			if ok, err := heap[0].refill(); err != nil {
-				return err
-			} else if !ok {
-				heap[0], heap = heap[len(heap)-1], heap[:len(heap)-1]
+		e := cursors[heap[0].cursor].block[0]
+		for len(heap) > 0 && heap[0].key == e.Key {
+			c := &cursors[heap[0].cursor]
+			if e.Time, c.block = max(e.Time, c.block[0].Time), c.block[1:]; len(c.block) == 0 {
+				if _, err := c.refill(); err != nil {
+					return err
+				}
 			}
-			siftDown(heap)
+			if len(c.block) > 0 {
+				siftDown(heap, head{c.block[0].Key, heap[0].cursor})
+			} else if last := heap[len(heap)-1]; len(heap) > 1 {
+				heap = heap[:len(heap)-1]
+				siftDown(heap, last)
+			} else {
+				heap = nil
+			}
 		}
 		switch kind := e.Key.Kind(); {
 		case kind == Placed && !floors.keys(e.Key.Place(), e.Time), kind == ID && s.Gaps&AnyID != 0:
@@ -111,15 +126,24 @@ func (s *Summary) Keys(yield func(Entry) bool) error {
 	return nil
 }
 
-// siftDown restores the heap after its first cursor has moved on.
-func siftDown(heap []cursor) {
-	for at, kid := 0, 1; kid < len(heap); at, kid = kid, 2*kid+1 {
-		if kid+1 < len(heap) && heap[kid+1].block[0].Key < heap[kid].block[0].Key {
-			kid++
+// head is the next key of a cursor, which it names by its index.
+type head struct {
+	key    Key
+	cursor int
+}
+
+// siftDown puts h in place of the first of a heap.
+func siftDown(heap []head, h head) {
+	at := 0
+	for kid := 1; kid < len(heap); at, kid = kid, 2*kid+1 {
+		if kid+1 < len(heap) {
+			_, less := bits.Sub64(uint64(heap[kid+1].key), uint64(heap[kid].key), 0) // no branch: it goes either way
+			kid += int(less)
 		}
-		if heap[at].block[0].Key <= heap[kid].block[0].Key {
-			return
+		if h.key <= heap[kid].key {
+			break
 		}
-		heap[at], heap[kid] = heap[kid], heap[at]
+		heap[at] = heap[kid]
 	}
+	heap[at] = h
 }

@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"math/bits"
 	"slices"
 
 	"tidewater/internal/geo"
@@ -50,7 +51,7 @@ func Of(records []*record.Record) *Summary {
 	s.settle()
 
 	floors, start := s.visits.floors(), 0
-	k := keyer{terms: make(map[Key]int32, min(text/wordBytes/2, 1<<16)), entries: make([]Entry, 0, min(text/2, 1<<18))}
+	k := keyer{terms: make([]termSlot, 1<<bits.Len(uint(min(text/wordBytes, 1<<15)+4))), entries: make([]Entry, 0, min(text/2, 1<<18))}
 	for i, r := range records {
 		k.add(r, slices.DeleteFunc(places[start:ends[i]], func(p cells.Place) bool { return !floors.keys(p, timeOf(r)) }))
 		start = ends[i]
@@ -91,7 +92,32 @@ func (o *Outline) outline(r *record.Record, each func(geo.Box, record.Span)) {
 // keyer gathers the keys of records, in no order and with repeats.
 type keyer struct {
 	entries []Entry
-	terms   map[Key]int32 // the index in entries of each term's key
+	// terms is an open hash table, at most three quarters full. A map took twice as long, and a word's key is a hash already.
+	terms []termSlot
+	used  int
+}
+
+// termSlot has the high half of a term's key, and one more than the index of its entry. It is free if that is 0.
+type termSlot struct{ high, entry uint32 }
+
+// slot returns the slot of a term's key, or the free one where it belongs.
+func (k *keyer) slot(key Key) *termSlot {
+	high := uint32(key >> 32)
+	for i := int(high); ; i++ {
+		if s := &k.terms[i&(len(k.terms)-1)]; s.entry == 0 || s.high == high && k.entries[s.entry-1].Key == key {
+			return s
+		}
+	}
+}
+
+func (k *keyer) grow() {
+	old := k.terms
+	k.terms = make([]termSlot, 2*len(old))
+	for _, s := range old {
+		if s.entry != 0 {
+			*k.slot(k.entries[s.entry-1].Key) = s
+		}
+	}
 }
 
 func (k *keyer) add(r *record.Record, places []cells.Place) {
@@ -115,11 +141,15 @@ func (k *keyer) addTerm(term string, time record.Time, places []cells.Place) boo
 	for _, p := range places {
 		k.entries = append(k.entries, Entry{key.At(p), time})
 	}
-	i, seen := k.terms[key]
-	if seen {
-		k.entries[i].Time = max(k.entries[i].Time, time)
-	} else {
-		k.terms[key], k.entries = int32(len(k.entries)), append(k.entries, Entry{key, time})
+	s := k.slot(key)
+	if s.entry != 0 {
+		k.entries[s.entry-1].Time = max(k.entries[s.entry-1].Time, time)
+		return false
 	}
-	return !seen
+	k.entries = append(k.entries, Entry{key, time})
+	*s = termSlot{uint32(key >> 32), uint32(len(k.entries))}
+	if k.used++; 4*k.used > 3*len(k.terms) {
+		k.grow()
+	}
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 
 	"github.com/zeebo/xxh3"
 
@@ -193,25 +194,52 @@ func (b *blockReader) next() ([]Entry, error) {
 	if errors.Is(err, io.EOF) {
 		return nil, nil
 	}
-	r := wire.NewReader(block)
-	base, position := readTime(&r), uint64(0)
-	for b.entries = b.entries[:0]; r.Len() > 0; {
-		step := r.Uvarint()
-		position += step >> 2
-		e := Entry{Key: newKey(position<<lowBits, Kind(step&3))}
-		if e.Key.Kind() == Placed {
-			e.Key |= Key(r.Int(1<<cells.PlaceBits - 1))
-		}
-		if e.Key.Kind().Timed() {
-			e.Time = base + readTime(&r)
-		}
-		b.entries = append(b.entries, e)
-	}
 	if err == nil {
-		err = r.Err()
+		b.entries, err = readEntries(b.entries[:0], block)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the keys of a summary: %w", err)
 	}
 	return b.entries, nil
+}
+
+// readEntries appends those of a block. It may overwrite the memory after the block.
+func readEntries(entries []Entry, block []byte) ([]Entry, error) {
+	padded := append(block, make([]byte, padding)...)
+	signed := func(v uint64) record.Time { return record.Time(int64(v>>1)^-int64(v&1)) * second }
+	v, at := shortUvarint(padded, 0)
+	base, position, places := signed(v), uint64(0), uint64(0)
+	for at < len(block) {
+		v, at = shortUvarint(padded, at)
+		position += v >> 2
+		kind := Kind(v & 3)
+		e := Entry{Key: newKey(position<<lowBits, kind)}
+		if kind == Placed {
+			v, at = shortUvarint(padded, at)
+			e.Key, places = e.Key|Key(v), places|v
+		}
+		if kind.Timed() {
+			v, at = shortUvarint(padded, at)
+			e.Time = base + signed(v)
+		}
+		entries = append(entries, e)
+	}
+	if at > len(block) || places>>cells.PlaceBits != 0 {
+		return nil, wire.ErrMalformed
+	}
+	return entries, nil
+}
+
+// padding is more than the three numbers of an entry can run past the end of a block.
+const padding = 32
+
+// shortUvarint reads a number of up to 56 bits, and returns where it ends. Unlike a loop
+// over its bytes it has no branch, which would go wrong for most numbers of a block.
+func shortUvarint(b []byte, at int) (v uint64, end int) {
+	v = binary.LittleEndian.Uint64(b[at:])
+	last := ^v & 0x8080808080808080
+	v &= last ^ (last - 1)
+	v = v&0x007f007f007f007f | v&0x7f007f007f007f00>>1
+	v = v&0x00003fff00003fff | v&0x3fff00003fff0000>>2
+	return v&0x0fffffff | v>>32<<28, at + bits.TrailingZeros64(last)/8 + 1
 }
