@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -24,8 +25,18 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	if size := termBytes(records); size > maxListBytes { // the inverter counts in 32 bits
 		return nil, fmt.Errorf("%w: %d bytes of text", ErrTooLarge, size)
 	}
-	// Terms and bodies each have a pass, since the tables of both would not fit in the CPU's cache.
-	order, terms := byPlace(records), newInverter(records)
+	// Each section, the terms and the bodies have a pass, since all their tables would not fit in the CPU's cache.
+	order := byPlace(records)
+	for i, section := range b.derived {
+		if len(records) < asideDocs || runtime.GOMAXPROCS(0) == 1 {
+			addAll(section, records, order)
+			continue
+		}
+		a := setAside(section, records, order)
+		defer func() { <-a.done }()
+		b.derived[i] = a
+	}
+	terms := newInverter(records)
 	lengths := make([]uint32, len(records))
 	for doc, i := range order {
 		lengths[i] = terms.add(uint32(doc), records[i])
@@ -35,9 +46,6 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 		r := records[i]
 		body, f := all.at(int(i))
 		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f)})
-		for _, section := range b.derived {
-			section.Add(docs[i], r)
-		}
 	}
 	b.startTerms()
 	terms.write(&b.terms)
