@@ -11,6 +11,9 @@ import (
 	"tidewater/internal/words"
 )
 
+// The first bytes of the terms of tags.
+var instrumentMark, keywordMark = InstrumentTerm(""), KeywordTerm("")
+
 func (p *parser) readText(r *Record) error {
 	p.buffer = p.buffer[:0]
 	for i, field := range [...]*gjson.Result{&p.title, &p.description} {
@@ -28,21 +31,30 @@ func (p *parser) readText(r *Record) error {
 	if tags, ok = appendStrings(tags, p.instruments); !ok {
 		return errors.New("instruments must be a list of strings")
 	}
-	for i, tag := range tags {
-		if i < keywords {
-			p.addField(tag)
-			tags[i] = KeywordTerm(tag)
-		} else {
-			tags[i] = InstrumentTerm(tag)
-		}
+	for _, keyword := range tags[:keywords] {
+		p.addField(keyword)
 	}
 	p.addMarked()
+	// The text and the terms of the tags share one allocation.
+	p.buffer = bytes.TrimSuffix(p.buffer, []byte{'\n'})
+	starts := append(make([]int, 0, len(room)+1), len(p.buffer))
+	for i, tag := range tags {
+		mark := instrumentMark
+		if i < keywords {
+			mark = keywordMark
+		}
+		p.buffer = appendAll(p.buffer, mark, words.FoldTag(tag))
+		starts = append(starts, len(p.buffer))
+	}
+	all := string(p.buffer)
+	for i := range tags {
+		tags[i] = all[starts[i]:starts[i+1]]
+	}
 	if p.source.Str != "" {
 		tags = append(tags, SourceTerm(p.source.Str))
 	}
 	slices.Sort(tags)
-	r.Tags = append(r.Tags, slices.Compact(tags)...)
-	r.Text = string(bytes.TrimSuffix(p.buffer, []byte{'\n'}))
+	r.Text, r.Tags = all[:starts[0]], append(r.Tags, slices.Compact(tags)...)
 	return nil
 }
 

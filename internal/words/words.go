@@ -3,6 +3,7 @@
 package words
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -29,32 +30,55 @@ const (
 // In a script that is written without spaces, each character with its marks is a word.
 func Append(dst []byte, text string) []byte {
 	start := len(dst)
-	for i := 0; i < len(text); {
-		c := text[i]
-		switch {
-		case 'a' <= c && c <= 'z', '0' <= c && c <= '9':
-			dst = append(dst, c)
-		case 'A' <= c && c <= 'Z':
-			dst = append(dst, c+('a'-'A'))
-		case c < utf8.RuneSelf && c != '\'' && c != '`':
-			dst = endWord(dst, start)
-		default: // the word so far is taken back, and read again with all up to the next space
-			from, to := i, i
-			for from > 0 && isAlphanumeric(text[from-1]) {
-				from--
-			}
-			for to < len(text) && text[to] > ' ' {
-				to++
-			}
-			dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, text[from:to]), to
-			continue
+	for i := 0; ; {
+		var n int
+		dst, n = appendSimple(dst, text[i:], len(dst) > start && dst[len(dst)-1] != ' ')
+		if i += n; i == len(text) {
+			break
 		}
-		i++
+		// The word so far is taken back, and read again with all up to the next space.
+		from, to := i, i
+		for from > 0 && isAlphanumeric(text[from-1]) {
+			from--
+		}
+		for to < len(text) && text[to] > ' ' {
+			to++
+		}
+		dst, i = appendUnicode(dst[:len(dst)-(i-from)], start, text[from:to]), to
 	}
 	if len(dst) > start && dst[len(dst)-1] == ' ' {
 		dst = dst[:len(dst)-1]
 	}
 	return dst
+}
+
+// simple folds the bytes that need no look at their neighbours: to a small letter, a digit or a space. The rest are 0.
+var simple = func() (folded [256]byte) {
+	for c := range byte(utf8.RuneSelf) {
+		switch {
+		case isAlphanumeric(c):
+			folded[c] = c | 0x20 // digits have that bit already
+		case c != '\'' && c != '`':
+			folded[c] = ' '
+		}
+	}
+	return folded
+}()
+
+// appendSimple appends the simple bytes that text starts with, and returns how many those are.
+// It keeps a space only after a word, without a branch, which would go wrong at each word's end.
+func appendSimple(dst []byte, text string, inWord bool) (_ []byte, n int) {
+	dst = slices.Grow(dst, len(text))
+	out, size, keep := dst[len(dst):len(dst)+len(text)], 0, 0
+	if inWord {
+		keep = 1
+	}
+	for ; n < len(text) && simple[text[n]] != 0; n++ {
+		c := simple[text[n]]
+		letter := int(' '-int32(c)) >> 8 & 1
+		out[size], size, keep = c, size+(letter|keep), letter
+	}
+	return dst[:len(dst)+size], n
 }
 
 func isAlphanumeric(c byte) bool { return (c|0x20)-'a' < 26 || isDigit(c) }
