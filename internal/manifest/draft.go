@@ -46,12 +46,17 @@ func (p *Publisher) prepare(next job, now clock.Instant) error {
 	b := &backlog{keyed: next != buildOutline}
 	p.mu.Lock()
 	p.backlog = b
-	unfinished, below, expected := slices.Clone(p.writing), p.words.folded.stack, p.words.expected()
+	var unfinished [][]*record.Record
+	for e := p.writing.Front(); e != nil; e = e.Next() {
+		records, _ := e.Value.([]*record.Record)
+		unfinished = append(unfinished, records)
+	}
+	below, expected := p.words.folded.stack, p.words.expected()
 	p.mu.Unlock()
 	snap := p.cfg.Snapshot()
 	defer snap.Release()
 	for _, records := range unfinished {
-		for run := range slices.Chunk(*records, widenRun) {
+		for run := range slices.Chunk(records, widenRun) {
 			p.mu.Lock()
 			keyed := b.wantsKeys()
 			p.mu.Unlock()

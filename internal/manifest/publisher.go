@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"container/list"
 	"crypto/ed25519"
 	"io"
 	"slices"
@@ -59,7 +60,7 @@ type Publisher struct {
 	mu       sync.Mutex
 	outline  *outline
 	words    *vocabulary
-	writing  []*[]*record.Record // the writes that are unfinished
+	writing  list.List // the records of each write that is unfinished
 	draft    *draft
 	backlog  *backlog    // set from just before a draft's snapshot until its adoption
 	wall     record.Time // when the last version was gossiped
@@ -118,7 +119,7 @@ const widenRun = 256
 func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	bulk := len(records) >= bulkRecords
 	p.mu.Lock()
-	p.writing = append(p.writing, &records)
+	unfinished := p.writing.PushBack(records)
 	if bulk {
 		p.load.writes++
 	}
@@ -145,7 +146,7 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	return func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.writing = slices.DeleteFunc(p.writing, func(w *[]*record.Record) bool { return w == &records })
+		p.writing.Remove(unfinished)
 		if bulk {
 			p.load.writes, p.load.ended = p.load.writes-1, true
 		}
