@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newStatusCommand(),
 		newImportCommand(),
 		newDeleteCommand(),
+		newPurgeCommand(),
 		newExportCommand(),
 		newServeCommand(),
 		newClusterCommand(),

@@ -308,7 +308,10 @@ func (m *medium) Bytes() []byte              { return m.bytes }
 func (m *medium) Scattered() ([]byte, error) { return m.bytes, nil }
 func (m *medium) Fetch(from, to uint64)      { _ = m.bytes[from:to] }
 func (m *medium) Stamp(*vfs.Moment) uint64   { return m.stamp }
-func (m *medium) Close() error               { return nil }
+func (m *medium) ReadDisk(at, n uint64) ([]byte, error) {
+	return m.bytes[at:min(at+n, uint64(len(m.bytes)))], nil
+}
+func (m *medium) Close() error { return nil }
 
 func openBytes(file []byte) (*Segment, error) { return Open(&medium{bytes: file}) }
 

@@ -27,6 +27,7 @@ type Segment struct {
 	lent       atomic.Pointer[coder]                 // once a new segment has borrowed the book
 	memos      memos
 	tallies    tallies
+	dead       deadRows
 }
 
 // Open reads a segment's footer. The segment refers to m from then on.

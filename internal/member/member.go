@@ -37,8 +37,10 @@ type Config struct {
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS
-	Net        wire.Net
-	Clock      clock.Clock
+	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
+	Reserve *vfs.Reserve
+	Net     wire.Net
+	Clock   clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
 	// Entropy seeds hash chains and random choices.
@@ -104,6 +106,7 @@ func Open(cfg Config) (_ *Member, err error) {
 			err = errors.Join(err, m.Store.Close())
 		}
 	}()
+	_ = m.keepReserve() // a full disk is no reason not to start
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release,

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"tidewater/internal/store"
 )
 
 // Task is one kind of a member's background work. Tasks may run at the same
@@ -40,10 +42,17 @@ func (m *Member) Run(task Task) time.Duration {
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
 		return m.next("summarising", more, errors.Join(err, m.Witness.Maintain()))
 	case Compacting:
-		return m.compact()
+		return min(m.patrol(), m.compact())
 	default:
 		return m.next("answering", m.Answerer.Serve(), nil)
 	}
+}
+
+func (m *Member) patrol() time.Duration {
+	if err := m.Store.Patrol(time.Duration(m.cfg.Clock().Wall) * time.Microsecond); err != nil {
+		m.cfg.Failed(fmt.Errorf("checking the store: %w", err))
+	}
+	return store.PatrolEvery
 }
 
 func (m *Member) compact() time.Duration {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/datadir"
 	"tidewater/internal/planner"
 	"tidewater/internal/record"
 	"tidewater/internal/store"
@@ -41,6 +42,11 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 			records = append(records, op.Record)
 		}
 	}
+	if len(records) > 0 {
+		if err := m.keepReserve(); err != nil {
+			return Ack{}, err
+		}
+	}
 	release, err := m.Witness.Admit(records)
 	if err != nil {
 		return Ack{}, err
@@ -70,4 +76,11 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		ack.Wait = m.Answerer.Deleted(now, seq, deleted...)
 	}
 	return ack, applied
+}
+
+func (m *Member) keepReserve() error {
+	if m.cfg.Reserve == nil {
+		return nil
+	}
+	return m.cfg.Reserve.Fill(datadir.ReserveSize(m.Store.SegmentBytes()))
 }

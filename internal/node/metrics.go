@@ -135,11 +135,13 @@ func (n *Node) writeStoreMetrics(s sheet) {
 	s.gauge("records", float64(st.Records))
 	s.gauge("segments", float64(st.Segments))
 	s.gauge("segments_damaged", float64(st.Damaged))
+	s.gauge("segments_unpurged", float64(st.Unpurged))
 	s.gauge("records_outdated", float64(n.member.Store.Outdated()))
 	s.gauge("segment_bytes", float64(st.SegmentBytes))
 	s.gauge("write_sequence", float64(n.member.Store.Seq()))
 	s.counter("log_syncs_total", st.Commits)
 	s.counter("merged_records_total", st.MergedRecords)
+	s.counter("scrubbed_pieces_total", st.Scrubbed)
 	s.counter("write_stalls_total", st.Stalls)
 	if n.mirrored != nil {
 		connected := 0.0

@@ -18,6 +18,7 @@ import (
 
 	"tidewater/internal/clock"
 	"tidewater/internal/config"
+	"tidewater/internal/datadir"
 	"tidewater/internal/logs"
 	"tidewater/internal/member"
 	"tidewater/internal/mirror"
@@ -75,9 +76,11 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	}
 
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
+	reserve := vfs.NewReserve(data, datadir.ReserveFile)
 	if mirrored != nil {
 		data = mirrored
 	}
+	home, data = datadir.Backed(home, data, reserve)
 	var err error
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
@@ -94,7 +97,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 		return nil, err
 	}
 	n.member, err = member.Open(member.Config{
-		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
+		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply,

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/record"
 )
@@ -63,8 +64,8 @@ func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 		return s.Seq(), nil
 	}
 	bytes, upsertsOnly, err := measure(ops)
-	if err == nil {
-		err = s.thinOut()
+	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
+		err = unlessFullFor(ops, s.thinOut())
 	}
 	if err != nil {
 		return 0, err
@@ -129,13 +130,25 @@ func (s *Store) applyLogged(req *request) (uint64, error) {
 
 // lead commits the next group.
 func (s *Store) lead() {
-	if err := s.makeRoom(); err != nil {
-		finish(s.takeGroup(), err)
-		return
+	var crowded error
+	if !s.full.Load() || !s.onlyDeletesWait() {
+		crowded = s.makeRoom()
 	}
 	s.lock()
 	defer s.unlock()
-	s.commitLocked(s.takeGroup())
+	group := s.takeGroup()
+	if crowded != nil {
+		group = slices.DeleteFunc(group, func(req *request) bool {
+			err := unlessFullFor(req.ops, crowded)
+			if err != nil {
+				finish([]*request{req}, err)
+			}
+			return err != nil
+		})
+	}
+	if len(group) > 0 {
+		s.commitLocked(group)
+	}
 }
 
 func (req *request) finished() bool {

@@ -10,6 +10,8 @@ import (
 // applyBulk writes a large batch straight into a segment, and logs only its name.
 // Nearly all the work needs no lock, so batches side by side use a core each.
 func (s *Store) applyBulk(ops []Op) (uint64, error) {
+	s.bulking.RLock()
+	defer s.bulking.RUnlock()
 	ops = lastOfEachID(ops)
 	records := make([]*record.Record, len(ops))
 	for i, op := range ops {

@@ -57,6 +57,9 @@ func (s *Store) flushFrozen() error {
 		s.retireLocked(fileName(s.logs[0], logSuffix))
 		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
 	}
+	if len(s.logs) > 0 && s.logs[0] > s.condemned.Load() {
+		s.condemned.Store(0)
+	}
 	s.counters.flushes.Add(1)
 	return nil
 }
@@ -67,7 +70,7 @@ func (s *Store) freeze() error {
 	if s.current.Load().frozen() >= 0 {
 		return nil
 	}
-	if s.nextLog != nil || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
+	if s.nextLog != nil || s.condemned.Load() != 0 || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}

@@ -11,7 +11,7 @@ const (
 	largestBuffer = 8
 )
 
-// Maintain does one flush, merge or rebuild, if any is due, and reports whether to call it
+// Maintain does one flush, merge, or step of a purge or a rebuild, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
@@ -42,6 +42,9 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
 	}
 	if !more && err == nil {
+		more, err = s.purge()
+	}
+	if !more && err == nil {
 		more, err = s.rebuild()
 	}
 	if errors.Is(err, ErrStopped) {
@@ -65,7 +68,7 @@ func (s *Store) bufferFull() bool {
 // flushDue reports whether a flush's worth of writes need the log.
 func (s *Store) flushDue() bool {
 	snap := s.current.Load()
-	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1)
+	return snap.bufferBytes() >= s.bufferSize(snap) || s.unflushed(snap, 1) || s.condemned.Load() != 0
 }
 
 // backlogged reports whether writers must wait. A buffer that is being flushed
@@ -82,7 +85,7 @@ func (s *Store) unflushed(snap *Snapshot, flushes int) bool {
 // makeRoom and thinOut are the backpressure: when Maintain falls behind, a writer
 // flushes or merges before it writes. So heap, replay time and the number of segments
 // are bounded whatever the caller's goroutines do, and a disk that cannot take the
-// work refuses the write.
+// work refuses the write. Only deletes go on while it is full.
 func (s *Store) makeRoom() (err error) {
 	if !s.backlogged() {
 		return nil

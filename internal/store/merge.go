@@ -22,12 +22,24 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	if len(chosen) == 0 {
 		return false, nil
 	}
-	err := s.rewrite(snap, chosen, index.Merge)
+	err := s.rewrite(snap, chosen, snap.mergerFor(chosen))
 	if errors.Is(err, vfs.ErrCorrupt) && snap.findDamage(chosen) {
 		s.wake()
 		err = nil
 	}
 	return err == nil, err
+}
+
+// mergeOne rewrites alone the smallest segment that is wanted, and reports whether it did.
+func (s *Store) mergeOne(wanted func(snap *Snapshot, part int) bool) (bool, error) {
+	return s.merge(func(idle []candidate) []candidate {
+		for i, c := range idle {
+			if wanted(s.current.Load(), c.part) && s.mayStartLocked(c) {
+				return idle[i : i+1]
+			}
+		}
+		return nil
+	})
 }
 
 // merger writes the live records of parts as one segment.

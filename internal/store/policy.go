@@ -15,7 +15,7 @@ const (
 	// tidyGrowth takes its place once writes have paused. Each segment costs every
 	// search a few cache misses, and small ones take half as much disk again.
 	tidyGrowth = 4.0 / 3
-	// A segment is rewritten alone once one record in wasteShare is deleted.
+	// A segment is rewritten alone once one in wasteShare of its records, or of their bytes, is deleted.
 	wasteShare = 3
 	// crowd is the number of segments waiting for a merge at which writers lend a hand.
 	crowd = 32
@@ -44,7 +44,7 @@ func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int
 	var idle []candidate
 	for i, part := range snap.parts {
 		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && fit(seg, live(part)) {
-			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part)})
+			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part) || seg.hollow.Load()})
 		}
 	}
 	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })

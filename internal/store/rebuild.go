@@ -18,14 +18,7 @@ func (s *Store) rebuild() (bool, error) {
 	if s.Outdated() == 0 {
 		return false, nil
 	}
-	return s.merge(func(idle []candidate) []candidate {
-		for i, c := range idle {
-			if outdated(s.current.Load().parts[c.part]) && s.mayStartLocked(c) {
-				return idle[i : i+1]
-			}
-		}
-		return nil
-	})
+	return s.mergeOne(func(snap *Snapshot, part int) bool { return outdated(snap.parts[part]) })
 }
 
 // Outdated returns how many live records are in segments that wait for their rebuild.

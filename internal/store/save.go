@@ -78,7 +78,7 @@ func (s *Store) spill() error {
 			s.retireLocked(name)
 		} else {
 			s.retireLocked(seg.spillFiles()...)
-			seg.spilled, seg.recent = file, slices.Clone(seg.recent[covered:])
+			seg.spilled, seg.recent, seg.respill = file, slices.Clone(seg.recent[covered:]), false
 		}
 		s.unlock()
 	}
@@ -89,6 +89,9 @@ func (s *Store) nextSpillLocked(snap *Snapshot) int {
 	const mostLists = 8 // of the greatest length, or their equal in shorter ones
 	at, longest, all := -1, 0, 0
 	for i, seg := range snap.shelf.segments {
+		if seg.respill {
+			return i
+		}
 		if all += len(seg.recent); len(seg.recent) > longest {
 			at, longest = i, len(seg.recent)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
+	"syscall"
 
 	"tidewater/internal/index"
 	"tidewater/internal/vfs"
@@ -14,16 +15,20 @@ import (
 type segment struct {
 	*index.Segment
 	file    uint64
+	era     int // of the snapshot that it was made from
 	mapping vfs.Mapping
 	refs    atomic.Int32
 	suspect atomic.Bool // a page has failed its checksum or could not be read
 	ruined  atomic.Bool // so has a page that holds records
+	hollow  atomic.Bool // its deleted records take too many of its bytes
+	weighed int         // how many they were when the patrol last looked
 
 	// The rest is guarded by the store's turn.
 	merging bool
 	// The deleted docs are those in the file numbered spilled, if not zero, and recent.
 	spilled uint64
 	recent  []uint32
+	respill bool // that file is damaged
 }
 
 func (seg *segment) retain() { seg.refs.Add(1) }
@@ -63,11 +68,11 @@ func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
 }
 
 // writeSegment makes a durable segment that nothing names yet. The caller releases it.
-// fill gets the largest segment of snap, whose compression the new one shares.
+// fill gets the largest segment of snap's era, whose compression the new one shares.
 func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
 	var like *index.Segment
 	snap.eachSegment(func(seg *segment) {
-		if like == nil || seg.Len() > like.Len() {
+		if seg.era == snap.era && (like == nil || seg.Len() > like.Len()) {
 			like = seg.Segment
 		}
 	})
@@ -78,6 +83,7 @@ func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.
 		defer out.close()
 		return fill(&out, like)
 	})
+	s.full.Store(errors.Is(err, syscall.ENOSPC))
 	var seg *segment
 	if err == nil {
 		seg, err = openSegment(s.cfg.FS, file, size)
@@ -86,6 +92,7 @@ func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.
 		s.discard(name)
 		return nil, fmt.Errorf("write segment %s: %w", name, err)
 	}
+	seg.era = snap.era
 	s.watch(seg)
 	return seg, nil
 }

@@ -14,6 +14,8 @@ type shelf struct {
 	places   map[index.Source]int
 	small    int   // parts that were not full when the shelf was made
 	records  int64 // live at that time
+	bytes    int64 // of the segments
+	unpurged int   // segments of an earlier era
 	bulks    int   // segments that only the log names
 }
 
@@ -26,6 +28,9 @@ func newShelf(snap *Snapshot, l limits) *shelf {
 		if seg := snap.origins[i].segment; seg != nil {
 			seg.retain()
 			sh.segments, sh.places[part.Source] = append(sh.segments, seg), i
+			if sh.bytes += seg.Size(); snap.unpurged(i) {
+				sh.unpurged++
+			}
 			if !snap.listed(i) {
 				sh.bulks++
 			}

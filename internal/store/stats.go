@@ -7,6 +7,7 @@ type Stats struct {
 	Records      int64 // live records
 	Segments     int
 	Damaged      int // segments that were found damaged, and have not been mended
+	Unpurged     int // segments that a purge has yet to rewrite
 	SegmentBytes int64
 	BufferBytes  int // heap held by records that are in no segment yet
 
@@ -14,11 +15,12 @@ type Stats struct {
 	Flushes       uint64
 	Merges        uint64
 	MergedRecords uint64
+	Scrubbed      uint64 // pieces of segments, of up to 1 MiB, that the scrub has read
 	Stalls        uint64 // times that a writer had to flush or merge first
 }
 
 type counters struct {
-	commits, flushes, merges, mergedRecords, stalls atomic.Uint64
+	commits, flushes, merges, mergedRecords, scrubbed, stalls atomic.Uint64
 }
 
 // Stats returns the current figures without waiting for any write.
@@ -32,6 +34,9 @@ func (s *Store) Stats() Stats {
 		Flushes:       s.counters.flushes.Load(),
 		Merges:        s.counters.merges.Load(),
 		MergedRecords: s.counters.mergedRecords.Load(),
+		Scrubbed:      s.counters.scrubbed.Load(),
+		Unpurged:      snap.shelf.unpurged,
+		SegmentBytes:  snap.shelf.bytes,
 		Stalls:        s.counters.stalls.Load(),
 	}
 	snap.eachSegment(func(seg *segment) {
@@ -39,7 +44,9 @@ func (s *Store) Stats() Stats {
 		if seg.suspect.Load() {
 			stats.Damaged++
 		}
-		stats.SegmentBytes += seg.Size()
 	})
 	return stats
 }
+
+// SegmentBytes is a quicker way to that figure of Stats.
+func (s *Store) SegmentBytes() int64 { return s.current.Load().shelf.bytes }

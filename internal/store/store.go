@@ -59,7 +59,7 @@ type limits struct {
 var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
 
 // Store is one archive's records. It is safe for concurrent use.
-// Locks nest in this order: working, leading, flushing, saving, turn, queueMu.
+// Locks nest in this order: working, patrol, bulking, leading, flushing, saving, turn, queueMu.
 type Store struct {
 	cfg      Config
 	limits   limits
@@ -68,9 +68,16 @@ type Store struct {
 	logSize  atomic.Int64 // of the log being written
 	unsaved  atomic.Bool  // the catalogue on disk may be out of date
 	closed   atomic.Bool
+	full     atomic.Bool // the last segment to be written found no room
+	// condemned is the number of the last log that must be replaced however small it is, or zero.
+	condemned atomic.Uint64
+	leftovers sync.Map // the names of the files that could not be removed
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex
+
+	// bulking is shared by the bulk batches that are being written.
+	bulking sync.RWMutex
 
 	flushing sync.Mutex
 	nextLog  *commitlog.Writer // the last of logs, if it is not in use yet
@@ -97,6 +104,7 @@ type Store struct {
 	queue   []*request
 
 	tail     tail
+	patrol   patrol
 	counters counters
 }
 

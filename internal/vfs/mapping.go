@@ -64,6 +64,18 @@ func (m *osMapping) Fetch(from, to uint64) {
 	_ = unix.Madvise(m.data[from:to], unix.MADV_WILLNEED) // only speed depends on it
 }
 
+func (m *osMapping) ReadDisk(at, n uint64) ([]byte, error) {
+	bypassCache(m.fd) // nothing else reads the descriptor
+	// A direct read needs aligned memory, and the runtime aligns any allocation of this size.
+	const large = 64 << 10
+	data, want := make([]byte, max(n, large))[:n], min(n, uint64(len(m.data))-at)
+	got, err := m.file.ReadAt(data, int64(at))
+	if uint64(got) >= want {
+		return data[:want], nil
+	}
+	return nil, err
+}
+
 func (m *osMapping) Stamp(now *Moment) uint64 {
 	if now.stamps++; now.stamps > exactStamps {
 		if now.time == 0 {
@@ -86,5 +98,8 @@ type heapMapping []byte
 func (m heapMapping) Bytes() []byte              { return m }
 func (m heapMapping) Scattered() ([]byte, error) { return m, nil }
 func (m heapMapping) Fetch(_, _ uint64)          {}
-func (m heapMapping) Stamp(*Moment) uint64       { return 0 }
-func (m heapMapping) Close() error               { return nil }
+func (m heapMapping) ReadDisk(at, n uint64) ([]byte, error) {
+	return m[at:min(at+n, uint64(len(m)))], nil
+}
+func (m heapMapping) Stamp(*Moment) uint64 { return 0 }
+func (m heapMapping) Close() error         { return nil }

@@ -8,3 +8,6 @@ func changeTime(fd int) int64 {
 	_ = unix.Fstat(fd, &stat)
 	return stat.Ctim.Nano()
 }
+
+// bypassCache keeps a descriptor's reads from filling the cache.
+func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1) }

@@ -34,3 +34,6 @@ func changeTime(fd int) int64 {
 	_, _, _ = unix.RawSyscall(unix.SYS_FSTAT, uintptr(fd), uintptr(unsafe.Pointer(&stat)), 0) //nolint:gosec // as unix.Fstat does
 	return stat.Ctim.Nano()
 }
+
+// bypassCache sends a descriptor's reads to the disk. A filesystem that refuses goes on using its cache.
+func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT) }

@@ -54,6 +54,9 @@ type Mapping interface {
 	Scattered() ([]byte, error)
 	// Fetch starts reading the bytes in [from, to) that are not in memory, and does not wait for them.
 	Fetch(from, to uint64)
+	// ReadDisk returns up to n bytes from the disk, and neither uses nor fills the memory that caches
+	// the file, if the filesystem allows that. Both numbers must be multiples of 4,096.
+	ReadDisk(at, n uint64) ([]byte, error)
 	// Stamp returns a number that changes before the bytes can: when anyone writes the file,
 	// and when this process reads any disk, which may have rotted since it last gave a page.
 	// It misses a page that left memory and was read again by another process. Among

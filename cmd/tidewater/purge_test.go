@@ -1,0 +1,64 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/client"
+	"tidewater/internal/cluster"
+	"tidewater/internal/cluster/clustertest"
+)
+
+// filesWith returns the files under dir that have a text, in any case.
+func filesWith(t *testing.T, dir, text string) (names []string) {
+	check(t, filepath.WalkDir(dir, func(name string, _ fs.DirEntry, _ error) error {
+		if data, _ := os.ReadFile(name); bytes.Contains(bytes.ToLower(data), []byte(text)) {
+			names = append(names, name)
+		}
+		return nil // a running node removes files meanwhile
+	}))
+	return names
+}
+
+func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3})
+	c.Up()
+	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
+	lines := func(prefix string, n int) (ndjson []byte, secretIDs []string) {
+		for i := range n {
+			id, title := fmt.Sprint(prefix, i), "an ordinary survey of the northern shore"
+			if i%50 == 0 {
+				id, title = id+"-zqwitness", "statement of ZQWITNESS, signed ZQWITNESS"
+				secretIDs = append(secretIDs, id)
+			}
+			ndjson = fmt.Appendf(ndjson, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":%q}}`+"\n", id, title)
+		}
+		return ndjson, secretIDs
+	}
+	remove := []string{"delete", "--url", node.URL, "--token", node.Token, "--archive", "a0000"}
+	for prefix, n := range map[string]int{"bulk": 2050, "logged": 3} {
+		ndjson, ids := lines(prefix, n)
+		clustertest.Eventually(t, "a write is acknowledged", func() bool {
+			_, err := node.Bulk(t.Context(), "a0000", ndjson)
+			return err == nil
+		})
+		for _, id := range ids {
+			remove = append(remove, "--id", id)
+		}
+	}
+	clustertest.MustRun(t, remove...)
+	if filesWith(t, c.Folder(0), "zqwitness") == nil {
+		t.Fatal("there is nothing to purge")
+	}
+	clustertest.MustRun(t, "purge", "--dir", c.Folder(0))
+	if names := filesWith(t, c.Dir, "zqwitness"); names != nil {
+		t.Errorf("traces are left in %v", names)
+	}
+	c.Stop(0)
+	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", c.Folder(0))
+}

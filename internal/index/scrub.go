@@ -1,0 +1,78 @@
+package index
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// ScrubBytes is the size of a piece of a segment's file, as Scrub takes them.
+const ScrubBytes = 1 << 20
+
+// Pieces is how many there are.
+func (s *Segment) Pieces() int { return int((s.Size() + ScrubBytes - 1) / ScrubBytes) }
+
+// Scrub reads one piece from the disk itself, whatever memory holds of it, and checks it.
+// The pieces together cover all that Verify does.
+func (s *Segment) Scrub(piece int) (err error) {
+	defer func() {
+		if err != nil {
+			s.body.raiseAlarm()
+		}
+	}()
+	defer guard(&err, trapFaults())
+	at := uint64(piece) * ScrubBytes
+	stored, err := s.mapping.ReadDisk(at, ScrubBytes)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	inBody := min(uint64(len(stored)), s.layout.Body-min(at, s.layout.Body))
+	page := uint32(at / pageBytes)
+	for content := range slices.Chunk(stored[:inBody], pageBytes) {
+		if checksum(content) != s.body.sum(page) {
+			panic(badPage(page))
+		}
+		page++
+	}
+	// What follows the body is checked in memory, so the disk must have the same.
+	if rest := stored[inBody:]; len(rest) > 0 && !bytes.HasPrefix(s.mapping.Bytes()[at+inBody:], rest) {
+		panic(damage("its end differs on the disk"))
+	}
+	if piece == s.Pieces()-1 {
+		l, _, err := readFooter(s.mapping.Bytes())
+		if err != nil || l.oneCopy || checksum(s.body.parity) != s.layout.ParitySum {
+			panic(damage("its parity or its footer fails its checksum"))
+		}
+	}
+	return nil
+}
+
+// deadRows is about how many bytes the rows of a segment's deleted docs take.
+type deadRows struct {
+	mu      sync.Mutex
+	deleted version
+	bytes   uint64
+}
+
+// DeadShare estimates the share of the bytes of all rows that deleted docs take. It reads the entries
+// of those that were deleted since the last call or, if it cannot tell which they are, of a sample.
+func (s *Segment) DeadShare(deleted Bitmap) (_ float64, err error) {
+	const sampleDocs = 1024
+	defer guard(&err, trapFaults())
+	dead := &s.dead
+	dead.mu.Lock()
+	defer dead.mu.Unlock()
+	total, step := dead.bytes, 1
+	docs, known := deleted.since(dead.deleted)
+	if !known {
+		total, docs, step = 0, slices.Collect(deleted.All()), deleted.Len()/sampleDocs+1
+	}
+	r := s.wary()
+	for run := range slices.Chunk(docs, step) {
+		rows := r.rowsOf(run[0] >> leafBits)
+		total += (rows.extent(run[0]).Len + entryBytes) * uint64(len(run))
+	}
+	dead.deleted, dead.bytes = deleted.version(), total
+	return float64(total) / float64(s.layout.Groups.At-s.layout.Book.Len), nil
+}
