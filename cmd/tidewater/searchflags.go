@@ -14,6 +14,7 @@ import (
 
 	"tidewater/internal/client"
 	"tidewater/internal/config"
+	"tidewater/internal/cql2"
 	"tidewater/internal/record"
 )
 
@@ -31,6 +32,7 @@ type searchFlags struct {
 	place, places, area string
 	within              bool
 	since, until        string
+	where               []string
 	deadline            time.Duration
 	maxFanout           int
 }
@@ -55,6 +57,7 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f.BoolVar(&o.within, "within", false, "the whole footprint lies in the --place or --area")
 	f.StringVar(&o.since, "since", "", "from the start of this `time`: 2022, 2022-03, 2022-03-15 or RFC 3339")
 	f.StringVar(&o.until, "until", "", "to the end of this `time`")
+	f.StringArrayVar(&o.where, "where", nil, "the properties meet this CQL2 `condition`, such as \"mag > 4\"; may be repeated")
 	f.StringSliceVar(&o.search.Instruments, "instrument", nil, "the record has any of these instruments")
 	f.StringSliceVar(&o.search.Keywords, "keyword", nil, "the record has any of these keywords")
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
@@ -68,6 +71,9 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 func (o *searchFlags) build(ctx context.Context, words []string) (s client.Search, err error) {
 	s = o.search
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
+		return s, err
+	}
+	if s.Filter, err = o.filter(); err != nil {
 		return s, err
 	}
 	s.DeadlineMS = o.deadline.Milliseconds()
@@ -94,6 +100,19 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 		s.Intersects = client.Union(places)
 	}
 	return s, err
+}
+
+// filter joins the conditions of --where, each of which must be whole.
+func (o *searchFlags) filter() (string, error) {
+	for _, condition := range o.where {
+		if _, err := cql2.Text(condition); err != nil {
+			return "", fmt.Errorf("--where: %w", err)
+		}
+	}
+	if len(o.where) <= 1 {
+		return strings.Join(o.where, ""), nil
+	}
+	return "(" + strings.Join(o.where, ") AND (") + ")", nil
 }
 
 // warnOfUnknownArchives keeps a mistyped name from passing for an archive with no matches.

@@ -41,6 +41,10 @@ func (p params) query() (*query.Query, error) {
 			return nil, badRequest("bbox: %v", err)
 		}
 	}
+	filter, err := p.filter()
+	if err != nil {
+		return nil, err
+	}
 	for name, values := range p {
 		if len(values) > query.MaxList {
 			return nil, badRequest("%s: more than %d entries", name, query.MaxList)
@@ -51,7 +55,7 @@ func (p params) query() (*query.Query, error) {
 		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
 	}
 	return query.All(query.AnyID(ids...), text, query.AnyTag(instruments...), query.AnyTag(keywords...),
-		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within)), nil
+		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within), filter), nil
 }
 
 // archives reads which archives a search covers.

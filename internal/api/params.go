@@ -24,7 +24,8 @@ const (
 	number
 	boolean
 	geometry
-	texts // free text, or a list of phrases; commas are part of its own grammar
+	expression // CQL2 text in a string, or CQL2 JSON
+	texts      // free text, or a list of phrases; commas are part of its own grammar
 	list
 	numbers
 	sortKeys
@@ -40,6 +41,7 @@ const cursorParam = "token"
 var forms = map[string]form{
 	"q": texts, "bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": list, "keywords": list, "collections": list, "exclude_collections": list, "ids": list,
+	"filter": expression, "filter-lang": text, "filter-crs": text,
 	"limit": number, "sortby": sortKeys, "fields": fieldSets, "count": boolean, cursorParam: text,
 	"deadline_ms": number, "max_fanout": number, "min_coverage": number,
 	"after": list, "explain": boolean, "why": list,
@@ -149,9 +151,10 @@ func (p params) addBody(object gjson.Result) error {
 
 func (f form) read(v gjson.Result) ([]string, error) {
 	switch {
-	case f == number && v.Type == gjson.Number, f == boolean && v.IsBool(), f == geometry && v.IsObject():
+	case f == number && v.Type == gjson.Number, f == boolean && v.IsBool(), f == geometry && v.IsObject(),
+		f == expression && (v.IsObject() || v.IsBool()):
 		return []string{v.Raw}, nil
-	case f == text && v.Type == gjson.String:
+	case (f == text || f == expression) && v.Type == gjson.String:
 		return []string{v.Str}, nil
 	case f == texts && v.IsArray():
 		entries, err := readStrings(v, "")
@@ -175,7 +178,8 @@ func (f form) read(v gjson.Result) ([]string, error) {
 	}
 	return nil, errors.New("must be " + [...]string{
 		text: "a string", number: "a number", boolean: "true or false", geometry: "a GeoJSON geometry",
-		numbers: "a list of numbers", fieldSets: `an object with "include" or "exclude"`,
+		expression: "a CQL2 object, or a string of CQL2 text",
+		numbers:    "a list of numbers", fieldSets: `an object with "include" or "exclude"`,
 	}[f])
 }
 

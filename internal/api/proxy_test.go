@@ -63,8 +63,9 @@ func TestRedirectsStayUnderTheBaseURL(t *testing.T) {
 
 // GDAL sends -where "NAME = 1" as ?NAME=1 if the operation itself lists such a parameter.
 func TestNoOptionPassesForAFilterOnAProperty(t *testing.T) {
-	path := gjson.ParseBytes(openAPIDocument).Get("paths").Map()["/collections/{collectionId}/items"]
-	if own := path.Get("get.parameters"); own.Exists() || len(path.Get("parameters").Array()) < 10 {
-		t.Errorf("the options belong to the path, but the operation has %s", own)
+	path := gjson.GetBytes(openAPIDocument, "paths").Map()["/collections/{collectionId}/items"]
+	// GDAL reads filter-lang there as the languages that it may send, and never as a property.
+	if listed := path.Get("get.parameters|@ugly").Raw; listed != `[{"$ref":"#/components/parameters/filter-lang"}]` || len(path.Get("parameters").Array()) < len(forms)-1 {
+		t.Errorf("the options belong to the path, but the operation has %s", listed)
 	}
 }

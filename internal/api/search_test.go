@@ -80,7 +80,7 @@ func TestBadSearchesNameTheirCause(t *testing.T) {
 		"intersects=%7B", "within=null", "datetime=2020", "datetime=..", "datetime=../..", "datetime=/", "datetime=../", "datetime=/..", "datetime=2021-01-01T00:00:00Z/2020-01-01T00:00:00Z",
 		"limit=0", "limit=1.5", "limit=NaN", "deadline_ms=10001", "max_fanout=-1", "min_coverage=NaN", "min_coverage=2", "count=maybe",
 		"sortby=title", "sortby=%2Brelevance&q=a", "sortby=-datetime,-collection", "datetime=0000-01-01T00:00:00Z",
-		"sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=1", "fields=,", "f=html",
+		"sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=b", "filter-lang=sql", "filter-crs=EPSG:3857", "fields=,", "f=html",
 		"ids=" + strings.Repeat("a,", 10_000),
 	} {
 		name, _, _ := strings.Cut(bad, "=")

@@ -33,7 +33,7 @@ func PlainWords(text string) (q string, err error) {
 	q = typedTerm.ReplaceAllStringFunc(text, func(term string) string {
 		if err == nil && term[0] != '"' && foreignSyntax.MatchString(term) && !address.MatchString(term) {
 			err = fmt.Errorf(`%.40q is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. `+
-				`To find it as text, put it in double quotes that the shell keeps, as in '"%.40[1]s"'`, term)
+				`To test a property, use --where, as in --where "mag > 4". To find it as text, put it in double quotes that the shell keeps, as in '"%.40[1]s"'`, term)
 		}
 		isSyntax := term == "AND" || term == "OR" || term == "NOT" || strings.ContainsAny(term, `"*`)
 		if isSyntax || len(words.Split(term)) == 0 {

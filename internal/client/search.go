@@ -20,6 +20,7 @@ type Search struct {
 	Intersects  json.RawMessage `json:"intersects,omitzero"`
 	Within      json.RawMessage `json:"within,omitzero"`
 	Datetime    string          `json:"datetime,omitzero"`
+	Filter      string          `json:"filter,omitzero"` // CQL2 text
 	Instruments []string        `json:"instruments,omitempty"`
 	Keywords    []string        `json:"keywords,omitempty"`
 	Collections []string        `json:"collections,omitempty"`

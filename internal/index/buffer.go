@@ -18,6 +18,8 @@ type Buffer struct {
 	mu    sync.RWMutex
 	terms postings
 	ids   postings
+
+	columns bufferColumns
 }
 
 // bufferDoc is what a search reads of a candidate before its record.

@@ -94,9 +94,7 @@ func (s *searcher) searchOne(req request, part int32, floor int64) (err error) {
 	read := beginReading()
 	defer read.end(&err)
 	defer guard(&err, trapFaults())
-	if err := s.begin(req, read); err != nil {
-		return err
-	}
+	s.begin(req, read)
 	s.top.floor = floor
 	return s.searchPart(part)
 }

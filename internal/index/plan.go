@@ -2,11 +2,10 @@ package index
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
+	"tidewater/internal/geo"
 	"tidewater/internal/query"
-	"tidewater/internal/wire"
 )
 
 // op is the kind of a condition.
@@ -18,6 +17,7 @@ const (
 	opIDs
 	opTags
 	opPhrase
+	opTest
 	opAnd
 	opOr
 	opNot
@@ -26,7 +26,7 @@ const (
 // mostTagCursors is the longest list of tags that is read in step. A longer one is gathered into a set.
 const mostTagCursors = 8
 
-// condition is a node of the part of a query that terms and ids settle. It is
+// condition is a node of the part of a query that the walk of the tree leaves. It is
 // compiled once for a search, and bound to each source in turn.
 type condition struct {
 	op        op
@@ -39,12 +39,14 @@ type condition struct {
 	key       Key          // of a term or prefix
 	anyOf     []string     // the ids or tags
 	text      *query.Query // of a phrase
+	test      *docTest
 	set       set
 	cursor    cursor
 }
 
 // binder is a source's way to find the docs of the simple conditions and of phrases.
 type binder interface {
+	testable
 	// bind points c, a term, a prefix, or a list of ids or tags, at its docs.
 	bind(c *condition, s *searcher)
 	// withPhrase returns those of some docs, which have all words of c, that have them in a row.
@@ -64,7 +66,8 @@ func (p *plan) new(op op) *condition {
 	}
 	c := p.pool[p.used]
 	p.used++
-	c.op, c.hasPhrase, c.kids = op, op == opPhrase, c.kids[:0]
+	c.op, c.hasPhrase, c.kids = op, op == opPhrase || op == opTest, c.kids[:0]
+	c.test = nil
 	return c
 }
 
@@ -72,23 +75,16 @@ func (c *condition) add(kid *condition) {
 	c.kids, c.hasPhrase = append(c.kids, kid), c.hasPhrase || kid.hasPhrase
 }
 
-// errUnindexed reports a query that has a place or a time among the Rest of its query.Parts.
-var errUnindexed = fmt.Errorf("a second place or time, or one under OR or NOT: %w", wire.ErrUnsupported)
-
 // compile prepares for the docs that meet all of some conditions.
-func (p *plan) compile(all []*query.Query) error {
+func (p *plan) compile(all []*query.Query, meter geo.Meter) {
 	p.used = 0
 	p.root = p.new(opAnd)
 	for _, q := range all {
-		if q.Has(query.Intersects, query.Within, query.During) {
-			return errUnindexed
-		}
-		p.root.add(p.compileNode(q))
+		p.root.add(p.compileNode(q.Metered(meter)))
 	}
 	if len(p.root.kids) == 1 {
 		p.root = p.root.kids[0]
 	}
-	return nil
 }
 
 func (p *plan) keyed(op op, text string) *condition {
@@ -133,6 +129,9 @@ func (p *plan) compileNode(t *query.Query) (c *condition) {
 		c = p.new(opOr)
 	case query.Not:
 		c = p.new(opNot)
+	default:
+		c = p.new(opTest)
+		c.test = newDocTest(t)
 	}
 	for _, kid := range t.Kids {
 		c.add(p.compileNode(kid))
@@ -149,6 +148,8 @@ func (c *condition) bind(b binder, s *searcher) bool {
 	switch c.op {
 	case opTerm, opPrefix, opIDs, opTags:
 		b.bind(c, s)
+	case opTest:
+		c.test.bind(b, s)
 	case opAnd, opPhrase:
 		for i := 0; i < len(c.kids) && !c.none; i++ {
 			c.none = !c.kids[i].bind(b, s)
@@ -191,7 +192,7 @@ func (c *condition) mostDocs(all uint32) uint32 {
 			return min(c.cursor.list.docs, all)
 		}
 		return min(uint32(len(c.set))*leafDocs, all)
-	case opNot:
+	case opNot, opTest:
 	}
 	return all
 }
@@ -217,6 +218,8 @@ func (c *condition) seek(leaf uint32) uint32 {
 		return first
 	case opNot:
 		return leaf
+	case opTest:
+		return c.test.seek(leaf, c.most)
 	default:
 		if !c.listed {
 			return c.set.seek(leaf)
@@ -229,7 +232,7 @@ func (c *condition) seek(leaf uint32) uint32 {
 }
 
 // mask returns those docs of want that meet c. With a nil searcher it checks no
-// phrase, and may return more. The exact call must be the last one for its leaf.
+// phrase and reads no record, and may return more. The exact call must be the last one for its leaf.
 func (c *condition) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 	if c.none || want == 0 {
 		return 0
@@ -249,7 +252,13 @@ func (c *condition) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 			left &^= kid.mask(leaf, left, exact)
 		}
 		return want &^ left
+	case opTest:
+		return c.test.mask(leaf, want, exact)
 	case opNot:
+		if t := c.kids[0].test; t != nil && exact == nil && !c.kids[0].none {
+			sure, _ := t.sort(leaf, want)
+			return want &^ sure
+		}
 		if c.hasPhrase && exact == nil {
 			return want
 		}

@@ -89,7 +89,7 @@ var searchers = sync.Pool{New: func() any { return new(searcher) }}
 
 // Search finds the live docs of parts that match q, and sets r to the page that p asks for.
 // It overwrites r's earlier hits, ids and bodies. Archive, the docs' owner, is only compared
-// with p.After. Stop, if not nil, is polled now and then.
+// with p.After and tested by q. Stop, if not nil, is polled now and then.
 func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Page, f Fetch, stop func() bool) (err error) {
 	*r = Result{Hits: r.Hits[:0], Share: r.Share, text: r.text[:0]}
 	s := searchers.Get().(*searcher)
@@ -97,9 +97,7 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	read := beginReading()
 	defer read.end(&err)
 	defer guard(&err, trapFaults())
-	if err := s.begin(request{parts, archive, q, p, stop}, read); err != nil {
-		return err
-	}
+	s.begin(request{parts, archive, q.In(archive), p, stop}, read)
 	if s.share = r.Share; s.share != nil {
 		s.poll.costly = s
 	}
@@ -131,7 +129,7 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 }
 
 // begin readies the searcher for any of a request's parts.
-func (s *searcher) begin(req request, read *reading) error {
+func (s *searcher) begin(req request, read *reading) {
 	if s.meter == nil {
 		s.meter = s.poll.spend
 	}
@@ -147,7 +145,7 @@ func (s *searcher) begin(req request, read *reading) error {
 		s.parts = append(s.parts, part.Source.open(read))
 	}
 	s.top.reset(s.parts, req.archive, req.page)
-	return s.plan.compile(s.query.Rest)
+	s.plan.compile(s.query.Rest, s.meter)
 }
 
 func (s *searcher) searchPart(part int32) error {

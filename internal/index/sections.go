@@ -11,7 +11,7 @@ import (
 // derived lists the sections that every segment has besides its records and terms. To add one,
 // or to change how one is derived, add its line here or raise its version. New segments then
 // have it, and older ones are Outdated until the store has passed them through Merge.
-var derived = []Section{summarySection}
+var derived = []Section{summarySection, columnsSection}
 
 // Section describes a part of a segment that can always be derived anew from the segment's records.
 type Section struct {

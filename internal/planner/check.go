@@ -51,6 +51,7 @@ func (c *checker) fault(hit *ask.Hit) error {
 		return fmt.Errorf("its own id is %.80q", r.ID)
 	case c.page.Rank(r, c.scored) != hit.Rank:
 		return errors.New("it does not have the rank that was claimed for it")
+	case c.query.Has(query.Archive): // which the checker is not told
 	case !c.query.Match(r) && (c.edges <= maxEdges || !mayMatch(c.query, r)):
 		return errors.New("it does not match the search")
 	}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 	"tidewater/internal/words"
@@ -14,7 +16,7 @@ import (
 // The fields of a query. All are required, since a condition is never skipped.
 //
 //	query: tokenizer | geometry | node
-//	node:  a field with the tag of its Op, which holds  word... | shape | start | end | node...
+//	node:  a field with the tag of its Op, which holds  word... | shape | start | end | name | edge... | pattern | fold | node...
 //
 // The versions of the tokenizer and of the geometry are there if a node depends on them.
 const (
@@ -24,6 +26,10 @@ const (
 	tagShape     = 4*wire.Field | wire.Blob | wire.Required
 	tagStart     = 5*wire.Field | wire.Number | wire.Required
 	tagEnd       = 6*wire.Field | wire.Number | wire.Required
+	tagName      = 7*wire.Field | wire.Blob | wire.Required
+	tagEdge      = 8*wire.Field | wire.Blob | wire.Required
+	tagPattern   = 9*wire.Field | wire.Blob | wire.Required
+	tagFold      = 10*wire.Field | wire.Number | wire.Required
 	tagFirstOp   = 12*wire.Field | wire.Blob | wire.Required
 )
 
@@ -40,7 +46,8 @@ const (
 	maxDepth   = 2*MaxNesting + 8
 	maxNodes   = MaxTextSize
 	maxEntries = 4 * MaxList // in all lists together
-	maxRegions = 16
+	maxEdges   = 4 * MaxList // in all tests together
+	maxRegions = 32
 )
 
 func (q *Query) needsTokenizer() bool { return q.Has(Word, Phrase, Prefix, Tags) }
@@ -69,11 +76,25 @@ func (q *Query) appendNode(dst []byte) []byte {
 		if q.Op == During {
 			dst = wire.AppendInt(wire.AppendInt(dst, tagStart, q.Span.Start), tagEnd, q.Span.End)
 		}
+		if q.Test != nil {
+			dst = appendTest(dst, q.Test)
+		}
 		for _, kid := range q.Kids {
 			dst = kid.appendNode(dst)
 		}
 		return dst
 	})
+}
+
+func appendTest(dst []byte, t *property.Test) []byte {
+	dst = wire.AppendFlag(wire.AppendBlob(dst, tagName, t.Name), tagFold, t.Fold)
+	for _, edge := range t.Edges {
+		dst = wire.AppendBlob(dst, tagEdge, edge)
+	}
+	if t.Like != nil {
+		dst = wire.AppendBlob(dst, tagPattern, t.Like.String())
+	}
+	return dst
 }
 
 // Decoder reads queries from peers, and remembers the regions that it has
@@ -120,8 +141,8 @@ func (d *Decoder) Decode(data []byte) (*Query, error) {
 
 // treeReader reads the nodes of one query, and counts what is limited for the whole tree.
 type treeReader struct {
-	cache                          *regionCache
-	nodes, words, entries, regions int
+	cache                                 *regionCache
+	nodes, words, entries, edges, regions int
 }
 
 func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
@@ -129,6 +150,9 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 		return nil, wire.ErrMalformed
 	}
 	q := &Query{Op: op}
+	if Property <= op && op <= Archive {
+		q.Test = new(property.Test)
+	}
 	f := wire.NewFields(data)
 	for f.Next() {
 		switch kidOp, isNode := opOf(f.Tag); {
@@ -144,6 +168,8 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 			q.Span.Start = record.Time(f.Int())
 		case f.Tag == tagEnd && op == During:
 			q.Span.End = record.Time(f.Int())
+		case q.Test != nil:
+			r.readTest(q.Test, &f)
 		default:
 			f.Unknown()
 		}
@@ -152,6 +178,28 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 		return nil, err
 	}
 	return q, nil
+}
+
+func (r *treeReader) readTest(t *property.Test, f *wire.Fields) {
+	switch f.Tag {
+	case tagName:
+		t.Name = string(f.Blob())
+	case tagFold:
+		t.Fold = f.Flag()
+	case tagEdge:
+		if r.edges++; r.edges > maxEdges {
+			f.Fail()
+		}
+		t.Edges = append(t.Edges, property.Value(f.Blob()))
+	case tagPattern:
+		if len(f.Blob()) > property.MaxPattern || !utf8.Valid(f.Blob()) {
+			f.Fail()
+			return
+		}
+		t.Like = property.NewPattern(string(f.Blob()))
+	default:
+		f.Unknown()
+	}
 }
 
 func (r *treeReader) addWord(q *Query, word string) error {
@@ -186,6 +234,8 @@ func (q *Query) checkSize() error {
 		ok = n > 0
 	case Intersects, Within:
 		ok = q.Region != nil
+	case Property, ID, Archive:
+		ok = q.Test.Valid() && (q.Test.Name != "") == (q.Op == Property)
 	}
 	if !ok {
 		return wire.ErrMalformed

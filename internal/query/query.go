@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/words"
 )
@@ -26,6 +27,7 @@ type Query struct {
 	Words  []string // of a Word, Phrase, Prefix, Tags or IDs
 	Region *geo.Region
 	Span   record.Span
+	Test   *property.Test // of a Property, ID or Archive
 	Kids   []*Query
 }
 
@@ -45,6 +47,9 @@ const (
 	Intersects           // the footprint touches Region
 	Within               // the whole footprint lies in Region
 	During               // the record's time overlaps Span
+	Property             // some value of the property that Test names passes it
+	ID                   // the id passes Test
+	Archive              // the name of the record's archive passes Test; see In
 
 	ops
 )
@@ -66,6 +71,33 @@ func All(conditions ...*Query) *Query {
 		return kids[0]
 	}
 	return &Query{Kids: kids}
+}
+
+// Any returns the query for records that meet at least one of some conditions, of which there must be some.
+func Any(conditions ...*Query) *Query {
+	var kids []*Query
+	for _, c := range conditions {
+		if c.Op == Or {
+			kids = append(kids, c.Kids...)
+		} else {
+			kids = append(kids, c)
+		}
+	}
+	if len(kids) == 1 {
+		return kids[0]
+	}
+	return &Query{Op: Or, Kids: kids}
+}
+
+// Negated returns the query for the records that do not match q.
+func Negated(q *Query) *Query { return &Query{Op: Not, Kids: []*Query{q}} }
+
+// Constant returns the query that every record matches, or that none does.
+func Constant(matches bool) *Query {
+	if matches {
+		return All()
+	}
+	return Negated(All())
 }
 
 // AnyTag is the condition that a record has one of some terms among its Tags.
@@ -93,6 +125,7 @@ func unless(needless bool, q Query) *Query {
 }
 
 // Match is the plain meaning of q, which indexes and summaries must agree with.
+// A record does not know its archive, so a query that tests that must go through In first.
 func (q *Query) Match(r *record.Record) bool {
 	switch q.Op {
 	case And:
@@ -113,8 +146,14 @@ func (q *Query) Match(r *record.Record) bool {
 		return q.Region.Intersects(r.Shape)
 	case Within:
 		return q.Region.Covers(r.Shape)
-	default:
+	case During:
 		return q.Span.Overlaps(r.Span)
+	case Property:
+		return q.Test.Passes(new(property.Reader), r.JSON)
+	case ID:
+		return q.Test.Has(property.OfText(r.ID))
+	default:
+		panic("query: Match before In")
 	}
 }
 

@@ -14,6 +14,8 @@ func (q *Query) String() string {
 	switch q.Op {
 	case Intersects, Within:
 		parts = append(parts, fmt.Sprint(q.Region.Bounds()))
+	case Property, ID, Archive:
+		parts = append(parts, q.Test.String())
 	case During:
 		parts = append(parts, q.Span.Start.String(), q.Span.End.String())
 	}
@@ -23,4 +25,5 @@ func (q *Query) String() string {
 var formats = [ops]string{
 	And: "and(%s)", Or: "or(%s)", Not: "not(%s)", Word: "%s", Phrase: `"%s"`, Prefix: "%s*", Tags: "tags(%q)", IDs: "ids(%q)",
 	Intersects: "intersects(%s)", Within: "within(%s)", During: "during(%s)",
+	Property: "property(%s)", ID: "id(%s)", Archive: "archive(%s)",
 }

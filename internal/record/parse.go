@@ -32,7 +32,8 @@ type feature struct {
 	title, description, keywords, instruments           gjson.Result
 	marks, source                                       gjson.Result
 	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
-	hasNodesMember                                      bool   // one that the node sets, and never stores
+	hasExtras                                           bool
+	hasNodesMember                                      bool // one that the node sets, and never stores
 }
 
 var parsers = sync.Pool{New: func() any { return new(parser) }}
@@ -99,7 +100,7 @@ func (p *parser) read() (*Record, error) {
 	if err := p.split(wire.Lent(p.text)); err != nil {
 		return nil, err
 	}
-	r := new(Record)
+	r := &Record{HasExtras: p.hasExtras, Undated: p.datetime.Type == gjson.Null}
 	for _, step := range [...]func(*parser, *Record) error{
 		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText,
 	} {
@@ -172,6 +173,8 @@ func (p *parser) split(text string) error {
 				}
 				p.repeated = name
 			}
+		} else {
+			p.hasExtras = true
 		}
 	}
 	return nil

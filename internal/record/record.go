@@ -42,7 +42,15 @@ type Record struct {
 	Tags []string
 	// JSON is the stored body. ParseStored makes the same record of it again.
 	JSON []byte
+	// HasExtras says that it has some property that IsCore does not name, and Undated that its datetime is null.
+	HasExtras, Undated bool
 }
+
+// IsCore reports whether a property is one of those that a Record's own fields are read from.
+func IsCore(name string) bool { return noFeature.property(name) != nil }
+
+// noFeature is never written to.
+var noFeature feature
 
 // InstrumentTerm is the term under which an instrument is indexed. No word can equal it.
 func InstrumentTerm(tag string) string { return "\x01" + words.FoldTag(tag) }

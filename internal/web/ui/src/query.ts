@@ -18,7 +18,7 @@ function plainWords(text: string): string {
     if (!term.startsWith('"') && foreignSyntax.some((pattern) => pattern.test(term)) && !address.test(term)) {
       throw new Error(
         `“${term}” is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. ` +
-          "To find it as text, put it in double quotes.",
+          "To test a property, use the Filter field. To find it as text, put it in double quotes.",
       );
     }
     if (/^(AND|OR|NOT)$|["*]/.test(term) || !/[\p{L}\p{N}]/u.test(term)) return term;
@@ -54,6 +54,7 @@ export function searchBody(fields: URLSearchParams, area: Geometry | undefined, 
     q: plainWords(text("q")),
     [fields.has("within") ? "within" : "intersects"]: area,
     datetime: interval === "../.." ? undefined : interval,
+    filter: text("filter").replace(/[‘’]/g, "'").replace(/[“”]/g, '"') || undefined, // phones curl quotes
     instruments: list("instruments"),
     keywords: list("keywords"),
     collections: list("collections"),

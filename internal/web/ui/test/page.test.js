@@ -169,6 +169,16 @@ scenario("an archive may be left out", async (page) => {
   await shows(page, "#verdict", "Complete answer");
 });
 
+scenario("a filter narrows the search, and a bad one says why", async (page) => {
+  await page.goto("/map/#q=erosion");
+  await page.getByLabel("Filter").fill("collection NOT IN (‘a0001’, 'a0002')");
+  await page.keyboard.press("Enter");
+  await shows(page, "#tally", "1–20 of 20 records");
+  await page.getByLabel("Filter").fill("type = wreck");
+  await page.keyboard.press("Enter");
+  await page.getByText("single quotes").first().waitFor();
+});
+
 scenario("a record's text stays text", async (page) => {
   await page.goto("/map/#q=bold");
   await shows(page, "#records .title", markup);
