@@ -71,6 +71,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if !p.links(dest) || p.dead || from.hidden(dest, kind) {
 		return false
 	}
+	p.spendOnSending(kind, body)
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
 	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
 	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil {
@@ -79,7 +80,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
 		return true
 	}
-	delay := w.delay(from, dest) + w.upTo(w.Weather.Jitter)
+	delay := p.spent + w.delay(from, dest) + w.upTo(w.Weather.Jitter)
 	if kind == wire.Gossip || kind == wire.Bulk {
 		delay += w.Weather.GossipDelay
 	}
@@ -92,7 +93,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 			if receiver.paused {
 				receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
 			} else {
-				receiver.receive(from, kind, body)
+				receiver.read(func() { receiver.receive(from, kind, body) })
 			}
 		}
 	})

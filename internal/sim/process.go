@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
 	"tidewater/internal/member"
+	"tidewater/internal/pace"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
@@ -22,6 +23,9 @@ type Node struct {
 	KeptBytes int64
 	// Skew is how wrong the wall clock is. It may change at any moment.
 	Skew time.Duration
+	// Machine, if set, makes work take time. AskCost is what the store then takes for one ask.
+	Machine *Machine
+	AskCost time.Duration
 
 	world     *World
 	seed      []byte // the roster file in its folder
@@ -39,6 +43,8 @@ func (n *Node) String() string { return n.Archive }
 // process is one run of a node's program.
 type process struct {
 	*member.Member
+	thread
+	lag     pace.Mean // of messages
 	node    *Node
 	chain   *roster.Chain
 	started time.Duration
@@ -66,7 +72,7 @@ func (n *Node) Start() {
 		return
 	}
 	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
-	p := &process{node: n, started: w.now}
+	p := &process{node: n, started: w.now, lag: pace.Mean{Memory: lagMemory}}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.rng.Uint64())
 	var err error
@@ -74,7 +80,7 @@ func (n *Node) Start() {
 		p.Member, err = member.Open(member.Config{
 			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
 			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Workers: 1,
-			Lag: func() time.Duration { return 0 }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
+			Lag: func() time.Duration { return p.lag.At(w.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
 			BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 			Restart:  p.restart,
 		})
@@ -143,7 +149,7 @@ func (n *Node) Ready() bool {
 }
 
 func (p *process) clock() clock.Instant {
-	now := p.node.world.now
+	now := p.node.world.now + p.spent
 	return clock.Instant{Wall: epoch + (now + p.node.Skew).Microseconds(), Mono: now - p.started}
 }
 
@@ -162,7 +168,7 @@ func (p *process) schedule(task member.Task, d time.Duration) {
 			return
 		}
 		p.due[task] = 0
-		if next := p.Run(task); next < member.Idle {
+		if next := p.runTask(task); next < member.Idle {
 			p.schedule(task, next)
 		}
 	})

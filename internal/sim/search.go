@@ -46,7 +46,7 @@ func Ask(text string, near *[2]float64, radius float64) planner.Request {
 // filled in and judged as the world advances, and is never Done if the node is not running or dies first.
 func (n *Node) Search(req planner.Request, after *Write) *Search {
 	w, p := n.world, n.process
-	req.Explain = true
+	req.Explain = n.Machine == nil
 	if after != nil {
 		req.After = []planner.Token{after.Token}
 	}
@@ -54,7 +54,9 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 	if !n.Running() {
 		return s
 	}
-	p.auditVersions()
+	if !w.Unjudged {
+		p.auditVersions()
+	}
 	s.roster, s.checked = p.chain.Current(), p.Witness.Status().Answers
 	var running *planner.Search
 	var step func()
@@ -70,14 +72,21 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 		}
 		if done {
 			s.Result, s.Done, s.Took = running.Finish(p.clock()), true, w.now-s.began
+			if s.Refusal == "" {
+				p.spend(pageCost)
+			}
 			w.logf("%s searched %v", n.Archive, s)
 			if !w.Unjudged {
 				s.judge(p)
 			}
 		}
 	}
-	running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })
-	step()
+	p.run(func() {
+		req.Deadline = max(req.Deadline-(w.now-s.began), 0)
+		running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })
+		p.spend(requestCost)
+		step()
+	})
 	return s
 }
 

@@ -125,6 +125,8 @@ func (w *World) Await(limit time.Duration, done func() bool) bool {
 		case p != nil && p.dead:
 		case p != nil && p.paused:
 			p.backlog = append(p.backlog, e.do)
+		case p != nil:
+			p.run(e.do)
 		default:
 			e.do()
 		}
