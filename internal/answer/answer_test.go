@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/query"
@@ -38,7 +39,7 @@ func newBench(t *testing.T, ids ...string) *bench {
 	}
 	b := &bench{t: t, disk: disk, store: st, current: true, now: clock.Instant{Mono: time.Hour}}
 	b.Answerer = New(Config{
-		Store: st, Net: b, Workers: 1, Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
+		Store: st, Net: b, Cores: 1, Admission: new(admission.Controller), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
 		Lag:     func() time.Duration { return 0 },
 		Current: func([]ask.Write) bool { return b.current },
 		Clock: func() clock.Instant {
@@ -85,16 +86,16 @@ func (b *bench) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
 
 var firstPage = query.Page{Limit: 10}
 
-func (b *bench) ask(from wire.NodeID, broad bool, bodies int) {
+func (b *bench) ask(from wire.NodeID, bodies int) {
 	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{}).Append(nil)}
-	req := ask.Request{Op: ask.OpSearch, Broad: broad, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
+	req := ask.Request{Op: ask.OpSearch, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
 	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
 	}
 }
 
 func (b *bench) search(bodies int) (ids []string) {
-	b.ask(1, false, bodies)
+	b.ask(1, bodies)
 	b.Serve()
 	hits, err := ask.ParseHits(b.replies[len(b.replies)-1].Payload, "a", &firstPage)
 	if err != nil {
@@ -161,7 +162,7 @@ func TestCachedRepliesEndWithAWriteAndStillHoldDeletes(t *testing.T) {
 func TestRecoveringNodeDoesNotAnswer(t *testing.T) {
 	b := newBench(t, "a")
 	b.current = false
-	b.ask(1, false, 1)
+	b.ask(1, 1)
 	if b.Serve(); b.replies[0].Status != ask.Recovering || len(b.replies[0].Payload) > 0 {
 		t.Errorf("%+v", b.replies[0])
 	}
@@ -175,7 +176,7 @@ func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
 		op            ask.Op
 		payload, tail []byte
 	}{
-		"an operation":           {op: ask.OpStats + 1},
+		"an operation":           {op: ask.OpCancel + 1},
 		"a field of the request": {ask.OpSearch, searchOf(all), later},
 		"a field of the search":  {op: ask.OpSearch, payload: append(searchOf(all), later...)},
 		"a condition":            {op: ask.OpSearch, payload: searchOf(slices.Concat(later, all))},
@@ -198,34 +199,17 @@ func TestGreedyPlannerDelaysOnlyItself(t *testing.T) {
 	}
 	b.replies, b.to = nil, nil
 	for range 1000 {
-		b.ask(1, false, 1)
+		b.ask(1, 1)
 	}
 	shed := len(b.replies)
 	if shed < 500 || b.replies[0].Status != ask.Busy {
 		t.Errorf("%d of 1,000 asks were turned away at once, though each takes 2 ms of their 750", shed)
 	}
-	b.ask(2, false, 1)
+	b.ask(2, 1)
 	for b.Serve() {
 	}
 	if at := slices.Index(b.to, 2); at > shed+1 || b.replies[at].Status != ask.OK || len(b.replies) != 1001 {
 		t.Errorf("the other planner was served at turn %d, and %d asks had a reply", at-shed, len(b.replies))
-	}
-}
-
-func TestBroadAsksYieldToNarrowOnes(t *testing.T) {
-	b := newBench(t, "a")
-	for range 40 {
-		b.ask(1, true, 1)
-		b.ask(2, false, 1)
-	}
-	narrow := 0
-	for range 40 {
-		if b.Serve(); b.to[len(b.to)-1] == 2 {
-			narrow++
-		}
-	}
-	if narrow < 30 {
-		t.Errorf("narrow asks had %d of 40 turns", narrow)
 	}
 }
 
@@ -250,7 +234,7 @@ func TestDamageToAPageInUseIsFoundWithinAMinute(t *testing.T) {
 	}
 	for bodies := range 6 { // which differ, so that no reply is cached
 		b.now = b.now.Add(10 * time.Second)
-		b.ask(1, false, 1+bodies)
+		b.ask(1, 1+bodies)
 		b.Serve()
 	}
 	if got := b.search(7)[0]; got != first || b.store.Stats().Damaged != 1 {

@@ -6,10 +6,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
@@ -26,13 +28,15 @@ type Config struct {
 	Clock  clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
+	// Admission is told how long asks wait, and gives the price that replies name.
+	Admission *admission.Controller
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and the given ones in particular.
 	Current func([]ask.Write) bool
 	// Roster returns the highest roster number stored.
 	Roster func() uint64
-	// Workers is how many goroutines call Serve.
-	Workers int
+	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.
+	Cores int
 	// Wake says that Serve has work. It must not block.
 	Wake func()
 	// Failed is told of an ask that the store could not answer.
@@ -41,7 +45,7 @@ type Config struct {
 
 // Stats counts asks by outcome.
 type Stats struct {
-	Answered, Cached, Shed, Unsupported, Failed atomic.Uint64
+	Answered, Cached, Shed, Yielded, Unsupported, Failed atomic.Uint64
 }
 
 // Answerer answers other nodes' asks. It is safe for concurrent use.
@@ -55,17 +59,18 @@ type Answerer struct {
 	scratch  sync.Pool
 	trust    trust
 	help     help
-
-	mu    sync.Mutex
-	queue queue
+	queue    *admission.Queue[ask.Request]
 }
+
+// job is an ask in the queue.
+type job = admission.Job[ask.Request]
 
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
-	a := &Answerer{cfg: cfg, queue: queue{workers: cfg.Workers, flows: map[flowKey]*flow{}}}
+	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Cores)}
 	a.scratch.New = func() any {
 		s := new(scratch)
-		if cfg.Workers > 1 {
+		if cfg.Cores > 1 {
 			s.result.Share = a.share
 		}
 		return s
@@ -85,82 +90,80 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 	req, err := ask.ParseRequest(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		a.Stats.Unsupported.Add(1)
-		a.turnAway(from, ask.Reply{ID: req.ID, Status: ask.Unsupported})
+		a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Unsupported})
 		return nil
 	}
 	if err != nil {
 		return fmt.Errorf("ask: %w", err)
 	}
+	if req.Op == ask.OpCancel {
+		a.queue.Cancel(from, req.ID)
+		return nil
+	}
 	req.Payload = bytes.Clone(req.Payload)
-	j := job{Request: req, from: from, arrived: now.Mono, deadline: now.Mono + req.Budget}
-	a.mu.Lock()
-	queued := a.queue.push(j)
-	a.mu.Unlock()
-	if queued {
+	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag()+a.queue.Delay(now.Mono))
+	if a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil
 	}
 	a.Stats.Shed.Add(1)
-	a.turnAway(from, ask.Reply{ID: j.ID, Status: ask.Busy, Load: 255})
+	a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Busy, Load: 255})
 	return nil
 }
 
-func (a *Answerer) turnAway(from wire.NodeID, reply ask.Reply) {
-	reply.Lag, reply.Roster = ask.Millis(a.cfg.Lag()), a.cfg.Roster()
+func (a *Answerer) turnAway(now time.Duration, from wire.NodeID, reply ask.Reply) {
+	reply.Price, reply.Roster = a.cfg.Admission.Price(now).Steps(), a.cfg.Roster()
 	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 }
 
 // Serve answers the next ask, if there is one, and reports whether more wait.
 func (a *Answerer) Serve() (more bool) {
-	a.mu.Lock()
-	j, ok := a.queue.pop()
-	a.mu.Unlock()
-	if !ok {
+	start := a.cfg.Clock().Mono
+	j := a.queue.Pop(start)
+	if j == nil {
 		return a.lendAHand()
 	}
 	s := a.scratch.Get().(*scratch)
-	start := a.cfg.Clock().Mono
-	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.arrived), Lag: ask.Millis(a.cfg.Lag())}
-	reply.Status, reply.Payload = a.answer(&j, start, s)
-	reply.Roster = a.cfg.Roster()
-	s.frame = reply.Append(s.frame[:0])
-	a.cfg.Net.Send(j.from, wire.Answer, s.frame)
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Price: a.cfg.Admission.Price(start).Steps()}
+	reply.Status, reply.Payload = a.answer(j, start, s)
+	again := reply.Status == ask.Busy && j.Yields()
+	if !again {
+		reply.Roster = a.cfg.Roster()
+		s.frame = reply.Append(s.frame[:0])
+		a.cfg.Net.Send(j.From, wire.Answer, s.frame)
+	}
 	if cap(s.frame) <= maxScratch {
 		a.scratch.Put(s)
 	}
+	return a.queue.Done(a.cfg.Clock().Mono, j, again)
+}
 
-	took := a.cfg.Clock().Mono - start
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.queue.charge(&j, took)
-	if a.queue.asks == 0 {
-		clear(a.queue.flows)
+// stops reports whether an ask must stop. A long one lets other goroutines run first.
+func (a *Answerer) stops(j *job) bool {
+	if j.Long() {
+		runtime.Gosched()
 	}
-	return a.queue.asks > 0
+	return a.queue.Stops(a.cfg.Clock().Mono, j)
 }
 
 // Load estimates how long a new ask would wait.
-func (a *Answerer) Load() time.Duration {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.queue.wait(a.queue.asks)
-}
+func (a *Answerer) Load() time.Duration { return a.queue.Wait() }
 
 func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []byte) {
 	var payload []byte
 	var err error
 	switch {
-	case now >= j.deadline:
+	case a.queue.Stops(now, j):
 		err = store.ErrStopped
-	case j.Op == ask.OpProve:
+	case j.Work.Op == ask.OpProve:
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
-		s.payload, err = manifest.Prove(s.payload[:0], j.Payload, a.cfg.Layers)
+		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
 		payload = s.payload
-	case !a.cfg.Current(j.After):
+	case !a.cfg.Current(j.Work.After):
 		return ask.Recovering, nil
-	case j.Op == ask.OpSearch:
+	case j.Work.Op == ask.OpSearch:
 		payload, err = a.search(j, now, s)
-	case j.Op == ask.OpStats:
+	case j.Work.Op == ask.OpStats:
 		payload, err = a.wordStats(j)
 	default:
 		err = wire.ErrMalformed
@@ -169,6 +172,9 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	case err == nil:
 		a.Stats.Answered.Add(1)
 		return ask.OK, payload
+	case errors.Is(err, store.ErrStopped) && j.Yields():
+		a.Stats.Yielded.Add(1)
+		return ask.Busy, nil
 	case errors.Is(err, store.ErrStopped):
 		a.Stats.Shed.Add(1)
 		return ask.Busy, nil
@@ -177,6 +183,6 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 		return ask.Unsupported, nil
 	}
 	a.Stats.Failed.Add(1)
-	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.from, err))
+	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.From, err))
 	return ask.Failed, nil
 }

@@ -19,7 +19,7 @@ type help struct {
 func (a *Answerer) share(helper store.Helper) {
 	a.help.mu.Lock()
 	// While asks wait nobody helps, and so nobody clears away the searches that have ended.
-	a.help.wanted = append(a.help.wanted[max(len(a.help.wanted)-a.cfg.Workers, 0):], &helper)
+	a.help.wanted = append(a.help.wanted[max(len(a.help.wanted)-a.cfg.Cores, 0):], &helper)
 	a.help.mu.Unlock()
 	a.cfg.Wake()
 }
@@ -28,7 +28,7 @@ func (a *Answerer) share(helper store.Helper) {
 func (a *Answerer) lendAHand() (more bool) {
 	h := &a.help
 	h.mu.Lock()
-	if len(h.wanted) == 0 || h.helping >= a.cfg.Workers-1 {
+	if len(h.wanted) == 0 || h.helping >= a.cfg.Cores-1 {
 		h.mu.Unlock()
 		return false
 	}

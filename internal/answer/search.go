@@ -19,9 +19,9 @@ type scratch struct {
 
 // search answers OpSearch. The reply is valid until s is used again.
 func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, error) {
-	for now := start; now < j.deadline; {
+	for now := start; now < j.Deadline; {
 		seq := a.cfg.Store.Seq()
-		f, cached := a.cache.get(j.Payload, seq)
+		f, cached := a.cache.get(j.Work.Payload, seq)
 		if cached {
 			a.Stats.Cached.Add(1)
 		} else {
@@ -34,9 +34,9 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 		began := now
 		now = a.cfg.Clock().Mono
 		if !cached && now-began > worthCaching {
-			a.cache.put(j.Payload, seq, f)
+			a.cache.put(j.Work.Payload, seq, f)
 		}
-		if a.handouts.hand(f.handed, seq, now, j.deadline) {
+		if a.handouts.hand(f.handed, seq, now, j.Deadline) {
 			return f.payload, nil
 		}
 	}
@@ -45,7 +45,7 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 
 // read runs the search into s.found, and returns the write sequence that it saw.
 func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err error) {
-	req, err := ask.ParseSearch(j.Payload)
+	req, err := ask.ParseSearch(j.Work.Payload)
 	if err != nil {
 		return 0, err
 	}
@@ -57,7 +57,7 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 	defer snap.Release()
 	a.trust.expire(now, snap)
 	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: req.Room()}
-	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.cfg.Clock().Mono >= j.deadline }); err != nil {
+	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.stops(j) }); err != nil {
 		return 0, err
 	}
 	s.payload, s.handed = ask.AppendHits(s.payload[:0], res.More, res.Count), s.handed[:0]
@@ -79,7 +79,7 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 
 // wordStats answers OpStats.
 func (a *Answerer) wordStats(j *job) ([]byte, error) {
-	q, err := a.queries.Decode(j.Payload)
+	q, err := a.queries.Decode(j.Work.Payload)
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ import (
 // Node is what the API needs of a running node.
 type Node interface {
 	Search(context.Context, planner.Request) planner.Result
-	GiveWay(ctx context.Context, bytes int64) (done func(), err error)
+	AdmitWrite(bytes int64) error
 	Write(context.Context, []store.Op) (member.Ack, error)
 	Snapshot() (*store.Snapshot, error)
 	Ready() error

@@ -36,6 +36,7 @@ const shortWait = 100 * time.Millisecond
 // countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.
 func countFrom(arrived time.Time, req *planner.Request) (expires time.Time) {
 	now := time.Now()
-	req.Deadline = max(req.Deadline-now.Sub(arrived), 0)
+	req.Waited = now.Sub(arrived)
+	req.Deadline = max(req.Deadline-req.Waited, 0)
 	return now.Add(req.Deadline + leaveWithin)
 }

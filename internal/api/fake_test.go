@@ -76,7 +76,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	return result
 }
 
-func (*fakeNode) GiveWay(context.Context, int64) (func(), error) { return func() {}, nil }
+func (*fakeNode) AdmitWrite(int64) error { return nil }
 
 func (n *fakeNode) Write(_ context.Context, ops []store.Op) (member.Ack, error) {
 	if n.beforeWrite != nil {

@@ -117,11 +117,9 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
-	done, err := s.node.GiveWay(r.Context(), r.ContentLength)
-	if err != nil {
+	if err := s.node.AdmitWrite(r.ContentLength); err != nil {
 		return notAcknowledged(err)
 	}
-	defer done()
 	if r.ContentLength >= 0 && r.ContentLength <= memory.Allowance {
 		return next(w, r)
 	}

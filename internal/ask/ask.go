@@ -31,14 +31,14 @@ const (
 	OpSearch Op = iota + 1 // payload: Search; reply: Hits
 	OpProve                // payload and reply: the manifest package's proofs of absence
 	OpStats                // payload: a query; reply: Stats
+	// OpCancel says that the request with this ID is no longer wanted. It has no reply of its own.
+	OpCancel
 )
 
 // Request is one ask.
 type Request struct {
 	ID uint64 // echoed in the reply
 	Op Op
-	// Broad marks one of very many asks of a search. It waits behind the others.
-	Broad bool
 	// Budget is the time that the search had left when this was sent.
 	Budget time.Duration
 	// After lists writes that the owner must hold to answer.
@@ -55,19 +55,18 @@ const (
 	tagPayload = 2*wire.Field | wire.Blob | wire.Required
 
 	tagOp     = 3*wire.Field | wire.Number | wire.Required
-	tagBroad  = 4*wire.Field | wire.Number
 	tagBudget = 5*wire.Field | wire.Number | wire.Required // in microseconds
 	tagAfter  = 6*wire.Field | wire.Blob | wire.Required   // one for each: incarnation:uvarint | seq:uvarint
 
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
-	tagLag    = 9*wire.Field | wire.Number
+	tagPrice  = 9*wire.Field | wire.Number
 	tagRoster = 10*wire.Field | wire.Number | wire.Required
 )
 
 // Append encodes r.
 func (r *Request) Append(dst []byte) []byte {
-	dst = wire.AppendFlag(wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op), tagBroad, r.Broad)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	for _, w := range r.After {
 		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
@@ -92,11 +91,9 @@ func ParseRequest(body []byte) (r Request, err error) {
 		case tagID:
 			r.ID = f.Uint()
 		case tagOp:
-			if r.Op = Op(f.Uint()); f.Uint() > uint64(OpStats) {
+			if r.Op = Op(f.Uint()); f.Uint() > uint64(OpCancel) {
 				f.Unknown()
 			}
-		case tagBroad:
-			r.Broad = f.Flag()
 		case tagBudget:
 			r.Budget = time.Duration(f.Bounded(int(MaxDeadline.Microseconds()))) * time.Microsecond
 		case tagAfter:
@@ -140,20 +137,20 @@ type Reply struct {
 	Status Status
 	// Load is the wait in the node's queue in milliseconds, up to 255.
 	Load uint8
-	// Lag is how long messages wait before the node reads them, likewise.
-	Lag uint8
+	// Price is the node's admission.Price, in steps.
+	Price uint8
 	// Roster is the version of the node's roster.
 	Roster  uint64
 	Payload []byte
 }
 
-// Millis rounds a wait for Load and Lag.
+// Millis rounds a wait for Load.
 func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), math.MaxUint8)) }
 
 // Append encodes r.
 func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
-	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagLag, r.Lag), tagRoster, r.Roster)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagPrice, r.Price), tagRoster, r.Roster)
 	return appendPayload(dst, r.Payload)
 }
 
@@ -169,8 +166,8 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.Status = Status(small)
 		case tagLoad:
 			r.Load = small
-		case tagLag:
-			r.Lag = small
+		case tagPrice:
+			r.Price = small
 		case tagRoster:
 			r.Roster = f.Uint()
 		case tagPayload:

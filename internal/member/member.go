@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/answer"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
@@ -49,8 +50,8 @@ type Config struct {
 	KeptBytes int64
 	// Release is the version of the program.
 	Release string
-	// Workers is how many goroutines run the Answering task.
-	Workers int
+	// Cores is how many goroutines can run at once.
+	Cores int
 
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
@@ -76,6 +77,7 @@ type Member struct {
 	Witness   *witness.Witness
 	Planner   *planner.Planner
 	Answerer  *answer.Answerer
+	Admission admission.Controller
 
 	submitting sync.Mutex
 	cfg        Config
@@ -133,15 +135,15 @@ func Open(cfg Config) (_ *Member, err error) {
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
-		Roster:  func() uint64 { return cfg.Chain.Current().Version() },
-		Workers: cfg.Workers, Wake: waker(Answering), Failed: cfg.Failed,
+		Roster: func() uint64 { return cfg.Chain.Current().Version() },
+		Cores:  cfg.Cores, Admission: &m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
 	m.Planner = planner.New(planner.Config{
 		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
-		BadReply: cfg.BadReply, Workers: cfg.Workers,
+		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: &m.Admission,
 	})
 	return m, nil
 }

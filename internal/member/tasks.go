@@ -18,7 +18,7 @@ const (
 	Witnessing              // pledges and recovery
 	Summarising             // folding and rebuilding the manifest
 	Compacting              // flushes and merges; two may run at once
-	Answering               // the next ask; Config.Workers may run at once
+	Answering               // the next ask; admission.Workers may run at once
 	Tasks                   // how many there are
 )
 

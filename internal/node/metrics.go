@@ -65,11 +65,12 @@ func (n *Node) writeSearchMetrics(s sheet) {
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
-	s.gauge("network_lag_seconds", n.member.Planner.Lag(n.clock().Mono).Seconds())
+	s.gauge("admission_price", float64(n.member.Admission.Price(n.clock().Mono)))
 	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
 	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
 	s.counter(`asks_received_total{outcome="unsupported"}`, answers.Unsupported.Load())
 	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())
+	s.counter("asks_yielded_total", answers.Yielded.Load())
 	s.counter("asks_cached_total", answers.Cached.Load())
 	s.gauge("ask_queue_seconds", n.member.Answerer.Load().Seconds())
 }

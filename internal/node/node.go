@@ -16,6 +16,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/clock"
 	"tidewater/internal/config"
 	"tidewater/internal/datadir"
@@ -44,7 +45,6 @@ type Node struct {
 	wake    [member.Tasks]chan struct{}
 	runners [member.Tasks]int
 	threads threads
-	holding holding
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
 
@@ -67,8 +67,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	for task := range n.wake {
 		n.runners[task] = 1
 	}
-	// One worker more than cores, so that a long ask or a page fault does not hold up the rest.
-	n.runners[member.Answering] = runtime.GOMAXPROCS(0) + 1
+	n.runners[member.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
 	n.runners[member.Compacting] = min(max(runtime.GOMAXPROCS(0)/2, 2), 4) // a flush, a long merge and short ones
 	n.longWrites = make(chan struct{}, runtime.GOMAXPROCS(0)+1)
 	for task := range n.wake {
@@ -98,7 +97,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 	}
 	n.member, err = member.Open(member.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Workers: runtime.GOMAXPROCS(0),
+		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply,
 	})
@@ -110,7 +109,6 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 			return nil, errors.Join(err, n.mesh.Abandon(), n.Close())
 		}
 	}
-	n.holding.overloaded = func() bool { return n.member.Planner.Overloaded(n.clock().Mono) }
 	n.registerMetrics()
 	return n, nil
 }

@@ -31,7 +31,7 @@ func (n *Node) step(task member.Task) time.Duration {
 	}
 	wait := n.member.Run(task)
 	if task == member.Answering && wait == 0 {
-		n.threads.queued(n.member.Answerer.Load())
+		n.lendForAsks()
 	}
 	return wait
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,8 @@ const (
 	// A queue of asks as long as longQueue is given one more, for loanTime.
 	longQueue = 10 * time.Millisecond
 	loanTime  = 5 * time.Second
+	// A node whose price goes unheeded is given two more. They help only while few nodes have them, so that loan is short.
+	priceLoanTime = 250 * time.Millisecond
 )
 
 // threads raises GOMAXPROCS while there is work for more. Nodes that share a
@@ -20,7 +23,8 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	queueLoan  bool
+	// forQueue and forPrice say that those loans are running.
+	forQueue, forPrice atomic.Bool
 }
 
 func (t *threads) lend(n int) {
@@ -47,21 +51,25 @@ func (t *threads) lendIfLong() (ended func()) {
 	}
 }
 
-// queued takes the wait of the asks that are left after one has been answered.
-func (t *threads) queued(wait time.Duration) {
-	if wait < longQueue || t.setQueueLoan(true) {
+// lendAWhile makes a loan, unless it is running.
+func (t *threads) lendAWhile(running *atomic.Bool, n int, length time.Duration) {
+	if running.Swap(true) {
 		return
 	}
-	t.lend(1)
-	time.AfterFunc(loanTime, func() {
-		t.lend(-1)
-		t.setQueueLoan(false)
+	t.lend(n)
+	time.AfterFunc(length, func() {
+		t.lend(-n)
+		running.Store(false)
 	})
 }
 
-func (t *threads) setQueueLoan(on bool) (was bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	was, t.queueLoan = t.queueLoan, on
-	return was
+// lendForAsks follows the answer to an ask, if more wait. The kernel shares cores equally between
+// threads, and without a loan the node that most searches need would get no more than any other.
+func (n *Node) lendForAsks() {
+	if n.member.Answerer.Load() >= longQueue {
+		n.threads.lendAWhile(&n.threads.forQueue, 1, loanTime)
+	}
+	if n.member.Admission.Price(n.clock().Mono).Unheeded() {
+		n.threads.lendAWhile(&n.threads.forPrice, 2, priceLoanTime)
+	}
 }

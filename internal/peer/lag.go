@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// lagMemory is the time over which waits are averaged.
-	lagMemory = 250 * time.Millisecond
+	lagMemory = 100 * time.Millisecond
 	// maxWait caps one reading, so that a pause of the process is soon forgotten.
 	maxWait = 400 * time.Millisecond
 )

@@ -1,45 +1,38 @@
 package planner
 
 import (
+	"math"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/wire"
 )
 
-// admission decides how much work the planner's searches may cause. It is all that the stages know of overload.
-type admission interface {
-	// admit returns how many requests may be sent now: between d.need and d.want, or none.
-	admit(now time.Duration, d demand) int
-	// reported takes the lag that a member reported with a reply that a search was waiting for.
-	reported(now time.Duration, from wire.NodeID, lag time.Duration)
-	// timedOut notes that a search ran out of time.
-	timedOut(now, waited time.Duration)
+// judgedFreely is how many manifests cost less to open than a refusal's other work.
+const judgedFreely = 128
 
-	// lag returns how long messages have lately waited to be read.
-	lag(now time.Duration) time.Duration
-	// margin returns how long this process may have to wait for a CPU before it can write a reply.
-	margin(now time.Duration) time.Duration
-	// overloaded reports whether ordinary searches are being turned away.
-	overloaded(now time.Duration) bool
+// ticket is a search's claim on the network. Its chance is drawn once, so that a search
+// which is refused at all is refused at its start, and not after it has used the members' time.
+type ticket struct {
+	control *admission.Controller
+	draw    float64
+	// budget is how many asks the search may set out to make.
+	budget int
 }
 
-// demand is some work that a search wants to do, counted in requests.
-type demand struct {
-	need, want int
-	members    int           // of the roster
-	lag        time.Duration // when the search began
-
-	// asks says that these are asks for records, and not preparation. The rest is set only then.
-	asks bool
-	// asked and probed count the search's requests so far.
-	asked, probed int
-	// cutShort says that probes which would have paid were not allowed, or did not come back in time.
-	cutShort bool
-	// longestWait, unless nil, returns the longest wait that a member which the search cannot do without has reported since a given time.
-	longestWait func(since time.Duration) time.Duration
+// admit prices a search that may need n members, and reports whether it may go on. It may be called again once fewer are left.
+func (j *job) admit(n int, needs func(wire.NodeID) bool) bool {
+	price := j.ticket.control.Quote(j.start.Mono, needs)
+	if price > 0 {
+		j.lag = max(j.lag, admission.Target) // which is what a member with a price keeps its asks waiting
+	}
+	j.ticket.budget = price.Budget(len(j.roster.Members), j.ticket.draw)
+	// One that takes a partial answer may make do with fewer than its first wave.
+	return j.ticket.budget >= min(firstWave(j, n), max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
 }
 
-// demand returns a demand for work that is done whole or not at all.
-func (j *job) demand(requests int) demand {
-	return demand{need: requests, want: requests, members: len(j.roster.Members), lag: j.lag}
-}
+// affords returns how many members the search may ask in all.
+func (j *job) affords() int { return j.ticket.budget * admission.Overdraft }
+
+// margin returns how long this process may have to wait for a CPU before it can write a reply.
+func (j *job) margin() time.Duration { return 3 * max(j.lag, j.ownLag()) }

@@ -61,7 +61,6 @@ type asker struct {
 type letter struct {
 	to      *exchange
 	payload []byte
-	broad   bool
 }
 
 func newAsker(now time.Duration, j *job, q *queue) *asker {
@@ -74,8 +73,7 @@ func newAsker(now time.Duration, j *job, q *queue) *asker {
 }
 
 func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
-	if a.times.hasten(now); now >= a.times.ends {
-		a.admission.timedOut(now, now-a.start.Mono)
+	if a.times.hasten(); now >= a.times.ends {
 		a.net.giveUp(now)
 		return now, true
 	}
@@ -134,7 +132,7 @@ func (a *asker) awaitsAny() bool {
 // beginWave prepares the first asks of up to n targets that a page does not outrank.
 func (a *asker) beginWave(now time.Duration, p *page, n int) {
 	first, floor := len(a.exchanges) == 0, p.floor()
-	taken := a.queue.take(now, floor, n)
+	taken := a.queue.take(floor, n)
 	exchanges := make([]exchange, len(taken))
 	a.wave, a.waveEnds = a.wave[:0], now
 	for i, t := range taken {
@@ -147,16 +145,15 @@ func (a *asker) beginWave(now time.Duration, p *page, n int) {
 	if !p.more { // only replies without a floor can show that this page is the last
 		floor = noFloor
 	}
-	broad := a.queue.granted > narrow
 	for i := range exchanges {
-		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor}, broad)
+		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor})
 	}
 }
 
 // post puts an ask in the outbox.
-func (a *asker) post(e *exchange, t terms, broad bool) {
+func (a *asker) post(e *exchange, t terms) {
 	e.sent, e.pending = t, true
-	l := letter{to: e, broad: broad}
+	l := letter{to: e}
 	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
@@ -173,7 +170,7 @@ func (a *asker) flush(now time.Duration) bool {
 		e.asked, e.rounds = true, e.rounds+1
 		a.work += max(len(l.payload), stepBytes/stepAsks)
 		a.net.send(now, e.id, e.subject, e.silent && e.manifest != nil && e.rounds == 1,
-			ask.Request{Op: ask.OpSearch, Broad: l.broad, After: e.after, Payload: l.payload})
+			ask.Request{Op: ask.OpSearch, After: e.after, Payload: l.payload})
 	}
 	return a.work < stepBytes
 }
@@ -253,10 +250,10 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 			large = append(large, e)
 		case e.rounds == 1 && lacks:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor}, false)
+			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor})
 		default:
 			a.stats.Refetches.Add(1)
-			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor}, false)
+			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor})
 		}
 	}
 	return large

@@ -18,7 +18,6 @@ import (
 
 // rig runs the queue and the asker alone, over bounds that the test chooses. It is their network, and admits everything.
 type rig struct {
-	admission
 	t      *testing.T
 	roster *roster.Roster
 	owners []*owner
@@ -55,12 +54,9 @@ func ladder(t *testing.T, n int) *rig {
 	return g
 }
 
-func (g *rig) admit(_ time.Duration, d demand) int { return d.want }
-func (g *rig) margin(time.Duration) time.Duration  { return 0 }
-func (g *rig) timedOut(_, _ time.Duration)         {}
-func (g *rig) route(to wire.NodeID) route          { return route{Link: g.owners[to].link} }
-func (g *rig) blame(wire.NodeID, error)            {}
-func (g *rig) giveUp(time.Duration)                {}
+func (g *rig) route(to wire.NodeID) route { return route{Link: g.owners[to].link} }
+func (g *rig) blame(wire.NodeID, error)   {}
+func (g *rig) giveUp(time.Duration)       {}
 
 func (g *rig) send(now time.Duration, to wire.NodeID, subject int, _ bool, req ask.Request) {
 	g.open = append(g.open, openAsk{now + g.owners[to].link.RTT, to, subject, req.Payload})
@@ -72,7 +68,7 @@ func pageOf(limit int) Request {
 
 func (g *rig) run(req Request) (r Result, took time.Duration) {
 	g.now, g.open = 0, nil
-	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, admission: g, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
+	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, ticket: ticket{budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
 	p := &plan{closed: true}
 	for id, o := range g.owners {
 		p.targets, o.asks = append(p.targets, target{id: wire.NodeID(id), archive: o.archive}), 0
@@ -84,7 +80,7 @@ func (g *rig) run(req Request) (r Result, took time.Duration) {
 		}
 		return g.loosen(int(t.id), best)
 	})
-	q.admit(0, 0, false)
+	q.admit(0)
 	a := newAsker(0, j, q)
 	for {
 		next, done := a.step(g.now)

@@ -107,6 +107,20 @@ func (cs *calls) forget() {
 	cs.nextExpiry = never
 }
 
+// cancel tells the members that have yet to reply that the search is over. That costs
+// a message each, so it is done only if they could work on for longer than an ordinary search.
+func (cs *calls) cancel(now time.Duration) {
+	if cs.job.deadline-now <= DefaultDeadline {
+		return
+	}
+	for i := range cs.list {
+		if c := &cs.list[i]; !c.lost && cs.inbox.awaits(i) {
+			c.request = ask.Request{ID: c.request.ID, Op: ask.OpCancel}
+			cs.transmit(now, c)
+		}
+	}
+}
+
 func (cs *calls) receive(c *call, reply *ask.Reply) {
 	switch reply.Status {
 	case ask.OK:

@@ -11,10 +11,6 @@ import (
 	"tidewater/internal/witness"
 )
 
-// Opening up to judgedFreely manifests costs less than a refusal's other work. A search that has more
-// to open goes on to probe or ask many, and is reckoned at one ask for every judgedPerAsk.
-const judgedFreely, judgedPerAsk = 128, 32
-
 // eliminator is the local pass. It goes through the roster, never through who
 // seems alive, and keeps as a target every member that it cannot rule out.
 type eliminator struct {
@@ -60,7 +56,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 		case id == el.self:
 			own = e.Manifest
 			el.judgeSelf(&t)
-		case !p.unjudged || t.silent:
+		case !p.refused || t.silent:
 			eligible = el.judge(e, &t)
 		}
 		t.confirms = el.confirm(id, e, t.silent)
@@ -92,7 +88,7 @@ func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 			manifests = append(manifests, e.Manifest)
 		}
 	}
-	if el.plan.unjudged = !el.mayJudge(len(manifests)); !el.plan.unjudged {
+	if el.plan.refused = !el.mayJudge(len(manifests)); !el.plan.refused {
 		el.probe.Warm(manifests, &sv.warmer)
 	}
 	clear(manifests)
@@ -106,7 +102,10 @@ func (el *eliminator) mayJudge(manifests int) bool {
 	if manifests <= judgedFreely || el.Explain || len(el.Why) > 0 || el.MaxFanout == 0 {
 		return true
 	}
-	return el.admission.admit(el.start.Mono, el.demand(min(manifests/judgedPerAsk, narrow))) > 0
+	return el.admit(manifests, func(id wire.NodeID) bool {
+		_, found := slices.BinarySearch(el.sieve.rest, id)
+		return found && (el.searched == nil || el.searched[id])
+	})
 }
 
 // confirm counts a member whose live beat shows that it has stored no newer roster, nor one across a fork.

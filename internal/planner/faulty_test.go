@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
-	"tidewater/internal/view"
 	"tidewater/internal/wire"
 )
 
@@ -154,51 +153,6 @@ func TestAPausedBystanderHardlyDelaysASearchByRelevance(t *testing.T) {
 	req.Page.Order, req.Deadline = query.Relevance, ask.MaxDeadline
 	if r, took := w.search(req); r.Coverage.Status != Complete || took > 2*statsWait {
 		t.Errorf("after %v: %+v", took, r.Coverage)
-	}
-}
-
-func TestNoReportOfLagRefusesTheSearchesOfOthers(t *testing.T) {
-	for name, spoil := range map[string]func(*world){
-		// Several at once, as when a machine wakes from a pause.
-		"replies that are late or were never asked for": func(w *world) {
-			s := w.planner.Start(w.now, w.request("dune", 5), func() {})
-			s.Step(w.now)
-			defer s.Finish(w.now)
-			for i := range uint64(3000) {
-				reply := ask.Reply{ID: s.calls.serial<<callBits - 1000 + i, Status: ask.Busy, Load: 255, Lag: 255}
-				must(t, w.planner.Receive(w.now, wire.NodeID(1+i%2), reply.Append(nil)))
-			}
-			if len(s.calls.inbox.events) > 2 {
-				t.Errorf("the search holds %d replies", len(s.calls.inbox.events))
-			}
-		},
-		"one member that is asked often": func(w *world) {
-			w.owners[1].alter = func(_ ask.Op, r *ask.Reply) { r.Lag = 255 }
-			req := w.request("dune", 5)
-			req.Archives.Only = []string{"a0001"}
-			for range 200 {
-				w.search(req)
-			}
-		},
-	} {
-		w := newWorld(t, 4, 1)
-		w.add(3, "a", 0, "dune")
-		w.publish()
-		w.view.Write(func(s *view.State) { s.Entries[1].Vouched.Mono -= time.Hour }) // so that it is asked
-		spoil(w)
-		if lag := w.planner.Lag(w.now.Mono); lag > calmLag {
-			t.Errorf("%s: the lag is %v", name, lag)
-		}
-	}
-}
-
-func TestLagThatTwoMembersReportCounts(t *testing.T) {
-	l := &newBudget(nil, nil).lags
-	for i := range 100 {
-		l.add(time.Hour, wire.NodeID(i%2), time.Duration(100+100*(i%2))*time.Millisecond)
-	}
-	if got := l.at(time.Hour); got < 90*time.Millisecond || got > 100*time.Millisecond {
-		t.Errorf("of 100 and 200 ms, it makes %v", got)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
@@ -61,8 +62,9 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	}
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
-		Lag:      func() time.Duration { return w.lag },
-		BadReply: func(archive string, _ error) { w.blamed = append(w.blamed, archive) },
+		Lag:       func() time.Duration { return w.lag },
+		Admission: new(admission.Controller),
+		BadReply:  func(archive string, _ error) { w.blamed = append(w.blamed, archive) },
 		JudgeSelf: func(p *manifest.Probe) (manifest.Judgement, bool) {
 			if pub := w.owners[0].pub; pub != nil {
 				return pub.JudgeSelf(p), true

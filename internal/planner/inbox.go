@@ -46,6 +46,13 @@ func (in *inbox) await(from wire.NodeID) {
 	in.awaited = append(in.awaited, from)
 }
 
+// awaits reports whether a request has had no reply.
+func (in *inbox) awaits(index int) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.awaited[index] != replied
+}
+
 // postReply keeps a copy of a reply if it was awaited, and reports whether it was.
 func (in *inbox) postReply(from wire.NodeID, reply ask.Reply) bool {
 	in.mu.Lock()

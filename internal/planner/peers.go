@@ -20,7 +20,6 @@ const (
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // as it last reported
-	lag     time.Duration // likewise
 	// owedSince is when the first request since its last reply was sent; zero for none.
 	owedSince time.Duration
 	// stalled says that a search has given it up after a long wait, and nothing has come since.
@@ -61,7 +60,7 @@ func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond, lag: time.Duration(reply.Lag) * time.Millisecond}
+	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond}
 }
 
 // asking notes a request to a peer, and returns what was known of it before.

@@ -58,7 +58,7 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit); a.net.route(e.id).RTT > cheapTrip {
 			t.bytes = ask.MaxBytes // as much as TCP carries in one round trip
 		}
-		a.post(e, t, false)
+		a.post(e, t)
 	}
 }
 

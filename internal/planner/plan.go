@@ -24,11 +24,17 @@ type plan struct {
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
 	oldest time.Duration
-	// unjudged says that admission refused the search before its manifests were opened.
-	unjudged bool
+	// refused says that admission has turned the search away, perhaps before its manifests were opened.
+	refused bool
 }
 
 func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
+
+// has reports whether a member is a target.
+func (p *plan) has(id wire.NodeID) bool {
+	_, found := findTarget(p.targets, id)
+	return found
+}
 
 // dropRuledOut removes the targets that proofs have ruled out since the local pass.
 func (p *plan) dropRuledOut() {

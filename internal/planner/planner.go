@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/ask"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
@@ -40,6 +41,8 @@ type Config struct {
 	JudgeSelf func(*manifest.Probe) (manifest.Judgement, bool)
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
+	// Admission is told how long searches wait and what prices members name.
+	Admission *admission.Controller
 	// BadReply is told of each reply that no sound member would have sent.
 	BadReply func(archive string, fault error)
 	Rand     *rand.Rand
@@ -60,11 +63,10 @@ type Stats struct {
 type Planner struct {
 	Stats Stats
 
-	cfg       Config
-	peers     peers
-	turns     turns
-	admission admission
-	groups    atomic.Pointer[groups]
+	cfg    Config
+	peers  peers
+	turns  turns
+	groups atomic.Pointer[groups]
 
 	mu sync.Mutex // guards the rest, and cfg.Rand
 	// serial numbers the searches. It starts at random, so that a reply meant
@@ -77,7 +79,6 @@ type Planner struct {
 func New(cfg Config) *Planner {
 	p := &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), inboxes: map[uint64]*inbox{}}
 	p.turns.places = cfg.Workers / 2
-	p.admission = newBudget(cfg.Lag, p.open)
 	return p
 }
 
@@ -94,7 +95,7 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
-		p.admission.reported(now.Mono, from, time.Duration(reply.Lag)*time.Millisecond)
+		p.cfg.Admission.Heard(now.Mono, from, admission.FromSteps(reply.Price))
 	}
 	return nil
 }
@@ -110,12 +111,6 @@ func (p *Planner) LinkDown(peer wire.NodeID) {
 	}
 }
 
-// Lag returns how long messages have lately waited to be read, here or at the members asked.
-func (p *Planner) Lag(now time.Duration) time.Duration { return p.admission.lag(now) }
-
-// Overloaded reports whether ordinary searches are being turned away.
-func (p *Planner) Overloaded(now time.Duration) bool { return p.admission.overloaded(now) }
-
 // Load returns the wait in a member's queue, if it has reported one lately.
 func (p *Planner) Load(now time.Duration, id wire.NodeID) time.Duration {
 	return p.peers.get(id).loadAt(now)
@@ -128,13 +123,6 @@ func (p *Planner) register(in *inbox) (serial uint64, random *rand.Rand) {
 	p.serial++
 	p.inboxes[p.serial] = in
 	return p.serial, rand.New(rand.NewPCG(p.cfg.Rand.Uint64(), p.serial))
-}
-
-// open returns how many searches are in progress.
-func (p *Planner) open() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return len(p.inboxes)
 }
 
 func (p *Planner) forget(serial uint64) {

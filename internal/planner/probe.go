@@ -16,8 +16,6 @@ const (
 	probePays = 2.5
 	// timesSave is the least share of an ask that is saved by learning when, or where, an archive last had a word.
 	timesSave = 0.3
-	// claimsPerAsk is how many proofs take the CPU of an ask to make and check.
-	claimsPerAsk = 64
 	// probeFrom is the fewest targets, for each group that a word is with, whose odds are worth working out.
 	probeFrom = 4
 	// hedgeAfter is how long past its round trip a keeper may take before another is asked.
@@ -57,8 +55,6 @@ type prober struct {
 	ends      time.Duration
 
 	sent int
-	// cutShort says that probes which would have paid were not allowed, or did not come back in time.
-	cutShort bool
 }
 
 func newProber(j *job, probe *manifest.Probe, g *groups, layers manifest.Layers) *prober {
@@ -70,7 +66,7 @@ func (p *prober) learn(j manifest.Judgement, records int64) { p.odds.count(j.Evi
 
 // begin takes the plan that the local pass left, and this node's own manifest, which may be nil.
 func (p *prober) begin(plan *plan, own *manifest.Manifest) {
-	if !plan.unjudged {
+	if !plan.refused {
 		p.targets, p.own = plan.targets, own
 	}
 }
@@ -81,7 +77,6 @@ func (p *prober) step(now time.Duration) (next time.Duration, done bool) {
 			return next, false
 		}
 		if left := p.left(); p.open > 0 || p.rounds == maxProbings || !p.beginRound(now, left) {
-			p.cutShort = p.cutShort || p.open > len(p.inquiries)/4
 			return now, true
 		}
 	}
@@ -104,14 +99,6 @@ func (p *prober) beginRound(now time.Duration, left int) bool {
 	}
 	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !cramped && q.saves < probePays })
 	if len(round) == 0 {
-		return false
-	}
-	asks := 0
-	for _, q := range round {
-		asks += 1 + len(q.claims)/claimsPerAsk
-	}
-	if p.admission.admit(now, p.demand(asks)) == 0 {
-		p.cutShort = true
 		return false
 	}
 	for i := range round {

@@ -75,14 +75,6 @@ func TestKeepers(t *testing.T) {
 	})
 }
 
-func TestASearchWhoseProbesAreCutShortGivesWayLikeABroadOne(t *testing.T) {
-	b, d := newWorld(t, 1, 1).budget(), demand{want: 40, members: 40}
-	narrowly := b.bearableLag(0, d)
-	if d.cutShort = true; narrowly != narrowLag || b.bearableLag(0, d) != broadLag {
-		t.Errorf("it bears a lag of %v, and then of %v", narrowly, b.bearableLag(0, d))
-	}
-}
-
 func TestAGroupThatRemovalsHaveEmptiedCostsOnlyAsks(t *testing.T) {
 	w := newWorld(t, 32, 1)
 	var vocabulary strings.Builder

@@ -29,18 +29,17 @@ type queue struct {
 	best    int64 // the highest bound among them
 	slack   int   // how many targets may be missing at the coverage wanted; negative if it cannot be reached
 
-	taken   int
-	granted int // what admission has allowed so far
-	most    int // what may ever be taken
-	demand  demand
+	taken int
+	most  int // what may ever be taken
 
 	overloaded bool // admission has refused some asks
-	cramped    bool // max_fanout has
+	rationed   bool // admission has lowered most
+	cramped    bool // max_fanout has refused some asks
 }
 
 // newQueue orders a plan's targets by their bounds, in room's memory.
 func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queue {
-	q := &queue{job: j, waiting: room[:0], most: len(p.targets), demand: j.demand(0), overloaded: p.unjudged}
+	q := &queue{job: j, waiting: room[:0], most: len(p.targets), overloaded: p.refused}
 	if j.MaxFanout >= 0 {
 		q.most = min(q.most, j.MaxFanout)
 	}
@@ -54,24 +53,22 @@ func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queu
 	return q
 }
 
-// admit decides whether the search may begin to ask, after so many probes. If the coverage
-// wanted is out of reach even with every archive outranked that can be, it may ask nobody.
-func (q *queue) admit(now time.Duration, probes int, cutShort bool) {
+// admit decides whether the search may begin to ask. If the coverage wanted is
+// out of reach even with every archive outranked that can be, it may ask nobody.
+func (q *queue) admit(now time.Duration) {
 	certain := len(q.waiting)
 	if !q.Page.Count && q.Page.Limit > 0 {
 		certain = q.contenders(unbounded)
 	}
-	need, want := max(certain-q.slack, 0), min(max(certain, firstWave(q.job, len(q.waiting))), q.most)
-	q.demand.asks, q.demand.probed, q.demand.cutShort = true, probes, cutShort
-	switch {
+	switch need := certain - q.slack; {
 	case q.overloaded, q.slack < 0:
+		q.most = 0
 	case need > q.most:
-		q.cramped = true
-	case want > 0:
-		q.ask(now, need, want)
-	}
-	if q.granted < want {
-		q.most = q.granted
+		q.most, q.cramped = 0, true
+	case need > q.affords():
+		q.most, q.overloaded = 0, true
+	case q.most > q.affords():
+		q.most, q.rationed = q.affords(), true
 	}
 	if q.most > 0 {
 		q.sort(now)
@@ -82,25 +79,6 @@ func (q *queue) admit(now time.Duration, probes int, cutShort bool) {
 		}
 	}
 	q.findBest()
-}
-
-// ask has admission allow some more asks.
-func (q *queue) ask(now time.Duration, need, want int) {
-	d := q.demand
-	if d.need, d.want, d.asked = need, want, q.granted; q.slack == 0 && q.granted == 0 && need == len(q.waiting) {
-		d.longestWait = q.longestWait
-	}
-	allowed := q.admission.admit(now, d)
-	q.granted, q.overloaded = q.granted+allowed, allowed == 0
-}
-
-func (q *queue) longestWait(since time.Duration) (wait time.Duration) {
-	for _, p := range q.waiting {
-		if r := q.net.route(p.id); r.heardAt > since {
-			wait = max(wait, r.lag+r.load)
-		}
-	}
-	return wait
 }
 
 func (q *queue) sort(now time.Duration) {
@@ -150,14 +128,8 @@ func (q *queue) contenders(floor int64) (n int) {
 }
 
 // take removes and returns the best n contenders, or as many as the limits allow.
-func (q *queue) take(now time.Duration, floor int64, n int) (taken []prospect) {
-	contenders := q.contenders(floor)
-	n = min(n, contenders, q.left())
-	if extra := q.taken + n - q.granted; extra > 0 {
-		if q.ask(now, min(max(q.taken+contenders-q.slack-q.granted, 0), extra), extra); q.granted < q.taken+n {
-			q.most, n = q.granted, q.granted-q.taken
-		}
-	}
+func (q *queue) take(floor int64, n int) (taken []prospect) {
+	n = min(n, q.contenders(floor), q.left())
 	taken = make([]prospect, 0, n)
 	q.waiting = slices.DeleteFunc(q.waiting, func(p prospect) bool {
 		if len(taken) == n || p.bound < floor {
@@ -180,6 +152,7 @@ func (q *queue) settle(floor int64) {
 	for _, p := range q.waiting {
 		if p.outranked = p.bound < floor; !p.outranked {
 			p.reason, q.cramped = why, q.cramped || q.taken == q.MaxFanout
+			q.overloaded = q.overloaded || q.rationed && q.left() == 0
 		}
 	}
 }

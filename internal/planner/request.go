@@ -23,6 +23,8 @@ type Request struct {
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
 	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration
+	// Waited is how long the search lay in its socket.
+	Waited time.Duration
 	// MaxFanout limits the nodes asked; negative means only the planner's own budget.
 	MaxFanout   int
 	MinCoverage float64

@@ -44,11 +44,13 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
 	s := &Search{planner: p, probe: manifest.NewProbe(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
 	s.job = job{
-		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.Lag(now.Mono),
-		self: p.cfg.Self, net: &s.calls, admission: p.admission, stats: &p.Stats, turns: &p.turns, wake: wake,
+		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
+		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
+	s.job.ticket = ticket{control: p.cfg.Admission, draw: s.job.rand.Float64()}
+	p.cfg.Admission.SearchWaited(now.Mono, max(s.job.lag, req.Waited))
 	s.plan.targets = s.scratch.targets
 
 	var groups *groups
@@ -60,6 +62,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		e.judged = s.prober.learn
 		own = e.run(groups.ids)
 	})
+	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets), s.plan.has)
 	s.prober.begin(&s.plan, own)
 	s.stage = s.prober
 	return s
@@ -86,7 +89,7 @@ func (s *Search) nextStage(now time.Duration) stage {
 		s.plan.dropRuledOut()
 		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
 		s.scratch.prospects = s.queue.waiting
-		s.queue.admit(now, s.prober.sent, s.prober.cutShort)
+		s.queue.admit(now)
 		if page := &s.job.Page; page.Order == query.Relevance && len(page.Weights.IDF) == 0 {
 			s.weigher = newWeigher(now, &s.job, s.planner.cfg.View, s.plan.targets, s.queue.allowed())
 			return s.weigher
@@ -110,8 +113,9 @@ func (s *Search) overdue(now clock.Instant) bool { return now.Mono > s.job.deadl
 // done, it gives up on whoever has not answered.
 func (s *Search) Finish(now clock.Instant) Result {
 	s.planner.forget(s.calls.serial)
+	s.calls.cancel(now.Mono)
 	s.calls.inbox.close()
-	o := outcome{probes: s.prober.sent, overloaded: s.plan.unjudged}
+	o := outcome{probes: s.prober.sent, overloaded: s.plan.refused}
 	if s.asker != nil {
 		s.asker.leaveLine(now.Mono)
 		s.asker.conclude(&o, s.overdue(now))

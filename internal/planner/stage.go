@@ -30,16 +30,17 @@ type job struct {
 	encoded  []byte // the query
 	start    clock.Instant
 	deadline time.Duration
-	lag      time.Duration // of the network, at the start
+	lag      time.Duration // how long messages wait to be read, as of the start
 	self     wire.NodeID
 	roster   *roster.Roster
 
-	net       network
-	admission admission
-	rand      *rand.Rand
-	stats     *Stats
-	turns     *turns
-	wake      func() // has the search stepped
+	net    network
+	ticket ticket
+	ownLag func() time.Duration
+	rand   *rand.Rand
+	stats  *Stats
+	turns  *turns
+	wake   func() // has the search stepped
 }
 
 // network is how a stage reaches other members.

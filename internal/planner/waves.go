@@ -28,6 +28,8 @@ const (
 	// turnaround is the time allowed for a member's work and queue in one round.
 	turnaround = 100 * time.Millisecond
 
+	// narrow is the largest wave whose members all send some records.
+	narrow = 64
 	// laterBodies bounds the records that a later wave is asked for together, since its floor may be low.
 	laterBodies = 1024
 	// hastyBodies is the most records that a wave is asked for only to spare the search a round trip.
@@ -59,8 +61,8 @@ type schedule struct {
 }
 
 // hasten leaves a little of the deadline for writing the reply, and more if this process has to wait for a CPU.
-func (s *schedule) hasten(now time.Duration) {
-	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.admission.margin(now), s.Deadline/3))
+func (s *schedule) hasten() {
+	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.Deadline/3))
 }
 
 // round is the time allowed for one ask and its reply.

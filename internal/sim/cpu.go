@@ -20,8 +20,8 @@ const (
 	timeSlice, goTurn = 3 * time.Millisecond, 10 * time.Millisecond
 )
 
-// Machine is some cores, which the processes of its nodes take in turn. Each process has one thread,
-// and does its work in order of arrival. A node with no Machine does everything at once.
+// Machine is some cores, which the processes of its nodes take in turn. Each process
+// does its work in order of arrival. A node with no Machine does everything at once.
 type Machine struct {
 	Cores int
 	// Used is the CPU time so far.
@@ -31,10 +31,10 @@ type Machine struct {
 	runnable []*process
 }
 
-// thread is a process's work on its Machine.
-type thread struct {
+// workload is a process's work on its Machine.
+type workload struct {
 	work      []func()
-	scheduled bool          // it is running or runnable
+	scheduled int           // how many of its threads are running or runnable
 	spent     time.Duration // by the piece of work in hand
 }
 
@@ -45,8 +45,8 @@ func (p *process) run(do func()) {
 		do()
 		return
 	}
-	if p.work = append(p.work, do); !p.scheduled {
-		p.scheduled, m.runnable = true, append(m.runnable, p)
+	if p.work = append(p.work, do); p.scheduled < p.threads() {
+		p.scheduled, m.runnable = p.scheduled+1, append(m.runnable, p)
 		m.dispatch()
 	}
 }
@@ -77,8 +77,10 @@ func (m *Machine) hold(p *process, left time.Duration) {
 		p.node.world.after(spent, nil, func() { m.hold(p, left-spent) })
 		return
 	}
-	if p.scheduled = len(p.work) > 0 && !p.dead; p.scheduled {
+	if len(p.work) > 0 && !p.dead && p.scheduled <= p.threads() {
 		m.runnable = append(m.runnable, p)
+	} else {
+		p.scheduled--
 	}
 	m.busy--
 	m.dispatch()
@@ -115,4 +117,12 @@ func (p *process) read(handle func()) {
 }
 
 // The lag of messages is averaged and capped as a mesh does.
-const lagMemory, maxLag = 250 * time.Millisecond, 400 * time.Millisecond
+const lagMemory, maxLag = 100 * time.Millisecond, 400 * time.Millisecond
+
+// threads is one, and two more while a real node would borrow them.
+func (p *process) threads() int {
+	if p.Admission.Price(p.clock().Mono).Unheeded() {
+		return 3
+	}
+	return 1
+}

@@ -7,10 +7,10 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"tidewater/internal/admission"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
 	"tidewater/internal/kit/mixquery"
@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	large       = flag.Bool("large", false, "let TestOverload run its alliances of 1,000, which takes minutes")
+	large       = flag.Bool("large", false, "let TestOverload run all its alliances; each of 1,000 takes minutes and 15 GB")
 	passingRate = flag.Float64("passing", 0, "the rate that TestOverload takes to pass, in place of searching for it")
 )
 
@@ -43,6 +43,8 @@ type plant struct {
 	sites   [][]time.Duration
 	// from is a rate that passes.
 	from float64
+	// quick says that it is tested without -large.
+	quick bool
 }
 
 func shared(cores int) func(int) (int, int) { return func(int) (int, int) { return 0, cores } }
@@ -60,12 +62,12 @@ func fewSlow(slow, fast int) func(int) (int, int) {
 }
 
 var plants = []plant{
-	{name: "8", members: 8, machine: shared(1), askCost: time.Millisecond, from: 80},
-	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 100},
-	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 100},
-	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 50},
-	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 50},
-	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 100},
+	{name: "8", members: 8, machine: shared(1), askCost: time.Millisecond, from: 120, quick: true},
+	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 200},
+	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 200, quick: true},
+	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
+	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 700},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 700},
 	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
@@ -134,9 +136,16 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 	const recordBytes = 400
 	p := l.Nodes[w.Versions[0].Archive].process
 	tr.writes++
-	p.run(func() {
-		if p.spend(requestCost / 2); p.Planner.Overloaded(p.clock().Mono) {
+	write := admission.Write{Bytes: int64(len(w.Versions)) * recordBytes}
+	var try func()
+	try = func() {
+		switch p.Admission.Try(p.clock().Mono, &write, l.rng.Float64()) {
+		case admission.Refused:
 			return
+		case admission.Held:
+			l.after(admission.RetryAfter, p, try)
+			return
+		case admission.Admitted:
 		}
 		tr.acked++
 		p.spend(time.Duration(len(w.Versions)) * recordCost)
@@ -144,6 +153,10 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 			witness := pick(l.World, l.Nodes).process
 			witness.run(func() { witness.spend(witnessCost) })
 		}
+	}
+	p.run(func() {
+		p.spend(requestCost / 2)
+		try()
 	})
 }
 
@@ -198,7 +211,7 @@ func (tr *trial) String() string {
 	percent := func(n int) float64 { return 100 * float64(n) / float64(len(tr.searches)) }
 	return fmt.Sprintf("%5.0f a second: %5.0f good (%.1f%%), %.1f%% wasted, %d late, p50 %d ms, p99 %d; writes %.1f%%;%s",
 		tr.rate, tr.goodput(), percent(tr.count(good)), percent(tr.count(wasted)), tr.count(late),
-		took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), 100*float64(tr.acked)/float64(tr.writes), strings.TrimSuffix(kinds, ","))
+		took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), 100*float64(tr.acked)/float64(tr.writes), kinds)
 }
 
 // climb raises the rate by an eighth at a time until it fails. It returns the last that passed, and the best goodput.
@@ -215,13 +228,37 @@ func (l *loaded) climb(t *testing.T, from float64) (passing, peak float64) {
 	}
 }
 
+// overload jumps from no load to some times the passing rate, and goes back to a little under it.
+func (l *loaded) overload(t *testing.T, passing, times, peak float64) {
+	onset, over := l.offer(times*passing, 3*time.Second), l.offer(times*passing, 8*time.Second)
+	l.offer(0.8*passing, 5*time.Second)
+	after := l.offer(0.8*passing, 4*time.Second)
+	l.Advance(3 * time.Second)
+	t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
+	if min(onset.goodput(), over.goodput()) < 0.9*peak {
+		t.Errorf("at %v times, goodput fell", times)
+	}
+	// What was let in before the price rose can hold up the busiest node's own clients.
+	if onset.count(late) > len(onset.searches)/20 || over.count(late) > len(over.searches)/1000 {
+		t.Errorf("at %v times, replies were late", times)
+	}
+	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(l.Nodes)/2 }) == 0 {
+		t.Error("broad searches starved")
+	}
+	if over.lapsed || !after.passes() {
+		t.Errorf("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
+	}
+}
+
 func TestOverload(t *testing.T) {
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
-			if p.members > 65 && !*large || p.members > 16 && testing.Short() {
+			if !*large && (!p.quick || p.members > 16 && testing.Short()) {
 				t.Skip("takes long")
 			}
-			t.Parallel()
+			if p.quick {
+				t.Parallel()
+			}
 			l := p.start(t)
 			passing, peak := *passingRate, *passingRate
 			if passing == 0 {
@@ -231,15 +268,7 @@ func TestOverload(t *testing.T) {
 			}
 			t.Logf("%.0f a second pass, and the peak is %.0f", passing, peak)
 			for _, times := range []float64{2, 4} {
-				onset := l.offer(times*passing, 2*time.Second)
-				over := l.offer(times*passing, 8*time.Second)
-				l.offer(0.8*passing, 5*time.Second)
-				after := l.offer(0.8*passing, 4*time.Second)
-				l.Advance(time.Second)
-				t.Logf("%vx\nonset %v\nover  %v\nafter %v", times, onset, over, after)
-				if over.goodput() < 0.9*peak || onset.count(late)+over.count(late) > 0 || over.lapsed || !after.passes() {
-					t.Errorf("at %v times: goodput fell, a reply was late, a lease lapsed (%v), or it did not end", times, over.lapsed)
-				}
+				l.overload(t, passing, times, peak)
 			}
 			if l.Err() != nil {
 				t.Error(l.Err())

@@ -43,7 +43,7 @@ func (n *Node) String() string { return n.Archive }
 // process is one run of a node's program.
 type process struct {
 	*member.Member
-	thread
+	workload
 	lag     pace.Mean // of messages
 	node    *Node
 	chain   *roster.Chain
@@ -79,7 +79,7 @@ func (n *Node) Start() {
 	if p.chain, err = roster.OpenChain(n.disk.home, n.seed); err == nil {
 		p.Member, err = member.Open(member.Config{
 			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
-			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Workers: 1,
+			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
 			Lag: func() time.Duration { return p.lag.At(w.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
 			BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 			Restart:  p.restart,

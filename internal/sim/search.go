@@ -82,7 +82,8 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 		}
 	}
 	p.run(func() {
-		req.Deadline = max(req.Deadline-(w.now-s.began), 0)
+		req.Waited = w.now - s.began
+		req.Deadline = max(req.Deadline-req.Waited, 0)
 		running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })
 		p.spend(requestCost)
 		step()

@@ -1,0 +1,61 @@
+package admission
+
+import "time"
+
+const (
+	// A write that does not fit its budget is held, and tries again every RetryAfter for up to holdTime.
+	// So a burst of load delays writes, and only a lasting overload refuses them.
+	RetryAfter, holdTime = 250 * time.Millisecond, 2 * time.Second
+	// maxHeld is how many writes may be held at once. Each takes one of its client's connections.
+	maxHeld = 128
+	// A write of over loadBytes is part of a load, whose client waits for it before sending
+	// more. Holding it is enough to slow that client, so it is never refused.
+	loadBytes = 32 << 10
+	// requestBytes is how many bytes of records cost as much as the rest of a write.
+	requestBytes = 1 << 10
+)
+
+// Write is one write request on its way through admission.
+type Write struct {
+	// Bytes is the size of its body, or negative if that is not known.
+	Bytes int64
+
+	waited time.Duration
+}
+
+// Verdict is the outcome of a try.
+type Verdict uint8
+
+// The verdicts. After Held the caller must try again, after RetryAfter.
+const (
+	Admitted Verdict = iota
+	Held
+	Refused
+)
+
+// Try decides what becomes of a write. Draw is uniform in [0, 1).
+//
+// Only this node's own price counts, and writes never raise it. So writes
+// give way to searches, but a node that only takes writes refuses none.
+func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
+	load := w.Bytes < 0 || w.Bytes > loadBytes
+	share := 1.0
+	if !load {
+		share = float64(w.Bytes+requestBytes) / (loadBytes + requestBytes)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.own.advance(now); w.waited > 0 {
+		c.held--
+	}
+	switch {
+	case share <= c.own.price.share(draw):
+		return Admitted
+	case w.waited < holdTime && (load || c.held < maxHeld):
+		c.held, w.waited = c.held+1, w.waited+RetryAfter
+		return Held
+	case load:
+		return Admitted
+	}
+	return Refused
+}
