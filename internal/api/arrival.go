@@ -13,6 +13,7 @@ type socketState struct {
 	// quiet is how long, at least, a connection has received nothing. Setting the machine's clock does not affect it.
 	quiet  time.Duration
 	hungUp bool // the other end has stopped sending
+	closed bool // nor can anything be sent to it
 	queued int  // connections that a listener has yet to accept
 }
 

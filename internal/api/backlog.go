@@ -3,10 +3,13 @@ package api
 import (
 	"context"
 	"net"
-	"runtime"
+	"net/http"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/planner"
 )
 
 const (
@@ -14,19 +17,23 @@ const (
 	maxWaiting = 4096
 	// reservedDescriptors has room for those, as many again in service, a link to each of 1,000 members, and files.
 	reservedDescriptors = 16 << 10
-	// releaseEvery is the slowest pace at which connections that were held back are handed out.
-	releaseEvery = time.Millisecond
-	// Every oldestEvery-th turn goes to the other end of the line, so that no client waits for all who came after it.
-	oldestEvery = 4
+	// A connection that has lain for staleAfter is stale: an ordinary search on it has expired.
+	staleAfter = planner.DefaultDeadline
+	// releaseEvery is the pace at which stale connections are served. One takes a tenth of that or less,
+	// so several nodes that wake on one core leave time for the requests that can still be on time.
+	releaseEvery = 2 * time.Millisecond
+	// releaseBurst is how many are served together by a node that is too busy to keep that pace.
+	releaseBurst = 4
 )
 
-// backlog is a listener that favours the newest connections. A node that
-// wakes from a pause finds hundreds, and only the newest can still be on time.
-// One goroutine at a time may call Accept.
+// backlog is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
+// A node that wakes from a pause finds hundreds. One goroutine at a time may call Accept.
 type backlog struct {
 	*net.TCPListener
-	waiting []*net.TCPConn // the next to be served is last
-	held    int            // how many of the first give way to the others
+	fresh, stale []*net.TCPConn // in order of arrival
+	due          time.Time      // for the next stale one
+	// cleared is nil unless there are stale connections, and is closed once there are none.
+	cleared atomic.Pointer[chan struct{}]
 }
 
 func listenWithBacklog(address string) (*backlog, error) {
@@ -43,52 +50,77 @@ func listenWithBacklog(address string) (*backlog, error) {
 }
 
 func (b *backlog) Accept() (net.Conn, error) {
-	first := len(b.waiting) == 0
-	if first {
-		if err := b.take(1); err != nil {
-			return nil, err
+	for len(b.fresh) == 0 && !b.staleIsDue() {
+		// Without stale connections the time is zero, which means no deadline.
+		_ = b.SetDeadline(b.due)
+		if err := b.take(); err != nil {
+			if len(b.stale) == 0 {
+				return nil, err
+			}
+			time.Sleep(time.Until(b.due)) // if descriptors ran out, serving frees some
 		}
-	} else if len(b.waiting) == b.held {
-		// The server starts a goroutine for each, and Go runs those in turn. So hand out few at a time, or the line
-		// would only move to the scheduler. But a busy node comes back here seldom, and one a turn would starve them.
-		began := time.Now()
-		runtime.Gosched()
-		b.held -= min(1+int(time.Since(began)/releaseEvery), b.held)
 	}
-	// If that fails for lack of descriptors, serving frees some.
-	_ = b.take(min(inspect(b.TCPListener).queued, maxWaiting-len(b.waiting)))
-	if first && len(b.waiting) > 1 && inspect(b.waiting[0]).quiet >= shortWait {
-		b.waiting, b.held = fromBothEnds(b.waiting), len(b.waiting)-1
+	var conn *net.TCPConn
+	if b.staleIsDue() {
+		conn = b.release()
+	} else {
+		conn, b.fresh[0], b.fresh = b.fresh[0], nil, b.fresh[1:]
 	}
-	last := len(b.waiting) - 1
-	conn := b.waiting[last]
-	b.waiting[last], b.waiting = nil, b.waiting[:last]
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) // fails only if the client has left
-	return &client{TCPConn: conn}, nil
+	return &client{TCPConn: conn, backlog: b}, nil
 }
 
-// fromBothEnds turns a line in order of arrival into one that is served from its end.
-func fromBothEnds(line []*net.TCPConn) []*net.TCPConn {
-	order := make([]*net.TCPConn, len(line))
-	for turn := 1; len(line) > 0; turn++ {
-		if last := len(line) - 1; turn%oldestEvery == 0 {
-			order[last], line = line[0], line[1:]
-		} else {
-			order[last], line = line[last], line[:last]
-		}
-	}
-	return order
-}
+func (b *backlog) staleIsDue() bool { return len(b.stale) > 0 && !time.Now().Before(b.due) }
 
-func (b *backlog) take(n int) error {
-	for range n {
+// take waits for a connection, and goes on through the queue until it finds a fresh one.
+func (b *backlog) take() error {
+	for left := 1; left > 0; left-- {
 		conn, err := b.AcceptTCP()
 		if err != nil {
 			return err
 		}
-		b.waiting = append(b.waiting, conn)
+		if len(b.stale) == maxWaiting || inspect(conn).quiet < staleAfter {
+			b.fresh = append(b.fresh, conn)
+			return nil
+		}
+		if b.stale = append(b.stale, conn); len(b.stale) == 1 {
+			b.due = time.Now()
+			b.cleared.Store(new(make(chan struct{})))
+		}
+		if left == 1 {
+			left += inspect(b.TCPListener).queued
+			_ = b.SetDeadline(time.Now().Add(shortWait))
+		}
 	}
 	return nil
+}
+
+func (b *backlog) release() *net.TCPConn {
+	last := len(b.stale) - 1
+	conn := b.stale[last]
+	b.stale[last], b.stale = nil, b.stale[:last]
+	if b.due = b.due.Add(releaseEvery); time.Since(b.due) > releaseBurst*releaseEvery {
+		b.due = time.Now().Add(-(releaseBurst - 1) * releaseEvery)
+	}
+	if last == 0 {
+		b.due = time.Time{}
+		close(*b.cleared.Swap(nil))
+	}
+	return conn
+}
+
+// awaitBacklog returns once the node has served every stale connection, or the request has ended.
+func awaitBacklog(r *http.Request) {
+	c, ok := r.Context().Value(clientKey{}).(*client)
+	if !ok {
+		return
+	}
+	if cleared := c.backlog.cleared.Load(); cleared != nil {
+		select {
+		case <-*cleared:
+		case <-r.Context().Done():
+		}
+	}
 }
 
 // reserveDescriptors grows the process's table of descriptors ahead of need. Linux doubles it on

@@ -57,54 +57,74 @@ func wantNext(t *testing.T, b *backlog, want net.Conn) {
 	}
 }
 
-func TestALineThatLayThroughAPauseIsServedFromBothEnds(t *testing.T) {
-	b := asleep(t)
-	var line [10]net.Conn
-	for i := range line {
-		line[i] = join(t, b)
-	}
-	time.Sleep(shortWait + 3*kernelTick) // the kernel's clock cannot be faked
-	for _, place := range []int{9, 8, 7, 0, 6, 5, 4, 1, 3, 2} {
-		wantNext(t, b, line[place])
-	}
-}
+// lie lets the connections that have joined grow stale. The kernel's clock cannot be faked.
+func lie() { time.Sleep(staleAfter + 3*kernelTick) }
 
-func TestTheNewestConnectionIsServedFirstAndNoneIsLost(t *testing.T) {
+func TestAfterAPauseFreshConnectionsGoFirstAndNoneIsLost(t *testing.T) {
+	t.Parallel()
 	b := asleep(t)
 	oldest, reset, newest := join(t, b), join(t, b), join(t, b)
+	lie()
 	_ = reset.SetLinger(0)
 	_ = reset.Close()
-	wantNext(t, b, newest)
+	first, second := join(t, b), join(t, b)
+	if err := b.take(); err != nil {
+		t.Fatal(err)
+	}
+	b.due = time.Now().Add(time.Hour)
+	wantNext(t, b, first)
+	wantNext(t, b, second)
 	wantNext(t, b, join(t, b))
 	_ = b.Close()
-	wantNext(t, b, reset)
-	wantNext(t, b, oldest)
+	b.due = time.Now()
+	for _, conn := range []net.Conn{newest, reset, oldest} {
+		wantNext(t, b, conn)
+	}
 	if _, err := b.Accept(); err == nil {
 		t.Error("a closed listener with nobody waiting gave a connection")
 	}
 }
 
-func TestAStreamOfNewConnectionsDoesNotStarveTheOld(t *testing.T) {
-	const old = 5
+func TestStaleConnectionsKeepTheirPaceBesideAStreamOfNewOnes(t *testing.T) {
+	t.Parallel()
+	const stale = 5
 	b := asleep(t)
-	for range old {
+	for range stale {
 		join(t, b)
 	}
-	time.Sleep(shortWait + 3*kernelTick) // the kernel's clock cannot be faked
-	for turn := 0; turn == 0 || len(b.waiting) > 0; turn++ {
-		// Accept hands out all that are not held before it yields again.
-		for ok := true; ok; ok = len(b.waiting) > b.held {
-			conn, err := b.Accept()
-			if err != nil {
-				t.Fatal(err)
-			}
-			_ = conn.Close()
-		}
-		if left := len(b.waiting); left > old-1-turn || turn == 0 && left != old-1 {
-			t.Fatalf("%d are left after turn %d", left, turn)
-		}
+	lie()
+	began := time.Now()
+	for turn := 0; turn == 0 || len(b.stale) > 0; turn++ {
 		join(t, b)
+		conn, err := b.Accept()
+		if err != nil || turn > stale {
+			t.Fatalf("%d are left after turn %d: %v", len(b.stale), turn, err)
+		}
+		_ = conn.Close()
+		time.Sleep(releaseEvery)
+	}
+	if took := time.Since(began); took < (stale-1)*releaseEvery {
+		t.Errorf("all were served in %v", took)
+	}
+}
+
+func TestAWakingNodeIsReadyOnceItHasServedItsBacklog(t *testing.T) {
+	t.Parallel()
+	const stale = 50
+	b := asleep(t)
+	for range stale {
 		join(t, b)
+	}
+	lie()
+	began := time.Now()
+	wake(t, b, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { awaitBacklog(r) }))
+	reply, err := http.Get("http://" + b.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = reply.Body.Close()
+	if took := time.Since(began); took < (stale-1)*releaseEvery || b.cleared.Load() != nil {
+		t.Errorf("it was ready after %v", took)
 	}
 }
 

@@ -22,11 +22,13 @@ const (
 // client is one client's connection, beneath any TLS.
 type client struct {
 	*net.TCPConn
-	head head
+	head    head
+	backlog *backlog
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil unless a reply is being gathered
 	expires  time.Time     // of that reply
+	begun    bool          // the first byte of the next reply has been sent
 }
 
 type clientKey struct{}
@@ -69,6 +71,15 @@ func startSending(w http.ResponseWriter, r *http.Request) {
 func (c *client) Write(p []byte) (int, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.begun && len(p) > 0 {
+		c.begun = false
+		n, err := c.writeLocked(p[1:])
+		return n + 1, err
+	}
+	return c.writeLocked(p)
+}
+
+func (c *client) writeLocked(p []byte) (int, error) {
 	if c.gathered != nil && c.gathered.Len()+len(p) <= maxGathered {
 		return c.gathered.Write(p)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -57,7 +58,7 @@ func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
 	if i >= 0 {
 		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
 	}
-	result := s.node.Search(r.Context(), planner.Request{
+	result := s.node.Search(context.WithoutCancel(r.Context()), planner.Request{
 		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
 		Deadline: planner.DefaultDeadline, MinCoverage: 1,
 	})

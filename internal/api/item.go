@@ -23,7 +23,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	expires := countFrom(arrived, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
-	hit, err := s.find(r.Context(), req, r.PathValue("archive"), r.PathValue("id"))
+	hit, err := s.find(context.WithoutCancel(r.Context()), req, r.PathValue("archive"), r.PathValue("id"))
 	if err != nil {
 		return err
 	}

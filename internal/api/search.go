@@ -30,7 +30,9 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 	arrived := arrival(r)
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
 		asked.expires = countFrom(arrived, &asked.Request)
-		result := s.node.Search(r.Context(), asked.Request)
+		wanted, done := whileWanted(r, asked.Deadline)
+		result := s.node.Search(wanted, asked.Request)
+		done()
 		if archive := r.PathValue("archive"); archive != "" && s.provesUnknown(&result, archive) {
 			return nil, noCollection(archive)
 		}

@@ -25,6 +25,7 @@ func inspect(socket syscall.Conn) (state socketState) {
 		default:
 			state.quiet = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
 			state.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
+			state.closed = info.State == unix.BPF_TCP_CLOSE
 		}
 	})
 	return state

@@ -11,7 +11,8 @@ import (
 	"tidewater/internal/wire"
 )
 
-func (s *server) ready(w http.ResponseWriter, _ *http.Request) error {
+func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
+	awaitBacklog(r) // a node that still owes replies from before a pause should be sent no more
 	if err := s.node.Ready(); err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}

@@ -7,12 +7,11 @@ import (
 	"tidewater/internal/planner"
 )
 
-// Search plans and runs a search on the caller's goroutine. It runs to its end or its deadline even if ctx is
-// cancelled, since a client that has only closed its sending half looks like one that has left.
+// Search plans and runs a search on the caller's goroutine. If ctx ends first, it gives up on whoever has not answered.
 func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	defer n.meters.searchSeconds.UpdateDuration(time.Now())
 	if known := n.chain.Current(); known.Removed(n.member.Self.Key) {
-		return n.searchRemoved(context.WithoutCancel(ctx), req, known)
+		return n.searchRemoved(ctx, req, known)
 	}
 	wake := make(chan struct{}, 1)
 	start := n.clock()
@@ -34,6 +33,8 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 		case <-wake:
 		case <-timer.C:
 			due = 0
+		case <-ctx.Done():
+			return search.Finish(n.clock())
 		}
 	}
 	return search.Finish(n.clock())
