@@ -58,7 +58,10 @@ type Queue[T any] struct {
 	placed  int
 	running []*Job[T]
 
-	reached time.Duration // the arrival of the short job that was started last
+	// newest is the latest arrival among the short jobs that have been started, and waited is how long that job waited.
+	newest, waited time.Duration
+	lastStart      time.Duration // of any short job
+
 	virtual time.Duration // used, of the flow that was served last
 	most    time.Duration // used, of any flow
 	cost    time.Duration // the smoothed time of a short job
@@ -85,7 +88,7 @@ func (q *Queue[T]) Push(j *Job[T]) bool {
 		return false
 	}
 	if q.jobs == 0 {
-		q.reached = j.Arrived
+		q.waited, q.lastStart = 0, j.Arrived
 	}
 	if len(f.jobs) == 0 {
 		f.used, q.waiting = max(f.used, q.virtual), append(q.waiting, f)
@@ -123,7 +126,7 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 		q.long = slices.Delete(q.long, 0, 1)
 		j.placed, j.yields, q.placed = true, false, q.placed+1
 	case q.jobs > 0:
-		j = q.popShort()
+		j = q.popShort(now)
 	default:
 		return nil
 	}
@@ -133,7 +136,7 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 
 func (q *Queue[T]) longMayStart() bool { return len(q.long) > 0 && q.placed < longPlaces(q.cores) }
 
-func (q *Queue[T]) popShort() (j *Job[T]) {
+func (q *Queue[T]) popShort(now time.Duration) (j *Job[T]) {
 	next := 0
 	for i, f := range q.waiting {
 		if f.used < q.waiting[next].used {
@@ -145,7 +148,10 @@ func (q *Queue[T]) popShort() (j *Job[T]) {
 	if f.jobs = slices.Delete(f.jobs, 0, 1); len(f.jobs) == 0 {
 		q.waiting = slices.Delete(q.waiting, next, next+1)
 	}
-	q.jobs, q.virtual, q.reached = q.jobs-1, f.used, j.Arrived
+	q.jobs, q.virtual, q.lastStart = q.jobs-1, f.used, now
+	if j.Arrived >= q.newest {
+		q.newest, q.waited = j.Arrived, now-j.Arrived
+	}
 	return j
 }
 
@@ -213,14 +219,15 @@ func (q *Queue[T]) Cancel(from wire.NodeID, id uint64) {
 	}
 }
 
-// Delay returns how long the short job that was started last had waited, and the time since then. It is zero if none waits.
+// Delay returns how long short jobs now wait, as measured. Jobs that others have overtaken
+// do not count, since a greedy member's line is no reason to refuse anybody else.
 func (q *Queue[T]) Delay(now time.Duration) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.jobs == 0 {
 		return 0
 	}
-	return max(now-q.reached, 0)
+	return q.waited + max(now-q.lastStart, 0)
 }
 
 // Wait estimates how long a new job would wait.

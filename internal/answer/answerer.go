@@ -39,9 +39,14 @@ type Config struct {
 	Cores int
 	// Wake says that Serve has work. It must not block.
 	Wake func()
+	// Lasting, if not nil, is called again and again while an ask that has run for over lastingAfter goes on. It must not block.
+	Lasting func()
 	// Failed is told of an ask that the store could not answer.
 	Failed func(error)
 }
+
+// lastingAfter is longer than a process that is merely short of CPU stands still.
+const lastingAfter = 200 * time.Millisecond
 
 // Stats counts asks by outcome.
 type Stats struct {
@@ -139,11 +144,15 @@ func (a *Answerer) Serve() (more bool) {
 }
 
 // stops reports whether an ask must stop. A long one lets other goroutines run first.
-func (a *Answerer) stops(j *job) bool {
+func (a *Answerer) stops(j *job, start time.Duration) bool {
 	if j.Long() {
 		runtime.Gosched()
 	}
-	return a.queue.Stops(a.cfg.Clock().Mono, j)
+	now := a.cfg.Clock().Mono
+	if now-start > lastingAfter && a.cfg.Lasting != nil {
+		a.cfg.Lasting()
+	}
+	return a.queue.Stops(now, j)
 }
 
 // Load estimates how long a new ask would wait.

@@ -57,7 +57,7 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 	defer snap.Release()
 	a.trust.expire(now, snap)
 	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: req.Room()}
-	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.stops(j) }); err != nil {
+	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.stops(j, now) }); err != nil {
 		return 0, err
 	}
 	s.payload, s.handed = ask.AppendHits(s.payload[:0], res.More, res.Count), s.handed[:0]

@@ -55,6 +55,8 @@ type Config struct {
 
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
+	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.
+	LastingAsk func()
 	// Changed says that writes which were turned away may now succeed.
 	Changed func()
 	// RosterChanged is told of each newly stored roster.
@@ -136,7 +138,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() },
-		Cores:  cfg.Cores, Admission: &m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
+		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: &m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())

@@ -99,7 +99,7 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
-		BadReply: n.badReply,
+		BadReply: n.badReply, LastingAsk: n.lendForLastingAsks,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())

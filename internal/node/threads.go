@@ -23,8 +23,8 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	// forQueue and forPrice say that those loans are running.
-	forQueue, forPrice atomic.Bool
+	// These say which loans are running.
+	forQueue, forPrice, forLasting atomic.Bool
 }
 
 func (t *threads) lend(n int) {
@@ -73,3 +73,7 @@ func (n *Node) lendForAsks() {
 		n.threads.lendAWhile(&n.threads.forPrice, 2, priceLoanTime)
 	}
 }
+
+// lendForLastingAsks leaves a thread idle beside the two long asks that one core may run. Go looks for
+// messages at once only while it has an idle thread, and otherwise every 10 ms.
+func (n *Node) lendForLastingAsks() { n.threads.lendAWhile(&n.threads.forLasting, 2, time.Second) }
