@@ -70,8 +70,16 @@ type request struct {
 	sent  time.Duration
 }
 
+// owe notes that an owner's message is to be echoed, in place of any earlier one.
 func (k *keeper) owe(owner wire.NodeID, m *message) {
 	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
+}
+
+// call sends an owner an echo that it did not ask for, unless one is due anyway. A checked owner answers with a tell.
+func (k *keeper) call(owner wire.NodeID) {
+	if !slices.ContainsFunc(k.owed, func(r request) bool { return r.owner == owner }) {
+		k.owed = append(k.owed, request{owner: owner})
+	}
 }
 
 func (w *Witness) openKeeper(now clock.Instant) (err error) {

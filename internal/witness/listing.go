@@ -79,7 +79,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 	for _, d := range w.state.Wards {
 		member, ok := w.roster.ByID(d.Owner)
 		if ok && d.unconfirmed(w.cfg.Self) {
-			k.owe(d.Owner, &message{}) // an echo that nobody asked for has the owner confirm
+			k.call(d.Owner)
 			lookBy(now.Mono + retryMost)
 		}
 		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
@@ -110,7 +110,7 @@ func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
 	}
 	if d.calledAt <= d.heardAt {
 		d.calledAt = now.Mono
-		w.keeper.owe(d.Owner, &message{})
+		w.keeper.call(d.Owner)
 	}
 	return now.Mono < d.calledAt+lookEvery
 }

@@ -149,7 +149,6 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.keeper.nextLook)
 	}
-
 	w.noteSettling(now)
 
 	err := w.save()
