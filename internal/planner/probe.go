@@ -90,11 +90,14 @@ func (p *prober) left() (n int) {
 	return n
 }
 
+// mayBeSpared reports whether a proof could save a search from needing a member that is down. That always pays.
+func mayBeSpared(t target) bool { return t.vouched && t.judgement.Open != 0 && !t.judgement.RuledOut() }
+
 // beginRound prepares an inquiry for each group in which that is likely to pay, and reports whether there is any.
 func (p *prober) beginRound(now time.Duration, left int) bool {
 	// Every member that a proof removes may be the one that lets the search fit its limit.
 	cramped := p.MaxFanout >= 0 && left > p.MaxFanout
-	if p.rounds++; !cramped && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) {
+	if p.rounds++; !cramped && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) && !slices.ContainsFunc(p.targets, mayBeSpared) {
 		return false
 	}
 	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !cramped && q.saves < probePays })
@@ -137,6 +140,9 @@ func (p *prober) claims() []inquiry {
 			saves := lacking
 			if p.probe.Timed(key) {
 				saves = max(saves, timesSave)
+			}
+			if t.vouched {
+				saves = probePays * float64(bits.OnesCount64(uint64(wanted)))
 			}
 			group := p.probe.Keepers(t.manifest, key, len(byGroup))
 			q := &byGroup[group]
