@@ -149,7 +149,9 @@ func (w *Witness) commit(now clock.Instant) {
 	}
 	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
 	w.successors = nil
-	w.meet(now)
+	if w.meet(now); w.remaining(s.Own.p.Witnesses) < len(s.Own.p.Witnesses) {
+		w.nextWatch = now.Mono // writes may need more witnesses than are still members
+	}
 }
 
 func (w *Witness) propose(now clock.Instant) {
