@@ -1,0 +1,73 @@
+# A budget for the memory of requests
+
+## The problem
+
+Every client below stayed within the documented limits. `bench/greedy.py` reproduces each on four real nodes, beside 100 cheap searches a second.
+The nodes and both clients share 4 cores, so each node has one thread. Other work kept the machine's load between 30 and 200, so times are
+single runs and rough; with no greedy client the p99 was 11 to 14 ms. Memory is the peak of anonymous memory at the planner, and at any owner.
+
+@TABLE@
+
+The old bound was two semaphores that charged a request for its declared length before it had sent a byte. So three requests that sent nothing could
+hold either. Neither saw what really took the memory: members' replies, which were copied four times at the owner and three at the planner.
+
+## What was built, and what each part gains
+
+**One budget, charged as bytes arrive** (`internal/memory`). Heads, bodies and members' replies all pay into the account of their request.
+It has two rules: hold no more than you leave free, and a client that has kept its request waiting for a second gives way when room is needed.
+The first is Choudhury and Hahne's dynamic threshold for switch buffers. It replaces a reserve for "small" requests, which needs a size to be chosen and is wrong for the next one up.
+Nothing waits while it holds memory, so there is no deadlock to reason about.
+
+**Pieces.** A budget alone cannot help the owner, which built 56 MiB replies on every worker, nor a cheap reply that waits behind one on its link.
+Now a first reply has at most 512 KiB of records, and the rest come a MiB at a time.
+
+**Turns.** With the budget and pieces alone (5ad18b2) memory was cured and latency was not:
+
+| ten times | before | budget and pieces | and turns |
+| --- | --- | --- | --- |
+| `fields`: good, p99 | 40%, 1,198 ms | 26%, 522 ms | 100%, 63 ms |
+| `fields`: pages that the greedy got | 0 | 9 | 48 |
+| `fields`: MiB at the planner and an owner | 2,089 and 1,875 | 378 and 57 | 200 and 42 |
+| `largest_replies`: good, p99 | 2%, 774 ms | 93%, 716 ms | 100%, 177 ms |
+
+That first design estimated a page's size from its first piece, reserved it, and refused at once if there was no room. I expected quick refusals to be cheap.
+They were not: each cost a first piece from every owner, and a refused client comes straight back. Making large searches wait for a turn, least work first, turns
+the same clients into a queue. It also made the reservation needless, so that was deleted, with its bias: two large records at the top of a page of small ones would have had it refused.
+
+Two guesses about turns were wrong. A turn that lapsed after 50 ms let ever more searches in once a piece of 4 MiB took longer than that, and all 80 missed their deadlines;
+now only a distant member's lapses so soon. And a search that had seen no record yet was taken to owe little, so every newcomer went to the front; now it is taken to owe the most.
+
+**Uploads wait on disk.** Charging a bulk five times its bytes as they arrive would have let two slow uploads cut each other off for ever, or deadlock half read.
+So an upload is received whole first, and then takes all its memory in one step, in order. The price is that parsing no longer overlaps receiving:
+a 66 MB bulk took 4.5 CPU seconds against 4.0 (one run, with other changes between). Ten bulks of 64 MiB now run one after another, which on one thread costs nothing and on many
+costs their parallelism; `--memory-mib` buys it back. Pages are never put on disk, since no member may store another's records.
+
+**A default target for the collector.** Live bytes within a budget still double as garbage. `headroom.Keep`, which only large test clusters used, now always runs.
+
+## Considered and not built
+
+- *Applying `fields` at the owner.* The planner checks each record against the search, and needs it whole.
+- *Pieces by index into a repeated list of keys.* One new record between two pieces shifts the list, so a busy archive's page would never end. A piece is instead the next page after the last record in hand.
+- *A lane of its own for large replies.* With 1 MiB pieces and turns, the link was no longer where cheap searches waited.
+- *Indexing a bulk in runs, and merging them.* It is the only cure for the factor of five, much of which is the inverter's 20 bytes a word. The pledge, the summary and the mirror all take a
+  write as one list of records, so it is a change to the whole write path. Until then a bulk of 256 MiB takes 1.3 GiB, and a node that knows it lacks that refuses it.
+
+## The other three
+
+**A delete beside an export** waited because holds were 16,384 slots by hash, which an export fills in a fifth of a second. They are now exact up to a million records, and by shard past that.
+The export also tries a deadline of four times its last page, so that the delete of a record which it does hold waits about a second and not ten.
+
+**An export by relevance** scored all 844,000 matches for each of 844 pages. It now takes the weights from the first page's cursor, fetches newest first, and ranks the records itself:
+30 s against 27 for newest first, with 7.2 CPU seconds at the owner against 7.5. Other clients that page deep by relevance still pay the quadratic cost. A cache of ranks at the owner would
+help them too, but every write would void it.
+
+**A member that publishes without pause.** A version over its owner's rate was discarded on arrival, and the next notice had it pulled again. Now one that was pulled is taken on credit,
+and the next pull waits until that is paid. Waiting for room for the largest version would also have worked, but would hold up honest members' small ones. A delay set by the discarded version could be forged by a relay.
+It needs a modified member, so it is measured in gossip's simulated network (`TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget`): at 30 versions of 19 KB a second a neighbour pulled
+6.7 MB/s, and now 0.09, first burst included; at 300, 4.3 and 0.09. What an owner pushes unasked, up to 64 KiB a version, still arrives and is discarded.
+
+## Compression
+
+A page of 1,000 records goes from 791 to 95 KB, for 2.1 ms more at the node (8.2 to 10.3 ms of CPU). Replies under 14 KiB fit TCP's first flight and never reach the compressor.
+The first version gathered 256 KiB of compressed bytes before its first write, so a page that compressed well could expire unsent. A test under the race detector showed it.
+On loopback it only costs: `export` took 40% more CPU, so the command does not ask for it there.
