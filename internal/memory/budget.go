@@ -65,6 +65,17 @@ func (a *Account) Take(n int) bool {
 	return false
 }
 
+// Give gives back n bytes that were taken.
+func (a *Account) Give(n int) {
+	if a == nil || n == 0 {
+		return
+	}
+	a.budget.mu.Lock()
+	defer a.budget.mu.Unlock()
+	spare := max(a.held-max(a.used.Add(-int64(n))-Allowance, 0), 0)
+	a.held, a.budget.free = a.held-spare, a.budget.free+spare
+}
+
 func (a *Account) hold(total int64) bool {
 	want, b := total-Allowance, a.budget
 	if want <= 0 {

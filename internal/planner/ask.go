@@ -178,8 +178,10 @@ func (a *asker) flush(now time.Duration) bool {
 func (a *asker) onReply(subject int, reply *ask.Reply) error {
 	e := a.exchanges[subject]
 	if e.dropped {
+		a.Memory.Give(len(reply.Payload))
 		return nil
 	}
+	e.bytes += len(reply.Payload)
 	again := e.answered
 	if err := e.take(reply.Payload, &a.Page); err != nil {
 		if !errors.Is(err, wire.ErrUnsupported) {
@@ -205,6 +207,8 @@ func (a *asker) onFailure(subject int, why Reason) {
 func (a *asker) drop(e *exchange, why Reason) {
 	a.stale = a.stale || e.answered
 	e.dropped, e.answered, e.pending, e.reason = true, false, false, cmp.Or(e.reason, why)
+	a.Memory.Give(e.bytes) // so that one member's replies do not crowd out the others'
+	e.hits, e.bytes = ask.Hits{}, 0
 }
 
 // condemn drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.

@@ -27,6 +27,7 @@ type exchange struct {
 	rounds  int   // asks so far
 	pending bool  // the last of them is on its way
 	sent    terms // of the last of them
+	bytes   int   // of all its replies that were kept
 	dropped bool  // no reply counts any more
 
 	// The rest is valid while the target has answered.

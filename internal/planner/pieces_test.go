@@ -90,6 +90,19 @@ func TestAPageThatMemoryCannotHoldIsGivenUp(t *testing.T) {
 	}
 }
 
+func TestAMemberThatFillsASearchsMemorySpoilsOnlyItsOwnPart(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	for i := range 100 {
+		w.owners[1].addLarge(t, fmt.Sprint("r", i), 1000+i, 100_000)
+		w.owners[2].addLarge(t, fmt.Sprint("r", i), i, 30_000)
+	}
+	w.publish()
+	req := w.request("dune", 100)
+	req.Memory = memory.NewBudget(10 << 20).Open()
+	r, _ := w.search(req)
+	wantMissing(t, r, Partial, "a0001 budget")
+}
+
 func TestAReplyLargerThanAnyAskIsNotKept(t *testing.T) {
 	w, budget := newWorld(t, 2, 1), memory.NewBudget(1<<30)
 	w.add(1, "r", 1, "dune")
