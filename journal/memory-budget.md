@@ -6,8 +6,6 @@ Every client below stayed within the documented limits. `bench/greedy.py` reprod
 The nodes and both clients share 4 cores, so each node has one thread. Other work kept the machine's load between 30 and 200, so times are
 single runs and rough; with no greedy client the p99 was 11 to 14 ms. Memory is the peak of anonymous memory at the planner, and at any owner.
 
-@TABLE@
-
 The old bound was two semaphores that charged a request for its declared length before it had sent a byte. So three requests that sent nothing could
 hold either. Neither saw what really took the memory: members' replies, which were copied four times at the owner and three at the planner.
 
