@@ -22,11 +22,14 @@ def requests_by_kind:
 
 def outage:
   . as $runs
-  | "\(.[0].outage.down) down, % complete in each draw: \(.[:20] | map(.all.complete * 100 | r(1)) | join(" "))",
+  | "\(map(.outage.down // 0) | max) down, % complete in each draw: \(.[:20] | map(.all.complete * 100 | r(1)) | join(" "))",
     "by kind: " + ([("subject", "bay", "place", "latest", "rare", "pan", "known") as $kind
       | $runs | map(.kinds[$kind] | values) | select(length > 0) | "\($kind) \(mean(.complete) | percent)"] | join(", ")),
-    "ideal \(mean(.outage.ideal) | percent)%, of which complete" +
-    " \(mean(.outage.ideal_complete * .outage.ideal) / ([mean(.outage.ideal), 1e-9] | max) | percent)%;" +
+    (map(select(.outage)) | select(length > 0) | "ideal \(mean(.outage.ideal) | percent)%, of which complete" +
+      " \(mean(.outage.ideal_complete * .outage.ideal) / ([mean(.outage.ideal), 1e-9] | max) | percent)%"),
+    "p99 in each draw: \(.[:20] | map(.all.latency.p99_ms | r(1)) | join(" ")) ms, and \($before[0].all.latency.p99_ms | r(1)) with none down",
+    "writes refused for a mirror that was down: \(map(.troubles | to_entries[] | select(.key | test("mirror is not connected")).value) | add // 0)" +
+    " of \(map(.upserts.sent + .deletes.sent) | add);" +
     " writes acknowledged \(mean(.upserts.acknowledged) * 100 | r(100))%, p50 \(mean(.upserts.latency.p50_ms) | r(10)) ms",
     "complete with nodes down: \(mean(.all.complete) | percent)%";
 

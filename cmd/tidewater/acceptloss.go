@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -48,7 +49,7 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	for _, cause := range damage {
 		fmt.Fprintln(out, "Set aside:", cause)
 	}
-	if err := mirror.AcceptLoss(vfs.OS(data)); err != nil {
+	if err := mirror.AcceptLoss(vfs.OS(data), rand.Reader); err != nil {
 		return err
 	}
 	if err := witness.AcceptLoss(vfs.OS(dir), len(damage) > 0); err != nil {

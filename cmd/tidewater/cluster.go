@@ -51,7 +51,7 @@ The nodes are tuned for sharing a machine, unless TIDEWATER_TUNING=off is set.`,
 	}
 	for _, cmd := range []*cobra.Command{create, up} {
 		cmd.Flags().IntVar(&o.spec.BasePort, "base-port", cluster.DefaultBasePort, "first port of a new cluster; each node takes two")
-		cmd.Flags().BoolVar(&o.spec.Mirrors, "mirrors", false, "give each node of a new cluster a mirror, on one more port")
+		cmd.Flags().BoolVar(&o.spec.Mirrors, "mirrors", false, "give each node of a new cluster a mirror that answers searches, on two more ports")
 	}
 	create.Flags().IntVar(&o.spec.Nodes, "nodes", 0, "number of nodes (required)")
 	cobra.CheckErr(create.MarkFlagRequired("nodes"))

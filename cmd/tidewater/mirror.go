@@ -1,8 +1,10 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -18,14 +20,41 @@ func newMirrorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "init", Short: "Make the folder of a node's mirror, on a second machine", Args: cobra.NoArgs,
 		Long: `A mirror stores each of a node's writes before it is acknowledged, so that the
-loss of either disk loses nothing. While it is away, the node takes no writes.`,
+loss of either disk loses nothing. While it is away, the node takes no writes.
+Once a steward has admitted it, it answers searches too, even while the node is down.`,
 		Example: "  tidewater mirror init --dir harbor-mirror --card card.json --addr spare.example.org:7702",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runMirrorInit(o, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.card, "card", "a copy of "+steward.CardFile+" from the node's folder")
-	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which the node will reach the mirror")
-	return newGroupCommand("mirror", "Set up a mirror", cmd)
+	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which the node and the other members will reach the mirror")
+	card := &cobra.Command{
+		Use: "card", Short: "Write the card by which a steward admits a mirror, for an older mirror or a new address", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := writeMirrorCard(o.dir, o.addr)
+			if err == nil {
+				_, err = fmt.Fprintf(cmd.OutOrStdout(), "Send %s to a steward, who runs: %s\n", filepath.Join(o.dir, steward.CardFile), admitMirror)
+			}
+			return err
+		},
+	}
+	dirFlag(card, &o.dir, "the mirror's folder")
+	requiredFlag(card, &o.addr, "addr", "HOST:PORT at which the members reach the mirror")
+	return newGroupCommand("mirror", "Set up a mirror", cmd, card)
+}
+
+const admitMirror = "tidewater steward admit-mirror " + steward.CardFile
+
+func writeMirrorCard(dir, addr string) error {
+	if err := roster.CheckAddr(addr); err != nil {
+		return err
+	}
+	m, err := config.LoadMirror(dir)
+	if err != nil {
+		return err
+	}
+	card := steward.Card{Archive: m.Archive, Key: m.NodeKey.Key(), Mirror: roster.Mirror{Key: m.Key.Public().(ed25519.PublicKey), Addr: addr}}
+	return card.Write(filepath.Join(dir, steward.CardFile))
 }
 
 func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
@@ -40,12 +69,16 @@ func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if err := writeMirrorCard(o.dir, o.addr); err != nil {
+		return err
+	}
 	_, err = fmt.Fprintf(out, `Made the mirror of %s.
 Next:
   1. Run here: tidewater serve --dir %s
   2. Set these in the node's %s, and restart the node:
 mirror = %q
 mirror_key = %q
-`, card.Archive, o.dir, config.SettingsFile, o.addr, key)
+  3. So that it answers searches, send %s to a steward, who runs: %s
+`, card.Archive, o.dir, config.SettingsFile, o.addr, key, filepath.Join(o.dir, steward.CardFile), admitMirror)
 	return err
 }

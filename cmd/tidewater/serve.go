@@ -21,7 +21,6 @@ import (
 	"tidewater/internal/headroom"
 	"tidewater/internal/hugepage"
 	"tidewater/internal/memory"
-	"tidewater/internal/mirror"
 	"tidewater/internal/node"
 	"tidewater/internal/store"
 	"tidewater/internal/tuning"
@@ -88,10 +87,7 @@ func loadNode(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo 
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()
 		go reloadOn(ctx, hangUps, cfg, log)
-		if cfg.Mirror != "" {
-			return serveMirrored(ctx, dir, cfg, log)
-		}
-		return serveNode(ctx, dir, cfg, nil, log)
+		return serveNode(ctx, dir, cfg, log)
 	}, nil
 }
 
@@ -124,17 +120,17 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 	return group.Wait()
 }
 
-func serveNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) error {
+func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
 	if tuning.On() {
 		hugepage.Advise()
 	}
 	for {
-		n, err := openNode(ctx, dir, cfg, mirrored, log)
-		if n == nil {
+		if err := restoreFromMirror(ctx, dir, cfg, log); err != nil {
 			return err
 		}
-		if mirrored != nil {
-			mirrored.Vouch(func() bool { return n.Ready() == nil })
+		n, err := openNode(ctx, dir, cfg, log)
+		if n == nil {
+			return err
 		}
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
 		err = serveOver(ctx, n.Run, func(ctx context.Context) error { return api.Serve(ctx, cfg, n, log) })
@@ -160,19 +156,19 @@ func mend(dir string, log *slog.Logger) bool {
 }
 
 // openNode keeps the process up, and saying why it is not ready, while its disk is
-// damaged, full or without its mirror. If ctx ends first it returns nothing.
-func openNode(ctx context.Context, dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*node.Node, error) {
+// damaged or full. If ctx ends first it returns nothing.
+func openNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) (*node.Node, error) {
 	const retryAfter = 3 * time.Second
 	for ctx.Err() == nil {
-		n, problem := node.Open(dir, cfg, mirrored, log)
-		if errors.Is(problem, vfs.ErrCorrupt) && mirrored == nil && mend(dir, log) {
+		n, problem := node.Open(dir, cfg, log)
+		if errors.Is(problem, vfs.ErrCorrupt) && mend(dir, log) {
 			continue
 		}
 		var retry chan struct{}
 		switch {
 		case errors.Is(problem, vfs.ErrCorrupt):
 			problem = fmt.Errorf("%w. Stop the node and restore a backup, or run `tidewater accept-loss`", problem)
-		case errors.Is(problem, syscall.ENOSPC), errors.Is(problem, mirror.ErrAway):
+		case errors.Is(problem, syscall.ENOSPC):
 			retry = make(chan struct{})
 			time.AfterFunc(retryAfter, func() { close(retry) })
 		default:

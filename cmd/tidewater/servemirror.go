@@ -2,18 +2,23 @@ package main
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
+	"time"
 
 	"tidewater/internal/api"
 	"tidewater/internal/config"
 	"tidewater/internal/datadir"
-	"tidewater/internal/mirror"
+	"tidewater/internal/hugepage"
+	"tidewater/internal/node"
+	"tidewater/internal/tuning"
 	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
 )
 
 // loadMirror reads a mirror's folder, and returns what runs it.
@@ -24,15 +29,45 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 	}
 	log := slog.New(slog.NewTextHandler(logTo, nil)).With("mirror_of", cfg.Archive)
 	return func(ctx context.Context) error {
-		listener, err := net.Listen("tcp", cfg.Listen)
+		if tuning.On() {
+			hugepage.Advise()
+		}
+		m, err := node.OpenMirror(dir, cfg, log)
 		if err != nil {
 			return err
 		}
 		log.Info("started", "listen", cfg.Listen)
 		defer log.Info("stopped")
-		server := &mirror.Server{Data: dataOf(dir), Key: cfg.Key, Node: cfg.NodeKey[:], InStep: func() { noteInStep(dir) }, Log: log}
-		return server.Serve(ctx, listener)
+		return serveOver(ctx, func(ctx context.Context) error { return m.Run(ctx, func() { noteInStep(dir) }) },
+			func(ctx context.Context) error { return serveMirrorStatus(ctx, cfg.StatusListen, m) })
 	}, nil
+}
+
+// serveMirrorStatus serves a mirror's /readyz and /metrics at addr, unless that is empty, until ctx ends.
+func serveMirrorStatus(ctx context.Context, addr string, m *node.Mirror) error {
+	if addr == "" {
+		<-ctx.Done()
+		return nil
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET /metrics", func(w http.ResponseWriter, _ *http.Request) { m.WriteMetrics(w) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := m.Ready(); err != nil {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			_ = json.NewEncoder(w).Encode(map[string]string{"code": "ServiceUnavailable", "description": err.Error()})
+		}
+	})
+	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
 }
 
 // dataOf returns the data folder of the node or mirror in dir.
@@ -46,23 +81,21 @@ func checkFormats(dir string) error {
 	return nil
 }
 
-// serveMirrored is serveNode for a node with a mirror. Until the two are level it
-// only tells clients what it is waiting for.
-func serveMirrored(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
-	acknowledged, err := witness.ReadAcknowledged(vfs.OS(dir))
+// restoreFromMirror makes a node's data as new as its mirror's, if it has one. Meanwhile it only tells clients what it is waiting for.
+func restoreFromMirror(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
+	if cfg.Mirror == "" {
+		return nil
+	}
+	r, err := node.NewRestorer(dir, cfg, func() bool { return mend(dir, log) }, log.With("mirror", cfg.Mirror))
 	if err != nil {
 		return err
 	}
-	disk := mirror.NewDisk(mirror.Config{
-		Data: dataOf(dir), Key: cfg.Key, Mirror: cfg.MirrorKey[:], Acknowledged: acknowledged.Seq(), Log: log.With("mirror", cfg.Mirror),
-		Dial: func(ctx context.Context) (net.Conn, error) {
-			return new(net.Dialer).DialContext(ctx, "tcp", cfg.Mirror)
-		},
-	})
-	return serveOver(ctx, disk.Run, func(ctx context.Context) error {
-		if err := api.ServeRecovering(ctx, vfs.OS(dir), cfg, disk.Current(), disk.Problem, log); err != nil || ctx.Err() != nil {
-			return err
-		}
-		return serveNode(ctx, dir, cfg, disk, log)
+	done := make(chan struct{})
+	return serveOver(ctx, func(ctx context.Context) error {
+		defer close(done)
+		r.Run(ctx)
+		return nil
+	}, func(ctx context.Context) error {
+		return api.ServeRecovering(ctx, vfs.OS(dir), cfg, done, r.Problem, log)
 	})
 }

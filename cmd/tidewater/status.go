@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,8 +26,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show whether a node is ready, and the members as it sees them.
 
 A silent member has not vouched for its manifest lately, so searches that could
-concern it are partial. So are those that need an unreachable one. The exit code
-is 1 if the node itself is not ready.`,
+concern it are partial. So are those that need an unreachable one. Neither holds
+if its mirror answers. The exit code is 1 if the node itself is not ready.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runStatus(cmd.Context(), o, cmd.OutOrStdout()) },
 	}
@@ -56,8 +57,9 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 
 func printNetwork(out io.Writer, network client.Network) {
 	table := newTable(out)
-	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "VERSION", "LAST VOUCHED")
+	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
+	var apart []string
 	for _, m := range network.Members {
 		state, vouched := "SILENT", "never"
 		switch {
@@ -76,11 +78,17 @@ func printNetwork(out io.Writer, network client.Network) {
 		if m.AgeMS != nil {
 			vouched = fmt.Sprintf("%d s ago", *m.AgeMS/1000)
 		}
-		records += m.Records
-		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, m.Version, vouched)
+		if records += m.Records; m.Unreachable {
+			apart = append(apart, printable(m.Archive))
+		}
+		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, describeMirror(m.Mirror), m.Version, vouched)
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)
+	if len(apart) > 0 {
+		fmt.Fprintf(out, "%s has no link to these members, though they are running: %s.\nOpen the peer port at either end, or give the member a mirror.\n",
+			printable(network.Archive), strings.Join(apart, ", "))
+	}
 	if forked > 0 {
 		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+
 			"If it lasts, one side has changed the stewards: copy the rightful steward's roster.pem into the folders of the other, and restart them.\n", forked)
@@ -88,4 +96,16 @@ func printNetwork(out io.Writer, network client.Network) {
 	if network.ForksMerged > 0 {
 		fmt.Fprintf(out, "Roster forks merged: %d.\n", network.ForksMerged)
 	}
+}
+
+func describeMirror(m *client.Mirror) string {
+	switch {
+	case m == nil:
+		return "none"
+	case m.Link == "down":
+		return "DOWN"
+	case !m.Named:
+		return "not in use"
+	}
+	return "answers"
 }

@@ -62,6 +62,8 @@ copying roster.pem into the node's folder and restarting the node.`
 		command("init", "Make a steward's key", cobra.NoArgs, o.makeKey),
 		found,
 		change("admit CARD", "Admit the node whose card is given", roster.Admit, 1),
+		online(command("admit-mirror CARD", "Let the mirror whose card is given answer for its archive, in place of any other", cobra.ExactArgs(1), o.admitMirror)),
+		change("remove-mirror ARCHIVE", "Stop members asking an archive's mirror", roster.SetMirror, 1),
 		change("move ARCHIVE HOST:PORT", "Give a member a new address", roster.Move, 2),
 		change("remove ARCHIVE", "Remove a member, and bar its key for good", roster.Remove, 1),
 		change("reset-witnesses ARCHIVE", "Let a member that has lost most of its witnesses choose new ones", roster.ResetWitnesses, 1),
@@ -85,6 +87,9 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 	for i, path := range paths {
 		if cards[i], err = steward.ReadCard(path); err != nil {
 			return err
+		}
+		if cards[i].Mirror.Key != nil {
+			return errMirrorsCard(path)
 		}
 	}
 	others, err := parseKeys(o.others)
@@ -110,10 +115,17 @@ func parseKeys(texts []string) (keys []ed25519.PublicKey, err error) {
 	return keys, nil
 }
 
+func errMirrorsCard(path string) error {
+	return fmt.Errorf("%s is a mirror's card: admit its node's first, and then this one with `tidewater steward admit-mirror`", path)
+}
+
 func readStep(action roster.Action, args []string) (roster.Step, error) {
 	switch action {
 	case roster.Admit:
 		card, err := steward.ReadCard(args[0])
+		if card.Mirror.Key != nil {
+			err = errMirrorsCard(args[0])
+		}
 		return card.Admission(), err
 	case roster.Move:
 		return roster.Step{Action: action, Archive: args[0], Addr: args[1]}, nil
@@ -130,6 +142,22 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	book, err := steward.Open(o.dir)
 	if err != nil {
 		return err
+	}
+	return o.sign(ctx, book, step, out)
+}
+
+func (o *stewardOptions) admitMirror(ctx context.Context, args []string, out io.Writer) error {
+	card, err := steward.ReadCard(args[0])
+	if err != nil {
+		return err
+	}
+	book, err := steward.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	step, err := card.MirrorAdmission(book.Roster)
+	if err != nil {
+		return fmt.Errorf("%s: %w", args[0], err)
 	}
 	return o.sign(ctx, book, step, out)
 }

@@ -41,7 +41,7 @@ func newBench(t *testing.T, ids ...string) *bench {
 	b.Answerer = New(Config{
 		Store: st, Net: b, Cores: 1, Admission: new(admission.Controller), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
 		Lag:     func() time.Duration { return 0 },
-		Current: func([]ask.Write) bool { return b.current },
+		Current: func(*ask.Request) bool { return b.current },
 		Clock: func() clock.Instant {
 			if b.onClock != nil {
 				b.onClock()

@@ -31,8 +31,8 @@ type Config struct {
 	// Admission is told how long asks wait, and gives the price that replies name.
 	Admission *admission.Controller
 	// Current reports whether the store is known to hold every acknowledged
-	// write, and the given ones in particular.
-	Current func([]ask.Write) bool
+	// write, and those that a request names in particular.
+	Current func(*ask.Request) bool
 	// Roster returns the highest roster number stored.
 	Roster func() uint64
 	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.
@@ -168,7 +168,7 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
 		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
 		payload = s.payload
-	case !a.cfg.Current(j.Work.After):
+	case !a.cfg.Current(&j.Work):
 		return ask.Recovering, nil
 	case j.Work.Op == ask.OpSearch:
 		payload, err = a.search(j, now, s)

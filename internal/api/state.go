@@ -47,7 +47,20 @@ type memberReply struct {
 	Unsupported bool    `json:"unsupported,omitzero"`
 	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
 	LoadMS      float64 `json:"load_ms"`
+	// Unreachable says that the member is running, since its beats arrive, and that it and this node cannot reach each other.
+	Unreachable bool         `json:"unreachable,omitzero"`
+	Mirror      *mirrorReply `json:"mirror,omitzero"`
 }
+
+// mirrorReply is a member's mirror as a node sees it.
+type mirrorReply struct {
+	Named       bool    `json:"named"`
+	Link        string  `json:"link"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
+}
+
+var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 	reply := networkReply{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
@@ -55,8 +68,11 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 		out := memberReply{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked,
-			Link:    [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}[m.Link.State],
+			Link: linkNames[m.Link.State], Unreachable: m.Unreachable,
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
+		}
+		if m.Mirror != nil {
+			out.Mirror = &mirrorReply{m.Mirror.Named, linkNames[m.Mirror.Link.State], milliseconds(m.Mirror.Link.RTT), milliseconds(m.Mirror.Load)}
 		}
 		if out.BBox, out.Interval = extentOf(m); m.Known {
 			out.AgeMS, out.Pledge = new(m.Age.Milliseconds()), m.Pledge.String()

@@ -42,8 +42,10 @@ type Request struct {
 	// Budget is the time that the search had left when this was sent.
 	Budget time.Duration
 	// After lists writes that the owner must hold to answer.
-	After   []Write
-	Payload []byte
+	After []Write
+	// Mirror and Pledge are set if the archive's mirror may answer: they are its name, and the number of the pledge that gives it.
+	Mirror, Pledge uint64
+	Payload        []byte
 }
 
 // Write names one acknowledged write of an archive.
@@ -58,6 +60,9 @@ const (
 	tagBudget = 5*wire.Field | wire.Number | wire.Required // in microseconds
 	tagAfter  = 6*wire.Field | wire.Blob | wire.Required   // one for each: incarnation:uvarint | seq:uvarint
 
+	tagMirror = 20*wire.Field | wire.Number
+	tagPledge = 21*wire.Field | wire.Number
+
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
 	tagPrice  = 9*wire.Field | wire.Number
@@ -68,6 +73,7 @@ const (
 func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
+	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
 	for _, w := range r.After {
 		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
 			return binary.AppendUvarint(binary.AppendUvarint(b, w.Incarnation), w.Seq)
@@ -96,6 +102,10 @@ func ParseRequest(body []byte) (r Request, err error) {
 			}
 		case tagBudget:
 			r.Budget = time.Duration(f.Bounded(int(MaxDeadline.Microseconds()))) * time.Microsecond
+		case tagMirror:
+			r.Mirror = f.Uint()
+		case tagPledge:
+			r.Pledge = f.Uint()
 		case tagAfter:
 			in := wire.NewReader(f.Blob())
 			r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})

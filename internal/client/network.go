@@ -25,6 +25,15 @@ type Member struct {
 	Pledge, Link  string
 	Version       string // of its program
 	Unsupported   bool
+	// Unreachable says that it is running, and that it and the node cannot reach each other.
+	Unreachable bool    `json:"unreachable,omitzero"`
+	Mirror      *Mirror `json:"mirror,omitzero"`
+}
+
+// Mirror is a member's mirror as a node sees it.
+type Mirror struct {
+	Named bool   `json:"named"` // by the member's pledge, so that searches may ask it
+	Link  string `json:"link"`
 }
 
 // Network returns the members as the node sees them.

@@ -39,9 +39,10 @@ type Node struct {
 	Token    string `json:"token"`
 	// Dir is relative to the cluster's folder.
 	Dir string `json:"dir"`
-	// MirrorDir, which is relative too, and MirrorAddr are set if the node has a mirror.
+	// MirrorDir, which is relative too, and MirrorAddr are set if the node has a mirror. MirrorURL serves its /readyz and /metrics.
 	MirrorDir  string `json:"mirror_dir,omitzero"`
 	MirrorAddr string `json:"mirror_addr,omitzero"`
+	MirrorURL  string `json:"mirror_url,omitzero"`
 }
 
 // Load reads the cluster in dir.

@@ -32,7 +32,7 @@ type Spec struct {
 	Hosts []string
 	// BasePort is the first of two ports for each node. Zero means DefaultBasePort.
 	BasePort int
-	// Mirrors gives each node a mirror, which takes one more port.
+	// Mirrors gives each node a mirror, which takes two more ports, and is in the charter.
 	Mirrors bool
 	// Adjust, if set, may change each node's settings. Calls for different nodes overlap.
 	Adjust func(node int, s *config.Settings)
@@ -54,7 +54,7 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 		founders[i] = steward.Card{Archive: node.Archive, Addr: node.PeerAddr}
 		founders[i].Key, node.Token, err = config.Create(filepath.Join(dir, node.Dir), settings)
 		if err == nil && spec.Mirrors {
-			err = spec.addMirror(dir, i, &node, founders[i].Key, settings)
+			err = spec.addMirror(dir, i, &node, &founders[i], settings)
 		}
 		c.Nodes[i] = node
 		return err
@@ -92,17 +92,22 @@ func (s Spec) check() error {
 	return nil
 }
 
-func (s Spec) layOut(i int) (Node, config.Settings) {
+// addresses returns those of the ith process, for clients and for peers. It runs on the host whose turn it is.
+func (s Spec) addresses(i, turn int) (addr, peerAddr string) {
 	host, peerHost := "127.0.0.1", "127.0.0.1"
 	if len(s.Hosts) > 0 {
-		host = s.Hosts[i%len(s.Hosts)]
+		host = s.Hosts[turn%len(s.Hosts)]
 		peerHost = host
 	} else if runtime.GOOS == "linux" {
 		// An address for each node lets a firewall rule cut any two apart.
 		peerHost = fmt.Sprintf("127.77.%d.%d", i/250, i%250+1)
 	}
 	port := s.BasePort + portsPerNode*i
-	addr, peerAddr := net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(peerHost, strconv.Itoa(port+1))
+	return net.JoinHostPort(host, strconv.Itoa(port)), net.JoinHostPort(peerHost, strconv.Itoa(port+1))
+}
+
+func (s Spec) layOut(i int) (Node, config.Settings) {
+	addr, peerAddr := s.addresses(i, i)
 	archive := fmt.Sprintf("a%04d", i)
 
 	settings := config.Defaults()

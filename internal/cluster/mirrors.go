@@ -1,46 +1,44 @@
 package cluster
 
 import (
-	"crypto/ed25519"
 	"net"
 	"path/filepath"
-	"strconv"
+	"slices"
 
 	"tidewater/internal/config"
+	"tidewater/internal/roster"
+	"tidewater/internal/steward"
 )
 
-// ports returns how many ports the cluster takes. The mirrors' follow the nodes'.
+// ports returns how many ports the cluster takes. The mirrors' follow the nodes', two for each as well.
 func (s Spec) ports() int {
 	if s.Mirrors {
-		return (portsPerNode + 1) * s.Nodes
+		return 2 * portsPerNode * s.Nodes
 	}
 	return portsPerNode * s.Nodes
 }
 
 // addMirror gives node i a mirror, on the host after its own.
-func (s Spec) addMirror(dir string, i int, node *Node, key ed25519.PublicKey, settings config.Settings) (err error) {
-	host := "127.0.0.1"
-	if len(s.Hosts) > 0 {
-		host = s.Hosts[(i+1)%len(s.Hosts)]
-	}
-	node.MirrorDir = node.Dir + "-mirror"
-	node.MirrorAddr = net.JoinHostPort(host, strconv.Itoa(s.BasePort+portsPerNode*s.Nodes+i))
+func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, settings config.Settings) (err error) {
+	statusAddr, addr := s.addresses(s.Nodes+i, i+1)
+	node.MirrorDir, node.MirrorAddr, node.MirrorURL = node.Dir+"-mirror", addr, "http://"+statusAddr
 	settings.Mirror = node.MirrorAddr
 	settings.MirrorKey, err = config.CreateMirror(filepath.Join(dir, node.MirrorDir),
-		config.Mirror{Archive: node.Archive, Listen: config.ListenFor(node.MirrorAddr), NodeKey: config.PublicKey(key)})
+		config.Mirror{Archive: node.Archive, Listen: config.ListenFor(node.MirrorAddr), StatusListen: config.ListenFor(statusAddr), NodeKey: config.PublicKey(card.Key)})
 	if err != nil {
 		return err
 	}
+	card.Mirror = roster.Mirror{Key: settings.MirrorKey.Key(), Addr: addr}
 	return config.SaveSettings(filepath.Join(dir, node.Dir), settings)
 }
 
 // Mirrors returns the mirrors on host, or all of them if host is empty, in the
-// form that Up and Down take. A mirror has no URL.
+// form that Up and Down take.
 func (c *Cluster) Mirrors(host string) []Node {
 	var mirrors []Node
 	for _, n := range c.Nodes {
 		if at, _, err := net.SplitHostPort(n.MirrorAddr); err == nil && (host == "" || at == host) {
-			mirrors = append(mirrors, Node{Archive: "the mirror of " + n.Archive, Dir: n.MirrorDir})
+			mirrors = append(mirrors, Node{Archive: "the mirror of " + n.Archive, Dir: n.MirrorDir, URL: n.MirrorURL, PeerAddr: n.MirrorAddr})
 		}
 	}
 	return mirrors
@@ -53,13 +51,13 @@ func (c *Cluster) Processes() []Node { return append(c.Mirrors(""), c.Nodes...) 
 func listens(dir string) ([]string, error) {
 	if config.IsMirror(dir) {
 		m, err := config.LoadMirror(dir)
-		return []string{m.Listen}, err
+		return slices.DeleteFunc([]string{m.Listen, m.StatusListen}, func(addr string) bool { return addr == "" }), err
 	}
 	settings, err := config.LoadSettings(dir)
 	return []string{settings.Listen, settings.PeerListen}, err
 }
 
-// whyNotMirroring counts a mirror as ready once it runs. Its node says the rest.
+// whyNotMirroring counts a mirror that has no URL as ready once it runs. Its node says the rest.
 func whyNotMirroring(dir string) string {
 	if pid, _ := config.Running(dir); pid == 0 {
 		return "starting"

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/vfs"
 )
 
-// The names inside a mirror's folder, beside DataDir, PidFile and LogFile.
+// The names inside a mirror's folder, beside DataDir, RosterFile, PidFile and LogFile.
 const (
 	MirrorSettingsFile = "mirror.toml"
 	MirrorKeyFile      = "mirror.key"
@@ -26,6 +26,14 @@ func (k PublicKey) String() string {
 		return ""
 	}
 	return base64.StdEncoding.EncodeToString(k[:])
+}
+
+// Key returns nil for none.
+func (k PublicKey) Key() ed25519.PublicKey {
+	if k == (PublicKey{}) {
+		return nil
+	}
+	return k[:]
 }
 
 // UnmarshalText reads what String gave.
@@ -50,20 +58,24 @@ func (s *Settings) checkMirror() error {
 
 // Mirror is the content of a mirror's folder, apart from its data.
 type Mirror struct {
-	Archive string             `toml:"archive"`
-	Listen  string             `toml:"listen"`
-	NodeKey PublicKey          `toml:"node_key"`
-	Key     ed25519.PrivateKey `toml:"-"`
+	Archive      string             `toml:"archive"`
+	Listen       string             `toml:"listen"`
+	StatusListen string             `toml:"status_listen"`
+	NodeKey      PublicKey          `toml:"node_key"`
+	Key          ed25519.PrivateKey `toml:"-"`
 }
 
 const mirrorForm = `# Settings of the mirror of one Tidewater node. They take effect at its next start.
 
 archive = %q
 
-# Where the node connects.
+# Where the node connects, and the other members once a steward has admitted this mirror.
 listen = %q
 
-# The node's public key. No other is let in.
+# Where to serve /readyz and /metrics, such as "127.0.0.1:7703". They need no token.
+status_listen = %q
+
+# The node's public key. No other may send or copy records.
 node_key = %q
 `
 
@@ -87,6 +99,11 @@ func (m *Mirror) check() error {
 	if m.NodeKey == (PublicKey{}) {
 		return errors.New("node_key is missing")
 	}
+	if m.StatusListen != "" {
+		if err := checkListen("status_listen", m.StatusListen); err != nil {
+			return err
+		}
+	}
 	return errors.Join(roster.CheckArchive(m.Archive), checkListen("listen", m.Listen))
 }
 
@@ -102,7 +119,7 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, err
 	}
-	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, m.NodeKey))
+	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, m.StatusListen, m.NodeKey))
 }
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"tidewater/internal/datadir"
 	"tidewater/internal/gossip"
 	"tidewater/internal/manifest"
+	"tidewater/internal/mirror"
 	"tidewater/internal/planner"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
@@ -48,6 +50,9 @@ type Config struct {
 	Entropy   io.Reader
 	Pledge    pledge.Kind
 	KeptBytes int64
+	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
+	Mirror ed25519.PublicKey
+	Log    *slog.Logger
 	// Release is the version of the program.
 	Release string
 	// Cores is how many goroutines can run at once.
@@ -63,6 +68,8 @@ type Config struct {
 	RosterChanged func(*roster.Roster)
 	// Restart asks for the member to be closed and opened again, and says why. It must not block.
 	Restart func(why string)
+	// Stop asks for the process to end, and says why. It must not block.
+	Stop func(error)
 	// Failed is told of errors that no caller is waiting for.
 	Failed func(error)
 	// BadReply is told of each reply to a search that no sound member would have sent.
@@ -80,10 +87,13 @@ type Member struct {
 	Planner   *planner.Planner
 	Answerer  *answer.Answerer
 	Admission admission.Controller
+	Leader    *mirror.Leader // nil without a mirror
 
 	submitting sync.Mutex
 	cfg        Config
-	tidyAt     atomic.Int64 // on the monotonic clock
+	upkeep     upkeep
+	told       told
+	wasReady   atomic.Bool
 }
 
 // Open reads a member's disk. Nothing happens until its tasks are run.
@@ -92,16 +102,14 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err != nil {
 		return nil, err
 	}
-	var seed [32]byte
-	if _, err := io.ReadFull(cfg.Entropy, seed[:]); err != nil {
-		return nil, fmt.Errorf("seeding: %w", err)
+	newRand, err := seed(cfg.Entropy)
+	if err != nil {
+		return nil, err
 	}
-	seeds := rand.NewChaCha8(seed)
-	newRand := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
-	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg}
-	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting)})
+	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
+	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}
@@ -128,11 +136,15 @@ func Open(cfg Config) (_ *Member, err error) {
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Dialable: !config.IsLoopback(self.Addr), Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
+		Mirror: cfg.Mirror, MirrorLevel: func() bool { return m.Leader.Status().Level },
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
 	}, cfg.Clock())
 	if err != nil {
 		return nil, fmt.Errorf("opening the pledges: %w", err)
+	}
+	if err := m.openLeader(); err != nil {
+		return nil, errors.Join(fmt.Errorf("noting this start: %w", err), m.Witness.Close())
 	}
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
@@ -150,8 +162,23 @@ func Open(cfg Config) (_ *Member, err error) {
 	return m, nil
 }
 
+// seed returns a maker of random sources.
+func seed(entropy io.Reader) (func() *rand.Rand, error) {
+	var seed [32]byte
+	if _, err := io.ReadFull(entropy, seed[:]); err != nil {
+		return nil, fmt.Errorf("seeding: %w", err)
+	}
+	seeds := rand.NewChaCha8(seed)
+	return func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }, nil
+}
+
 // Close saves what is kept lazily. No task may be running.
-func (m *Member) Close() error { return errors.Join(m.Witness.Close(), m.Store.Close()) }
+func (m *Member) Close() error {
+	if m.Leader != nil {
+		m.Leader.Close()
+	}
+	return errors.Join(m.Witness.Close(), m.Store.Close())
+}
 
 // Ready returns nil once the member answers for its records and has heard from the network.
 func (m *Member) Ready() error {
@@ -164,14 +191,14 @@ func (m *Member) Ready() error {
 	if doing := m.Witness.Settling(); doing != "" {
 		return errors.New(doing)
 	}
-	return nil
+	return m.mirrorSettled()
 }
 
 // Receive takes a message from an authenticated peer. An error means that the
 // peer sent something that no sound member would.
 func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
 	now := m.cfg.Clock()
-	if from.IsMirror() && kind != wire.Answer {
+	if from.IsMirror() && kind != wire.Answer && kind != wire.Witness {
 		return nil
 	}
 	switch kind {
@@ -195,8 +222,8 @@ func (m *Member) rosterChanged(r *roster.Roster) {
 	m.cfg.RosterChanged(r)
 }
 
-func (m *Member) holds(writes []ask.Write) bool {
-	for _, w := range writes {
+func (m *Member) holds(req *ask.Request) bool {
+	for _, w := range req.After {
 		if !m.Witness.Holds(w.Incarnation, w.Seq) {
 			return false
 		}

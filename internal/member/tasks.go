@@ -3,8 +3,10 @@ package member
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
+	"tidewater/internal/clock"
 	"tidewater/internal/store"
 )
 
@@ -18,6 +20,7 @@ const (
 	Witnessing              // pledges and recovery
 	Summarising             // folding and rebuilding the manifest
 	Compacting              // flushes and merges; two may run at once
+	Mirroring               // shipping to the mirror, or on a mirror storing what was shipped
 	Answering               // the next ask; admission.Workers may run at once
 	Tasks                   // how many there are
 )
@@ -37,42 +40,55 @@ func (m *Member) Run(task Task) time.Duration {
 	case Gossiping:
 		return m.Gossip.Tick(m.cfg.Clock())
 	case Witnessing:
+		defer m.wakeLeader()
 		return m.Witness.Tick(m.cfg.Clock())
 	case Summarising:
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
-		return m.next("summarising", more, errors.Join(err, m.Witness.Maintain()))
+		return m.upkeep.next("summarising", more, errors.Join(err, m.Witness.Maintain()))
 	case Compacting:
-		return min(m.patrol(), m.compact())
+		return m.upkeep.compact(m.Store)
+	case Mirroring:
+		if m.Leader == nil {
+			return Idle
+		}
+		return m.Leader.Tick(m.cfg.Clock())
 	default:
-		return m.next("answering", m.Answerer.Serve(), nil)
+		return m.upkeep.next("answering", m.Answerer.Serve(), nil)
 	}
 }
 
-func (m *Member) patrol() time.Duration {
-	if err := m.Store.Patrol(time.Duration(m.cfg.Clock().Wall) * time.Microsecond); err != nil {
-		m.cfg.Failed(fmt.Errorf("checking the store: %w", err))
-	}
-	return store.PatrolEvery
+// upkeep paces the background work of a node or a mirror.
+type upkeep struct {
+	clock  clock.Clock
+	failed func(error)
+	tidyAt atomic.Int64 // on the monotonic clock
 }
 
-func (m *Member) compact() time.Duration {
-	more, err := m.Store.Maintain()
-	now := m.cfg.Clock().Mono
+func (u *upkeep) compact(s *store.Store) time.Duration {
+	if err := s.Patrol(time.Duration(u.clock().Wall) * time.Microsecond); err != nil {
+		u.failed(fmt.Errorf("checking the store: %w", err))
+	}
+	return min(store.PatrolEvery, u.maintain(s))
+}
+
+func (u *upkeep) maintain(s *store.Store) time.Duration {
+	more, err := s.Maintain()
+	now := u.clock().Mono
 	if more {
-		m.tidyAt.Store(int64(now + tidyAfter))
+		u.tidyAt.Store(int64(now + tidyAfter))
 	} else if err == nil {
-		if wait := time.Duration(m.tidyAt.Load()) - now; wait > 0 {
+		if wait := time.Duration(u.tidyAt.Load()) - now; wait > 0 {
 			return wait
 		}
-		more, err = m.Store.Tidy()
+		more, err = s.Tidy()
 	}
-	return m.next("compacting", more, err)
+	return u.next("compacting", more, err)
 }
 
-func (m *Member) next(doing string, more bool, err error) time.Duration {
+func (u *upkeep) next(doing string, more bool, err error) time.Duration {
 	switch {
 	case err != nil:
-		m.cfg.Failed(fmt.Errorf("%s: %w", doing, err))
+		u.failed(fmt.Errorf("%s: %w", doing, err))
 		return retryAfter
 	case more:
 		return 0

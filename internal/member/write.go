@@ -15,7 +15,7 @@ import (
 type Ack struct {
 	Token planner.Token
 	// Ticket, unless it is nil, must be done before any reply. The caller steps or abandons it.
-	Ticket *witness.Ticket
+	Ticket *Ticket
 	// Wait is how long to hold the reply back, until no search can return a deleted record.
 	Wait time.Duration
 }
@@ -25,10 +25,11 @@ type Ack struct {
 //  1. The pledge admits the records, so a silent node is never ruled out wrongly.
 //  2. The summary widens, so no beat vouches for a manifest that lacks them.
 //  3. The store syncs them.
-//  4. The mark learns the sequence, so a rolled-back data folder is noticed.
-//  5. A write quorum of witnesses sync the summary and the sequence, if the pledge is manifest.
+//  4. The mirror, if there is one, syncs them too, and its searches see them.
+//  5. The mark learns the sequence, so a rolled-back data folder is noticed.
+//  6. A write quorum of witnesses sync the summary and the sequence, if the pledge is manifest.
 //     They can then describe a silent node, show up a rolled-back machine, and stop an outdated copy.
-//  6. Deletes wait out the searches that hold their records.
+//  7. Deletes wait out the searches that hold their records, on either machine.
 //
 // A refusal by the store comes with an Ack too. It tells of earlier writes, which may
 // still be waiting: the first attempt of a delete, say.
@@ -52,6 +53,11 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		return Ack{}, err
 	}
 	defer release()
+	if m.Leader != nil {
+		if err := m.Leader.Admit(); err != nil {
+			return Ack{}, err
+		}
+	}
 	incarnation := m.Witness.Status().Incarnation
 
 	widened := m.Publisher.Widen(records)
@@ -66,14 +72,20 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		return Ack{}, applied
 	}
 
-	now := m.cfg.Clock()
-	ticket, err := m.Witness.Committed(now, seq)
-	if err != nil {
+	now, t := m.cfg.Clock(), &Ticket{member: m, seq: seq}
+	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}, Ticket: t}
+	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
+		t.deleted, ack.Wait = deleted, m.Answerer.Deleted(now, seq, deleted...)
+	}
+	if m.Leader != nil {
+		t.shipped = m.Leader.Ship(t.deleted)
+		return ack, applied
+	}
+	if err := t.commit(now); err != nil {
 		return Ack{}, err
 	}
-	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}, Ticket: ticket}
-	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
-		ack.Wait = m.Answerer.Deleted(now, seq, deleted...)
+	if t.witnessed == nil {
+		ack.Ticket = nil
 	}
 	return ack, applied
 }

@@ -2,15 +2,11 @@ package mirror
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"path"
 	"slices"
 	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/datadir"
 	"tidewater/internal/store"
@@ -20,23 +16,10 @@ import (
 // A copied file waits under stagedPrefix, in its own directory, until all have come.
 const stagedPrefix = "incoming-"
 
-// Digest identifies a file's content.
-type Digest struct {
-	Size int64
-	Hash [16]byte
-}
-
-// Chunk is a part of a file.
-type Chunk struct {
-	Name   string
-	Offset int64
-	Data   []byte
-}
-
 // Swap makes a folder equal to another. Once begun it must be finished, and
 // until then datadir.SwapFile holds it as a CBOR map of these fields.
 type Swap struct {
-	Staged map[string]Digest
+	Staged map[string]store.Digest
 	Remove []string
 	// Aside, if not empty, keeps each file that is replaced or removed, with this in its new name.
 	Aside string
@@ -53,119 +36,42 @@ func prefixed(prefix, name string) string { return path.Join(path.Dir(name), pre
 
 func staged(name string) string { return prefixed(stagedPrefix, name) }
 
-// vital refuses the names that the other side has no business with.
-func vital(names ...string) error {
-	for _, name := range names {
-		if !datadir.Vital(name) {
-			return fmt.Errorf("%q is not a mirrored file", name)
-		}
-	}
-	return nil
-}
-
-func (f folder) survey() (*Survey, error) {
-	if err := datadir.CheckDataFormats(f.fs); err != nil {
-		return nil, err
-	}
-	if err := f.finishSwap(); err != nil {
-		return nil, err
-	}
-	s := &Survey{Files: map[string]Digest{}}
+// names lists the vital files, and those that are staged.
+func (f folder) names() (vital, incoming []string, err error) {
 	for _, dir := range dirs() {
 		names, err := f.fs.List(dir)
-		for i := 0; i < len(names) && err == nil; i++ {
-			if name := path.Join(dir, names[i]); strings.HasPrefix(names[i], stagedPrefix) {
-				err = f.fs.Remove(name)
-			} else if datadir.Vital(name) && !strings.HasPrefix(names[i], store.AsidePrefix) {
-				s.Files[name], err = f.digest(name)
+		if err != nil {
+			return nil, nil, err
+		}
+		for _, base := range names {
+			if name := path.Join(dir, base); strings.HasPrefix(base, stagedPrefix) {
+				incoming = append(incoming, name)
+			} else if copied(name) {
+				vital = append(vital, name)
 			}
 		}
-		if err != nil {
-			return nil, err
-		}
 	}
-	err := f.verify(s)
-	if errors.Is(err, vfs.ErrCorrupt) {
-		s.Damage = err.Error()
-		s.Reach, err = store.ReadReach(vfs.Sub(f.fs, datadir.StoreDir))
-		s.Seq = s.Reach.Settled
-	}
-	return s, err
+	return vital, incoming, nil
 }
 
-// verify fills in the history and sequence of s, as far as they can be read.
-func (f folder) verify(s *Survey) (err error) {
-	if s.History, err = loadHistory(f.fs); err != nil {
-		return err
-	}
-	if s.Seq, err = datadir.Verify(f.fs); err != nil {
-		return err
-	}
-	if start := s.last().Start; s.Seq < start {
-		return fmt.Errorf("the store ends at write %d of at least %d: %w", s.Seq, start, vfs.ErrCorrupt)
-	}
-	needed := s.State
-	if s.Seq > 0 {
-		needed = append([]string{datadir.HistoryFile}, needed...)
-	}
-	for _, name := range needed {
-		if _, ok := s.Files[name]; !ok {
-			return fmt.Errorf("%s is missing: %w", name, vfs.ErrCorrupt)
-		}
-	}
-	return nil
+// copied reports whether name is one that a copy may bring or remove.
+func copied(name string) bool {
+	base := path.Base(name)
+	return datadir.Vital(name) && !strings.HasPrefix(base, stagedPrefix) && !strings.HasPrefix(base, store.AsidePrefix) && !store.IsMarker(base)
 }
 
-func (f folder) digest(name string) (Digest, error) {
-	m, err := f.fs.Map(name)
-	if err != nil {
-		return Digest{}, err
+// dropStaged gives back the space of a copy that is no longer needed.
+func (f folder) dropStaged() {
+	_, incoming, _ := f.names()
+	for _, name := range incoming {
+		_ = f.fs.Remove(name) // otherwise the next copy does it
 	}
-	var d Digest
-	if !vfs.Touch(func() { d = Digest{int64(len(m.Bytes())), xxh3.Hash128(m.Bytes()).Bytes()} }) {
-		d = Digest{Size: -1} // equals no file's, so that a repair replaces it
-	}
-	return d, m.Close()
 }
 
-func (f folder) read(at Chunk) ([]byte, error) {
-	if err := vital(at.Name); err != nil {
-		return nil, err
-	}
-	file, err := f.fs.OpenRead(at.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(io.NewSectionReader(file, at.Offset, chunkSize))
-}
-
-func (f folder) stage(c Chunk) error {
-	if err := vital(c.Name); err != nil {
-		return err
-	}
-	return f.edit(Edit{Name: staged(c.Name), Create: c.Offset == 0, Writes: []Write{{c.Offset, c.Data}}})
-}
-
+// swap puts staged files in place, once each is durable and has passed its check.
 func (f folder) swap(s Swap) error {
-	names := slices.Sorted(maps.Keys(s.Staged))
-	if err := errors.Join(vital(names...), vital(s.Remove...)); err != nil {
-		return err
-	}
-	if strings.Contains(s.Aside, "/") {
-		return fmt.Errorf("%q cannot be part of a file's name", s.Aside)
-	}
-	for _, name := range names {
-		got, err := f.digest(staged(name))
-		if err == nil && got != s.Staged[name] {
-			err = fmt.Errorf("%s changed while it was copied", name)
-		}
-		if err == nil {
-			err = f.edit(Edit{Name: staged(name), Sync: true})
-		}
-		if err != nil {
-			return err
-		}
+	if len(s.Staged)+len(s.Remove) == 0 {
+		return nil
 	}
 	if err := f.syncDirs(); err != nil {
 		return err

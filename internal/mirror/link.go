@@ -1,101 +1,194 @@
 package mirror
 
 import (
+	"bufio"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"net"
-	"net/rpc"
+	"sync"
 	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/pinned"
 )
 
-// link is the node's end of one session.
-type link struct {
-	conn   net.Conn
-	client *rpc.Client
-	// ctx ends with the session, and its cause says why.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
-	pinged chan struct{} // closed when the pinger has ended
+// A link is mutual TLS after one plain byte, the Preamble. Each message follows its
+// length, a little-endian u32. An empty one shows only that its sender is running.
+const (
+	// Preamble begins no TLS handshake, so a mirror can share its port with the other members' links.
+	Preamble = 'M'
+	protocol = "tidewater-mirror/2"
+	// Each end sends an empty message every pingEvery, and hangs up once nothing has moved for silence.
+	pingEvery = time.Second
+	silence   = 5 * time.Second
+	// A node that has no session tries again after a pause that doubles between these.
+	minPause = 100 * time.Millisecond
+	maxPause = 3 * time.Second
+)
+
+// Keys are those of the two ends of a link. Each lets in only the other's.
+type Keys struct {
+	Own   ed25519.PrivateKey
+	Other ed25519.PublicKey
 }
 
-func newLink(ctx context.Context, conn net.Conn, config *tls.Config, inStep func(*link) bool) (*link, error) {
-	l := &link{conn: conn, pinged: make(chan struct{})}
-	secure := tls.Client(conn, config)
-	err := conn.SetDeadline(time.Now().Add(silence))
-	if err == nil {
-		err = secure.HandshakeContext(ctx)
-	}
+func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*tls.Conn, error) {
+	config, err := pinned.Config(k.Own, protocol, func(shown ed25519.PublicKey) bool { return shown.Equal(k.Other) })
 	if err != nil {
-		_ = conn.Close()
-		return nil, fmt.Errorf("secure the link: %w", err)
+		return nil, err
 	}
-	l.client = rpc.NewClient(secure)
-	l.ctx, l.cancel = context.WithCancelCause(ctx)
-	context.AfterFunc(l.ctx, func() { _ = conn.Close() })
-	go l.ping(inStep)
-	return l, nil
+	secure := side(watched{raw}, config)
+	ctx, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, fmt.Errorf("secure the link, for which both machines need the same release and each other's key: %w", err)
+	}
+	return secure, nil
 }
 
-// ping keeps the deadline ahead while the mirror answers. So no other call needs
-// a time limit: each may take as long as its disk does.
-func (l *link) ping(inStep func(*link) bool) {
-	defer close(l.pinged)
-	ticker := time.NewTicker(pingEvery)
-	defer ticker.Stop()
-	for l.call("Ping", pingOf(inStep(l)), nil) == nil && l.check(l.conn.SetDeadline(time.Now().Add(silence))) == nil {
-		select {
-		case <-ticker.C:
-		case <-l.ctx.Done():
+// watched fails a read once nothing has come for silence. So no message needs a time limit, however large.
+type watched struct{ net.Conn }
+
+func (w watched) Read(p []byte) (int, error) {
+	if err := w.SetReadDeadline(time.Now().Add(silence)); err != nil {
+		return 0, err
+	}
+	return w.Conn.Read(p)
+}
+
+// Dial keeps a node's port connected to its mirror until ctx ends.
+func Dial(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) {
+	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxPause) {
+		began := time.Now()
+		if err := dialOnce(ctx, dial, keys, port); err != nil {
+			port.Closed(nil, err)
+		} else if time.Since(began) > maxPause {
+			pause = minPause
 		}
+		clock.Sleep(ctx, pause)
 	}
 }
 
-// pingInStep is the argument of a ping that says that the mirror holds every acknowledged write.
-const pingInStep = 1
-
-func pingOf(inStep bool) int {
-	if inStep {
-		return pingInStep
-	}
-	return 0
-}
-
-// check ends the session if err is an error, and returns it.
-func (l *link) check(err error) error {
+func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) error {
+	dialing, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	raw, err := dial(dialing)
 	if err != nil {
-		l.cancel(err)
+		return err
+	}
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	if _, err := raw.Write([]byte{Preamble}); err != nil {
+		return err
+	}
+	secure, err := keys.secure(ctx, raw, tls.Client)
+	if err == nil {
+		carry(secure, port, func() {})
 	}
 	return err
 }
 
-// close ends the session, if nothing else has, and returns the cause.
-func (l *link) close() error {
-	l.cancel(ErrAway)
-	<-l.pinged
-	return context.Cause(l.ctx)
+// Serve connects a mirror's port to the node that dialled raw, until either hangs up or ctx ends.
+// Alive is called about once a second meanwhile. The error says why the dialler was refused.
+func Serve(ctx context.Context, raw net.Conn, keys Keys, port *Port, alive func()) error {
+	defer raw.Close()
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	if _, err := io.ReadFull(watched{raw}, make([]byte, 1)); err != nil {
+		return err
+	}
+	secure, err := keys.secure(ctx, raw, tls.Server)
+	if err == nil {
+		carry(secure, port, alive)
+	}
+	return err
 }
 
-// start sends a call, and returns the function that waits for its result.
-func (l *link) start(method string, args, reply any) (wait func() error) {
-	if l.ctx.Err() != nil {
-		return func() error { return away(context.Cause(l.ctx)) }
+// link is a Conn over a socket. The cores' windows bound its queue.
+type link struct {
+	mu      sync.Mutex
+	queue   [][]byte
+	closing bool
+	due     chan struct{}
+}
+
+func (l *link) Send(body []byte) { l.change(func() { l.queue = append(l.queue, body) }) }
+func (l *link) Close()           { l.change(func() { l.closing = true }) }
+
+func (l *link) change(do func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closing {
+		do()
 	}
-	call := l.client.Go(serviceName+"."+method, args, reply, make(chan *rpc.Call, 1))
-	return func() error {
-		if err := (<-call.Done).Error; err != nil {
-			return l.check(away(err))
+	select {
+	case l.due <- struct{}{}:
+	default:
+	}
+}
+
+// carry passes messages both ways until the connection ends.
+func carry(conn *tls.Conn, port *Port, alive func()) {
+	l := &link{due: make(chan struct{}, 1)}
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		l.writeAll(conn)
+		_ = conn.NetConn().Close()
+	})
+	port.Opened(l)
+	err := readAll(conn, func(body []byte) {
+		if len(body) == 0 {
+			alive()
+		} else {
+			port.Received(l, body)
 		}
-		return nil
+	})
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the other end has hung up")
+	}
+	port.Closed(l, err)
+	l.Close()
+	_ = conn.NetConn().Close()
+	writing.Wait()
+}
+
+func readAll(conn io.Reader, take func([]byte)) error {
+	for size := make([]byte, 4); ; {
+		if _, err := io.ReadFull(conn, size); err != nil {
+			return err
+		}
+		body := make([]byte, binary.LittleEndian.Uint32(size))
+		if _, err := io.ReadFull(conn, body); err != nil {
+			return err
+		}
+		take(body)
 	}
 }
 
-func (l *link) call(method string, args, reply any) error { return l.start(method, args, reply)() }
-
-func (l *link) read(at Chunk) (data []byte, err error) {
-	err = l.call("Read", at, &data)
-	return data, err
+func (l *link) writeAll(conn io.Writer) {
+	out, ping := bufio.NewWriter(conn), time.NewTicker(pingEvery)
+	defer ping.Stop()
+	for closing := false; !closing; {
+		var queue [][]byte
+		select {
+		case <-ping.C:
+			queue = [][]byte{nil}
+		case <-l.due:
+			l.mu.Lock()
+			queue, l.queue, closing = l.queue, nil, l.closing
+			l.mu.Unlock()
+		}
+		for _, body := range queue {
+			// Flush returns the first error.
+			_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(body))))
+			_, _ = out.Write(body)
+		}
+		if out.Flush() != nil {
+			return
+		}
+	}
 }
-
-func (l *link) stage(c Chunk) error { return l.call("Stage", c, nil) }
-func (l *link) swap(s Swap) error   { return l.call("Swap", s, nil) }

@@ -1,44 +1,39 @@
-// Package mirror keeps a second copy of a node's vital files on another machine.
+// Package mirror keeps a second, searchable copy of a node's records on another machine.
 //
-// The node works on a Disk, which repeats each change on the mirror, and whose
-// syncs succeed only once both machines have synced. So whatever the node makes
-// durable before it acknowledges or publishes is on both. The mirror, a Server,
-// only stores: it builds no index and answers no search.
+// The node ships each commit of its log once that is durable, so the mirror's store is always the node's
+// as of some batch. Each side flushes and merges for itself. Files are copied only when one side is
+// further behind than the other's log reaches, or is damaged.
 //
-// Each connection is a session. It begins with both sides checking their files
-// and the one that is behind copying from the other, and ends at the first error.
-// Between sessions the node's changes fail, as on a broken disk.
+//	Restorer  on the node, before it opens its disk: copies from the mirror if that is ahead
+//	Leader    on the running node: ships commits, and tells each write when the mirror has it
+//	Follower  on the mirror: stores what is shipped, and knows whether it may answer searches
+//
+// These three are cores: they start no goroutine and read no clock. They talk over a Conn,
+// which Dial and Serve make of a socket. Each connection is one session, and ends at the first error.
 package mirror
 
 import (
-	"crypto/ed25519"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
-
-	"tidewater/internal/pinned"
 )
 
 var (
-	// ErrAway refuses a change while the mirror cannot store it.
+	// ErrAway refuses a write while the mirror cannot store it.
 	ErrAway = errors.New("the archive's mirror is not connected")
 	// ErrSuperseded ends a process once a newer one with its key has taken over the mirror.
 	ErrSuperseded = errors.New("a newer process with this node's key has taken over its mirror")
+	// ErrBehind asks for a running node to be closed and restored.
+	ErrBehind = errors.New("the mirror has writes that this node's disk lacks")
 	// ErrDiverged means that each side has something that the other lacks, or may have.
 	ErrDiverged = errors.New("the node and its mirror hold different histories, and neither was changed. " +
 		"Stop both, and move away the data folder of the one that you do not want")
+
+	errConnecting = errors.New("connecting")
 )
 
-const (
-	// protocol carries the version of the calls, which are those of the type service.
-	protocol = "tidewater-mirror/1"
-	// chunkSize is the most file content in one call.
-	chunkSize = 1 << 20
-	// A session ends after silence without an answer to a ping.
-	pingEvery = time.Second
-	silence   = 5 * time.Second
-)
+// idle is what a Tick returns when it has nothing to do until it is woken.
+const idle = time.Hour
 
 // away returns ErrAway with its cause.
 func away(cause error) error {
@@ -46,8 +41,4 @@ func away(cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", ErrAway, cause)
-}
-
-func tlsConfig(key ed25519.PrivateKey, other ed25519.PublicKey) (*tls.Config, error) {
-	return pinned.Config(key, protocol, func(shown ed25519.PublicKey) bool { return shown.Equal(other) })
 }

@@ -2,196 +2,26 @@ package mirror
 
 import (
 	"context"
-	"crypto/ed25519"
+	crand "crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
-	"log/slog"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"tidewater/internal/datadir"
-	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/vfs"
 )
 
 var seeds = flag.Int("seeds", 12, "number of seeds for the fault test")
-
-func must(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func testKey(n byte) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{n}, ed25519.SeedSize))
-}
-
-func public(n byte) ed25519.PublicKey { return testKey(n).Public().(ed25519.PublicKey) }
-
-const nodeKey, mirrorKey, strangerKey = 1, 2, 3
-
-// socket is a listener in memory.
-type socket struct {
-	conns  chan net.Conn
-	closed chan struct{}
-}
-
-func (s *socket) Addr() net.Addr { return nil }
-func (s *socket) Close() error   { close(s.closed); return nil }
-
-func (s *socket) Accept() (net.Conn, error) {
-	select {
-	case conn := <-s.conns:
-		return conn, nil
-	case <-s.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-// pair is a mirror and the way to it, on virtual time.
-type pair struct {
-	t          *testing.T
-	conns      chan net.Conn
-	stopMirror func()
-}
-
-func withPair(t *testing.T, test func(*testing.T, *pair)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &pair{t: t, conns: make(chan net.Conn), stopMirror: func() {}}) })
-}
-
-func (p *pair) background(run func(context.Context) error) (stop func() error) {
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error, 1)
-	go func() { done <- run(ctx) }()
-	stop = sync.OnceValue(func() error { cancel(); return <-done })
-	p.t.Cleanup(func() { _ = stop() })
-	return stop
-}
-
-func (p *pair) startMirror(data vfs.FS) {
-	p.stopMirror()
-	s := &Server{Data: data, Key: testKey(mirrorKey), Node: public(nodeKey), Log: slog.New(slog.DiscardHandler)}
-	stop := p.background(func(ctx context.Context) error { return s.Serve(ctx, &socket{p.conns, make(chan struct{})}) })
-	p.stopMirror = func() { must(p.t, stop()) }
-}
-
-func (p *pair) config(data vfs.FS) Config {
-	return Config{
-		Data: data, Key: testKey(nodeKey), Mirror: public(mirrorKey), Log: slog.New(slog.DiscardHandler),
-		Dial: func(ctx context.Context) (net.Conn, error) {
-			near, far := net.Pipe()
-			select {
-			case p.conns <- far:
-				return near, nil
-			case <-ctx.Done():
-				return nil, ctx.Err()
-			}
-		},
-	}
-}
-
-// node is a store and a state file.
-type node struct {
-	data  vfs.FS
-	store *store.Store
-	stop  func() error
-}
-
-func (p *pair) tryNode(cfg Config) (*node, error) {
-	disk := NewDisk(cfg)
-	stop := p.background(disk.Run)
-	select {
-	case <-disk.Current():
-	case <-time.After(time.Minute):
-		problem := disk.Problem()
-		return nil, errors.Join(problem, stop())
-	}
-	n, err := openNode(disk)
-	if err != nil {
-		return nil, errors.Join(err, stop())
-	}
-	n.stop = stop
-	return n, nil
-}
-
-func (p *pair) startNode(data vfs.FS) *node {
-	p.t.Helper()
-	n, err := p.tryNode(p.config(data))
-	must(p.t, err)
-	return n
-}
-
-func openNode(data vfs.FS) (*node, error) {
-	s, err := store.Open(store.Config{FS: vfs.Sub(data, datadir.StoreDir)})
-	return &node{data: data, store: s}, err
-}
-
-const stateID = "witness"
-
-// put sets a record's title or, for stateID, the state file. An empty value deletes the record.
-func (n *node) put(id, value string) error {
-	if id == stateID {
-		return vfs.Save(n.data, id, 1, []byte(value))
-	}
-	op := store.Op{Kind: store.Delete, ID: id}
-	if value != "" {
-		padding := 0
-		if id == "bulk" {
-			padding = 300 << 10 // enough to become a segment
-		}
-		r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":%q,"pad":%q}}`,
-			id, value, strings.Repeat("x", padding)))
-		if err != nil {
-			return err
-		}
-		op = store.Op{Record: r}
-	}
-	if _, err := n.store.Apply([]store.Op{op}); !errors.Is(err, store.ErrNotFound) {
-		return err
-	}
-	return nil
-}
-
-var ids = []string{stateID, "bulk", "a", "b", "c"}
-
-func (n *node) read(t *testing.T) map[string]string {
-	t.Helper()
-	all := map[string]string{}
-	snap := n.store.Snapshot()
-	defer snap.Release()
-	for _, id := range ids {
-		body, ok, err := snap.Get(id)
-		must(t, err)
-		if ok {
-			r, err := record.Parse(body)
-			must(t, err)
-			all[id] = r.Text
-		}
-	}
-	if body, err := vfs.Load(n.data, stateID, 1); unlessAbsent(err) != nil || err == nil {
-		must(t, err)
-		all[stateID] = string(body)
-	}
-	return all
-}
-
-func (n *node) want(t *testing.T, want map[string]string) {
-	t.Helper()
-	if got := n.read(t); !maps.Equal(got, want) {
-		t.Fatalf("the node holds %v, want %v", got, want)
-	}
-}
 
 // Both machines lose power, at any step and again while catching up, and then one
 // of them is wiped, rolled back or damaged. Nothing that was acknowledged is lost.
@@ -240,7 +70,7 @@ func story(t *testing.T, p *pair, r *rand.Rand) {
 				side := r.IntN(2)
 				old[side] = append(old[side], disks[side].Clone())
 			}
-			must(t, n.stop())
+			n.stop()
 		} else if !strings.Contains(err.Error(), syscall.EIO.Error()) {
 			t.Fatalf("round %d: %v", round, err)
 		}
@@ -302,8 +132,9 @@ func TestWritesWaitForTheMirrorAndThenResume(t *testing.T) {
 			p.startMirror(mirrored)
 			time.Sleep(time.Minute) // of virtual time
 			must(t, n.put("b", "two"))
+			must(t, n.put("bulk", "")) // a write that was refused may have happened
 		}
-		must(t, n.stop())
+		n.stop()
 		p.startMirror(mirrored.Crash(1))
 		p.startNode(vfs.NewMem()).want(t, map[string]string{"a": "one", "b": "two"})
 	})
@@ -312,15 +143,14 @@ func TestWritesWaitForTheMirrorAndThenResume(t *testing.T) {
 func TestANewerProcessFencesOnlyAnOlderThatIsCutOff(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		p.startMirror(vfs.NewMem())
-		cfg, way := p.config(vfs.NewMem()), make(chan net.Conn, 1)
-		dial, mended := cfg.Dial, make(chan struct{})
-		cfg.Dial = func(ctx context.Context) (conn net.Conn, err error) {
-			if len(way) > 0 {
-				<-mended
-				return dial(ctx)
+		cfg := p.config(vfs.NewMem())
+		dial, way, cut := cfg.dial, new(atomic.Pointer[net.Conn]), new(atomic.Bool)
+		cfg.dial = func(ctx context.Context) (net.Conn, error) {
+			if cut.Load() {
+				return nil, net.ErrClosed
 			}
-			conn, err = dial(ctx)
-			way <- conn
+			conn, err := dial(ctx)
+			way.Store(&conn)
 			return conn, err
 		}
 		older, err := p.tryNode(cfg)
@@ -330,16 +160,15 @@ func TestANewerProcessFencesOnlyAnOlderThatIsCutOff(t *testing.T) {
 		}
 		must(t, older.put("a", "one"))
 
-		conn := <-way
-		way <- conn
-		must(t, conn.Close())
+		cut.Store(true)
+		must(t, (*way.Load()).Close())
 		newer := p.startNode(vfs.NewMem())
-		close(mended)
+		cut.Store(false)
 		if older.put("b", "late") == nil {
 			t.Fatal("the older process acknowledged a write")
 		}
 		time.Sleep(time.Minute) // of virtual time
-		if err := older.stop(); !errors.Is(err, ErrSuperseded) {
+		if err := older.stopped.Load(); err == nil || !errors.Is(*err, ErrSuperseded) {
 			t.Fatalf("the older process ended with %v", err)
 		}
 		must(t, newer.put("c", "two"))
@@ -350,9 +179,9 @@ func TestANewerProcessFencesOnlyAnOlderThatIsCutOff(t *testing.T) {
 func TestRunningAloneAndMeetingAgain(t *testing.T) {
 	withPair(t, func(t *testing.T, p *pair) {
 		alone := func(data vfs.FS, id string) {
-			n, err := openNode(data)
+			n, err := openNode(data, false)
 			must(t, err)
-			must(t, RunAlone(data, n.store.Seq()))
+			must(t, RunAlone(data, crand.Reader, n.store.Seq()))
 			must(t, n.put(id, "alone"))
 		}
 		data, mirrored := vfs.NewMem(), vfs.NewMem()
@@ -362,14 +191,14 @@ func TestRunningAloneAndMeetingAgain(t *testing.T) {
 		backup := data.Clone()
 		must(t, n.put("a", "paired"))
 		must(t, n.put("b", "paired"))
-		must(t, n.stop())
+		n.stop()
 
 		alone(backup, "c")
 		if _, err := p.tryNode(p.config(backup)); !errors.Is(err, ErrDiverged) {
 			t.Fatalf("an old copy that went on alone: %v", err)
 		}
 		alone(data, "b")
-		must(t, p.startNode(data).stop())
+		p.startNode(data).stop()
 		p.startNode(vfs.NewMem()).want(t, map[string]string{"a": "paired", "b": "alone"})
 	})
 }
@@ -379,8 +208,8 @@ func TestEachSideChecksTheOthersKey(t *testing.T) {
 		mirrored := vfs.NewMem()
 		p.startMirror(mirrored)
 		stranger, misled := p.config(vfs.NewMem()), p.config(vfs.NewMem())
-		stranger.Key, misled.Mirror = testKey(strangerKey), public(strangerKey)
-		for _, cfg := range []Config{stranger, misled} {
+		stranger.keys.Own, misled.keys.Other = testKey(strangerKey), public(strangerKey)
+		for _, cfg := range []config{stranger, misled} {
 			if _, err := p.tryNode(cfg); err == nil || len(mirrored.Names()) > 0 {
 				t.Fatalf("paired with the wrong key: %v, %v", err, mirrored.Names())
 			}
@@ -389,11 +218,33 @@ func TestEachSideChecksTheOthersKey(t *testing.T) {
 }
 
 func TestOnlyVitalFilesAreReachable(t *testing.T) {
-	f := folder{vfs.NewMem()}
 	for _, name := range []string{"../node.key", "store/../../node.key", "/store/x", "store/..", "summary/x", datadir.SwapFile} {
-		_, err := f.read(Chunk{Name: name})
-		if err == nil || f.stage(Chunk{Name: name}) == nil || f.swap(Swap{Remove: []string{name}}) == nil {
+		c := &fetcher{folder: folder{vfs.NewMem()}, swap: Swap{Staged: map[string]store.Digest{}}}
+		if c.plan(map[string]store.Digest{name: {}}) == nil || new(source).answer(nil, &message{Read: &chunk{Name: name}}, c.fs, nil) == nil {
 			t.Errorf("%q was let through", name)
 		}
 	}
+}
+
+func TestAWitnessedNodeStartsWithoutItsMirror(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		old, current, want := twoAges(t, p, 2)
+		cfg := p.config(vfs.NewMem())
+		if cfg.witnessed, cfg.early = true, true; p.restore(cfg) == nil {
+			t.Fatal("an empty disk was opened")
+		}
+		cfg.data = old[0]
+		n, err := p.tryNode(cfg)
+		must(t, err)
+		if err := n.put("a", "alone"); !errors.Is(err, ErrAway) {
+			t.Fatalf("a write without the mirror: %v", err)
+		}
+		p.startMirror(current[1])
+		time.Sleep(time.Minute) // of virtual time
+		if err := n.stopped.Load(); err == nil || !errors.Is(*err, ErrBehind) {
+			t.Fatalf("once the mirror was back, the old disk gave %v", err)
+		}
+		n.stop()
+		p.startNode(old[0]).want(t, want)
+	})
 }

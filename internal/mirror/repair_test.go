@@ -24,7 +24,7 @@ func twoAges(t *testing.T, p *pair, writes int) (old, current [2]*vfs.Mem, want 
 		must(t, n.put("a", fmt.Sprint("v", i)))
 	}
 	want = n.read(t)
-	must(t, n.stop())
+	n.stop()
 	p.stopMirror()
 	return old, current, want
 }
@@ -53,7 +53,7 @@ func TestAnOldCopyNeverReplacesANewerDamagedOne(t *testing.T) {
 					before := files(t, damaged)
 					p.startMirror(disks[1])
 					cfg := p.config(disks[0])
-					cfg.Acknowledged = uint64(c.acknowledged)
+					cfg.acknowledged = uint64(c.acknowledged)
 					if _, err := p.tryNode(cfg); err == nil || !strings.Contains(err.Error(), "neither was changed") {
 						t.Fatalf("%+v, %s damaged on side %d: %v", c, name, side, err)
 					}
@@ -76,11 +76,11 @@ func TestACurrentCopyRepairsAndTheDamagedFileIsKept(t *testing.T) {
 				for range 2 { // a later session leaves the kept file alone
 					p.startMirror(disks[1])
 					cfg := p.config(disks[0])
-					cfg.Acknowledged = 6
+					cfg.acknowledged = 6
 					n, err := p.tryNode(cfg)
 					must(t, err)
 					n.want(t, want)
-					must(t, n.stop())
+					n.stop()
 				}
 				if p.stopMirror(); len(setAside(t, damaged, name)) != 1 || len(setAside(t, disks[1-side], name)) != 0 {
 					t.Fatalf("after the repair of %s: %v and %v", name, damaged.Names(), disks[1-side].Names())

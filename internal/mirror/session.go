@@ -1,188 +1,189 @@
 package mirror
 
 import (
-	"context"
-	"crypto/ed25519"
-	"crypto/rand"
-	"errors"
-	"fmt"
-	"log/slog"
-	"net"
+	"bytes"
 	"slices"
-	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/datadir"
-	"tidewater/internal/vfs"
 )
 
-// A node that has no session tries again after a pause that doubles between these.
-const (
-	minPause = 100 * time.Millisecond
-	maxPause = 3 * time.Second
-)
+// shipSize is about the most bytes of commits in one Ship. A mirror that lacks no more than this is nearly level.
+const shipSize = 4 << 20
 
-// Config is the node's side of a pair.
-type Config struct {
-	Data vfs.FS
-	Key  ed25519.PrivateKey
-	// Mirror is the key of the only party that is trusted, and Dial connects to it.
-	Mirror ed25519.PublicKey
-	Dial   func(context.Context) (net.Conn, error)
-	// Acknowledged is the last write that an earlier process is known to have acknowledged, or zero.
-	Acknowledged uint64
-	Log          *slog.Logger
+// session is a Leader's part of one connection.
+type session struct {
+	conn     Conn
+	source   source
+	shipping bool
+
+	// What the mirror has been sent.
+	sent             uint64
+	runs             []Run
+	state            *state
+	roster           uint64
+	current, unasked bool
+
+	round    *round // the one that is being sent, or nil
+	flights  []flight
+	inFlight int // bytes
 }
 
-// NewDisk returns a disk that nothing may use until Current is closed.
-func NewDisk(cfg Config) *Disk {
-	d := &Disk{FS: cfg.Data, cfg: cfg, current: make(chan struct{})}
-	d.setProblem(errors.New("connecting"))
-	return d
+// round brings the mirror level with the node as it was at one moment. All the writes that waited by then share it.
+type round struct {
+	seq     uint64
+	last    ship // what goes with its last commits
+	tickets []*Ticket
 }
 
-// Current is closed once the disk is known to be as new as the mirror's.
-func (d *Disk) Current() <-chan struct{} { return d.current }
-
-// Problem says why changes are refused, or returns nil.
-func (d *Disk) Problem() error { return *d.problem.Load() }
-
-// Vouch gives the function that says whether the node knows its data to be current.
-// While it does, and a session is open, the mirror is told that it is in step.
-func (d *Disk) Vouch(current func() bool) { d.vouch.Store(&current) }
-
-func (d *Disk) inStep(l *link) bool {
-	current := d.vouch.Load()
-	return d.link.Load() == l && current != nil && (*current)()
+// flight is a Ship that awaits its Stored.
+type flight struct {
+	bytes int
+	asked clock.Instant
+	ends  *round // if it is a round's last
 }
 
-func (d *Disk) setProblem(cause error) {
-	if cause != nil {
-		cause = away(cause)
+func (s *session) tickets() (all []*Ticket) {
+	for _, f := range append(s.flights, flight{ends: s.round}) {
+		if f.ends != nil {
+			all = append(all, f.ends.tickets...)
+		}
 	}
-	d.problem.Store(&cause)
+	return all
 }
 
-// Run keeps a session with the mirror until ctx ends, or returns ErrSuperseded.
-func (d *Disk) Run(ctx context.Context) error {
-	logged := ""
-	for pause := minPause; ; pause = min(2*pause, maxPause) {
-		last := d.link.Load()
-		err := d.session(ctx)
-		d.setProblem(err)
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, ErrSuperseded):
+// ship sends rounds while there is anything new, and room in the window.
+func (l *Leader) ship(now clock.Instant) (err error) {
+	s := l.session
+	for s.inFlight < window {
+		if s.round == nil {
+			if s.round, err = l.nextRound(); s.round == nil || err != nil {
+				return err
+			}
+		}
+		// A Ship holds the batches of one run, so the mirror's history is true wherever it stops.
+		runs, until := l.history.upTo(s.sent), s.round.seq
+		if len(runs) < len(l.history.Runs) {
+			until = min(until, l.history.Runs[len(runs)].Start)
+		}
+		commits, sent, err := l.cfg.Store.AppendCommits(nil, s.sent, until, shipSize)
+		if err != nil {
 			return err
-		case d.link.Load() != last:
-			pause, logged = minPause, ""
 		}
-		if err.Error() != logged {
-			logged = err.Error()
-			d.cfg.Log.Warn("taking no writes until the mirror is in step", "error", err)
+		m, f := ship{}, flight{bytes: len(commits), asked: now}
+		if sent >= s.round.seq && len(runs) == len(l.history.Runs) {
+			m, f.ends, s.round = s.round.last, s.round, nil
 		}
-		clock.Sleep(ctx, pause)
-	}
-}
-
-// session returns why it ended, or could not begin.
-func (d *Disk) session(ctx context.Context) error {
-	config, err := tlsConfig(d.cfg.Key, d.cfg.Mirror)
-	if err != nil {
-		return err
-	}
-	dialing, cancel := context.WithTimeout(ctx, silence)
-	conn, err := d.cfg.Dial(dialing)
-	cancel()
-	if err != nil {
-		return err
-	}
-	l, err := newLink(ctx, conn, config, d.inStep)
-	if err != nil {
-		return err
-	}
-	resuming := d.link.Load() != nil
-	if l.check(d.begin(l, resuming)) == nil {
-		// Only now that begin has let go of the lock can a change succeed.
-		d.setProblem(nil)
-		if !resuming {
-			close(d.current)
+		if m.Commits = commits; !slices.Equal(runs, s.runs) {
+			m.Runs, s.runs = runs, runs
 		}
-		<-l.ctx.Done()
+		s.sent, s.flights, s.inFlight = sent, append(s.flights, f), s.inFlight+f.bytes
+		send(s.conn, message{Ship: &m})
 	}
-	return l.close()
-}
-
-// begin brings the side that is behind level with the other, and opens the disk to changes.
-func (d *Disk) begin(l *link, resuming bool) error {
-	d.changing.Lock()
-	defer d.changing.Unlock()
-	local := folder{d.cfg.Data}
-	if !resuming { // an earlier attempt may have left its run in the mirror's history
-		d.run = Run{ID: rand.Text()}
-	}
-	var welcome Welcome
-	welcomed := l.start("Hello", Hello{d.run.ID, resuming}, &welcome)
-	ours, err := local.survey()
-	if err = errors.Join(err, welcomed()); err != nil {
-		return err
-	}
-	if welcome.Superseded {
-		return ErrSuperseded
-	}
-	theirs := &welcome.Survey
-	ours.expect(d.cfg.Acknowledged)
-	theirs.expect(d.cfg.Acknowledged)
-	if resuming && theirs.last().ID == d.run.ID {
-		// The mirror may be a step ahead, but only by what this process has refused.
-		theirs = &Survey{Damage: theirs.Damage, Files: theirs.Files}
-	}
-	behind, err := mirrorLeads(ours, theirs)
-	switch {
-	case resuming && ours.Damage != "":
-		return fmt.Errorf("restart the node, so that it is repaired from its mirror: %s", ours.Damage)
-	case err != nil:
-		return err
-	case resuming && behind:
-		return ErrSuperseded
-	case behind:
-		err = d.catchUp(l, ours, theirs)
-		ours = theirs
-	default:
-		err = d.bringUp(l, ours, theirs)
-	}
-	if err != nil {
-		return err
-	}
-
-	if !resuming {
-		d.run.Start = ours.Seq
-	}
-	d.run.Sessions++
-	d.history = ours.with(d.run)
-	d.state = slices.DeleteFunc(datadir.StateFiles(), func(name string) bool { return ours.Files[name] == Digest{} })
-	if err := d.syncState(l); err != nil {
-		return err
-	}
-	d.link.Store(l)
 	return nil
 }
 
-func (d *Disk) catchUp(l *link, ours, theirs *Survey) error {
-	d.setProblem(fmt.Errorf("copying from the mirror, which is at write %d", theirs.Seq))
-	copied, err := level(l, folder{d.cfg.Data}, theirs.Files, ours.Files, ours.Damage != "")
-	if err == nil {
-		d.cfg.Log.Info("caught up from the mirror", "from_write", ours.Seq, "to_write", theirs.Seq, "bytes", copied, "damage", ours.Damage)
+// nextRound returns nil if the mirror has been sent everything. It reads the store last,
+// so the round covers each of its writes, and every write that did not have to wait.
+func (l *Leader) nextRound() (*round, error) {
+	s, r := l.session, &round{tickets: l.takeWaiting()}
+	standing, awaited := l.cfg.Standing(), l.Status().Awaited
+	if err := l.note(standing, awaited, len(r.tickets) > 0); err != nil {
+		return r, err // its writes are told when the session ends
 	}
-	return err
+	r.last = ship{Current: standing.Checked && awaited, Unasked: standing.Checked && !standing.Named}
+	if l.state != s.state {
+		r.last.State = l.state
+	}
+	if known := l.cfg.Roster(); known.Version() != s.roster {
+		r.last.Roster, s.roster = known.File(), known.Version()
+	}
+	for _, t := range r.tickets {
+		if len(t.deleted) > 0 {
+			r.last.Deletes = append(r.last.Deletes, t.deleted)
+		}
+	}
+	r.seq = l.cfg.Store.Seq()
+	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked
+	if same && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
+		return nil, nil
+	}
+	s.state, s.current, s.unasked = l.state, r.last.Current, r.last.Unasked
+	return r, nil
 }
 
-func (d *Disk) bringUp(l *link, ours, theirs *Survey) error {
-	d.setProblem(errors.New("copying to the mirror"))
-	copied, err := level(folder{d.cfg.Data}, l, ours.Files, theirs.Files, theirs.Damage != "")
-	if err == nil {
-		d.cfg.Log.Info("the mirror is in step", "write", ours.Seq, "bytes", copied)
+// note brings the node's own history up to date, which comes before the mirror hears of the change.
+func (l *Leader) note(standing Standing, awaited, writing bool) error {
+	h, next := l.history, l.state
+	if run := h.last(); run.Sessions == 0 && awaited && l.met && (standing.Checked || writing) {
+		run.Sessions = 1
+		h = h.with(run)
 	}
-	return err
+	if next == nil || standing.Saves != l.saves || awaited && next.Mirror == nil {
+		file, err := datadir.ReadState(l.cfg.Data, datadir.WitnessFile)
+		if unlessAbsent(err) != nil {
+			return err
+		}
+		var key []byte
+		if awaited {
+			key = l.cfg.Mirror
+		}
+		if next == nil || !bytes.Equal(file, next.File) || !bytes.Equal(key, next.Mirror) {
+			next = &state{File: file, Saves: h.Saves + 1, Mirror: key}
+			h = h.withState(next)
+		}
+	}
+	if next != l.state || h.last() != l.history.last() {
+		if err := h.save(l.cfg.Data); err != nil {
+			return err
+		}
+	}
+	l.history, l.state, l.saves = h, next, standing.Saves
+	return nil
+}
+
+// confirm ends the rounds that the mirror has stored.
+func (l *Leader) confirm(now clock.Instant, reply *stored) error {
+	s, waits := l.session, reply.Waits
+	if reply.Ships < 1 || reply.Ships > len(s.flights) || reply.Seq > s.sent {
+		return errOutOfTurn
+	}
+	var last *round
+	for range reply.Ships {
+		f := s.flights[0]
+		if r := f.ends; r != nil {
+			if reply.Seq < r.seq || len(waits) < len(r.last.Deletes) {
+				return errOutOfTurn
+			}
+			for _, t := range r.tickets {
+				receipt := Receipt{Asked: f.asked}
+				if len(t.deleted) > 0 {
+					if waits[0] > 0 {
+						receipt.Held = now.Mono + waits[0]
+					}
+					waits = waits[1:]
+				}
+				t.finish(receipt)
+			}
+			last = r
+		}
+		s.flights[0] = flight{}
+		s.flights, s.inFlight = s.flights[1:], s.inFlight-f.bytes
+	}
+	l.cfg.Store.Shipped(reply.Seq, l.Status().Awaited)
+	if last != nil {
+		l.advance(last)
+	}
+	return nil
+}
+
+// advance updates the status after a round.
+func (l *Leader) advance(r *round) {
+	_, backlog := l.cfg.Store.Unshipped()
+	if l.met, l.logged = true, ""; r.last.Current && !l.Status().Level {
+		l.cfg.Log.Info("the mirror is in step", "write", r.seq)
+	}
+	l.update(func(s *Status) {
+		s.Awaited, s.Level, s.Problem = s.Awaited || backlog <= shipSize, s.Level || r.last.Current, nil
+	})
 }

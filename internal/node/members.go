@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/record"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
+	"tidewater/internal/witness"
 )
 
 // Member is one member of the roster as this node sees it.
@@ -37,6 +38,18 @@ type Member struct {
 
 	Link wire.Link
 	Load time.Duration // the wait in its queue, as last reported to this node
+	// Unreachable says that the member has vouched for its manifest since the link went down, so both ends are running.
+	Unreachable bool
+
+	Mirror *MemberMirror // nil unless the roster gives it one
+}
+
+// MemberMirror is a member's mirror as this node sees it.
+type MemberMirror struct {
+	// Named says that the member's manifest has a pledge which names the mirror, so that searches may ask it.
+	Named bool
+	Link  wire.Link
+	Load  time.Duration
 }
 
 // Members lists the roster.
@@ -58,6 +71,11 @@ func (n *Node) Members() []Member {
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind
 				}
+			}
+			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID)
+			if rm.Mirror.Key != nil {
+				id := rm.ID.Mirror()
+				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Link(id), n.member.Planner.Load(now.Mono, id)}
 			}
 			if rm.ID == self {
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))

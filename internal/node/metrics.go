@@ -5,12 +5,16 @@ import (
 	"io"
 
 	"github.com/VictoriaMetrics/metrics"
+
+	"tidewater/internal/answer"
+	"tidewater/internal/store"
 )
 
 // meters are the metrics that the node updates itself. The rest are read from its parts.
 type meters struct {
 	rejected, failures, writesHeld      *metrics.Counter
 	written, writesRefused, deletesHeld *metrics.Counter
+	mirrorRefusals                      *metrics.Counter
 	planSeconds                         *metrics.PrometheusHistogram
 	searchSeconds, writeSeconds         *metrics.PrometheusHistogram
 	witnessSeconds                      *metrics.PrometheusHistogram
@@ -27,6 +31,7 @@ func (n *Node) registerMetrics() {
 		failures:       set.NewCounter("tidewater_background_failures_total"),
 		written:        set.NewCounter("tidewater_records_written_total"),
 		writesRefused:  set.NewCounter("tidewater_writes_refused_total"),
+		mirrorRefusals: set.NewCounter("tidewater_writes_refused_for_mirror_total"),
 		writesHeld:     set.NewCounter("tidewater_writes_held_total"),
 		deletesHeld:    set.NewCounter("tidewater_deletes_held_total"),
 		planSeconds:    set.NewPrometheusHistogramExt("tidewater_plan_seconds", []float64{50e-6, 100e-6, 150e-6, 200e-6, 300e-6, 500e-6, 1e-3, 5e-3}),
@@ -46,14 +51,18 @@ type sheet struct{ io.Writer }
 func (s sheet) counter(name string, v uint64) { metrics.WriteCounterUint64(s, "tidewater_"+name, v) }
 func (s sheet) gauge(name string, v float64)  { metrics.WriteGaugeFloat64(s, "tidewater_"+name, v) }
 
-func (n *Node) writeSearchMetrics(s sheet) {
-	ready := 0.0
-	if n.Ready() == nil {
-		ready = 1
+func (s sheet) flag(name string, set bool) {
+	if set {
+		s.gauge(name, 1)
+	} else {
+		s.gauge(name, 0)
 	}
-	s.gauge("ready", ready)
+}
 
-	plans, answers := &n.member.Planner.Stats, &n.member.Answerer.Stats
+func (n *Node) writeSearchMetrics(s sheet) {
+	s.flag("ready", n.Ready() == nil)
+
+	plans := &n.member.Planner.Stats
 	s.counter(`searches_total{status="complete"}`, plans.Complete.Load())
 	s.counter(`searches_total{status="partial"}`, plans.Partial.Load())
 	s.counter(`searches_total{status="refused"}`, plans.Refused.Load())
@@ -62,17 +71,23 @@ func (n *Node) writeSearchMetrics(s sheet) {
 	s.counter("search_outranked_total", plans.Outranked.Load())
 	s.counter("search_probes_total", plans.Probes.Load())
 	s.counter("search_hedges_total", plans.Hedges.Load())
+	s.counter("search_mirror_hedges_total", plans.MirrorHedges.Load())
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
 	s.gauge("admission_price", float64(n.member.Admission.Price(n.clock().Mono)))
+	s.answerer(n.member.Answerer)
+}
+
+func (s sheet) answerer(a *answer.Answerer) {
+	answers := &a.Stats
 	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
 	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
 	s.counter(`asks_received_total{outcome="unsupported"}`, answers.Unsupported.Load())
 	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())
 	s.counter("asks_yielded_total", answers.Yielded.Load())
 	s.counter("asks_cached_total", answers.Cached.Load())
-	s.gauge("ask_queue_seconds", n.member.Answerer.Load().Seconds())
+	s.gauge("ask_queue_seconds", a.Load().Seconds())
 }
 
 func (n *Node) writeNetworkMetrics(s sheet) {
@@ -132,23 +147,25 @@ func (n *Node) writeNetworkMetrics(s sheet) {
 }
 
 func (n *Node) writeStoreMetrics(s sheet) {
-	st := n.member.Store.Stats()
+	s.store(n.member.Store)
+	if leader := n.member.Leader; leader != nil {
+		_, unshipped := n.member.Store.Unshipped()
+		s.flag("mirror_connected", leader.Status().Problem == nil)
+		s.gauge("mirror_backlog_bytes", float64(unshipped))
+	}
+}
+
+func (s sheet) store(records *store.Store) {
+	st := records.Stats()
 	s.gauge("records", float64(st.Records))
 	s.gauge("segments", float64(st.Segments))
 	s.gauge("segments_damaged", float64(st.Damaged))
 	s.gauge("segments_unpurged", float64(st.Unpurged))
-	s.gauge("records_outdated", float64(n.member.Store.Outdated()))
+	s.gauge("records_outdated", float64(records.Outdated()))
 	s.gauge("segment_bytes", float64(st.SegmentBytes))
-	s.gauge("write_sequence", float64(n.member.Store.Seq()))
+	s.gauge("write_sequence", float64(records.Seq()))
 	s.counter("log_syncs_total", st.Commits)
 	s.counter("merged_records_total", st.MergedRecords)
 	s.counter("scrubbed_pieces_total", st.Scrubbed)
 	s.counter("write_stalls_total", st.Stalls)
-	if n.mirrored != nil {
-		connected := 0.0
-		if n.mirrored.Problem() == nil {
-			connected = 1
-		}
-		s.gauge("mirror_connected", connected)
-	}
 }

@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/datadir"
 	"tidewater/internal/logs"
 	"tidewater/internal/member"
-	"tidewater/internal/mirror"
 	"tidewater/internal/peer"
 	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
@@ -31,12 +30,12 @@ import (
 
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
-	member   *member.Member
-	mesh     *peer.Mesh
-	chain    *roster.Chain
-	mirrored *mirror.Disk // nil without a mirror
-	clock    clock.Clock
-	log      *slog.Logger
+	member *member.Member
+	mesh   *peer.Mesh
+	chain  *roster.Chain
+	cfg    *config.Config
+	clock  clock.Clock
+	log    *slog.Logger
 	// noisy takes the log lines that a peer or a broken disk could cause without end.
 	noisy   *slog.Logger
 	metrics *metrics.Set
@@ -52,17 +51,17 @@ type Node struct {
 	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
 
 	statusMoved chan struct{}
-	restart     chan string // why the node must be opened again
+	stopping    chan error // why Run must end
 }
 
 // ErrRestart ends Run when the node must be closed and opened again.
 var ErrRestart = errors.New("restarting")
 
 // Open reads the node in dir. It serves no peer until Run is called.
-// If the node has a mirror, mirrored is its data folder, and must be current.
-func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, mirrored: mirrored, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
-	n.restart = make(chan string, 1)
+// If the node has a mirror, a Restorer must have finished first.
+func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
+	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
+	n.stopping = make(chan error, 1)
 	n.noisy = logs.Bounded(log)
 	for task := range n.wake {
 		n.runners[task] = 1
@@ -76,9 +75,6 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 
 	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
 	reserve := vfs.NewReserve(data, datadir.ReserveFile)
-	if mirrored != nil {
-		data = mirrored
-	}
 	home, data = datadir.Backed(home, data, reserve)
 	var err error
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
@@ -99,15 +95,10 @@ func Open(dir string, cfg *config.Config, mirrored *mirror.Disk, log *slog.Logge
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
-		BadReply: n.badReply, LastingAsk: n.lendForLastingAsks,
+		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())
-	}
-	if mirrored == nil {
-		if err := mirror.RunAlone(data, n.member.Store.Seq()); err != nil {
-			return nil, errors.Join(err, n.mesh.Abandon(), n.Close())
-		}
 	}
 	n.registerMetrics()
 	return n, nil
@@ -127,16 +118,22 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		select {
-		case why := <-n.restart:
-			return fmt.Errorf("%w: %s", ErrRestart, why)
+		case err := <-n.stopping:
+			return err
 		case <-ctx.Done():
 			return nil
 		}
 	})
+	if leader := n.member.Leader; leader != nil {
+		group.Go(func() error {
+			dialMirror(ctx, n.cfg, &leader.Port)
+			return nil
+		})
+	}
 	for task, runners := range n.runners {
 		for range runners {
 			group.Go(func() error {
-				n.runTask(ctx, member.Task(task))
+				runTask(ctx, n.wake[task], func() time.Duration { return n.step(member.Task(task)) })
 				return nil
 			})
 		}
@@ -153,7 +150,7 @@ func (n *Node) Close() error { return n.member.Close() }
 func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()
-		if m, ok := n.chain.Current().ByID(from); ok {
+		if m, ok := n.chain.Current().ByID(from.Member()); ok {
 			n.noisy.Warn("rejected a message", "from", m.Archive, "error", err)
 		}
 	}
@@ -164,9 +161,11 @@ func (n *Node) rosterChanged(r *roster.Roster) {
 	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members), "forks_merged", r.Forks())
 }
 
-func (n *Node) askRestart(why string) {
+func (n *Node) askRestart(why string) { n.stop(fmt.Errorf("%w: %s", ErrRestart, why)) }
+
+func (n *Node) stop(cause error) {
 	select {
-	case n.restart <- why:
+	case n.stopping <- cause:
 	default:
 	}
 }

@@ -7,18 +7,19 @@ import (
 	"tidewater/internal/member"
 )
 
-func (n *Node) runTask(ctx context.Context, task member.Task) {
+// runTask calls step at once, and then whenever it is due or woken, until ctx ends.
+func runTask(ctx context.Context, woken <-chan struct{}, step func() time.Duration) {
 	timer := time.NewTimer(member.Idle)
 	defer timer.Stop()
 	for ctx.Err() == nil {
-		switch wait := n.step(task); {
+		switch wait := step(); {
 		case wait <= 0:
 			continue
 		case wait < member.Idle:
 			timer.Reset(wait)
 		}
 		select {
-		case <-n.wake[task]:
+		case <-woken:
 		case <-timer.C:
 		case <-ctx.Done():
 		}

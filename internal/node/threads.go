@@ -76,4 +76,4 @@ func (n *Node) lendForAsks() {
 
 // lendForLastingAsks leaves a thread idle beside the two long asks that one core may run. Go looks for
 // messages at once only while it has an idle thread, and otherwise every 10 ms.
-func (n *Node) lendForLastingAsks() { n.threads.lendAWhile(&n.threads.forLasting, 2, time.Second) }
+func (t *threads) lendForLastingAsks() { t.lendAWhile(&t.forLasting, 2, time.Second) }

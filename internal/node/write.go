@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/member"
+	"tidewater/internal/mirror"
 	"tidewater/internal/store"
 	"tidewater/internal/witness"
 )
@@ -32,14 +33,18 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err e
 	}
 	if ack.Ticket != nil {
 		applied := time.Now()
-		if unwitnessed := n.awaitWitnesses(ctx, ack.Ticket, long); unwitnessed != nil {
-			ack, err = member.Ack{}, unwitnessed
+		if unstored := n.await(ctx, ack.Ticket, long); unstored != nil {
+			ack, err = member.Ack{}, unstored
+		} else {
+			ack.Wait = max(ack.Wait-time.Since(applied), ack.Ticket.Held()-n.clock().Mono, 0)
 		}
 		n.meters.witnessSeconds.UpdateDuration(applied)
-		ack.Wait = max(ack.Wait-time.Since(applied), 0)
 	}
 	if ack.Wait > 0 {
 		n.meters.deletesHeld.Inc()
+	}
+	if errors.Is(err, mirror.ErrAway) || errors.Is(err, witness.ErrDropping) {
+		n.meters.mirrorRefusals.Inc()
 	}
 	if err != nil {
 		n.meters.writesRefused.Inc()
@@ -50,7 +55,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err e
 	return ack, nil
 }
 
-func (n *Node) awaitWitnesses(ctx context.Context, ticket *witness.Ticket, long bool) error {
+func (n *Node) await(ctx context.Context, ticket *member.Ticket, long bool) error {
 	began, woken := time.Now(), make(chan struct{}, 1)
 	for {
 		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
@@ -58,8 +63,7 @@ func (n *Node) awaitWitnesses(ctx context.Context, ticket *witness.Ticket, long 
 			return err
 		}
 		if !n.mayWait(ctx, began, long) {
-			ticket.Abandon()
-			return witness.ErrUnwitnessed
+			return ticket.Abandon()
 		}
 		wait(ctx, woken, next)
 	}

@@ -41,6 +41,7 @@ type link struct {
 
 // outage paces the redials of a link that is down.
 type outage struct {
+	since    time.Time
 	failures int
 	// quietUntil is the earliest that a Send may cause a dial.
 	quietUntil time.Time
@@ -97,7 +98,7 @@ func (l *link) markDownLocked() {
 	l.status.Store(uint32(wire.Down))
 	o := l.outage
 	if o == nil {
-		o = &outage{}
+		o = &outage{since: time.Now()}
 		l.outage = o
 	} else {
 		o.redial.Stop()
@@ -177,6 +178,20 @@ func (l *link) retire() {
 	l.stopDialingLocked()
 	l.dropBacklogLocked()
 	l.status.Store(uint32(wire.Down))
+}
+
+// DownFor returns how long the link to a peer has been down, or zero.
+func (m *Mesh) DownFor(id wire.NodeID) time.Duration {
+	l := m.linkTo(id)
+	if l == nil || l.state() != wire.Down {
+		return 0
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.outage == nil {
+		return 0
+	}
+	return time.Since(l.outage.since)
 }
 
 // reportDown is called without the lock.

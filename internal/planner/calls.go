@@ -28,7 +28,16 @@ type call struct {
 	rtt     time.Duration
 	expires time.Duration // never, unless the member is believed to be down
 	request ask.Request
+
+	// The rest is for an archive with two machines.
+	spare   bool // the other has yet to be asked
+	silent  bool
+	hedgeAt time.Duration
+	twin    int    // the call to the other, or noTwin
+	why     Reason // it failed for
 }
+
+const noTwin = -1
 
 // calls is a search's ledger of requests, and the network of its stages. It decides
 // how long each member is waited for, and turns whatever goes wrong into a Reason.
@@ -36,27 +45,48 @@ type calls struct {
 	job    *job
 	cfg    *Config
 	peers  *peers
+	credit *hedgeCredit
+	plan   *plan
 	inbox  *inbox
 	serial uint64
 
 	list       []call
-	stage      stage // that the open calls belong to
+	stage      stage         // that the open calls belong to
+	now        time.Duration // of the last delivery
 	nextExpiry time.Duration
 	frame      []byte
 	spare      []event
 }
 
-func (cs *calls) route(to wire.NodeID) route { return route{cs.cfg.Net.Link(to), cs.peers.get(to)} }
+// route gives the way to the better of a member's machines.
+func (cs *calls) route(to wire.NodeID) route {
+	if p, silent := cs.mirrorOf(to); p != nil {
+		to = cs.choose(cs.now, to, silent, 0)
+	}
+	return cs.routeTo(to)
+}
+
+func (cs *calls) routeTo(to wire.NodeID) route { return route{cs.cfg.Net.Link(to), cs.peers.get(to)} }
 
 func (cs *calls) send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) {
+	if p, _ := cs.mirrorOf(to); p != nil && req.Op != ask.OpProve {
+		cs.sendMirrored(now, to, p, subject, silent, req)
+	} else {
+		cs.call(now, to, subject, silent, req)
+	}
+}
+
+// call sends a request to one machine. The result is valid until the next.
+func (cs *calls) call(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) *call {
 	r := route{cs.cfg.Net.Link(to), cs.peers.asking(to, now)}
 	req.ID = cs.serial<<callBits | uint64(len(cs.list))
-	c := call{to: to, subject: subject, open: true, cold: r.State != wire.Up, sent: now, rtt: r.RTT, request: req}
+	c := call{to: to, subject: subject, open: true, cold: r.State != wire.Up, sent: now, rtt: r.RTT, request: req, hedgeAt: never, twin: noTwin}
 	cs.inbox.await(to)
-	if c.expires = cs.patience(now, to, r, silent); !cs.transmit(now, &c) {
+	if c.expires = cs.patience(now, to, r, silent && !to.IsMirror()); !cs.transmit(now, &c) {
 		c.lost, c.expires = true, now
 	}
 	cs.list, cs.nextExpiry = append(cs.list, c), min(cs.nextExpiry, c.expires)
+	return &cs.list[len(cs.list)-1]
 }
 
 func (cs *calls) transmit(now time.Duration, c *call) bool {
@@ -84,7 +114,7 @@ func (cs *calls) patience(now time.Duration, id wire.NodeID, r route, silent boo
 
 // deliver tells a stage of the replies and failures since the last step.
 func (cs *calls) deliver(now time.Duration, to stage) {
-	cs.stage, cs.spare = to, cs.inbox.take(cs.spare)
+	cs.now, cs.stage, cs.spare = now, to, cs.inbox.take(cs.spare)
 	for i := range cs.spare {
 		if e := &cs.spare[i]; e.linkDown {
 			cs.linkBroke(now, e.from)
@@ -126,12 +156,13 @@ func (cs *calls) receive(c *call, reply *ask.Reply) {
 	case ask.OK:
 		switch err := cs.stage.onReply(c.subject, reply); {
 		case err == nil:
-			c.open = false
+			cs.settle(c)
 		case errors.Is(err, wire.ErrUnsupported):
 			cs.fail(c, Unsupported)
 		default:
 			cs.blame(c.to, err)
-			cs.fail(c, Failed)
+			cs.settle(c)
+			cs.stage.onFailure(c.subject, Failed)
 		}
 	case ask.Busy:
 		cs.fail(c, Busy)
@@ -145,7 +176,7 @@ func (cs *calls) receive(c *call, reply *ask.Reply) {
 }
 
 func (cs *calls) blame(from wire.NodeID, fault error) {
-	member, _ := cs.job.roster.ByID(from)
+	member, _ := cs.job.roster.ByID(from.Member())
 	cs.job.stats.BadReplies.Add(1)
 	cs.cfg.BadReply(member.Archive, fault)
 }
@@ -176,12 +207,15 @@ func unreachable(link wire.Link) Reason {
 func (cs *calls) expire(now time.Duration) {
 	cs.nextExpiry = never
 	for i := range cs.list {
+		if c := &cs.list[i]; c.open && now >= c.hedgeAt {
+			cs.hedgeOverdue(now, i)
+		}
 		switch c := &cs.list[i]; {
 		case !c.open:
 		case now < c.expires:
-			cs.nextExpiry = min(cs.nextExpiry, c.expires)
+			cs.nextExpiry = min(cs.nextExpiry, c.expires, c.hedgeAt)
 		case c.cold && !c.lost && cs.cfg.Net.Link(c.to).State == wire.Up:
-			c.expires = never // it has just come back
+			c.expires, cs.nextExpiry = never, min(cs.nextExpiry, c.hedgeAt) // it has just come back
 		default:
 			cs.stopWaiting(now, c)
 		}
@@ -191,6 +225,7 @@ func (cs *calls) expire(now time.Duration) {
 func (cs *calls) giveUp(now time.Duration) {
 	for i := range cs.list {
 		if c := &cs.list[i]; c.open {
+			c.spare = false
 			cs.stopWaiting(now, c)
 		}
 	}
@@ -207,7 +242,16 @@ func (cs *calls) stopWaiting(now time.Duration, c *call) {
 	cs.fail(c, TimedOut)
 }
 
+// settle closes a call, and its twin.
+func (cs *calls) settle(c *call) {
+	if c.open = false; c.twin != noTwin {
+		cs.list[c.twin].open = false
+	}
+}
+
 func (cs *calls) fail(c *call, why Reason) {
 	c.open = false
-	cs.stage.onFailure(c.subject, why)
+	if why, goesOn := cs.failOver(int(c.request.ID&callMask), why); !goesOn {
+		cs.stage.onFailure(c.subject, why)
+	}
 }

@@ -64,7 +64,10 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 			p.ruledOut.byManifest(id, t.judgement.Cause)
 		} else if eligible {
 			member, _ := el.roster.ByID(id)
-			t.archive = member.Archive
+			if t.archive = member.Archive; member.Mirror.Key != nil {
+				t.mirror = el.mirror(id, e)
+				p.mirrored = p.mirrored || t.mirror != nil
+			}
 			p.targets = append(p.targets, t)
 		}
 	}
@@ -137,9 +140,7 @@ func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 		return true
 	}
 	if t.silent {
-		if el.pledges == nil {
-			el.pledges = new(witness.ReadPledges(el.state, el.start))
-		}
+		el.readPledges()
 		if asOf, ok := el.pledges.NeverStarted(t.id); ok {
 			el.plan.oldest, t.judgement.Cause = max(el.plan.oldest, el.start.Age(asOf)), manifest.Empty
 			return true
@@ -161,6 +162,24 @@ func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 	t.judgement = el.probe.Judge(e.Manifest, el.cfg.Layers)
 	el.judged(t.judgement, t.records)
 	return true
+}
+
+func (el *eliminator) readPledges() {
+	if el.pledges == nil {
+		el.pledges = new(witness.ReadPledges(el.state, el.start))
+	}
+}
+
+// mirror returns the pledge that lets this search ask a member's mirror, or nil.
+func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) *pledge.Pledge {
+	p := witness.NamingPledge(el.state, id)
+	if p == nil || e.Fresh(el.start) {
+		return p
+	}
+	if el.readPledges(); !el.pledges.Newest(id, p) {
+		return nil
+	}
+	return p
 }
 
 // readArchives notes which members the search covers.

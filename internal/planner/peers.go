@@ -24,6 +24,8 @@ type peer struct {
 	owedSince time.Duration
 	// stalled says that a search has given it up after a long wait, and nothing has come since.
 	stalled bool
+	askedAt time.Duration // of the last request
+	refused bool          // the last reply was no answer
 }
 
 func (p peer) loadAt(now time.Duration) time.Duration {
@@ -39,15 +41,15 @@ func (p peer) heardLately(now time.Duration) bool {
 
 type peers struct {
 	mu   sync.Mutex
-	byID []peer
+	byID []peer // by NodeID.Place
 }
 
 // at returns a peer's slot. The caller holds mu.
 func (ps *peers) at(id wire.NodeID) *peer {
-	if short := int(id) + 1 - len(ps.byID); short > 0 {
+	if short := id.Place() + 1 - len(ps.byID); short > 0 {
 		ps.byID = append(ps.byID, make([]peer, short)...)
 	}
-	return &ps.byID[id]
+	return &ps.byID[id.Place()]
 }
 
 func (ps *peers) get(id wire.NodeID) peer {
@@ -60,7 +62,7 @@ func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond}
+	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK}
 }
 
 // asking notes a request to a peer, and returns what was known of it before.
@@ -69,7 +71,7 @@ func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
 	defer ps.mu.Unlock()
 	p := ps.at(id)
 	before := *p
-	p.owedSince = cmp.Or(p.owedSince, now)
+	p.owedSince, p.askedAt = cmp.Or(p.owedSince, now), now
 	return before
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/ask"
 	"tidewater/internal/manifest"
+	"tidewater/internal/pledge"
 	"tidewater/internal/wire"
 )
 
@@ -23,7 +24,8 @@ type plan struct {
 	// closed says that the search names only known members, so newcomers cannot matter.
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
-	oldest time.Duration
+	oldest   time.Duration
+	mirrored bool // some target has a mirror
 	// refused says that admission has turned the search away, perhaps before its manifests were opened.
 	refused bool
 }
@@ -57,10 +59,11 @@ type target struct {
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
 	after     []ask.Write
-	watched   bool // the request has a token for it
-	silent    bool // it has no live beat
-	vouched   bool // it is silent, but its witnesses vouch for its manifest
-	confirms  bool // it is counted in plan.confirmed
+	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
+	watched   bool           // the request has a token for it
+	silent    bool           // it has no live beat
+	vouched   bool           // it is silent, but its witnesses vouch for its manifest
+	confirms  bool           // it is counted in plan.confirmed
 
 	fate
 }

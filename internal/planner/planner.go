@@ -55,6 +55,7 @@ type Stats struct {
 	Complete, Partial, Refused atomic.Uint64
 	Eligible, Outranked        atomic.Uint64
 	Asks, Probes               atomic.Uint64
+	MirrorHedges               atomic.Uint64
 	Hedges, Refetches          atomic.Uint64
 	BadReplies                 atomic.Uint64
 }
@@ -66,6 +67,7 @@ type Planner struct {
 	cfg    Config
 	peers  peers
 	turns  turns
+	credit hedgeCredit
 	groups atomic.Pointer[groups]
 
 	mu sync.Mutex // guards the rest, and cfg.Rand
@@ -95,7 +97,7 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
-		p.cfg.Admission.Heard(now.Mono, from, admission.FromSteps(reply.Price))
+		p.cfg.Admission.Heard(now.Mono, from.Member(), admission.FromSteps(reply.Price)) // an archive has one voice
 	}
 	return nil
 }

@@ -47,7 +47,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
-	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
+	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
 	s.job.ticket = ticket{control: p.cfg.Admission, draw: s.job.rand.Float64()}
 	p.cfg.Admission.SearchWaited(now.Mono, max(s.job.lag, req.Waited))

@@ -11,7 +11,7 @@ import (
 // A manifest ships only what its parts gain at their ends, so a wide pledge that gains a few cells costs a
 // few bytes. The log starts afresh once it is a quarter longer than the pledge. Each entry is:
 //
-//	number | kind | witnesses | length | the cells gained or lost since the entry before
+//	number | kind and mirror | witnesses | length | the cells gained or lost since the entry before
 func ExtendLog(log []byte, prev, next *Pledge) []byte {
 	if next == nil {
 		return nil
@@ -23,7 +23,7 @@ func ExtendLog(log []byte, prev, next *Pledge) []byte {
 		return entry(nil, next.Cells)
 	}
 	was, is := prev.Cells.edges(), next.Cells.edges()
-	if next.Number == prev.Number && next.Kind == prev.Kind && slices.Equal(next.Witnesses, prev.Witnesses) && slices.Equal(was, is) {
+	if next.Number == prev.Number && next.Kind == prev.Kind && next.Mirror == prev.Mirror && slices.Equal(next.Witnesses, prev.Witnesses) && slices.Equal(was, is) {
 		return log
 	}
 	whole, change := entry(nil, next.Cells), toggle(was, is)

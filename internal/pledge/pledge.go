@@ -4,6 +4,7 @@
 package pledge
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -46,7 +47,23 @@ type Pledge struct {
 	Witnesses []wire.NodeID
 	// Cells cover every record that the owner holds or may acknowledge, if Kind is Area.
 	Cells Cells
+	// Mirror, unless it is zero, names a mirror that stores each write before it is acknowledged. Planners may ask it.
+	Mirror MirrorName
 }
+
+// MirrorName stands for a mirror's key.
+type MirrorName uint64
+
+// NameOf returns an odd number, or zero for no key.
+func NameOf(key ed25519.PublicKey) MirrorName {
+	if len(key) == 0 {
+		return 0
+	}
+	return MirrorName(binary.LittleEndian.Uint64(key) | 1)
+}
+
+// hasMirror is added to the kind of a pledge that names a mirror.
+const hasMirror = 8
 
 // First returns the lowest pledge number after a roster has reset an owner's
 // witnesses. The roster's number leads it, so it is above every earlier
@@ -67,12 +84,16 @@ func (p *Pledge) RulesOut(q *query.Query) bool {
 
 // Append encodes the pledge, in unsigned varints:
 //
-//	number | kind | witness count | witness... | edge count | gap to each edge...
+//	number | kind | mirror u64, if the kind says so | witness count | witness... | edge count | gap to each edge...
 func (p *Pledge) Append(dst []byte) []byte { return p.Cells.append(p.appendTerms(dst)) }
 
 func (p *Pledge) appendTerms(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Number)
-	dst = append(dst, byte(p.Kind))
+	if p.Mirror == 0 {
+		dst = append(dst, byte(p.Kind))
+	} else {
+		dst = binary.LittleEndian.AppendUint64(append(dst, byte(p.Kind)|hasMirror), uint64(p.Mirror))
+	}
 	return AppendWitnesses(dst, p.Witnesses)
 }
 
@@ -84,7 +105,18 @@ func Read(r *wire.Reader) *Pledge {
 }
 
 func readTerms(r *wire.Reader) *Pledge {
-	return &Pledge{Number: r.Uvarint(), Kind: Kind(r.Int(int(Manifest))), Witnesses: ReadWitnesses(r)}
+	p := &Pledge{Number: r.Uvarint(), Kind: Kind(r.Byte())}
+	if p.Kind&hasMirror != 0 {
+		if p.Kind, p.Mirror = p.Kind&^hasMirror, MirrorName(r.Uint64()); p.Mirror == 0 {
+			r.Fail()
+		}
+	}
+	if p.Kind > Manifest {
+		p.Kind = Anything
+		r.Fail()
+	}
+	p.Witnesses = ReadWitnesses(r)
+	return p
 }
 
 // AppendWitnesses encodes an ascending list of witnesses.

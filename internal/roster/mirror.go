@@ -9,8 +9,8 @@ import (
 
 // Mirror is a second machine that may answer for a member's archive. It counts as no member. The zero value is none.
 type Mirror struct {
-	Key  ed25519.PublicKey
-	Addr string
+	Key  ed25519.PublicKey `json:"key"`
+	Addr string            `json:"addr"`
 }
 
 // Machine returns the address of the node or mirror with an ID.

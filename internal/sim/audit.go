@@ -70,7 +70,8 @@ func (n *Node) auditCurrent(incarnation uint64) {
 			w.violate("%s says %v of holding write %v", n.Archive, held, write.Token)
 		}
 	}
-	if n.restored {
+	// A mirror may lack a write that was never acknowledged, so the node's store does not settle those.
+	if n.restored && (n.mirrors == nil || slices.ContainsFunc(n.writes, func(write *Write) bool { return write.forgiven })) {
 		n.rebase()
 	}
 }

@@ -90,7 +90,7 @@ func (m *Machine) hold(p *process, left time.Duration) {
 func (p *process) runTask(task member.Task) (next time.Duration) {
 	for {
 		p.spend(taskCost)
-		if next = p.Run(task); next > 0 || task != member.Answering || p.node.Machine == nil || p.spent >= goTurn {
+		if next = p.core.Run(task); next > 0 || task != member.Answering || p.node.Machine == nil || p.spent >= goTurn {
 			return next
 		}
 	}
@@ -121,7 +121,7 @@ const lagMemory, maxLag = 100 * time.Millisecond, 400 * time.Millisecond
 
 // threads is one, and two more while a real node would borrow them.
 func (p *process) threads() int {
-	if p.Admission.Price(p.clock().Mono).Unheeded() {
+	if p.Member != nil && p.Admission.Price(p.clock().Mono).Unheeded() {
 		return 3
 	}
 	return 1

@@ -19,7 +19,10 @@ type faults struct {
 	// victim is the one node whose whole machine is rolled back. With two, one can
 	// be the other's witness, and a loss may rightly go unseen in more ways than the model knows.
 	victim *Node
-	calm   bool
+	// spoilt is the node whose disk, or whose mirror's, has been old since spoiltAt, or nil.
+	spoilt   *Node
+	spoiltAt time.Duration
+	calm     bool
 }
 
 type takenDisk struct {
@@ -41,7 +44,7 @@ func newFaults(w *World, c *clients) *faults {
 }
 
 func (f *faults) strike(n *Node) {
-	if other := pick(f.World, f.Nodes); f.chance(0.5) {
+	if other := pick(f.World, f.Machines()); f.chance(0.5) {
 		f.copies[other] = append(f.copies[other], other.Copy())
 	}
 	pick(f.World, f.kinds)(n)
@@ -92,7 +95,7 @@ func (f *faults) crashMidway(n *Node) {
 }
 
 func (f *faults) restartAll(*Node) {
-	for _, n := range f.Nodes {
+	for _, n := range f.Machines() {
 		pick(f.World, []func(){n.Kill, n.Crash})()
 		f.after(f.upTo(3*time.Second), nil, n.Start)
 	}
@@ -103,11 +106,11 @@ func (f *faults) isolate(n *Node) { f.split([]*Node{n}) }
 func (f *faults) partition(*Node) { f.split(f.some(0.5)) }
 
 func (f *faults) some(share float64) []*Node {
-	return slices.DeleteFunc(slices.Clone(f.Nodes), func(*Node) bool { return !f.chance(share) })
+	return slices.DeleteFunc(f.Machines(), func(*Node) bool { return !f.chance(share) })
 }
 
 func (f *faults) outside(side []*Node) []*Node {
-	return slices.DeleteFunc(slices.Clone(f.Nodes), func(n *Node) bool { return slices.Contains(side, n) })
+	return slices.DeleteFunc(f.Machines(), func(n *Node) bool { return slices.Contains(side, n) })
 }
 
 // widenAndVanish lets only some witnesses hear of a wider pledge, and nobody of the
@@ -237,7 +240,7 @@ func (f *faults) reset(n *Node) {
 func (f *faults) end() {
 	f.calm, f.Weather = true, Calm
 	f.Heal()
-	for _, n := range f.Nodes {
+	for _, n := range f.Machines() {
 		n.Skew = 0
 		if n.removed || n.process != nil && n.process.diskHurt {
 			n.Kill()

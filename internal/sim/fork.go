@@ -56,6 +56,9 @@ func (f *faults) fork(n *Node) {
 
 // idIn returns the node's ID in r.
 func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
+	if n.of != nil {
+		return r.MachineOf(n.public())
+	}
 	if !n.world.forked {
 		_, ok := r.ByID(n.ID)
 		return n.ID, ok
@@ -70,6 +73,9 @@ func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
 // peer returns the node that has an ID in the process's roster.
 func (p *process) peer(id wire.NodeID) *Node {
 	w := p.node.world
+	if id.IsMirror() {
+		return p.peer(id.Member()).mirrorIn(p.chain.Current())
+	}
 	if m, ok := p.chain.Current().ByID(id); ok && w.forked {
 		for _, n := range w.Nodes {
 			if n.Archive == m.Archive {

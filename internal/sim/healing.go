@@ -40,6 +40,9 @@ func (w *World) unready() string {
 		if n.process.chain.Current().Number < w.alliance.Roster.Number {
 			return n.Archive + " has an old roster"
 		}
+		if leader := n.process.Leader; leader != nil && (!n.level() || !n.Mirror.Running() || !n.Mirror.process.mirror.Follower.InStep()) {
+			return fmt.Sprintf("%s and its mirror are not level: %+v", n.Archive, leader.Status())
+		}
 		if !n.Ready() {
 			return n.Archive + " is not ready: " + n.process.Witness.Status().Problem
 		}

@@ -44,11 +44,12 @@ type Write struct {
 
 	values       []idValue
 	began, acked time.Duration
-	durable      bool // the store has said so
-	marked       bool // the mark surely holds it
-	witnessed    bool // a write quorum of witnesses had stored it before it was acknowledged
-	settled      bool // every witness has had time to store it
-	forgiven     bool // it is lost, and that broke no promise
+	patience     time.Duration // how much longer it waits for its witnesses, as a long write does
+	durable      bool          // the store has said so
+	marked       bool          // the mark surely holds it
+	witnessed    bool          // a write quorum of witnesses had stored it before it was acknowledged
+	settled      bool          // every witness has had time to store it
+	forgiven     bool          // it is lost, and that broke no promise
 	forgivenAt   time.Duration
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/roster"
-	"tidewater/internal/roster/rostertest"
 	"tidewater/internal/wire"
 )
 
@@ -33,9 +32,17 @@ var ThreeSites = [][]time.Duration{
 // delay returns the least time that a message takes between two nodes.
 func (w *World) delay(from, to *Node) time.Duration {
 	if n := wire.NodeID(len(w.Sites)); n > 0 {
-		return w.Weather.Delay + w.Sites[from.ID%n][to.ID%n]/2
+		return w.Weather.Delay + w.Sites[from.site(n)][to.site(n)]/2
 	}
 	return w.Weather.Delay
+}
+
+// site puts a mirror in the site after its node's.
+func (n *Node) site(sites wire.NodeID) wire.NodeID {
+	if n.of != nil {
+		return (n.of.ID + 1) % sites
+	}
+	return n.ID % sites
 }
 
 // Calm is a sound network.
@@ -67,6 +74,9 @@ func (w *World) Heal() {
 
 // Send implements wire.Net. A message can reach a later process than the one that it was meant for.
 func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if p.chain == nil {
+		return false
+	}
 	w, from, dest := p.node.world, p.node, p.peer(to)
 	if !p.links(dest) || p.dead || from.hidden(dest, kind) {
 		return false
@@ -74,7 +84,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	p.spendOnSending(kind, body)
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
 	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
-	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil {
+	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {
 		w.onWitness(p.node)
 	}
 	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
@@ -101,13 +111,16 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 }
 
 func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
+	if p.chain == nil {
+		return
+	}
 	if !p.links(from) {
 		p.refuse(from)
 		return
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
 	id, _ := from.idIn(p.chain.Current())
-	if err := p.Receive(id, kind, body); err != nil && !from.amnesic() && !p.node.world.forked {
+	if err := p.core.Receive(id, kind, body); err != nil && !from.amnesic() && !p.node.world.forked {
 		p.failed(err)
 	}
 }
@@ -124,16 +137,16 @@ func (p *process) refuse(dialler *Node) {
 	w := p.node.world
 	_, there := w.cuts[[2]wire.NodeID{dialler.ID, p.node.ID}]
 	_, back := w.cuts[[2]wire.NodeID{p.node.ID, dialler.ID}]
-	if there || back || !dialler.Running() || !dialler.process.links(p.node) {
+	if there || back || !dialler.Running() || dialler.process.chain == nil || !dialler.process.links(p.node) {
 		return
 	}
 	for _, pair := range [][2]*process{{p, dialler.process}, {dialler.process, p}} {
 		from, to := pair[0], pair[1]
-		key := rostertest.Public(w.alliance.Keys[to.node.ID])
+		key := to.node.identity()
 		if owed := from.chain.Owed(key, to.chain.Current().Number); len(owed) > 0 {
 			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
 				for _, entry := range owed {
-					if err := to.CatchUp(entry); err != nil {
+					if err := to.catchUp(entry); err != nil {
 						if !w.forked || !errors.Is(err, roster.ErrGap) {
 							to.failed(err)
 						}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
@@ -18,7 +19,8 @@ import (
 type Node struct {
 	ID      wire.NodeID
 	Archive string
-	// Setting and KeptBytes take effect at the next Start.
+	// Setting, Mirror and KeptBytes take effect at the next Start.
+	Mirror    *Node
 	Setting   pledge.Kind
 	KeptBytes int64
 	// Skew is how wrong the wall clock is. It may change at any moment.
@@ -31,6 +33,10 @@ type Node struct {
 	seed      []byte // the roster file in its folder
 	disk      Disk
 	process   *process // nil while stopped
+	restoring *process // the one that compares the disk with the mirror's, before that
+	mirrors   []*Node  // all that it has had
+	of        *Node    // whose mirror this is, if it is one; key is then its own
+	key       ed25519.PrivateKey
 	stoppedAt time.Duration
 	removed   bool
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
@@ -42,7 +48,13 @@ func (n *Node) String() string { return n.Archive }
 
 // process is one run of a node's program.
 type process struct {
-	*member.Member
+	*member.Member // nil in a mirror, and while restoring
+	mirror         *member.Mirror
+	core           interface {
+		Run(member.Task) time.Duration
+		Receive(wire.NodeID, wire.Kind, []byte) error
+	}
+	pipes []*pipe
 	workload
 	lag     pace.Mean // of messages
 	node    *Node
@@ -65,25 +77,44 @@ type process struct {
 // taskDelay is the most that a woken task waits for its goroutine.
 const taskDelay = 2 * time.Millisecond
 
-// Start runs the node, unless it is running.
+// Start runs the node or mirror, unless it is running.
 func (n *Node) Start() {
-	w := n.world
-	if n.process != nil {
-		return
+	switch {
+	case n.process != nil || n.restoring != nil:
+	case n.of != nil:
+		n.startMirror()
+	case n.Mirror != nil:
+		n.restore()
+	default:
+		n.open()
 	}
-	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
-	p := &process{node: n, started: w.now, lag: pace.Mean{Memory: lagMemory}}
+}
+
+func (n *Node) newProcess() *process {
+	return &process{node: n, started: n.world.now, lag: pace.Mean{Memory: lagMemory}}
+}
+
+func (p *process) config(key ed25519.PrivateKey) member.Config {
+	n := p.node
 	var seed [32]byte
-	binary.LittleEndian.PutUint64(seed[:], w.rng.Uint64())
+	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
+	return member.Config{
+		Key: key, Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
+		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
+		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
+		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
+		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,
+		Stop: func(cause error) { n.world.violate("%s stops: %v", n.Archive, cause) },
+	}
+}
+
+func (n *Node) open() {
+	w := n.world
+	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
+	p := n.newProcess()
 	var err error
 	if p.chain, err = roster.OpenChain(n.disk.home, n.seed); err == nil {
-		p.Member, err = member.Open(member.Config{
-			Key: w.alliance.Keys[n.ID], Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
-			Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
-			Lag: func() time.Duration { return p.lag.At(w.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
-			BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
-			Restart:  p.restart,
-		})
+		p.Member, err = member.Open(p.config(w.alliance.Keys[n.ID]))
 	}
 	if err != nil {
 		if p.dead = true; !n.removed {
@@ -92,26 +123,33 @@ func (n *Node) Start() {
 		return
 	}
 	n.process, n.roamed = p, n.roamed || n.Setting == pledge.Anything
+	if p.core = p.Member; p.Leader != nil {
+		p.dial(n.Mirror, &p.Leader.Port, 0)
+	}
 	p.Gossip.SetCurves(w.verify, agree)
 	n.auditSaved()
 	for task := range member.Tasks {
-		p.wake(task)
+		if task != member.Mirroring { // its first connection wakes that
+			p.wake(task)
+		}
 	}
 }
 
 // Kill ends the process at once. What it wrote stays, synced or not.
 func (n *Node) Kill() {
 	p, w := n.process, n.world
-	if p == nil {
+	if n.stopRestoring(); p == nil {
+		n.disk.setHook(nil)
 		return
 	}
 	w.logf("%s is killed", n.Archive)
 	n.disk.setHook(nil)
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
+	p.hangUp()
 	for _, peer := range w.Nodes {
 		if other := peer.process; other != nil {
 			w.after(w.Weather.Delay, other, func() {
-				if id, ok := n.idIn(other.chain.Current()); ok || !w.forked {
+				if id, ok := n.idIn(other.chain.Current()); ok || !w.forked && n.of == nil {
 					other.LinkDown(id)
 				}
 			})
@@ -175,7 +213,7 @@ func (p *process) schedule(task member.Task, d time.Duration) {
 }
 
 func (p *process) changed() {
-	if p.dead {
+	if p.dead || p.Member == nil {
 		return
 	}
 	w, status := p.node.world, p.Witness.Status()

@@ -16,23 +16,40 @@ const (
 
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
 // suffers faults under load, and must then heal. The world's Err says whether it kept its promises.
-func Run(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, false) }
+func Run(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, plain) }
 
 // RunForking is Run with stewards who also sign at the same time.
-func RunForking(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, true) }
+func RunForking(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, forking)
+}
 
-func run(seed uint64, members int, log io.Writer, forking bool) *World {
+// RunMirrored is Run with mirrors for most founders.
+func RunMirrored(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, mirrored)
+}
+
+type variant int
+
+const (
+	plain variant = iota
+	forking
+	mirrored
+)
+
+func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	var maxEvents uint64
 	if members == 0 {
 		maxEvents = maxSmallEvents
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
-	w := New(seed, members)
+	w := NewMirrored(seed, members, func(i int) bool { return kind == mirrored && i%4 != 3 })
 	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
-	if forking {
+	if kind == forking {
 		f.kinds = append(f.kinds, f.fork, f.fork)
+	} else if kind == mirrored {
+		f.strikeMirrors()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
@@ -43,7 +60,9 @@ func run(seed uint64, members int, log io.Writer, forking bool) *World {
 		if n.Setting = usual; w.chance(0.2) {
 			n.Setting = pick(w, []pledge.Kind{pledge.Anything, pledge.Area})
 		}
-		w.after(w.upTo(time.Second), nil, n.Start)
+		for _, machine := range append([]*Node{n}, n.mirrors...) {
+			w.after(w.upTo(time.Second), nil, machine.Start)
+		}
 	}
 	if !w.AwaitReady(15 * time.Second) {
 		w.violate("a new alliance is not ready")
@@ -89,8 +108,12 @@ func run(seed uint64, members int, log io.Writer, forking bool) *World {
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
 	w.onWitness = nil
-	f.end()
-	w.checkHealing(c, f)
+	if f.end(); kind == mirrored {
+		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
+	}
+	if w.checkHealing(c, f); kind == mirrored && w.violation == nil {
+		w.checkMirrors()
+	}
 	return w
 }
 

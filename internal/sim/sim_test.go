@@ -21,6 +21,8 @@ func TestSeeds(t *testing.T) { playSeeds(t, Run) }
 
 func TestForks(t *testing.T) { playSeeds(t, RunForking) }
 
+func TestMirrors(t *testing.T) { playSeeds(t, RunMirrored) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {
@@ -61,6 +63,9 @@ func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(3); seed < 8; seed++ {
 		if first, second := Run(seed, 0, nil).Trace(), Run(seed, 0, nil).Trace(); first != second {
 			t.Errorf("seed %d gave traces %x and %x", seed, first, second)
+		}
+		if first, second := RunMirrored(seed, 0, nil).Trace(), RunMirrored(seed, 0, nil).Trace(); first != second {
+			t.Errorf("with mirrors, seed %d gave traces %x and %x", seed, first, second)
 		}
 	}
 }

@@ -24,7 +24,7 @@ import (
 // -rewrite, review the differences. A block holds one command a line, and then what they print.
 //
 // Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n2.x0 the first member that
-// was none, n2.twin its twin, n1..n4 a range, site0 every third node, and "others" every node that the line does not name before. See story.do for the commands.
+// was none, n2.twin its twin, m2 its newest mirror, n1..n4 a range, site0 every third node, and "others" every node that the line does not name before. See story.do for the commands.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
@@ -49,12 +49,13 @@ const far = 80 * time.Millisecond
 
 type story struct {
 	*World
-	t      *testing.T
-	out    strings.Builder
-	copies map[*Node]Disk
-	serial int
-	write  *Write    // the last one acknowledged
-	open   []*Search // started with "begin"
+	t       *testing.T
+	out     strings.Builder
+	copies  map[*Node]Disk
+	serial  int
+	write   *Write    // the last one acknowledged
+	unheard *Write    // the last one sent
+	open    []*Search // started with "begin"
 }
 
 // command is a verb, groups of nodes that "/" divides, and options.
@@ -95,6 +96,8 @@ func (s *story) parse(line string) command {
 			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
 			rest := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return int(n.ID) == a || slices.Contains(first, n.ID) })
 			*group = append(*group, rest[b])
+		case scans(field, "m%d", &a):
+			*group = append(*group, s.Nodes[a].mirrors[len(s.Nodes[a].mirrors)-1])
 		case scans(field, "n%d.twin", &a):
 			*group = append(*group, s.Nodes[a].twin)
 		case scans(field, "n%d", &a):
@@ -180,14 +183,14 @@ func (s *story) step(nodes []*Node) {
 
 // found starts an alliance. Unless it is empty, node i has one record "survey" at i*10,50.
 func (s *story) found(c command) {
-	s.World = New(1, c.number("size"))
+	s.World = NewMirrored(1, c.number("size"), func(i int) bool { return c.has("mirrors") && i < c.number("mirrors") })
 	if testing.Verbose() {
 		s.Log = os.Stdout
 	}
 	if c.has("sites") {
 		s.Sites = [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}}
 	}
-	for _, n := range s.Nodes {
+	for _, n := range s.Machines() {
 		if !c.has("lean") { // a lean node keeps only the filters that fall to its group
 			n.KeptBytes = 1 << 20
 		}
@@ -208,29 +211,33 @@ func (s *story) found(c command) {
 func (s *story) doAt(n *Node, c command) {
 	simple := map[string]func(){
 		"start": n.Start, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
-		"copy":     func() { s.copies[n] = n.Copy() },
-		"rollback": func() { n.Restore(s.copies[n], c.has("machine")) },
-		"wipe":     func() { n.Restore(EmptyDisk(), c.has("machine")) },
-		"twin":     func() { n.Twin(s.copies[n]) },
-		"lie":      func() { n.Lie(c.second[0]) },
-		"vouch":    func() { must(0, witness.Vouch(n.disk.home)) },
-		"ready":    func() { s.Await(time.Minute, n.Ready) },
-		"restart":  func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
-		"mute":     func() { n.process.muted = true },
-		"skew":     func() { n.Skew = c.duration("by") },
-		"set":      func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
-		"remove":   func() { s.Remove(n, c.second[0]) },
-		"reset":    func() { s.Reset(n, c.second[0]) },
-		"submit":   func() { s.Submit(n) },
-		"handover": func() { n.seed = s.alliance.Seed }, // a copy of today's roster file
-		"await":    func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
-		"status":   func() { s.status(n, c.has("why")) },
-		"touch":    func() { s.printf("touch n%d: %v", n.ID, n.process.Witness.InTouch(n.process.clock())) },
-		"pledge":   func() { s.pledge(n, c.second[0]) },
-		"write":    func() { s.send(n, c, s.puts(c)...) },
-		"delete":   func() { s.send(n, c, store.Op{Kind: store.Delete, ID: c.options["id"]}) },
-		"search":   func() { s.report(s.search(n, c)) },
-		"begin":    func() { s.open = append(s.open, s.search(n, c)) },
+		"copy":         func() { s.copies[n] = n.Copy() },
+		"rollback":     func() { n.Restore(s.copies[n], c.has("machine")) },
+		"wipe":         func() { n.Restore(EmptyDisk(), c.has("machine")) },
+		"twin":         func() { n.Twin(s.copies[n]) },
+		"lie":          func() { n.Lie(c.second[0]) },
+		"vouch":        func() { must(0, witness.Vouch(n.disk.home)) },
+		"ready":        func() { s.Await(time.Minute, n.Ready) },
+		"restart":      func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
+		"mute":         func() { n.process.muted = true },
+		"skew":         func() { n.Skew = c.duration("by") },
+		"set":          func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
+		"remove":       func() { s.Remove(n, c.second[0]) },
+		"reset":        func() { s.Reset(n, c.second[0]) },
+		"unmirror":     func() { n.Mirror = nil },
+		"new-mirror":   func() { n.NewMirror() },
+		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },
+		"reply":        func() { s.awaitReply(n, c, s.now, s.unheard) },
+		"submit":       func() { s.Submit(n) },
+		"handover":     func() { n.seed = s.alliance.Seed }, // a copy of today's roster file
+		"await":        func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
+		"status":       func() { s.status(n, c.has("why")) },
+		"touch":        func() { s.printf("touch n%d: %v", n.ID, n.process.Witness.InTouch(n.process.clock())) },
+		"pledge":       func() { s.pledge(n, c.second[0]) },
+		"write":        func() { s.send(n, c, s.puts(c)...) },
+		"delete":       func() { s.send(n, c, store.Op{Kind: store.Delete, ID: c.options["id"]}) },
+		"search":       func() { s.report(s.search(n, c)) },
+		"begin":        func() { s.open = append(s.open, s.search(n, c)) },
 	}
 	do, ok := simple[c.verb]
 	if !ok {
@@ -254,9 +261,15 @@ func (s *story) puts(c command) (ops []store.Op) {
 // send waits for the reply, unless the client goes away.
 func (s *story) send(n *Node, c command, ops ...store.Op) {
 	began, write := s.now, n.Write(ops...)
-	if c.has("unheard") {
-		return
+	if c.has("long") {
+		write.patience = time.Minute
 	}
+	if s.unheard = write; !c.has("unheard") {
+		s.awaitReply(n, c, began, write)
+	}
+}
+
+func (s *story) awaitReply(n *Node, c command, began time.Duration, write *Write) {
 	s.Await(time.Minute, func() bool { return write.Done })
 	outcome := "acknowledged"
 	if write.Err != nil {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/member"
+	"tidewater/internal/mirror"
 	"tidewater/internal/record"
 	"tidewater/internal/store"
 	"tidewater/internal/witness"
@@ -75,7 +76,8 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	case errors.Is(err, witness.ErrCutOff):
 		w.after(linkPoll, p, func() { p.attempt(write, ops) })
 		return
-	case errors.Is(err, witness.ErrSealed), errors.Is(err, witness.ErrRecovering), errors.Is(err, witness.ErrNotAdmitted):
+	case errors.Is(err, witness.ErrSealed), errors.Is(err, witness.ErrRecovering), errors.Is(err, witness.ErrNotAdmitted),
+		errors.Is(err, witness.ErrDropping), errors.Is(err, mirror.ErrAway):
 		write.Done = true
 		return
 	case errors.Is(err, store.ErrNotFound):
@@ -94,15 +96,15 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		write.Done = true
 		return
 	}
-	write.marked = write.durable
-	p.reply(write, ack, func() {})
+	write.marked = write.durable && p.Leader == nil
+	p.reply(write, ack, func() { write.marked = write.durable })
 }
 
 // reply acknowledges a write once its witnesses and its wait allow, and then calls also.
 func (p *process) reply(write *Write, ack member.Ack, also func()) {
 	w := p.node.world
 	acknowledge := func() {
-		write.Done, write.acked, write.witnessed = true, w.now, ack.Ticket != nil
+		write.Done, write.acked, write.witnessed = true, w.now, ack.Ticket != nil && ack.Ticket.Witnessed
 		also()
 	}
 	stepping, due := true, never
@@ -116,10 +118,10 @@ func (p *process) reply(write *Write, ack member.Ack, also func()) {
 		if stepping = false; ack.Ticket != nil {
 			var done bool
 			wait, done, err = ack.Ticket.Step(p.clock(), func() { w.after(w.upTo(taskDelay), p, step) })
-			if stepping = !done && w.now < write.began+witnessWait; !done && !stepping {
-				ack.Ticket.Abandon()
-				err = witness.ErrUnwitnessed
+			if stepping = !done && w.now < write.began+witnessWait+write.patience; !done && !stepping {
+				err = ack.Ticket.Abandon()
 			}
+			ack.Wait = max(ack.Wait, p.started+ack.Ticket.Held()-write.began)
 		}
 		switch left := write.began + ack.Wait - w.now; {
 		case stepping:

@@ -16,7 +16,9 @@ const CardFile = "card.json"
 type Card struct {
 	Archive string            `json:"archive"`
 	Key     ed25519.PublicKey `json:"key"`
-	Addr    string            `json:"addr"`
+	Addr    string            `json:"addr,omitzero"`
+	// Mirror is set only in the card of a mirror, which has its node's name and key.
+	Mirror roster.Mirror `json:"mirror,omitzero"`
 }
 
 // Write stores the card at path.
@@ -44,4 +46,15 @@ func ReadCard(path string) (Card, error) {
 // Admission returns the step that admits the card's node.
 func (c Card) Admission() roster.Step {
 	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr}
+}
+
+// MirrorAdmission returns the step that admits the card's mirror, whose node must be in r.
+func (c Card) MirrorAdmission(r *roster.Roster) (roster.Step, error) {
+	if c.Mirror.Key == nil {
+		return roster.Step{}, fmt.Errorf("this is a node's card, and a mirror's is the %s that `tidewater mirror init` writes", CardFile)
+	}
+	if m, ok := r.ByKey(c.Key); !ok || m.Archive != c.Archive {
+		return roster.Step{}, fmt.Errorf("the node that this mirror was made for is not the member %s", c.Archive)
+	}
+	return roster.Step{Action: roster.SetMirror, Archive: c.Archive, Key: c.Mirror.Key, Addr: c.Mirror.Addr}, nil
 }

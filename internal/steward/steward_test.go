@@ -57,7 +57,7 @@ func found(t *testing.T, members int) (dir string, node *fakeNode) {
 	must(t, err)
 	var cards []Card
 	for _, m := range rostertest.New(members, 1).Roster.Members {
-		cards = append(cards, Card{m.Archive, m.Key, m.Addr})
+		cards = append(cards, Card{Archive: m.Archive, Key: m.Key, Addr: m.Addr})
 	}
 	b, err := Found(dir, "test", nil, cards)
 	must(t, err)

@@ -96,6 +96,9 @@ func (image *Image) Close() (err error) {
 	return err
 }
 
+// IsMarker reports whether a file in a store's directory only says how a purge stands there.
+func IsMarker(name string) bool { return name == purgeAsked || name == purgeBegun || name == purgeDone }
+
 // Digest identifies the content of a file that passes CheckFile.
 type Digest struct {
 	Size int64
@@ -105,10 +108,10 @@ type Digest struct {
 // DigestOf reads only the end of a segment, which has the checksums of all its pages.
 // Content that cannot be read gets a digest that equals no file's.
 func DigestOf(name string, content []byte) Digest {
-	const directoryRoom, bytesPerChecksumByte = 64 << 10, 1024
+	const footerRoom, share = 256 << 10, 128 // checksums and parity take about 1/200 of a segment
 	d := Digest{Size: int64(len(content))}
 	if path.Ext(name) == segmentSuffix {
-		content = content[max(len(content)-len(content)/bytesPerChecksumByte-directoryRoom, 0):]
+		content = content[max(len(content)-len(content)/share-footerRoom, 0):]
 	}
 	if !vfs.Touch(func() { d.Hash = xxh3.Hash128(content).Bytes() }) {
 		d.Size = -1

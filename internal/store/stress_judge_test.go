@@ -36,7 +36,7 @@ func (l *life) read(r *rand.Rand) {
 		snap.Distrust(0, 1)
 	}
 	var found Result
-	q, id, polls := someQuery(r), fmt.Sprint("r", r.IntN(l.IDs)), r.IntN(20)
+	q, id, polls := someQuery(r), fmt.Sprint("r", r.IntN(l.ids)), r.IntN(20)
 	_ = snap.Search(&found, q, query.Page{Count: true}, Fetch{}, func() bool { polls--; return polls < 0 }) // must leave nothing false behind
 	body, _, err := snap.Get(id)
 	keys, keysErr := snap.keys()
@@ -86,11 +86,10 @@ func (l *life) contents(s *Store) (seq uint64, found state) {
 
 // recover opens what a sight left on disk. The end of a life is reopened in place, unsynced bytes and all.
 func (l *life) recover(s *sight) {
-	dir, stop := s.copied, func() {}
+	dir := s.copied
 	if dir == nil {
-		dir, stop = l.Boot(s.disks, true)
+		dir = s.disks[0]
 	}
-	defer stop()
 	store := l.open(dir, s.what)
 	s.seq, s.found = l.contents(store)
 	must(l.t, store.Close())

@@ -20,33 +20,27 @@ import (
 // The stress tests run real goroutines, so no seed could replay them. A failure names the limits and the batch.
 var stressFor = flag.Duration("stress", time.Second, "how long each stress test runs")
 
-// Rig says what a stress test runs on. It is exported for the sake of a mirrored one.
-type Rig struct {
-	Disks, IDs int
-	Boot       func(disks []*vfs.Mem, recovering bool) (dir vfs.FS, stop func())
-	Away       error // if not nil, a write may always fail with this
+// rig says what a stress test runs on.
+type rig struct {
+	ids      int
+	followed bool // a second store follows the first
 }
 
-func plain(disks []*vfs.Mem, _ bool) (vfs.FS, func()) { return disks[0], func() {} }
-
-func TestStressFewRecords(t *testing.T) { Stress(t, Rig{Disks: 1, IDs: 200, Boot: plain}) }
+func TestStressFewRecords(t *testing.T) { stress(t, rig{ids: 200}) }
 
 // Only segments of thousands of records keep memos and tallies.
-func TestStressManyRecords(t *testing.T) { Stress(t, Rig{Disks: 1, IDs: 12_000, Boot: plain}) }
+func TestStressManyRecords(t *testing.T) { stress(t, rig{ids: 12_000}) }
 
-// Stress runs a store through life after life. In each, writers, readers, maintainers, copies, power cuts
+// stress runs a store through life after life. In each, writers, readers, maintainers, copies, power cuts
 // and disk errors race one another and Close. Then all that they saw is judged by the acknowledged order.
-func Stress(t *testing.T, rig Rig) {
+func stress(t *testing.T, rig rig) {
 	t.Parallel()
 	counts := map[string]int{}
 	defer func() { t.Log(counts) }()
 	for end := time.Now().Add(*stressFor); time.Now().Before(end) && !t.Failed(); {
-		last := sight{found: state{}}
-		for range rig.Disks {
-			last.disks = append(last.disks, vfs.NewMem())
-		}
+		last := sight{found: state{}, disks: []*vfs.Mem{vfs.NewMem()}}
 		for i := 0; i < 8 && time.Now().Before(end) && !t.Failed(); i++ {
-			l := &life{t: t, Rig: rig, base: last, faulty: rand.IntN(2) == 0, limits: tinyLimits(rig.IDs)}
+			l := &life{t: t, rig: rig, base: last, faulty: rand.IntN(2) == 0, limits: tinyLimits(rig.ids)}
 			l.live()
 			last = l.judge(counts)
 		}
@@ -58,7 +52,7 @@ func tinyLimits(ids int) limits {
 	buffer := 1 << (10 + rand.IntN(4))
 	return limits{
 		buffer: buffer, backlog: buffer << rand.IntN(3), bulk: 512 << rand.IntN(4), spill: 1 + rand.IntN(8),
-		segment: ids * (1 + rand.IntN(8)) / 2, bytes: 64 << (10 + rand.IntN(10)), tiny: 4,
+		segment: ids * (1 + rand.IntN(8)) / 2, bytes: 64 << (10 + rand.IntN(10)), tiny: 4, tail: 1 << (10 + rand.IntN(8)),
 	}
 }
 
@@ -86,7 +80,8 @@ type sight struct {
 
 // life is one store from its opening to its Close, with all that was seen of it.
 type life struct {
-	Rig
+	rig
+	copy         copyOf
 	t            *testing.T
 	limits       limits
 	base         sight
@@ -141,14 +136,13 @@ func (m strictMapping) Close() error               { clear(m.data); m.mapped.Add
 
 // live opens the store, lets the workers race for a moment, and closes it.
 func (l *life) live() {
-	dir, stop := l.Boot(l.base.disks, false)
-	defer stop()
+	dir := l.base.disks[0]
 	l.s = l.open(strictFS{dir, &l.mapped}, "start")
 	if seq, found := l.contents(l.s); seq != l.base.seq || !maps.EqualFunc(found, l.base.found, func(a, b *record.Record) bool { return text(a) == text(b) }) {
 		l.t.Fatalf("a second opening finds other records, at batch %d after %d", seq, l.base.seq)
 	}
-	if l.base.seq == 0 && l.IDs > 1000 {
-		l.apply(upserts(newRand(), "r", l.IDs/2))
+	if l.base.seq == 0 && l.ids > 1000 {
+		l.apply(upserts(newRand(), "r", l.ids/2))
 	}
 	defer l.hookDisks()()
 	var workers sync.WaitGroup
@@ -167,17 +161,17 @@ func (l *life) live() {
 		over.Store(true)
 		workers.Wait()
 		l.heal()
-		if l.faulty = l.Away != nil; !l.faulty { // a store must recover without a restart
-			l.apply(upserts(newRand(), "r", 1))
-			stuck := time.AfterFunc(15*time.Second, func() { panic("Maintain never runs out of work") })
-			settle(l.t, l.s)
-			stuck.Stop()
-		}
+		l.faulty = false // a store must recover without a restart
+		l.apply(upserts(newRand(), "r", 1))
+		stuck := time.AfterFunc(15*time.Second, func() { panic("Maintain never runs out of work") })
+		settle(l.t, l.s)
+		stuck.Stop()
 	}
 	l.allow("Close", l.s.Close())
 	over.Store(true)
 	workers.Wait()
 	l.heal()
+	l.copy.close()
 	l.sights.add(sight{what: "reopen", start: l.clock.Add(1), least: l.s.Seq(), disks: l.base.disks})
 	if n := l.mapped.Load(); n != 0 {
 		l.t.Errorf("%d mappings outlive the store", n)
@@ -211,7 +205,7 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 	run(rand.IntN(2), 5*time.Millisecond, func(*rand.Rand) { _, err := l.s.Tidy(); l.allow("Tidy", err) })
 	run(3, 4*time.Millisecond, l.read)
 	run(1, 40*time.Millisecond, func(*rand.Rand) {
-		l.sights.add(sight{what: "crash", start: l.clock.Add(1), least: l.s.Seq(), disks: Crashed(l.base.disks)})
+		l.sights.add(sight{what: "crash", start: l.clock.Add(1), least: l.s.Seq(), disks: crashed(l.base.disks)})
 	})
 	run(1, 30*time.Millisecond, func(r *rand.Rand) {
 		start, least, dst := l.clock.Add(1), l.s.Seq(), vfs.NewMem()
@@ -221,10 +215,14 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 		}
 		l.sights.add(sight{what: "copy", start: start, least: least, copied: dst.Crash(r.Uint64())})
 	})
+	if l.copy.life = l; l.followed {
+		run(1, 500*time.Microsecond, l.copy.step)
+		run(1, time.Millisecond, l.copy.maintain)
+	}
 	if l.faulty {
 		run(1, 10*time.Millisecond, func(r *rand.Rand) {
 			l.heal()
-			if disk, n := l.base.disks[r.IntN(l.Disks)], r.IntN(5*l.Disks*l.Disks); n == 0 {
+			if disk, n := l.base.disks[0], r.IntN(5); n == 0 {
 				disk.SetCapacity(disk.Used() + 1 + r.Int64N(40<<10))
 			} else if n <= 2 {
 				l.odds.Store([]int64{3, 20, 60, 100}[r.IntN(4)])
@@ -234,13 +232,11 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 }
 
 func (l *life) open(dir vfs.FS, what string) *Store {
-	for ; ; time.Sleep(time.Millisecond) {
-		if s, err := open(Config{FS: dir, Archive: "a", Wake: pause}, l.limits); err == nil {
-			return s
-		} else if !errors.Is(err, l.Away) {
-			l.t.Fatalf("%s: %v", what, err)
-		}
+	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed}, l.limits)
+	if err != nil {
+		l.t.Fatalf("%s: %v", what, err)
 	}
+	return s
 }
 
 func (l *life) heal() {
@@ -255,13 +251,13 @@ func (l *life) allow(what string, err error) {
 	is := func(want error) bool { return errors.Is(err, want) }
 	byDisk := l.faulty && (is(syscall.EIO) || is(syscall.ENOSPC))
 	byClose := l.s.closed.Load() && (is(ErrClosed) || is(ErrStopped))
-	if err != nil && !is(l.Away) && !byDisk && !byClose {
+	if err != nil && !byDisk && !byClose {
 		l.t.Errorf("%s: %v", what, err)
 	}
 }
 
 func (l *life) batch(r *rand.Rand) []Op {
-	n, kinds, ids := 1+r.IntN(3), []OpKind{Upsert, Upsert, Insert, Replace, Delete}, []int{8, l.IDs, l.IDs}[r.IntN(3)]
+	n, kinds, ids := 1+r.IntN(3), []OpKind{Upsert, Upsert, Insert, Replace, Delete}, []int{8, l.ids, l.ids}[r.IntN(3)]
 	if r.IntN(3) == 0 {
 		n, kinds = 4+r.IntN(25), kinds[:1]
 	}
@@ -286,8 +282,8 @@ func (l *life) apply(ops []Op) {
 	l.calls.add(c)
 }
 
-// Crashed returns what a power cut would leave.
-func Crashed(disks []*vfs.Mem) (left []*vfs.Mem) {
+// crashed returns what a power cut would leave.
+func crashed(disks []*vfs.Mem) (left []*vfs.Mem) {
 	for i, disk := range disks {
 		left = append(left, disk.Crash(rand.Uint64()))
 		left[i].SetCapacity(0)

@@ -72,6 +72,7 @@ func (w *Witness) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	case errors.Is(err, wire.ErrUnsupported):
 	case err != nil:
 		return err
+	case from.IsMirror() && m.kind != inquiry:
 	case m.kind == receipt:
 		w.rounds.hear(now, from, &m)
 	default:

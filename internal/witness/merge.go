@@ -91,7 +91,7 @@ func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
 	if i >= 0 {
 		d := w.state.Wards[i]
 		answer.stamps, answer.doubt = d.Stamps, d.Doubt
-		if theirs, err := manifest.ReadSealed(m.head); d.manifest != nil && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
+		if theirs, err := manifest.ReadSealed(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
 		}
 	}

@@ -38,6 +38,7 @@ type pledger struct {
 	// any time, cut off, and nothing would tell it of a narrower pledge.
 	forGood  bool
 	wishedAt time.Duration // when the node first wished for a pledge that no write is waiting for
+	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
 	removed  uint64        // the store's count of removals at the last scan
 }
 
@@ -97,7 +98,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	}
 	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) && c.lately(now) }
 	if w.state.Pending.p == nil {
-		if w.header.forGood() && w.trusted() && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
+		if w.header.forGood() && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{} && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
 			w.unbound = 1
 		}
 		w.propose(now)
@@ -147,6 +148,9 @@ func (w *Witness) commit(now clock.Instant) {
 	if w.proposedAt != 0 {
 		w.pay(now)
 	}
+	if s.Own.p.Mirror != s.Pending.p.Mirror {
+		w.drop(s.Own.p.Mirror)
+	}
 	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
 	w.successors = nil
 	if w.meet(now); w.remaining(s.Own.p.Witnesses) < len(s.Own.p.Witnesses) {
@@ -164,16 +168,16 @@ func (w *Witness) propose(now clock.Instant) {
 	if w.successors != nil {
 		witnesses = *w.successors
 	}
-	kind := w.wantedKind(now, len(witnesses), area)
+	kind, mirror := w.wantedKind(now, len(witnesses), area), w.wantedMirror(now)
 	switch {
 	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind:
-	case kind == own.Kind && w.successors == nil && (kind != pledge.Area || !area.shrunk):
+	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && (kind != pledge.Area || !area.shrunk):
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):
 		return
 	}
-	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses}
+	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror}
 	w.gate.propose(next)
 	if w.proposedAt = 0; area.outgrown {
 		w.proposedAt = now.Mono

@@ -211,6 +211,7 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
 		return
 	}
+	w.drop(unknownMirror)
 	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
 	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
 	s.TrustedFrom, w.dirty = h.Major+1, true

@@ -44,6 +44,8 @@ type state struct {
 	Seat roster.Digest
 	// Writer is the key under which the last era began. It is nil until one begins in this format.
 	Writer ed25519.PublicKey
+	// Dropped names a mirror that an earlier pledge named, until planners have stopped asking it.
+	Dropped pledge.MirrorName
 	// Reseated is set if the disk has been in another alliance. Its founders may then bring records with them.
 	Reseated bool
 }

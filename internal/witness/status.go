@@ -22,6 +22,8 @@ type Status struct {
 	// Notice says where the node does not follow its settings.
 	Notice string
 	Loss   Loss
+	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it once it is level.
+	MirrorNamed, MirrorDue bool
 }
 
 // Loss is what accept-loss gave up, once it has taken effect in this process.
@@ -48,6 +50,7 @@ type shown struct {
 // show passes the state on to the gate, the publisher and Status. If it could not be saved, nothing new is allowed.
 func (w *Witness) show(now clock.Instant, unsaved error) {
 	status, refusal := w.judge()
+	refusal = w.judgeMirror(&status, refusal)
 	old := w.status.Load()
 	if unsaved != nil {
 		status.Answers = status.Answers && old.Answers && old.Incarnation == status.Incarnation

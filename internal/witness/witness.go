@@ -54,6 +54,9 @@ type Config struct {
 	Dialable bool
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
+	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether it has every write, and the next will wait for it.
+	Mirror      ed25519.PublicKey
+	MirrorLevel func() bool
 	// Data lies in the data folder, and Home is the node's folder, which outlives it.
 	Data, Home vfs.FS
 	Store      *store.Store
@@ -146,6 +149,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		w.watch(now)
 	}
 	w.stepPledge(now)
+	w.stepDrop(now)
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.keeper.nextLook)
 	}

@@ -51,6 +51,9 @@ export interface Member {
   link: "cold" | "up" | "down";
   round_trip_ms?: number;
   load_ms: number;
+  /** It is running, but it and this node cannot reach each other. */
+  unreachable?: boolean;
+  mirror?: { named: boolean; link: "cold" | "up" | "down"; round_trip_ms?: number; load_ms: number };
 }
 
 export interface Network {

@@ -12,6 +12,15 @@ export function stateOf(m: Member): (typeof states)[number] {
   return m.synced ? "fresh" : "syncing";
 }
 
+/** From worst to best. */
+const mirrorStates = ["down", "not in use", "answers", "none"] as const;
+
+export function mirrorStateOf({ mirror }: Member): (typeof mirrorStates)[number] {
+  if (!mirror) return "none";
+  if (mirror.link === "down") return "down";
+  return mirror.named ? "answers" : "not in use";
+}
+
 interface Column {
   name: string;
   /** Rows sort by this, least first, and then by name. */
@@ -26,6 +35,11 @@ const span = (ms: number | undefined) => (ms === undefined ? unknown : duration(
 const columns: Column[] = [
   { name: "Archive", rank: () => 0, cell: (m) => h("button", { type: "button", value: m.archive }, m.archive) },
   { name: "State", rank: (m) => states.indexOf(stateOf(m)), cell: (m) => h("span", `state ${stateOf(m)}`, stateOf(m)) },
+  {
+    name: "Mirror",
+    rank: (m) => mirrorStates.indexOf(mirrorStateOf(m)),
+    cell: (m) => (m.mirror ? mirrorStateOf(m) : unknown),
+  },
   { name: "Heard", rank: (m) => -(m.age_ms ?? Number.MAX_VALUE), cell: (m) => span(m.age_ms) },
   {
     name: "Records",

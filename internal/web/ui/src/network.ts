@@ -4,7 +4,7 @@ import { boxShape } from "./area";
 import { byId, colour, fill, h } from "./dom";
 import { duration, messageOf, number, roughly } from "./format";
 import { frame } from "./map";
-import { MemberTable, stateOf, states } from "./members";
+import { MemberTable, mirrorStateOf, stateOf, states } from "./members";
 import { Overlay } from "./overlay";
 
 const refreshMs = 3000;
@@ -22,9 +22,9 @@ export class NetworkView {
     const { signal } = (this.visit = new AbortController());
     do {
       try {
-        const { members } = await api.network();
+        const { archive, members } = await api.network();
         if (signal.aborted) return;
-        showHealth(members);
+        showHealth(archive, members);
         this.table.show(members);
         this.showExtents(members);
       } catch (error) {
@@ -75,12 +75,15 @@ export class NetworkView {
   }
 }
 
-function showHealth(members: api.Member[]): void {
+function showHealth(self: string, members: api.Member[]): void {
   const figure = (value: string, name: string, alarming = false) =>
     h("div", alarming ? "figure alarming" : "figure", h("b", "", value), " ", name);
   const count = (state: (typeof states)[number]): number => members.filter((m) => stateOf(m) === state).length;
   const [stale, unreachable, syncing] = [count("stale"), count("unreachable"), count("syncing")];
   const cells = members.map((m) => h("i", { className: stateOf(m), title: `${m.archive}: ${stateOf(m)}` }));
+  const mirrored = members.filter((m) => m.mirror).length;
+  const answering = members.filter((m) => mirrorStateOf(m) === "answers").length;
+  const apart = members.filter((m) => m.unreachable).map((m) => m.archive);
   byId("health").dataset.status = "";
   fill(
     byId("health"),
@@ -92,9 +95,12 @@ function showHealth(members: api.Member[]): void {
       syncing > 0 && figure(number(syncing), "Syncing"),
       unreachable > 0 && figure(number(unreachable), "Unreachable", true),
       figure(number(stale), "Stale", stale > 0),
+      mirrored > 0 && figure(`${number(answering)} of ${number(mirrored)}`, "Mirrors answer", answering < mirrored),
       figure(roughly(members.reduce((sum, m) => sum + m.records, 0)), "Records"),
       figure(duration(members.reduce((most, m) => Math.max(most, m.load_ms), 0)), "Longest queue"),
     ),
     h("div", { className: members.length > 200 ? "cells many" : "cells", ariaHidden: "true" }, ...cells),
+    apart.length > 0 &&
+      h("p", "", `${self} has no link to these members, though they are running: ${apart.join(", ")}.`),
   );
 }

@@ -1,0 +1,200 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/admission"
+	"tidewater/internal/clock"
+	"tidewater/internal/config"
+	"tidewater/internal/logs"
+	"tidewater/internal/member"
+	"tidewater/internal/mirror"
+	"tidewater/internal/peer"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
+	"tidewater/internal/wire"
+)
+
+// Mirror is one running mirror. It is safe for concurrent use.
+type Mirror struct {
+	core   *member.Mirror
+	cfg    *config.Mirror
+	log    *slog.Logger
+	noisy  *slog.Logger
+	socket *peer.Shared
+	mesh   atomic.Pointer[peer.Mesh] // nil unless the roster has this mirror
+
+	wake          [member.Tasks]chan struct{}
+	runners       [member.Tasks]int
+	threads       threads
+	rosterChanged chan struct{}
+}
+
+// OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
+func OpenMirror(dir string, cfg *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
+	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
+	m.runners[member.Mirroring], m.runners[member.Witnessing], m.runners[member.Compacting] = 1, 1, 2
+	m.runners[member.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
+	for task := range m.wake {
+		m.wake[task] = make(chan struct{}, m.runners[task])
+	}
+	m.core, err = member.OpenMirror(member.Config{
+		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
+		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
+		Wake: func(task member.Task) { notify(m.wake[task]) }, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
+	}, cfg.Archive)
+	if err != nil {
+		return nil, err
+	}
+	if _, admitted := m.core.Self(); admitted {
+		if err := peer.CheckAlone(context.Background(), cfg.Key, m.core.Chain()); err != nil {
+			return nil, err
+		}
+	}
+	m.socket, err = peer.Share(cfg.Listen)
+	return m, err
+}
+
+// Run works until ctx ends. InStep is called about once a second while a node says that the mirror holds every acknowledged write.
+func (m *Mirror) Run(ctx context.Context, inStep func()) error {
+	var running sync.WaitGroup
+	follower, noting := m.core.Follower, make(chan struct{}, 1)
+	running.Go(func() {
+		m.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) {
+			err := mirror.Serve(ctx, conn, mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, &follower.Port, func() { notify(noting) })
+			if err != nil {
+				m.noisy.Warn("refused a connection", "from", conn.RemoteAddr(), "error", err)
+			}
+		})
+	})
+	running.Go(func() {
+		for ctx.Err() == nil {
+			if wait(ctx, noting, member.Idle) && follower.InStep() {
+				inStep()
+			}
+		}
+	})
+	running.Go(func() { m.keepMesh(ctx) })
+	for task, runners := range m.runners {
+		for range runners {
+			running.Go(func() { runTask(ctx, m.wake[task], func() time.Duration { return m.step(member.Task(task)) }) })
+		}
+	}
+	running.Wait()
+	return m.core.Close()
+}
+
+func (m *Mirror) step(task member.Task) time.Duration {
+	if task == member.Compacting {
+		defer m.threads.lendIfLong()()
+	}
+	return m.core.Run(task)
+}
+
+// keepMesh links the mirror to the members' nodes whenever the roster has it.
+func (m *Mirror) keepMesh(ctx context.Context) {
+	for ctx.Err() == nil {
+		if _, admitted := m.core.Self(); admitted {
+			err := m.runMesh(ctx)
+			if err == nil {
+				continue
+			}
+			m.failed(err)
+		}
+		wait(ctx, m.rosterChanged, member.Idle)
+	}
+}
+
+// runMesh returns once ctx has ended, or a roster needs another mesh.
+func (m *Mirror) runMesh(ctx context.Context) error {
+	chain := m.core.Chain()
+	known := chain.Current()
+	self, _ := m.core.Self()
+	mesh, err := peer.New(peer.Config{
+		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: m.core.CatchUp, LinkDown: func(wire.NodeID) {},
+		Handle: func(from wire.NodeID, kind wire.Kind, body []byte) {
+			if err := m.core.Receive(from, kind, body); err != nil {
+				m.noisy.Warn("rejected a message", "member", from, "error", err)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	m.log.Info("the roster has this mirror, so members may search it", "roster", known.Number)
+	m.mesh.Store(mesh)
+	defer m.mesh.Store(nil)
+	notify(m.wake[member.Witnessing])
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	running.Go(func() { _ = mesh.Run(ctx) }) // its listener closes without error
+	for ctx.Err() == nil {
+		wait(ctx, m.rosterChanged, member.Idle)
+		next := chain.Current()
+		if id, admitted := m.core.Self(); !admitted || id != self || m.core.Chain() != chain || !next.Keeps(known) {
+			break
+		}
+		known = next
+		mesh.SetRoster(next)
+	}
+	return nil
+}
+
+func (m *Mirror) failed(err error) {
+	m.noisy.Error("work failed", "error", err)
+}
+
+func (m *Mirror) lag() time.Duration {
+	if mesh := m.mesh.Load(); mesh != nil {
+		return mesh.Lag()
+	}
+	return 0
+}
+
+// Ready returns nil once the mirror holds every acknowledged write and, if the roster has it, has dialled the members.
+func (m *Mirror) Ready() error {
+	_, admitted := m.core.Self()
+	mesh := m.mesh.Load()
+	if err := m.core.Ready(); err != nil || !admitted || mesh != nil && mesh.Introduced() {
+		return err
+	}
+	return errors.New("connecting to the members")
+}
+
+// WriteMetrics writes those of a node's metrics that a mirror has too.
+func (m *Mirror) WriteMetrics(w io.Writer) {
+	s := sheet{w}
+	s.flag("ready", m.Ready() == nil)
+	s.flag("mirror_connected", m.core.Follower.InStep())
+	s.answerer(m.core.Answerer())
+	if store := m.core.Store(); store != nil {
+		s.store(store)
+	}
+}
+
+// mirrorNet is whichever mesh a mirror has.
+type mirrorNet struct{ *Mirror }
+
+func (n mirrorNet) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	mesh := n.mesh.Load()
+	return mesh != nil && mesh.Send(to, kind, body)
+}
+
+func (n mirrorNet) Link(to wire.NodeID) wire.Link {
+	if mesh := n.mesh.Load(); mesh != nil {
+		return mesh.Link(to)
+	}
+	return wire.Link{State: wire.Down}
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tidewater/internal/clock"
+	"tidewater/internal/config"
+	"tidewater/internal/member"
+	"tidewater/internal/mirror"
+	"tidewater/internal/pledge"
+	"tidewater/internal/roster"
+	"tidewater/internal/vfs"
+	"tidewater/internal/witness"
+)
+
+// Restorer makes the data of a node that has a mirror as new as the mirror's, before the node is opened.
+type Restorer struct {
+	*mirror.Restorer
+	cfg   *config.Config
+	woken chan struct{}
+}
+
+// NewRestorer is for the node in dir. Mend repairs what damage it can without the mirror, and reports whether it did.
+func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Logger) (*Restorer, error) {
+	acknowledged, err := witness.ReadAcknowledged(vfs.OS(dir))
+	if err != nil {
+		return nil, err
+	}
+	chain, err := roster.OpenChain(vfs.OS(dir), cfg.Roster)
+	r := &Restorer{cfg: cfg, woken: make(chan struct{}, 1)}
+	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
+		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Mend: mend,
+		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
+		Wake:      func() { notify(r.woken) }, Log: log,
+	})
+	return r, nil
+}
+
+// Run returns once the node may be opened, or ctx has ended.
+func (r *Restorer) Run(ctx context.Context) {
+	var dialing sync.WaitGroup
+	defer dialing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	dialing.Go(func() { dialMirror(ctx, r.cfg, &r.Port) })
+	now := clock.System()
+	runTask(ctx, r.woken, func() time.Duration {
+		wait := r.Tick(now())
+		if r.Problem() == nil {
+			cancel()
+		}
+		return min(wait, member.Idle)
+	})
+}
+
+// dialMirror keeps port connected to the node's mirror until ctx ends.
+// On one machine it dials from the loopback address that the node has for peers, so that a firewall rule can cut the two apart.
+func dialMirror(ctx context.Context, cfg *config.Config, port *mirror.Port) {
+	var dialer net.Dialer
+	if local, err := net.ResolveTCPAddr("tcp", cfg.PeerListen); err == nil && local.IP.IsLoopback() && config.IsLoopback(cfg.Mirror) {
+		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
+	}
+	dial := func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", cfg.Mirror) }
+	mirror.Dial(ctx, dial, mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, port)
+}
