@@ -39,16 +39,16 @@ func idsOf(ops []store.Op) idset.Set {
 
 // commit writes ops, and on success sets the header that acknowledges them. Each op must have its ID.
 func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
-	return s.writeInTurn(w, r, idsOf(ops), func() ([]store.Op, error) { return ops, nil })
+	return s.writeInTurn(w, r, idsOf(ops), ops, nil)
 }
 
 // A plan chooses ops by what is stored.
 type plan func(*store.Snapshot) ([]store.Op, error)
 
 // commitChosen is commit for the ops of a plan, which must be among ids and may be none.
-// No other request writes any of ids from before the plan is made until its ops are applied.
+// No other write to any of ids takes effect between the making of the plan and its ops.
 func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, ids idset.Set, p plan) error {
-	return s.writeInTurn(w, r, ids, func() ([]store.Op, error) { return s.choose(p) })
+	return s.writeInTurn(w, r, ids, nil, p)
 }
 
 func (s *server) choose(p plan) ([]store.Op, error) {
@@ -60,15 +60,21 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 	return p(snap)
 }
 
-func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, choose func() ([]store.Op, error)) error {
+// writeInTurn writes ops, or if there is a plan, those that it chooses.
+func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, ops []store.Op, chooser plan) error {
 	var ack member.Ack
 	ctx := r.Context()
 	p, _ := ctx.Value(placeKey{}).(*place)
-	err := p.inTurn(ctx, ids, func() error {
-		ops, err := choose()
-		if err == nil {
-			ack, err = s.node.Write(ctx, ops)
+	err := p.inTurn(ctx, ids, chooser != nil, func(queued func()) (err error) {
+		if chooser != nil {
+			if ops, err = s.choose(chooser); err != nil {
+				return err
+			}
 		}
+		if len(ops) > 0 {
+			ops[0].Queued = queued
+		}
+		ack, err = s.node.Write(ctx, ops)
 		return err
 	})
 	if ack.Wait > 0 { // after the turn, so that it holds up no other write

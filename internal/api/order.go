@@ -31,6 +31,8 @@ var errOvertaken = errors.New("one of its records was written by another request
 // A write takes a place when its request begins to be read, and names its ids once it is read whole.
 // Until then it holds up nobody. It then waits for the writes that have named one of its ids
 // and are running or arrived earlier. If one that arrived later has gone first, it is refused whole.
+// A write that reads nothing waits only until they are in the store's queue, and may then share their
+// sync. Otherwise a client that corrects what it has just written would get one write for each sync.
 //
 // Between simultaneous requests the order is unknown. Either may go second, as long as its client is still connected.
 type writeOrder struct {
@@ -59,8 +61,10 @@ type turn struct {
 	number      uint64
 	arrived, at time.Time // at is when it finished, or zero
 	ids         idset.Set
+	reads       bool // its ops depend on what is stored
 	running     bool
-	over        chan struct{} // closed when it ends or is given up
+	queued      bool          // no later write can now take effect before it
+	changed     chan struct{} // nil, or closed when it is next queued or over
 }
 
 // join gives a request a place, which it must leave.
@@ -79,19 +83,25 @@ func (p *place) leave() {
 	p.element.Value = nil // finished writes keep the element
 }
 
-// inTurn calls write while no other request writes any of ids, unless p has been overtaken.
-func (p *place) inTurn(ctx context.Context, ids idset.Set, write func() error) error {
+// inTurn calls write after the earlier writes to any of ids, unless p has been overtaken. Later ones wait until
+// it returns, or until it calls queued if they read nothing.
+func (p *place) inTurn(ctx context.Context, ids idset.Set, reads bool, write func(queued func()) error) error {
 	o := p.order
 	o.mu.Lock()
 	o.turns++
-	t := &turn{by: p.element, number: o.turns, arrived: p.arrived, ids: ids, over: make(chan struct{})}
+	t := &turn{by: p.element, number: o.turns, arrived: p.arrived, ids: ids, reads: reads}
+	oldest, _ := o.places.Front().Value.(*place)
+	o.recent.drop(oldest.arrived)
 	o.recent.add(t)
 	defer o.end(t, o.named.PushBack(t))
 	for ahead := o.aheadLocked(t); ahead != nil; ahead = o.aheadLocked(t) {
-		over := ahead.over
+		if ahead.changed == nil {
+			ahead.changed = make(chan struct{})
+		}
+		changed := ahead.changed
 		o.mu.Unlock()
 		select {
-		case <-over:
+		case <-changed:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -102,7 +112,19 @@ func (p *place) inTurn(ctx context.Context, ids idset.Set, write func() error) e
 	if !t.running {
 		return errOvertaken
 	}
-	return write()
+	return write(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		t.queued = true
+		t.announceLocked()
+	})
+}
+
+func (t *turn) announceLocked() {
+	if t.changed != nil {
+		close(t.changed)
+		t.changed = nil
+	}
 }
 
 // rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it arrived.
@@ -127,7 +149,7 @@ func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
 // aheadLocked returns a turn that t must wait for, or nil. It prefers the last, so that a line wakes one at a time.
 func (o *writeOrder) aheadLocked(t *turn) (ahead *turn) {
 	for other := range o.rivalsLocked(t) {
-		if other.at.IsZero() && (other.running || other.arrived.Before(t.arrived)) && (ahead == nil || other.number > ahead.number) {
+		if other.at.IsZero() && (t.reads || !other.queued) && (other.running || other.arrived.Before(t.arrived)) && (ahead == nil || other.number > ahead.number) {
 			ahead = other
 		}
 	}
@@ -140,7 +162,7 @@ func (p *place) overtakenLocked(t *turn) bool {
 	}
 	contested := false
 	for other := range p.order.rivalsLocked(t) {
-		if other.at.Before(p.arrived) || other.by == p.element {
+		if underWay := other.queued && other.at.IsZero(); !underWay && other.at.Before(p.arrived) || other.by == p.element {
 			continue
 		}
 		if other.arrived.Sub(p.arrived) > simultaneous {
@@ -157,12 +179,12 @@ func (o *writeOrder) end(t *turn, named *linked.Element) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.named.Remove(named)
-	close(t.over)
+	t.announceLocked()
 	if !t.running {
 		o.recent.remove(t)
 		return
 	}
-	t.at, t.over = time.Now(), nil
+	t.at = time.Now()
 	o.finished, o.recent.finished = append(o.finished, t), append(o.recent.finished, t)
 	o.remembered += len(t.ids) + entryCost
 	o.forgetLocked()

@@ -97,7 +97,7 @@ func TestTheOrderForgetsOnlyWhatNoRequestNeedsAndRefusesWhatIsOlder(t *testing.T
 		join := func(arrived time.Time) *place { return o.join(arrived, func() bool { return false }) }
 		write := func(p *place, id uint64) error {
 			defer p.leave()
-			return p.inTurn(t.Context(), idset.Set{id}, func() error { return nil })
+			return p.inTurn(t.Context(), idset.Set{id}, false, func(func()) error { return nil })
 		}
 		began := time.Now()
 		clear, overtaken := join(began), join(began)
@@ -116,6 +116,54 @@ func TestTheOrderForgetsOnlyWhatNoRequestNeedsAndRefusesWhatIsOlder(t *testing.T
 		if err := write(join(began), 1); !errors.Is(err, errOvertaken) {
 			t.Errorf("a request from before all that is remembered got %v", err)
 		}
+	})
+}
+
+func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o writeOrder
+		var order []string
+		join := func() *place {
+			time.Sleep(2 * simultaneous)
+			return o.join(time.Now(), func() bool { return false })
+		}
+		write := func(p *place, name string, reads bool, during func(queued func())) {
+			go func() {
+				defer p.leave()
+				if p.inTurn(t.Context(), idset.Set{1}, reads, func(queued func()) error {
+					order = append(order, name)
+					during(queued)
+					return nil
+				}) != nil {
+					order = append(order, name+" refused")
+				}
+			}()
+			synctest.Wait()
+		}
+		want := func(names string) {
+			t.Helper()
+			if synctest.Wait(); strings.Join(order, ", ") != names {
+				t.Fatalf("got %q, not %q", order, names)
+			}
+		}
+		slow, step := join(), make(chan struct{})
+		write(join(), "first", false, func(queued func()) { <-step; queued(); <-step })
+		write(join(), "blind", false, func(func()) {})
+		want("first")
+		step <- struct{}{}
+		want("first, blind")
+		write(join(), "patch", true, func(func()) {})
+		write(join(), "last", false, func(func()) {})
+		want("first, blind")
+		step <- struct{}{}
+		want("first, blind, patch, last")
+		write(slow, "slow", false, func(func()) {})
+
+		order, slow = nil, join()
+		write(join(), "queued", false, func(queued func()) { queued(); <-step })
+		write(slow, "slow", false, func(func()) {})
+		want("queued, slow refused")
+		close(step)
 	})
 }
 

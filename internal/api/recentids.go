@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// recentFor is how long a finished turn stays in recentTurns.
-	recentFor = 3 * time.Second
+	// A finished turn stays in recentTurns until it is recentFor older than every request in progress,
+	// unless there are more than mostRecent ids.
+	recentFor  = time.Second
+	mostRecent = 1 << 18
 	// mostListed is the most ids under which a turn is listed there. A larger one is compared with every other.
 	mostListed = 1024
 )
@@ -20,6 +22,7 @@ const (
 type recentTurns struct {
 	byID     map[uint64]*listing
 	large    []*turn
+	size     int // the ids of all its turns, and one for each
 	finished []*turn   // those still listed, in order
 	dropped  time.Time // when the last one that is no longer listed finished
 }
@@ -30,13 +33,17 @@ type listing struct {
 	next *listing
 }
 
-func (r *recentTurns) add(t *turn) {
-	for len(r.finished) > 0 && t.arrived.Sub(r.finished[0].at) > recentFor {
+// drop takes when the oldest request in progress arrived.
+func (r *recentTurns) drop(oldest time.Time) {
+	for len(r.finished) > 0 && (oldest.Sub(r.finished[0].at) > recentFor || r.size > mostRecent) {
 		r.remove(r.finished[0])
 		r.dropped, r.finished[0] = r.finished[0].at, nil
 		r.finished = r.finished[1:]
 	}
-	if len(t.ids) > mostListed {
+}
+
+func (r *recentTurns) add(t *turn) {
+	if r.size += len(t.ids) + 1; len(t.ids) > mostListed {
 		r.large = append(r.large, t)
 		return
 	}
@@ -51,7 +58,7 @@ func (r *recentTurns) add(t *turn) {
 }
 
 func (r *recentTurns) remove(t *turn) {
-	if len(t.ids) > mostListed {
+	if r.size -= len(t.ids) + 1; len(t.ids) > mostListed {
 		r.large = slices.DeleteFunc(r.large, func(other *turn) bool { return other == t })
 		return
 	}

@@ -29,6 +29,9 @@ type Op struct {
 	If Condition
 	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
 	MayBeAbsent bool
+	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied
+	// after that call takes effect before this one. It must not block.
+	Queued func()
 }
 
 func (op Op) id() string {
@@ -115,6 +118,9 @@ func (s *Store) applyLogged(req *request) (uint64, error) {
 	s.queueMu.Lock()
 	s.queue = append(s.queue, req)
 	s.queueMu.Unlock()
+	if queued := req.ops[0].Queued; queued != nil {
+		queued()
+	}
 	for {
 		select {
 		case <-req.done:
@@ -125,6 +131,16 @@ func (s *Store) applyLogged(req *request) (uint64, error) {
 			}
 			<-s.leading
 		}
+	}
+}
+
+// awaitQueued returns once every batch that is now in the queue has left it. One that has left holds the turn until it is done.
+func (s *Store) awaitQueued() {
+	s.queueMu.Lock()
+	waiting := slices.Clone(s.queue[max(len(s.queue)-1, 0):])
+	s.queueMu.Unlock()
+	for _, last := range waiting {
+		<-last.done
 	}
 }
 
@@ -178,7 +194,7 @@ func (s *Store) commitLocked(group []*request) {
 		return
 	}
 	plan := newPlan(s.current.Load())
-	var frame []byte
+	frame := slices.Grow([]byte(nil), frameSize(group))
 	for _, req := range group {
 		if req.err = plan.add(req.ops, req.ids); req.err == nil {
 			req.seq = plan.seq
@@ -186,7 +202,7 @@ func (s *Store) commitLocked(group []*request) {
 		}
 	}
 	var err error
-	if frame == nil {
+	if len(frame) == 0 {
 		// A refusal says what the store holds, which a restart must not change by finding a failed batch.
 		if err = s.log.Settle(); err != nil {
 			err = fmt.Errorf("discard a failed write from the log: %w", err)
@@ -195,6 +211,14 @@ func (s *Store) commitLocked(group []*request) {
 		s.carryOutLocked(plan)
 	}
 	finish(group, err)
+}
+
+// frameSize returns about how many bytes the entries of a group take.
+func frameSize(group []*request) (size int) {
+	for _, req := range group {
+		size += req.bytes + 4*len(req.ops) + 16
+	}
+	return size
 }
 
 func finish(group []*request, err error) {

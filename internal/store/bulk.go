@@ -28,6 +28,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 	}
 	defer seg.release()
 
+	s.awaitQueued()
 	rivals := sightingOf(ops)
 	err = s.look(rivals, ops)
 
