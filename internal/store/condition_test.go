@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/tidwall/gjson"
 
@@ -43,6 +44,29 @@ func TestAFailedConditionRefusesTheWholeBatch(t *testing.T) {
 		m, _ = m.after([]Op{{Kind: Delete, ID: "r1"}})
 		must(t, s.Close())
 		wantState(t, mustOpen(t, disk), m)
+	}
+}
+
+func TestNoBatchOvertakesOneThatIsQueued(t *testing.T) {
+	for _, size := range []int{2, 60} { // through the log, and straight into a segment
+		synctest.Test(t, func(t *testing.T) {
+			r, s := rand.New(rand.NewPCG(1, 0)), mustOpen(t, vfs.NewMem())
+			first, second := upserts(r, "r", 1), upserts(r, "r", size)
+			var writers sync.WaitGroup
+			apply := func(ops []Op, want uint64) {
+				writers.Go(func() {
+					if seq, err := s.Apply(ops); seq != want || err != nil {
+						t.Errorf("a batch of %d became number %d: %v", len(ops), seq, err)
+					}
+				})
+			}
+			s.leading <- struct{}{}
+			first[0].Queued = func() { apply(second, 2) }
+			apply(first, 1)
+			synctest.Wait()
+			<-s.leading
+			writers.Wait()
+		})
 	}
 }
 
