@@ -59,7 +59,7 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	v.boxes = append(roomy(v.boxes), roughen(box.West, box.South, box.East, box.North))
 	v.last.add(&sum)
 	for i, order := range leaderOrders {
-		if leader := &v.last.leaders[i]; *leader == 0 || comesFirst(order, r, v.records[*leader-1]) {
+		if leader := &v.last.leaders.docs[i]; *leader == 0 || comesFirst(order, r, v.records[*leader-1]) {
 			*leader = doc + 1
 		}
 	}

@@ -56,9 +56,12 @@ func (c *collector) id(m *kept) string {
 	return m.id
 }
 
-// losesTie reports whether the page is full, and m has the rank of the last that is kept and comes after it.
-func (c *collector) losesTie(m candidate) bool {
-	return len(c.best) == c.size && m.rank == c.floor && c.compare(&kept{candidate: m}, &c.best[0]) > 0
+// tie returns the id of the last match that is kept, if no more can be and it has that rank.
+func (c *collector) tie(rank int64) (id string, ok bool) {
+	if len(c.best) < c.size || rank != c.best[0].rank {
+		return "", false
+	}
+	return c.id(&c.best[0]), true
 }
 
 // compare is negative if a comes first.

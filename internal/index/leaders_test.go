@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/query"
@@ -71,6 +72,29 @@ func TestAPageAmongTiesReadsFewIDs(t *testing.T) {
 		if r := must(Search(parts, ownArchive, query.All(), query.Page{Limit: 10, Order: order}, nil)); len(r.Hits) != 10 || reads > docs/3/4 {
 			t.Errorf("%d hits took %d ids, of about %d that tie", len(r.Hits), reads, docs/3)
 		}
+	}
+}
+
+func TestAHintNeverMisordersAnID(t *testing.T) {
+	m, settled := newMaker(4), 0
+	id := func() string {
+		b := bytes.Repeat([]byte("a"), m.IntN(2)*250)
+		for range 1 + m.IntN(12) {
+			b = append(b, "\x00aaaab"[m.IntN(6)])
+		}
+		return string(b)
+	}
+	for range 50_000 {
+		first, hinted, other := id(), id(), id()
+		hint := hintOf([]byte(hinted), []byte(first))
+		if got := hint.compare(first, other); got != 0 && got != strings.Compare(hinted, other) {
+			t.Fatalf("%q beside %q compares to %q as %d", hinted, first, other, got)
+		} else if got != 0 {
+			settled++
+		}
+	}
+	if settled < 40_000 {
+		t.Errorf("hints settled only %d", settled)
 	}
 }
 

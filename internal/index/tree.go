@@ -10,7 +10,7 @@ import (
 // The tree is implicit: level 0 has an envelope of each leaf, and each level above
 // has one of every eight below, up to a single root. An envelope is a cache line:
 //
-//	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | 0 × 3 | leaders u32 × 2 | 0 × 4 |
+//	| west, south, east, north f32 | first, last sort i64 | start, end i64 | traits u8 | hint, first 3 bytes | leaders u32 × 2 | rest of hint |
 const (
 	fanBits       = 3
 	envelopeBytes = cacheLine
@@ -70,10 +70,9 @@ func (s *envelope) append(dst []byte) []byte {
 	for _, t := range [...]record.Time{s.sorts.Start, s.sorts.End, s.spans.Start, s.spans.End} {
 		dst = le.AppendUint64(dst, uint64(t))
 	}
-	for _, v := range [...]uint32{uint32(s.traits), s.leaders[0], s.leaders[1], 0} {
-		dst = le.AppendUint32(dst, v)
-	}
-	return dst
+	l := &s.leaders
+	dst = append(append(dst, s.traits), l.hint[:3]...)
+	return append(le.AppendUint32(le.AppendUint32(dst, l.docs[0]), l.docs[1]), l.hint[3:]...)
 }
 
 func roundDown(v float64) float32 {
@@ -131,5 +130,8 @@ func (s *reader) envelope(level int, i uint32, into *envelope) {
 	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}
 	into.sorts = record.Span{Start: time(16), End: time(24)}
 	into.spans = record.Span{Start: time(32), End: time(40)}
-	into.traits, into.leaders = b[48], leaders{le.Uint32(b[52:]), le.Uint32(b[56:])}
+	into.traits, into.leaders = b[48], leaders{
+		docs: [...]uint32{le.Uint32(b[52:]), le.Uint32(b[56:])},
+		hint: idHint{b[49], b[50], b[51], b[60], b[61], b[62], b[63]},
+	}
 }
