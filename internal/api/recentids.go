@@ -22,7 +22,7 @@ const (
 type recentTurns struct {
 	byID     map[uint64]*listing
 	large    []*turn
-	size     int // the ids of all its turns, and one for each
+	size     int       // the ids of all its turns, and one for each
 	finished []*turn   // those still listed, in order
 	dropped  time.Time // when the last one that is no longer listed finished
 }
