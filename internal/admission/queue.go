@@ -83,7 +83,8 @@ func (q *Queue[T]) Push(j *Job[T]) bool {
 	defer q.mu.Unlock()
 	f := q.flowOf(j.From)
 	// Each turn of this flow comes after one turn of every other.
-	ahead, size := min(q.jobs, (len(f.jobs)+1)*len(q.waiting)), j.Bytes+jobBytes
+	place, size := placeOf(f.jobs, j), j.Bytes+jobBytes
+	ahead := min(q.jobs, (place+1)*len(q.waiting))
 	if q.wait(ahead) > (j.Deadline-j.Arrived)/2 || f.bytes > 0 && f.bytes+size > maxMemberBytes || q.bytes+size > maxBytes {
 		return false
 	}
@@ -93,7 +94,7 @@ func (q *Queue[T]) Push(j *Job[T]) bool {
 	if len(f.jobs) == 0 {
 		f.used, q.waiting = max(f.used, q.virtual), append(q.waiting, f)
 	}
-	f.jobs, f.bytes = byDeadline(f.jobs, j), f.bytes+size
+	f.jobs, f.bytes = slices.Insert(f.jobs, place, j), f.bytes+size
 	q.jobs, q.bytes = q.jobs+1, q.bytes+size
 	return true
 }
@@ -108,12 +109,13 @@ func (q *Queue[T]) flowOf(member wire.NodeID) *flow[T] {
 	return q.flows[member]
 }
 
-func byDeadline[T any](jobs []*Job[T], j *Job[T]) []*Job[T] {
+// placeOf returns where a job belongs among others that are in order of deadline.
+func placeOf[T any](jobs []*Job[T], j *Job[T]) int {
 	at := len(jobs)
 	for at > 0 && jobs[at-1].Deadline > j.Deadline {
 		at--
 	}
-	return slices.Insert(jobs, at, j)
+	return at
 }
 
 // Pop starts the next job, or returns nil if none may start. The caller ends it with Done.
@@ -193,7 +195,7 @@ func (q *Queue[T]) Done(now time.Duration, j *Job[T], again bool) (more bool) {
 	}
 	f, took := q.flows[j.From], min(now-j.started, slice)
 	if again {
-		q.long = byDeadline(q.long, j)
+		q.long = slices.Insert(q.long, placeOf(q.long, j), j)
 	} else {
 		f.bytes, q.bytes = f.bytes-j.Bytes-jobBytes, q.bytes-j.Bytes-jobBytes
 	}

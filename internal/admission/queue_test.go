@@ -36,8 +36,8 @@ func TestLongJobsLeaveAWorkerForShortOnes(t *testing.T) {
 		} else {
 			q.Done(now, j, true)
 		}
-		short := push(t, q, 1, 100, now+750*ms)
-		if q.Pop(now) != short {
+		short := &job{From: 1, Arrived: now, Deadline: now + 100*ms}
+		if !q.Push(short) || q.Pop(now) != short || q.Delay(now) > 0 {
 			t.Fatal("a short job waits for long ones")
 		}
 		q.Done(now, short, false)
