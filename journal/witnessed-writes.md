@@ -7,7 +7,7 @@ Under `area`, a silent node may have acknowledged anything inside its area, and 
 an old folder passed for current among three members, and a second copy of a folder undid a delete. And two majorities of five share one witness, so one liar was enough.
 
 The rules were model-checked first (`experiments/quorums`); [pledges.md](../docs/pledges.md) states them. This page is about fitting them to the product.
-All runs were on one shared machine with a load of 35 to 110 on 32 cores, so times are noisy, and each pair ran side by side.
+All runs were on one shared machine with a load of 25 to 110 on 32 cores, so times are noisy. All pairs but the busier one ran side by side.
 
 ## `manifest` against `area`
 
@@ -26,11 +26,12 @@ Real processes, the `field` corpus and mix. "Of the ideal" is the share complete
 | 2% loss between the sites: complete | 99.84% | 99.64% |
 | 3, 4, 5, 8 and 30 nodes, one off: searches that it cannot match, half with no area | 50% | 100% |
 | the same from 4 on, after the others restart one by one | 50% | 100% |
-| 30 nodes, 10,000 records a second in 1,075 requests: cores | 6.0 | 8.0 |
+| 30 nodes, 10,000 records a second in 1,075 requests: cores | 4.4; 6.0 in a busier run | 6.1; 8.0 |
+| 20,000 a second at one of them: cores; p50; writes that found no free connection in a stall | 2.5; 5 ms; 0.9% | 3.0; 13 ms; 2.7% |
 | the history checker's faults on 20 nodes, many down at once: writes acknowledged by running nodes | 77% | 57% |
 | searches complete there; promises broken | 44%; none | 44%; none |
 
-So `manifest` costs about 1.8 ms of CPU for each write request, nearly all in the kernel: four syncs and eight messages. Signing, and assembling the
+So `manifest` costs 1.6 to 1.8 ms of CPU for each write request, nearly all in the kernel: four syncs and eight messages. Signing, and assembling the
 manifest at the witnesses, are a sixth of it. It wins where a few nodes are down, and is the default. Where a third or more are down at random, it gains no search and loses writes. `area` stays for a node that must write while cut off.
 
 ## An addendum keeps its version's number
