@@ -45,8 +45,8 @@ func runExplain(ctx context.Context, o *searchFlags, limit int, archive string, 
 	c := &page.Coverage
 	fmt.Fprintf(out, "%s: %s.\n\n", archive, printable(c.Verdicts[archive]))
 	if r := c.RuledOut; r != nil {
-		fmt.Fprintf(out, "Ruled out: %d by area, %d by time, %d by tags, %d by words, %d by a pledge, %d as empty, %d as not searched.\n",
-			r.Area, r.Time, r.Tags, r.Words, r.Pledge, r.Empty, r.Collections)
+		fmt.Fprintf(out, "Ruled out: %d by area, %d by time, %d by properties, %d by tags, %d by words, %d by a pledge, %d as empty, %d as not searched.\n",
+			r.Area, r.Time, r.Properties, r.Tags, r.Words, r.Pledge, r.Empty, r.Collections)
 	}
 	printCoverage(out, c)
 	return nil

@@ -171,7 +171,7 @@ func TestRecoveringNodeDoesNotAnswer(t *testing.T) {
 func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
 	later := wire.AppendUint(nil, 99*wire.Field|wire.Required, 1)
 	searchOf := func(q []byte) []byte { return (&ask.Search{Page: firstPage, Query: q}).Append(nil) }
-	all, old := query.All().Append(nil), query.Overlapping(record.Span{End: 1})
+	all := query.All().Append(nil)
 	for name, c := range map[string]struct {
 		op            ask.Op
 		payload, tail []byte
@@ -181,7 +181,6 @@ func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
 		"a field of the search":  {op: ask.OpSearch, payload: append(searchOf(all), later...)},
 		"a condition":            {op: ask.OpSearch, payload: searchOf(slices.Concat(later, all))},
 		"a condition in stats":   {op: ask.OpStats, payload: slices.Concat(later, all)},
-		"a time under NOT":       {op: ask.OpSearch, payload: searchOf((&query.Query{Op: query.Not, Kids: []*query.Query{old}}).Append(nil))},
 	} {
 		b := newBench(t, "a")
 		req := ask.Request{ID: 7, Op: c.op, Budget: time.Second, Payload: c.payload}

@@ -49,7 +49,7 @@ func TestEveryLinkOfTheCatalogLeadsSomewhere(t *testing.T) {
 		}
 	}
 	f.call(404, "GET /collections/nobody", "")
-	f.call(404, "GET /queryables", "")
+	f.call(404, "GET /collections/nobody/queryables", "")
 	f.call(405, "DELETE /search", "")
 }
 

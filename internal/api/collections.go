@@ -58,6 +58,11 @@ func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
 	if i >= 0 {
 		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
 	}
+	return s.unlisted(r, name)
+}
+
+// unlisted returns the error for a name that this node's roster lacks.
+func (s *server) unlisted(r *http.Request, name string) error {
 	result := s.node.Search(context.WithoutCancel(r.Context()), planner.Request{
 		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
 		Deadline: planner.DefaultDeadline, MinCoverage: 1,
@@ -146,6 +151,8 @@ func describe(m node.Member, base string) map[string]any {
 			{Rel: "root", Type: jsonType, Href: base + "/"},
 			{Rel: "parent", Type: jsonType, Href: base + "/"},
 			{Rel: "items", Type: geoJSONType, Href: self + "/items"},
+			{Rel: queryablesRel, Type: schemaType, Href: self + "/queryables"},
+			{Rel: "describedby", Type: schemaType, Href: self + "/schema"},
 		},
 	}
 }

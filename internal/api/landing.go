@@ -12,6 +12,7 @@ var conformsTo = []string{
 	"https://api.stacspec.org/v1.0.0/collections",
 	"https://api.stacspec.org/v1.0.0/item-search",
 	"https://api.stacspec.org/v1.0.0/item-search#fields",
+	"https://api.stacspec.org/v1.0.0/item-search#filter",
 	"https://api.stacspec.org/v1.0.0/item-search#sort",
 	"https://api.stacspec.org/v1.0.0-rc.1/item-search#free-text",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features",
@@ -22,10 +23,20 @@ var conformsTo = []string{
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/core",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/geojson",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/oas30",
+	"http://www.opengis.net/spec/ogcapi-features-3/1.0/conf/filter",
+	"http://www.opengis.net/spec/ogcapi-features-3/1.0/conf/features-filter",
+	"http://www.opengis.net/spec/cql2/1.0/conf/basic-cql2",
+	"http://www.opengis.net/spec/cql2/1.0/conf/cql2-text",
+	"http://www.opengis.net/spec/cql2/1.0/conf/cql2-json",
+	"http://www.opengis.net/spec/cql2/1.0/conf/advanced-comparison-operators",
+	"http://www.opengis.net/spec/cql2/1.0/conf/case-insensitive-comparison",
+	"http://www.opengis.net/spec/cql2/1.0/conf/basic-spatial-functions",
+	"http://www.opengis.net/spec/cql2/1.0/conf/basic-spatial-functions-plus",
 }
 
 // openAPIDocument lists the options of a search of items under that path, and not under its GET. GDAL takes
 // each parameter of the GET for a filter on the property of that name, and then leaves the filtering to us.
+// Only filter-lang is there, since GDAL otherwise sends a condition on any date as datetime.
 //
 //go:embed openapi.json
 var openAPIDocument []byte
@@ -53,6 +64,7 @@ func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 			{Rel: "conformance", Type: jsonType, Href: base + "/conformance"},
 			{Rel: "service-desc", Type: openAPIType, Href: base + "/api"},
 			{Rel: "data", Type: jsonType, Href: base + "/collections"},
+			{Rel: queryablesRel, Type: schemaType, Href: base + "/queryables"},
 			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodGet},
 			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodPost},
 		},

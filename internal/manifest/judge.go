@@ -19,12 +19,13 @@ const (
 	Empty
 	Area
 	Time
+	Properties
 	Tags
 	Words
 )
 
 func (c Cause) String() string {
-	return [...]string{"none", "empty", "area", "time", "tags", "words"}[c]
+	return [...]string{"none", "empty", "area", "time", "properties", "tags", "words"}[c]
 }
 
 // timedKeys is how many of a probe's first keys can lower a bound. The others can only rule an archive out.
@@ -77,6 +78,9 @@ func (p *Probe) judge(c *cover, layers Layers) (j Judgement) {
 	}
 	if j.Cause = p.judgeCells(c, &j); j.RuledOut() {
 		return j
+	}
+	if c.gaps&summary.AnyProperty == 0 && p.properties.refutedBy(c.properties) {
+		return Judgement{Cause: Properties}
 	}
 	for key := range p.listed(c).All() {
 		if !c.tags.Has(filter.ItemOf(p.keys[key], c.owner)) {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/geo"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/pledge"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
@@ -29,6 +30,8 @@ type cover struct {
 	open, unkeyed cells.List
 	tags          filter.List
 	steps         steps
+	// properties is empty if the records have none beyond the core, unless gaps has AnyProperty.
+	properties property.Packed
 }
 
 // Manifest is one whole version. It is immutable and safe to share.
@@ -79,6 +82,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 	}
 	m.folded, m.newest, m.fresh = m.part(partFolded), m.part(partNewest), m.part(partFresh)
 	m.open, m.unkeyed, m.tags, m.steps = m.part(partOpen), m.part(partUnkeyed), m.part(partTags), m.part(partSteps)
+	m.properties = m.part(partProperties)
 
 	if !m.samePart(prev.Head, partCells) || !m.samePart(prev.Head, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
 		m.cells = cells.NewTable(m.part(partCells))

@@ -7,26 +7,31 @@ import (
 	"sort"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
 )
 
-// outline is an owner's cells, steps and tags while they are being added to.
+// outline is an owner's cells, steps, tags and properties while they are being added to.
 type outline struct {
 	owner wire.NodeID
-	gaps  summary.Gaps // AnyPlace, AnyInstrument and AnyKeyword
+	gaps  summary.Gaps // AnyPlace, AnyInstrument, AnyKeyword and AnyProperty
 	cells cells.Table
 	steps summary.Steps
 	tags  filter.List
+
+	census     property.Census
+	properties property.Packed // of census
 }
 
-const outlineGaps = summary.AnyPlace | summary.AnyInstrument | summary.AnyKeyword
+const outlineGaps = summary.AnyPlace | summary.AnyInstrument | summary.AnyKeyword | summary.AnyProperty
 
 func newOutline(owner wire.NodeID, s *summary.Outline) *outline {
 	o := &outline{owner: owner, cells: cells.NewTable(s.Cells.List(cells.MaxBase)), steps: s.Steps}
 	o.addTags(s)
+	o.addProperties(s)
 	return o
 }
 
@@ -35,7 +40,18 @@ func (o *outline) widen(s *summary.Outline) bool {
 	gaps, tags, steps := o.gaps, len(o.tags), o.steps
 	o.addTags(s)
 	o.steps = o.steps.With(s.Steps)
-	return o.cells.Widen(&s.Cells) || o.gaps != gaps || len(o.tags) != tags || !slices.Equal(o.steps, steps)
+	properties := o.addProperties(s)
+	return o.cells.Widen(&s.Cells) || properties || o.gaps != gaps || len(o.tags) != tags || !slices.Equal(o.steps, steps)
+}
+
+func (o *outline) addProperties(s *summary.Outline) (changed bool) {
+	if len(s.Properties.Listed) == 0 {
+		return false
+	}
+	before := o.properties
+	o.census = o.census.With(s.Properties)
+	o.properties = o.census.Pack()
+	return !slices.Equal(before, o.properties)
 }
 
 // addTags stops listing keywords first, so that many of them do not crowd out the instruments.

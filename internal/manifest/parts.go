@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tidewater/internal/manifest/filter"
+	"tidewater/internal/property"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
@@ -29,8 +30,9 @@ const (
 	partFresh
 	partOpen
 	partUnkeyed
-	partNext    = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
-	partRelease                                   // the version of the owner's program
+	partNext       = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
+	partRelease                                      // the version of the owner's program
+	partProperties                                   // a census of the archive's properties; see cover
 )
 
 const (
@@ -67,6 +69,8 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return cells.Size, maxUnkeyed, true
 	case partNext:
 		return tierSize, 1, true
+	case partProperties:
+		return 1, property.MaxPacked, true
 	case partRelease:
 		return 1, maxRelease, true
 	}

@@ -20,9 +20,10 @@ type Probe struct {
 	placed   bool       // the query has a region
 	goal     cells.Goal // of the first search
 
-	keys    []summary.Key
-	lengths []int
-	need    need
+	keys       []summary.Key
+	lengths    []int
+	need       need
+	properties *propertyNeed
 	// Which of the keys are of each sort.
 	instruments, keywords, ids, timed KeySet
 }
@@ -30,9 +31,10 @@ type Probe struct {
 // NewProbe prepares the query for a page. Bounds are in the page's order, and relevance has none.
 func NewProbe(whole *query.Query, page query.Page) *Probe {
 	q := whole.Split()
+	q.Span = spanOf(&q)
 	p := &Probe{
 		order: page.Order, byAge: page.Order == query.Newest && !page.Count,
-		span: q.Span, placed: q.Intersects != nil || q.Within != nil,
+		span: q.Span, placed: q.Intersects != nil || q.Within != nil, properties: propertyNeedOf(whole, false),
 	}
 	if q.Intersects != nil || !p.placed {
 		p.searches = append(p.searches, cells.NewSearch(q.Intersects, q.Span))

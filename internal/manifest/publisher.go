@@ -158,7 +158,7 @@ func (p *Publisher) showLocked() {
 	o, v := p.outline, p.words
 	p.live.Store(&cover{
 		owner: p.cfg.Self, gaps: o.gaps | v.gaps, lull: lullAfter(o.steps, p.wall), cells: o.cells, steps: encodeSteps(o.steps), tags: o.tags,
-		folded: v.names, newest: v.newest, fresh: v.freshNames, open: v.open, unkeyed: v.unkeyed,
+		folded: v.names, newest: v.newest, fresh: v.freshNames, open: v.open, unkeyed: v.unkeyed, properties: o.properties,
 	})
 }
 

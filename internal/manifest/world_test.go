@@ -9,7 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/clock"
+	"tidewater/internal/cql2"
 	"tidewater/internal/geo"
 	"tidewater/internal/manifest"
 	"tidewater/internal/manifest/manifesttest"
@@ -236,7 +239,53 @@ func (d dice) record(id string, words int) *record.Record {
 	if d.IntN(2) == 0 { // a crowded place, whose older records are not keyed
 		r.Shape = geo.Point(21.25+pick(d, 0, 0.1, 0.25), 21.25)
 	}
+	var properties string
+	for range pick(d, 0, 0, 1, 3) {
+		properties += fmt.Sprintf(`,%q:%s`, d.property(), pick(d, "%s", "%s", "[%s,null]", `{"m":%s}`))
+		properties = strings.Replace(properties, "%s", d.value(), 1)
+	}
+	r.HasExtras, r.JSON = properties != "", fmt.Appendf(nil, `{"properties":{"datetime":%q%s}}`, r.Sort, properties)
 	return r
+}
+
+// property returns a name. A large archive comes to have more than a census lists.
+func (d dice) property() string {
+	return pick(d, "mag", "kind", "mag", "kind", strings.Repeat("long", 20), fmt.Sprint("p", d.IntN(400)))
+}
+
+// value returns JSON, with numbers on the edges of bins and beside them.
+func (d dice) value() string {
+	number := float64(d.IntN(65)-32) * pick(d, 1, 0.125, 1e-300, 1e17) * pick(d, 1, 1, 1+1e-15, 1-1e-15)
+	return pick(d, fmt.Sprint(number), fmt.Sprint(number), fmt.Sprint(d.IntN(2) == 0), `"`+d.time().String()+`"`,
+		fmt.Sprintf(`"%s%d"`, pick(d, "Straße", "STRASSE", ""), d.IntN(pick(d, 2, 2, 60))))
+}
+
+// filterNear returns CQL2 that mostly tests r's own values.
+func (d dice) filterNear(r *record.Record, depth int) string {
+	if depth > 0 {
+		return fmt.Sprintf("%s(%s %s %s)", pick(d, "", "", "NOT "), d.filterNear(r, d.IntN(depth)), pick(d, "AND", "OR"), d.filterNear(r, d.IntN(depth)))
+	}
+	name, value := d.property(), gjson.Parse(d.value())
+	for key, own := range gjson.GetBytes(r.JSON, "properties").ForEach {
+		if d.IntN(3) == 0 || len(own.Raw) > 100 {
+			continue
+		}
+		if name, value = key.Str, own; own.IsObject() {
+			name, value = name+".m", own.Get("m")
+		} else if own.IsArray() {
+			value = own.Get("0")
+		}
+	}
+	literal := strings.ReplaceAll(value.Raw, `"`, "'")
+	switch _, err := record.ParseTime(value.Str); {
+	case d.IntN(10) == 0:
+		return name + pick(d, " IS NULL", " IS NOT NULL")
+	case err == nil:
+		literal = pick(d, literal, "TIMESTAMP("+literal+")", "DATE("+literal[:11]+"')")
+	case value.Type == gjson.String && d.IntN(2) == 0:
+		return fmt.Sprintf(pick(d, "CASEI(%s) = CASEI(%s)", "%s ILIKE %s", "%s LIKE %s", "%s IN ('other', %s)"), name, literal)
+	}
+	return name + pick(d, "=", "=", "<=", ">=", "<>", "<", ">") + literal
 }
 
 // text returns a random tree whose leaves are mostly taken from words.
@@ -301,6 +350,9 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 		q.Rest = append(q.Rest, query.AnyTag(others(r.Tags[1], record.KeywordTerm)...))
 	case kind == 2:
 		q.Rest = append(q.Rest, query.AnyID(others(r.ID, strings.ToUpper)...))
+	}
+	if d.IntN(3) == 0 {
+		q.Rest = append(q.Rest, must(cql2.Text(d.filterNear(r, d.IntN(3)))))
 	}
 	return query.All(append(q.Rest, query.Overlapping(q.Span), query.Intersecting(q.Intersects), query.Inside(q.Within))...)
 }

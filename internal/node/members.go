@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/geo"
 	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
@@ -33,6 +34,8 @@ type Member struct {
 	Age     time.Duration // since the member last vouched for the manifest
 	Pledge  pledge.Kind
 	Release string
+	// Properties is the census of its records. That of the node itself covers every write at once.
+	Properties property.Packed
 	// ManifestBytes is what the manifest takes here, without its kept filters.
 	ManifestBytes int
 
@@ -66,7 +69,7 @@ func (n *Node) Members() []Member {
 			}
 			if held := e.Manifest; held != nil {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
-				m.Forked = state.Roster.Rivals(e.RosterVersion)
+				m.Forked, m.Properties = state.Roster.Rivals(e.RosterVersion), held.Properties()
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind
@@ -78,6 +81,7 @@ func (n *Node) Members() []Member {
 				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Link(id), n.member.Planner.Load(now.Mono, id)}
 			}
 			if rm.ID == self {
+				m.Properties = n.member.Publisher.Properties()
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
 				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
 			}

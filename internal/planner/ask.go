@@ -231,7 +231,7 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 		if a.work += len(hit.Body); a.checker == nil {
 			a.checker = newChecker(a.Query, &a.Page)
 		}
-		if err := a.checker.check(hit); err != nil {
+		if err := a.checker.check(hit, e.archive); err != nil {
 			a.net.blame(e.id, err)
 			a.condemn(e)
 			return false

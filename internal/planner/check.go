@@ -35,14 +35,14 @@ func newChecker(q *query.Query, page *query.Page) *checker {
 }
 
 // check returns an error unless a hit's body is a Feature with that id and rank which matches the search.
-func (c *checker) check(hit *ask.Hit) error {
-	if err := c.fault(hit); err != nil {
+func (c *checker) check(hit *ask.Hit, archive string) error {
+	if err := c.fault(hit, c.query.In(archive)); err != nil {
 		return fmt.Errorf("record %.80q: %w", hit.ID, err)
 	}
 	return nil
 }
 
-func (c *checker) fault(hit *ask.Hit) error {
+func (c *checker) fault(hit *ask.Hit, q *query.Query) error {
 	r, err := record.ParseSent(hit.Body)
 	switch {
 	case err != nil:
@@ -51,8 +51,7 @@ func (c *checker) fault(hit *ask.Hit) error {
 		return fmt.Errorf("its own id is %.80q", r.ID)
 	case c.page.Rank(r, c.scored) != hit.Rank:
 		return errors.New("it does not have the rank that was claimed for it")
-	case c.query.Has(query.Archive): // which the checker is not told
-	case !c.query.Match(r) && (c.edges <= maxEdges || !mayMatch(c.query, r)):
+	case !q.Match(r) && (c.edges <= maxEdges || !mayMatch(q, r)):
 		return errors.New("it does not match the search")
 	}
 	return nil

@@ -31,7 +31,7 @@ func TestRecordsAreStillCheckedOnceTheGeometryIsSpent(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := c.check(&ask.Hit{Rank: c.page.Rank(stored, nil), ID: []byte("r"), Body: stored.JSON}); (err == nil) != r.passes {
+		if err := c.check(&ask.Hit{Rank: c.page.Rank(stored, nil), ID: []byte("r"), Body: stored.JSON}, "a"); (err == nil) != r.passes {
 			t.Errorf("%+v: %v", r, err)
 		}
 	}

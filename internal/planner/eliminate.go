@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/ask"
 	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
+	"tidewater/internal/query"
 	"tidewater/internal/view"
 	"tidewater/internal/wire"
 	"tidewater/internal/witness"
@@ -185,7 +186,8 @@ func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) *pledge.Pledge {
 // readArchives notes which members the search covers.
 func (el *eliminator) readArchives() {
 	only, except := el.Archives.Only, el.Archives.Except
-	if len(only)+len(except) == 0 {
+	tested := el.Query.Has(query.Archive)
+	if len(only)+len(except) == 0 && !tested {
 		return
 	}
 	el.searched = slices.Repeat([]bool{len(only) == 0}, el.roster.Slots())
@@ -199,6 +201,11 @@ func (el *eliminator) readArchives() {
 	}
 	el.plan.closed = mark(only, true) == len(only) && len(only) > 0
 	mark(except, false)
+	for _, member := range el.roster.Members {
+		if tested && el.Query.Excludes(member.Archive) {
+			el.searched[member.ID] = false
+		}
+	}
 }
 
 // readTokens notes each member's latest write in each of its incarnations,

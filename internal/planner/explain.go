@@ -52,6 +52,8 @@ func (v *verdicts) byManifest(id wire.NodeID, cause manifest.Cause) {
 		v.note(id, &v.counts.Area, "ruled out by area: its manifest shows no record there")
 	case manifest.Time:
 		v.note(id, &v.counts.Time, "ruled out by time: its manifest shows no record of that time in the area searched")
+	case manifest.Properties:
+		v.note(id, &v.counts.Properties, "ruled out by properties: its manifest shows no record with the values that the filter needs")
 	case manifest.Tags:
 		v.note(id, &v.counts.Tags, "ruled out by tags: its manifest shows none of them")
 	case manifest.Words:

@@ -194,7 +194,7 @@ func BenchmarkCheck(b *testing.B) {
 	checker := newChecker(q, page)
 	for i := 0; b.Loop(); i++ {
 		checker.edges = 0
-		if err := checker.check(&hits[i%len(hits)]); err != nil {
+		if err := checker.check(&hits[i%len(hits)], "a"); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -102,6 +102,7 @@ type RuledOut struct {
 	Empty       int `json:"empty"`
 	Area        int `json:"area"`
 	Time        int `json:"time"`
+	Properties  int `json:"properties"`
 	Tags        int `json:"tags"`
 	Words       int `json:"words"`
 	Pledge      int `json:"pledge"`

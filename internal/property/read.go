@@ -1,6 +1,7 @@
 package property
 
 import (
+	"math"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -13,18 +14,21 @@ import (
 const MaxName = 256
 
 // Type is a set of the ways in which values are written.
-type Type uint8
+type Type uint16
 
-// The types. List comes with the types of the entries.
+// The types. List and Member come with another.
 const (
-	Integer Type = 1 << iota
+	Integer Type = 1 << iota // of 32 bits
+	Long                     // an integer that a float64 holds
+	Huge                     // a larger one
 	Real
 	Flag
 	String
 	Date
 	DateTime
 	Object
-	List
+	List   // the value is an entry of a list
+	Member // the property is a member of an object
 )
 
 // Visitor is given one value of a property. The name and the value are valid only during the call.
@@ -58,7 +62,7 @@ func (r *Reader) members(object gjson.Result) {
 		}
 		r.name = append(r.name[:outer], key.Str...)
 		if r.only == "" || r.only == string(r.name) {
-			r.values(&value)
+			r.values(&value, Type(min(outer, 1))*Member)
 		}
 		if value.Type == gjson.JSON && value.IsObject() && (outer > 0 || !record.IsCore(key.Str)) {
 			if r.name = append(r.name, '.'); r.only == "" || strings.HasPrefix(r.only, string(r.name)) {
@@ -68,44 +72,52 @@ func (r *Reader) members(object gjson.Result) {
 	}
 }
 
-func (r *Reader) values(v *gjson.Result) {
+func (r *Reader) values(v *gjson.Result, with Type) {
 	if v.Type != gjson.JSON || !v.IsArray() {
-		r.scalar(v, 0)
+		r.scalar(v, with)
 		return
 	}
 	empty := true
 	for _, entry := range v.ForEach {
-		r.scalar(&entry, List)
+		r.scalar(&entry, with|List)
 		empty = empty && entry.Type == gjson.Null
 	}
 	if empty {
-		r.emit(append(r.value[:0], byte(Other)), List)
+		r.emit(append(r.value[:0], byte(Other)), with|List)
 	}
 }
 
-func (r *Reader) scalar(v *gjson.Result, list Type) {
+func (r *Reader) scalar(v *gjson.Result, with Type) {
 	b := r.value[:0]
 	switch v.Type {
 	case gjson.Null:
 	case gjson.Number:
-		typ := Integer
-		if strings.ContainsAny(v.Raw, ".eE") || len(v.Raw) >= len("9223372036854775808") {
-			typ = Real
-		}
-		r.emit(appendNumber(b, v.Raw), typ|list)
+		r.emit(appendNumber(b, v.Raw, v.Num), numberType(v)|with)
 	case gjson.String:
 		t, typ := ParseTime(v.Str)
 		if typ == 0 {
 			typ = String
 		} else {
-			r.emit(appendTime(b, t), typ|list)
+			r.emit(appendTime(b, t), typ|with)
 		}
-		r.emit(append(append(b, byte(Text)), v.Str...), typ|list)
+		r.emit(append(append(b, byte(Text)), v.Str...), typ|with)
 	case gjson.True, gjson.False:
-		r.emit(append(b, OfBoolean(v.Type == gjson.True)...), Flag|list)
+		r.emit(append(b, OfBoolean(v.Type == gjson.True)...), Flag|with)
 	case gjson.JSON:
-		r.emit(append(b, byte(Other)), Object|list)
+		r.emit(append(b, byte(Other)), Object|with)
 	}
+}
+
+func numberType(v *gjson.Result) Type {
+	switch size := math.Abs(v.Num); {
+	case v.Num != math.Trunc(v.Num) || strings.ContainsAny(v.Raw, ".eE"):
+		return Real
+	case size <= math.MaxInt32:
+		return Integer
+	case size < 1<<53:
+		return Long
+	}
+	return Huge
 }
 
 func (r *Reader) emit(value []byte, t Type) {

@@ -62,7 +62,10 @@ func OfText(s string) Value { return Text.First() + Value(s) }
 func OfTime(t record.Time) Value { return Value(appendTime(nil, t)) }
 
 // OfNumber returns the value of a decimal number.
-func OfNumber(text string) Value { return Value(appendNumber(nil, text)) }
+func OfNumber(text string) Value {
+	f, _ := strconv.ParseFloat(text, 64) // out of range, it is an infinity
+	return Value(appendNumber(nil, text, f))
+}
 
 const signBit = 1 << 63
 
@@ -70,10 +73,9 @@ func appendTime(dst []byte, t record.Time) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, byte(Time)), uint64(t)^signBit)
 }
 
-// appendNumber appends the nearest float64, without trailing zeros. A whole number that
+// appendNumber appends f, the nearest float64, without trailing zeros. A whole number that
 // fits an int64 is kept exactly: as the float64 below it, and then the difference.
-func appendNumber(dst []byte, text string) []byte {
-	f, _ := strconv.ParseFloat(text, 64) // out of range, it is an infinity
+func appendNumber(dst []byte, text string, f float64) []byte {
 	var rest int64
 	if math.Abs(f) >= 1<<53 {
 		if n, err := strconv.ParseInt(text, 10, 64); err == nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/summary/cells"
 )
@@ -20,7 +21,7 @@ func timeOf(r *record.Record) record.Time { return roundUp(max(r.Span.End, r.Sor
 
 // OutlineOf returns a summary of records that has no keys, and so matches any word. It costs a fifth of [Of].
 func OutlineOf(records []*record.Record) *Summary {
-	s := &Summary{Outline: Outline{Gaps: AnyWord}}
+	s := &Summary{Outline: Outline{Gaps: AnyWord, Properties: property.CensusOf(records)}}
 	for _, r := range records {
 		s.outline(r, func(geo.Box, record.Span) {})
 	}
@@ -30,7 +31,7 @@ func OutlineOf(records []*record.Record) *Summary {
 
 // Of returns the summary of records.
 func Of(records []*record.Record) *Summary {
-	s, text := new(Summary), 0
+	s, text := &Summary{Outline: Outline{Properties: property.CensusOf(records)}}, 0
 	var places []cells.Place          // of each record in turn
 	ends := make([]int, len(records)) // of each record's places
 	for i, r := range records {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/wire"
@@ -17,7 +18,7 @@ import (
 
 // A stored summary. Numbers are varints, times are in seconds, and each block follows its length.
 //
-//	first block:   gaps | cells | wide cells | steps | instruments | keywords | visits | count of ids
+//	first block:   gaps | cells | wide cells | steps | instruments | keywords | census | visits | count of ids
 //	other blocks:  base time | entries, in order of key
 //	entry:         (position less the one before)<<2 + kind | place, if Placed | time less the base, if it has one
 //	at the end:    XXH3-128 of all before, which is its Name
@@ -85,6 +86,7 @@ func (s *Summary) appendFirstBlock(dst []byte) []byte {
 			dst = binary.AppendUvarint(dst, uint64(k>>lowBits))
 		}
 	}
+	dst = wire.AppendBytes(dst, s.Properties.Pack())
 	dst = binary.AppendUvarint(dst, uint64(len(s.visits)))
 	var last visit
 	for _, v := range s.visits {
@@ -105,6 +107,10 @@ func (s *Summary) readOutline(r *wire.Reader) {
 		for range r.Int(MaxTags) {
 			*tags = append(*tags, Key(r.Uvarint()<<lowBits))
 		}
+	}
+	var err error
+	if s.Properties, err = property.Packed(r.Bytes()).Unpack(); err != nil {
+		r.Fail()
 	}
 }
 

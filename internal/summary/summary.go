@@ -2,7 +2,7 @@
 // A write, a segment and a whole archive each have such a summary, so a node never needs
 // its records to learn what to publish.
 //
-// A [Summary] has two halves. Its [Outline] is where and when the records are, and their tags.
+// A [Summary] has two halves. Its [Outline] is where and when the records are, their tags and their properties.
 // Its keys are whole hashes of words, prefixes and ids, and of words paired with places; a
 // word's key has the time of the newest record with that word.
 //
@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/words"
@@ -22,8 +23,8 @@ import (
 const (
 	// PlaceVersion covers the geometry, the grid and the reading of times.
 	PlaceVersion = uint64(geo.Version)<<8 | 2
-	// WordVersion covers the tokenizer, and what a key is.
-	WordVersion = uint64(words.Version)<<8 | 4
+	// WordVersion covers the tokenizer, what a key is, and that an outline has a census of properties.
+	WordVersion = uint64(words.Version)<<8 | 5
 )
 
 // Gaps says what a summary does not cover. Nothing may be ruled out by those things.
@@ -36,8 +37,9 @@ const (
 	AnyInstrument                  // too many to list, so they are only keys
 	AnyKeyword                     // likewise
 	AnyID                          // too many to be keys
+	AnyProperty                    // there is no census
 
-	Anything = AnyPlace | AnyWord | AnyInstrument | AnyKeyword | AnyID
+	Anything = AnyPlace | AnyWord | AnyInstrument | AnyKeyword | AnyID | AnyProperty
 )
 
 const (
@@ -53,6 +55,7 @@ type Outline struct {
 	Cells                 cells.Set
 	Steps                 Steps
 	Instruments, Keywords []Key // in order
+	Properties            property.Census
 }
 
 // Summary covers some records. It is immutable.
@@ -74,6 +77,7 @@ func Union(parts ...*Summary) *Summary {
 		s.wide.Merge(&p.wide)
 		s.Steps = append(s.Steps, p.Steps...)
 		s.Instruments, s.Keywords = append(s.Instruments, p.Instruments...), append(s.Keywords, p.Keywords...)
+		s.Properties = s.Properties.With(p.Properties)
 		s.ids, s.runs = s.ids+p.ids, append(s.runs, p.runs...)
 	}
 	if s.visits = mergeVisits(parts); len(parts) == 1 {
