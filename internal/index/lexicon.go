@@ -33,14 +33,6 @@ func (l *lexicon) probe(key Key) *uint64 {
 	}
 }
 
-func (l *lexicon) find(key Key) (n uint32, ok bool) {
-	if len(l.slots) == 0 {
-		return 0, false
-	}
-	slot := *l.probe(key)
-	return uint32(slot) - 1, slot != 0
-}
-
 // intern returns key's number, which is the next one if key is new.
 func (l *lexicon) intern(key Key) uint32 {
 	if 4*l.len() >= 3*len(l.slots) {

@@ -11,15 +11,16 @@ import (
 
 // View is the first docs of a Buffer. Later additions do not show in it.
 type View struct {
-	root    envelope
-	buffer  *Buffer
-	records []*record.Record
-	docs    []bufferDoc
-	boxes   []roughBox // of each doc
-	full    []envelope // of each full leaf
-	last    envelope   // of the docs after those
-	words   int64
-	bytes   int
+	root       envelope
+	buffer     *Buffer
+	terms, ids *postings // which may have later docs too
+	records    []*record.Record
+	docs       []bufferDoc
+	boxes      []roughBox // of each doc
+	full       []envelope // of each full leaf
+	last       envelope   // of the docs after those
+	words      int64
+	bytes      int
 }
 
 // Record returns a doc's record, which must not be changed.
@@ -41,17 +42,13 @@ func (v *View) usualSort() record.Time { return v.root.sorts.End }
 
 // DocFreq implements Source.
 func (v *View) DocFreq(word string) (docs int64, _ error) {
-	v.buffer.mu.RLock()
-	defer v.buffer.mu.RUnlock()
-	v.buffer.terms.lookup(NewKey(word), v.size(), func(_ uint32, mask uint64) { docs += int64(bits.OnesCount64(mask)) })
+	v.terms.lookup(NewKey(word), v.size(), func(_ uint32, mask uint64) { docs += int64(bits.OnesCount64(mask)) })
 	return docs, nil
 }
 
 // findID finds the last doc with an id, deleted or not.
 func (v *View) findID(id Key) (doc uint32, ok bool) {
-	v.buffer.mu.RLock()
-	defer v.buffer.mu.RUnlock()
-	v.buffer.ids.lookup(id, v.size(), func(leaf uint32, mask uint64) {
+	v.ids.lookup(id, v.size(), func(leaf uint32, mask uint64) {
 		if !ok && mask != 0 {
 			doc, ok = leaf<<leafBits|uint32(bits.Len64(mask)-1), true
 		}
@@ -187,21 +184,19 @@ func (s *searcher) scoreRecord(r *record.Record) int64 {
 }
 
 func (v *View) bind(c *condition, s *searcher) {
-	v.buffer.mu.RLock()
-	defer v.buffer.mu.RUnlock()
 	switch c.op {
 	case opIDs:
 		for _, id := range c.anyOf {
-			v.buffer.ids.lookup(NewKey(id), v.size(), s.sets.add)
+			v.ids.lookup(NewKey(id), v.size(), s.sets.add)
 		}
 	case opTags:
 		for _, tag := range c.anyOf {
-			v.buffer.terms.lookup(NewKey(tag), v.size(), s.sets.add)
+			v.terms.lookup(NewKey(tag), v.size(), s.sets.add)
 		}
 	case opPrefix:
-		v.buffer.terms.lookupPrefix(c.key.text, v.size(), s.sets.add)
+		v.terms.lookupPrefix(c.key.text, v.size(), s.sets.add)
 	default:
-		v.buffer.terms.lookup(c.key, v.size(), s.sets.add)
+		v.terms.lookup(c.key, v.size(), s.sets.add)
 	}
 	c.bindSet(s.sets.finish())
 }
