@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/vfs"
 )
@@ -18,7 +19,8 @@ const (
 // mark lies beside the key, outside the data folder, and says what that folder must hold.
 // It is written after what it names is durable, so it is never ahead of a sound disk.
 type mark struct {
-	file *slotFile
+	saved atomic.Pointer[position] // the written position that the file last took
+	file  *slotFile
 
 	mu sync.Mutex // guards the values and orders the writes; never held over a sync
 	markValues
@@ -71,9 +73,11 @@ func (m *mark) update(change func(*markValues)) error {
 	for _, field := range m.fields() {
 		value = binary.LittleEndian.AppendUint64(value, *field)
 	}
+	m.saved.Store(nil)
 	if err := m.file.put(0, value); err != nil {
 		return fmt.Errorf("write the mark: %w", err)
 	}
+	m.saved.Store(new(m.written))
 	return nil
 }
 
@@ -95,7 +99,11 @@ func (m *mark) noteGeneration(generation uint64) error {
 	return m.update(func(v *markValues) { v.generation = generation })
 }
 
+// noteWrite need not wait for the file if it holds p already, as it often does when writes have shared a commit.
 func (m *mark) noteWrite(p position) error {
+	if saved := m.saved.Load(); saved != nil && *saved == p {
+		return nil
+	}
 	return m.update(func(v *markValues) {
 		if p.after(v.written) {
 			v.written = p
