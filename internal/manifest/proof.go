@@ -16,7 +16,9 @@ const (
 	// maxClaims is the most claims in one request.
 	maxClaims = 4096
 	// proofRun is how many claims a keeper waits for memory for at once.
-	proofRun = 16
+	proofRun = 8
+	// proofRatio is about how many times longer a reply is than its request.
+	proofRatio = 12
 	// maxProofBytes is where a keeper stops proving and says nothing of the rest.
 	maxProofBytes = 1 << 20
 )
@@ -83,6 +85,7 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 		}
 	}
 	r, start := wire.NewReader(claims), len(dst)
+	dst = slices.Grow(dst, min(proofRatio*len(claims), maxProofBytes))
 	var run [proofRun]keptLookUp
 	var page []byte
 	for read := 0; r.Len() > 0 && f.Err() == nil; {
@@ -94,8 +97,10 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 			f.Fail()
 			break
 		}
-		for i := range run[:n] {
-			run[i].prefetch()
+		for _, step := range [...]func(*Layer, int){(*Layer).PrefetchOffsets, (*Layer).PrefetchProof} {
+			for i := range run[:n] {
+				run[i].prefetch(step)
+			}
 		}
 		for i := range run[:n] {
 			d := noDepth
@@ -143,11 +148,16 @@ func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
 	}
 }
 
-func (u *keptLookUp) prefetch() {
-	for _, l := range u.layers[:u.tiers] {
-		if l != nil {
-			l.Prefetch(filter.PageOf(u.key, l.Ref().Pages))
+// prefetch brings one step of the way to each page into the cache.
+func (u *keptLookUp) prefetch(step func(l *Layer, page int)) {
+	visit := func(tier int, k summary.Key) bool {
+		if l := u.layers[tier]; l != nil {
+			step(l, filter.PageOf(k, l.Ref().Pages))
 		}
+		return true
+	}
+	if u.each(times, visit); !u.overall {
+		u.each(presence, visit)
 	}
 }
 

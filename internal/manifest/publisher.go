@@ -81,11 +81,15 @@ const foldAtOpen = 2_000_000
 // OpenPublisher prepares the summary of a store, from its segments' summaries and the checkpoint. What
 // it cannot read leaves the summary wide, for Maintain to report. It signs nothing until Start.
 func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
-	folded, purged := (&Publisher{cfg: cfg}).restore()
-	p := &Publisher{cfg: cfg, words: newVocabulary(cfg.Self, folded), wall: record.Time(now.Wall)}
+	p := &Publisher{cfg: cfg, wall: record.Time(now.Wall)}
 	snap := cfg.Snapshot()
 	defer snap.Release()
 	from, store := sources(snap.Summaries()), measure(snap)
+	folded, purged := p.restore()
+	if more, found, _ := from.recognise(cfg.Self, folded); found {
+		folded, _ = more, p.checkpoint(more, purged) // a failure costs only the next start this work again
+	}
+	p.words = newVocabulary(cfg.Self, folded)
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
 	if len(folded) > 0 {
 		p.keysBuilt.store.purged = min(purged, store.purged)

@@ -388,3 +388,25 @@ func TestTwoHistoriesOfOneIncarnationKeepApart(t *testing.T) {
 		t.Errorf("versions %d and %d", a.Version, b.Version)
 	}
 }
+
+func TestAMergeOfFoldedSegmentsIsReadOnlyOnce(t *testing.T) {
+	o := newOwner()
+	for _, stem := range []string{"a", "b"} {
+		o.write(notes(stem, 30_000))
+		o.store.Merge(1)
+	}
+	o.settle()
+	o.store.Merge(3)
+	loads := 0
+	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &loads} }
+	o.open(2)
+	loads = 0
+	for i := range 3 {
+		o.write(notes(fmt.Sprint("new", i, "x"), 2100))
+		o.settle()
+	}
+	o.open(3)
+	if m := o.settle(); loads != 1 || ruledOut(t, wordQuery("a7"), m, o) { // the start needs its outline
+		t.Errorf("the merged segment was read %d more times, or its word is lost", loads)
+	}
+}

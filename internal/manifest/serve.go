@@ -17,7 +17,7 @@ type retiredTier struct {
 func (p *Publisher) retireLocked(now time.Duration, before, next stack) {
 	p.retired = slices.DeleteFunc(p.retired, func(t retiredTier) bool { return now-t.at > Lease })
 	for _, t := range before {
-		if !slices.Contains(next, t) {
+		if !slices.ContainsFunc(next, func(kept *ownTier) bool { return kept.tier == t.tier }) {
 			p.retired = append(p.retired, retiredTier{&ownTier{tier: t.tier, layers: t.layers}, now})
 		}
 	}

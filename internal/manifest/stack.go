@@ -86,6 +86,17 @@ func (s stack) keys() (sum int) {
 	return sum
 }
 
+// covered returns the names of the stored summaries that the stack covers.
+func (s stack) covered() map[summary.Name]bool {
+	names := map[summary.Name]bool{}
+	for _, t := range s {
+		for _, name := range t.covers {
+			names[name] = true
+		}
+	}
+	return names
+}
+
 func (s stack) names() tiers {
 	names := make(tiers, 0, len(s)*tierSize)
 	for _, t := range s {

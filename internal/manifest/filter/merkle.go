@@ -72,10 +72,26 @@ func (l *Layer) eachDigest(visit func(stored []byte, d Digest)) (root Digest) {
 	return root
 }
 
-// Prefetch brings the start of a look-up in a page into the cache.
-func (l *Layer) Prefetch(page int) {
+// PrefetchOffsets brings what PrefetchProof reads into the cache, and the digests on a page's path.
+func (l *Layer) PrefetchOffsets(page int) {
 	cpu.PrefetchAt(&l.pageSums[page])
-	cpu.PrefetchAt(&l.data[page*offsetSize])
+	cpu.Prefetch(l.data[page*offsetSize:][:offsetSize])
+	for level, width, at := l.tree(), parents(int(l.ref.Pages)), page/arity; width > 1; width, at = parents(width), at/arity {
+		from, to := family(at/arity, width)
+		cpu.Prefetch(level[from*digestSize : to*digestSize])
+		level = level[width*digestSize:]
+	}
+}
+
+// PrefetchProof brings a page and its siblings into the cache.
+func (l *Layer) PrefetchProof(page int) {
+	l.read(func() bool {
+		from, to := family(page/arity, int(l.ref.Pages))
+		if start, end := l.pageEnd(from-1), l.pageEnd(to-1); start <= end && end <= len(l.data) {
+			cpu.Prefetch(l.data[start:min(end, start+1024)])
+		}
+		return true
+	})
 }
 
 // AppendProof appends a page after its length, then the digests of its
