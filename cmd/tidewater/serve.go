@@ -39,6 +39,7 @@ func newServeCommand() *cobra.Command {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
 			headroom.Keep(limits.Target)
 			headroom.Allow(int64(2*min(runtime.GOMAXPROCS(0), 16)-1) * 8 << 20) // garbage comes as fast as cores make it
+			addThreadsForDisk(dir)
 			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
 		},
 	}

@@ -15,9 +15,7 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 				f.found(i, p, doc, ok)
 			}
 		case *Segment:
-			for i := range ids {
-				f.start(probe{segment: source, part: p, id: i})
-			}
+			f.findIn(source, p)
 		}
 	}
 	for range f.waiting {
@@ -44,6 +42,25 @@ type probe struct {
 	block    uint64 // of the segment's id filter
 }
 
+// findIn seeks all the ids in one segment. Many overlap with one another, and a few with those of the next segments.
+func (f *finder) findIn(seg *Segment, part int) {
+	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
+	if len(ids) < ahead || len(filter) == 0 {
+		for i := range ids {
+			f.start(probe{segment: seg, part: part, id: i})
+		}
+		return
+	}
+	for i, id := range ids {
+		if i+ahead < len(ids) {
+			cpu.PrefetchAt(&filter[filter.blockOf(ids[i+ahead])*cacheLine])
+		}
+		if seg.mayHaveID(id, filter.blockOf(id)) {
+			f.lookUp(probe{segment: seg, part: part, id: i})
+		}
+	}
+}
+
 // start begins a probe, unless it is the zero one, and ends the one that has waited longest.
 func (f *finder) start(next probe) {
 	if seg := next.segment; seg != nil && len(seg.idFilter) > 0 {
@@ -53,9 +70,13 @@ func (f *finder) start(next probe) {
 	slot := &f.waiting[f.started%uint(len(f.waiting))]
 	p := *slot
 	*slot, f.started = next, f.started+1
-	if p.segment == nil || len(p.segment.idFilter) > 0 && !p.segment.mayHaveID(f.ids[p.id], p.block) {
-		return
+	if p.segment != nil && (len(p.segment.idFilter) == 0 || p.segment.mayHaveID(f.ids[p.id], p.block)) {
+		f.lookUp(p)
 	}
+}
+
+// lookUp goes to the segment's id table.
+func (f *finder) lookUp(p probe) {
 	if f.reader == nil || f.reader.Segment != p.segment {
 		f.reader = f.reading.of(p.segment)
 	}

@@ -55,11 +55,18 @@ func (f idFilter) finish() []byte {
 // scanBlock reports whether the n'th block has all of an id's bits, and what its checksum must be.
 func scanBlock(block *idBlock, n, picks uint64) (has bool, sum uint64) {
 	all, sum := uint64(1), (n+1)*mixer
-	for i := range idBlockWords {
+	take := func(i int) { // written out seven times, since the compiler unrolls no loop
 		word := le.Uint64(block[8*i:])
-		all &= word >> (picks >> 58)
-		sum, picks = bits.RotateLeft64(sum, 23)+word, picks<<6
+		all &= word >> (picks >> (58 - 6*i) & 63)
+		sum = bits.RotateLeft64(sum, 23) + word
 	}
+	take(0)
+	take(1)
+	take(2)
+	take(3)
+	take(4)
+	take(5)
+	take(6)
 	return all != 0, sum
 }
 

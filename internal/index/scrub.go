@@ -13,9 +13,9 @@ const ScrubBytes = 1 << 20
 // Pieces is how many there are.
 func (s *Segment) Pieces() int { return int((s.Size() + ScrubBytes - 1) / ScrubBytes) }
 
-// Scrub reads one piece from the disk itself, whatever memory holds of it, and checks it.
+// Scrub reads one piece from the disk itself, whatever memory holds of it, and returns it if it is sound.
 // The pieces together cover all that Verify does.
-func (s *Segment) Scrub(piece int) (err error) {
+func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 	defer func() {
 		if err != nil {
 			s.body.raiseAlarm()
@@ -25,7 +25,7 @@ func (s *Segment) Scrub(piece int) (err error) {
 	at := uint64(piece) * ScrubBytes
 	stored, err := s.mapping.ReadDisk(at, ScrubBytes)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	inBody := min(uint64(len(stored)), s.layout.Body-min(at, s.layout.Body))
 	page := uint32(at / pageBytes)
@@ -45,7 +45,7 @@ func (s *Segment) Scrub(piece int) (err error) {
 			panic(damage("its parity or its footer fails its checksum"))
 		}
 	}
-	return nil
+	return stored, nil
 }
 
 // deadRows is about how many bytes the rows of a segment's deleted docs take.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater/internal/commitlog"
@@ -26,9 +27,6 @@ func Verify(dir vfs.FS) (seq uint64, err error) {
 func Copy(dst, src vfs.FS) (seq uint64, err error) {
 	p, err := pinLive(src)
 	defer p.release()
-	if err == nil {
-		err = p.verify()
-	}
 	if err == nil && p.c != nil {
 		err = p.writeTo(dst)
 	}
@@ -122,9 +120,23 @@ func (p *pinned) verify() error {
 	return nil
 }
 
+// copyTo writes the very bytes that it has checked. It reads each once, and past the page cache, which the node needs.
+func (seg *segment) copyTo(dst vfs.File) error {
+	for piece := range seg.Pieces() {
+		sound, err := seg.Scrub(piece)
+		if err != nil {
+			return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
+		}
+		if _, err := dst.Write(sound); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (p *pinned) writeTo(dst vfs.FS) error {
 	for _, seg := range p.segments {
-		err := vfs.WriteFile(dst, fileName(seg.file, segmentSuffix), seg.mapping.Bytes())
+		err := vfs.Publish(dst, fileName(seg.file, segmentSuffix), seg.copyTo)
 		if err == nil && seg.spilled != 0 {
 			err = saveDeleted(dst, seg.spilled, p.spilled[seg.spilled])
 		}

@@ -72,7 +72,7 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 		pieces := seg.Pieces()
 		for n, end := due(seg.file, pieces); n < end && !seg.suspect.Load(); n++ {
 			piece := int(n % int64(pieces))
-			if seg.Scrub(piece) == nil && piece == 0 {
+			if _, damage := seg.Scrub(piece); damage == nil && piece == 0 {
 				err = errors.Join(err, s.scrubDeleted(seg))
 			}
 			s.counters.scrubbed.Add(1)

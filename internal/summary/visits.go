@@ -16,8 +16,6 @@ const (
 	maxDepth = 3200
 	// maxWeight bounds the words of all places together. Past it, every place has less depth.
 	maxWeight = 1 << 22
-	// maxVisits is about as many as maxWeight allows.
-	maxVisits = maxWeight / 16
 	// leftOut is the weight of a visit that stands for all records of its place at or before its time.
 	leftOut = math.MaxInt32
 )
