@@ -54,19 +54,26 @@ func (h *head) end() {
 // Read hangs up on a head that finds no room, since there is no request to reply to yet.
 func (c *client) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
+	switch charged, fits := c.chargeHead(n); {
+	case !fits:
+		_ = c.Close()
+		return 0, net.ErrClosed
+	case charged:
+		paceIntake(n)
+	}
+	return n, err
+}
+
+func (c *client) chargeHead(n int) (charged, fits bool) {
 	h := &c.head
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.size += n; h.budget == nil || h.size <= memory.Allowance/4 {
-		return n, err
+		return false, true
 	}
 	if h.account == nil {
 		h.account = h.budget.Open()
 		h.account.AwaitClient(func() { _ = c.SetDeadline(time.Now()) }) // closing would wait for a Read
 	}
-	if !h.account.Take(2 * n) { // a buffer grows by doubling
-		_ = c.Close()
-		return 0, net.ErrClosed
-	}
-	return n, err
+	return true, h.account.Take(2 * n) // a buffer grows by doubling
 }

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"runtime"
+	"sync"
 	"time"
 
 	"tidewater/internal/memory"
+	"tidewater/internal/pace"
 )
 
 const (
@@ -19,16 +22,42 @@ const (
 
 var errNoRoom = problemf(http.StatusServiceUnavailable, "this node is busy with other large requests")
 
+// Large heads and bodies that anybody may send are read at intakeRate bytes a second for each core, in steps of at
+// most intakeStep. Unpaced, a few fast senders keep it from all other requests.
+const intakeRate, intakeStep = 64 << 20, 64 << 10
+
+// intake is shared by the whole process, as its cores are.
+var intake = struct {
+	sync.Mutex
+	began  time.Time
+	bucket pace.Bucket
+}{began: time.Now()}
+
+// paceIntake waits for the turn of n bytes that have been read.
+func paceIntake(n int) {
+	limit := pace.Limit{PerSecond: intakeRate * int64(runtime.GOMAXPROCS(0)), Burst: 16 * intakeStep}
+	intake.Lock()
+	now := time.Since(intake.began)
+	limit.Borrow(&intake.bucket, now, int64(n))
+	paid := limit.When(intake.bucket, 0)
+	intake.Unlock()
+	time.Sleep(paid - now)
+}
+
 // metered is a request's body, whose bytes are charged as they arrive.
 type metered struct {
 	io.Reader
 	account *memory.Account
+	size    int // so far
 }
 
-func (m metered) Read(p []byte) (int, error) {
-	n, err := m.Reader.Read(p)
+func (m *metered) Read(p []byte) (int, error) {
+	n, err := m.Reader.Read(p[:min(len(p), intakeStep)])
 	if !m.account.Take(2 * n) { // a buffer grows by doubling
 		return n, errNoRoom
+	}
+	if m.size += n; m.size > memory.Allowance {
+		paceIntake(n)
 	}
 	return n, err
 }
@@ -51,7 +80,7 @@ func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, in
 	}
 	if r.Method == http.MethodPost {
 		err = awaitClient(account, http.NewResponseController(w).SetReadDeadline, func() (err error) {
-			size, err = into.ReadFrom(metered{http.MaxBytesReader(w, r.Body, limit), account})
+			size, err = into.ReadFrom(&metered{Reader: http.MaxBytesReader(w, r.Body, limit), account: account})
 			return err
 		})
 	}
