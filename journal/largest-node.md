@@ -69,4 +69,4 @@ With three threads a core it gave 710 on 3.6, so a node now does that by itself 
 
 An ask read 240 KiB. Of what stayed in the page cache, 45% was entries, 31% postings and terms, 9% the tree and ticks, and 7% rows. Asking the disk for
 those pages (`madvise`) took 37% of the CPU, and checking them and mapping them 20%. Joining the requests for neighbouring entries, and remembering 32 pages that had been
-asked for, gained nothing in one trial at 5 million records (1.7 cores before and 1.9 after), and was dropped.
+asked for, gained nothing at 5 million records (1.7 and 1.9 cores before, 1.9 and 1.8 after), and was dropped.

@@ -26,7 +26,7 @@ func filesWith(t *testing.T, dir, text string) (names []string) {
 
 func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 	t.Parallel()
-	c := clustertest.New(t, cluster.Spec{Nodes: 3})
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
 	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
 	lines := func(prefix string, n int) (ndjson []byte, secretIDs []string) {
@@ -52,10 +52,12 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 		}
 	}
 	clustertest.MustRun(t, remove...)
-	if filesWith(t, c.Folder(0), "zqwitness") == nil {
-		t.Fatal("there is nothing to purge")
-	}
+	mirror := filepath.Join(c.Dir, c.Nodes[0].MirrorDir)
+	clustertest.Eventually(t, "both machines have something to purge", func() bool {
+		return filesWith(t, c.Folder(0), "zqwitness") != nil && filesWith(t, mirror, "zqwitness") != nil
+	})
 	clustertest.MustRun(t, "purge", "--dir", c.Folder(0))
+	clustertest.MustRun(t, "purge", "--dir", mirror)
 	if names := filesWith(t, c.Dir, "zqwitness"); names != nil {
 		t.Errorf("traces are left in %v", names)
 	}
