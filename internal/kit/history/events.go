@@ -127,6 +127,7 @@ const (
 	AcceptLoss = "accept-loss" // the stopped nodes will go on from their old disk
 	Seal       = "seal"        // the stopped nodes will start sealed
 	Unseal     = "unseal"      // they will start open again
+	DropMirror = "drop-mirror" // the node restarts without its mirror, and may get it back later
 	Upgrade    = "upgrade"     // all nodes have stopped, and will start with the program under test
 	Remove     = "remove"      // a steward is about to remove the nodes
 	Removed    = "removed"     // that has settled

@@ -1,7 +1,9 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"tidewater/internal/kit/history"
 )
@@ -34,26 +36,35 @@ type loss struct {
 
 // faults is what the notes in a history imply for each archive.
 type faults struct {
-	down     map[int]spans
-	old      map[int]spans // it has no mirror, and its disk lacks an acknowledged write
-	sealed   map[int]spans
-	away     map[int]spans // from before its removal until its new key acknowledged a write
-	gone     map[int]spans // from a lease after its removal had settled until its admission
-	upgraded history.Time  // an earlier release need not word its errors as this one does
-	losses   []loss
+	down       map[int]spans
+	mirrorDown map[int]spans
+	dropped    map[int]history.Time // when its mirror was first dropped
+	mirrored   bool
+	old        map[int]spans // it has no mirror, and its disk lacks an acknowledged write
+	sealed     map[int]spans
+	away       map[int]spans // from before its removal until its new key acknowledged a write
+	gone       map[int]spans // from a lease after its removal had settled until its admission
+	upgraded   history.Time  // an earlier release need not word its errors as this one does
+	losses     []loss
 }
 
 func readFaults(h *history.History) *faults {
 	f := &faults{down: map[int]spans{}, old: map[int]spans{}, sealed: map[int]spans{}, away: map[int]spans{}, gone: map[int]spans{}}
+	f.mirrorDown, f.dropped, f.mirrored = map[int]spans{}, map[int]history.Time{}, h.Mirrors
 	swapped := map[int]history.Fault{}
 	for _, note := range h.Faults {
 		for _, name := range note.Archives {
-			a := slices.Index(h.Archives, name)
+			a, down := slices.Index(h.Archives, name), f.down
+			if archive, isMirror := strings.CutSuffix(name, "-mirror"); isMirror && a < 0 {
+				a, down = slices.Index(h.Archives, archive), f.mirrorDown
+			}
 			switch note.Kind {
 			case history.Down:
-				f.down[a] = append(f.down[a], span{note.At, never})
+				down[a] = append(down[a], span{note.At, never})
 			case history.Up:
-				f.down[a].end(note.At)
+				down[a].end(note.At)
+			case history.DropMirror:
+				f.dropped[a] = cmp.Or(f.dropped[a], note.At)
 			case history.Upgrade:
 				f.upgraded = note.At
 			case history.Seal:
@@ -99,6 +110,16 @@ func readFaults(h *history.History) *faults {
 		}
 	}
 	return f
+}
+
+// mute reports whether no machine of an archive could have answered a search or a get.
+func (f *faults) mute(archive int, call *history.Call) bool {
+	return f.down[archive].cover(call) && (!f.mirrored || f.mirrorDown[archive].cover(call))
+}
+
+// unmirrored reports whether a write that needed its mirror was made while that was down.
+func (f *faults) unmirrored(w *history.Write) bool {
+	return f.mirrorDown[w.Node].cover(&w.Call) && w.Done < cmp.Or(f.dropped[w.Node], never)
 }
 
 // lost reports whether a write had certainly been given up by then.

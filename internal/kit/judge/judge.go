@@ -109,6 +109,15 @@ func (j *judge) spoke(call *history.Call, archive int, did bool, how string) {
 	}
 }
 
+// read is spoke for a search or a get, which a mirror may answer too.
+func (j *judge) read(call *history.Call, archive int, did bool, how string) {
+	if j.faults.mute(archive, call) || !j.faults.down[archive].cover(call) {
+		j.spoke(call, archive, did, how)
+	} else if did {
+		j.report.Seen["answers from the mirror of a node that was down"]++
+	}
+}
+
 // write judges what a write's reply says about the state before it.
 func (j *judge) write(w *history.Write) {
 	j.count("writes", &w.Call)
@@ -116,6 +125,9 @@ func (j *judge) write(w *history.Write) {
 		return
 	}
 	j.spoke(&w.Call, w.Node, w.OK() || w.Status == 404 || w.Status == 409, "answered a write")
+	if j.faults.unmirrored(w) && j.expect(Saved, &w.Call, !w.OK(), "a write was acknowledged while its mirror was dead or frozen") {
+		j.report.Seen["writes refused while the mirror was down"]++
+	}
 	sealed := j.faults.sealed[w.Node]
 	var k *key
 	if len(w.Records) > 0 {
@@ -150,7 +162,7 @@ func (j *judge) get(g *history.Get) {
 	if g.Status == 404 && j.rekeyed(g.Archive, g.Sent, g.Done) {
 		return
 	}
-	j.spoke(&g.Call, g.Archive, g.Status != 503, "answered a get")
+	j.read(&g.Call, g.Archive, g.Status != 503, "answered a get")
 	switch {
 	case g.Status == 404:
 		j.absent(&g.Call, j.key(g.Archive, g.ID))

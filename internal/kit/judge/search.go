@@ -41,7 +41,7 @@ func (j *judge) search(s *history.Search) {
 	}
 	for a, part := range parts {
 		if part != untold {
-			j.spoke(&s.Call, a, part == answered, "answered a search")
+			j.read(&s.Call, a, part == answered, "answered a search")
 		}
 		if part == ruledOut && j.faults.down[a].cover(&history.Call{Sent: s.Sent - lease, Done: s.Done}) {
 			j.report.Seen["eliminations of a node down for over 30 s"]++
@@ -64,7 +64,7 @@ func (j *judge) outranking(p *page) {
 	j.report.Seen["searches with outranked archives"]++
 	silent := 0
 	for a, part := range p.parts {
-		if part == outranked && (j.faults.down[a].cover(&p.Call) || j.faults.old[a].cover(&p.Call)) {
+		if part == outranked && (j.faults.mute(a, &p.Call) || j.faults.old[a].cover(&p.Call)) {
 			silent++
 		}
 	}

@@ -90,13 +90,21 @@ func (n *nemesis) round(ctx context.Context, dice *rand.Rand, length time.Durati
 	var faults []fault
 	for _, node := range take(2, func(node int) bool { return node < len(n.Nodes)/2 && !Roams(node) }) {
 		if node.MirrorDir != "" && dice.IntN(3) == 0 && !blackout {
-			node = cluster.Node{Dir: node.MirrorDir, MirrorDir: node.MirrorDir} // the mirror's disk instead
+			node = mirrorOf(node) // the mirror's disk instead
 		}
 		f, err := n.prepareDiskFault(ctx, dice, node)
 		if err != nil {
 			return err
 		}
 		faults = append(faults, f)
+	}
+	if n.Nodes[0].MirrorDir != "" && !blackout {
+		// The other faults take up to MinNodes between them.
+		more, err := n.mirrorFaults(ctx, dice, take(min(len(n.Nodes)-MinNodes, 3), func(node int) bool { return !Roams(node) }), length)
+		if err != nil {
+			return err
+		}
+		faults = append(faults, more...)
 	}
 	wait(4 * time.Second)
 	if blackout {
