@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/client"
 	"tidewater/internal/cluster"
@@ -182,4 +183,47 @@ func TestBackupAndRestore(t *testing.T) {
 	wantFailure(t, exitFailure, "not of a0001", "restore", "--dir", c.Folder(1), "--from", second)
 	flipByte(t, filepath.Join(second, "store", "*.seg"))
 	wantFailure(t, exitFailure, "nothing was changed", "restore", "--dir", dir, "--from", second)
+}
+
+func TestAMirrorAnswersForItsNode(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 4, Mirrors: true})
+	c.Up()
+	l, other, mirror := newLedger(t, c.Nodes[0]), client.Client{URL: c.Nodes[1].URL}, c.Mirrors("")[0]
+	shows := func(state string) {
+		clustertest.Eventually(t, "the mirror is shown as "+state, func() bool {
+			network, err := other.Network(t.Context())
+			return err == nil && describeMirror(network.Members[0].Mirror) == state
+		})
+	}
+	steward := func(args ...string) {
+		clustertest.MustRun(t, append(append([]string{"steward"}, args...), "--dir", c.Dir, "--url", other.URL)...)
+	}
+	shows("answers")
+	steward("remove-mirror", l.archive)
+	shows("none")
+	clustertest.MustRun(t, "mirror", "card", "--dir", c.NodeDir(mirror), "--addr", mirror.PeerAddr)
+	card := filepath.Join(c.NodeDir(mirror), "card.json")
+	wantFailure(t, exitFailure, "a mirror's card", "steward", "admit", card, "--dir", c.Dir)
+	steward("admit-mirror", card)
+	shows("answers")
+
+	l.write("bulk", 3000)
+	l.delete("bulk7")
+	l.write("small", 2)
+	l.node.URL = other.URL
+	c.Pause(0)
+	l.verify("pausing the node")
+	c.Kill(0)
+	l.verify("killing the node")
+
+	_, err := c.Down([]cluster.Node{mirror})
+	check(t, err)
+	shows("DOWN")
+	if got := l.item(http.MethodGet, "small0"); got != http.StatusServiceUnavailable {
+		t.Fatalf("with both machines down, a get has status %d", got)
+	}
+	check(t, c.Cluster.Up(t.Context(), c.Launcher, []cluster.Node{mirror}, time.Minute))
+	clustertest.Eventually(t, "the mirror answers without its node", func() bool { return l.item(http.MethodGet, "small0") == http.StatusOK })
+	l.verify("restarting the mirror alone")
 }
