@@ -32,7 +32,7 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 		if tuning.On() {
 			hugepage.Advise()
 		}
-		m, err := node.OpenMirror(dir, cfg, log)
+		m, err := node.OpenMirror(dir, cfg, func() bool { return mend(dir, log) }, log)
 		if err != nil {
 			return err
 		}

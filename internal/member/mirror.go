@@ -47,14 +47,15 @@ type serving struct {
 
 // OpenMirror reads a mirror's folder, apart from its data. Nothing happens until its tasks are run. Of the
 // Config it takes no Chain: the node sends the roster, and RosterChanged is told of each that is stored.
-func OpenMirror(cfg Config, archive string) (*Mirror, error) {
+// Mend is as for a mirror.Follower.
+func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
 	newRand, err := seed(cfg.Entropy)
 	if err != nil {
 		return nil, err
 	}
 	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Archive: archive, Host: host{m}, Log: cfg.Log,
+		Data: cfg.Data, Archive: archive, Host: host{m}, Mend: mend, Log: cfg.Log,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	host{m}.Opened(nil)

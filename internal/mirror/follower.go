@@ -35,6 +35,8 @@ type FollowerConfig struct {
 	Data    vfs.FS
 	Archive string
 	Host    Host
+	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
+	Mend func() bool
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
 	Wake, WakeStore func()
 	Log             *slog.Logger
@@ -132,11 +134,9 @@ func (f *Follower) end() {
 // open checks the folder unless it has, and opens the store if it is sound and not blank.
 func (f *Follower) open(now clock.Instant) (err error) {
 	if f.found == nil {
-		found, err := folder{f.cfg.Data}.survey()
-		if err != nil {
+		if f.found, err = (folder{f.cfg.Data}).surveyMending(f.cfg.Mend); err != nil {
 			return err
 		}
-		f.found = found
 	}
 	if f.found.Damage != "" || f.found.blank() {
 		return nil

@@ -100,18 +100,11 @@ func (r *Restorer) end(cause error) {
 }
 
 // check surveys the folder, unless it has.
-func (r *Restorer) check() error {
+func (r *Restorer) check() (err error) {
 	if r.found != nil {
 		return nil
 	}
-	f := folder{r.cfg.Data}
-	found, err := f.survey()
-	if err == nil && found.Damage != "" && r.cfg.Mend != nil && r.cfg.Mend() {
-		found, err = f.survey()
-	}
-	if err == nil {
-		r.found = found
-	}
+	r.found, err = folder{r.cfg.Data}.surveyMending(r.cfg.Mend)
 	return err
 }
 

@@ -21,6 +21,18 @@ type survey struct {
 	Current bool
 }
 
+// surveyMending has mend, unless it is nil, try any damage first. That spares a copy of every file. It returns no survey with an error.
+func (f folder) surveyMending(mend func() bool) (*survey, error) {
+	s, err := f.survey()
+	if err == nil && s.Damage != "" && mend != nil && mend() {
+		s, err = f.survey()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
 // survey finishes any swap, and then checks every vital byte.
 func (f folder) survey() (*survey, error) {
 	if err := datadir.CheckDataFormats(f.fs); err != nil {

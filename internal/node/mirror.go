@@ -41,7 +41,8 @@ type Mirror struct {
 }
 
 // OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
-func OpenMirror(dir string, cfg *config.Mirror, log *slog.Logger) (_ *Mirror, err error) {
+// Mend repairs what damage it can without the node, and reports whether it did.
+func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
 	m.runners[member.Mirroring], m.runners[member.Witnessing], m.runners[member.Compacting] = 1, 1, 2
 	m.runners[member.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
@@ -52,7 +53,7 @@ func OpenMirror(dir string, cfg *config.Mirror, log *slog.Logger) (_ *Mirror, er
 		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: func(task member.Task) { notify(m.wake[task]) }, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
-	}, cfg.Archive)
+	}, cfg.Archive, mend)
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func (n *Node) startMirror() {
 	cfg := p.config(n.key)
 	cfg.RosterChanged = func(*roster.Roster) { p.chain = p.mirror.Chain(); p.wake(member.Witnessing) }
 	var err error
-	if p.mirror, err = member.OpenMirror(cfg, n.of.Archive); err != nil {
+	if p.mirror, err = member.OpenMirror(cfg, n.of.Archive, nil); err != nil {
 		n.world.violate("%s cannot start: %v", n.Archive, err)
 		return
 	}
