@@ -8,6 +8,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 
 | Entry | Subject |
 | --- | --- |
+| [summary](summary.md) | One summary that merges by union, stored with the segments |
+| [words-by-place](words-by-place.md) | Bounding a rank by a word's age in a place |
 | [manifest](manifest.md) | What every node holds of every other |
 | [filter-keys](filter-keys.md) | Which keys go in the word filter |
 | [slices](slices.md) | Slicing filters by word |
@@ -23,6 +25,10 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | --- | --- |
 | [planner](planner.md) | One wave of asks, and asking again for winners |
 | [scouts](scouts.md) | A floor for the page before most archives are asked |
+| [outranking](outranking.md) | Asking in waves, and stopping when the page is proved |
+| [tokenizer](tokenizer.md) | The second tokenizer |
+| [sections](sections.md) | A segment of tagged sections |
+| [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [transport](transport.md) | Links between nodes |
 | [engine](engine.md) | A segment format of our own |
@@ -35,6 +41,15 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | Entry | Subject |
 | --- | --- |
 | [log-and-merges](log-and-merges.md) | The log and the merges |
+| [damage-and-repair](damage-and-repair.md) | Lost buffers, damaged segments and repairs |
+| [write-order](write-order.md) | Writes take effect in the order of arrival |
+| [takedowns](takedowns.md) | Purging deleted bytes, the scrub and a full disk |
+| [memory-budget](memory-budget.md) | A budget for the memory of requests |
+| [witnessed-writes](witnessed-writes.md) | Judging a silent node by its whole manifest |
+| [forks](forks.md) | A roster as a function of its entries |
+| [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
+| [faulty-member](faulty-member.md) | One member with a buggy build |
+| [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 | [late-damage](late-damage.md) | Damage after a page's check |
 | [pledges](pledges.md) | Ruling out a node that cannot speak |
 | [nodes-down](nodes-down.md) | What nodes that are down cost |
@@ -47,6 +62,9 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | Entry | Subject |
 | --- | --- |
 | [importing](importing.md) | Importing files that people made |
+| [columns](columns.md) | One reading for each column |
+| [sources](sources.md) | Imports that cannot lose records |
+| [odd-records](odd-records.md) | Records that break a client |
 | [map](map.md) | The map page |
 | [service](service.md) | The package under a real systemd |
 | [specs](specs.md) | The code against the specifications that it relies on |
@@ -59,6 +77,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [chance](chance.md) | Tests that failed by chance |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
+| [field](field.md) | A yardstick with the traits of real collections |
 | [baseline](baseline.md) | The baseline, and the gain on it |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |

@@ -4,7 +4,7 @@ A keeper holds a 32nd of all filters ([slices.md](slices.md)) and may spend 500 
 word, and the words themselves take 2.17: 16 bits in 64-byte Bloom pages, and a twelfth more for the Merkle tree. Every
 other kind of key has to fit in what is left. A new key also goes to all 1,000 members, at 3 bytes, until the next fold.
 
-Figures are from `experiments/elimination` with 1,000 archives; [manifest.md](manifest.md) has the method.
+Figures are from `experiments/elimination` (at a09e045) with 1,000 archives; [manifest.md](manifest.md) has the method.
 
 ## Prefixes: kept, as half keys
 

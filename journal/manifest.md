@@ -6,6 +6,7 @@ This file covers cells, versions, rebuilding and the test of safety. [filter-key
 
 ## Figures
 
+    git checkout a09e045
     go run ./experiments/elimination -seed 77 -records 100000000
 
 That runs the real publishers and the real planner in one process, with no store and no network: 1,000 archives,

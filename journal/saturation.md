@@ -65,6 +65,7 @@ All 61,913 answers were complete. A small node held 20 MiB.
 
 At 0.23 archives a word, chance would give 28 about never. So we judged words against 300 real manifests with every layer at hand, which leaves out probes and timing:
 
+    git checkout a09e045
     go run ./experiments/elimination -archives 300 -records 1500000 -seed 70301 -writing 0 -absent 300000
 
 | of 300,000 absent words, those that pass | 0 archives | 1 | 2 | 3 | 4 | 5 | 6 to 37 | mean |

@@ -4,7 +4,7 @@
 
 ## The problem
 
-The heavy mix passed 1,400 searches a second, against a target of 2,000. We gave the planner in `experiments/elimination` the true newest matches of
+The heavy mix passed 1,400 searches a second, against a target of 2,000. We gave the planner in `experiments/elimination` (at a09e045) the true newest matches of
 each archive, and counted what it asks for. A wide search asked 58 archives, which found and sent 556 sort keys for a page of 20, and then asked 2.9 of them again.
 A sea took 3,177 keys and 8.1 second asks. Every archive fills a page of its own because it cannot know how new the others' records are.
 

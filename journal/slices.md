@@ -31,6 +31,7 @@ for each group. Its slices start at a multiple of eight like everyone's, so it n
 
 ## What it changed
 
+    git checkout a09e045
     go run ./experiments/elimination -seed 77 -records 100000000
 
 The real planner over 1,000 real manifests, in one process ([manifest.md](manifest.md)). Tuning used seed 1. Times are medians with the caches flushed, from two runs
