@@ -3,8 +3,20 @@
 ## The problem
 
 Every client below stayed within the documented limits. `bench/greedy.py` reproduces each on four real nodes, beside 100 cheap searches a second.
-The nodes and both clients share 4 cores, so each node has one thread. Other work kept the machine's load between 30 and 200, so times are
+The nodes and both clients share 4 cores, and each node has two threads. Other work kept the machine's load between 20 and 110, so times are
 single runs and rough; with no greedy client the p99 was 11 to 14 ms. Memory is the peak of anonymous memory at the planner, and at any owner.
+
+| before (babde9d) | good | p99, ms | MiB | ten times: good | p99, ms | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| `fields` | 86% | 709 | 768, 814 | 40% | 1,198 | 2,089, 1,875 |
+| `slow_readers` | 5% | 743 | 1,139, 2,190 | not run | | |
+| `largest_replies` | 51% | 741 | 554, 2,061 | 2% | 774 | 496, 2,315 |
+| `bulks` | 100% | 51 | 326 | 100% | 86 | 2,607 |
+| `largest_bulk` | 100% | 39 | 1,240 | | | |
+| `stalled_heads` | not run | | | 100% | 62 | 2,243 |
+
+Beside stalled uploads no other bulk got through, and beside stalled searches no large search. A delete beside an export waited 9.9 s, and an export by relevance
+was unfinished after 60. [Performance](../docs/performance.md#greedy-clients) has the figures now.
 
 The old bound was two semaphores that charged a request for its declared length before it had sent a byte. So three requests that sent nothing could
 hold either. Neither saw what really took the memory: members' replies, which were copied four times at the owner and three at the planner.
@@ -37,8 +49,12 @@ now only a distant member's lapses so soon. And a search that had seen no record
 
 **Uploads wait on disk.** Charging a bulk five times its bytes as they arrive would have let two slow uploads cut each other off for ever, or deadlock half read.
 So an upload is received whole first, and then takes all its memory in one step, in order. The price is that parsing no longer overlaps receiving:
-a 66 MB bulk took 4.5 CPU seconds against 4.0 (one run, with other changes between). Ten bulks of 64 MiB now run one after another, which on one thread costs nothing and on many
-costs their parallelism; `--memory-mib` buys it back. Pages are never put on disk, since no member may store another's records.
+a 66 MB bulk took 4.5 CPU seconds against 4.0 (one run, with other changes between). Ten bulks of 64 MiB now run one after another, which
+costs their parallelism (38 s against 30); `--memory-mib` buys it back. Pages are never put on disk, since no member may store another's records.
+
+**Pacing what is read.** Ten times the stalled heads is a gigabyte sent at once. With the new overload controller that alone had 11% of cheap searches refused (p99 280 ms), and
+ten times the stalled bodies gave a p99 of 163. Reading anything past a request's allowance at 64 MiB a second for each core gave 100% and 13 ms, and for bodies 92 and 38 ms in two runs.
+The first of those had 5 bad searches in 1,787, whose cause I did not find.
 
 **A default target for the collector.** Live bytes within a budget still double as garbage. `headroom.Keep`, which only large test clusters used, now always runs.
 
