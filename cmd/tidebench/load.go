@@ -34,7 +34,7 @@ func newLoadCommand() *cobra.Command {
 	o.register(cmd)
 	flags := cmd.Flags()
 	flags.Int64Var(&o.spec.Records, "records", 1_000_000, "records in the whole cluster")
-	flags.StringVar(&o.spec.Name, "corpus", corpus.Field, "field, with the traits of real collections, or the tidier standard")
+	flags.StringVar(&o.spec.Name, "corpus", corpus.Field, "field, with the traits of real collections, the tidier standard, or measured, which adds properties to field")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
 	flags.StringVar(&o.host, "host", "", "load only the nodes whose url names this host")
 	flags.IntVar(&o.Batch, "batch", 2000, "records a request")

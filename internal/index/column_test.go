@@ -33,7 +33,7 @@ var filteredNames = []string{"a", "a", "b", "rare", "o.a", "title", "datetime", 
 // recordWithProperties is as record, with a body that agrees about the datetime.
 func (m *maker) recordWithProperties() *record.Record {
 	r := m.record()
-	properties := fmt.Sprintf(`"title":%q,"datetime":%q`, m.word(), r.Sort)
+	properties := fmt.Sprintf(`"title":%q,"datetime":%q`, strings.SplitN(r.Text, "\n", 2)[0], r.Sort)
 	if r.Undated = m.IntN(50) == 0; r.Undated {
 		properties = fmt.Sprintf(`"datetime":null,"start_datetime":%q`, r.Sort)
 	}
@@ -127,6 +127,32 @@ func TestFiltersAgreeWithAScan(t *testing.T) {
 		old := a.parts[1].Source.(*Segment)
 		old.layout.sections = slices.DeleteFunc(old.layout.sections, func(e sectionEntry) bool { return e.name == columnsName })
 		check()
+	}
+}
+
+func TestTitlesAreFoundByTheirWords(t *testing.T) {
+	m := newMaker(9)
+	var a archive
+	var records []*record.Record
+	piece := func() string {
+		return m.pick("Oil", "oil", "7", "é", "\u0301", "漂", "'s", "-", ",", ".", " ", " ", " ", " ")
+	}
+	for i := range 2000 {
+		title := piece() + piece() + piece() + piece() + piece()
+		records = append(records, must(record.Parse(fmt.Appendf(nil,
+			`{"type":"Feature","id":"%d","properties":{"datetime":"2020-01-01T00:00:00Z","title":"%s"}}`, i, title))))
+	}
+	a.write(records, nil)
+	narrowed := 0
+	for range 300 {
+		text := m.pick("", "%") + piece() + piece() + m.pick(piece(), "_", "%") + piece() + m.pick(piece(), "%")
+		q := must(cql2.Text("title " + m.pick("=", "LIKE", "LIKE", "NOT LIKE") + " '" + strings.ReplaceAll(text, "'", "''") + "'"))
+		p := query.Page{Limit: 5, Count: true}
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		narrowed += min(len(wordsNeeded(q)), 1)
+	}
+	if narrowed < 10 {
+		t.Errorf("only %d filters went by words", narrowed)
 	}
 }
 

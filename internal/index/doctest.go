@@ -1,11 +1,14 @@
 package index
 
 import (
+	"strings"
 	"sync"
+	"unicode"
 
 	"tidewater/internal/property"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
+	"tidewater/internal/words"
 )
 
 // docTest is a condition that terms cannot settle: one on a property or an id, or a place or
@@ -37,6 +40,39 @@ type testable interface {
 	mayMeet(q *query.Query, leaf uint32) bool
 	meets(t *docTest, doc uint32, s *searcher) bool
 }
+
+// compileTest returns the condition of a docTest, behind any terms that its matches must have.
+func (p *plan) compileTest(q *query.Query) *condition {
+	c := p.new(opTest)
+	c.test = newDocTest(q)
+	terms := wordsNeeded(q)
+	if len(terms) == 0 {
+		return c
+	}
+	all := p.overTerms(opAnd, terms)
+	all.add(c)
+	return all
+}
+
+// wordsNeeded returns a few words that a title or description has if it passes q: the
+// ASCII letters and digits that stand between two spaces, where every tokenizer parts words.
+func wordsNeeded(q *query.Query) (terms []string) {
+	const most = 4
+	if q.Op != query.Property || q.Test.Name != "title" && q.Test.Name != "description" {
+		return nil
+	}
+	for _, run := range q.Test.Runs() {
+		tokens := strings.Split(run, " ")
+		for i := 1; i < len(tokens)-1 && len(terms) < most; i++ {
+			if split := words.Split(tokens[i]); len(split) == 1 && split[0] == strings.ToLower(tokens[i]) && !strings.ContainsFunc(tokens[i], isOdd) {
+				terms = append(terms, split[0])
+			}
+		}
+	}
+	return terms
+}
+
+func isOdd(c rune) bool { return c > unicode.MaxASCII || !unicode.IsLetter(c) && !unicode.IsDigit(c) }
 
 func newDocTest(q *query.Query) *docTest {
 	t := &docTest{query: q}

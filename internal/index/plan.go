@@ -130,8 +130,7 @@ func (p *plan) compileNode(t *query.Query) (c *condition) {
 	case query.Not:
 		c = p.new(opNot)
 	default:
-		c = p.new(opTest)
-		c.test = newDocTest(t)
+		return p.compileTest(t)
 	}
 	for _, kid := range t.Kids {
 		c.add(p.compileNode(kid))

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/record"
+	"tidewater/internal/wire"
 )
 
 // Limits on a Census.
@@ -90,6 +91,7 @@ func (e *Entry) addText(hash uint16) {
 // CensusOf returns the census of some records.
 func CensusOf(records []*record.Record) (c Census) {
 	var reader Reader
+	var folded []byte
 	var index map[string]int
 	at := 0 // of the last property, since records tend to have theirs in one order
 	visit := func(name string, v Value, t Type) {
@@ -111,7 +113,8 @@ func CensusOf(records []*record.Record) (c Census) {
 		e := &c.Listed[at]
 		e.Types |= t
 		if e.widen(v.Kind(), v.bin(), v.bin()); v.Kind() == Text && !e.manyTexts {
-			e.addText(hashText(Fold(string(v))))
+			folded = appendFolded(folded[:0], string(v))
+			e.addText(hashText(wire.Lent(folded)))
 		}
 	}
 	for _, r := range records {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/text/cases"
 
 	"tidewater/internal/record"
+	"tidewater/internal/wire"
 )
 
 // Test is a set of values. A property passes if any of its values is in the set.
@@ -65,7 +66,8 @@ func (t *Test) Ranges() iter.Seq2[Value, Value] {
 // Has reports whether a value is in the set.
 func (t *Test) Has(v Value) bool {
 	if t.Fold && v.Kind() == Text {
-		v = Value(Fold(string(v)))
+		var room [64]byte
+		v = Value(wire.Lent(appendFolded(room[:0], string(v))))
 	}
 	i, found := slices.BinarySearch(t.Edges, v)
 	return (i%2 == 0) == found && (t.Like == nil || t.Like.Match(string(v[1:])))
@@ -100,6 +102,21 @@ func (t *Test) Times() (span record.Span, decide bool) {
 	return span, t.Like == nil && (t.Edges[0] >= Time.First() || span == record.AllTime && len(t.Edges) == 2)
 }
 
+// Runs returns some text that every string in the set has, if case counts. A space stands for either end of the string.
+func (t *Test) Runs() []string {
+	switch from := t.Edges[0]; {
+	case t.Fold || len(t.Edges) > 2 || from.Kind() != Text:
+		return nil
+	case t.Like != nil:
+		return strings.Split(" "+strings.Join(t.Like.pieces, "\xff")+" ", "\xff")
+	case t.Edges[1] == from.Next():
+		return []string{" " + string(from[1:]) + " "}
+	case t.Edges[1] == from+"\xff":
+		return []string{" " + string(from[1:])}
+	}
+	return nil
+}
+
 // Passes reports whether the property of a stored body passes.
 func (t *Test) Passes(r *Reader, body []byte) (passes bool) {
 	r.read(body, t.Name, func(_ string, v Value, _ Type) { passes = passes || t.Has(v) })
@@ -112,11 +129,18 @@ func (t *Test) String() string {
 }
 
 // Fold returns s under Unicode's full case folding.
-func Fold(s string) string {
+func Fold(s string) string { return string(appendFolded(nil, s)) }
+
+func appendFolded(dst []byte, s string) []byte {
 	for i := range len(s) {
-		if s[i] >= utf8.RuneSelf {
-			return cases.Fold().String(s)
+		switch c := s[i]; {
+		case c >= utf8.RuneSelf:
+			return append(dst, cases.Fold().String(strings.Clone(s[i:]))...) // the clone lets a caller keep s on its stack
+		case 'A' <= c && c <= 'Z':
+			dst = append(dst, c+'a'-'A')
+		default:
+			dst = append(dst, c)
 		}
 	}
-	return strings.ToLower(s)
+	return dst
 }

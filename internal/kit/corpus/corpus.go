@@ -17,6 +17,7 @@ import (
 const (
 	Field    = "field"    // with the traits of real collections
 	Standard = "standard" // tidier, and so kinder to summaries
+	Measured = "measured" // Field, with Readings to filter by
 )
 
 // Spec names a corpus.
@@ -34,7 +35,7 @@ type Corpus struct {
 	Members []Archive
 	busiest []int // indexes of Bays
 	ranks   Lottery
-	field   bool // Name is Field
+	field   bool // Name is Field or Measured
 }
 
 // sizeSigma gives the largest of 1,000 archives about 5% of the records.
@@ -45,12 +46,12 @@ func New(spec Spec) (*Corpus, error) {
 	if spec.Archives < 1 || spec.Records < int64(spec.Archives) {
 		return nil, fmt.Errorf("%d records in %d archives: a corpus needs an archive, and a record for each", spec.Records, spec.Archives)
 	}
-	if spec.Name = cmp.Or(spec.Name, Standard); spec.Name != Field && spec.Name != Standard {
-		return nil, fmt.Errorf("no corpus is named %q: choose %s or %s", spec.Name, Field, Standard)
+	if spec.Name = cmp.Or(spec.Name, Standard); spec.Name != Field && spec.Name != Standard && spec.Name != Measured {
+		return nil, fmt.Errorf("no corpus is named %q: choose %s, %s or %s", spec.Name, Field, Standard, Measured)
 	}
 	dice := NewDice(spec.Seed)
 	rng := rand.New(&dice)
-	c := &Corpus{Spec: spec, ranks: ranks(), field: spec.Name == Field}
+	c := &Corpus{Spec: spec, ranks: ranks(), field: spec.Name != Standard}
 	c.Bays, c.busiest = layBays()
 	named := slices.Clone(c.busiest)
 	for _, bay := range rng.Perm(len(c.Bays)) {

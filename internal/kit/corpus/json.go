@@ -28,6 +28,9 @@ func (c *Corpus) AppendJSON(dst []byte, r *Record) []byte {
 		}
 		dst = closeList(dst)
 	}
+	if r.Readings != nil {
+		dst = r.Readings.appendJSON(dst)
+	}
 	return append(dst, "}}"...)
 }
 

@@ -23,10 +23,11 @@ type Record struct {
 	Bay         int   // where the archive meant to put it
 	Subject     int   // 0 in the Standard corpus
 	Footprint   Footprint
-	Words       []Word // the title, then the description, then one for each keyword
-	Description int    // where in Words it starts
-	Keywords    int    // where in Words they start
-	Instruments uint32 // a bit for each of Instruments
+	Words       []Word    // the title, then the description, then one for each keyword
+	Description int       // where in Words it starts
+	Keywords    int       // where in Words they start
+	Instruments uint32    // a bit for each of Instruments
+	Readings    *Readings // nil but in the Measured corpus
 }
 
 // Mistakes and oddities, per record. The first two are of the Standard corpus.
@@ -47,6 +48,9 @@ func (c *Corpus) Fill(r *Record, v Version) {
 	r.Instruments = 0
 	for range (d.Below(5) + 2) / 3 {
 		r.Instruments |= 1 << a.instruments[d.Below(1+d.Below(len(a.instruments)))]
+	}
+	if r.Readings = nil; c.Name == Measured {
+		c.fillReadings(r)
 	}
 }
 

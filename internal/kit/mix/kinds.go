@@ -30,6 +30,8 @@ var kinds = map[string]func(*drawing){
 	"pair":          (*drawing).pair,
 	"quote":         (*drawing).quote,
 	"latest":        (*drawing).latest,
+	"where":         (*drawing).where,
+	"where-here":    (*drawing).whereHere,
 }
 
 const (
@@ -124,9 +126,12 @@ func (d *drawing) area() {
 }
 
 func (d *drawing) box(centre corpus.Point, radius float64) {
+	d.q.Area, d.q.IsBox = d.boxNear(centre, radius), true
+}
+
+func (d *drawing) boxNear(centre corpus.Point, radius float64) corpus.Ring {
 	centre = centre.Moved((d.Float()-0.5)*radius, (d.Float()-0.5)*radius)
-	d.q.Area = corpus.Box{Min: centre.Moved(-radius, -radius), Max: centre.Moved(radius, radius)}.Ring()
-	d.q.IsBox = true
+	return corpus.Box{Min: centre.Moved(-radius, -radius), Max: centre.Moved(radius, radius)}.Ring()
 }
 
 // rare is a label of some record, or a word that the whole corpus is expected to hold one to six times.

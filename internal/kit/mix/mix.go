@@ -14,6 +14,7 @@ import (
 var recipes = map[string]string{
 	corpus.Field:    "subject:63,pan:10,area:6,rare:6,place:5,known:2,latest:2,prefix:2,sea:2,pair:1,quote:1",
 	corpus.Standard: "bay:70,area:10,rare:5,phrase:5,prefix:5,sea:4,everywhere:1",
+	corpus.Measured: "field:50,where:25,where-here:25",
 	"heavy":         "wide:95,sea:5",
 	"storm":         "coast:80,standard:20",
 }
@@ -36,6 +37,7 @@ type habits struct {
 
 var habitsOf = map[string]habits{
 	corpus.Field:    {0.1, fieldLimits, fieldBatchSizes(), 0.01, 0.06},
+	corpus.Measured: {0.3, fieldLimits, fieldBatchSizes(), 0.01, 0.06},
 	corpus.Standard: {0.3, nil, []int{1, 5, 10, 25, 50}, 0.03, 0.12},
 }
 

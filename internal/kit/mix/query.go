@@ -32,6 +32,7 @@ type Query struct {
 	Instruments    uint32
 	Keyword        corpus.Word
 	IDs            []string
+	Filter         *Filter
 	Limit          int
 	Count, Explain bool
 }
@@ -95,6 +96,9 @@ func (q *Query) AppendJSON(dst []byte, members string) []byte {
 	}
 	if q.IDs != nil {
 		dst = q.AppendIDs(append(dst, `,"ids":`...))
+	}
+	if q.Filter != nil {
+		dst = strconv.AppendQuote(append(dst, `,"filter-lang":"cql2-text","filter":`...), q.Filter.String())
 	}
 	if q.Count {
 		dst = append(dst, `,"count":true`...)

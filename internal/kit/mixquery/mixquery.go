@@ -3,6 +3,7 @@
 package mixquery
 
 import (
+	"tidewater/internal/cql2"
 	"tidewater/internal/geo"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
@@ -29,7 +30,11 @@ func Translate(m *mix.Query) (*query.Query, error) {
 		keywords = []string{record.KeywordTerm(m.Keyword.String())}
 	}
 	text, err := query.ParseText(m.Text())
-	q := query.All(query.AnyID(m.IDs...), text, query.AnyTag(instruments...), query.AnyTag(keywords...), query.Overlapping(span))
+	var filter *query.Query
+	if err == nil && m.Filter != nil {
+		filter, err = cql2.Text(m.Filter.String())
+	}
+	q := query.All(query.AnyID(m.IDs...), text, query.AnyTag(instruments...), query.AnyTag(keywords...), query.Overlapping(span), filter)
 	if err != nil || m.Area == nil {
 		return q, err
 	}

@@ -20,6 +20,15 @@ const (
 
 // matches says whether a record of the archive meets the query.
 func matches(q *mix.Query, archive *corpus.Archive, r *corpus.Record) truth {
+	found := matchesUnfiltered(q, archive, r)
+	if found == no || q.Filter == nil {
+		return found
+	}
+	holds, _ := filtered(q.Filter, r)
+	return min(found, holds)
+}
+
+func matchesUnfiltered(q *mix.Query, archive *corpus.Archive, r *corpus.Record) truth {
 	switch {
 	case r.End < q.From || r.Start > q.To,
 		q.Instruments != 0 && q.Instruments&r.Instruments == 0,

@@ -2,6 +2,7 @@ package oracle
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -12,8 +13,10 @@ import (
 
 	"github.com/peterstace/simplefeatures/geom"
 
+	"tidewater/internal/cql2"
 	"tidewater/internal/kit/corpus"
 	"tidewater/internal/kit/mix"
+	"tidewater/internal/record"
 )
 
 // The searches of these tests run from began to ended, and are as of asOf.
@@ -21,6 +24,7 @@ const asOf, began, ended = 1000, 2000, 3000
 
 // A document is a record as the twin knows it: by its JSON alone, with another library's geometry.
 type document struct {
+	record     *record.Record // for filters, which the twin reads as a node does
 	ID         string
 	Geometry   *geom.Geometry
 	Properties struct {
@@ -41,7 +45,7 @@ type twin struct {
 }
 
 var theTwin = sync.OnceValue(func() *twin {
-	c, _ := corpus.New(corpus.Spec{Name: corpus.Field, Seed: 5, Archives: 8, Records: 6000})
+	c, _ := corpus.New(corpus.Spec{Name: corpus.Measured, Seed: 5, Archives: 8, Records: 6000})
 	w := &twin{corpus: c}
 	for number := range c.Members {
 		w.names = append(w.names, fmt.Sprintf("a%04d", number))
@@ -65,6 +69,7 @@ func (w *twin) read(v corpus.Version) *document {
 	if err := json.Unmarshal(line, d); err != nil {
 		panic(err)
 	}
+	d.record, _ = record.Parse(line)
 	p := &d.Properties
 	if p.Datetime != nil {
 		p.Start, p.End = *p.Datetime, *p.Datetime
@@ -97,7 +102,7 @@ func (d *document) matches(q *mix.Query, terms, instruments []string, area geom.
 // answer returns the right answer when the given archives are missing, and all of its matches.
 func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 	var request struct {
-		Q           string
+		Q, Filter   string
 		Instruments []string
 	}
 	_ = json.Unmarshal(q.AppendJSON(nil, ""), &request)
@@ -111,9 +116,10 @@ func (w *twin) answer(q *mix.Query, missing ...string) (Search, []Item) {
 	if q.Area != nil {
 		area, _ = geom.UnmarshalGeoJSON(q.AppendArea(nil))
 	}
+	filter, _ := cql2.Text(cmp.Or(request.Filter, "true"))
 	var all []Item
 	for _, d := range w.documents {
-		if !slices.Contains(missing, d.item.Archive) && d.matches(q, terms, request.Instruments, area) {
+		if !slices.Contains(missing, d.item.Archive) && d.matches(q, terms, request.Instruments, area) && filter.Match(d.record) {
 			all = append(all, d.item)
 		}
 	}
