@@ -36,7 +36,7 @@ const (
 const (
 	// noteKind is the kind of a note's frames. It falls in the search lane.
 	noteKind wire.Kind = 127
-	noteHead           = 10
+	noteHead int       = 10
 )
 
 var (

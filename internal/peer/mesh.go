@@ -182,7 +182,7 @@ func (m *Mesh) SetRoster(r *roster.Roster) {
 		for _, id := range [...]wire.NodeID{member, member.Mirror()} {
 			l := &links[id.Place()]
 			addr, ok := r.Machine(id)
-			if wanted := ok && stays && id != m.self && !(id.IsMirror() && m.self.IsMirror()); !wanted || *l != nil && rekeyed(old.roster, r, id) {
+			if wanted := ok && stays && id != m.self && (!id.IsMirror() || !m.self.IsMirror()); !wanted || *l != nil && rekeyed(old.roster, r, id) {
 				(*l).retire()
 				if *l = nil; !wanted {
 					continue
