@@ -118,6 +118,9 @@ func (n *Node) writeNetworkMetrics(s sheet) {
 	s.counter("link_dropped_total", links.Dropped)
 	s.counter("link_refused_total", links.Refused)
 	s.counter("link_violations_total", links.Violations)
+	s.counter("link_exchanges_total", links.Exchanged)
+	s.counter("link_chased_total", links.Chased)
+	s.counter("link_lost_total", links.Lost)
 
 	g := n.member.Gossip.Stats()
 	s.counter("gossip_sent_bytes_total", g.BytesSent)

@@ -84,7 +84,7 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.mesh, err = peer.New(peer.Config{
-		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log,
+		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: member.IsRequest,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
 	})

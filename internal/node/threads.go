@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tidewater/internal/tuning"
 )
 
 const (
@@ -17,7 +19,7 @@ const (
 	priceLoanTime = 250 * time.Millisecond
 )
 
-// threads raises GOMAXPROCS while there is work for more. Nodes that share a
+// threads raises a tuned node's GOMAXPROCS while there is work for more. Nodes that share a
 // machine start with few, since idle threads spin. But Go gives each busy
 // goroutine 10 ms in turn, so one merge on the only thread would hold up every ask.
 type threads struct {
@@ -28,6 +30,9 @@ type threads struct {
 }
 
 func (t *threads) lend(n int) {
+	if !tuning.On() {
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.base == 0 {
