@@ -16,10 +16,10 @@ trap '"$tidewater" cluster down --dir "$dir" >/dev/null; jobs -p | xargs -r kill
 ip link set lo up mtu "${MTU:-65536}"
 [[ -z ${LOSS:-} ]] || ip link set lo gso_max_segs 1 # so that TCP loses packets, and not whole writes
 
-# impair SOURCE DESTINATION [ONE_WAY_MS]
+# impair SOURCE DESTINATION [ONE_WAY_MS]. The delay must come before the kernel stamps an arrival, or nodes take it for their own lag.
 impair() {
 	[[ -z ${LOSS:-} ]] || iptables -A INPUT -s "$1" -d "$2" -m statistic --mode random --probability "$LOSS" -j DROP
-	[[ -z ${3:-} ]] || iptables -A INPUT -s "$1" -d "$2" -j NFQUEUE --queue-num "$3"
+	[[ -z ${3:-} ]] || iptables -A OUTPUT -s "$1" -d "$2" -j NFQUEUE --queue-num "$3"
 }
 
 # total sums a metric over the nodes.
@@ -44,7 +44,9 @@ fi
 ${CPUS:+taskset -c "$CPUS"} "$tidewater" cluster up --dir "$dir" --wait 5m >/dev/null
 while (($(total 'links{state="cold"}') > 0)); do sleep 2; done
 rm -f "$dir/run.json"
-"$tidebench" run --dir "$dir" --json "$dir/run.json" --warmup 10s --sample 300 "$@" >"$dir/run.txt" || true
+"$tidebench" run --dir "$dir" "$@" --warmup 0s --duration 8s --seed 1 --sample 0 >/dev/null || true
+exchanges=$(total link_exchanges_total) chased=$(total link_chased_total) lost=$(total link_lost_total)
+"$tidebench" run --dir "$dir" --json "$dir/run.json" --warmup 1s --sample 300 "$@" >"$dir/run.txt" || true
 jq -r 'def r: . * 100 | round / 100; "good \(.all.good * 100 | r)%, p50 \(.all.latency.p50_ms | r) p99 \(.all.latency.p99_ms | r) ms," +
 	" CPU \(.node_cores * 1000 / .rate | r) ms, asked \(.all.mean_asked | r), wrong \(.all.wrong)/\(.all.checked), \(.mean_anon_mib | r) MiB"' "$dir/run.json" | tr '\n' ';'
-echo " $(total link_exchanges_total) exchanges, $(total link_chased_total) chased, $(total link_lost_total) lost"
+echo " $(($(total link_exchanges_total) - exchanges)) exchanges, $(($(total link_chased_total) - chased)) chased, $(($(total link_lost_total) - lost)) lost"

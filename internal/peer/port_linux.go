@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// wantedBuffer holds the replies to a search that asks everybody. The kernel may grant less.
+	// wantedBuffer holds the asks or the replies of a search that needs everybody. The kernel may grant less.
 	wantedBuffer = 4 << 20
 	// readBatch is the datagrams that one system call reads.
 	readBatch = 8
@@ -39,7 +39,7 @@ func openPort(addr *net.TCPAddr) (*port, error) {
 	if p.raw, err = conn.SyscallConn(); err == nil {
 		err = p.raw.Control(func(fd uintptr) { p.fd = fd })
 	}
-	if err = errors.Join(err, conn.SetReadBuffer(wantedBuffer), p.configure(int(p.fd))); err != nil {
+	if err = errors.Join(err, conn.SetReadBuffer(wantedBuffer), conn.SetWriteBuffer(wantedBuffer), p.configure(int(p.fd))); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
 	return p, nil
