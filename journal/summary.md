@@ -50,7 +50,3 @@ Folds were 6% of the CPU at 1,500 searches a second, and gossip 7%.
 - **Larger versions made leases lapse under loss.** With 20% of packets lost, the worst age of a beat over 24 seeds went from 18-25 s to 18-32 s, past the lease. A member now pulls a lapsing origin from every neighbour at once: 17-26 s.
 - **The property test missed four of 45 planted faults at first:** a long list of alternatives, a fold that left out a newer use of an old word, a crowded place, and a null footprint.
   Its generator made none of those. It does now (`experiments/planted`).
-
-## Left open
-
-Pledges use squares of the same size as the grid's, with code of their own.

@@ -1,8 +1,6 @@
 package pledge
 
 import (
-	"math"
-
 	"tidewater/internal/geo"
 )
 
@@ -15,26 +13,20 @@ const (
 	mostTraced = 4096
 )
 
-// block is a rectangle of cells, ends included.
-type block struct{ west, south, east, north int }
+// block is a rectangle of cells.
+type block geo.Block
 
-func blockOf(b geo.Box) block {
-	index := func(degrees float64, n int) int { return min(max(int(math.Floor(degrees*perDegree))+n/2, 0), n-1) }
-	return block{index(b.West, columns), index(b.South, rows), index(b.East, columns), index(b.North, rows)}
-}
+func blockOf(b geo.Box) block { return block(grid.Block(b)) }
 
-func (b block) box() geo.Box {
-	degrees := func(index, n int) float64 { return float64(index-n/2) / perDegree }
-	return geo.Box{West: degrees(b.west, columns), South: degrees(b.south, rows), East: degrees(b.east+1, columns), North: degrees(b.north+1, rows)}
-}
+func (b block) box() geo.Box { return grid.Box(geo.Block(b)) }
 
 // row returns the block's first cell in row y, and the one after its last.
 func (b block) row(y int) (from, to uint32) {
-	return uint32(y*columns + b.west), uint32(y*columns + b.east + 1)
+	return uint32(y*columns + b.West), uint32(y*columns + b.East + 1)
 }
 
 func (b block) pad(n int) block {
-	return block{max(b.west-n, 0), max(b.south-n, 0), min(b.east+n, columns-1), min(b.north+n, rows-1)}
+	return block{max(b.West-n, 0), max(b.South-n, 0), min(b.East+n, columns-1), min(b.North+n, rows-1)}
 }
 
 // eachBlock yields blocks that together cover a footprint, always the same ones, until yield returns false.
@@ -42,7 +34,7 @@ func (b block) pad(n int) block {
 func eachBlock(s geo.Shape, known, yield func(block) bool) {
 	s.Boxes(func(box geo.Box) bool {
 		b := blockOf(box)
-		width, height := b.east-b.west, b.north-b.south
+		width, height := b.East-b.West, b.North-b.South
 		if min(width, height) < vast || len(s) > mostTraced {
 			return yield(b)
 		}
@@ -60,15 +52,15 @@ func eachBlock(s geo.Shape, known, yield func(block) bool) {
 // trace yields the parts of b that may touch the outline, halving it down to a side of step cells.
 func (b block) trace(outline *geo.Region, step int, yield func(block) bool) bool {
 	first, second := b, b
-	switch relation, width, height := outline.Relate(b.box()), b.east-b.west, b.north-b.south; {
+	switch relation, width, height := outline.Relate(b.box()), b.East-b.West, b.North-b.South; {
 	case relation == geo.Outside:
 		return true
 	case relation == geo.Inside || max(width, height) < step:
 		return yield(b)
 	case width > height:
-		first.east, second.west = b.west+width/2, b.west+width/2+1
+		first.East, second.West = b.West+width/2, b.West+width/2+1
 	default:
-		first.north, second.south = b.south+height/2, b.south+height/2+1
+		first.North, second.South = b.South+height/2, b.South+height/2+1
 	}
 	return first.trace(outline, step, yield) && second.trace(outline, step, yield)
 }

@@ -8,9 +8,10 @@ import (
 	"tidewater/internal/wire"
 )
 
-// The grid has cells of an eighth of a degree, numbered row by row from the south-west.
-// Scaling by eight is exact, so a point always lies in the closed box of its cell.
+// A cell is a square of an eighth of a degree. Cells are numbered row by row from the south-west.
 const (
+	grid geo.Grid = 4
+
 	perDegree = 8
 	columns   = 360 * perDegree
 	rows      = 180 * perDegree
@@ -50,7 +51,7 @@ func (c Cells) Covers(s geo.Shape) bool {
 
 func (c Cells) covers(b block) bool {
 	edges := c.edges()
-	for y := b.south; y <= b.north; y++ {
+	for y := b.South; y <= b.North; y++ {
 		from, to := b.row(y)
 		if i := runAt(edges, from); i == len(edges) || from < edges[i] || edges[i+1] < to {
 			return false
@@ -73,7 +74,7 @@ func (c Cells) Touches(r *geo.Region) bool {
 // meets reports whether accept is true of any run of cells, cut to the rows of b.
 func (c Cells) meets(b block, accept func(run block) bool) bool {
 	edges := c.edges()
-	for y := b.south; y <= b.north; y++ {
+	for y := b.South; y <= b.North; y++ {
 		from, to := b.row(y)
 		for i := runAt(edges, from); i < len(edges) && edges[i] < to; i += 2 {
 			if accept(block{int(max(edges[i], from)) - y*columns, y, int(min(edges[i+1], to)) - y*columns - 1, y}) {

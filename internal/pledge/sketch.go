@@ -27,11 +27,11 @@ func squareOf(cell uint32) uint32 { return cell/columns/perDegree*360 + cell%col
 // Add widens the sketch to cover a footprint, and reports whether that breaks new ground.
 func (k *Sketch) Add(s geo.Shape) (grew bool) {
 	eachBlock(s, k.covers, func(b block) bool {
-		if b.west != b.east || b.south != b.north {
+		if b.West != b.East || b.South != b.North {
 			grew = fill(&k.area, b) || grew
 			return true
 		}
-		cell, _ := b.row(b.south)
+		cell, _ := b.row(b.South)
 		if square := squareOf(cell); !k.once.CheckedAdd(square) {
 			k.twice.Add(square)
 		}
@@ -45,7 +45,7 @@ func (k *Sketch) Add(s geo.Shape) (grew bool) {
 }
 
 func (k *Sketch) covers(b block) bool {
-	for y := b.south; y <= b.north; y++ {
+	for y := b.South; y <= b.North; y++ {
 		if from, to := b.row(y); k.area.CardinalityInRange(uint64(from), uint64(to)) < uint64(to-from) {
 			return false
 		}
@@ -54,7 +54,7 @@ func (k *Sketch) covers(b block) bool {
 }
 
 func (k *Sketch) touches(b block) bool {
-	for y := b.south; y <= b.north; y++ {
+	for y := b.South; y <= b.North; y++ {
 		if from, to := b.row(y); k.area.IntersectsWithInterval(uint64(from), uint64(to)) {
 			return true
 		}
@@ -114,7 +114,7 @@ func (k *Sketch) Include(c Cells) {
 }
 
 func fill(area *roaring.Bitmap, b block) (grew bool) {
-	for y := b.south; y <= b.north; y++ {
+	for y := b.South; y <= b.North; y++ {
 		from, to := b.row(y)
 		if area.CardinalityInRange(uint64(from), uint64(to)) < uint64(to-from) {
 			area.AddRange(uint64(from), uint64(to))
