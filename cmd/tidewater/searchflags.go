@@ -14,7 +14,6 @@ import (
 
 	"tidewater/internal/client"
 	"tidewater/internal/config"
-	"tidewater/internal/cql2"
 	"tidewater/internal/record"
 )
 
@@ -73,7 +72,7 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
 		return s, err
 	}
-	if s.Filter, err = o.filter(); err != nil {
+	if s.Filter, err = filterOf(ctx, o.where, o.node, os.Stderr); err != nil {
 		return s, err
 	}
 	s.DeadlineMS = o.deadline.Milliseconds()
@@ -100,19 +99,6 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 		s.Intersects = client.Union(places)
 	}
 	return s, err
-}
-
-// filter joins the conditions of --where, each of which must be whole.
-func (o *searchFlags) filter() (string, error) {
-	for _, condition := range o.where {
-		if _, err := cql2.Text(condition); err != nil {
-			return "", fmt.Errorf("--where: %w", err)
-		}
-	}
-	if len(o.where) <= 1 {
-		return strings.Join(o.where, ""), nil
-	}
-	return "(" + strings.Join(o.where, ") AND (") + ")", nil
 }
 
 // warnOfUnknownArchives keeps a mistyped name from passing for an archive with no matches.

@@ -15,7 +15,7 @@ var records = func() (all []*record.Record) {
 		{"a", `[1,1]`, `"datetime":"2020-01-01T10:00:00Z","mag":4.5,"type":"Wreck","ok":true,"seen":"2021-03-04","n":9007199254740993,"keywords":["Oil"]`},
 		{"b", `[5,5]`, `"datetime":"2020-01-02T00:00:00Z","mag":1,"type":"O'Neil 50%","ok":false,"seen":"2021-03-04T23:30:00-02:00","n":9007199254740992`},
 		{"c", ``, `"datetime":"2021-06-01T00:00:00Z","mag":null,"type":"Straße","two words":-0.0,"list":[1,7,"x"],"at":{"depth":-3}`},
-		{"d", `[9,9]`, `"start_datetime":"2019-01-01T00:00:00Z","end_datetime":"2022-01-01T00:00:00Z","mag":"strong","list":[],"id":"own","type":"a\\b"`},
+		{"d", `[9,9]`, `"start_datetime":"2019-01-01T00:00:00Z","end_datetime":"2022-01-01T00:00:00Z","mag":"strong","list":[],"id":"own","year":"2022","km":".5","code":"1E5","type":"a\\b"`},
 	} {
 		geometry := "null"
 		if line[1] != "" {
@@ -63,6 +63,8 @@ var filters = []struct{ text, json, holds, fails string }{
 	{`CASEI(type) LIKE casei('w%')`, ``, "a", "bcd"},
 	{`type ILIKE '%REC_'`, ``, "a", "bcd"},
 	{`CASEI(type) IN (CASEI('STRASSE'), 'wreck')`, `{"op":"in","args":[{"op":"casei","args":[{"property":"type"}]},[{"op":"casei","args":["STRASSE"]},"wreck"]]}`, "ac", "bd"},
+	{`year > 2020 AND year = '2022' AND km < 1 AND km <> '0.5'`, ``, "d", ""},
+	{`code > 1`, ``, "", ""},
 	{`ok = TRUE`, ``, "a", "b"},
 	{`n = 9007199254740993`, ``, "a", "b"},
 	{`"two words" = 0`, ``, "c", ""},

@@ -89,7 +89,11 @@ func (e *Entry) addText(hash uint16) {
 }
 
 // CensusOf returns the census of some records.
-func CensusOf(records []*record.Record) (c Census) {
+func CensusOf(records []*record.Record) Census {
+	if !slices.ContainsFunc(records, func(r *record.Record) bool { return r.HasExtras }) {
+		return Census{}
+	}
+	var c Census
 	var reader Reader
 	var folded []byte
 	var index map[string]int

@@ -95,10 +95,14 @@ func (r *Reader) scalar(v *gjson.Result, with Type) {
 		r.emit(appendNumber(b, v.Raw, v.Num), numberType(v)|with)
 	case gjson.String:
 		t, typ := ParseTime(v.Str)
-		if typ == 0 {
-			typ = String
-		} else {
+		switch {
+		case typ != 0:
 			r.emit(appendTime(b, t), typ|with)
+		case spellsNumber(v.Str):
+			r.emit(appendNumber(b, v.Str, v.Float()), String|with)
+			fallthrough
+		default:
+			typ = String
 		}
 		r.emit(append(append(b, byte(Text)), v.Str...), typ|with)
 	case gjson.True, gjson.False:

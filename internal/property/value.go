@@ -1,8 +1,8 @@
 // Package property is the one reading of a record's properties that filters, columns and summaries share.
 //
 // A property has any number of values: none if it is absent or null, one if it is a number, a string
-// or a boolean, and those of its entries if it is a list. A string that spells a date or a time has
-// that time as a second value. The member b of an object a is the property "a.b".
+// or a boolean, and those of its entries if it is a list. A string that spells a time or a decimal
+// number has that as a second value. The member b of an object a is the property "a.b".
 package property
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 // Version changes whenever some record would have other values.
-const Version = 1
+const Version = 2
 
 // Value is a Kind followed by bytes, such that values of one kind compare as Go strings do.
 type Value string
@@ -94,6 +94,19 @@ func appendNumber(dst []byte, text string, f float64) []byte {
 		dst = dst[:len(dst)-1]
 	}
 	return dst
+}
+
+// spellsNumber reports whether s is digits, perhaps with a sign and a point. An exponent is left out, since codes look like that.
+func spellsNumber(s string) bool {
+	const longest = 40
+	if s == "" || len(s) > longest || s[0] > '9' {
+		return false
+	}
+	if s[0] == '-' || s[0] == '+' {
+		s = s[1:]
+	}
+	whole, fraction, _ := strings.Cut(s, ".")
+	return len(whole)+len(fraction) > 0 && strings.Trim(whole, "0123456789")+strings.Trim(fraction, "0123456789") == ""
 }
 
 // Float returns a Number, or the float64 just below it.

@@ -4,13 +4,14 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 )
 
 // The name and version of a segment's summary.
 const (
 	SectionName    = "summary"
-	SectionVersion = PlaceVersion<<16 | WordVersion
+	SectionVersion = property.Version<<32 | PlaceVersion<<16 | WordVersion
 )
 
 // Reusable reports whether a merge may take on the summary of an input that has lost some records.

@@ -141,7 +141,7 @@ func TestANameFollowsTheContent(t *testing.T) {
 // The keys' hashes are stored, so they may change only with the versions.
 func TestKeysArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x %x %x %x", SectionVersion, TermKey("erosion"), TermKey("erosion").At(12345), PrefixKey("erosio"), IDKey("r-1207"))
-	if want := "1020205 44b8bc8183000000 4d66acc230403039 5351c49070800000 19a75bf4a4c00000"; got != want {
+	if want := "201020205 44b8bc8183000000 4d66acc230403039 5351c49070800000 19a75bf4a4c00000"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
