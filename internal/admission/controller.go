@@ -71,6 +71,11 @@ func (c *Controller) Heard(now time.Duration, from wire.NodeID, price Price) {
 func (c *Controller) Quote(now time.Duration, needs func(wire.NodeID) bool) Price {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.planning.advance(now)
+	return max(c.planning.price, c.secondHighestLocked(now, needs))
+}
+
+func (c *Controller) secondHighestLocked(now time.Duration, needs func(wire.NodeID) bool) Price {
 	first, second := now, now
 	for member, ends := range c.reports {
 		if ends <= now {
@@ -79,6 +84,5 @@ func (c *Controller) Quote(now time.Duration, needs func(wire.NodeID) bool) Pric
 			first, second = max(first, ends), min(first, ends)
 		}
 	}
-	c.planning.advance(now)
-	return max(c.planning.price, Price((second-now).Seconds()*fall))
+	return Price((second - now).Seconds() * fall)
 }

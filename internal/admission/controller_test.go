@@ -132,3 +132,16 @@ func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 		}
 	}
 }
+
+func TestThePricesOfOthersHoldWritesOnlyAtANodeWhoseCoresAreContended(t *testing.T) {
+	for wait, want := range map[time.Duration]Verdict{ms: Admitted, Target / 2: Held} {
+		b := &bench{now: time.Hour}
+		b.feed(wait, ms, time.Second)
+		if b.Heard(b.now, 1, maxPrice); b.Try(b.now, &Write{Bytes: 400}, 0.5) != Admitted {
+			t.Error("one member's price holds a write")
+		}
+		if b.Heard(b.now, 2, maxPrice); b.Try(b.now, &Write{Bytes: 400}, 0.5) != want {
+			t.Errorf("with waits of %v, the verdict is not %d", wait, want)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// maxWait caps one wait. A longer one says no more about the load, and would be remembered for too long.
@@ -14,6 +17,7 @@ const (
 // The first answers a surge at once, and the second finds the price at which waits stay at the Target.
 type meter struct {
 	price, integral Price
+	usual           time.Duration // the mean wait, smoothed over a few intervals
 
 	ends, length time.Duration // of the current interval
 	waits        time.Duration // their sum
@@ -33,11 +37,13 @@ func (m *meter) add(now, wait time.Duration) {
 func (m *meter) advance(now time.Duration) {
 	for now >= m.ends {
 		if m.count == 0 && m.integral == 0 {
+			m.usual = time.Duration(float64(m.usual) * math.Pow(0.75, float64(1+(now-m.ends)/interval)))
 			m.price, m.ends, m.length = 0, now+interval, interval
 			return
 		}
 		// One wait of nothing is counted in, so that a slow machine with little to do sets no price.
 		mean := m.waits / time.Duration(m.count+1)
+		m.usual += (mean - m.usual) / 4
 		excess := Price(mean)/Price(Target) - 1
 		rate := Price(-fall) // at full speed, so that any price is soon gone once the waits are short
 		if excess > 0 {

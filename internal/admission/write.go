@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/wire"
+)
 
 const (
 	// A write that does not fit its budget is held, and tries again every RetryAfter for up to holdTime.
@@ -11,6 +15,8 @@ const (
 	// A write of over loadBytes is part of a load, whose client waits for it before sending
 	// more. Holding it is enough to slow that client, so it is never refused.
 	loadBytes = 32 << 10
+	// contended is a usual wait that a node with a core to itself seldom has.
+	contended = Target / 4
 	// requestBytes is how many bytes of records cost as much as the rest of a write.
 	requestBytes = 1 << 10
 )
@@ -35,8 +41,7 @@ const (
 
 // Try decides what becomes of a write. Draw is uniform in [0, 1).
 //
-// Only this node's own price counts, and writes never raise it. So writes
-// give way to searches, but a node that only takes writes refuses none.
+// Writes never raise a price, so they give way to searches, but a node that only takes writes refuses none.
 func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
 	load := w.Bytes < 0 || w.Bytes > loadBytes
 	share := 1.0
@@ -49,7 +54,7 @@ func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
 		c.held--
 	}
 	switch {
-	case share <= c.own.price.share(draw):
+	case share <= c.writePriceLocked(now).share(draw):
 		return Admitted
 	case w.waited < holdTime && (load || c.held < maxHeld):
 		c.held, w.waited = c.held+1, w.waited+RetryAfter
@@ -58,4 +63,13 @@ func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
 		return Admitted
 	}
 	return Refused
+}
+
+// writePriceLocked is the node's own price. If its waits show that its cores are contended, the
+// alliance's price counts too: its writes may then be taking those cores from the members that set it.
+func (c *Controller) writePriceLocked(now time.Duration) Price {
+	if c.own.usual < contended {
+		return c.own.price
+	}
+	return max(c.own.price, c.secondHighestLocked(now, func(wire.NodeID) bool { return true }))
 }
