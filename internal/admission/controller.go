@@ -86,3 +86,9 @@ func (c *Controller) secondHighestLocked(now time.Duration, needs func(wire.Node
 	}
 	return Price((second - now).Seconds() * fall)
 }
+
+// TooLate reports whether a search that has waited to begin has too little time left at an
+// overloaded node. It would wait as long again for a reply, and again to write its own.
+func (c *Controller) TooLate(now, waited, left time.Duration) bool {
+	return waited > 2*Target && left < 2*min(waited, maxWait) && c.Price(now) > 0
+}

@@ -22,6 +22,9 @@ type ticket struct {
 
 // admit prices a search that may need n members, and reports whether it may go on. It may be called again once fewer are left.
 func (j *job) admit(n int, needs func(wire.NodeID) bool) bool {
+	if j.ticket.control.TooLate(j.start.Mono, max(j.lag, j.Waited), j.Deadline) {
+		return false
+	}
 	price := j.ticket.control.Quote(j.start.Mono, needs)
 	if price > 0 {
 		j.lag = max(j.lag, admission.Target) // which is what a member with a price keeps its asks waiting
