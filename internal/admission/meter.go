@@ -12,9 +12,9 @@ const (
 	stillness = time.Second
 )
 
-// meter sets a node's price by how long its work waits. At the end of each interval it takes the excess
-// of the mean wait over the Target, in units of the Target. The price is that excess plus a bounded integral of it.
-// The first answers a surge at once, and the second finds the price at which waits stay at the Target.
+// meter sets a node's price by how long its work waits. At the end of each interval it takes the mean wait. The price is
+// the excess of that over a target, in units of the target, which answers a surge at once. To that it adds an
+// integral, which finds the price at which the waits stay short.
 type meter struct {
 	price, integral Price
 	usual           time.Duration // the mean wait, smoothed over a few intervals
@@ -44,10 +44,12 @@ func (m *meter) advance(now time.Duration) {
 		// One wait of nothing is counted in, so that a slow machine with little to do sets no price.
 		mean := m.waits / time.Duration(m.count+1)
 		m.usual += (mean - m.usual) / 4
-		excess := Price(mean)/Price(Target) - 1
-		rate := Price(-fall) // at full speed, so that any price is soon gone once the waits are short
+		excess := Price(mean)/(Price(Target)*(1-tighten*m.integral/maxPrice)) - 1
+		// Below the tightened target the integral falls at full speed, so that any price is soon
+		// gone. Between that and the Target it falls slowly, since a quick fall lets in the next surge.
+		rate := Price(-fall)
 		if excess > 0 {
-			rate = rise * min(excess, 1)
+			rate = rise * min(max(Price(mean)/Price(Target)-1, -0.25), 1)
 		}
 		m.integral = clamp(m.integral + rate*Price(m.length.Seconds()))
 		m.price = clamp(m.integral + excess)

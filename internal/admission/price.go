@@ -22,6 +22,9 @@ const (
 	// Target is the mean wait above which a node raises its price. A search waits about six times in
 	// a row, at the owners and at its planner, and each time for the slowest of several.
 	Target = 40 * time.Millisecond
+	// tighten is how much of the Target is taken away as the price nears maxPrice. A brief wait is
+	// harmless, but where most nodes stand at the Target, those that every search needs stand far above it.
+	tighten = 0.7
 	// interval is how often the price is set. It is short beside a deadline, and holds many waits at a busy node.
 	interval = 100 * time.Millisecond
 	// rise and fall are how fast the lasting part of a price can move, in a second. A faster
