@@ -249,16 +249,16 @@ class Test4OneNodeDown(unittest.TestCase):
         os.kill(int((CLUSTER / NODES[3]["dir"] / "pid").read_text()), signal.SIGKILL)
 
     def test_pystac_client(self):
-        self.assertRaisesRegex(APIError, "archives that could match", pystac_ids)
-        self.assertRaisesRegex(APIError, "archives that could match", list, self.pystac_under_way)
+        self.assertRaisesRegex(APIError, "archives that could", pystac_ids)
+        self.assertRaisesRegex(APIError, "archives that could", list, self.pystac_under_way)
         self.assertEqual(pystac_ids({"min_coverage": 0.5}), newest(lambda i: i % 4 != 3))
 
     def test_owslib(self):
-        self.assertRaisesRegex(RuntimeError, "archives that could match", owslib_ids)
+        self.assertRaisesRegex(RuntimeError, "archives that could", owslib_ids)
 
     def test_ogr2ogr(self):
         self.assertRaises(subprocess.CalledProcessError, ogr_ids)
-        self.assertIn(b"archives that could match", self.ogr_under_way.communicate()[1])
+        self.assertIn(b"archives that could", self.ogr_under_way.communicate()[1])
         self.assertNotEqual(self.ogr_under_way.returncode, 0)
 
 

@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"tidewater/internal/geo"
+	"tidewater/internal/property"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 	"tidewater/internal/words"
@@ -76,8 +77,12 @@ func TestSplitKeepsEveryCondition(t *testing.T) {
 
 func FuzzDecode(f *testing.F) {
 	f.Add(example().Append(nil))
+	for op, name := range map[Op]string{Property: "a", ID: "", Archive: ""} {
+		edges := []property.Value{property.Text.First(), property.Text.End()}
+		f.Add((&Query{Op: op, Test: &property.Test{Name: name, Edges: edges, Like: property.NewPattern("%_"), Fold: true}}).Append(nil))
+	}
 	f.Add((&Page{After: &Position{}, Weights: Weights{IDF: []float32{1}}}).Append(nil))
-	rec := &record.Record{ID: "x", Shape: geo.Point(175, 1), Text: "sea wall", Tags: []string{record.KeywordTerm("a")}}
+	rec := &record.Record{ID: "x", JSON: []byte(`{"properties":{"a":["b",1]}}`), Shape: geo.Point(175, 1), Text: "sea wall", Tags: []string{record.KeywordTerm("a")}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, _ := ParsePage(data)
 		if rank := page.Weights.Rank([]uint32{1, 0}, 0); rank < 0 {
@@ -85,7 +90,7 @@ func FuzzDecode(f *testing.F) {
 		}
 		var d Decoder
 		if q, err := d.Decode(data); err == nil {
-			if again, err := d.Decode(q.Append(nil)); err != nil || again.Match(rec) != q.Match(rec) {
+			if again, err := d.Decode(q.Append(nil)); err != nil || again.In("a").Match(rec) != q.In("a").Match(rec) {
 				t.Fatalf("the query does not survive a second trip: %v", err)
 			}
 		}
