@@ -31,6 +31,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "tidewater", Long: rootHelp, SilenceUsage: true, SilenceErrors: true}
 	root.AddCommand(
 		newSearchCommand(),
+		newCountCommand(),
 		newExplainCommand(),
 		newStatusCommand(),
 		newImportCommand(),

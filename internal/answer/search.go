@@ -74,6 +74,9 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 		}
 		s.payload = ask.AppendHit(s.payload, hit.Rank, hit.ID, hit.Body)
 	}
+	for _, table := range res.Tables {
+		s.payload = ask.AppendTable(s.payload, table)
+	}
 	return snap.Seq(), nil
 }
 

@@ -146,13 +146,13 @@ func describe(m node.Member, base string) map[string]any {
 			"spatial":  map[string]any{"bbox": []any{bbox}},
 			"temporal": map[string]any{"interval": []any{interval}},
 		},
-		"links": []link{
+		"links": append([]link{
 			{Rel: "self", Type: jsonType, Href: self},
 			{Rel: "root", Type: jsonType, Href: base + "/"},
 			{Rel: "parent", Type: jsonType, Href: base + "/"},
 			{Rel: "items", Type: geoJSONType, Href: self + "/items"},
 			{Rel: queryablesRel, Type: schemaType, Href: self + "/queryables"},
 			{Rel: "describedby", Type: schemaType, Href: self + "/schema"},
-		},
+		}, aggregationLinks(self)...),
 	}
 }

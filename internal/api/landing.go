@@ -20,6 +20,8 @@ var conformsTo = []string{
 	"https://api.stacspec.org/v1.0.0/ogcapi-features#sort",
 	"https://api.stacspec.org/v1.0.0-rc.1/ogcapi-features#free-text",
 	"https://api.stacspec.org/v1.0.0/ogcapi-features/extensions/transaction",
+	"https://api.stacspec.org/v0.3.0/aggregation",
+	"https://api.stacspec.org/v0.3.0/aggregation#filter",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/core",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/geojson",
 	"http://www.opengis.net/spec/ogcapi-features-1/1.0/conf/oas30",
@@ -57,7 +59,7 @@ func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 		"title":        "Tidewater at " + s.cfg.Archive,
 		"description":  "Searches every archive of the alliance. Each reply says in its coverage member which archives answered.",
 		"conformsTo":   conformsTo,
-		"links": []link{
+		"links": append([]link{
 			{Rel: "self", Type: jsonType, Href: base + "/"},
 			{Rel: "root", Type: jsonType, Href: base + "/"},
 			{Rel: "alternate", Type: "text/html; charset=utf-8", Href: base + "/map/"},
@@ -67,7 +69,7 @@ func (s *server) landing(w http.ResponseWriter, r *http.Request) error {
 			{Rel: queryablesRel, Type: schemaType, Href: base + "/queryables"},
 			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodGet},
 			{Rel: "search", Type: geoJSONType, Href: base + "/search", Method: http.MethodPost},
-		},
+		}, aggregationLinks(base)...),
 	})
 }
 

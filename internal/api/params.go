@@ -82,7 +82,7 @@ func urlParams(u *url.URL) (params, error) {
 		return nil, badRequest("the URL's parameters cannot be read: %v", err)
 	}
 	for name, values := range given {
-		kind, ok := forms[name]
+		kind, ok := formOf(name)
 		if !ok {
 			return nil, unsupported(name)
 		}
@@ -131,7 +131,7 @@ func (p params) addBody(object gjson.Result) error {
 		if value.Type == gjson.Null {
 			continue
 		}
-		kind, ok := forms[key.Str]
+		kind, ok := formOf(key.Str)
 		if !ok {
 			return unsupported(key.Str)
 		}

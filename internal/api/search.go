@@ -20,10 +20,11 @@ const maxSearchSize = 16 << 20
 // search is one request for a page of records.
 type search struct {
 	planner.Request
-	http    *http.Request
-	body    gjson.Result // of a POST
-	fields  *fieldTree   // nil for whole records
-	expires time.Time    // of the records found
+	http        *http.Request
+	body        gjson.Result // of a POST
+	fields      *fieldTree   // nil for whole records
+	aggregation *aggregation // nil unless counts are wanted in place of records
+	expires     time.Time    // of the records found
 }
 
 func (s *server) search(w http.ResponseWriter, r *http.Request) error {
@@ -67,8 +68,13 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if err != nil {
 		return err
 	}
-	if sent := asked.reply(w, result, buffer); sent.Coverage.Status == planner.Refused {
-		s.logRefusal(r, sent)
+	if asked.Aggregate {
+		asked.replyWithCounts(w, result, nil)
+	} else {
+		result = asked.reply(w, result, buffer)
+	}
+	if result.Coverage.Status == planner.Refused {
+		s.logRefusal(r, result)
 	}
 	return nil
 }
@@ -98,6 +104,15 @@ func parseSearch(r *http.Request, body []byte) (*search, error) {
 	}
 	if s.Archives, err = p.archives(); err != nil {
 		return nil, err
+	}
+	if s.Aggregate = isAggregation(r); s.Aggregate {
+		s.aggregation, s.Page, err = p.aggregation()
+		return s, err
+	}
+	for name := range p {
+		if _, ok := aggregationForms[name]; ok {
+			return nil, badRequest("%s belongs to /aggregate, and not to a search", name)
+		}
 	}
 	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
 		return nil, err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"sync"
 
+	"tidewater/internal/bucket"
 	"tidewater/internal/query"
 )
 
@@ -32,15 +33,16 @@ type crew struct {
 	left  []candidate // the parts that nobody has taken
 	floor int64       // no match below it can make the page
 	// What the helpers have found.
-	found []candidate
-	count int64
-	err   error
+	found    []candidate
+	count    int64
+	counters []bucket.Counter
+	err      error
 }
 
 // shareOut is called, at most once, in the middle of a part.
 func (s *searcher) shareOut() {
 	if len(s.left) > 0 {
-		s.crew = &crew{request: s.request, left: s.left, floor: s.top.floor}
+		s.crew = &crew{request: s.request, left: s.left, floor: s.top.floor, counters: countersOf(s.request.page.Groupings)}
 		s.left = nil
 		s.share(s.crew.help)
 	}
@@ -86,6 +88,7 @@ func (c *crew) help() (more bool) {
 	for _, m := range s.top.best {
 		c.found = append(c.found, m.candidate)
 	}
+	mergeCounters(c.counters, s.groups.counters)
 	c.count, c.floor = c.count+s.count, max(c.floor, s.top.floor)
 	return len(c.left) > 0
 }
@@ -120,5 +123,6 @@ func (s *searcher) gatherHelp() error {
 		s.top.offer(m)
 	}
 	s.count += c.count
+	mergeCounters(s.groups.counters, c.counters)
 	return c.err
 }

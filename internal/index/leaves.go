@@ -131,7 +131,7 @@ func (s *searcher) screenTicks(p *pendingLeaf) (open uint64) {
 }
 
 func (s *searcher) countLive(leaf uint32, mask uint64) {
-	s.count += int64(bits.OnesCount64(mask &^ s.deleted.mask(leaf)))
+	s.matched(leaf, mask&^s.deleted.mask(leaf))
 }
 
 // narrow applies every test that seldom reads a row.
@@ -222,7 +222,7 @@ func (s *searcher) settle(p *pendingLeaf) {
 		return !s.inArea(s.shape, p.doubts)
 	})
 	s.remember(p.leaf, p.tested, p.mask)
-	s.count += int64(bits.OnesCount64(p.mask))
+	s.matched(p.leaf, p.mask)
 	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
 		doc := firstDoc(p.leaf, m)
 		rank := s.order.Rank(p.rows.sort(doc))

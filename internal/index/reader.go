@@ -108,6 +108,7 @@ func (s *Segment) forget() {
 	s.Distrust(0, 1)
 	s.allSieves.Store(nil)
 	s.plain.forget()
+	s.groupTallies.forget()
 	s.memos.mu.Lock()
 	clear(s.memos.all[:])
 	s.memos.mu.Unlock()

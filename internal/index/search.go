@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/bucket"
 	"tidewater/internal/geo"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
@@ -26,9 +27,10 @@ type Fetch struct{ Hits, Bytes int }
 
 // Result is a page of matches.
 type Result struct {
-	Hits  []Hit
-	More  bool  // some match comes after the last hit
-	Count int64 // of all matches, if the page asked for it
+	Hits   []Hit
+	More   bool           // some match comes after the last hit
+	Count  int64          // of all matches, if the page asked for it
+	Tables []bucket.Table // for each of the page's groupings
 
 	// Share, if not nil, is offered the parts that a costly search has left. It must not block.
 	Share func(Helper)
@@ -46,6 +48,7 @@ type searcher struct {
 	poll     poller
 	plan     plan
 	top      collector
+	groups   grouper
 	// The query's regions, metered by poll.
 	intersects, within geo.Region
 	meter              geo.Meter
@@ -125,6 +128,9 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	if s.counting {
 		r.Count = s.count
 	}
+	for i := range s.groups.counters {
+		r.Tables = append(r.Tables, s.groups.counters[i].Table())
+	}
 	return nil
 }
 
@@ -145,12 +151,17 @@ func (s *searcher) begin(req request, read *reading) {
 		s.parts = append(s.parts, part.Source.open(read))
 	}
 	s.top.reset(s.parts, req.archive, req.page)
+	s.groups.counters = countersOf(req.page.Groupings)
 	s.plan.compile(s.query.Rest, s.meter)
 }
 
 func (s *searcher) searchPart(part int32) error {
 	s.part, s.deleted = part, s.request.parts[part].Deleted
-	s.parts[part].search(s)
+	if s.groups.active() {
+		s.groupPart(s.parts[part])
+	} else {
+		s.parts[part].search(s)
+	}
 	return s.poll.err
 }
 
@@ -184,6 +195,7 @@ func (s *searcher) release() {
 	clear(s.top.best) // their ids lie in mappings
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
+	s.groups.counters = nil
 	searchers.Put(s)
 }
 

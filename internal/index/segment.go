@@ -12,22 +12,23 @@ import (
 // Segment is an immutable index over mapped bytes. Its heap is two bits for each 4 KiB of the file
 // and, once it is searched, a byte for every seven docs, its phrase book, its memos and its tallies.
 type Segment struct {
-	root       envelope
-	mapping    vfs.Mapping
-	cold       atomic.Bool // the disk was read during the last reading, or since the one before
-	body       body
-	stamp      atomic.Uint64 // of the mapping, at the end of the last reading
-	layout     layout
-	staleTerms bool // see stale.go
-	plain      plainDocs
-	levels     levels
-	idFilter   idFilter
-	allSieves  atomic.Pointer[[]sieve]
-	heldBook   atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
-	lent       atomic.Pointer[coder]                 // once a new segment has borrowed the book
-	memos      memos
-	tallies    tallies
-	dead       deadRows
+	root         envelope
+	mapping      vfs.Mapping
+	cold         atomic.Bool // the disk was read during the last reading, or since the one before
+	body         body
+	stamp        atomic.Uint64 // of the mapping, at the end of the last reading
+	layout       layout
+	staleTerms   bool // see stale.go
+	plain        plainDocs
+	levels       levels
+	idFilter     idFilter
+	allSieves    atomic.Pointer[[]sieve]
+	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
+	lent         atomic.Pointer[coder]                 // once a new segment has borrowed the book
+	memos        memos
+	tallies      tallies
+	groupTallies groupTallies
+	dead         deadRows
 }
 
 // Open reads a segment's footer. The segment refers to m from then on.

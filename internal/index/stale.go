@@ -72,7 +72,7 @@ func (seg *reader) searchRecord(s *searcher, doc uint32) {
 	if !s.request.query.Match(r) {
 		return
 	}
-	s.count++
+	s.matched(doc>>leafBits, bitOf(doc))
 	if s.order == query.Relevance {
 		s.top.offer(candidate{s.scoreRecord(r), s.part, doc})
 	} else {

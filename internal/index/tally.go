@@ -51,14 +51,23 @@ func (ts *tallies) put(key *[sha256.Size]byte, t tally, most int) {
 	ts.all[*key] = t
 }
 
-// searchTallied is walkAll for a search that counts.
-func (s *searcher) searchTallied(d doubts) {
-	seg, before, steps := s.segment, s.count, s.poll.total
+// tallyKey hashes all that a count and its buckets depend on.
+func (s *searcher) tallyKey() *[sha256.Size]byte {
 	if len(s.encoded) == 0 {
+		s.encoded = append(s.encoded, byte(len(s.request.page.Groupings)))
+		for _, g := range s.request.page.Groupings {
+			s.encoded = append(s.encoded, byte(g.Kind), g.Zoom)
+		}
 		s.encoded = s.request.query.Append(s.encoded)
 		s.key = sha256.Sum256(s.encoded)
 	}
-	t, known := seg.tallies.get(&s.key)
+	return &s.key
+}
+
+// searchTallied is walkAll for a search that counts.
+func (s *searcher) searchTallied(d doubts) {
+	seg, before, steps := s.segment, s.count, s.poll.total
+	t, known := seg.tallies.get(s.tallyKey())
 	gone, related := s.deleted.since(t.deleted)
 	known = known && related
 	page := d&doubtPage != 0 && (known || s.order == query.Relevance) // is quicker to find apart

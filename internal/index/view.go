@@ -137,7 +137,7 @@ func (v *View) searchLeaf(s *searcher, m leafMask, above doubts) {
 	switch {
 	case !ok:
 	case d == 0:
-		s.count += int64(bits.OnesCount64(m.mask))
+		s.matched(m.leaf, m.mask)
 	default:
 		for ; m.mask != 0; m.mask &= m.mask - 1 {
 			v.searchDoc(s, firstDoc(m.leaf, m.mask), d)
@@ -165,7 +165,7 @@ func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
 	case s.order == query.Relevance:
 		rank = s.scoreRecord(v.records[doc])
 	}
-	if s.count++; d&doubtPage != 0 {
+	if s.matched(doc>>leafBits, bitOf(doc)); d&doubtPage != 0 {
 		s.top.offer(candidate{rank, s.part, doc})
 	}
 }

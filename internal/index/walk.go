@@ -23,7 +23,7 @@ func (seg *reader) search(s *searcher) {
 	if !ok || !s.enter(seg) {
 		return
 	}
-	if s.counting && s.plan.root.most >= tallyDocs {
+	if s.counting && s.plan.root.most >= tallyDocs && !s.groups.active() {
 		s.searchTallied(d)
 	} else {
 		s.walkAll(d)
@@ -119,7 +119,7 @@ func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
 
 func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	root := s.plan.root
-	if d == 0 && root.op == opTerm {
+	if d == 0 && root.op == opTerm && !s.groups.active() {
 		s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
 		s.poll.spend(int(end - leaf))
 		return end

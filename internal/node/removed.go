@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/bucket"
 	"tidewater/internal/planner"
 	"tidewater/internal/query"
 	"tidewater/internal/roster"
@@ -77,7 +78,16 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, func() bool { return ctx.Err() != nil }); err != nil {
 		return planner.Result{}, err
 	}
+	if bucket.AnyCut(found.Tables) {
+		page.Groupings = bucket.Fix(page.Groupings, found.Tables)
+		if err := snap.Search(&found, req.Query, page, store.Fetch{}, func() bool { return ctx.Err() != nil }); err != nil {
+			return planner.Result{}, err
+		}
+	}
 	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}
+	if result.Counts.Tables = found.Tables; req.Aggregate && found.Count > 0 {
+		result.Counts.Archives = []bucket.Bucket{{Key: bucket.Key{Text: n.member.Self.Archive}, Count: found.Count}}
+	}
 	for _, hit := range found.Hits {
 		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
 			return planner.Result{}, errors.New("the records of this page are too large to send together; lower limit")

@@ -14,6 +14,7 @@ type outcome struct {
 	hits   []Hit
 	more   bool
 	count  int64
+	counts Counts
 	probes int
 
 	overloaded bool // admission refused asks that the search could not do without
@@ -31,7 +32,7 @@ func ratio(covered, eligible int) float64 {
 // account adds the coverage to an outcome, and withholds a page that falls short.
 // rulesOut reports whether a manifest would rule its owner out, if it counted.
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
-	r := Result{Hits: o.hits, More: o.more, Count: o.count, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
+	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
 	*c = Coverage{
 		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []Missing{},

@@ -196,6 +196,9 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 		}
 		payload = ask.AppendHit(payload, h.Rank, h.ID, h.Body)
 	}
+	for _, g := range s.Page.Groupings {
+		payload = ask.AppendTable(payload, countBy(q, &g, o).Table())
+	}
 	return payload
 }
 

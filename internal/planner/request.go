@@ -20,6 +20,8 @@ type Request struct {
 	// Page says which records are wanted. If it is ordered by relevance and has
 	// no weights, the planner fixes them and returns them in the result.
 	Page query.Page
+	// Aggregate asks for Result.Counts in place of records. The page must have Count.
+	Aggregate bool
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
 	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration

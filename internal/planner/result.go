@@ -10,8 +10,9 @@ import (
 // Result is the outcome of a search. A refused one has coverage and no hits.
 type Result struct {
 	Hits     []Hit
-	More     bool  // there are matches after the last hit, or an outranked archive may have some
-	Count    int64 // matches at the nodes that answered, if they were counted
+	More     bool   // there are matches after the last hit, or an outranked archive may have some
+	Count    int64  // matches at the nodes that answered, if they were counted
+	Counts   Counts // of an aggregation
 	Weights  query.Weights
 	Coverage Coverage
 	Refusal  string // why the search was refused, if it was

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/ask"
+	"tidewater/internal/bucket"
 	"tidewater/internal/clock"
 	"tidewater/internal/manifest"
 	"tidewater/internal/query"
@@ -25,6 +26,7 @@ type Search struct {
 	queue   *queue // this and the rest are nil until the search has come so far
 	weigher *weigher
 	asker   *asker
+	counter *counter // in place of the asker
 }
 
 // scratch is the lists that a broad search would otherwise have to grow to a thousand items.
@@ -95,8 +97,12 @@ func (s *Search) nextStage(now time.Duration) stage {
 			return s.weigher
 		}
 	}
-	if s.asker != nil {
+	if s.asker != nil || s.counter != nil {
 		return nil
+	}
+	if s.job.Aggregate {
+		s.counter = newCounter(now, &s.job, s.queue)
+		return s.counter
 	}
 	if s.weigher != nil {
 		s.job.Page.Weights = s.weigher.weights()
@@ -119,6 +125,11 @@ func (s *Search) Finish(now clock.Instant) Result {
 	if s.asker != nil {
 		s.asker.leaveLine(now.Mono)
 		s.asker.conclude(&o, s.overdue(now))
+	}
+	if s.counter != nil {
+		s.counter.conclude(&o, s.overdue(now))
+	} else if s.job.Aggregate {
+		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
 	}
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.probe.Judge(m, s.planner.cfg.Layers).RuledOut() })
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
+	"tidewater/internal/bucket"
 	"tidewater/internal/record"
 	"tidewater/internal/wire"
 )
@@ -16,6 +17,8 @@ type Page struct {
 	Floor   *int64    // if not nil, only matches of this rank or higher
 	Limit   int
 	Count   bool // count all matches, whatever After and Floor are
+	// Groupings sort all matches into buckets. They need Count.
+	Groupings []bucket.Grouping
 }
 
 // Rank is the plain meaning of a record's rank, which indexes must agree with.
@@ -37,6 +40,7 @@ const (
 	tagAfterArchive = 6*wire.Field | wire.Blob | wire.Required
 	tagAfterID      = 7*wire.Field | wire.Blob | wire.Required
 	tagFloor        = 8*wire.Field | wire.Number
+	tagGrouping     = 9*wire.Field | wire.Blob | wire.Required // one for each
 )
 
 // Append appends p for ParsePage.
@@ -47,6 +51,9 @@ func (p *Page) Append(dst []byte) []byte {
 	}
 	if a := p.After; a != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(wire.AppendInt(dst, tagAfterRank, a.Rank), tagAfterArchive, a.Archive), tagAfterID, a.ID)
+	}
+	for i := range p.Groupings {
+		dst = wire.AppendNested(dst, tagGrouping, p.Groupings[i].Append)
 	}
 	if p.Floor != nil {
 		dst = wire.AppendInt(dst, tagFloor, *p.Floor)
@@ -83,6 +90,9 @@ func ParsePage(data []byte) (p Page, err error) {
 			after().Archive = string(f.Blob())
 		case tagAfterID:
 			after().ID = string(f.Blob())
+		case tagGrouping:
+			p.Groupings, err = bucket.AppendParsed(p.Groupings, f.Blob())
+			f.Check(err)
 		case tagFloor:
 			p.Floor = new(f.Int())
 		default:

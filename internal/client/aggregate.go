@@ -1,0 +1,34 @@
+package client
+
+import "context"
+
+// Aggregate is the body of an aggregation. What Search says of a page is passed over.
+type Aggregate struct {
+	Search
+	Names      []string `json:"aggregations"`
+	Interval   string   `json:"datetime_frequency_interval,omitzero"`
+	Zoom       int      `json:"centroid_geotile_grid_frequency_precision,omitzero"`
+	MaxBuckets int      `json:"max_buckets,omitzero"`
+}
+
+// Aggregation is a total, or counts by group.
+type Aggregation struct {
+	Name    string
+	Value   int64
+	Buckets []struct {
+		Key       string
+		Frequency int64
+	}
+	Overflow int64
+}
+
+// Aggregate returns the aggregations in the order of their names, and a page that has the coverage and no records.
+func (c Client) Aggregate(ctx context.Context, a Aggregate) ([]Aggregation, *Page, error) {
+	page, err := c.post(ctx, "/aggregate", a)
+	if err != nil {
+		return nil, nil, err
+	}
+	var reply struct{ Aggregations []Aggregation }
+	err = c.decode(page.JSON, &reply)
+	return reply.Aggregations, page, err
+}
