@@ -99,10 +99,29 @@ func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().answerer 
 
 // Ready returns nil once the mirror knows that it holds every acknowledged write.
 func (m *Mirror) Ready() error {
-	if s := m.serving.Load(); m.Follower.Current() || s.store != nil && s.inquirer.Passed() != nil {
+	switch s := m.serving.Load(); {
+	case m.outdated(s):
+		return errors.New("the node's witnesses know of writes that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
+	case m.Follower.Current() || s.inquirer.Passed() != nil:
 		return nil
 	}
 	return m.Follower.Problem()
+}
+
+func (m *Mirror) outdated(s *serving) bool { return s.inquirer.Outdated() && !m.Follower.InStep() }
+
+// inquire keeps asking the witnesses while the node is away.
+func (m *Mirror) inquire(s *serving) time.Duration {
+	const lookEvery = time.Second
+	id, admitted := m.Self()
+	switch {
+	case !admitted:
+		return Idle
+	case m.Follower.InStep():
+		s.inquirer.InStep()
+		return lookEvery
+	}
+	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), s.store.Seq())
 }
 
 // Run does one step of a task, and returns how long until its next step is due.
@@ -114,10 +133,8 @@ func (m *Mirror) Run(task Task) time.Duration {
 		return m.upkeep.next("answering", s.answerer.Serve(), nil)
 	case task == Compacting && s.store != nil && m.Follower.Following():
 		return m.upkeep.compact(s.store)
-	case task == Witnessing && s.store != nil && !m.Follower.Current():
-		if id, admitted := m.Self(); admitted {
-			return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), s.store.Seq())
-		}
+	case task == Witnessing && s.store != nil:
+		return m.inquire(s)
 	}
 	return Idle
 }
@@ -145,7 +162,7 @@ func (m *Mirror) CatchUp(entry []byte) error {
 
 // holds reports whether the mirror may answer a request. Its planner has seen a pledge that names a mirror, which must be this one.
 func (m *Mirror) holds(s *serving, req *ask.Request) bool {
-	if s.store == nil || req.Mirror != uint64(m.name) {
+	if s.store == nil || req.Mirror != uint64(m.name) || m.outdated(s) {
 		return false
 	}
 	if p := s.inquirer.Passed(); !m.Follower.Current() && (p == nil || p.Number != req.Pledge) {

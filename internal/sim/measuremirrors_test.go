@@ -15,7 +15,10 @@ import (
 	"tidewater/internal/record"
 )
 
-var mirroredShare = flag.Float64("mirrored", 1, "the share of the archives, from the largest down, that TestMeasureMirrors gives mirrors")
+var (
+	mirroredShare = flag.Float64("mirrored", 1, "the share of the archives, from the largest down, that TestMeasureMirrors gives mirrors")
+	stormCost     = flag.Duration("ask-cost", 0, "what an ask takes of a machine's one core during its storm")
+)
 
 // TestMeasureMirrors reports what mirrors gain and cost under the field mix. It takes -sites, -draws and -searches, and does not check pages.
 func TestMeasureMirrors(t *testing.T) {
@@ -97,7 +100,15 @@ func (l *loaded) storm(t *testing.T) {
 		return byArchive
 	}
 	before := answered()
-	l.askOver(must(mix.New(l.Corpus, "storm", *firstSeed)), 2*time.Second)
+	for _, n := range l.Machines() {
+		if *stormCost > 0 {
+			n.Machine, n.AskCost = &Machine{Cores: 1}, *stormCost
+		}
+	}
+	t.Logf("storm               %v", l.askOver(must(mix.New(l.Corpus, "storm", *firstSeed)), 10*time.Second))
+	for _, n := range l.Machines() {
+		n.Machine = nil
+	}
 	var most, total uint64
 	for i, after := range answered() {
 		if node, mirror := after[0]-before[i][0], after[1]-before[i][1]; max(node, mirror) > most {

@@ -46,9 +46,10 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
-	if kind == forking {
+	switch kind {
+	case forking:
 		f.kinds = append(f.kinds, f.fork, f.fork)
-	} else if kind == mirrored {
+	case mirrored:
 		f.strikeMirrors()
 	}
 	if w.chance(0.1) {

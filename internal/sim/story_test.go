@@ -224,6 +224,7 @@ func (s *story) doAt(n *Node, c command) {
 		"set":          func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
 		"remove":       func() { s.Remove(n, c.second[0]) },
 		"reset":        func() { s.Reset(n, c.second[0]) },
+		"current":      func() { s.printf("current m%d: %v", n.of.ID, n.process.mirror.Ready()) },
 		"unmirror":     func() { n.Mirror = nil },
 		"new-mirror":   func() { n.NewMirror() },
 		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },
