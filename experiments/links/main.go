@@ -56,7 +56,7 @@ func main() {
 	began := time.Now()
 	for i := range *nodes {
 		cmd := exec.Command(os.Args[0], append(os.Args[1:], fmt.Sprint("-process=", i))...)
-		cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
+		cmd.Env, cmd.Stderr = append([]string{"GOMAXPROCS=1"}, os.Environ()...), os.Stderr
 		in, err := cmd.StdinPipe()
 		check(err)
 		out, err := cmd.StdoutPipe()
