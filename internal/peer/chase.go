@@ -155,7 +155,7 @@ func (r *replies) keep(now time.Duration, to *exchanges, number uint64, reply le
 	g := &r.young
 	if now-g.began >= keepReplies {
 		spare := r.old
-		if clear(spare.list); cap(spare.bodies) > max(2*len(g.bodies), 4*maxLetter) { // a burst is over
+		if clear(spare.list); cap(spare.bodies) > max(2*len(g.bodies), maxLetter) { // a burst is over
 			spare = generation{}
 		}
 		r.old, r.young = r.young, generation{now, spare.list[:0], spare.bodies[:0]}

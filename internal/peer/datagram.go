@@ -25,7 +25,8 @@ import (
 //
 // The first twelve bytes are the nonce under which AES-GCM seals the piece. The key is exported from
 // the pair's TLS connection and ends with it. dialler says which end sealed, so the ends share no nonce.
-// A reply has the number of its request. The piece whose index is the count of pieces is their parity.
+// A reply has the number of its request. The pieces are dealt in turn into groups of up to groupSize,
+// and may be followed by one more for each group: the exclusive or of its pieces, called its parity.
 const (
 	letterHead = 5
 	headerSize = 12
@@ -36,9 +37,13 @@ const (
 	indexMask   = 0x3f
 	maxNumber   = 1<<40 - 1
 
-	// A letter goes out at once, with no regard for congestion, so it is about as long as TCP's first window.
-	maxLetter = 16 << 10
-	maxPieces = 16
+	// A letter goes out at once, with no regard for congestion, so it is no longer than a page of 100 short records.
+	maxLetter = 48 << 10
+	maxPiece  = 16 << 10
+	maxPieces = 48
+	groupSize = 4
+	// maxDatagrams counts parities too.
+	maxDatagrams = maxPieces + maxPieces/groupSize
 
 	keyLabel = "EXPORTER-tidewater-datagrams-1"
 )
@@ -90,7 +95,7 @@ func parseHeader(datagram []byte) (h header, ok bool) {
 		dialler: flags&diallerFlag != 0, index: int(flags & indexMask), length: int(rest >> 48),
 	}
 	count := divideUp(h.length, size)
-	return h, h.length >= max(size, letterHead) && h.length <= maxLetter && count <= maxPieces && h.index <= count
+	return h, h.length >= max(size, letterHead) && h.length <= maxLetter && count <= maxPieces && h.index < count+divideUp(count, groupSize)
 }
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
@@ -118,19 +123,23 @@ type packet struct {
 var packets = sync.Pool{New: func() any { return new(packet) }}
 
 // seal cuts a letter into datagrams of at most limit bytes, and reports false if it is too long.
-// With parity, the receiver can do without any one of them.
+// With parity, the receiver can do without any one of each group.
 func (p *packet) seal(aead cipher.AEAD, h header, l letter, limit int, parity bool) bool {
-	if h.length = letterHead + len(l.body); h.length > min(maxLetter, maxPieces*(limit-overhead)) {
+	room := min(limit-overhead, maxPiece)
+	if h.length = letterHead + len(l.body); h.length > min(maxLetter, maxPieces*room) {
 		return false
 	}
-	size := divideUp(h.length, divideUp(h.length, limit-overhead))
+	size := divideUp(h.length, divideUp(h.length, room))
 	count := divideUp(h.length, size)
 	p.plain = binary.LittleEndian.AppendUint32(append(p.plain[:0], byte(l.kind)), uint32(l.held.Microseconds()))
 	p.plain = append(p.plain, l.body...)
 	p.plain = append(p.plain, make([]byte, count*size-h.length)...)
 	if parity {
-		p.plain = append(p.plain, make([]byte, size)...)
-		restore(p.plain, size, count)
+		groups := divideUp(count, groupSize)
+		p.plain = append(p.plain, make([]byte, groups*size)...)
+		for g := range groups {
+			restore(p.plain, size, group(count, g), count+g)
+		}
 	}
 	p.sealed, p.size = p.sealed[:0], size+overhead
 	for piece := range slices.Chunk(p.plain, size) {
@@ -141,13 +150,19 @@ func (p *packet) seal(aead cipher.AEAD, h header, l letter, limit int, parity bo
 	return true
 }
 
-// restore makes one piece, which must be all zeros, the exclusive or of the others.
-func restore(pieces []byte, size, index int) {
+// group returns a bit for each piece of group g, its parity included.
+func group(count, g int) (members uint64) {
+	for i := g; i < count; i += divideUp(count, groupSize) {
+		members |= 1 << i
+	}
+	return members | 1<<(count+g)
+}
+
+// restore makes one piece of a group, which must be all zeros, the exclusive or of the others.
+func restore(pieces []byte, size int, members uint64, index int) {
 	missing := pieces[index*size:][:size]
-	for at := 0; at < len(pieces); at += size {
-		if at != index*size {
-			subtle.XORBytes(missing, missing, pieces[at:][:size])
-		}
+	for others := members &^ (1 << index); others != 0; others &= others - 1 {
+		subtle.XORBytes(missing, missing, pieces[bits.TrailingZeros64(others)*size:][:size])
 	}
 }
 
@@ -160,8 +175,8 @@ type unfinished []draft
 type draft struct {
 	label
 	length, size int
-	got          uint32 // a bit for each index
-	pieces       []byte // with room for the parity
+	got          uint64 // a bit for each index
+	pieces       []byte // with room for the parities
 }
 
 // add takes a piece that has been opened, and returns its letter if that is now whole.
@@ -171,23 +186,29 @@ func (u *unfinished) add(h header, piece []byte) []byte {
 	if count == 1 {
 		return piece
 	}
+	groups := divideUp(count, groupSize)
 	i := slices.IndexFunc(*u, func(d draft) bool { return d.label == h.label })
 	if i < 0 {
 		if len(*u) == maxUnfinished {
 			u.drop((*u)[0].label)
 		}
-		i, *u = len(*u), append(*u, draft{label: h.label, length: h.length, size: size, pieces: make([]byte, (count+1)*size)})
+		i, *u = len(*u), append(*u, draft{label: h.label, length: h.length, size: size, pieces: make([]byte, (count+groups)*size)})
 	}
 	d := &(*u)[i]
 	if d.length != h.length || d.size != size {
 		return nil
 	}
 	copy(d.pieces[h.index*size:], piece)
-	if d.got |= 1 << h.index; bits.OnesCount32(d.got) < count {
-		return nil
+	d.got |= 1 << h.index
+	for g := range groups {
+		if bits.OnesCount64(group(count, g)&^d.got) > 1 {
+			return nil
+		}
 	}
-	if missing := bits.TrailingZeros32(^d.got); missing < count {
-		restore(d.pieces, size, missing)
+	for g := range groups {
+		if missing := bits.TrailingZeros64(group(count, g) &^ d.got); missing < count {
+			restore(d.pieces, size, group(count, g), missing)
+		}
 	}
 	whole := d.pieces[:h.length]
 	u.drop(h.label)

@@ -18,10 +18,10 @@ func testCipher() cipher.AEAD {
 	return aead
 }
 
-func TestALetterSurvivesAnyOrderAndWithParityOneLoss(t *testing.T) {
+func TestALetterSurvivesAnyOrderAndWithParityOneLossInEachGroup(t *testing.T) {
 	random, aead := rand.New(rand.NewPCG(1, 2)), testCipher()
 	for range 2000 {
-		sent := letter{wire.Answer, time.Duration(random.IntN(1e6)) * time.Microsecond, make([]byte, random.IntN(1<<random.IntN(16)))}
+		sent := letter{wire.Answer, time.Duration(random.IntN(1e6)) * time.Microsecond, make([]byte, random.IntN(1<<random.IntN(17)))}
 		for i := range sent.body {
 			sent.body[i] = byte(random.Uint32())
 		}
@@ -34,10 +34,13 @@ func TestALetterSurvivesAnyOrderAndWithParityOneLoss(t *testing.T) {
 			continue
 		}
 		datagrams := slices.Collect(slices.Chunk(p.sealed, p.size))
-		random.Shuffle(len(datagrams), func(i, j int) { datagrams[i], datagrams[j] = datagrams[j], datagrams[i] })
-		if parity {
-			datagrams = datagrams[1:]
+		if parity { // a run of losses, as long as there are groups
+			count := divideUp(letterHead+len(sent.body), p.size-overhead)
+			groups := len(datagrams) - count
+			first := random.IntN(count - groups + 1)
+			datagrams = slices.Delete(datagrams, first, first+groups)
 		}
+		random.Shuffle(len(datagrams), func(i, j int) { datagrams[i], datagrams[j] = datagrams[j], datagrams[i] })
 		var drafts unfinished
 		var whole []byte
 		for _, d := range datagrams {

@@ -78,7 +78,7 @@ func dropAll([]byte, func([]byte)) {}
 
 func TestAsksAndAnswersOfEverySizeArriveOnce(t *testing.T) {
 	asker, owner := provenPair(t)
-	for _, size := range []int{0, 1, 1400, 5000, maxLetter - letterHead, maxLetter - letterHead + 1, maxLetter, 1 << 20} {
+	for _, size := range []int{0, 1, 1400, 5000, maxPiece, maxLetter - letterHead, maxLetter - letterHead + 1, maxLetter, 1 << 20} {
 		body := bytes.Repeat([]byte{byte(size)}, size)
 		exchange(t, asker, owner, body, nil)
 		exchange(t, asker, owner, nil, body)

@@ -95,7 +95,7 @@ type mmsghdr struct {
 
 // send cuts b into datagrams of the given size, and returns how many of them the kernel took.
 func (p *port) send(r *route, b []byte, size int) int {
-	var vectors [maxPieces + 1]unix.Iovec
+	var vectors [maxDatagrams]unix.Iovec
 	var headers [len(vectors)]mmsghdr
 	count := len(b) / size
 	for i := range count {
@@ -121,7 +121,7 @@ type batch struct {
 		unix.Cmsghdr
 		unix.Timeval
 	}
-	data [readBatch][overhead + maxLetter]byte
+	data [readBatch][overhead + maxPiece]byte
 }
 
 // receive passes on each datagram, with the kernel's stamp in microseconds since 1970, until the port is closed.
