@@ -2,7 +2,8 @@
 # Measures one large node in little memory, and prints a short summary last. Linux only.
 # Needs Go, curl, jq, and the right to make a memory cgroup below its own.
 #
-#   bench/one-node.sh load DIR RECORDS [BASE_PORT]   loads a node with the `field` corpus, on every core
+#   bench/one-node.sh load DIR RECORDS [BASE_PORT]   loads a node with the `field` corpus
+#   bench/one-node.sh fill DIR RECORDS [BASE_PORT]   writes its segments directly, with a core and 2 GB for each
 #   bench/one-node.sh run DIR MIB [RATE]...          starts it cold in that much memory, page cache included,
 #                                                    and offers each rate of searches beside 1,000 writes a second
 #
@@ -41,6 +42,19 @@ await_narrow() {
 load() {
 	"$bin/tidewater" cluster up --dir "$dir" --nodes 1 ${2:+--base-port "$2"} >/dev/null
 	"$bin/tidebench" load --dir "$dir" --records "$1" --seed 23 --per-archive "$(nproc)" --quiet
+	settle "$1"
+}
+
+fill() {
+	"$bin/tidewater" cluster init --dir "$dir" --nodes 1 ${2:+--base-port "$2"} >/dev/null
+	go test -C "$(dirname "$0")/.." ./internal/store -run none -bench Fill -benchtime 1x -timeout 0 -large "$(realpath "$node")/data/store" -fill "$1" >&2
+	mkdir "$dir/bench"
+	jq -n "{name: \"field\", seed: 23, archives: 1, records: $1, loaded: (now | todate)}" >"$dir/bench/corpus.json"
+	"$bin/tidewater" cluster up --dir "$dir" >/dev/null
+	settle "$1"
+}
+
+settle() {
 	local began last=-1 ticks
 	began=$(now)
 	await_narrow 1
@@ -122,4 +136,4 @@ run() {
 	[[ -z ${BACKUP:-} ]] || back_up "${rates[-1]}"
 }
 
-[[ $verb =~ ^(load|run)$ ]] && "$verb" "${@:3}"
+[[ $verb =~ ^(load|fill|run)$ ]] && "$verb" "${@:3}"

@@ -1,10 +1,11 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/index"
@@ -26,42 +28,88 @@ import (
 // These benchmarks imitate the largest archive by linking one full segment many times. The links
 // share their memory, so they show what the number of segments costs, and not what the disk does.
 
-var largeDir = flag.String("large", "", "a folder that keeps the full segment of BenchmarkLarge between runs")
+var (
+	largeDir    = flag.String("large", "", "a folder that keeps the full segment of BenchmarkLarge between runs, or takes the store of BenchmarkFill")
+	fillRecords = flag.Int("fill", 0, "how many records BenchmarkFill stores")
+)
 
-const largeSegment = "full.seg"
+const largeSegment, largeSeed = "full.seg", 23
 
 // fieldRecords returns n records of the corpus, from the first.
-func fieldRecords(b *testing.B, c *corpus.Corpus, first, n int) []*record.Record {
+func fieldRecords(c *corpus.Corpus, first, n int) []*record.Record {
 	var made corpus.Record
 	records := make([]*record.Record, n)
 	for i := range records {
 		c.Fill(&made, corpus.Version{Key: corpus.Key{Index: uint64(first + i)}})
 		r, err := record.Parse(c.AppendJSON(nil, &made))
-		must(b, err)
+		if err != nil {
+			panic(err)
+		}
 		records[i] = r
 	}
 	return records
 }
 
-// writeFullSegment takes about a minute.
-func writeFullSegment(b *testing.B, c *corpus.Corpus, dir vfs.FS) {
-	const pieces = 64
-	s := newStore(Config{FS: vfs.OS(b.TempDir())}, standardLimits)
-	var parts []index.Part
-	var like *index.Segment
-	for i := range pieces {
-		seg, err := s.writeSegment(s.current.Load(), func(w io.Writer, _ *index.Segment) error {
-			_, err := index.Write(w, fieldRecords(b, c, i*index.MaxDocs/pieces, index.MaxDocs/pieces), like)
-			return err
-		})
-		must(b, err)
-		defer seg.release()
-		parts, like = append(parts, index.Part{Source: seg.Segment}), cmp.Or(like, seg.Segment)
+// segmentInMemory borrows the phrase book of like, which may be nil.
+func segmentInMemory(records []*record.Record, like *index.Segment) (*index.Segment, error) {
+	var file bytes.Buffer
+	disk := vfs.NewMem()
+	_, writeErr := index.Write(&file, records, like)
+	f, _ := disk.Create("segment")
+	_, _ = f.Write(file.Bytes())
+	mapping, err := disk.Map("segment")
+	if err = errors.Join(writeErr, err); err != nil {
+		return nil, err
 	}
-	must(b, vfs.Publish(dir, largeSegment, func(f vfs.File) error {
+	return index.Open(mapping)
+}
+
+// writeFullSegment takes about a minute and 1 GB for the most records that a segment holds.
+func writeFullSegment(dir vfs.FS, name string, c *corpus.Corpus, first, n int, like *index.Segment) error {
+	const pieceDocs = 1 << 16
+	var parts []index.Part
+	for done := 0; done < n; done += pieceDocs {
+		seg, err := segmentInMemory(fieldRecords(c, first+done, min(pieceDocs, n-done)), like)
+		if err != nil {
+			return err
+		}
+		parts, like = append(parts, index.Part{Source: seg}), cmp.Or(like, seg)
+	}
+	return vfs.Publish(dir, name, func(f vfs.File) error {
 		_, err := index.Merge(f, parts, like, nil)
 		return err
-	}))
+	})
+}
+
+// BenchmarkFill makes the store of an archive of the field corpus as merges would leave it,
+// but on every core. It is for bench/one-node.sh, since a node takes one long merge at a time.
+func BenchmarkFill(b *testing.B) {
+	if *fillRecords == 0 || *largeDir == "" {
+		b.Skip("it needs -large and -fill")
+	}
+	c, err := corpus.New(corpus.Spec{Name: corpus.Field, Seed: largeSeed, Archives: 1, Records: int64(*fillRecords)})
+	must(b, err)
+	like, err := segmentInMemory(fieldRecords(c, 0, 1<<16), nil)
+	must(b, err)
+	segments := (*fillRecords + index.MaxDocs - 1) / index.MaxDocs
+	made := &catalogue{flushed: 1, seq: 1, segments: make([]listedSegment, segments)}
+	var writers errgroup.Group
+	writers.SetLimit(runtime.GOMAXPROCS(0) * 5 / 4)
+	for i := range segments {
+		writers.Go(func() error {
+			first, end, name := *fillRecords*i/segments, *fillRecords*(i+1)/segments, fileName(uint64(i+1), segmentSuffix)
+			if err := writeFullSegment(vfs.OS(*largeDir), name, c, first, end-first, like); err != nil {
+				return err
+			}
+			info, err := os.Stat(filepath.Join(*largeDir, name))
+			if err == nil {
+				made.segments[i] = listedSegment{file: uint64(i + 1), size: uint64(info.Size()), newest: 1}
+			}
+			return err
+		})
+	}
+	must(b, writers.Wait())
+	must(b, made.save(vfs.OS(*largeDir)))
 }
 
 // linkedStore makes a store of that many links to the full segment. Each has those docs deleted.
@@ -127,17 +175,17 @@ func cpuTime() time.Duration {
 
 func BenchmarkLarge(b *testing.B) {
 	home := cmp.Or(*largeDir, b.TempDir())
-	c, err := corpus.New(corpus.Spec{Name: corpus.Field, Seed: 23, Archives: 1, Records: 2 * index.MaxDocs})
+	c, err := corpus.New(corpus.Spec{Name: corpus.Field, Seed: largeSeed, Archives: 1, Records: 2 * index.MaxDocs})
 	must(b, err)
 	if _, err := os.Stat(filepath.Join(home, largeSegment)); err != nil {
-		writeFullSegment(b, c, vfs.OS(home))
+		must(b, writeFullSegment(vfs.OS(home), largeSegment, c, 0, index.MaxDocs, nil))
 	}
 	for _, segments := range []int{12, 750} {
 		run := func(name string, bench func(b *testing.B, dir vfs.FS), deleted ...uint32) {
 			b.Run(fmt.Sprint(name, "/", segments), func(b *testing.B) { bench(b, linkedStore(b, home, segments, deleted)) })
 		}
-		run("single", func(b *testing.B, dir vfs.FS) { benchWrites(b, dir, fieldRecords(b, c, index.MaxDocs, 5000), 1) })
-		run("bulk", func(b *testing.B, dir vfs.FS) { benchWrites(b, dir, fieldRecords(b, c, index.MaxDocs, 100_000), 2000) })
+		run("single", func(b *testing.B, dir vfs.FS) { benchWrites(b, dir, fieldRecords(c, index.MaxDocs, 5000), 1) })
+		run("bulk", func(b *testing.B, dir vfs.FS) { benchWrites(b, dir, fieldRecords(c, index.MaxDocs, 100_000), 2000) })
 		run("absent", benchAbsentWord)
 		run("summaries", benchSummaries)
 		var tenth []uint32
