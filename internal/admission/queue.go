@@ -25,7 +25,6 @@ type Job[T any] struct {
 	Arrived, Deadline time.Duration
 
 	started time.Duration
-	slice   time.Duration // how long this run may take before it needs a place
 	long    atomic.Bool
 	placed  bool // it has one of the places for long jobs
 	yields  bool // it was stopped to be run again later
@@ -133,11 +132,7 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 	default:
 		return nil
 	}
-	j.started, j.slice, q.running = now, slice, append(q.running, j)
-	// Dozens of whole slices would hold up the rest for a second. So a job that is no more urgent than one of its member's that already waits for a place gets less.
-	if slices.ContainsFunc(q.long, func(other *Job[T]) bool { return other.From == j.From && other.Deadline <= j.Deadline }) {
-		j.slice /= 10
-	}
+	j.started, q.running = now, append(q.running, j)
 	return j
 }
 
@@ -168,7 +163,7 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	if now >= j.Deadline || j.cancelled.Load() {
 		return true
 	}
-	if now-j.started < j.slice {
+	if now-j.started < slice {
 		return false
 	}
 	q.mu.Lock()

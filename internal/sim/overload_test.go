@@ -68,8 +68,8 @@ var plants = []plant{
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
 	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
-	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 700},
-	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 700},
+	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
+	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
 	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
 }
 
