@@ -1,5 +1,7 @@
 # Overload: shed by how long messages wait in their sockets
 
+These rules were replaced by [one controller](admission.md).
+
 ## The problem
 
 No planner sees the network's load. Among 1,000, each plans two or three searches a second, which is too few to learn

@@ -72,3 +72,26 @@ In four of the worst of the second row, the search had expired long before, and 
 
 **On [separate machines](history-checker.md#separate-machines-again) the check still fails.** There the line takes up to 1.1 s, and a ping is a younger request than its search.
 So any order that serves the young first answers the ping before the search, by as long as the connections between them take. Order of arrival failed there too. What is left is to make a refusal cheaper.
+
+## Slowly, not sooner
+
+Every order above served the backlog as fast as it could. That took the CPU from the requests that could still be on time, and it was for clients that had been waiting for many seconds.
+So a connection that has lain for 750 ms now goes behind all others, and one is served every 2 ms. `/readyz` waits until none is left.
+
+**The second half is what makes the check pass**, since the checker excuses a late reply while pings stall. A node that still owes replies should not call itself ready, but no search is
+quicker for it. So the table also counts late searches with no excuse at all.
+
+Twelve nodes on one virtual machine took `tidebench record`'s load. Six were paused for 22 s and woken together. The checker was not changed.
+
+| | expired searches | violations | sent to them in the next 2 s: late | the worst, ms past the deadline | backlog gone after, ms |
+| --- | --: | --- | --- | --- | --- |
+| From both ends, on two cores | 950 | 0, 1, 0 | 2 of 258, 2 of 263, 5 of 276 | 113, 219, 211 | 650 |
+| **Every 2 ms** | 950 | 0, 0, 0 | 0 of 226, 0 of 220, 0 of 273 | 57, 33, 52 | 1,450 |
+| Every 5 ms | 950 | 0, 0 | 1 of 179, 0 of 181 | 123, 2 | 3,500 |
+| From both ends, on one core | 1,570 | 4 | 14 of 409 | 491 | 1,250 |
+| **Every 2 ms** | 1,560 | 0 | 5 of 343 | 367 | 2,800 |
+
+On one core the rest are late in the first half second, while each node accepts its connections and reads the gossip that it missed: about 100 ms of CPU in all.
+We did not repeat the run on separate machines with power cuts, nor test a node that starts.
+
+Order of arrival for the stale ones would need no change to `/readyz`, as each search precedes its own ping. But a search of 1.2 s has a ping of 0.45 s, which is fresh and overtakes it.
