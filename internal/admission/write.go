@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A write that does not fit its budget is held, and tries again every RetryAfter for up to holdTime.
+	// RetryAfter is how often a write that does not fit its budget tries again, for up to holdTime.
 	// So a burst of load delays writes, and only a lasting overload refuses them.
 	RetryAfter, holdTime = 250 * time.Millisecond, 2 * time.Second
 	// maxHeld is how many writes may be held at once. Each takes one of its client's connections.
