@@ -92,6 +92,7 @@ Twelve nodes on one virtual machine took `tidebench record`'s load. Six were pau
 | **Every 2 ms** | 1,560 | 0 | 5 of 343 | 367 | 2,800 |
 
 On one core the rest are late in the first half second, while each node accepts its connections and reads the gossip that it missed: about 100 ms of CPU in all.
+On a machine with a load average of 185, the check held too, but 12 of 106 were late, by up to 740 ms.
 We did not repeat the run on separate machines with power cuts, nor test a node that starts.
 
 Order of arrival for the stale ones would need no change to `/readyz`, as each search precedes its own ping. But a search of 1.2 s has a ping of 0.45 s, which is fresh and overtakes it.
