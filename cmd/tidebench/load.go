@@ -35,6 +35,7 @@ func newLoadCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.Int64Var(&o.spec.Records, "records", 1_000_000, "records in the whole cluster")
 	flags.StringVar(&o.spec.Name, "corpus", corpus.Field, "field, with the traits of real collections, the tidier standard, or measured, which adds properties to field")
+	flags.Int64Var(&o.spec.Most, "most", 0, "cap each archive near this many records, such as what one disk holds")
 	flags.Uint64Var(&o.spec.Seed, "seed", 1, "of the corpus")
 	flags.StringVar(&o.host, "host", "", "load only the nodes whose url names this host")
 	flags.IntVar(&o.Batch, "batch", 2000, "records a request")
@@ -73,12 +74,10 @@ func (o *loadOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	var result loadResult
-	for number, node := range cluster.Nodes {
-		if o.host == "" || node.Host() == o.host {
-			o.Archives = append(o.Archives, number)
-			result.Nodes, result.Records = result.Nodes+1, result.Records+c.Members[number].Size
-		}
+	o.Archives = archivesOn(cluster, o.host)
+	result := loadResult{Nodes: len(o.Archives)}
+	for _, number := range o.Archives {
+		result.Records += c.Members[number].Size
 	}
 	if result.Nodes == 0 {
 		return fmt.Errorf("no node's url names the host %s", o.host)

@@ -1,7 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"io"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,6 +56,7 @@ func (j *judging) judge(cmd *cobra.Command, cluster *testbed.Cluster, log *drive
 
 func newReportCommand() *cobra.Command {
 	var j judging
+	var host, shares string
 	cmd := &cobra.Command{
 		Use:   "report --dir D LOG...",
 		Short: "Check and sum up a run that several drivers shared",
@@ -69,10 +74,46 @@ func newReportCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if host != "" {
+				return driver.ScanShare(cmd.OutOrStdout(), cluster, log, j.standard.ClockSlack, archivesOn(cluster, host))
+			}
+			if j.standard.Shares, err = readShares(shares); err != nil {
+				return err
+			}
 			_, err = j.judge(cmd, cluster, log)
 			return err
 		},
 	}
 	j.register(cmd)
+	cmd.Flags().StringVar(&host, "scan-host", "", "only scan the archives whose url names this host, and print the result for --scans")
+	cmd.Flags().StringVar(&shares, "scans", "", "a folder with the result of --scan-host for every host, to use in place of scanning here")
 	return cmd
+}
+
+// archivesOn returns the numbers of the archives on a host, or of all if it is empty.
+func archivesOn(cluster *testbed.Cluster, host string) (numbers []int) {
+	for number, node := range cluster.Nodes {
+		if host == "" || node.Host() == host {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+func readShares(dir string) (shares []io.Reader, err error) {
+	if dir == "" {
+		return nil, nil
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		data, err := os.ReadFile(filepath.Join(dir, file.Name()))
+		if err != nil {
+			return nil, err
+		}
+		shares = append(shares, bytes.NewReader(data))
+	}
+	return shares, nil
 }

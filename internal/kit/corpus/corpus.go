@@ -26,6 +26,8 @@ type Spec struct {
 	Seed     uint64 `json:"seed"`
 	Archives int    `json:"archives"`
 	Records  int64  `json:"records"` // in all archives together
+	// Most, if not 0, caps the records of one archive. The others grow in proportion.
+	Most int64 `json:"most,omitzero"`
 }
 
 // Corpus is immutable and safe for concurrent use.
@@ -45,6 +47,9 @@ const sizeSigma = 1.6
 func New(spec Spec) (*Corpus, error) {
 	if spec.Archives < 1 || spec.Records < int64(spec.Archives) {
 		return nil, fmt.Errorf("%d records in %d archives: a corpus needs an archive, and a record for each", spec.Records, spec.Archives)
+	}
+	if spec.Most != 0 && spec.Most <= spec.Records/int64(spec.Archives) {
+		return nil, fmt.Errorf("a cap of %d records an archive must be above their mean, %d", spec.Most, spec.Records/int64(spec.Archives))
 	}
 	if spec.Name = cmp.Or(spec.Name, Standard); spec.Name != Field && spec.Name != Standard && spec.Name != Measured {
 		return nil, fmt.Errorf("no corpus is named %q: choose %s, %s or %s", spec.Name, Field, Standard, Measured)
@@ -73,12 +78,17 @@ func sizes(spec Spec, rng *rand.Rand) []int64 {
 		weights[i] = math.Exp(sizeSigma * math.Sqrt2 * math.Erfinv((2*float64(i)+1)/float64(spec.Archives)-1))
 		sum += weights[i]
 	}
-	sizes, left := make([]int64, spec.Archives), spec.Records
-	for i, weight := range weights {
-		sizes[i] = 1 + int64(weight/sum*float64(spec.Records-int64(spec.Archives)))
+	sizes, free, left := make([]int64, spec.Archives), spec.Archives, spec.Records
+	for spec.Most != 0 && weights[free-1]/sum*float64(left) > float64(spec.Most) {
+		free--
+		sizes[free], sum, left = spec.Most, sum-weights[free], left-spec.Most
+	}
+	dealt := float64(left - int64(free))
+	for i, weight := range weights[:free] {
+		sizes[i] = 1 + int64(weight/sum*dealt)
 		left -= sizes[i]
 	}
-	sizes[len(sizes)-1] += left
+	sizes[free-1] += left
 	rng.Shuffle(len(sizes), func(i, j int) { sizes[i], sizes[j] = sizes[j], sizes[i] })
 	return sizes
 }

@@ -28,7 +28,7 @@ func (c *Corpus) each(visit func(*Record)) {
 }
 
 func TestSizesAreSkewedAndAddUp(t *testing.T) {
-	c := mustNew(t, Spec{Field, 1, 1000, 1e9})
+	c := mustNew(t, Spec{Name: Field, Seed: 1, Archives: 1000, Records: 1e9})
 	var sum, largest int64
 	for _, a := range c.Members {
 		sum, largest = sum+a.Size, max(largest, a.Size)
@@ -36,13 +36,13 @@ func TestSizesAreSkewedAndAddUp(t *testing.T) {
 	if sum != 1e9 || largest < 4e7 || largest > 7e7 {
 		t.Errorf("%d records, %d in the largest archive", sum, largest)
 	}
-	if _, err := New(Spec{Field, 1, 10, 9}); err == nil {
+	if _, err := New(Spec{Name: Field, Seed: 1, Archives: 10, Records: 9}); err == nil {
 		t.Error("an empty archive was accepted")
 	}
 }
 
 func TestRecordsAreValidRepeatableAndOfEveryShape(t *testing.T) {
-	c, twin := mustNew(t, Spec{Field, 2, 40, 20_000}), mustNew(t, Spec{Field, 2, 40, 20_000})
+	c, twin := mustNew(t, Spec{Name: Field, Seed: 2, Archives: 40, Records: 20_000}), mustNew(t, Spec{Name: Field, Seed: 2, Archives: 40, Records: 20_000})
 	shapes, words := map[string]int{}, 0
 	c.each(func(r *Record) {
 		var again Record
@@ -114,7 +114,7 @@ func TestSpellingsDiffer(t *testing.T) {
 // stand for over 5 million in 50 million records.
 func TestVocabularyKeepsGrowing(t *testing.T) {
 	seen, labels := map[Word]bool{}, 0
-	mustNew(t, Spec{Standard, 3, 1, 200_000}).each(func(r *Record) {
+	mustNew(t, Spec{Name: Standard, Seed: 3, Archives: 1, Records: 200_000}).each(func(r *Record) {
 		for _, word := range r.Words {
 			if word.IsLabel() {
 				labels++
@@ -131,7 +131,7 @@ func TestVocabularyKeepsGrowing(t *testing.T) {
 func TestDemoQueryHasMatches(t *testing.T) {
 	const since2022 = 1640995200
 	for seed := range uint64(5) {
-		c, matches := mustNew(t, Spec{Standard, seed, 24, 50_000}), 0
+		c, matches := mustNew(t, Spec{Name: Standard, Seed: seed, Archives: 24, Records: 50_000}), 0
 		bay, erosion := c.Bays[c.Chesapeake()], English("erosion")
 		c.each(func(r *Record) {
 			if r.End >= since2022 && slices.Contains(r.Words, erosion) && slices.ContainsFunc(r.Footprint.Points, bay.Outline.Holds) {
@@ -146,7 +146,7 @@ func TestDemoQueryHasMatches(t *testing.T) {
 }
 
 func BenchmarkFill(b *testing.B) {
-	c := mustNew(b, Spec{Field, 1, 1, 5e7})
+	c := mustNew(b, Spec{Name: Field, Seed: 1, Archives: 1, Records: 5e7})
 	var r Record
 	for i := uint64(0); b.Loop(); i++ {
 		c.Fill(&r, Version{Key: Key{0, i % 5e7}})
@@ -154,7 +154,7 @@ func BenchmarkFill(b *testing.B) {
 }
 
 func BenchmarkFillAndJSON(b *testing.B) {
-	c := mustNew(b, Spec{Field, 1, 1, 5e7})
+	c := mustNew(b, Spec{Name: Field, Seed: 1, Archives: 1, Records: 5e7})
 	var r Record
 	var line []byte
 	for i := uint64(0); b.Loop(); i++ {
@@ -162,4 +162,23 @@ func BenchmarkFillAndJSON(b *testing.B) {
 		line = c.AppendJSON(line[:0], &r)
 	}
 	b.SetBytes(int64(len(line)))
+}
+
+func TestCappedSizesAddUp(t *testing.T) {
+	spec := Spec{Archives: 1000, Records: 10_000_000_000, Most: 55_000_000}
+	c, err := New(spec)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sum, capped int64
+	for _, m := range c.Members {
+		if sum += m.Size; m.Size == spec.Most {
+			capped++
+		} else if m.Size > spec.Most+int64(spec.Archives) {
+			t.Errorf("an archive has %d records", m.Size)
+		}
+	}
+	if sum != spec.Records || capped < 10 {
+		t.Errorf("%d records, and %d archives at the cap", sum, capped)
+	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 func TestFieldArchivesHaveTheirTraits(t *testing.T) {
-	c := mustNew(t, Spec{Field, 4, 1000, 1e8})
+	c := mustNew(t, Spec{Name: Field, Seed: 4, Archives: 1000, Records: 1e8})
 	var roaming, misplacing int
 	for _, a := range c.Members {
 		if a.Reach == Roaming {
@@ -22,14 +22,14 @@ func TestFieldArchivesHaveTheirTraits(t *testing.T) {
 	if roaming < 130 || roaming > 200 || misplacing < 700 {
 		t.Errorf("%d archives roam, and %d misplace records", roaming, misplacing)
 	}
-	if _, err := New(Spec{"feild", 1, 1, 1}); err == nil {
+	if _, err := New(Spec{Name: "feild", Seed: 1, Archives: 1, Records: 1}); err == nil {
 		t.Error("an unknown name was accepted")
 	}
 }
 
 func TestFieldRecordsHaveTheirTraits(t *testing.T) {
 	const records = 300_000
-	c := mustNew(t, Spec{Field, 4, 100, records})
+	c := mustNew(t, Spec{Name: Field, Seed: 4, Archives: 100, Records: records})
 	var onSubject, named, citing, far, future int
 	c.each(func(r *Record) {
 		if slices.ContainsFunc(r.Words, func(w Word) bool { return w.isOf(r.Subject) }) {

@@ -1,13 +1,12 @@
 package driver
 
 import (
-	"fmt"
+	"io"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
-	"tidewater/internal/kit/engine"
 	"tidewater/internal/kit/oracle"
 	"tidewater/internal/kit/testbed"
 )
@@ -23,6 +22,8 @@ type Standard struct {
 	DownFrom time.Duration
 	// Baseline, if not nil, is a run of the same searches with every node up.
 	Baseline *Log
+	// Shares, if there are any, were written by ScanShare and stand in for the scan.
+	Shares []io.Reader
 }
 
 // passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
@@ -154,7 +155,7 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 		Uncounted: map[string]Searches{}, Counted: map[string]Searches{},
 		Processes: len(log.AnonMiB), NodeCores: log.NodeCPU / seconds, DriverCores: log.DriverCPU / seconds,
 	}
-	sample, err := r.judge(cluster, log.Samples, standard.ClockSlack)
+	sample, err := r.judge(cluster, log.Samples, standard)
 	if err != nil {
 		return nil, err
 	}
@@ -188,44 +189,6 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
 	}
 	return r, nil
-}
-
-// judge returns the verdicts by kind of query. It lists the first wrong answers in r.
-func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (map[string][]judged, error) {
-	const listed = 20
-	c, loaded, err := cluster.Corpus()
-	if err != nil {
-		return nil, err
-	}
-	if r.Corpus, r.Records = c.Name, c.Records; len(samples) == 0 {
-		return nil, nil
-	}
-	api, err := engine.For(cluster, c, "")
-	if err != nil {
-		return nil, err
-	}
-	changes, err := cluster.Changes()
-	if err != nil {
-		return nil, err
-	}
-	searches, unreadable := make([]oracle.Search, len(samples)), make([]error, len(samples))
-	for i, s := range samples {
-		searches[i] = oracle.Search{Query: s.Query, Began: s.Began - (api.Lag() + 2*slack).Microseconds(), Ended: s.Ended + slack.Microseconds()}
-		searches[i].Answer, unreadable[i] = api.Read(s.Reply, searches[i].Began+slack.Microseconds())
-		searches[i].AsOf -= slack.Microseconds()
-	}
-	o, byKind := oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes), map[string][]judged{}
-	for i, verdict := range o.Judge(searches) {
-		if unreadable[i] != nil {
-			verdict.Wrong = fmt.Errorf("the reply cannot be read: %w", unreadable[i])
-		}
-		q := samples[i].Query
-		byKind[q.Kind] = append(byKind[q.Kind], judged{verdict, &samples[i], searches[i].Coverage})
-		if verdict.Wrong != nil && len(r.Wrong) < listed {
-			r.Wrong = append(r.Wrong, Wrong{verdict.Wrong.Error(), string(api.Search(nil, q).Body), string(samples[i].Reply)})
-		}
-	}
-	return byKind, nil
 }
 
 // split sums up the searches without a count, and those with one.

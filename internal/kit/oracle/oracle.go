@@ -52,12 +52,13 @@ type Oracle struct {
 	numbers map[string]int
 	loaded  int64
 	history history
+	changes int
 }
 
 // New returns the oracle of a loaded corpus, given the name of each archive, the moment at which the load
 // ended, and all changes since.
 func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Oracle {
-	o := &Oracle{corpus: c, names: names, loaded: loaded, numbers: map[string]int{}, history: newHistory(len(names), changes)}
+	o := &Oracle{corpus: c, names: names, loaded: loaded, numbers: map[string]int{}, history: newHistory(len(names), changes), changes: len(changes)}
 	for number, name := range names {
 		o.numbers[name] = number
 	}
@@ -66,6 +67,12 @@ func New(c *corpus.Corpus, names []string, loaded int64, changes []Change) *Orac
 
 // Judge returns a verdict for each search.
 func (o *Oracle) Judge(searches []Search) []Verdict {
+	searches = o.prepare(searches)
+	return o.verdicts(searches, o.scan(searches, maps.Values(o.numbers)))
+}
+
+// prepare returns a copy of the searches that knows which archives each missed.
+func (o *Oracle) prepare(searches []Search) []Search {
 	searches = slices.Clone(searches)
 	for i := range searches {
 		s := &searches[i]
@@ -76,8 +83,12 @@ func (o *Oracle) Judge(searches []Search) []Verdict {
 			}
 		}
 	}
+	return searches
+}
+
+func (o *Oracle) verdicts(searches []Search, tallies []tally) []Verdict {
 	verdicts := make([]Verdict, len(searches))
-	for i, found := range o.scan(searches, maps.Values(o.numbers)) {
+	for i, found := range tallies {
 		verdicts[i] = Verdict{count(found.holders), o.judge(&searches[i], &found)}
 	}
 	return verdicts

@@ -33,6 +33,14 @@ type tally struct {
 	holders      []bool     // by archive: it has a sure match
 }
 
+func (o *Oracle) newTallies(searches []Search) []tally {
+	tallies := make([]tally, len(searches))
+	for i := range tallies {
+		tallies[i] = tally{limit: searches[i].Query.PageSize(), holders: make([]bool, len(o.names))}
+	}
+	return tallies
+}
+
 func (t *tally) place(p position) {
 	at, _ := slices.BinarySearchFunc(t.first, p, position.compare)
 	t.first = slices.Insert(t.first, at, p)
@@ -75,10 +83,7 @@ func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
 	scanners := make([]*scanner, runtime.GOMAXPROCS(0))
 	var scanning sync.WaitGroup
 	for i := range scanners {
-		s := &scanner{Oracle: o, searches: searches, sieve: sieve, tallies: make([]tally, len(searches)), tried: make([]uint64, len(searches))}
-		for j := range s.tallies {
-			s.tallies[j] = tally{limit: searches[j].Query.PageSize(), holders: make([]bool, len(o.names))}
-		}
+		s := &scanner{Oracle: o, searches: searches, sieve: sieve, tallies: o.newTallies(searches), tried: make([]uint64, len(searches))}
 		scanners[i] = s
 		scanning.Go(func() {
 			for part := range stretches {

@@ -1,0 +1,78 @@
+package oracle
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+)
+
+// share is what a scan of some archives found. Several machines can so scan a corpus that is too large for one.
+type share struct {
+	Archives []int
+	Changes  int // how many writes the scan knew of
+	Tallies  []sharedTally
+}
+
+type sharedTally struct {
+	Began        int64 // of the search, to tell one run from another
+	Sure, Unsure int64
+	First        []sharedPosition
+	Holders      []int
+}
+
+type sharedPosition struct {
+	Time        int64
+	Archive, ID string
+}
+
+// ScanShare scans some archives for the searches, and writes what it finds for JudgeShares.
+func (o *Oracle) ScanShare(w io.Writer, searches []Search, archives []int) error {
+	s := share{Archives: archives, Changes: o.changes}
+	for i, t := range o.scan(o.prepare(searches), slices.Values(archives)) {
+		found := sharedTally{Began: searches[i].Began, Sure: t.sure, Unsure: t.unsure}
+		for _, p := range t.first {
+			found.First = append(found.First, sharedPosition{p.time, p.archive, p.id})
+		}
+		for archive, holds := range t.holders {
+			if holds {
+				found.Holders = append(found.Holders, archive)
+			}
+		}
+		s.Tallies = append(s.Tallies, found)
+	}
+	return gob.NewEncoder(w).Encode(s)
+}
+
+// JudgeShares is Judge with the scanning done elsewhere. Each archive must be in exactly one share.
+func (o *Oracle) JudgeShares(searches []Search, shares []io.Reader) ([]Verdict, error) {
+	searches = o.prepare(searches)
+	tallies, scanned := o.newTallies(searches), make([]int, len(o.names))
+	for _, r := range shares {
+		var s share
+		if err := gob.NewDecoder(r).Decode(&s); err != nil {
+			return nil, fmt.Errorf("reading a share of the scan: %w", err)
+		}
+		if s.Changes != o.changes || !slices.EqualFunc(s.Tallies, searches, func(t sharedTally, s Search) bool { return t.Began == s.Began }) {
+			return nil, errors.New("a share of the scan was made for other searches or writes")
+		}
+		for _, archive := range s.Archives {
+			scanned[archive]++
+		}
+		for i, found := range s.Tallies {
+			t := &tallies[i]
+			t.sure, t.unsure = t.sure+found.Sure, t.unsure+found.Unsure
+			for _, p := range found.First {
+				t.place(position{p.Time, p.Archive, p.ID})
+			}
+			for _, archive := range found.Holders {
+				t.holders[archive] = true
+			}
+		}
+	}
+	if i := slices.IndexFunc(scanned, func(n int) bool { return n != 1 }); i >= 0 {
+		return nil, fmt.Errorf("%s is in %d shares of the scan, and must be in one", o.names[i], scanned[i])
+	}
+	return o.verdicts(searches, tallies), nil
+}
