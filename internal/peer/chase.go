@@ -50,7 +50,12 @@ func (r *request) chase() {
 	c := r.conn
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
-	if x := c.exchanges; x != nil && x.find(r.number) >= 0 {
+	switch x := c.exchanges; {
+	case x == nil || x.find(r.number) < 0:
+	case !r.extended && c.link.mesh.port.unread(): // this process is behind, and the reply may be there
+		r.extended = true
+		r.timer.Reset(replySlack)
+	default:
 		r.overdue = true
 		x.overdue++
 		c.link.mesh.awaited.Add(-1)

@@ -66,13 +66,14 @@ type debt struct {
 
 // request is one of ours. Its timer runs until it is settled or overdue.
 type request struct {
-	conn    *conn
-	number  uint64
-	kind    wire.Kind
-	body    []byte
-	sent    time.Duration
-	timer   *time.Timer
-	overdue bool
+	conn     *conn
+	number   uint64
+	kind     wire.Kind
+	body     []byte
+	sent     time.Duration
+	timer    *time.Timer
+	overdue  bool
+	extended bool // its timer has been set a second time
 }
 
 var requests = sync.Pool{New: func() any { return new(request) }}
@@ -128,7 +129,7 @@ func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
 		return false
 	}
 	r := requests.Get().(*request)
-	r.conn, r.number, r.kind, r.body, r.sent = c, x.last, kind, append(r.body[:0], body...), now
+	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, kind, append(r.body[:0], body...), now, false
 	rtt := time.Duration(c.link.rtt.Load())
 	if patience := max(rtt+rtt/8+replySlack+2*x.held, minPatience); r.timer == nil {
 		r.timer = time.AfterFunc(patience, r.chase)

@@ -17,4 +17,5 @@ func (*port) close()                                 {}
 func (*port) route(netip.Addr, netip.AddrPort) route { return route{} }
 func (*port) send(*route, []byte, int) int           { return 0 }
 func (*port) receive(func([]byte, int64))            {}
+func (*port) unread() bool                           { return false }
 func (*socket) segmentSize() int                     { return 0 }

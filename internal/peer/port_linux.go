@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"runtime"
 	"syscall"
 	"unsafe"
 
@@ -135,7 +134,7 @@ func (p *port) receive(handle func(datagram []byte, stamp int64)) {
 		h.Iov, h.Iovlen, h.Control = v, 1, (*byte)(unsafe.Pointer(&b.stamps[i]))
 		h.SetControllen(int(unsafe.Sizeof(b.stamps[i])))
 	}
-	for ; ; runtime.Gosched() { // a flood must not keep the rest waiting, nor the port open
+	for { // a full batch ends the call, so that a flood cannot keep the port open
 		err := p.raw.Read(func(fd uintptr) bool {
 			n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&b.headers)), readBatch, 0, 0, 0)
 			if errno != 0 {
@@ -150,6 +149,12 @@ func (p *port) receive(handle func(datagram []byte, stamp int64)) {
 			return
 		}
 	}
+}
+
+// unread reports whether a datagram waits.
+func (p *port) unread() bool {
+	size, _ := unix.IoctlGetInt(int(p.fd), unix.SIOCINQ)
+	return size > 0
 }
 
 // segmentSize is the most that TCP puts in one packet on this path. A datagram's header is shorter, so as much fits there.
