@@ -100,6 +100,7 @@ func (h *history) step() {
 		h.finishWrite()
 	case n < 46:
 		h.writeLuckyWord()
+		h.writeOnlyProperties()
 	case n < 48:
 		h.deleteMany()
 	case n < 53:
@@ -194,6 +195,22 @@ func (h *history) writeLuckyWord() {
 			return
 		}
 	}
+}
+
+// writeOnlyProperties writes a record again, so that nothing but the census can widen.
+func (h *history) writeOnlyProperties() {
+	live := h.store.Records()
+	if len(live) == 0 {
+		return
+	}
+	h.tick()
+	r, properties := *pick(h.d, live...), ""
+	for range pick(h.d, 1, 1, 150) {
+		properties += fmt.Sprintf(`,"p%d":%s`, h.d.IntN(400), h.d.value())
+	}
+	r.HasExtras, r.JSON = true, fmt.Appendf(nil, `{"properties":{"datetime":%q%s}}`, r.Sort, properties)
+	h.begin([]*record.Record{&r})()
+	h.tick()
 }
 
 func (h *history) deleteMany() {
