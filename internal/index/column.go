@@ -55,7 +55,7 @@ func heapStretch(b []byte) stretch { return stretch{heap: b, extent: extent{0, u
 
 func (s stretch) part(from, to uint64) stretch {
 	if from > to || to > s.Len {
-		panic(damage("a column points outside itself"))
+		panic(malformed("a column points outside itself"))
 	}
 	s.extent = extent{s.At + from, to - from}
 	return s

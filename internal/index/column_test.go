@@ -1,6 +1,7 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -127,6 +128,42 @@ func TestFiltersAgreeWithAScan(t *testing.T) {
 		old := a.parts[1].Source.(*Segment)
 		old.layout.sections = slices.DeleteFunc(old.layout.sections, func(e sectionEntry) bool { return e.name == columnsName })
 		check()
+	}
+}
+
+func TestDamagedColumnsGiveNoWrongAnswer(t *testing.T) {
+	m, a := newMaker(11), new(archive)
+	var records []*record.Record
+	for range 3000 {
+		records = append(records, m.recordWithProperties())
+	}
+	sound := a.write(records, nil)
+	layout := a.parts[0].Source.(*Segment).layout
+	section, noticed := layout.section(columnsName), 0
+	for range 100 {
+		file := slices.Clone(sound)
+		for range 20 { // often more than parity mends
+			file[section.At+m.Uint64N(section.Len)] ^= 1 << m.IntN(8)
+		}
+		q, p := must(cql2.Text(m.filter(2))).In(ownArchive), query.Page{Limit: 5, Count: true}
+		a.parts[0].Source = must(openBytes(file))
+		if got, err := Search(a.parts, ownArchive, q, p, nil); errors.Is(err, ErrCorrupt) {
+			noticed++
+		} else {
+			a.check(t, q, p, must(got, err))
+		}
+
+		// With checksums that fit, the bytes are a bug's, and must not pass for damage.
+		for i, page := range slices.Collect(slices.Chunk(file[:layout.Body], pageBytes)) {
+			le.PutUint32(file[int(layout.Body)+4*i:], checksum(page))
+		}
+		parts := []Part{{Source: must(openBytes(file))}}
+		if _, err := Search(parts, ownArchive, q, p, nil); err != nil && !errors.Is(err, ErrInternal) {
+			t.Fatal(err)
+		}
+	}
+	if noticed == 0 {
+		t.Error("no search met the damage")
 	}
 }
 
