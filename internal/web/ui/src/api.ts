@@ -39,6 +39,17 @@ export interface Page {
   links: { rel: string; body?: { token: string } }[];
 }
 
+export interface Bucket {
+  key: string;
+  frequency: number;
+}
+
+export interface Aggregates {
+  aggregations: { buckets: Bucket[]; overflow: number }[];
+  coverage: Coverage;
+  description?: string;
+}
+
 export interface Member {
   archive: string;
   fresh: boolean;
@@ -61,6 +72,7 @@ export interface Network {
   members: Member[];
 }
 
+export const longestDeadlineMs = 10_000;
 /** Outlasts the longest deadline, so that only a node that is frozen runs into it. */
 const patienceMs = 15_000;
 
@@ -81,11 +93,22 @@ export async function request<T>(path: string, init: RequestInit = {}): Promise<
   return body;
 }
 
-/** A refusal is a page too, since it has coverage. */
-export function search(body: object, signal: AbortSignal): Promise<Page> {
+function post<T>(path: string, body: object, signal: AbortSignal): Promise<T> {
   const headers = { "Content-Type": "application/json" };
-  return request("../search", { method: "POST", headers, body: JSON.stringify(body), signal });
+  return request(path, { method: "POST", headers, body: JSON.stringify(body), signal });
 }
+
+/** A refusal is a page too, since it has coverage. */
+export const search = (body: object, signal: AbortSignal): Promise<Page> => post("../search", body, signal);
+
+export async function aggregate(body: object, signal: AbortSignal): Promise<Aggregates> {
+  const reply = await post<Aggregates>("../aggregate", body, signal);
+  if (reply.coverage.status === "refused") throw new Error(reply.description);
+  return reply;
+}
+
+export const nextToken = (links: Page["links"]): string | undefined =>
+  links.find(({ rel }) => rel === "next")?.body?.token;
 
 export const network = () => request<Network>("../network");
 export const places = () => request<FeatureCollection<Geometry | null> | Feature<Geometry | null>>("../places");

@@ -2,6 +2,7 @@
 import type { Geometry, Position } from "geojson";
 import { bounds, point, PolyUtil } from "leaflet";
 import * as api from "./api";
+import { FieldError } from "./faults";
 
 export const areaFields = ["place", "bbox", "polygon"] as const;
 export type AreaField = (typeof areaFields)[number];
@@ -36,12 +37,13 @@ export async function areaOf(fields: URLSearchParams, places: () => Promise<Plac
   if (place) return named(await places(), place);
   if (bbox) {
     const [west, south, east, north, ...rest] = numbers(bbox);
-    if (north === undefined || rest.length > 0) throw new Error("The link's box is not four numbers.");
+    if (north === undefined || rest.length > 0) throw new FieldError("place", "The link's box is not four numbers.");
     return boxShape([west, south, east, north]);
   }
   if (!polygon) return undefined;
   const flat = numbers(polygon);
-  if (flat.length < 6 || flat.length % 2) throw new Error("The link's polygon is not three or more pairs of numbers.");
+  if (flat.length < 6 || flat.length % 2)
+    throw new FieldError("place", "The link's polygon is not three or more pairs of numbers.");
   return splitAtAntimeridian(flat.flatMap((lon, i) => (i % 2 ? [] : [[lon, flat[i + 1]]])));
 }
 
@@ -51,12 +53,13 @@ function named(places: Places, name: string): Geometry {
   if (found) return { type: "GeometryCollection", geometries: found.geometries };
   const similar = [...places].filter(([key]) => key.includes(wanted)).map(([, place]) => place.name);
   const advice = similar.length ? `Try ${similar.slice(0, 5).join(", ")}.` : "Draw the area on the map instead.";
-  throw new Error(`This node knows no place named “${name}”. ${advice}`);
+  throw new FieldError("place", `This node knows no place named “${name}”. ${advice}`);
 }
 
 function numbers(list: string): number[] {
   const values = list.split(",").map(parseFloat);
-  if (!values.every((v) => Math.abs(v) <= 540)) throw new Error("The link's area is not a list of degrees.");
+  if (!values.every((v) => Math.abs(v) <= 540))
+    throw new FieldError("place", "The link's area is not a list of degrees.");
   return values;
 }
 
@@ -79,6 +82,6 @@ function splitAtAntimeridian(ring: Position[]): Geometry {
     const onlyTouches = shift !== 0 && part.every(([lon]) => lon === part[0][0]);
     return part.length < 3 || onlyTouches ? [] : [[[...part, part[0]]]];
   });
-  if (coordinates.length === 0) throw new Error("The area lies off the map.");
+  if (coordinates.length === 0) throw new FieldError("place", "The area lies off the map.");
   return { type: "MultiPolygon", coordinates };
 }

@@ -1,5 +1,15 @@
 import type { Geometry, Position } from "geojson";
-import { circleMarker, latLng, layerGroup, type Path, type PathOptions, polygon, polyline } from "leaflet";
+import {
+  circleMarker,
+  type LatLng,
+  latLng,
+  layerGroup,
+  type Path,
+  type PathOptions,
+  type Point,
+  polygon,
+  polyline,
+} from "leaflet";
 import type { Box } from "./api";
 import { h } from "./dom";
 import { boxOf, type Part, partsOf, positionsOf, shiftTowards } from "./geometry";
@@ -28,6 +38,7 @@ const dotSize = 9;
 export class Overlay {
   private group = layerGroup().addTo(map);
   private pieces: Piece[] = [];
+  private drawn: [Mark, Path][] = [];
   private layout = "";
 
   /** An overlay that is "behind" never covers another. */
@@ -53,7 +64,7 @@ export class Overlay {
     if (placed.join() === this.layout) return;
     this.layout = placed.join();
     this.group.clearLayers();
-    this.pieces.forEach((piece, i) => {
+    this.drawn = this.pieces.map((piece, i) => {
       const path = pathOf(piece, ...placed[i]);
       const { label, onClick } = piece.mark;
       // Leaflet would read a string as HTML.
@@ -61,7 +72,16 @@ export class Overlay {
       if (onClick) path.on("click", onClick);
       this.group.addLayer(path);
       if (this.depth === "behind") path.bringToBack();
+      return [piece.mark, path];
     });
+  }
+
+  /** The marks under a point, the smallest first. */
+  marksAt(at: LatLng): Mark[] {
+    const point = map.latLngToLayerPoint(at);
+    // This is the test by which Leaflet finds the topmost path under a click.
+    const hit = (path: Path) => (path as unknown as { _containsPoint(p: Point): boolean })._containsPoint(point);
+    return [...new Set(this.drawn.flatMap(([mark, path]) => (hit(path) ? [mark] : [])).reverse())];
   }
 }
 

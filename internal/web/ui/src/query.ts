@@ -1,5 +1,6 @@
 // Turns the fields of the form, which are also those of a link, into a search.
 import type { Geometry } from "geojson";
+import { FieldError } from "./faults";
 
 // These patterns and plainWords are twins of those in client/plain.go, which explains them.
 const typedTerm = /"[^"]*"?|(?:\d{4,}(?:,\d{1,3}\b)?|\d{1,3}(?:,\d+)+|[^\s(),"])+/g;
@@ -16,7 +17,8 @@ const address = /^-?[a-z]+:\/\//;
 function plainWords(text: string): string {
   return text.replace(/[“”„]/g, '"').replace(typedTerm, (term) => {
     if (!term.startsWith('"') && foreignSyntax.some((pattern) => pattern.test(term)) && !address.test(term)) {
-      throw new Error(
+      throw new FieldError(
+        "q",
         `“${term}” is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. ` +
           "To test a property, use the Filter field. To find it as text, put it in double quotes.",
       );
@@ -27,14 +29,14 @@ function plainWords(text: string): string {
 }
 
 /** The first or last instant of a year, month or day in UTC. The node checks what is given as an instant. */
-function instant(text: string, end: "first" | "last"): string {
+function instant(text: string, field: "since" | "until"): string {
   if (text === "") return "..";
   if (/^\d{4}-\d\d-\d\dT/i.test(text)) return text;
   const date = new Date(text);
   if (!/^\d{4}(-\d\d){0,2}$/.test(text) || !date.toJSON()?.startsWith(text)) {
-    throw new Error(`“${text}” is not a time such as 2022, 2022-03 or 2022-03-15.`);
+    throw new FieldError(field, `“${text}” is not a time such as 2022, 2022-03 or 2022-03-15.`);
   }
-  if (end === "first") return date.toJSON();
+  if (field === "since") return date.toJSON();
   if (text.length === "2022".length) date.setUTCMonth(11, 31);
   if (text.length === "2022-03".length) date.setUTCMonth(date.getUTCMonth() + 1, 0);
   return `${date.toJSON().slice(0, 10)}T23:59:59.999999Z`;
@@ -46,10 +48,20 @@ export function listOf(fields: URLSearchParams, name: string): string[] {
   return entries.map((entry) => entry.trim()).filter(Boolean);
 }
 
-export function searchBody(fields: URLSearchParams, area: Geometry | undefined, deadlineMs: number): object {
+/** What a search and an aggregation share. */
+export interface Conditions {
+  q: string;
+  intersects?: Geometry;
+  filter?: string;
+  [parameter: string]: unknown;
+}
+
+export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined, deadlineMs: number): Conditions {
   const text = (name: string) => fields.get(name)?.trim() ?? "";
   const list = (name: string): string[] => listOf(fields, name);
-  const interval = `${instant(text("since"), "first")}/${instant(text("until"), "last")}`;
+  const [since, until] = [instant(text("since"), "since"), instant(text("until"), "until")];
+  if (Date.parse(since) > Date.parse(until)) throw new FieldError("until", `“${text("until")}” is earlier than Since.`);
+  const interval = `${since}/${until}`;
   return {
     q: plainWords(text("q")),
     [fields.has("within") ? "within" : "intersects"]: area,
@@ -59,12 +71,13 @@ export function searchBody(fields: URLSearchParams, area: Geometry | undefined, 
     keywords: list("keywords"),
     collections: list("collections"),
     exclude_collections: list("exclude_collections"),
-    sortby: text("sort") || "newest",
-    limit: Number(text("limit") || 25),
-    token: text("token"),
-    count: true,
-    explain: true,
     min_coverage: 0, // a partial answer is shown, and marked
     deadline_ms: deadlineMs,
   };
+}
+
+/** The parameters that say which page is wanted. */
+export function pageOf(fields: URLSearchParams): { sortby: string; limit: number; token: string } {
+  const text = (name: string) => fields.get(name)?.trim() ?? "";
+  return { sortby: text("sort") || "newest", limit: Number(text("limit") || 25), token: text("token") };
 }

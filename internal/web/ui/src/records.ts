@@ -1,12 +1,16 @@
 // One page of records, in the list and on the map.
+import type { LatLng } from "leaflet";
 import { type Item, itemURL } from "./api";
-import { byId, colour, fill, h } from "./dom";
+import { byId, type Child, colour, fill, h } from "./dom";
 import { day } from "./format";
 import { frame, map } from "./map";
-import { Overlay } from "./overlay";
+import { Marker } from "./matched";
+import { type Mark, Overlay } from "./overlay";
 
 /** A record may be 4 MiB. The page shows this much of any one value, and links to the whole. */
 const longestText = 2000;
+/** It looks through this much for the words of the search. */
+const longestScan = 20_000;
 
 function text(value: unknown): string {
   const whole = typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? "");
@@ -14,21 +18,32 @@ function text(value: unknown): string {
 }
 
 const titleOf = (item: Item) => text(item.properties.title) || item.id;
-const tagsOf = (value: unknown) => (Array.isArray(value) ? value.slice(0, 4).map(text) : []);
+const tagsOf = (value: unknown, most = 4) => (Array.isArray(value) ? value.slice(0, most).map(text) : []);
 
 function when({ datetime, start_datetime: start, end_datetime: end }: Item["properties"]): string {
   const days = start && end ? [start, end] : [datetime];
   return [...new Set(days.map((instant) => day(text(instant))))].join(" to ");
 }
 
-function summary(item: Item): HTMLElement {
-  const { description, instruments, keywords } = item.properties;
+/** The description, unless only some other text has a word of the search. */
+function context({ properties }: Item, marker: Marker): Child[] {
+  const { title, description, "tidewater:text": others } = properties;
+  const whole = (value: unknown) =>
+    (Array.isArray(value) ? value.join(", ") : String(value ?? "")).slice(0, longestScan);
+  const names = ["description", ...(marker.has(text(title)) ? [] : ["keywords", ...tagsOf(others, 200)])];
+  const name = names.find((name) => marker.has(whole(properties[name])));
+  if (!name) return [text(description)];
+  return [name !== "description" && h("i", "", `${name}: `), ...marker.inContext(whole(properties[name]))];
+}
+
+function summary(item: Item, marker: Marker): HTMLElement {
+  const { instruments, keywords } = item.properties;
   const tags = [...tagsOf(instruments), ...tagsOf(keywords), ...(item.geometry ? [] : ["no position"])];
   return h(
     "summary",
     "",
-    h("span", "title", titleOf(item)),
-    h("span", "description", text(description)),
+    h("span", "title", ...marker.inContext(titleOf(item))),
+    h("span", "description", ...context(item, marker)),
     h(
       "span",
       "facts",
@@ -43,10 +58,15 @@ function link(href: string, label: string): HTMLElement {
   return h("a", { href, target: "_blank", rel: "noreferrer" }, label);
 }
 
+/** A browser can open only a web address. Any other, such as s3:// or a relative path, is shown to be copied. */
+function asset(name: string, href: string): HTMLElement {
+  return /^https?:\/\//i.test(href) ? link(href, name) : h("span", "asset", `${name}: `, h("code", "", text(href)));
+}
+
 function particulars(item: Item): HTMLElement {
   const { title, description, ...others } = item.properties;
   const rows = Object.entries({ id: item.id, ...others }).slice(0, 200);
-  const assets = Object.entries(item.assets ?? {}).filter(([, asset]) => /^https?:\/\//i.test(text(asset?.href)));
+  const assets = Object.entries(item.assets ?? {}).filter(([, value]) => typeof value?.href === "string");
   const { geometry } = item;
   return h(
     "div",
@@ -57,7 +77,7 @@ function particulars(item: Item): HTMLElement {
       "",
       geometry ? h("button", { type: "button", onclick: () => reveal(geometry) }, "Zoom to it") : undefined,
       link(itemURL(item), "Whole record"),
-      ...assets.slice(0, 50).map(([name, asset]) => link(asset.href, name)),
+      ...assets.slice(0, 50).map(([name, { href }]) => asset(name, href)),
     ),
   );
 }
@@ -77,8 +97,8 @@ function point(item: Item | undefined): void {
   highlight.show(item?.geometry ? [{ geometry: item.geometry, style }] : []);
 }
 
-function row(item: Item): HTMLDetailsElement {
-  const details = h("details", { name: "record" }, summary(item));
+function row(item: Item, marker: Marker): HTMLDetailsElement {
+  const details = h("details", { name: "record" }, summary(item, marker));
   details.onmouseenter = () => point(item);
   details.onmouseleave = () => point(opened);
   details.addEventListener("focusin", () => point(item));
@@ -90,20 +110,31 @@ function row(item: Item): HTMLDetailsElement {
   return details;
 }
 
-export function showRecords(items: Item[]): void {
-  const rows = items.map(row);
+/** A record of the page, and how to open it in the list. */
+export interface Listed {
+  title: string;
+  open: () => void;
+}
+
+const listed = new Map<Mark, Listed>();
+
+export function showRecords(items: Item[], marker = new Marker()): void {
+  const rows = items.map((item) => row(item, marker));
   fill(list, ...rows.map((details) => h("li", "", details)));
   list.scrollTop = 0;
   point((opened = undefined));
   const style = { color: colour("record"), weight: 1.5, fillOpacity: 0.12 };
-  footprints.show(
-    items.flatMap((item, i) => {
-      const onClick = () => {
-        if (byId("chart").classList.contains("drawing")) return;
-        rows[i].open = true;
-        rows[i].querySelector("summary")!.focus();
-      };
-      return item.geometry ? [{ geometry: item.geometry, style, label: titleOf(item).slice(0, 80), onClick }] : [];
-    }),
-  );
+  listed.clear();
+  items.forEach((item, i) => {
+    const title = titleOf(item).slice(0, 80);
+    const open = () => {
+      rows[i].open = true;
+      rows[i].querySelector("summary")!.focus();
+    };
+    if (item.geometry) listed.set({ geometry: item.geometry, style, label: title }, { title, open });
+  });
+  footprints.show([...listed.keys()]);
 }
+
+/** The records of the page that are drawn at a point, however many cover one another. */
+export const recordsAt = (at: LatLng): Listed[] => footprints.marksAt(at).map((mark) => listed.get(mark)!);

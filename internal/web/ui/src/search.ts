@@ -5,14 +5,18 @@ import { type AreaField, areaFields, areaOf, boxShape, loadPlaces, type Places }
 import { showCoverage, showNotice, showVerdict } from "./coverage";
 import { byId, colour, fill, h } from "./dom";
 import { Drawing } from "./draw";
-import { counted, messageOf, number } from "./format";
-import { frame } from "./map";
+import { markField, unmarkFields } from "./faults";
+import { counted, number } from "./format";
+import { frame, map } from "./map";
+import { Marker } from "./matched";
 import { type Mark, Overlay } from "./overlay";
-import { listOf, searchBody } from "./query";
-import { showRecords } from "./records";
+import { Overview } from "./overview";
+import { pick } from "./pick";
+import { conditionsOf, pageOf } from "./query";
+import { recordsAt, showRecords } from "./records";
+import { offerToSave } from "./save";
 
 const deadlineMs = 2000;
-const longestDeadlineMs = 10_000;
 /** More outlines of missing archives than this would hide the records. */
 const mostOutlines = 20;
 
@@ -29,17 +33,25 @@ export class SearchView {
   private area = new Overlay("behind");
   private absent = new Overlay("behind");
   private drawing = new Drawing((field, value) => this.setArea(field, value));
+  private overview = new Overview((since, until) => this.setTime(since, until));
   private running = new AbortController();
   private loadedPlaces?: Promise<Places>;
   /** The area that the map was last moved to, or that was drawn on it. Paging leaves the map alone. */
   private framed = "";
+  /** The conditions that the overview shows. */
+  private counted = "";
+  /** The time was chosen on the timeline, which leaves the map alone too. */
+  private brushed = false;
 
   constructor(private go: (fields: URLSearchParams, trail?: Trail) => void) {
     this.form.onsubmit = (event) => {
       event.preventDefault();
       this.submit();
     };
-    this.control("place").oninput = () => (this.control("bbox").value = this.control("polygon").value = "");
+    map.on("click", ({ latlng }) => {
+      const list = (box: api.Box) => this.setArea("bbox", box.join());
+      if (!this.drawing.busy) pick(latlng, recordsAt(latlng), this.overview.density.cellAt(latlng), list);
+    });
     for (const name of ["sort", "limit", "within"]) this.control(name).onchange = () => this.submit();
     byId("clear-area").onclick = () => this.setArea("place", "");
     this.places().catch(() => {}); // a search that names a place tries again, and reports the error
@@ -48,6 +60,7 @@ export class SearchView {
   show(fields: URLSearchParams, trail: Trail): void {
     this.drawing.take();
     this.fillForm(fields);
+    unmarkFields();
     if (fields.size > 0) return void this.run(fields, trail, deadlineMs);
     this.clear();
     showNotice(
@@ -61,8 +74,10 @@ export class SearchView {
   clear(): void {
     this.running.abort();
     this.drawing.take();
-    this.framed = "";
+    this.framed = this.counted = "";
     showRecords([]);
+    this.overview.clear();
+    offerToSave();
     this.area.show([]);
     this.outline([]);
     byId("tally").textContent = "";
@@ -97,6 +112,12 @@ export class SearchView {
     const drawn = fields.has("bbox") ? "The drawn box" : fields.has("polygon") ? "The drawn polygon" : "Anywhere";
     this.control("place").setAttribute("placeholder", drawn);
     byId("clear-area").hidden = !areaFields.some((name) => fields.has(name));
+    byId("all-time").hidden = !fields.has("since") && !fields.has("until");
+  }
+
+  private setTime(since: string, until: string): void {
+    [this.control("since").value, this.control("until").value, this.brushed] = [since, until, true];
+    this.submit();
   }
 
   private setArea(field: AreaField, value: string): void {
@@ -106,6 +127,7 @@ export class SearchView {
   }
 
   private submit(): void {
+    if (this.control("place").value.trim()) this.control("bbox").value = this.control("polygon").value = "";
     const fields = new URLSearchParams();
     for (const [name, value] of new FormData(this.form)) {
       const text = String(value).trim();
@@ -121,26 +143,36 @@ export class SearchView {
     showVerdict("waiting", "Searching…");
     try {
       const area = await areaOf(fields, () => this.places());
-      const began = performance.now();
-      const [page] = await Promise.all([
-        api.search(searchBody(fields, area, deadline), signal),
-        checkArchives([...listOf(fields, "collections"), ...listOf(fields, "exclude_collections")]),
-      ]);
+      const [began, conditions, wanted] = [performance.now(), conditionsOf(fields, area, deadline), pageOf(fields)];
+      const [brushed, turned] = [this.brushed, fields.has("token") && JSON.stringify(conditions) === this.counted];
+      [this.brushed, this.counted] = [false, JSON.stringify(conditions)];
+      const [searched, spread] = [
+        api.search({ ...conditions, ...wanted, count: true, explain: true }, signal),
+        turned ? undefined : this.overview.show(conditions),
+      ];
+      const named = ["collections", "exclude_collections"].map((field) => checkArchives(fields, field));
+      const [page] = await Promise.all([searched, ...named]);
       signal.throwIfAborted();
-      const retry = () => this.run(fields, trail, longestDeadlineMs);
+      const retry = () => this.run(fields, trail, api.longestDeadlineMs);
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), retry });
       this.showPaging(page, fields, trail);
-      showRecords(page.features);
+      showRecords(page.features, new Marker(conditions.q, conditions.stem === true));
+      offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched, signal);
       this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
       const key = areaFields.map((name) => fields.get(name)).join("|");
-      if (!area || key !== this.framed) frame(area ? [area] : page.features.flatMap((item) => item.geometry ?? []));
+      if (area && key !== this.framed) frame([area]);
       this.framed = key;
-      byId("results").ariaBusy = "false";
       void this.showAbsent(page.coverage.missing, signal);
+      if (!area && !turned && !brushed) {
+        const beyond = page.features.length < (page.numberMatched ?? 0) ? await spread : undefined;
+        signal.throwIfAborted();
+        if (!this.drawing.busy) frame(beyond?.length ? beyond : page.features.flatMap((item) => item.geometry ?? []));
+      }
+      byId("results").ariaBusy = "false";
     } catch (error) {
       if (signal.aborted) return;
       this.clear();
-      showNotice("failed", "No answer", messageOf(error));
+      showNotice("failed", "No answer", markField(error));
     }
   }
 
@@ -165,7 +197,7 @@ export class SearchView {
       button.hidden = !to;
       button.onclick = () => to && this.go(to, trail);
     };
-    const token = links.find(({ rel }) => rel === "next")?.body?.token;
+    const token = api.nextToken(links);
     const first = [...fields].filter(([name]) => !pagingFields.includes(name));
     // The token is last, so a link that is cut short cannot lose the gap and keep its place.
     const gap = partial || fields.has("gap") ? [["gap", "1"]] : [];

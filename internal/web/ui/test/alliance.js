@@ -53,9 +53,15 @@ const holdings = [
       }),
       assets: {
         script: { href: "javascript:void 0" },
+        scan: { href: "s3://bucket/scan.laz" },
         report: { href: "https://example.org/report.pdf" },
       },
     },
+    ...["First", "Second", "Third"].map((nth) =>
+      record(nth, at(5, 60), "2018-03-04T00:00:00Z", `=${nth} mooring`, {
+        description: `${"The log goes on and on. ".repeat(20)}Then the Chains parted in a gale.`,
+      }),
+    ),
     record("nowhere", null, "2019-01-01T00:00:00Z", "Ledger"),
   ],
   Array.from({ length: 1000 }, (_, i) =>

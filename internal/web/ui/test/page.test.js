@@ -1,5 +1,6 @@
 // Uses the page as an analyst would. The tests share one cluster, and the last ones damage it.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { after, before, test } from "node:test";
 import { chromium } from "playwright-core";
 import { markup, nodes, readerToken, signal, start } from "./alliance.js";
@@ -179,6 +180,124 @@ scenario("a filter narrows the search, and a bad one says why", async (page) => 
   await page.getByText("single quotes").first().waitFor();
 });
 
+scenario("the timeline and the density count every match, and a brush narrows the search", async (page) => {
+  await page.goto("/map/#q=erosion");
+  await shows(page, "[aria-busy=false] #tally", "1–25 of 60");
+  await shows(page, "#earliest", "2005");
+  const { x, y, width } = (await page.locator("#bars").boundingBox()) ?? assert.fail();
+  await page.mouse.move(x + width * (2.5 / 20), y + 20);
+  await page.mouse.down();
+  await page.mouse.move(x + width * (5.5 / 20), y + 20);
+  await shows(page, "#brushed", "2007 to 2010: 12 records");
+  await page.mouse.up();
+  await shows(page, "#tally", "1–12 of 12");
+  await shows(page, "#latest", "2010-03");
+  await page.getByRole("button", { name: "All time" }).click();
+  await shows(page, "#latest", /^2024$/);
+  for (const key of ["ArrowRight", "Shift+ArrowRight", "Enter"]) await page.locator("#bars").press(key);
+  await shows(page, "#tally", "1–6 of 6");
+
+  const tiles = page.waitForResponse((r) => r.url().endsWith("aggregate") && r.request().postDataJSON().bbox?.[0] > 0);
+  await page.goto("/map/#q=buoy");
+  /** @type {{frequency: number}[]} */
+  const buckets = (await (await tiles).json()).aggregations[0].buckets;
+  assert.equal(
+    buckets.reduce((sum, { frequency }) => sum + frequency, 0),
+    1000,
+  );
+  await shows(page, "#scale", `${buckets[0].frequency} matches a tile`);
+});
+
+scenario("all the matches are saved, as text that a spreadsheet will not run", async (page) => {
+  /** @param {string} name */
+  async function saved(name) {
+    const download = page.waitForEvent("download");
+    await page.getByRole("button", { name, exact: true }).click();
+    return readFileSync(await (await download).path(), "utf8");
+  }
+  await page.goto("/map/#q=buoy OR mooring");
+  await shows(page, "#tally", "of 1,003");
+  assert.equal(
+    new Set(JSON.parse(await saved("GeoJSON")).features.map((/** @type {{id: string}} */ f) => f.id)).size,
+    1003,
+  );
+  const rows = (await saved("CSV")).trim().split("\r\n");
+  assert.equal(rows.length, 1004);
+  assert.match(rows[1], /^"a0004","First",5,60,,.*"'=First mooring"/);
+  await shows(page, "#saving", "Saved 1,003 records.");
+});
+
+scenario("matched words are marked in context, and records at one point can all be opened", async (page) => {
+  await page.goto(`/map/#${new URLSearchParams({ q: 'moor* "chains parted" NOT (gale buoy)' })}`);
+  await shows(page, "[aria-busy=false] #tally", "1–3 of 3");
+  assert.deepEqual(await page.locator("#records li:first-child mark").allInnerTexts(), ["mooring", "Chains parted"]);
+  assert((await page.locator("#records .description").first().innerText()).indexOf("Chains") < 30);
+  await page.mouse.click(...(await onMap(page)));
+  for (const nth of ["First", "Second", "Third"]) {
+    await page.locator(".pick button", { hasText: nth }).click();
+    await shows(page, "#records [open] .title", nth);
+  }
+});
+
+scenario("an error marks its field, and a drawn area outlasts a place that was typed and erased", async (page) => {
+  for (const [fields, name, label] of [
+    ["q=(oil", "q", "Words"],
+    ["filter=mag >", "filter", "Filter"],
+    ["since=2020&until=2019", "until", "Until"],
+    ["place=Atlantis", "place", "Place"],
+    ["exclude_collections=x", "exclude_collections", "Except archives"],
+  ]) {
+    await page.goto(`/map/#${fields}`);
+    await shows(page, "#fault", new RegExp(`^${label}: `));
+    assert.equal(await page.locator("[aria-invalid]").getAttribute("name"), name);
+  }
+  await page.goto("/map/#q=reef&bbox=170,-20,180,0");
+  await shows(page, "#tally", "1–1 of 1");
+  assert.equal(await page.locator("#fault, [aria-invalid]").count(), 0);
+  for (const key of ["x", "Backspace", "Enter"]) await page.getByLabel("Place").press(key);
+  assert.match(page.url(), /bbox=170/);
+});
+
+scenario(
+  "on a phone a finger drags a box and taps a polygon, and the paging controls do not overlap",
+  async (page) => {
+    await page.goto("/map/#q=buoy");
+    await page.locator("#next").tap();
+    await shows(page, "[aria-busy=false] #tally", "26–50 of 1,000");
+    const [tally, previous, next] = await Promise.all(
+      ["#tally", "#previous", "#next"].map(async (id) => (await page.locator(id).boundingBox()) ?? assert.fail()),
+    );
+    assert(previous.x >= tally.x + tally.width || previous.y >= tally.y + tally.height);
+    assert(next.x >= previous.x + previous.width && next.x + next.width <= 320);
+
+    await page.getByRole("button", { name: "Draw box" }).tap();
+    const screen = await page.context().newCDPSession(page);
+    for (const [type, d] of /** @type {const} */ ([
+      ["touchStart", -60],
+      ["touchMove", 0],
+      ["touchMove", 60],
+    ])) {
+      const [x, y] = await onMap(page, d, d);
+      await screen.send("Input.dispatchTouchEvent", { type, touchPoints: [{ x, y }] });
+    }
+    await screen.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
+    await page.waitForURL(/bbox=/);
+
+    await page.getByRole("button", { name: "Draw polygon" }).tap();
+    for (const [dx, dy] of [
+      [-80, -40],
+      [80, -40],
+      [80, 60],
+      [-80, 60],
+    ])
+      await page.touchscreen.tap(...(await onMap(page, dx, dy)));
+    await page.getByRole("button", { name: "Undo" }).tap();
+    await page.getByRole("button", { name: "Done" }).tap();
+    await page.waitForURL(/polygon=([^,]+,){5}[^,]+$/);
+  },
+  { viewport: { width: 320, height: 900 }, hasTouch: true, isMobile: true },
+);
+
 scenario("a record's text stays text", async (page) => {
   await page.goto("/map/#q=bold");
   await shows(page, "#records .title", markup);
@@ -188,6 +307,7 @@ scenario("a record's text stays text", async (page) => {
   await shows(page, ".particulars dt", markup);
   assert.equal(await page.locator("#injected").count(), 0);
   assert.deepEqual(await page.locator(".particulars a").allInnerTexts(), ["Whole record", "report"]);
+  await shows(page, ".particulars code", "s3://bucket/scan.laz");
   const whole = await page.request.get((await page.getByText("Whole record").getAttribute("href")) ?? "");
   assert.equal((await whole.json()).properties.title, markup);
 });
@@ -196,8 +316,8 @@ scenario("bad input is explained, and leaves no old answer", async (page) => {
   for (const [fields, message] of [
     ["place=bahia", "Try Bahía Larga"],
     ["since=2023-02-30", "is not a time"],
-    ["since=2024&until=2020", "the start is after the end"],
-    ["q=(oil", "q: "],
+    ["since=2024&until=2020", "is earlier than Since"],
+    ["q=(oil", "Words: "],
     ["q=mag>4", "is not syntax"],
     ["q=oil title:wreck", "“title:wreck” is not syntax"],
     ["q=wreck~1", "is not syntax"],

@@ -1,0 +1,60 @@
+// Ties an error to the field of the form that caused it.
+import { byId, h } from "./dom";
+import { messageOf } from "./format";
+
+/** An error in the field of that name. */
+export class FieldError extends Error {
+  constructor(
+    readonly field: string,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+const labels: Record<string, string> = {
+  q: "Words",
+  place: "Place",
+  since: "Since",
+  until: "Until",
+  filter: "Filter",
+  instruments: "Instruments",
+  keywords: "Keywords",
+  collections: "Archives",
+  exclude_collections: "Except archives",
+  sort: "Order",
+  limit: "Page size",
+};
+
+/** The fields behind the parameters of the API that have other names. */
+const fieldOf: Record<string, string> = { intersects: "place", within: "place", datetime: "since", sortby: "sort" };
+
+/** A node's description of a bad request begins with the parameter. */
+function read(error: unknown): [field: string | undefined, message: string] {
+  const message = messageOf(error);
+  if (error instanceof FieldError) return [error.field, message];
+  const [whole, parameter] = /^(\w+):? /.exec(message) ?? ["", ""];
+  const field = Object.hasOwn(fieldOf, parameter) ? fieldOf[parameter] : parameter;
+  if (!Object.hasOwn(labels, field)) return [undefined, message];
+  return [field, message.slice(whole.length).replace(/ in q$/, " to search for")];
+}
+
+export function unmarkFields(): void {
+  byId("fault")?.remove();
+  for (const control of document.querySelectorAll("[aria-invalid]")) {
+    for (const name of ["aria-invalid", "aria-describedby"]) control.removeAttribute(name);
+  }
+}
+
+/** Marks the field at fault, if there is one, and returns the error in the words of the form. */
+export function markField(error: unknown): string {
+  const [field, message] = read(error);
+  if (!field) return message;
+  const told = `${labels[field]}: ${message}`;
+  const control = byId("form").querySelector(`[name=${field}]`)!;
+  control.ariaInvalid = "true";
+  control.setAttribute("aria-describedby", "fault");
+  control.closest("details")?.setAttribute("open", "");
+  control.closest(".words, .fields")!.after(h("p", { id: "fault" }, told));
+  return told;
+}
