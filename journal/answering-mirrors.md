@@ -34,6 +34,11 @@ A copy is pulled by the side that is behind, 32 MiB at a time. A segment is know
 
 The kernel had no netem, so TCP's own window was not tested. At Linux's usual 4 MiB it would allow 50 MB/s.
 
+On seven nodes that share one busy disk with their mirrors, a write of the `field` mix took 27 and 30 ms at p50 with mirrors, and 15 without. One run during a
+stall of that disk, at a load average of 240, had 27% of its writes refused. A bulk load ran at 33,000 to 85,000 records a second with mirrors, 67,000 to 135,000 without,
+and 55,000 to 90,000 with those of 0.2.0. We guessed that the mirror's three syncs for each bulk batch were the limit, and let waiting ones share the log's:
+78,000 and 53,000 a second against 85,000 and 65,000, in alternating runs. That was not kept, and the cause is not known.
+
 ## The name in the pledge
 
 The rules are those of the lab's model. Three things that it leaves out needed more.
