@@ -66,7 +66,7 @@ outdated, since a mirror without its node keeps asking the witnesses. A real fen
 | Witnesses may follow the mirror at any distance | 1 | 0 |
 | A write does not wait for the mirror | 3 | 14 |
 
-Two histories of 14 real nodes with mirrors and partitions (`tidebench nemesis --mirrors`) held every promise, with 7,154 answers by the mirror of a node that was down.
+Three histories of 14 real nodes with mirrors and partitions (`tidebench nemesis --mirrors`) held every promise, as did one upgraded from 0.2.0; in the first two, the mirror of a node that was down gave 7,154 answers.
 The ported test of disks found one fault of ours: after a failed save of the history, a round's writes were never told, and waited for ever.
 
 ## Choosing and hedging

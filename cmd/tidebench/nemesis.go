@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,6 +22,9 @@ func newNemesisCommand() *cobra.Command {
 	var faults nemesis.Config
 	var binary, earlier, keep string
 	spec := cluster.Spec{Adjust: func(node int, s *config.Settings) {
+		if earlier != "" {
+			s.Pledge = "area" // which every release knows
+		}
 		if nemesis.Roams(node) {
 			s.Pledge = "anything"
 		}
@@ -42,6 +46,7 @@ func newNemesisCommand() *cobra.Command {
 			if binary, err = exec.LookPath(binary); err != nil {
 				return err
 			}
+			spec.Unadmitted = earlier != ""
 			c, err := cluster.NewTemporary(binary, spec)
 			if err != nil {
 				return err
@@ -55,6 +60,9 @@ func newNemesisCommand() *cobra.Command {
 			}()
 			if earlier != "" {
 				c.Launcher.Binary, faults.Upgrade = earlier, binary
+				if err := dropEmptySettings(c.Cluster); err != nil {
+					return err
+				}
 			}
 			ctx := cmd.Context()
 			if err := c.Up(ctx, c.Launcher, c.Processes(), 90*time.Second); err != nil {
@@ -77,4 +85,20 @@ func newNemesisCommand() *cobra.Command {
 	flags.StringVar(&earlier, "upgrade-from", "", "the path of an earlier program, which takes the first 20 s of load")
 	flags.StringVar(&keep, "keep", "", "copy the nodes' folders, with their logs, into this new folder at the end")
 	return cmd
+}
+
+// dropEmptySettings removes from each node's settings those with no value, which an earlier release may not know.
+func dropEmptySettings(c *cluster.Cluster) error {
+	empty := regexp.MustCompile(`(?m)^\w+ = ""$`)
+	for _, node := range c.Nodes {
+		path := filepath.Join(c.NodeDir(node), config.SettingsFile)
+		settings, err := os.ReadFile(path)
+		if err == nil {
+			err = os.WriteFile(path, empty.ReplaceAll(settings, nil), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -34,6 +34,8 @@ type Spec struct {
 	BasePort int
 	// Mirrors gives each node a mirror, which takes two more ports, and is in the charter.
 	Mirrors bool
+	// Unadmitted leaves the mirrors out of the charter, and gives them no URL, so that release 0.2.0 can run them.
+	Unadmitted bool
 	// Adjust, if set, may change each node's settings. Calls for different nodes overlap.
 	Adjust func(node int, s *config.Settings)
 }

@@ -21,14 +21,17 @@ func (s Spec) ports() int {
 // addMirror gives node i a mirror, on the host after its own.
 func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, settings config.Settings) (err error) {
 	statusAddr, addr := s.addresses(s.Nodes+i, i+1)
-	node.MirrorDir, node.MirrorAddr, node.MirrorURL = node.Dir+"-mirror", addr, "http://"+statusAddr
-	settings.Mirror = node.MirrorAddr
-	settings.MirrorKey, err = config.CreateMirror(filepath.Join(dir, node.MirrorDir),
-		config.Mirror{Archive: node.Archive, Listen: config.ListenFor(node.MirrorAddr), StatusListen: config.ListenFor(statusAddr), NodeKey: config.PublicKey(card.Key)})
-	if err != nil {
+	node.MirrorDir, node.MirrorAddr, settings.Mirror = node.Dir+"-mirror", addr, addr
+	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key)}
+	if !s.Unadmitted {
+		node.MirrorURL, mirror.StatusListen = "http://"+statusAddr, config.ListenFor(statusAddr)
+	}
+	if settings.MirrorKey, err = config.CreateMirror(filepath.Join(dir, node.MirrorDir), mirror); err != nil {
 		return err
 	}
-	card.Mirror = roster.Mirror{Key: settings.MirrorKey.Key(), Addr: addr}
+	if !s.Unadmitted {
+		card.Mirror = roster.Mirror{Key: settings.MirrorKey.Key(), Addr: addr}
+	}
 	return config.SaveSettings(filepath.Join(dir, node.Dir), settings)
 }
 

@@ -72,8 +72,8 @@ archive = %q
 # Where the node connects, and the other members once a steward has admitted this mirror.
 listen = %q
 
-# Where to serve /readyz and /metrics, such as "127.0.0.1:7703". They need no token.
-status_listen = %q
+# Where to serve /readyz and /metrics, which need no token.
+%s
 
 # The node's public key. No other may send or copy records.
 node_key = %q
@@ -119,7 +119,11 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 	if err != nil {
 		return PublicKey{}, err
 	}
-	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, m.StatusListen, m.NodeKey))
+	status := `# status_listen = "127.0.0.1:7703"`
+	if m.StatusListen != "" {
+		status = fmt.Sprintf("status_listen = %q", m.StatusListen)
+	}
+	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, status, m.NodeKey))
 }
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.
