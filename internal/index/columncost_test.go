@@ -100,6 +100,7 @@ func BenchmarkFilter(b *testing.B) {
 		"mag > 5", "NOT mag <= 5", "depth BETWEEN 100 AND 100.01", "code = 'us00c0ffee'", "station = 'ST0042' AND mag > 2",
 		"depth > 1 AND type = 'sonic boom' AND mag > 2", "mag > 5 OR station IN ('ST0001', 'ST0002')", "updated = DATE('2020-02-02')",
 		"code LIKE 'usabcd%'", "CASEI(type) = 'sonic boom' AND mag > 2", "mag > 1.5", "datetime < DATE('2001-01-01')", "missing IS NULL",
+		"datetime IN (DATE('2001-01-01'), DATE('2025-01-01'))",
 		"CASEI(station) = 'st0042'", "code LIKE '%c0ffee%'", "title = 'none'",
 	} {
 		q := must(cql2.Text(filter))

@@ -36,6 +36,7 @@ type testable interface {
 	columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool)
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
+	sortOf(doc uint32) record.Time
 	// mayMeet is false only if no doc of a leaf meets a condition of place or time.
 	mayMeet(q *query.Query, leaf uint32) bool
 	meets(t *docTest, doc uint32, s *searcher) bool
@@ -142,9 +143,10 @@ func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
 		return want & t.sure[i], want & t.unsure[i] &^ t.sure[i]
 	case t.byTime:
 		i := t.load(leaf)
-		if want = t.source.sortedIn(leaf, want&^t.sure[i], t.times); t.oneSpan {
-			return want &^ t.unsure[i], want & t.unsure[i]
+		if want = t.source.sortedIn(leaf, want&^t.sure[i], t.times); !t.oneSpan {
+			want = keep(leaf, want, func(doc uint32) bool { return t.query.Test.Has(property.OfTime(t.source.sortOf(doc))) })
 		}
+		return want &^ t.unsure[i], want & t.unsure[i]
 	case op != query.Property && op != query.ID && !t.source.mayMeet(t.query, leaf):
 		return 0, 0
 	}
@@ -177,6 +179,11 @@ func (seg *reader) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
 	}
 	rows := seg.rowsOf(leaf)
 	return rows.sortedIn(mask, span)
+}
+
+func (seg *reader) sortOf(doc uint32) record.Time {
+	rows := seg.rowsOf(doc >> leafBits)
+	return rows.sort(doc)
 }
 
 func (seg *reader) mayMeet(q *query.Query, leaf uint32) bool {
@@ -231,6 +238,8 @@ func (v *View) columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool
 func (v *View) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
 	return keep(leaf, mask, func(doc uint32) bool { return span.Start <= v.docs[doc].sort && v.docs[doc].sort <= span.End })
 }
+
+func (v *View) sortOf(doc uint32) record.Time { return v.docs[doc].sort }
 
 func (v *View) mayMeet(*query.Query, uint32) bool { return true }
 
