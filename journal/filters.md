@@ -22,7 +22,7 @@ Reading bodies takes 2.2 s a million records, which is what a segment without co
 | --- | --- |
 | Values as terms | A range is thousands of posting lists, all gathered before the area or the page can rule anything out |
 | A code for each doc, and a dictionary | Sparse properties and lists each need a second layout |
-| For each 16,384 docs, sorted values with their docs | Testing one doc costs its block, about 20 µs |
+| For each 16,384 docs, sorted values with their docs | Testing one doc costs its whole block |
 
 In the last, a range's docs lie together, sparse properties and lists are no special case, blocks load only when the walk reaches them, and a merge holds one block for each input.
 [docs/filtering.md](../docs/filtering.md#speed) has the times at 10 million. About 8 ms of each count is the walk over 156,000 leaves, since a lazy test cannot say how few docs it has.
@@ -32,6 +32,7 @@ In the last, a range's docs lie together, sparse properties and lists are no spe
 | Columns: `mag > 5` with a count, a million records | about 2,200 ms, as for a title | 0.3 ms |
 | Whole words of a title looked up first: `title = 'none'`, a million | 2,200 ms | under 1 ms |
 | Folding case on the stack: `CASEI(station) = 'st0042'` with a count, a million | 30 ms | 16 ms |
+| Several datetimes settled by sort times: the slowest of 886 filters on 12 nodes with 600,000 records | 588 ms | 46 ms |
 
 Still slow: a pattern that starts with `%` over distinct strings (85 ns each), and the same on a title.
 
@@ -54,6 +55,9 @@ Cutting a census short is safe only if no union can list a property that one par
 
 Of six planted faults, `TestNoMatchIsEliminated` first caught four. It missed ignoring the cut, and not publishing a changed census: its archives were too narrow, and each
 write also widened a cell. It now rewrites a record with nothing new but properties, sometimes 150 of them, and catches all six.
+
+The kit's `measured` corpus checks the whole path against a scan that shares no code with the node. On 12 nodes under writes, none of 886 answers was wrong, nor of 1,212 with
+a node stopped. A filter alone left 6.4 archives eligible, of which 5.2 held a match.
 
 ## GDAL
 
