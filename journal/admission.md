@@ -26,7 +26,7 @@ the roofline's row for the owner's queue again, which also holds the decoding of
 imitated: they pass admission and take CPU at the owner and six others. `go test ./internal/sim -run TestOverload -large -v` finds the passing rate, jumps from no load to two and
 four times that, and goes back to 0.8 times. Seed 1, `field` mix. Goodput is of the 8 s that follow the first 3.
 
-| members | passing | peak | good at 2× | at 4× | late at 4×, first 3 s | then, of 6,000 to 33,000 | good 5 s after |
+| members | passing | peak | good at 2× | at 4× | late at 4×, first 3 s | then, of 6,000 to 133,000 | good 5 s after |
 | --- | --: | --: | --: | --: | --: | --: | --: |
 | 8 on 1 core | 192 | 207 | 380 | 573 | 2 | 0 | 100% |
 | 64 on 2 cores | 360 | 378 | 553 | 995 | 35 | 0 | 100% |
@@ -34,8 +34,12 @@ four times that, and goes back to 0.8 times. Seed 1, `field` mix. Goodput is of 
 | 65 apart, a storm on one coast | 731 | 749 | 1,150 | 1,795 | 0 | 1 | 100% |
 | 16 apart in three sites, one of them slow | 456 | 492 | 866 | 1,575 | 0 | 0 | 100% |
 | 192 on 16 machines in three sites, two of them slow | 1,026 | 1,161 | 1,850 | 3,080 | 7 | 1 | 100% |
+| 1,000 on 30 cores | 4,165 | 4,427 | 5,578 | 8,168 | 502 | 9 | 100% |
 
-No lease lapsed. Goodput passes its peak because what gets through is cheap: at 4× the broadest kinds get 1 to 10%, and writes 14 to 65%.
+No lease lapsed. Goodput passes its peak because what gets through is cheap: at 4× the broadest kinds get from under 1% to 10%, and writes 14 to 65%.
+
+**The test fails on 1,000 members.** In the first 3 s goodput is 83% of its peak at 2× and 72% at 4×, while a quarter of the searches are let in and time out.
+That run takes 12 minutes. We did not run the storm or the slow machines at that size.
 
 **The aim of no late reply is missed.** The test first allowed none (b10e899), and no setting that we tried met that on shared cores. It now allows 2% in the first 3 s and 0.1% after,
 which only keeps the miss from growing. It checks that broad searches get through only at 2×.
