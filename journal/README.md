@@ -32,6 +32,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [overload](overload.md) | Shedding by how long messages wait |
 | [transport](transport.md) | Links between nodes |
 | [engine](engine.md) | A segment format of our own |
+| [one-node](one-node.md) | What limits one node, and what each change gained |
 | [disk](disk.md) | Less disk on 30 small archives |
 | [cold-store](cold-store.md) | A store ten times the size of memory |
 | [geometry](geometry.md) | One geometry, exact and planar |

@@ -1,11 +1,59 @@
 # Side by side with OpenSearch
 
-The aim was ten times OpenSearch's goodput on one node and across 30 archives, and twice its records per CPU second in less disk.
-Taking turns, da132c0 passed **23 times OpenSearch's rate, both on one node and on 30 archives**, by medians. Its worst turn was 17 and 18 times
-OpenSearch's best. Ingest and disk meet the aim too, though on 30 small archives [disk](disk.md) does so by only 5%.
-At 4f9468b the ratios were 22 and 29, and disk missed on 30 archives. **Our rate on 30 archives is a quarter lower than it was then**, and we do not know why.
+The aims are 5 times the rate of one tuned OpenSearch node, and on 30 nodes 3 times that of one tuned index of all their records.
+**Both are missed: 0427f57 passes 3.3 times on one node, and 1.1 to 1.3 times on 30.** [one-node.md](one-node.md) says where the CPU goes.
 
-## Results, at da132c0
+We used to publish 23 times. That was against an untuned OpenSearch, on the kinder `standard` corpus, with trials shorter than a refresh, and
+on 30 archives it mostly measured 30 JVMs sharing 8 cores. Those runs are kept [below](#untuned-at-da132c0).
+
+## Results, at 0427f57
+
+3 million `field` records of seed 23, which no tuning used, with five records written for each search. Bold trials failed.
+Each cell has a turn's two trials, with the cores used. None of 10,986 checked answers was wrong.
+
+| searches a second | turn 1 | turn 2 | turn 3 |
+| --- | --- | --- | --- |
+| One archive, OpenSearch 3.5 | 1,650 (5.1), 1,815 (5.0) | 1,996 (6.2), 2,195 (5.7) | **2,414** (7.0), 2,194 (5.6) |
+| One archive, a09e045 | 4,000 (5.0), 4,400 (5.1) | 4,840 (5.9), 5,324 (5.9) | 5,856 (6.8), 6,441 (7.0) |
+| One archive, 0427f57 | 6,600 (6.3), 7,260 (6.9) | **7,986** (7.5), 7,260 (7.1) | **7,260** (7.1), 6,600 (6.6) |
+| 30 archives, one OpenSearch index | 1,800 (5.0), 1,980 (4.8) | 2,178 (6.0), 2,395 (6.0) | **2,634** (7.0), 2,394 (5.6) |
+| 30 archives, a09e045 | **3,300** (7.2), **3,000** (6.7) | **2,727** (6.8), 2,479 (5.7) | 2,479 (6.2), 2,726 (6.5) |
+| 30 archives, 0427f57 | 2,800 (7.5), 3,080 (7.5) | **3,388** (7.7), **3,080** (7.7) | **2,800** (7.5), 2,545 (7.2) |
+
+- One node is 3.3 times OpenSearch by each side's best, and 3.0 by our worst turn. Thirty are 1.3 and 1.06 times.
+- **a09e045 never failed on one node**, since its ladder began too low. So the new code passes at most 13% more than it does. In CPU for a search with its writes
+  it takes 950 to 1,000 µs against 1,090 to 1,250, though the older code ran at lower rates, where fewer writes share a commit.
+- On 30 nodes the two versions are level within the noise. The new one asks fewer nodes, but has each write witnessed, and uses more CPU at a like rate.
+- OpenSearch's p99 was 27 to 489 ms in its passing trials, and ours 31 to 298. It shows a write after up to 20 s, and our one node at once.
+
+| one load each | OpenSearch | a09e045 | 0427f57 |
+| --- | --: | --: | --: |
+| One archive: records a CPU second | 9,741 | 20,416 | 17,391 |
+| 30 archives | 9,485 | 17,869 | 14,320 |
+| One archive: bytes a record | 323 | 219 | 266 |
+| 30 archives | 359 | 314 | **550** |
+
+**Loading and disk have got worse**, and 30 small nodes now take more disk than one index. Each segment now has a summary and parity, and each
+node keeps the others' words by place. We did not measure their shares.
+
+### How it was run
+
+The script has the tuning: the query cache for all segments and from a third use, ParallelGC, huge pages, no task tracking, four write threads,
+two segments a tier, and a refresh every 20 s. A trial is 40 s. Before each, OpenSearch clones the loaded index and Tidewater starts from a copy of its
+loaded folder, and both get some seconds of light load.
+
+```sh
+SEED=23 bench/opensearch.sh load one 1 3000000 && TRIALS=2 bench/opensearch.sh run one 1 3
+SEED=23 bench/opensearch.sh load all 30 3000000 && TRIALS=2 bench/opensearch.sh run all 30 3
+```
+
+To fit the time that we had, these runs differ from those commands. A longer run should replace them.
+
+- Three sides ran at once, each on 8 cores of its own of a 32-core virtual AMD EPYC, and so shared its caches and disk. All six loads ran at once on all cores.
+- The JVM started anew for each turn, and warmed for 34 s in place of 150. Its second trial was always the cheaper, so it was not fully warm. That flatters us.
+- Cross-cluster search was not measured again. Tuned and on the old mix, a study gave it 133 to 230 a second.
+
+## Untuned, at da132c0
 
 The [method](#method) and the notation are those of 4f9468b, below. The seed was 37463, and the JVMs warmed for 220 s on 30 archives and 240 s on one node.
 The 30 JVMs were loaded with `SETUP_CPUS=0-15`, and the one node with its servers on cores 16-23. None of 28,640 checked answers was wrong.
@@ -53,7 +101,7 @@ A cell has the share of good answers, p99 and cores. Bold ones failed. None of 9
 Both medians are 4,650, so the commits since 87f09f0 do not explain the fall, though steps of 11% could hide a small loss.
 That leaves the machine, the seed, and the commits between 4f9468b and 87f09f0. We have not told these apart.
 
-## Results, at 4f9468b
+## Untuned, at 4f9468b
 
 Each cell has the highest rate that passed, and in brackets the lowest that failed. A rate passes if 99% of the answers are complete
 within 750 ms, 99% of the writes are acknowledged, and none is wrong. None of 29,387 checked answers was wrong.
@@ -92,6 +140,8 @@ In so small an alliance each node keeps the others' filters, which are about a t
 - **Tidewater on 30** runs out of CPU, at 7.6 to 7.8 cores, and again writes fail first.
 
 ## Method
+
+This is how the untuned runs were made, with the script of that time.
 
 3 million records of seed 83117, the standard mix with its writes, 8 cores for the servers and 8 for the driver. The machine was a
 32-core virtual AMD EPYC with nothing else of ours on it. The two cases ran at once, on disjoint cores but for the JVMs' start, merge and warm-up,
