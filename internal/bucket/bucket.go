@@ -4,10 +4,8 @@ package bucket
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
 	"tidewater/internal/record"
@@ -101,7 +99,7 @@ func (g *Grouping) KeysOf(r *record.Record, yield func(Key)) {
 			}
 		}
 	case g.Kind != Tile:
-		yield(Key{Number: g.Kind.FirstDay(DayOf(r.Sort))})
+		yield(Key{Number: g.Kind.periodOf(DayOf(r.Sort)).First})
 	case len(r.Shape) > 0:
 		yield(Key{Number: (&Grid{Zoom: g.Zoom}).Tile(r.Shape.Centre())})
 	}
@@ -115,7 +113,7 @@ func (g *Grouping) Name(key Key) string {
 	case g.Kind == Tile:
 		return fmt.Sprintf("%d/%d/%d", g.Zoom, key.Number>>g.Zoom, key.Number&(1<<g.Zoom-1))
 	}
-	return record.Time(key.Number * dayMicros).String()
+	return StartOf(key.Number).String()
 }
 
 // canHave reports whether some record could be in the bucket.
@@ -128,52 +126,6 @@ func (g *Grouping) canHave(key Key) bool {
 	case g.Kind == Tile:
 		return key.Text == "" && n >= 0 && n>>(2*g.Zoom) == 0
 	default:
-		return key.Text == "" && n >= DayOf(record.MinTime) && n <= DayOf(record.MaxTime) && g.Kind.FirstDay(n) == n
+		return key.Text == "" && n >= DayOf(record.MinTime) && n <= DayOf(record.MaxTime) && g.Kind.periodOf(n).First == n
 	}
-}
-
-const (
-	daySeconds = 24 * 60 * 60
-	dayMicros  = daySeconds * 1_000_000
-	// firstDay is 1 January of the year 1, a Monday.
-	firstDay = -719_162
-)
-
-// DayOf returns the number of a moment's day.
-func DayOf(t record.Time) int64 {
-	return int64(uint64(int64(t)-firstDay*dayMicros)/dayMicros) + firstDay
-}
-
-// FirstDay returns the first day of the period that holds a day.
-func (k Kind) FirstDay(day int64) int64 {
-	switch k {
-	case Day:
-		return day
-	case Week:
-		return day - (day-firstDay)%7
-	}
-	year, month, _ := time.Unix(day*daySeconds, 0).UTC().Date()
-	months := [...]time.Month{Month: 1, Quarter: 3, Year: 12}[k]
-	return time.Date(year, month-(month-1)%months, 1, 0, 0, 0, 0, time.UTC).Unix() / daySeconds
-}
-
-// Grid finds the tiles of one zoom. It is quickest for points that follow one another in a row of tiles.
-type Grid struct {
-	Zoom uint8
-	// Every latitude strictly between south and north is in row.
-	row          int64
-	south, north float64
-}
-
-// Tile returns the Number of the tile that holds a point. The first and last rows reach the poles.
-func (g *Grid) Tile(lon, lat float64) int64 {
-	side := float64(int64(1) << g.Zoom)
-	if lat <= g.south || lat >= g.north {
-		const roundingError = 1e-10
-		y := 0.5 - math.Asinh(math.Tan(lat*math.Pi/180))/(2*math.Pi)
-		g.row = int64(min(max(y*side, 0), side-1))
-		edge := func(row int64) float64 { return math.Atan(math.Sinh(math.Pi*(1-2*float64(row)/side))) * 180 / math.Pi }
-		g.south, g.north = edge(g.row+1)+roundingError, edge(g.row)-roundingError
-	}
-	return min(max(int64((lon+180)/360*side), 0), 1<<g.Zoom-1)<<g.Zoom | g.row
 }

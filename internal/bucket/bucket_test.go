@@ -39,7 +39,7 @@ func TestTiles(t *testing.T) {
 	}
 	random, grid := rand.New(rand.NewPCG(1, 2)), Grid{Zoom: 6}
 	for range 10_000 {
-		lat := []float64{random.Float64()*180 - 90, grid.south, grid.north, grid.north + 1e-10}[random.IntN(4)]
+		lat := []float64{random.Float64()*180 - 90, grid.rows[0].south, grid.rows[1].north, grid.rows[0].north + 1e-10}[random.IntN(4)]
 		if grid.Tile(0, lat) != (&Grid{Zoom: 6}).Tile(0, lat) {
 			t.Fatalf("the tile of %v depends on the point before", lat)
 		}

@@ -22,10 +22,12 @@ type grouper struct {
 	counters []bucket.Counter // empty unless the search has groupings
 	matches  setBuilder
 	// notes has all that was counted of this segment, unless it is longer than maxNotes.
-	notes  []note
-	sign   int64 // -1 while docs that were deleted are taken off
-	slots  slots
-	tagged []uint64 // for each leaf of the matches, those that have some tag
+	notes []note
+	sign  int64 // -1 while docs that were deleted are taken off
+	slots slots
+	// Scratch space for one grouping.
+	unsettled set
+	byLeaf    []taggedLeaf
 }
 
 // note is a count that a segment adds to one grouping.

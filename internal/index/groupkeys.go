@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/geo"
 )
 
-// slots counts days or tiles without a map. Docs are in order of era and place, so few numbers are in use at a time.
+// slots counts periods or tiles without a map. Docs are in order of era and place, so few numbers are in use at a time.
 type slots struct {
 	grouper  *grouper
 	grouping int
@@ -37,19 +37,8 @@ func (sl *slots) replace(at uint16, number, count int64) {
 }
 
 func (sl *slots) spill(at uint16) {
-	slot, g := &sl.all[at], sl.grouper
-	if kind := g.counters[sl.grouping].Grouping.Kind; kind != bucket.Tile {
-		slot.number = kind.FirstDay(slot.number)
-	}
-	n := note{grouping: sl.grouping, Bucket: bucket.Bucket{Key: bucket.Key{Number: slot.number}, Count: slot.count}}
-	// The days of a period tend to leave together.
-	for i := max(len(g.notes)-4, 0); i < len(g.notes); i++ {
-		if old := &g.notes[i]; old.Key == n.Key && old.grouping == n.grouping && !old.keyless {
-			old.Count += n.Count * g.sign
-			return
-		}
-	}
-	g.take(n)
+	slot := &sl.all[at]
+	sl.grouper.take(note{grouping: sl.grouping, Bucket: bucket.Bucket{Key: bucket.Key{Number: slot.number}, Count: slot.count}})
 }
 
 // begin empties the slots, which damage may have left in use.
@@ -70,12 +59,12 @@ func (v *View) group(s *searcher, matches set) {
 	g := &s.groups
 	for i := range g.counters {
 		grouping := g.counters[i].Grouping
-		grid := bucket.Grid{Zoom: grouping.Zoom}
+		grid, calendar := bucket.Grid{Zoom: grouping.Zoom}, bucket.Calendar{Kind: grouping.Kind}
 		g.slots.begin(g, i)
 		eachDoc(s, matches, 1, func(doc uint32) {
 			switch {
 			case grouping.Kind < bucket.Tile:
-				g.slots.add(bucket.DayOf(v.docs[doc].sort), 1)
+				g.slots.add(calendar.PeriodOf(bucket.DayOf(v.docs[doc].sort)).First, 1)
 			case grouping.Kind == bucket.Tile && !v.docs[doc].box.Empty():
 				g.slots.add(grid.Tile(v.footprint(s, doc).Centre()), 1)
 			default:
@@ -106,7 +95,7 @@ func (seg *reader) group(s *searcher, matches set) {
 		case grouping.Kind == bucket.Tile:
 			seg.groupByTile(s, i, matches)
 		case !grouping.Kind.IsTag():
-			seg.groupByDay(s, matches)
+			seg.groupByTime(s, grouping.Kind, matches)
 		case !seg.staleTerms:
 			seg.groupByTag(s, i, matches)
 		default:
@@ -122,45 +111,100 @@ func (seg *reader) group(s *searcher, matches set) {
 	}
 }
 
-// groupAhead is how many leaves ahead the entries of matches are fetched.
-const groupAhead = 2
+// groupAhead is how many leaves ahead memory is fetched.
+const groupAhead = 4
 
 // leafSteps is the work of going through the entries of some docs.
 func leafSteps(mask uint64) int { return 1 + bits.OnesCount64(mask)/8 }
 
-func (seg *reader) groupByDay(s *searcher, matches set) {
+// groupByTime settles most docs by their ticks where periods are long, and the rest by their entries.
+func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
+	slots, calendar, byTicks := &s.groups.slots, bucket.Calendar{Kind: kind}, kind >= bucket.Quarter
+	rest := s.groups.unsettled[:0]
 	for i, m := range matches {
+		if s.poll.step() {
+			return
+		}
+		if byTicks && i+groupAhead < len(matches) {
+			seg.pages.warm(seg.envelopeAt(0, matches[i+groupAhead].leaf), envelopeBytes)
+			seg.pages.warm(seg.ticksAt(matches[i+groupAhead].leaf), tickBytes)
+		}
+		if byTicks && bits.OnesCount64(m.mask) >= tickDocs {
+			m.mask = seg.groupByTicks(slots, &calendar, m)
+		}
+		if m.mask != 0 {
+			rest = append(rest, m)
+		}
+	}
+	s.groups.unsettled = rest
+	for i, m := range rest {
 		if s.poll.spend(leafSteps(m.mask)) {
 			return
 		}
-		if i+groupAhead < len(matches) {
-			seg.warmEntries(matches[i+groupAhead].leaf, matches[i+groupAhead].mask)
+		if i+groupAhead < len(rest) {
+			seg.warmEntries(rest[i+groupAhead].leaf, rest[i+groupAhead].mask)
 		}
-		rows := seg.rowsOf(m.leaf)
-		for ; m.mask != 0; m.mask &= m.mask - 1 {
-			s.groups.slots.add(bucket.DayOf(rows.sort(firstDoc(0, m.mask))), 1)
+		for rows := seg.rowsOf(m.leaf); m.mask != 0; m.mask &= m.mask - 1 {
+			slots.add(calendar.PeriodOf(bucket.DayOf(rows.sort(firstDoc(0, m.mask)))).First, 1)
 		}
 	}
+}
+
+// groupByTicks counts the docs whose spans lie clear of the ends of a period, and returns the others.
+func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafMask) (unsettled uint64) {
+	const mostDays = 1000 // a leaf that spans more holds several eras, and its ticks are coarse
+	var sum envelope
+	seg.envelope(0, m.leaf, &sum)
+	first, last := bucket.DayOf(sum.sorts.Start), bucket.DayOf(sum.sorts.End)
+	if sum.traits&hasStray != 0 || last-first > mostDays {
+		return m.mask
+	}
+	steps := seg.ticks(m.leaf, &sum).steps
+	for period := calendar.PeriodOf(first); m.mask != 0; period = calendar.PeriodOf(period.Next) {
+		before, after := uint64(allDocs), uint64(0)
+		if period.Next <= last {
+			end := tick(bucket.StartOf(period.Next), sum.spans)
+			if before, after = compareSteps((*[leafDocs]byte)(steps[:]), end); sum.traits&hasSpan != 0 {
+				before, _ = compareSteps((*[leafDocs]byte)(steps[leafDocs:]), end)
+			}
+		}
+		if n := bits.OnesCount64(m.mask & before); n > 0 {
+			slots.add(period.First, int64(n))
+		}
+		unsettled, m.mask = unsettled|m.mask&^before&^after, m.mask&after
+	}
+	return unsettled
 }
 
 func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 	g, keyless := &s.groups, int64(0)
 	grid := bucket.Grid{Zoom: g.counters[grouping].Grouping.Zoom}
-	// A centre lies within any box around its footprint.
 	tileOf := func(b geo.Box) (tile int64, one bool) {
 		tile = grid.Tile(max(b.West, -180), max(b.South, -90))
 		return tile, tile == grid.Tile(min(b.East, 180), min(b.North, 90))
 	}
 	var sum envelope
-	for _, m := range matches {
-		if s.poll.spend(leafSteps(m.mask)) {
-			return
+	rest := g.unsettled[:0]
+	for i, m := range matches {
+		if i+groupAhead < len(matches) {
+			seg.pages.warm(seg.envelopeAt(0, matches[i+groupAhead].leaf), envelopeBytes)
 		}
 		if seg.envelope(0, m.leaf, &sum); sum.traits&hasNull == 0 {
 			if tile, one := tileOf(sum.box); one {
 				g.slots.add(tile, int64(bits.OnesCount64(m.mask)))
 				continue
 			}
+		}
+		rest = append(rest, m)
+	}
+	g.unsettled = rest
+	s.poll.spend(len(matches))
+	for i, m := range rest {
+		if s.poll.spend(leafSteps(m.mask)) {
+			return
+		}
+		if i+groupAhead < len(rest) {
+			seg.warmEntries(rest[i+groupAhead].leaf, rest[i+groupAhead].mask)
 		}
 		for rows := seg.rowsOf(m.leaf); m.mask != 0; m.mask &= m.mask - 1 {
 			doc := firstDoc(m.leaf, m.mask)
@@ -170,7 +214,7 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 			case where == nowhere:
 				keyless++
 			default:
-				tile, one := tileOf(where.box())
+				tile, one := tileOf(where.centres())
 				if !one {
 					s.shape = rows.footprint(s.shape, doc)
 					tile = grid.Tile(s.shape.Centre())
@@ -182,11 +226,17 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 	g.take(note{grouping, true, bucket.Bucket{Count: keyless}})
 }
 
+// taggedLeaf is a leaf's matches, and those of them for which no tag has been found.
+type taggedLeaf struct{ matches, untagged uint64 }
+
 // groupByTag reads the postings of every tag of a kind, where they meet the matches.
 func (seg *reader) groupByTag(s *searcher, grouping int, matches set) {
 	g, c := &s.groups, &s.scratch
 	prefix := []byte(g.counters[grouping].Grouping.Kind.TermPrefix())
-	g.tagged = append(g.tagged[:0], make([]uint64, len(matches))...)
+	g.byLeaf = append(g.byLeaf[:0], make([]taggedLeaf, leaves(seg.layout.Docs))...)
+	for _, m := range matches {
+		g.byLeaf[m.leaf] = taggedLeaf{m.mask, m.mask}
+	}
 	terms := seg.termsFrom(seg.blockOf(string(prefix)), s.term)
 	for terms.next() && !s.poll.step() && terms.term[0] <= prefix[0] {
 		tag, ok := bytes.CutPrefix(terms.term, prefix)
@@ -195,15 +245,12 @@ func (seg *reader) groupByTag(s *searcher, grouping int, matches set) {
 		}
 		c.reset(seg, terms.list)
 		count := 0
-		for rest := matches; len(rest) > 0 && !s.poll.step(); {
-			doc := c.seek(rest[0].leaf << leafBits)
-			if doc>>leafBits != rest[0].leaf {
-				rest.seek(doc >> leafBits)
-				continue
+		for rest := matches; len(rest) > 0 && c.load(rest[0].leaf<<leafBits) && !s.poll.spend(c.n/8); rest.seek(c.docs[c.n-1]>>leafBits + 1) {
+			for _, doc := range c.docs[:c.n] { // a block holds whole leaves
+				l := &g.byLeaf[doc>>leafBits]
+				count += int(l.matches >> (doc % leafDocs) & 1)
+				l.untagged &^= bitOf(doc)
 			}
-			both := c.mask(rest[0].leaf) & rest[0].mask
-			g.tagged[len(matches)-len(rest)] |= both
-			count, rest = count+bits.OnesCount64(both), rest[1:]
 		}
 		if count > 0 {
 			g.take(note{grouping: grouping, Bucket: bucket.Bucket{Key: bucket.Key{Text: string(tag)}, Count: int64(count)}})
@@ -211,8 +258,28 @@ func (seg *reader) groupByTag(s *searcher, grouping int, matches set) {
 	}
 	s.term = terms.term
 	keyless := 0
-	for i, m := range matches {
-		keyless += bits.OnesCount64(m.mask &^ g.tagged[i])
+	for _, m := range matches {
+		keyless += bits.OnesCount64(g.byLeaf[m.leaf].untagged)
 	}
 	g.take(note{grouping, true, bucket.Bucket{Count: int64(keyless)}})
+}
+
+// centres returns a box that holds the Centre of a footprint that is not exact.
+func (l locator) centres() geo.Box {
+	b := l.box()
+	if b.East-b.West > 180 {
+		return b
+	}
+	// The footprint begins within the box's first step, and is longer than the next smaller size.
+	narrow := func(packed uint32) (low, high float64) {
+		start, end := unpackRange(packed)
+		shorter := start
+		if packed>>24 > 0 {
+			_, shorter = unpackRange(packed - 1<<24)
+		}
+		return (start + shorter) / 2, (start + end + 1.0/boxSteps) / 2
+	}
+	b.West, b.East = narrow(uint32(l))
+	b.South, b.North = narrow(uint32(l >> 32))
+	return b
 }
