@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"tidewater/internal/record"
@@ -56,6 +57,27 @@ func TestACounterIsBoundedAndKeepsALateCommonKey(t *testing.T) {
 	c.Add(Key{Text: "common"}, 5)
 	if got, want := c.Table(), (Table{[]Bucket{{Key{Text: "common"}, 5}}, 3 * maxHeld, true}); !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestATableHasTheLargestBuckets(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 200 {
+		counts, limit := map[Key]int64{}, random.IntN(20)
+		var all []Bucket
+		for i := range int64(random.IntN(200)) {
+			all = append(all, Bucket{Key{Number: i}, 1 + random.Int64N(9)})
+			counts[all[i].Key] = all[i].Count
+		}
+		slices.SortFunc(all, BySize)
+		want, overflow := all[:min(limit, len(all))], int64(0)
+		for _, b := range all[len(want):] {
+			overflow += b.Count
+		}
+		slices.SortFunc(want, ByKey)
+		if got := TableOf(counts, limit); !slices.Equal(got.Buckets, want) || got.Overflow != overflow || got.Cut != (overflow > 0) {
+			t.Fatalf("%+v, want %v and %d more", got, want, overflow)
+		}
 	}
 }
 

@@ -41,9 +41,11 @@ func (c *Counter) Add(key Key, n int64) {
 		c.counts = map[Key]int64{}
 	}
 	if c.counts[key] += n; len(c.counts) > maxHeld && !c.Grouping.Fixed {
-		for _, b := range largestFirst(c.counts)[maxHeld/2:] {
-			c.Overflow, c.cut = c.Overflow+b.Count, true
-			delete(c.counts, b.Key)
+		kept := TableOf(c.counts, maxHeld/2)
+		c.Overflow, c.cut = c.Overflow+kept.Overflow, true
+		clear(c.counts)
+		for _, b := range kept.Buckets {
+			c.counts[b.Key] = b.Count
 		}
 	}
 }
@@ -63,34 +65,42 @@ func (c *Counter) Table() Table {
 	return t
 }
 
-// TableOf makes a table of the largest of some counts.
+// TableOf makes a table of the largest of some counts. It sorts few more than it keeps, since a planner may be near its deadline.
 func TableOf(counts map[Key]int64, limit int) Table {
-	t := Table{Cut: len(counts) > limit}
-	if !t.Cut {
-		t.Buckets = listed(counts)
-	} else {
-		t.Buckets = largestFirst(counts)
-		for _, b := range t.Buckets[limit:] {
-			t.Overflow += b.Count
+	t := Table{Cut: len(counts) > limit, Buckets: make([]Bucket, 0, min(len(counts), 2*limit+1))}
+	var beaten Bucket // the best of those that were left out
+	trim := func() {
+		slices.SortFunc(t.Buckets, BySize)
+		beaten, t.Buckets = t.Buckets[limit], t.Buckets[:limit]
+	}
+	for key, n := range counts {
+		if t.Overflow += n; BySize(Bucket{key, n}, beaten) < 0 {
+			if t.Buckets = append(t.Buckets, Bucket{key, n}); len(t.Buckets) > 2*limit {
+				trim()
+			}
 		}
-		t.Buckets = t.Buckets[:limit]
+	}
+	if len(t.Buckets) > limit {
+		trim()
+	}
+	for _, b := range t.Buckets {
+		t.Overflow -= b.Count
 	}
 	slices.SortFunc(t.Buckets, ByKey)
 	return t
 }
 
-func largestFirst(counts map[Key]int64) []Bucket {
-	all := listed(counts)
-	slices.SortFunc(all, BySize)
-	return all
-}
-
-func listed(counts map[Key]int64) []Bucket {
-	all := make([]Bucket, 0, len(counts))
-	for key, n := range counts {
-		all = append(all, Bucket{key, n})
+// TableFor makes a table of those of some counts that have one of the keys.
+func TableFor(counts map[Key]int64, keys []Key) (t Table) {
+	for _, n := range counts {
+		t.Overflow += n
 	}
-	return all
+	for _, key := range keys {
+		if n := counts[key]; n > 0 {
+			t.Buckets, t.Overflow = append(t.Buckets, Bucket{key, n}), t.Overflow-n
+		}
+	}
+	return t
 }
 
 // ByKey orders buckets by their keys.

@@ -189,13 +189,12 @@ func (c *counter) conclude(o *outcome, tooLate bool) {
 		}
 	}
 	for g, sums := range c.sums {
-		for key, n := range sums {
-			if restricted && !c.fixed.groupings[g].Wants(key) {
-				overflow[g] += n
-				delete(sums, key)
-			}
+		var t bucket.Table
+		if restricted {
+			t = bucket.TableFor(sums, c.fixed.groupings[g].Keys)
+		} else {
+			t = bucket.TableOf(sums, c.Page.Groupings[g].Limit)
 		}
-		t := bucket.TableOf(sums, c.Page.Groupings[g].Limit)
 		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Overflow: t.Overflow + overflow[g]})
 	}
 }
