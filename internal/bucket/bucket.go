@@ -29,8 +29,10 @@ const (
 // Limits on groupings.
 const (
 	MaxZoom = 29
-	// MaxBuckets is the most that one grouping shows, and MaxTags the same for tags.
-	MaxBuckets, MaxTags = 10_000, 1_000
+	// MaxBuckets is the most that one grouping shows.
+	MaxBuckets = 10_000
+	// MaxTags is the same for tags.
+	MaxTags = 1_000
 	// MaxTagBytes is the longest tag that gets a bucket.
 	MaxTagBytes  = 256
 	maxGroupings = 8
