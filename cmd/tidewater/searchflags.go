@@ -49,6 +49,7 @@ func (o *searchFlags) add(cmd *cobra.Command) {
 // addConditions adds the flags that say what matches.
 func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
+	f.BoolVar(&o.search.Stem, "stem", false, "English words match their other inflections too: flood finds floods and flooded")
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
 	f.StringVar(&o.places, "places", "", "look --place up in this GeoJSON `file` instead of the node's own")
 	f.StringVar(&o.area, "area", "", "the footprint touches the geometry in this GeoJSON `file`")

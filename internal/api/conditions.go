@@ -17,7 +17,14 @@ import (
 
 // query reads the conditions of a search.
 func (p params) query() (*query.Query, error) {
+	stem, err := p.flag("stem")
+	if err != nil {
+		return nil, err
+	}
 	text, err := query.ParseText(p.first("q"))
+	if err == nil && stem {
+		text, err = query.Stemmed(text)
+	}
 	if err != nil {
 		return nil, badRequest("q: %v", err)
 	}

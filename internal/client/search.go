@@ -16,6 +16,7 @@ import (
 // MinCoverage: whoever uses this package reads the coverage.
 type Search struct {
 	Q           string          `json:"q,omitzero"`
+	Stem        bool            `json:"stem,omitzero"`
 	BBox        []float64       `json:"bbox,omitempty"`
 	Intersects  json.RawMessage `json:"intersects,omitzero"`
 	Within      json.RawMessage `json:"within,omitzero"`

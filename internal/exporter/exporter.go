@@ -67,7 +67,7 @@ func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search,
 	if err != nil {
 		return err
 	}
-	ranked := rankingFor(search.Q, page.Next)
+	ranked := rankingFor(search.Q, search.Stem, page.Next)
 	if ranked != nil {
 		search.SortBy, r.Partial, r.Missing = "", false, nil
 		page, err = r.page(ctx, node, &search)

@@ -33,9 +33,12 @@ type line struct {
 }
 
 // rankingFor returns nil unless next is the cursor of a search by relevance for the words of text.
-func rankingFor(text, next string) *ranking {
+func rankingFor(text string, stem bool, next string) *ranking {
 	cursor, ok := query.ParseCursor(next)
 	q, err := query.ParseText(text)
+	if err == nil && stem {
+		q, err = query.Stemmed(q)
+	}
 	if !ok || err != nil || cursor.Order != query.Relevance || len(q.ScoredWords()) != len(cursor.Weights.IDF) {
 		return nil
 	}

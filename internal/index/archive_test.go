@@ -137,6 +137,9 @@ func (m *maker) text(depth int) *query.Query {
 	case query.Word, query.Prefix:
 		t.Words = []string{m.word()}
 	case query.Phrase:
+		if m.IntN(3) == 0 {
+			return m.sequence(unrepeated(m.word))
+		}
 		for range 2 + m.IntN(4)/3 {
 			t.Words = append(t.Words, m.word())
 		}

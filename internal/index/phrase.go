@@ -16,7 +16,7 @@ type spots struct {
 
 func (seg *reader) withPhrase(c *condition, leaf uint32, mask uint64, s *searcher) uint64 {
 	unsure := mask
-	if bits.OnesCount64(mask) >= spotDocs {
+	if bits.OnesCount64(mask) >= spotDocs && c.kids[0].op == opTerm {
 		var ends spots // of the phrase so far
 		c.kids[0].cursor.spot(leaf, &ends)
 		unsure = 0
@@ -79,11 +79,11 @@ const sharing = 1 << 31
 
 // phraseEnds returns the positions at which a phrase may end in a doc.
 func phraseEnds(c *condition, doc uint32, s *searcher) []uint32 {
-	ends := c.kids[0].cursor.appendPositions(s.positions[0][:0], doc)
+	ends := c.kids[0].appendPositions(s.positions[0][:0], doc)
 	for i := 1; i < len(c.kids) && len(ends) > 0; i++ {
-		positions := c.kids[i].cursor.appendPositions(s.positions[1][:0], doc)
+		positions := c.kids[i].appendPositions(s.positions[1][:0], doc)
 		kept, rest, last := positions[:0], ends, uint32(sharing)
-		repeats := c.kids[i].key == c.kids[i-1].key
+		repeats := c.kids[i].op == opTerm && c.kids[i].key == c.kids[i-1].key
 		for _, at := range positions {
 			for len(rest) > 0 && rest[0]&^sharing+1 < at {
 				rest = rest[1:]
@@ -101,4 +101,18 @@ func phraseEnds(c *condition, doc uint32, s *searcher) []uint32 {
 	}
 	s.positions[0] = ends
 	return ends
+}
+
+// appendPositions appends to an empty list where a doc has c, which is a term or a choice of terms, in ascending order.
+func (c *condition) appendPositions(dst []uint32, doc uint32) []uint32 {
+	if c.op == opTerm {
+		return c.cursor.appendPositions(dst, doc)
+	}
+	for _, term := range c.kids {
+		if !term.none {
+			dst = term.cursor.appendPositions(dst, doc)
+		}
+	}
+	slices.Sort(dst)
+	return dst
 }

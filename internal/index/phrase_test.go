@@ -31,6 +31,8 @@ func TestPhrasesAndRanksOfCommonWordsAgreeWithScan(t *testing.T) {
 		}
 		p := query.Page{Order: query.Order(m.IntN(3)), Limit: 5, Count: m.IntN(2) == 0, Weights: query.Weights{IDF: []float32{1, 2, 3}, MeanWords: 70}}
 		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		q, p.Weights.IDF = m.sequence(unrepeated(word)), []float32{1, 2, 3, 4, 5, 6, 7, 8, 9}
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
 	}
 }
 
@@ -51,5 +53,32 @@ func TestPhrasesAcrossApostrophesAgreeWithScan(t *testing.T) {
 		q := &query.Query{Op: query.Phrase, Words: []string{word(), word(), word(), word(), word()}[:2+m.IntN(4)]}
 		p := query.Page{Limit: 5, Count: true}
 		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		q = m.sequence(word)
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+	}
+}
+
+func (m *maker) sequence(word func() string) *query.Query {
+	q := &query.Query{Op: query.Sequence}
+	for range 2 + m.IntN(2) {
+		choice := &query.Query{Op: query.Or}
+		for _, w := range []string{word(), "absent", word()}[:1+m.IntN(3)] {
+			choice.Kids = append(choice.Kids, &query.Query{Op: query.Word, Words: []string{w}})
+		}
+		q.Kids = append(q.Kids, choice)
+	}
+	return q
+}
+
+// unrepeated gives no word twice. Choices that overlap are settled by the record, which most tests cannot parse.
+func unrepeated(word func() string) func() string {
+	seen := map[string]bool{}
+	return func() string {
+		w := word()
+		for seen[w] {
+			w += "?"
+		}
+		seen[w] = true
+		return w
 	}
 }

@@ -116,6 +116,9 @@ func (p *plan) compileNode(t *query.Query) (c *condition) {
 	case query.Phrase:
 		c = p.overTerms(opPhrase, t.Words)
 		c.text = t
+	case query.Sequence:
+		c = p.new(opPhrase)
+		c.text = t
 	case query.IDs:
 		return p.anyOf(opIDs, t.Words)
 	case query.Tags:

@@ -107,7 +107,7 @@ func (p *Probe) needOf(q *query.Query, negated bool) (n need) {
 	switch {
 	case q.Op == query.Not:
 		return p.needOf(q.Kids[0], !negated)
-	case q.Op == query.And || q.Op == query.Or:
+	case q.Op == query.And || q.Op == query.Or || q.Op == query.Sequence && !negated:
 		kids := make([]need, len(q.Kids))
 		for i, kid := range q.Kids {
 			kids[i] = p.needOf(kid, negated)

@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -156,7 +157,7 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 	f := wire.NewFields(data)
 	for f.Next() {
 		switch kidOp, isNode := opOf(f.Tag); {
-		case isNode && op <= Not:
+		case isNode && (op <= Not || op == Sequence):
 			kid, err := r.read(kidOp, f.Blob(), depth-1)
 			f.Check(err)
 			q.Kids = append(q.Kids, kid)
@@ -232,6 +233,8 @@ func (q *Query) checkSize() error {
 		ok = n == 1
 	case Or, Phrase, Tags, IDs:
 		ok = n > 0
+	case Sequence:
+		ok = n > 1 && !slices.ContainsFunc(q.Kids, func(k *Query) bool { return !k.isChoice() })
 	case Intersects, Within:
 		ok = q.Region != nil
 	case Property, ID, Archive:

@@ -50,6 +50,7 @@ const (
 	Property             // some value of the property that Test names passes it
 	ID                   // the id passes Test
 	Archive              // the name of the record's archive passes Test; see In
+	Sequence             // a phrase with a choice of words at each place: two or more Kids, each an Or of Words
 
 	ops
 )
@@ -136,6 +137,8 @@ func (q *Query) Match(r *record.Record) bool {
 		return !q.Kids[0].Match(r)
 	case Word, Phrase:
 		return words.HasPhrase(r.Text, q.Words)
+	case Sequence:
+		return q.matchSequence(r.Text)
 	case Prefix:
 		return words.HasPrefix(r.Text, q.Words[0])
 	case Tags:

@@ -16,14 +16,23 @@ func HasPhrase(text string, phrase []string) bool {
 	if len(phrase) == 1 {
 		return findWord(text, phrase[0], 0) >= 0
 	}
+	return HasSequence(text, len(phrase), func(i int) []string { return phrase[i : i+1] })
+}
+
+// HasSequence is HasPhrase for a phrase of n words, of which number i may be any of choice(i).
+func HasSequence(text string, n int, choice func(i int) []string) bool {
 	var room [2][16]int
-	ends, next := room[0][:0], room[1][:0] // where the phrase so far ends, in ascending order
-	for at := findWord(text, phrase[0], 0); at >= 0; at = findWord(text, phrase[0], at+1) {
-		ends = append(ends, at)
+	ends, next := room[0][:0], room[1][:0] // where the phrase so far ends
+	for _, word := range choice(0) {
+		for at := findWord(text, word, 0); at >= 0; at = findWord(text, word, at+1) {
+			ends = append(ends, at)
+		}
 	}
-	for _, word := range phrase[1:] {
-		for _, at := range ends {
-			next = appendFollowers(next, text, at, word)
+	for i := 1; i < n && len(ends) > 0; i++ {
+		for _, word := range choice(i) {
+			for _, at := range ends {
+				next = appendFollowers(next, text, at, word)
+			}
 		}
 		slices.Sort(next)
 		ends, next = slices.Compact(next), ends[:0]
