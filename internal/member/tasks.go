@@ -19,7 +19,7 @@ const (
 	Gossiping   Task = iota // heads, beats and their repair; never waits for the disk
 	Witnessing              // pledges and recovery
 	Summarising             // folding and rebuilding the manifest
-	Compacting              // flushes and merges; two may run at once
+	Compacting              // flushes and merges; several may run at once
 	Mirroring               // shipping to the mirror, or on a mirror storing what was shipped
 	Answering               // the next ask; admission.Workers may run at once
 	Tasks                   // how many there are
