@@ -51,6 +51,7 @@ export function listOf(fields: URLSearchParams, name: string): string[] {
 /** What a search and an aggregation share. */
 export interface Conditions {
   q: string;
+  stem: boolean;
   intersects?: Geometry;
   filter?: string;
   [parameter: string]: unknown;
@@ -64,6 +65,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
   const interval = `${since}/${until}`;
   return {
     q: plainWords(text("q")),
+    stem: !fields.has("exact"),
     [fields.has("within") ? "within" : "intersects"]: area,
     datetime: interval === "../.." ? undefined : interval,
     filter: text("filter").replace(/[‘’]/g, "'").replace(/[“”]/g, '"') || undefined, // phones curl quotes

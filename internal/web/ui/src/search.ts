@@ -52,7 +52,7 @@ export class SearchView {
       const list = (box: api.Box) => this.setArea("bbox", box.join());
       if (!this.drawing.busy) pick(latlng, recordsAt(latlng), this.overview.density.cellAt(latlng), list);
     });
-    for (const name of ["sort", "limit", "within"]) this.control(name).onchange = () => this.submit();
+    for (const name of ["sort", "limit", "within", "exact"]) this.control(name).onchange = () => this.submit();
     byId("clear-area").onclick = () => this.setArea("place", "");
     this.places().catch(() => {}); // a search that names a place tries again, and reports the error
   }
@@ -156,7 +156,7 @@ export class SearchView {
       const retry = () => this.run(fields, trail, api.longestDeadlineMs);
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), retry });
       this.showPaging(page, fields, trail);
-      showRecords(page.features, new Marker(conditions.q, conditions.stem === true));
+      showRecords(page.features, new Marker(conditions.q, conditions.stem));
       offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched, signal);
       this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
       const key = areaFields.map((name) => fields.get(name)).join("|");

@@ -161,6 +161,14 @@ scenario("plain words are quoted as the command line quotes them", async (page) 
   assert.equal((await sent).postDataJSON().q, '"salt-marsh" -"oil" "sea wall" ("a","b") OR eros* & NOT -"c d"');
 });
 
+scenario("a word finds its other forms, unless only the exact ones are wanted", async (page) => {
+  await page.goto("/map/#q=chain");
+  await shows(page, "#records mark", "Chains");
+  await page.locator("#more summary").click();
+  await page.getByLabel("Only the exact forms").check();
+  await shows(page, "#tally", "No records match");
+});
+
 scenario("an archive may be left out", async (page) => {
   await page.goto("/map/#q=erosion");
   await page.locator("#more summary").click();
