@@ -92,17 +92,11 @@ func (p params) aggregation() (a *aggregation, page query.Page, err error) {
 }
 
 // replyWithCounts sends an aggregation.
-func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result, b []byte) {
-	status := http.StatusOK
-	if b = append(b, `{"type":"AggregationCollection",`...); result.Coverage.Status == planner.Refused {
+func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) {
+	status, b := http.StatusOK, s.appendCounts(nil, result)
+	if result.Coverage.Status == planner.Refused {
 		status = http.StatusServiceUnavailable
-		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
 	}
-	b = append(appendCoverage(append(b, `"coverage":`...), &result.Coverage), `,"aggregations":[`...)
-	if status == http.StatusOK {
-		b = s.appendAggregations(b, result)
-	}
-	b = append(append(append(b, `],"links":[{"rel":"root","type":"`+jsonType+`","href":"`...), baseURL(s.http)...), `/"}]}`...)
 	write := func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) }
 	sendSlowly(w, s.Memory, func() {
 		if len(b) < largeReply {
@@ -111,6 +105,18 @@ func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result, 
 			compress(w, s.http, s.Memory, write)
 		}
 	})
+}
+
+// appendCounts appends the whole of an aggregation's reply.
+func (s *search) appendCounts(b []byte, result *planner.Result) []byte {
+	refused := result.Coverage.Status == planner.Refused
+	if b = append(b, `{"type":"AggregationCollection",`...); refused {
+		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
+	}
+	if b = append(appendCoverage(append(b, `"coverage":`...), &result.Coverage), `,"aggregations":[`...); !refused {
+		b = s.appendAggregations(b, result)
+	}
+	return append(append(append(b, `],"links":[{"rel":"root","type":"`+jsonType+`","href":"`...), baseURL(s.http)...), `/"}]}`...)
 }
 
 func (s *search) appendAggregations(b []byte, result *planner.Result) []byte {

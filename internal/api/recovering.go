@@ -55,7 +55,10 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 			return stillRecovering(chain.Current(), cfg.Archive, asked.Explain), nil
 		})
 	})
-	for _, pattern := range []string{"GET /search", "POST /search", "GET /collections/{archive}/items"} {
+	for _, pattern := range []string{
+		"GET /search", "POST /search", "GET /collections/{archive}/items",
+		"GET /aggregate", "POST /aggregate", "GET /collections/{archive}/aggregate", "POST /collections/{archive}/aggregate",
+	} {
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
 	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))

@@ -34,6 +34,10 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 	}{
 		{"POST", "http://localhost/search?min_coverage=0", http.StatusServiceUnavailable, figures, refused},
 		{"GET", "http://localhost/collections/all/items", http.StatusServiceUnavailable, figures, refused},
+		{"POST", "http://localhost/aggregate?aggregations=keyword_frequency", http.StatusServiceUnavailable, figures, refused},
+		{"GET", "http://localhost/aggregate", http.StatusServiceUnavailable, "type", "AggregationCollection"},
+		{"GET", "http://localhost/collections/a0001/aggregate", http.StatusServiceUnavailable, figures, refused},
+		{"POST", "http://localhost/collections/all/aggregate", http.StatusServiceUnavailable, figures, refused},
 		{"GET", "http://localhost/search?limit=x", http.StatusBadRequest, "coverage", ""},
 		{"GET", "http://stranger.example/search", http.StatusForbidden, "coverage", ""},
 		{"POST", "http://localhost/collections/a0001/items", http.StatusServiceUnavailable, "description", "recovering: see /readyz"},

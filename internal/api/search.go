@@ -53,7 +53,11 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		listEligible(&refusal.Coverage) // explain may be in the body, which is not parsed
 		s.logRefusal(r, refusal)
 		w.Header().Set("Connection", "close")
-		sendEarly(w, r, http.StatusServiceUnavailable, geoJSONType, (&search{http: r}).appendPage(nil, refusal))
+		if unread := (&search{http: r}); isAggregation(r) {
+			sendEarly(w, r, http.StatusServiceUnavailable, jsonType, unread.appendCounts(nil, refusal))
+		} else {
+			sendEarly(w, r, http.StatusServiceUnavailable, geoJSONType, unread.appendPage(nil, refusal))
+		}
 		return nil
 	case err != nil:
 		return err
@@ -69,7 +73,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		return err
 	}
 	if asked.Aggregate {
-		asked.replyWithCounts(w, result, nil)
+		asked.replyWithCounts(w, result)
 	} else {
 		result = asked.reply(w, result, buffer)
 	}
