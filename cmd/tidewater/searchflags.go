@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -29,6 +30,7 @@ type searchFlags struct {
 	search client.Search
 
 	place, places, area string
+	near, radius        string
 	within              bool
 	since, until        string
 	where               []string
@@ -51,10 +53,12 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f := cmd.Flags()
 	f.BoolVar(&o.search.Stem, "stem", false, "English words match their other inflections too: flood finds floods and flooded")
 	f.StringVar(&o.place, "place", "", "the footprint touches the place of this `name`")
-	f.StringVar(&o.places, "places", "", "look --place up in this GeoJSON `file` instead of the node's own")
+	f.StringVar(&o.near, "near", "", "the footprint comes within --radius of this `place`: a name, or LON,LAT")
+	f.StringVar(&o.radius, "radius", "", "the `distance` for --near, in m, km, mi or nmi, such as 20km")
+	f.StringVar(&o.places, "places", "", "look --place or --near up in this GeoJSON `file` instead of the node's own")
 	f.StringVar(&o.area, "area", "", "the footprint touches the geometry in this GeoJSON `file`")
 	f.Float64SliceVar(&o.search.BBox, "bbox", nil, "the footprint touches this box: `west,south,east,north`")
-	f.BoolVar(&o.within, "within", false, "the whole footprint lies in the --place or --area")
+	f.BoolVar(&o.within, "within", false, "the whole footprint lies in the --place, --area or --radius")
 	f.StringVar(&o.since, "since", "", "from the start of this `time`: 2022, 2022-03, 2022-03-15 or RFC 3339")
 	f.StringVar(&o.until, "until", "", "to the end of this `time`")
 	f.StringArrayVar(&o.where, "where", nil, "the properties meet this CQL2 `condition`, such as \"mag > 4\"; may be repeated")
@@ -63,7 +67,9 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 	f.StringSliceVar(&o.search.Collections, "archive", nil, "search only these archives")
 	f.StringSliceVar(&o.search.Exclude, "exclude-archive", nil, "leave these archives out")
 	f.StringArrayVar(&o.search.IDs, "id", nil, "the record has this id; may be repeated")
-	cmd.MarkFlagsMutuallyExclusive("place", "area", "bbox")
+	cmd.MarkFlagsMutuallyExclusive("place", "near", "area", "bbox")
+	cmd.MarkFlagsRequiredTogether("near", "radius")
+	_ = cmd.RegisterFlagCompletionFunc("near", o.completePlace)
 	_ = cmd.RegisterFlagCompletionFunc("place", o.completePlace) // fails only for a flag that does not exist
 }
 
@@ -84,22 +90,54 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 		return s, err
 	}
 	o.warnOfUnknownArchives(ctx)
-	if o.place == "" && o.area == "" {
-		if o.within {
-			return s, errors.New("--within needs --place or --area")
-		}
-		return s, nil
-	}
-	places, err := o.readPlaces(ctx)
-	if err == nil && o.place != "" {
-		places, err = client.Named(places, o.place)
-	}
+	region, err := o.region(ctx)
 	if o.within {
-		s.Within = client.Union(places)
+		s.Within = region
 	} else {
-		s.Intersects = client.Union(places)
+		s.Intersects = region
 	}
 	return s, err
+}
+
+// region returns the geometry of --place, --area or --near, or nil if there is none.
+func (o *searchFlags) region(ctx context.Context) (json.RawMessage, error) {
+	switch {
+	case o.near != "" || o.radius != "":
+		return o.surroundings(ctx)
+	case o.place != "" || o.area != "":
+		places, err := o.findPlaces(ctx, o.place)
+		return client.Union(places), err
+	case o.within:
+		return nil, errors.New("--within needs --place or --area, or else --near")
+	}
+	return nil, nil
+}
+
+func (o *searchFlags) surroundings(ctx context.Context) (json.RawMessage, error) {
+	metres, err := client.ParseRadius(o.radius)
+	if err != nil {
+		return nil, fmt.Errorf("--radius: %w", err)
+	}
+	if o.near == "" {
+		return nil, errors.New("--near needs a name, or LON,LAT")
+	}
+	places, err := client.PointAt(o.near)
+	if places == nil && err == nil {
+		places, err = o.findPlaces(ctx, o.near)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--near: %w", err)
+	}
+	return client.Around(places, metres)
+}
+
+// findPlaces returns the places of a name, or all of them for no name.
+func (o *searchFlags) findPlaces(ctx context.Context, name string) ([]client.Place, error) {
+	places, err := o.readPlaces(ctx)
+	if err != nil || name == "" {
+		return places, err
+	}
+	return client.Named(places, name)
 }
 
 // warnOfUnknownArchives keeps a mistyped name from passing for an archive with no matches.

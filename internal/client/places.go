@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
+	"github.com/agnivade/levenshtein"
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/words"
@@ -46,18 +48,21 @@ func ReadPlaces(geoJSON []byte) (places []Place, err error) {
 }
 
 // Named returns the places of that name, ignoring case, accents and punctuation.
-// If there are none, the error suggests names that contain it.
+// If there are none, the error suggests names that contain it or are spelt much like it, the closest first.
 func Named(places []Place, name string) (found []Place, err error) {
 	fold := func(name string) string { return strings.Join(words.Split(name), " ") }
 	wanted := fold(name)
 	var similar []string
+	edits := map[string]int{}
 	for _, p := range places {
-		if folded := fold(p.Name); wanted != "" && folded == wanted {
+		folded := fold(p.Name)
+		if wanted != "" && folded == wanted {
 			found = append(found, p)
-		} else if strings.Contains(folded, wanted) && !slices.Contains(similar, p.Name) {
-			similar = append(similar, p.Name)
+		} else if _, seen := edits[p.Name]; !seen && (strings.Contains(folded, wanted) || resembles(folded, wanted)) {
+			similar, edits[p.Name] = append(similar, p.Name), levenshtein.ComputeDistance(folded, wanted)
 		}
 	}
+	slices.SortStableFunc(similar, func(a, b string) int { return edits[a] - edits[b] })
 	switch {
 	case len(found) > 0:
 		return found, nil
@@ -65,6 +70,12 @@ func Named(places []Place, name string) (found []Place, err error) {
 		return nil, fmt.Errorf("no place is named %q; try one of %q", name, similar[:min(len(similar), 5)])
 	}
 	return nil, fmt.Errorf("no place is named %q among the %d known; give --places a GeoJSON file that has it", name, len(places))
+}
+
+// resembles reports whether a name, or one of its words, differs from what was typed in at most one letter of three, and three in all.
+func resembles(name, typed string) bool {
+	most := min(utf8.RuneCountInString(typed)/3, 3)
+	return slices.ContainsFunc(append(strings.Fields(name), name), func(s string) bool { return levenshtein.ComputeDistance(s, typed) <= most })
 }
 
 // Union returns one geometry for all the places.
