@@ -48,6 +48,9 @@ at 1,500, 1,700 and 1,900 a second.
 Not built: delaying each wake-up on purpose, which buys the same batching at any load but only adds latency where a node has a machine
 to itself; and TLS for the handshake alone, worth about 3% and a home-made record layer.
 
+None of this helps a node that has a machine to itself, so only a cluster's launcher switches it on: sessions, timer slack, `SCHED_BATCH`, huge pages and borrowed threads.
+`TIDEWATER_TUNING=off` gives the rate without them. It leaves `GOMAXPROCS`, `GOGC` and the memory target, which size the nodes to fit the machine.
+
 ## Where the CPU goes
 
 At 2,000 searches a second with their writes, about 20 cores, by a system-wide profile of f430845. The last column is release 0.1.0's at 1,300 a second,

@@ -20,6 +20,7 @@ prototype's, from before this code.
 
 Datagrams were the cheapest and lost anyway. They carried only small replies, and past capacity their retries collapsed
 them: without raw calls, 92% of searches failed one step above a clean rate. Mending both means writing TCP again.
+They [came back later](datagrams.md), beside the stream and not in its place.
 
 The prototype left four problems. A sender blocked on a paused peer. One 8 KB reply on every link added 9 GiB, because
 crypto/tls keeps its read buffer. A cold mesh under load failed for 50 s. Crossed dials left 18% surplus connections.
