@@ -59,3 +59,10 @@ looks only at batches after its snapshot, usually none. Searches of 30 ms for 1,
 
 The single deletes took 24 s where they had taken 16. The searches now succeed, and a delete waits when its id shares one of 16,384 slots with a record in their hands.
 An exact table there would cost every search a map insert for each record, so it stays.
+
+## A request that is dated late
+
+After the work on [one node's rate](one-node.md), `races.py small` let an abandoned write undo the next in 4 of 5,000 tries, against 0 of 4,000 for an earlier build.
+The kernel dates a request only to 10 ms, and we allow it 10 more. So a request that was first read just after the next had finished seemed to be the later one, and
+its hang-up was never looked at. That gap was there before; we did not find which change made it show. A write now also counts as a rival if it finished up to 20 ms
+before that date, and then 0 of 8,000 were undone. A client that closes its sending half, and writes one record twice within 20 ms, gets a 503 for the second.

@@ -16,6 +16,8 @@ const (
 	// simultaneous is how far apart two requests must arrive for their order to be known.
 	// The kernel dates them to 10 ms, and goroutines that start together run in any order.
 	simultaneous = 50 * time.Millisecond
+	// datedLate is how much earlier than its date a request may have arrived: the kernel's step, and as much again that we allow it.
+	datedLate = 20 * time.Millisecond
 	// unreadFor is how long a finished write is remembered for the sake of requests that the node has yet to read.
 	unreadFor = 15 * time.Second
 	// maxRemembered bounds the ids of finished writes, at 8 bytes each. A write counts for entryCost more.
@@ -120,6 +122,9 @@ func (p *place) inTurn(ctx context.Context, ids idset.Set, reads bool, write fun
 	})
 }
 
+// earliest returns the first moment at which t's request may have arrived.
+func (t *turn) earliest() time.Time { return t.arrived.Add(-datedLate) }
+
 func (t *turn) announceLocked() {
 	if t.changed != nil {
 		close(t.changed)
@@ -127,9 +132,9 @@ func (t *turn) announceLocked() {
 	}
 }
 
-// rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it arrived.
+// rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it may have arrived.
 func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
-	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.arrived) {
+	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.earliest()) {
 		return o.recent.sharing(t.ids)
 	}
 	return func(yield func(*turn) bool) {
@@ -139,7 +144,7 @@ func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
 			}
 		}
 		for _, other := range slices.Backward(o.finished) {
-			if other.at.Before(t.arrived) || other.ids.Overlaps(t.ids) && !yield(other) {
+			if other.at.Before(t.earliest()) || other.ids.Overlaps(t.ids) && !yield(other) {
 				return
 			}
 		}
@@ -162,7 +167,7 @@ func (p *place) overtakenLocked(t *turn) bool {
 	}
 	contested := false
 	for other := range p.order.rivalsLocked(t) {
-		if underWay := other.queued && other.at.IsZero(); !underWay && other.at.Before(p.arrived) || other.by == p.element {
+		if underWay := other.queued && other.at.IsZero(); !underWay && other.at.Before(t.earliest()) || other.by == p.element {
 			continue
 		}
 		if other.arrived.Sub(p.arrived) > simultaneous {

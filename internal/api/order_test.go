@@ -167,6 +167,24 @@ func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
 	})
 }
 
+func TestAnAbandonedWriteThatIsReadLateCannotUndoAQuickOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o writeOrder
+		write := func(hungUp bool) error {
+			p := o.join(time.Now(), func() bool { return hungUp })
+			defer p.leave()
+			return p.inTurn(t.Context(), idset.Set{1}, false, func(func()) error { return nil })
+		}
+		first := write(false)
+		time.Sleep(datedLate / 2) // too short for the kernel to show that the next one lay in its socket
+		abandoned, connected := write(true), write(false)
+		time.Sleep(2 * datedLate)
+		if later := write(true); first != nil || !errors.Is(abandoned, errOvertaken) || connected != nil || later != nil {
+			t.Errorf("the writes got %v, %v, %v and %v", first, abandoned, connected, later)
+		}
+	})
+}
+
 func TestIfMatch(t *testing.T) {
 	f := start(t)
 	first := f.call(201, "POST"+items, feature(1)).header.Get("ETag")
