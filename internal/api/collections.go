@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"net/url"
@@ -129,18 +130,18 @@ func describe(m node.Member, base string) map[string]any {
 	for i := range known {
 		interval[i] = &known[i]
 	}
-	title, description := m.Archive, "The records of the archive "+m.Archive+"."
+	title, description := cmp.Or(m.About.Title, m.Archive), cmp.Or(literal(m.About.Description), "The records of the archive "+m.Archive+".")
 	if m.Archive == everyArchive {
 		title, description = "All archives", "The records of every archive. Each names its own archive as its collection."
 	}
 	self := collectionURL(base, m.Archive)
-	return map[string]any{
+	collection := map[string]any{
 		"type":         "Collection",
 		"stac_version": record.STACVersion,
 		"id":           m.Archive,
 		"title":        title,
 		"description":  description,
-		"license":      "other",
+		"license":      cmp.Or(m.About.License, "other"),
 		"itemType":     "feature",
 		"extent": map[string]any{
 			"spatial":  map[string]any{"bbox": []any{bbox}},
@@ -155,4 +156,8 @@ func describe(m node.Member, base string) map[string]any {
 			{Rel: "describedby", Type: schemaType, Href: self + "/schema"},
 		}, aggregationLinks(self)...),
 	}
+	if providers := providersOf(m); providers != nil {
+		collection["providers"] = providers
+	}
+	return collection
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"tidewater/internal/about"
 	"tidewater/internal/roster"
 	"tidewater/internal/wire"
 )
@@ -50,6 +51,7 @@ type memberReply struct {
 	// Unreachable says that the member is running, since its beats arrive, and that it and this node cannot reach each other.
 	Unreachable bool         `json:"unreachable,omitzero"`
 	Mirror      *mirrorReply `json:"mirror,omitzero"`
+	About       about.About  `json:"about,omitzero"`
 }
 
 // mirrorReply is a member's mirror as a node sees it.
@@ -68,7 +70,7 @@ func (s *server) network(w http.ResponseWriter, r *http.Request) error {
 		out := memberReply{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked,
-			Link: linkNames[m.Link.State], Unreachable: m.Unreachable,
+			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About,
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}
 		if m.Mirror != nil {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/BurntSushi/toml"
 
+	"tidewater/internal/about"
 	"tidewater/internal/pledge"
 	"tidewater/internal/roster"
 	"tidewater/internal/vfs"
@@ -36,6 +37,7 @@ type Settings struct {
 	Mirror     string     `toml:"mirror"`
 	MirrorKey  PublicKey  `toml:"mirror_key"`
 	LogLevel   slog.Level `toml:"log_level"`
+	about.About
 }
 
 // DefaultPort is where a node listens for clients. Peers use the next.
@@ -97,7 +99,7 @@ func (s *Settings) check() error {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
 	_, err := pledge.ParseKind(s.Pledge)
-	return errors.Join(err, checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(err, s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
 func checkBaseURL(text string) error {
@@ -154,6 +156,7 @@ var settingsForm string
 
 // encode fills in the commented settings file.
 func (s *Settings) encode() []byte {
-	return fmt.Appendf(nil, settingsForm, s.Archive, s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen,
+	return fmt.Appendf(nil, settingsForm, s.Archive, s.Title, s.Description, s.Contact, s.License, s.Credit,
+		s.Listen, s.Public, s.BaseURL, s.TLSCert, s.TLSKey, s.PeerListen,
 		s.Pledge, s.Places, s.KeptMiB, s.Mirror, s.MirrorKey, strings.ToLower(s.LogLevel.String()))
 }

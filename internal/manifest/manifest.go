@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"tidewater/internal/about"
 	"tidewater/internal/geo"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/pledge"
@@ -41,7 +42,8 @@ type Manifest struct {
 	Span     record.Span // around every record's time
 	Box      geo.Box     // around every footprint
 	Standing pledge.Standing
-	Release  string // of its owner's program
+	Release  string       // of its owner's program
+	About    *about.About // nil if its owner says nothing
 
 	parts []part // as Head.parts lists them
 }
@@ -65,6 +67,11 @@ func (m *Manifest) decode(prev *Manifest) error {
 	m.owner, m.gaps, m.lull, m.Span, m.Box = m.Owner, m.signedGaps, m.signedLull, record.AllTime, geo.World
 	if !m.samePart(prev.Head, partRelease) {
 		m.Release = string(m.part(partRelease))
+	}
+	if !m.samePart(prev.Head, partAbout) {
+		if m.About = nil; m.part(partAbout) != nil {
+			m.About = new(about.Parse(m.part(partAbout)))
+		}
 	}
 	switch {
 	case m.later:

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/about"
 	"tidewater/internal/manifest/filter"
 	"tidewater/internal/property"
 	"tidewater/internal/summary"
@@ -33,6 +34,7 @@ const (
 	partNext       = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
 	partRelease                                      // the version of the owner's program
 	partProperties                                   // a census of the archive's properties; see cover
+	partAbout                                        // what the operator says about the archive
 )
 
 const (
@@ -71,6 +73,8 @@ func shapeOf(tag wire.Tag) (unit, most int, known bool) {
 		return tierSize, 1, true
 	case partProperties:
 		return 1, property.MaxPacked, true
+	case partAbout:
+		return 1, about.MaxSize, true
 	case partRelease:
 		return 1, maxRelease, true
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/about"
 	"tidewater/internal/clock"
 	"tidewater/internal/pledge"
 	"tidewater/internal/record"
@@ -37,6 +38,8 @@ type Config struct {
 	Alliance roster.Digest
 	// Release names the program, for operators to see.
 	Release string
+	// About must pass its CheckText.
+	About about.About
 	// Snapshot must be cheap. From OpenPublisher on, every record that enters the
 	// store must pass through Widen first.
 	Snapshot func() Snapshot

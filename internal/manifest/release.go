@@ -244,6 +244,7 @@ func (p *Publisher) signLive(h *Head, now clock.Instant, store storeSize) (*Mani
 		{partNext, next},
 		{partRelease, []byte(p.cfg.Release[:min(len(p.cfg.Release), maxRelease)])},
 		{partProperties, s.properties},
+		{partAbout, p.cfg.About.Append(nil)},
 	})
 	h.signed = signFields(h.appendFields(nil), p.cfg.Key, p.cfg.Alliance)
 	return Assemble(h, p.release.Manifest, delta)

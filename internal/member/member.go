@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/about"
 	"tidewater/internal/admission"
 	"tidewater/internal/answer"
 	"tidewater/internal/ask"
@@ -55,6 +56,8 @@ type Config struct {
 	Log    *slog.Logger
 	// Release is the version of the program.
 	Release string
+	// About describes the archive to the other members.
+	About about.About
 	// Cores is how many goroutines can run at once.
 	Cores int
 
@@ -121,7 +124,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	_ = m.keepReserve() // a full disk is no reason not to start
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
-		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release,
+		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	}, cfg.Clock())

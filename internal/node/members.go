@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"tidewater/internal/about"
 	"tidewater/internal/geo"
 	"tidewater/internal/manifest"
 	"tidewater/internal/pledge"
@@ -34,6 +35,7 @@ type Member struct {
 	Age     time.Duration // since the member last vouched for the manifest
 	Pledge  pledge.Kind
 	Release string
+	About   about.About
 	// Properties is the census of its records. That of the node itself covers every write at once.
 	Properties property.Packed
 	// ManifestBytes is what the manifest takes here, without its kept filters.
@@ -71,6 +73,9 @@ func (n *Node) Members() []Member {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
 				m.Forked, m.Properties = state.Roster.Rivals(e.RosterVersion), held.Properties()
 				m.Age, m.ManifestBytes, m.Release = now.Age(e.Vouched), held.Size(), held.Release
+				if held.About != nil {
+					m.About = *held.About
+				}
 				if own := held.Standing.Own; own != nil {
 					m.Pledge = own.Kind
 				}

@@ -93,7 +93,7 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	}
 	n.member, err = member.Open(member.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), Release: Release(), KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
+		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 	})
