@@ -70,3 +70,32 @@ With three threads a core it gave 710 on 3.6, so a node now does that by itself 
 An ask read 240 KiB. Of what stayed in the page cache, 45% was entries, 31% postings and terms, 9% the tree and ticks, and 7% rows. Asking the disk for
 those pages (`madvise`) took 37% of the CPU, and checking them and mapping them 20%. Joining the requests for neighbouring entries, and remembering 32 pages that had been
 asked for, gained nothing at 5 million records (1.7 and 1.9 cores before, 1.9 and 1.8 after), and was dropped.
+
+### Growth to 150 million
+
+One run on ba79d7a, on a 32-core machine that did nothing else but prepare the larger stores while the smallest was measured. Its disk is virtio.
+The stores were written directly, as merges would leave them, since a node takes one long merge at a time and we had minutes. They are tidier than a loaded
+node's, whose segments have 2 to 4 million records. So **loading 150 million through a node was not run.** The first fold of their keys ended within 34 s.
+
+| One node, in 4 GiB on 4 cores, beside 1,000 writes a second | 15 million | 50 million | 150 million |
+| --- | --: | --: | --: |
+| Segments, and their size | 4, 2.9 GB | 12, 9.7 GB | 36, 29 GB |
+| Ready and narrow after a cold start, with an empty log | 0.43 s | 0.34 s | 0.58 s |
+| The same after writes | | | 7.2 and 6.7 s |
+| Asks a second at the highest rate that passed | 1,017 of 1,200 searches | 458 of 500 | 96 of 100 |
+| Its p50 and p99, and cores | 1.5 and 19 ms, 1.6 | 2.9 and 59 ms, 2.0 | 22 and 573 ms, 2.6 |
+| The next rate: asks a second, and the share good | None was tried | 1,067 of 1,200, 96% | 238 of 250, 96% |
+| Counting a phrase of common words, in memory | 0.13 s on 1.8 cores | 0.28 s on 3.1 | 0.65 s on 3.6 |
+| A backup, and the share good meanwhile | 3.9 s, 95% | | 67 s, 94% at first and 99.8% at the end |
+| Anonymous memory at the passing rate | 109 MiB | 182 MiB | 216 MiB |
+
+**The target of 1,000 asks a second at 150 million is missed by a factor of ten**, or of four at 96% good. Offered 1,200, it gave 394 and acknowledged 1% of the writes.
+We expected the disk to be the limit. But with 16 GiB it gave only 456, on 4 full cores, reading 92 MiB a second: about 9 ms an ask. Each segment is a slice of
+arrivals, and covers the whole archive's area, so a search walks the trees and postings of all 36. We have no profile at this size. The next things to try are larger
+segments, and full segments that are cut by place.
+
+Beside a backup, all writes were acknowledged at 150 million, but searches fell below 99% good, as they did at 15 million. The backup shared the node's cores and memory.
+The first 7 s after the cold start at 15 million acknowledged only 77% of the writes; we did not find out why.
+
+A start after writes took 7 s, and so missed the target of 5. It read 251 MiB more than one with an empty log, which is the size of the id filters: replaying the log
+seeks each id in each of them, a page at a time. A start with a long log now asks for them whole. **That was not measured again.**

@@ -12,12 +12,13 @@ A new segment borrows the book of the largest, so the bytes spread to segments t
 | Train books only on what many records share | A takedown is often of many records that share a name. And whole bodies are what makes machine-made records small |
 | Note which records a book was trained on | It samples 16,384, so any archive that takes replacements soon has no clean book |
 | Blank the entries that a segment's rows do not use | Books would then differ, and a merge could not copy bodies as they are |
-| A deadline, by rewriting everything every month | 9 hours of a core at the largest node, for something that most archives never need |
+| A deadline, by rewriting everything every month | A day of a core at the largest node, for something that most archives never need |
 | **A command that rewrites everything** | Chosen |
 
 `tidewater purge` starts a new *era*. Maintain then replaces each log, and passes each segment of an earlier era through `index.Mend`, which already read nothing
 but live records. Only a segment of the new era may lend its book. A merge that was under way yields a segment of the old era, which is rewritten in turn.
-A bulk batch could have arrived after the end with an old book, so the era waits for those in flight. The cost is that of a rebuild, about 10 s for each million records.
+A bulk batch could have arrived after the end with an old book, so the era waits for those in flight. We guessed 10 s for each million records, from a rebuild of old segments.
+One purge of 4 million `field` records took 27 s of CPU for each, at a load of 160. Every summary then has a new name, so the next start read all their keys: 2.2 s in place of 0.5.
 
 The request is an empty file that the store renames from `purge` to `purging` to `purged`. That needs no route and no token, works on a mirror, and survives a restart.
 An entry in the log would have reached the mirror by itself, but the node could not have said when the mirror had finished.

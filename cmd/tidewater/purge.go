@@ -21,7 +21,7 @@ func newPurgeCommand() *cobra.Command {
 		Use: "purge", Short: "Remove every trace of deleted and replaced records from a node's files", Args: cobra.NoArgs,
 		Long: `A deleted record is never served again, but its bytes can stay on the disk. This
 has the running node or mirror write all its records anew, which takes about
-10 s for each million, and remove its old files and those set aside as damaged.
+30 s for each million, and remove its old files and those set aside as damaged.
 Searches and writes go on. So does the purge if this command is interrupted.
 
 Purge the node first and then its mirror. Backups keep what they held.`,

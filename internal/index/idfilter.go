@@ -80,3 +80,12 @@ func (s *Segment) mayHaveID(id Key, n uint64) bool {
 	}
 	return has
 }
+
+// FetchIDFilter starts reading the whole id filter from the disk.
+func (s *Segment) FetchIDFilter() {
+	const step = 128 << 10 // Linux may ignore any more of one request
+	e := s.layout.section(idFilterSection)
+	for at, end := e.At, e.At+e.Len; at < end; at += step {
+		s.mapping.Fetch(at, min(at+step, end))
+	}
+}
