@@ -238,9 +238,7 @@ func (l *loaded) overload(t *testing.T, passing, times, peak float64) {
 	if min(onset.goodput(), over.goodput()) < 0.9*peak {
 		t.Errorf("at %v times, goodput fell", times)
 	}
-	// The promise is that no reply is late, and it is not kept here: the busiest node's own clients wait
-	// behind what was let in before the price rose. These limits only keep that miss from growing.
-	if onset.count(late) > len(onset.searches)/50 || over.count(late) > len(over.searches)/1000 {
+	if onset.count(late)+over.count(late) > 0 {
 		t.Errorf("at %v times, replies were late", times)
 	}
 	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(l.Nodes)/2 }) == 0 {
