@@ -17,16 +17,18 @@ type Controller struct {
 	// own is the node's price, set by all that waits. planning is set only by how long searches wait to
 	// begin. A node that many asks need may be well able to plan, and would otherwise refuse its own clients alone.
 	own, planning meter
+	backlog       backlog
 	held          int // writes that wait for another try
 	// reports has, for each member whose last reply named a price, when that will have fallen to zero.
 	reports map[wire.NodeID]time.Duration
 }
 
-// AskWaited notes how long an ask waits for a worker.
-func (c *Controller) AskWaited(now, wait time.Duration) {
+// AskWaited notes how long an ask waits to be read, and then for a worker.
+func (c *Controller) AskWaited(now, lag, queued time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.own.add(now, wait)
+	c.own.add(now, lag+queued)
+	c.backlog.add(now, lag)
 }
 
 // SearchWaited notes how long a search has waited to begin.
@@ -35,6 +37,7 @@ func (c *Controller) SearchWaited(now, wait time.Duration) {
 	defer c.mu.Unlock()
 	c.own.add(now, wait)
 	c.planning.add(now, wait)
+	c.backlog.add(now, wait)
 }
 
 // Price returns this node's price.
@@ -87,8 +90,23 @@ func (c *Controller) secondHighestLocked(now time.Duration, needs func(wire.Node
 	return Price((second - now).Seconds() * fall)
 }
 
-// TooLate reports whether a search that has waited to begin has too little time left at an
-// overloaded node. It would wait as long again for a reply, and again to write its own.
-func (c *Controller) TooLate(now, waited, left time.Duration) bool {
-	return waited > 2*Target && left < 2*min(waited, maxWait) && c.Price(now) > 0
+// TooLate reports whether a search must be refused for the time that it waited to begin. It would wait as long again for
+// each reply, and again to write its own. Lag is how long messages now wait, and left is what remains of its deadline.
+func (c *Controller) TooLate(now, waited, lag, left time.Duration) bool {
+	longer := max(waited, lag)
+	if longer <= 2*Target {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.own.advance(now)
+	return waited > max(behind, left/waitsInSearch) && c.backlog.stands(now) || left < 2*min(longer, maxWait) && c.own.price > 0
+}
+
+// Starved reports whether the node needs a larger share of the cores: it is far behind, or refusals have not relieved it.
+func (c *Controller) Starved(now time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.own.advance(now)
+	return c.backlog.delay(now) > behind || c.own.price > maxPrice-1
 }

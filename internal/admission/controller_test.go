@@ -48,7 +48,7 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 func TestTheHighestPriceIsGoneWithinFiveSeconds(t *testing.T) {
 	for _, gap := range []time.Duration{ms, time.Hour} {
 		b := &bench{now: time.Hour}
-		if price := b.feed(time.Second, ms, time.Minute); !price.Unheeded() {
+		if price := b.feed(time.Second, ms, time.Minute); price <= maxPrice-1 {
 			t.Fatalf("the price is only %.1f", price)
 		}
 		b.Heard(b.now, 1, FromSteps(255))
@@ -67,7 +67,7 @@ func TestAStarvedNodeThatWorksInSpellsKeepsItsPrice(t *testing.T) {
 		b.feed(time.Second, ms, 10*ms)
 		b.now += 500 * ms
 	}
-	if price := b.Price(b.now); !price.Unheeded() {
+	if price := b.Price(b.now); price <= maxPrice-1 {
 		t.Errorf("the price is %.1f", price)
 	}
 }
@@ -109,7 +109,7 @@ func TestTheChanceOfASearchFallsWithItsCostButNeverToNothing(t *testing.T) {
 func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 	// outcome tries a write until it is settled, while searches keep waiting for so long.
 	outcome := func(b *bench, bytes int64, wait time.Duration) (verdict Verdict, took time.Duration) {
-		w, began := Write{Bytes: bytes}, b.now
+		w, began := Write{Bytes: bytes, Due: b.now}, b.now
 		for verdict = b.Try(b.now, &w, 0.5); verdict == Held; verdict = b.Try(b.now, &w, 0.5) {
 			b.feed(wait, ms, RetryAfter)
 		}
@@ -127,7 +127,7 @@ func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 		}
 	}
 	for i := range maxHeld + 1 {
-		if verdict := b.Try(b.now, &Write{Bytes: 400}, 0.5); (verdict == Held) != (i < maxHeld) {
+		if verdict := b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5); (verdict == Held) != (i < maxHeld) {
 			t.Fatalf("write %d of many: verdict %d", i, verdict)
 		}
 	}
@@ -137,11 +137,47 @@ func TestThePricesOfOthersHoldWritesOnlyAtANodeWhoseCoresAreContended(t *testing
 	for wait, want := range map[time.Duration]Verdict{ms: Admitted, Target / 2: Held} {
 		b := &bench{now: time.Hour}
 		b.feed(wait, ms, time.Second)
-		if b.Heard(b.now, 1, maxPrice); b.Try(b.now, &Write{Bytes: 400}, 0.5) != Admitted {
+		if b.Heard(b.now, 1, maxPrice); b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5) != Admitted {
 			t.Error("one member's price holds a write")
 		}
-		if b.Heard(b.now, 2, maxPrice); b.Try(b.now, &Write{Bytes: 400}, 0.5) != want {
+		if b.Heard(b.now, 2, maxPrice); b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5) != want {
 			t.Errorf("with waits of %v, the verdict is not %d", wait, want)
 		}
+	}
+}
+
+func TestASearchThatWaitedIsRefusedInAStandingBacklogButNotAfterAPause(t *testing.T) {
+	const waited, left = 200 * ms, 550 * ms
+	b := &bench{now: time.Hour}
+	b.feed(0, ms, time.Second)
+	b.now += waited
+	if b.feed(waited, ms, 10*ms); b.TooLate(b.now, waited, 0, left) {
+		t.Error("a search that lay through a pause is refused")
+	}
+	b.now += 100 * ms
+	if b.SearchWaited(b.now, waited); !b.TooLate(b.now, waited, 0, left) || !b.Starved(b.now) {
+		t.Error("a standing backlog refuses nothing, or is not starvation")
+	}
+	if b.TooLate(b.now, 0, 0, left) || b.TooLate(b.now, waited, 0, 10*time.Second) {
+		t.Error("a search that did not wait, or has time to spare, is refused")
+	}
+}
+
+func TestAWriteThatWaitedIsHeldOnlyWhereSearchesWaitToo(t *testing.T) {
+	b := &bench{now: time.Hour}
+	if b.Try(b.now, &Write{Bytes: 400, Due: b.now - time.Second}, 0.5) != Admitted {
+		t.Error("a node that only takes writes holds one")
+	}
+	b.feed(0, ms, time.Second)
+	w := Write{Bytes: 400, Due: b.now - 100*ms}
+	for i, c := range []struct {
+		late time.Duration
+		want Verdict
+	}{{0, Held}, {100 * ms, Held}, {0, Admitted}} {
+		b.feed(0, ms, c.late)
+		if got := b.Try(b.now, &w, 0.5); got != c.want {
+			t.Errorf("try %d: verdict %d", i, got)
+		}
+		b.feed(0, ms, RetryAfter)
 	}
 }

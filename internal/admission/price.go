@@ -22,6 +22,8 @@ const (
 	// Target is the mean wait above which a node raises its price. A search waits about six times in
 	// a row, at the owners and at its planner, and each time for the slowest of several.
 	Target = 40 * time.Millisecond
+	// waitsInSearch is that number.
+	waitsInSearch = 6
 	// tighten is how much of the Target is taken away as the price nears maxPrice. A brief wait is
 	// harmless, but where most nodes stand at the Target, those that every search needs stand far above it.
 	tighten = 0.7
@@ -56,9 +58,6 @@ func (p Price) Budget(members int, draw float64) int {
 	}
 	return int(min(p.share(draw), headroom) * float64(members))
 }
-
-// Unheeded reports whether a node's price is about as high as it goes. Refusals have then not relieved it.
-func (p Price) Unheeded() bool { return p > maxPrice-1 }
 
 // stepsInUnit is how finely a price is told to other members.
 const stepsInUnit = 16

@@ -114,7 +114,7 @@ func BenchmarkAnAskThatMeetsNoOther(b *testing.B) {
 	var c Controller
 	q := NewQueue[struct{}](1)
 	for now := time.Hour; b.Loop(); now += 100 * time.Microsecond {
-		c.AskWaited(now, q.Delay(now))
+		c.AskWaited(now, 0, q.Delay(now))
 		q.Push(&job{From: wire.NodeID(now>>10) % 1000, Arrived: now, Deadline: now + time.Second})
 		j := q.Pop(now)
 		c.Heard(now, 1, c.Price(now))

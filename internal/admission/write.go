@@ -17,6 +17,8 @@ const (
 	loadBytes = 32 << 10
 	// contended is a usual wait that a node with a core to itself seldom has.
 	contended = Target / 4
+	// writeDelay is the backlog from which writes wait. It is below behind, since holding a write loses nothing.
+	writeDelay = behind / 2
 	// requestBytes is how many bytes of records cost as much as the rest of a write.
 	requestBytes = 1 << 10
 )
@@ -25,6 +27,8 @@ const (
 type Write struct {
 	// Bytes is the size of its body, or negative if that is not known.
 	Bytes int64
+	// Due is when it arrived. Try moves it to the time of the next try.
+	Due time.Duration
 
 	waited time.Duration
 }
@@ -41,6 +45,7 @@ const (
 
 // Try decides what becomes of a write. Draw is uniform in [0, 1).
 //
+// A write must fit its budget, and must not lengthen a long queue in which searches or asks wait.
 // Writes never raise a price, so they give way to searches, but a node that only takes writes refuses none.
 func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
 	load := w.Bytes < 0 || w.Bytes > loadBytes
@@ -53,11 +58,13 @@ func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
 	if c.own.advance(now); w.waited > 0 {
 		c.held--
 	}
+	c.backlog.add(now, now-w.Due)
+	inTheWay := c.backlog.delay(now) > writeDelay && now-c.own.last <= stillness
 	switch {
-	case share <= c.writePriceLocked(now).share(draw):
+	case !inTheWay && share <= c.writePriceLocked(now).share(draw):
 		return Admitted
 	case w.waited < holdTime && (load || c.held < maxHeld):
-		c.held, w.waited = c.held+1, w.waited+RetryAfter
+		c.held, w.waited, w.Due = c.held+1, w.waited+RetryAfter, now+RetryAfter
 		return Held
 	case load:
 		return Admitted

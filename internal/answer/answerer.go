@@ -106,7 +106,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 		return nil
 	}
 	req.Payload = bytes.Clone(req.Payload)
-	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag()+a.queue.Delay(now.Mono))
+	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono))
 	if a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil

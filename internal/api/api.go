@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/VictoriaMetrics/metrics"
 
@@ -26,7 +27,7 @@ import (
 // Node is what the API needs of a running node.
 type Node interface {
 	Search(context.Context, planner.Request) planner.Result
-	AdmitWrite(bytes int64) error
+	AdmitWrite(bytes int64, arrived time.Time) error
 	Write(context.Context, []store.Op) (member.Ack, error)
 	Snapshot() (*store.Snapshot, error)
 	Ready() error

@@ -29,6 +29,12 @@ func (s *server) withPlace(r *http.Request) (_ *http.Request, leave func()) {
 	return r.WithContext(context.WithValue(r.Context(), placeKey{}, p)), p.leave
 }
 
+// placeIn returns the place that withPlace gave a request.
+func placeIn(ctx context.Context) *place {
+	p, _ := ctx.Value(placeKey{}).(*place)
+	return p
+}
+
 func idsOf(ops []store.Op) idset.Set {
 	hashes := make([]uint64, len(ops))
 	for i, op := range ops {
@@ -64,8 +70,7 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, ops []store.Op, chooser plan) error {
 	var ack member.Ack
 	ctx := r.Context()
-	p, _ := ctx.Value(placeKey{}).(*place)
-	err := p.inTurn(ctx, ids, chooser != nil, func(queued func()) (err error) {
+	err := placeIn(ctx).inTurn(ctx, ids, chooser != nil, func(queued func()) (err error) {
 		if chooser != nil {
 			if ops, err = s.choose(chooser); err != nil {
 				return err

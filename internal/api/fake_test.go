@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/VictoriaMetrics/metrics"
 	"github.com/tidwall/gjson"
@@ -76,7 +77,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	return result
 }
 
-func (*fakeNode) AdmitWrite(int64) error { return nil }
+func (*fakeNode) AdmitWrite(int64, time.Time) error { return nil }
 
 func (n *fakeNode) Write(_ context.Context, ops []store.Op) (member.Ack, error) {
 	if n.beforeWrite != nil {

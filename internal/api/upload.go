@@ -117,7 +117,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
-	if err := s.node.AdmitWrite(r.ContentLength); err != nil {
+	if err := s.node.AdmitWrite(r.ContentLength, placeIn(r.Context()).arrived); err != nil {
 		return notAcknowledged(err)
 	}
 	if r.ContentLength >= 0 && r.ContentLength <= memory.Allowance {

@@ -17,6 +17,7 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	start := n.clock()
 	search := n.member.Planner.Start(start, req, func() { notify(wake) })
 	n.meters.planSeconds.Update((n.clock().Mono - start.Mono).Seconds())
+	n.lendIfStarved()
 	timer := time.NewTimer(req.Deadline)
 	defer timer.Stop()
 	for due := start.Mono + req.Deadline; ; {

@@ -15,8 +15,8 @@ const (
 	// A queue of asks as long as longQueue is given one more, for loanTime.
 	longQueue = 10 * time.Millisecond
 	loanTime  = 5 * time.Second
-	// A node whose price goes unheeded is given two more. They help only while few nodes have them, so that loan is short.
-	priceLoanTime = 250 * time.Millisecond
+	// A starved node is given two more. They help only while few nodes have them, so that loan is short.
+	starvedLoanTime = 250 * time.Millisecond
 )
 
 // threads raises a tuned node's GOMAXPROCS while there is work for more. Nodes that share a
@@ -26,7 +26,7 @@ type threads struct {
 	mu         sync.Mutex
 	base, lent int
 	// These say which loans are running.
-	forQueue, forPrice, forLasting atomic.Bool
+	forQueue, forStarved, forLasting atomic.Bool
 }
 
 func (t *threads) lend(n int) {
@@ -74,8 +74,13 @@ func (n *Node) lendForAsks() {
 	if n.member.Answerer.Load() >= longQueue {
 		n.threads.lendAWhile(&n.threads.forQueue, 1, loanTime)
 	}
-	if n.member.Admission.Price(n.clock().Mono).Unheeded() {
-		n.threads.lendAWhile(&n.threads.forPrice, 2, priceLoanTime)
+	n.lendIfStarved()
+}
+
+// lendIfStarved follows the admission of a search or a write, and the answer to an ask.
+func (n *Node) lendIfStarved() {
+	if tuning.On() && n.member.Admission.Starved(n.clock().Mono) {
+		n.threads.lendAWhile(&n.threads.forStarved, 2, starvedLoanTime)
 	}
 }
 

@@ -22,7 +22,7 @@ type ticket struct {
 
 // admit prices a search that may need n members, and reports whether it may go on. It may be called again once fewer are left.
 func (j *job) admit(n int, needs func(wire.NodeID) bool) bool {
-	if j.ticket.control.TooLate(j.start.Mono, max(j.lag, j.Waited), j.Deadline) {
+	if j.ticket.control.TooLate(j.start.Mono, j.Waited, j.lag, j.Deadline) {
 		return false
 	}
 	price := j.ticket.control.Quote(j.start.Mono, needs)
@@ -39,3 +39,11 @@ func (j *job) affords() int { return j.ticket.budget * admission.Overdraft }
 
 // margin returns how long this process may have to wait for a CPU before it can write a reply.
 func (j *job) margin() time.Duration { return 3 * max(j.lag, j.ownLag()) }
+
+// mostMargin is how much of the deadline the margin may take.
+func (j *job) mostMargin() time.Duration { return j.Deadline * 2 / 3 }
+
+// nextLook returns when to reckon the margin again, though nothing arrives.
+func (j *job) nextLook(now time.Duration) time.Duration {
+	return max(j.deadline-j.mostMargin(), now+max(j.Deadline/16, admission.Target))
+}

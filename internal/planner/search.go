@@ -78,7 +78,7 @@ func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	}
 	for s.calls.deliver(now.Mono, s.stage); s.stage != nil; s.stage = s.nextStage(now.Mono) {
 		if next, done := s.stage.step(now.Mono); !done {
-			return max(min(next, s.calls.nextExpiry)-now.Mono, 0), false
+			return max(min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))-now.Mono, 0), false
 		}
 	}
 	return 0, true

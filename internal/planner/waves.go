@@ -62,7 +62,7 @@ type schedule struct {
 
 // hasten leaves a little of the deadline for writing the reply, and more if this process has to wait for a CPU.
 func (s *schedule) hasten() {
-	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.Deadline/3))
+	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.mostMargin()))
 }
 
 // round is the time allowed for one ask and its reply.

@@ -121,7 +121,7 @@ const lagMemory, maxLag = 100 * time.Millisecond, 400 * time.Millisecond
 
 // threads is one, and two more while a real node would borrow them.
 func (p *process) threads() int {
-	if p.Member != nil && p.Admission.Price(p.clock().Mono).Unheeded() {
+	if p.Member != nil && p.Admission.Starved(p.clock().Mono) {
 		return 3
 	}
 	return 1

@@ -136,7 +136,7 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 	const recordBytes = 400
 	p := l.Nodes[w.Versions[0].Archive].process
 	tr.writes++
-	write := admission.Write{Bytes: int64(len(w.Versions)) * recordBytes}
+	write := admission.Write{Bytes: int64(len(w.Versions)) * recordBytes, Due: p.clock().Mono}
 	var try func()
 	try = func() {
 		switch p.Admission.Try(p.clock().Mono, &write, l.rng.Float64()) {
