@@ -39,16 +39,17 @@ const (
 type owner struct {
 	phase phase
 	reservation
-	accepting     bool // the operator has accepted a loss
-	gaps          bool // of more than the latest writes
-	loss          Loss
-	ranBefore     bool // set only by Open
-	vetted        bool // this process has passed a check, and so knows what its key has pledged
-	trustsUnbound bool // see vet
-	claim         stamp
-	header        stamp // of the newest pledge, once this process may tell it
-	newest        stamp // the highest header signed by any process, as far as is known
-	contacts      []*contact
+	accepting      bool // the operator has accepted a loss
+	gaps           bool // of more than the latest writes
+	loss           Loss
+	ranBefore      bool // set only by Open
+	vetted         bool // this process has passed a check, and so knows what its key has pledged
+	vettedByOthers bool // it was not the only member then, so meeting new members casts no doubt on that
+	trustsUnbound  bool // see vet
+	claim          stamp
+	header         stamp // of the newest pledge, once this process may tell it
+	newest         stamp // the highest header signed by any process, as far as is known
+	contacts       []*contact
 
 	checkingSince time.Duration
 	vouched       bool          // the operator has given their word for this check
@@ -233,7 +234,7 @@ func (w *Witness) sure(c *contact) bool {
 
 func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.doubted.Swap(false) {
-		w.vetted = false
+		w.vetted = w.vettedByOthers
 		w.recheck(now)
 	}
 	if w.phase == checking {
@@ -259,7 +260,7 @@ func (w *Witness) check(now clock.Instant) {
 		// Witnesses that have no claim may list the node as one that never started, so no word makes up for them at first.
 		started := own.Number > 0 || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
-			w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+			w.pass(now)
 		}
 	case short > 0:
 		w.seekConfirmers(now, short, oldest)
@@ -271,8 +272,14 @@ func (w *Witness) check(now clock.Instant) {
 		}
 	case !w.awaitStragglers(now):
 		w.forGood = w.forGood || !w.vetted && w.orphaned()
-		w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+		w.pass(now)
 	}
+}
+
+// pass ends the check.
+func (w *Witness) pass(now clock.Instant) {
+	w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
 }
 
 // orphaned reports whether the witnesses that knew the node's past were reset or mostly
