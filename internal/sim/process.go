@@ -222,6 +222,9 @@ func (p *process) changed() {
 		p.answered = true
 		p.node.auditCurrent(status.Incarnation)
 	}
+	if status.Answers && len(p.node.secluded) > 0 && len(p.chain.Current().Members) > 1 {
+		w.after(manifest.Lease, p, func() { p.node.secluded = nil })
+	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)
 	}
