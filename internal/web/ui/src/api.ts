@@ -50,8 +50,18 @@ export interface Aggregates {
   description?: string;
 }
 
+/** What an archive says of itself, in plain text. */
+export interface About {
+  title?: string;
+  description?: string;
+  contact?: string;
+  license?: string;
+  credit?: string;
+}
+
 export interface Member {
   archive: string;
+  about?: About;
   fresh: boolean;
   synced: boolean;
   records: number;

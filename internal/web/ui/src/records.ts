@@ -1,6 +1,6 @@
 // One page of records, in the list and on the map.
 import type { LatLng } from "leaflet";
-import { type Item, itemURL } from "./api";
+import { type About, type Item, itemURL } from "./api";
 import { byId, type Child, colour, fill, h } from "./dom";
 import { day } from "./format";
 import { frame, map } from "./map";
@@ -36,7 +36,7 @@ function context({ properties }: Item, marker: Marker): Child[] {
   return [name !== "description" && h("i", "", `${name}: `), ...marker.inContext(whole(properties[name]))];
 }
 
-function summary(item: Item, marker: Marker): HTMLElement {
+function summary(item: Item, marker: Marker, about: About): HTMLElement {
   const { instruments, keywords } = item.properties;
   const tags = [...tagsOf(instruments), ...tagsOf(keywords), ...(item.geometry ? [] : ["no position"])];
   return h(
@@ -48,9 +48,10 @@ function summary(item: Item, marker: Marker): HTMLElement {
       "span",
       "facts",
       h("time", "", when(item.properties)),
-      h("b", "", item.collection),
+      h("b", "", about.title || item.collection),
       ...tags.map((tag) => h("span", "tag", tag)),
     ),
+    h("span", "credit", [about.credit, about.license].filter(Boolean).join(" · ")),
   );
 }
 
@@ -63,9 +64,11 @@ function asset(name: string, href: string): HTMLElement {
   return /^https?:\/\//i.test(href) ? link(href, name) : h("span", "asset", `${name}: `, h("code", "", text(href)));
 }
 
-function particulars(item: Item): HTMLElement {
+function particulars(item: Item, about: About): HTMLElement {
   const { title, description, ...others } = item.properties;
   const rows = Object.entries({ id: item.id, ...others }).slice(0, 200);
+  const archive = [item.collection, about.description, about.contact].filter(Boolean).join(" · ");
+  rows.push(["archive", archive]);
   const assets = Object.entries(item.assets ?? {}).filter(([, value]) => typeof value?.href === "string");
   const { geometry } = item;
   return h(
@@ -97,13 +100,13 @@ function point(item: Item | undefined): void {
   highlight.show(item?.geometry ? [{ geometry: item.geometry, style }] : []);
 }
 
-function row(item: Item, marker: Marker): HTMLDetailsElement {
-  const details = h("details", { name: "record" }, summary(item, marker));
+function row(item: Item, marker: Marker, about: About = {}): HTMLDetailsElement {
+  const details = h("details", { name: "record" }, summary(item, marker, about));
   details.onmouseenter = () => point(item);
   details.onmouseleave = () => point(opened);
   details.addEventListener("focusin", () => point(item));
   details.ontoggle = () => {
-    if (details.open && details.childElementCount === 1) details.append(particulars(item));
+    if (details.open && details.childElementCount === 1) details.append(particulars(item, about));
     if (details.open) opened = item;
     else if (opened === item) opened = undefined;
   };
@@ -118,8 +121,8 @@ export interface Listed {
 
 const listed = new Map<Mark, Listed>();
 
-export function showRecords(items: Item[], marker = new Marker()): void {
-  const rows = items.map((item) => row(item, marker));
+export function showRecords(items: Item[], marker = new Marker(), about?: Map<string, About | undefined>): void {
+  const rows = items.map((item) => row(item, marker, about?.get(item.collection)));
   fill(list, ...rows.map((details) => h("li", "", details)));
   list.scrollTop = 0;
   point((opened = undefined));

@@ -1,6 +1,6 @@
 // The search view. The address is its state: the form writes it, and show reads it.
 import * as api from "./api";
-import { checkArchives } from "./archives";
+import { aboutArchives, checkArchives } from "./archives";
 import { type AreaField, areaFields, areaOf, boxShape, loadPlaces, type Places } from "./area";
 import { showCoverage, showNotice, showVerdict } from "./coverage";
 import { byId, colour, fill, h } from "./dom";
@@ -151,12 +151,12 @@ export class SearchView {
         turned ? undefined : this.overview.show(conditions),
       ];
       const named = ["collections", "exclude_collections"].map((field) => checkArchives(fields, field));
-      const [page] = await Promise.all([searched, ...named]);
+      const [page, about] = await Promise.all([searched, aboutArchives(), ...named]);
       signal.throwIfAborted();
       const retry = () => this.run(fields, trail, api.longestDeadlineMs);
       showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), retry });
       this.showPaging(page, fields, trail);
-      showRecords(page.features, new Marker(conditions.q, conditions.stem));
+      showRecords(page.features, new Marker(conditions.q, conditions.stem), about);
       offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched, signal);
       this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
       const key = areaFields.map((name) => fields.get(name)).join("|");

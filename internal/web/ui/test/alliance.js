@@ -83,6 +83,11 @@ export async function start() {
   for (const node of nodes) {
     const file = `${CLUSTER}/${node.dir}/tidewater.toml`;
     let settings = readFileSync(file, "utf8").replace(/^places = .*/m, 'places = "../places.geojson"');
+    if (node === nodes[3]) {
+      const about = { title: "Reef Watch <b>", license: "CC-BY-4.0", credit: "The divers of Suva" };
+      for (const [name, text] of Object.entries(about))
+        settings = settings.replace(new RegExp(`^${name} = .*`, "m"), `${name} = "${text}"`);
+    }
     if (node === nodes.at(-1)) {
       settings = settings.replace(/^public = .*/m, "public = false");
       writeFileSync(`${CLUSTER}/${node.dir}/reader.tokens`, readerToken, { mode: 0o600 });

@@ -169,6 +169,12 @@ scenario("a word finds its other forms, unless only the exact ones are wanted", 
   await shows(page, "#tally", "No records match");
 });
 
+scenario("a record is shown with its archive's title and credit", async (page) => {
+  await page.goto("/map/#q=reef");
+  await shows(page, "#records .facts b", "Reef Watch <b>");
+  await shows(page, "#records .credit", "The divers of Suva · CC-BY-4.0");
+});
+
 scenario("an archive may be left out", async (page) => {
   await page.goto("/map/#q=erosion");
   await page.locator("#more summary").click();
