@@ -20,6 +20,8 @@ const proofs: Record<string, string> = {
 };
 
 export function showVerdict(kind: string, title: string, ...body: Child[]): void {
+  // Waiting keeps the last verdict's height, or the map below would jump under a finger.
+  byId("verdict").style.minHeight = kind === "waiting" ? `${byId("verdict").getBoundingClientRect().height}px` : "";
   byId("coverage").dataset.status = kind;
   fill(byId("verdict"), h("h2", "", title), h("div", "", ...body));
   // On a narrow screen the verdict scrolls out of sight, and this stays.
