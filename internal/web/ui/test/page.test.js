@@ -294,8 +294,10 @@ scenario(
       const [x, y] = await onMap(page, d, d);
       await screen.send("Input.dispatchTouchEvent", { type, touchPoints: [{ x, y }] });
     }
+    await page.waitForTimeout(200); // a finger that is lifted in motion flings, and a browser ignores the next tap
     await screen.send("Input.dispatchTouchEvent", { type: "touchEnd", touchPoints: [] });
-    await page.waitForURL(/bbox=/);
+    await shows(page, "[aria-busy=false] #tally", /^1–25 of \d+ records/);
+    assert.match(page.url(), /bbox=/);
 
     await page.getByRole("button", { name: "Draw polygon" }).tap();
     for (const [dx, dy] of [
