@@ -80,5 +80,6 @@ On saturated cores it did worse than streams (79 and 86% good, against 84 and 88
 - **The first trial went beside a link's first ask.** With four asks a link, datagrams then cost 148 µs against 125. The dialler now sends it as the link is made.
 - **The first lossy runs showed 98.8%, with forty times too many losses.** The test network delayed packets after the kernel had stamped them. Nodes took the delay for their own lag,
   measured round trips near zero, and sent no parity. A delay belongs on the way out.
+- **Notes were queued like any message.** While 64 MiB waited on some link, a second long chase found no room, and that ended a sound connection. They now have an allowance of their own.
 
 Loss in these runs is independent for each packet. Real loss comes in bursts, against which a copy sent straight after helps less.

@@ -18,6 +18,9 @@ const (
 	// So is an answer behind up to answerLimit of others. A page may take megabytes, and
 	// losing one costs its search the whole deadline; a paused peer asks for no more.
 	answerLimit = wire.MaxBody
+	// So is a note behind up to noteLimit of others, which is more than a sound pair's open exchanges can need.
+	// A note that finds no room ends the connection.
+	noteLimit = 3 * windowSize * maxLetter
 	// messageCost is charged on top of a body, so that empty ones count too.
 	messageCost = 64
 )
@@ -45,7 +48,7 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 	}
 	cost := length + messageCost
 	total += int64(cost)
-	anySize := held == 0 || kind == wire.Answer && held <= answerLimit
+	anySize := held == 0 || kind == wire.Answer && held <= answerLimit || kind == noteKind && held <= noteLimit
 	return held+cost <= queueReserve || held+cost <= queueLimit && total <= sharedLimit || anySize && total <= hardLimit
 }
 

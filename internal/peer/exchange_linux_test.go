@@ -26,21 +26,27 @@ func exchange(t *testing.T, asker, owner *testNode, ask, answer []byte) {
 	}
 }
 
-// prove asks until an ask goes as a datagram.
+// prove asks until an exchange has gone by datagram without a chase.
 func prove(t *testing.T, asker, owner *testNode) {
 	t.Helper()
-	before := asker.Stats().Exchanged
 	eventually(t, "an ask is a datagram", func() bool {
+		before := asker.Stats()
 		exchange(t, asker, owner, []byte("ask"), []byte("answer"))
-		return asker.Stats().Exchanged > before
+		after := asker.Stats()
+		return after.Exchanged > before.Exchanged && after.Chased == before.Chased && after.Lost == before.Lost
 	})
 }
 
 func provenPair(t *testing.T) (asker, owner *testNode) {
 	t.Helper()
-	a := newAlliance(t, 2)
-	asker, owner = start(t, a, 0), start(t, a, 1)
+	eventually(t, "both have a UDP port", func() bool { // freeAddr reserves only TCP's
+		a := newAlliance(t, 2)
+		asker, owner = start(t, a, 0), start(t, a, 1)
+		return asker.port != nil && owner.port != nil
+	})
 	asker.reaches(t, owner)
+	owner.Send(0, wire.Answer, nil)
+	next(t, asker.inbox)
 	prove(t, asker, owner)
 	return asker, owner
 }
@@ -137,11 +143,9 @@ func TestALostRequestOrReplyIsMadeGoodAndThePathIsTriedAgain(t *testing.T) {
 
 func TestAPeerWithoutDatagramsIsNeverWaitedFor(t *testing.T) {
 	addrs := []string{freeAddr(t), freeAddr(t)}
-	taken, err := net.ListenPacket("udp", addrs[1])
-	if err != nil {
-		t.Fatal(err)
+	if taken, err := net.ListenPacket("udp", addrs[1]); err == nil { // otherwise something else has it
+		defer taken.Close()
 	}
-	defer taken.Close()
 	a := rostertest.NewAt(addrs, 1)
 	node, blocked := start(t, a, 0), start(t, a, 1)
 	for range 100 {
@@ -269,5 +273,16 @@ func TestDatagramsOfAnEarlierConnectionAreRefused(t *testing.T) {
 	}
 	if len(owner.inbox) > 0 {
 		t.Error("it was delivered again")
+	}
+}
+
+func TestChasesFindRoomBehindOtherLinksBacklogs(t *testing.T) {
+	var b backlog
+	long, notes := make([]byte, noteHead+maxLetter), 0
+	for ; b.hasRoom(noteKind, len(long), 2*sharedLimit+int64(b.size())); notes++ {
+		b.push(noteKind, long)
+	}
+	if notes < 2*windowSize || b.size() > 2*noteLimit {
+		t.Errorf("%d notes were queued, in %d bytes", notes, b.size())
 	}
 }
