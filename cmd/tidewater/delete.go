@@ -95,6 +95,11 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	case err != nil:
 		return err
 	case len(leaving) == 0:
+		if !o.dryRun {
+			if _, err := o.writer.Delete(ctx, nil); err != nil {
+				return err
+			}
+		}
 		fmt.Fprintf(out, "No record of %s matches: 0 deleted.\n", archive)
 		return nil
 	case o.dryRun:

@@ -12,6 +12,11 @@ import (
 
 const longestHold = ask.MaxDeadline + ask.Hold
 
+// AnyID stands, in a call of Deleted, for all the ids that the store lacks. No record has it.
+const AnyID = ""
+
+var anyHash = hashID(AnyID)
+
 // handouts remembers which records are in the hands of searches, so that a
 // delete is not acknowledged while a search could still return its record.
 //
@@ -21,6 +26,8 @@ const longestHold = ask.MaxDeadline + ask.Hold
 type handouts struct {
 	mu    sync.Mutex
 	holds holds
+	// lastHold is when all holds have ended.
+	lastHold time.Duration
 	// deletions are those that a running search may have missed, in order of registration.
 	deletions []deletion
 	// forgotten is the highest write sequence that has left deletions.
@@ -52,12 +59,13 @@ func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) b
 		if d.latest <= seq {
 			break
 		}
-		if d.seq > seq && d.ids.HasAny(ids) {
+		if d.seq > seq && (d.ids.HasAny(ids) || d.ids.HasAny([]uint64{anyHash})) {
 			return false
 		}
 	}
 	for _, id := range ids {
 		h.holds.add(id, now, deadline+ask.Hold)
+		h.lastHold = max(h.lastHold, deadline+ask.Hold)
 	}
 	return true
 }
@@ -84,7 +92,9 @@ func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Dur
 	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
 	until := h.inherited
 	for _, id := range ids {
-		until = max(until, h.holds.end(id))
+		if until = max(until, h.holds.end(id)); id == anyHash {
+			until = max(until, h.lastHold)
+		}
 	}
 	return until
 }

@@ -48,10 +48,14 @@ func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op)
 	return s.writeInTurn(w, r, idsOf(ops), ops, nil)
 }
 
+// awaitSafe returns once all that the store holds is as safe as an acknowledged write. It follows any reading from which
+// a writer could conclude that its work is done, since the store also holds writes that the mirror or the witnesses lack.
+func (s *server) awaitSafe(w http.ResponseWriter, r *http.Request) error { return s.commit(w, r) }
+
 // A plan chooses ops by what is stored.
 type plan func(*store.Snapshot) ([]store.Op, error)
 
-// commitChosen is commit for the ops of a plan, which must be among ids and may be none.
+// commitChosen is commit for the ops of a plan, which must be among ids and may be none: it is then awaitSafe.
 // No other write to any of ids takes effect between the making of the plan and its ops.
 func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, ids idset.Set, p plan) error {
 	return s.writeInTurn(w, r, ids, nil, p)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/member"
 	"tidewater/internal/query"
 	"tidewater/internal/record"
 	"tidewater/internal/sources"
@@ -45,7 +46,7 @@ func readStrictly(w http.ResponseWriter, r *http.Request, limit int64, into any)
 	return nil
 }
 
-// list replies with the versions of this archive's records that meet a selection. It reads only this node's disk.
+// list replies with the versions of this archive's records that meet a selection. It asks no other archive.
 func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	var asked selection
 	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
@@ -72,6 +73,9 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 		fetch = store.Fetch{Hits: listRecords, Bytes: listBytes}
 	}
 	if err := snap.Search(&found, q, page, fetch, func() bool { return r.Context().Err() != nil }); err != nil {
+		return err
+	}
+	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
 	return s.sendLargeJSON(w, r, s.listing(&found, asked.IDsOnly))
@@ -130,6 +134,7 @@ func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
 }
 
 // deleteListed deletes, in one write, those of the given records that have not changed since they were listed.
+// With no records, it waits until every earlier delete could be acknowledged.
 func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
 		Records []sources.Version `json:"records"`
@@ -157,6 +162,9 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 			}
 		}
 		result = sources.Deletion{Deleted: len(ops), Changed: len(asked.Records) - len(ops)}
+		if len(deletes) == 0 {
+			ops = []store.Op{member.EarlierDeletes()}
+		}
 		return ops, nil
 	})
 	if err != nil {

@@ -35,10 +35,10 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 		ops, result, err = planImport(snap, rows, replace)
 		return ops, err
 	}
-	if dryRun {
-		_, err = s.choose(plan)
-	} else { // even with no ops, since what the plan found may not have been acknowledged yet
+	if !dryRun {
 		err = s.commitChosen(w, r, idsOf(rows), plan)
+	} else if _, err = s.choose(plan); err == nil {
+		err = s.awaitSafe(w, r)
 	}
 	if err != nil {
 		return err

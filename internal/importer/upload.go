@@ -70,8 +70,9 @@ func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sour
 }
 
 // Delete removes the records that are still as they were listed. After an error, it counts those acknowledged.
+// It ends with an empty request, which waits for the searches that may hold what an interrupted run deleted.
 func (u *Uploader) Delete(ctx context.Context, records []sources.Version) (sum sources.Deletion, _ error) {
-	for part := range slices.Chunk(records, deleteBatch) {
+	for _, part := range append(slices.Collect(slices.Chunk(records, deleteBatch)), []sources.Version{}) {
 		var result sources.Deletion
 		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
 			result, err = u.Node.Delete(ctx, u.Archive, part)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/answer"
 	"tidewater/internal/datadir"
 	"tidewater/internal/planner"
 	"tidewater/internal/record"
@@ -18,6 +19,12 @@ type Ack struct {
 	Ticket *Ticket
 	// Wait is how long to hold the reply back, until no search can return a deleted record.
 	Wait time.Duration
+}
+
+// EarlierDeletes returns an op that is written alone and changes nothing. It waits as a second attempt
+// at every earlier delete would, for a client that no longer knows their ids.
+func EarlierDeletes() store.Op {
+	return store.Op{Kind: store.Delete, ID: answer.AnyID, MayBeAbsent: true}
 }
 
 // Write applies a batch. The order of its steps is what makes an acknowledgement safe:
@@ -42,6 +49,9 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		} else {
 			records = append(records, op.Record)
 		}
+	}
+	if len(ops) == 1 && ops[0].MayBeAbsent && ops[0].ID == answer.AnyID {
+		ops = nil
 	}
 	if len(records) > 0 {
 		if err := m.keepReserve(); err != nil {
