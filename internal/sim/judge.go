@@ -109,7 +109,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		since = s.began
 	}
 	for _, id := range n.ids {
-		if !answered && s.planner != n && slices.ContainsFunc(n.secluded, func(w *Write) bool { return w.touches(id) }) {
+		if !answered && s.planner != n && n.wroteSecluded(id) {
 			continue
 		}
 		possible := n.possible(id, since, s.after)

@@ -57,8 +57,8 @@ type Write struct {
 	forgivenAt   time.Duration
 }
 
-func (w *Write) touches(id string) bool {
-	return slices.ContainsFunc(w.values, func(v idValue) bool { return v.id == id })
+func (l *ledger) wroteSecluded(id string) bool {
+	return len(l.secluded) > 0 && slices.ContainsFunc(l.values[id], func(v value) bool { return slices.Contains(l.secluded, v.write) })
 }
 
 type idValue struct {
