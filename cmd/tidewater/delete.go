@@ -20,6 +20,7 @@ type deleteOptions struct {
 	searchFlags
 	writer       writerFlags
 	source, file string
+	sheet        string
 	all, dryRun  bool
 }
 
@@ -47,6 +48,7 @@ A delete cannot be undone, so try it with --dry-run.`,
 	o.writer.add(cmd)
 	f.StringVar(&o.source, "source", "", "the record was imported with this source `name`")
 	f.StringVar(&o.file, "file", "", "the record was imported from this `path`, without --source")
+	f.StringVar(&o.sheet, "sheet", "", "with --file, it was imported with this sheet `name`")
 	f.BoolVar(&o.all, "all", false, "with no other condition, delete every record of the archive")
 	f.BoolVar(&o.dryRun, "dry-run", false, "list the records, and delete nothing")
 	o.addConditions(cmd)
@@ -71,8 +73,11 @@ func refuseEmpty(cmd *cobra.Command, words []string) (err error) {
 }
 
 func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOut io.Writer) (err error) {
+	if o.sheet != "" && o.file == "" {
+		return errors.New("--sheet needs --file; nothing was deleted")
+	}
 	if o.file != "" {
-		if o.source, err = importer.SourceOf(o.file); err != nil {
+		if o.source, err = importer.SourceOf(o.file, o.sheet); err != nil {
 			return err
 		}
 	}

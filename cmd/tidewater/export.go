@@ -25,15 +25,15 @@ func newExportCommand() *cobra.Command {
 	var o exportOptions
 	cmd := &cobra.Command{
 		Use:   "export [WORD...]",
-		Short: "Save every match of a search as GeoJSON, NDJSON or CSV",
-		Long: `Save every match of a search as GeoJSON, NDJSON or CSV.
+		Short: "Save every match of a search as GeoJSON, NDJSON, CSV or GeoParquet",
+		Long: `Save every match of a search as GeoJSON, NDJSON, CSV or GeoParquet.
 
 The words and flags are those of 'tidewater search'. If an archive that could
 match does not answer, nothing is written, unless --min-coverage is below 1.
 
 Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an error.`,
 		Example: `  tidewater export erosion --since 2022 -o erosion.csv
-  tidewater export --archive harbor -o harbor.geojson`,
+  tidewater export --archive harbor -o harbor.parquet`,
 		RunE: func(cmd *cobra.Command, words []string) error {
 			return runExport(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
@@ -41,7 +41,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	o.add(cmd)
 	f := cmd.Flags()
 	f.StringVarP(&o.output, "output", "o", "", "write this `file` instead of standard output")
-	f.StringVar(&o.format, "format", "", "geojson, ndjson or csv (default by the name of the file, or geojson)")
+	f.StringVar(&o.format, "format", "", "geojson, ndjson, csv or parquet (default by the name of the file, or geojson)")
 	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
 	f.StringVar(&o.dir, "dir", "", "save every record in this `folder` of a stopped node, which need not be a member")
 	f.VisitAll(func(flag *pflag.Flag) {

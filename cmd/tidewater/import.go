@@ -24,8 +24,9 @@ func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Load a CSV, GeoJSON, NDJSON or STAC file into a node's archive",
-		Long: `Load a CSV, GeoJSON, NDJSON or STAC file into a node's archive.
+		Short: "Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive",
+		Long: `Load a CSV, xlsx, GeoJSON, NDJSON or STAC file into a node's archive.
+It may be compressed with gzip.
 
 Columns with usual names are found without flags, and the choices are printed.
 Other columns are kept as properties, and their text is searched.
@@ -40,7 +41,7 @@ loaded, and the exit code is 1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if o.loads() {
-				if err := o.nameSource(args[0], cmd.Flags().Changed("source")); err != nil {
+				if err := o.nameSource(args[0], o.Sheet, cmd.Flags().Changed("source")); err != nil {
 					return err
 				}
 			}
@@ -51,6 +52,7 @@ loaded, and the exit code is 1.`,
 	f.SortFlags = false
 	o.add(cmd)
 	f.BoolVar(&o.print, "print", false, "print every record as a line of JSON, and load nothing")
+	f.StringVar(&o.Sheet, "sheet", "", "the `name` of a workbook's sheet (default the first that is visible)")
 	f.StringVar(&o.ID, "id", "", "the `column` of ids")
 	f.StringVar(&o.IDPrefix, "id-prefix", "", "begin every id with this `text`, to keep it apart from those of other files")
 	f.StringVar(&o.Time, "time", "", "the `column` of dates or times")

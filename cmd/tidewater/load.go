@@ -61,9 +61,9 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 }
 
 // nameSource is called before the file is opened, so that a pipe is not read in vain.
-func (o *loadFlags) nameSource(path string, given bool) (err error) {
+func (o *loadFlags) nameSource(path, sheet string, given bool) (err error) {
 	if !given {
-		o.load.Source, err = importer.SourceOf(path)
+		o.load.Source, err = importer.SourceOf(path, sheet)
 		return err
 	}
 	return importer.CheckSource(o.load.Source)

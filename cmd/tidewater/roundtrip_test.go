@@ -35,9 +35,9 @@ func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
 			t.Errorf("%s: got %s, want %s", name, got, want)
 		}
 	}
-	parquet := filepath.Join(dir, "out.parquet")
-	r := run(0, "export", "-o", parquet)
-	if _, err := os.Stat(parquet); err == nil || r.Code != exitFailure || !strings.Contains(r.Stderr, ".parquet") {
+	gpkg := filepath.Join(dir, "out.gpkg")
+	r := run(0, "export", "-o", gpkg)
+	if _, err := os.Stat(gpkg); err == nil || r.Code != exitFailure || !strings.Contains(r.Stderr, ".gpkg") {
 		t.Errorf("exit code %d: %s", r.Code, r.Stderr)
 	}
 }

@@ -15,6 +15,13 @@ import (
 // maxColumns is what spreadsheets open.
 const maxColumns = 16384
 
+func checkWidth(columns int) error {
+	if columns > maxColumns {
+		return fmt.Errorf("the records have more than %d different properties; export GeoJSON", maxColumns)
+	}
+	return nil
+}
+
 // Every table begins with the columns that come from the Feature itself, and
 // then the properties that are searched.
 var (
@@ -39,22 +46,15 @@ func (r *Result) WriteCSV(w io.Writer) error {
 				names = append(names, sheet.Guard(name))
 			}
 		}
-		if len(names) > maxColumns {
-			return fmt.Errorf("the records have more than %d different properties; export GeoJSON", maxColumns)
-		}
-		return nil
+		return checkWidth(len(names))
 	})
 	if err != nil {
 		return err
 	}
-	// Without the byte order mark, Excel does not read UTF-8.
-	if _, err := io.WriteString(w, "\ufeff"); err != nil {
+	if _, err := io.WriteString(w, header(names)); err != nil {
 		return err
 	}
 	out, cells := csv.NewWriter(w), make([]string, len(names))
-	if err := out.Write(names); err != nil {
-		return err
-	}
 	err = r.each(func(feature string) error {
 		fillRow(cells, places, gjson.Parse(feature))
 		return out.Write(cells)
@@ -64,6 +64,18 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	}
 	out.Flush()
 	return out.Error()
+}
+
+// header returns the first line. Without its byte order mark, Excel does not read UTF-8. Without its quotes,
+// DuckDB takes a file whose first rows need none for a file that has none. The first name is left bare,
+// since a reader that keeps the mark would keep the quotes too.
+func header(names []string) string {
+	var line strings.Builder
+	line.WriteString("\ufeff" + names[0])
+	for _, name := range names[1:] {
+		line.WriteString(`,"` + strings.ReplaceAll(name, `"`, `""`) + `"`)
+	}
+	return line.String() + "\n"
 }
 
 func fillRow(cells []string, places map[string]int, feature gjson.Result) {

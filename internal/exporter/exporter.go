@@ -1,4 +1,4 @@
-// Package exporter saves every match of a search as GeoJSON, NDJSON or CSV.
+// Package exporter saves every match of a search as GeoJSON, NDJSON, CSV or GeoParquet.
 package exporter
 
 import (
@@ -180,19 +180,21 @@ func (r *Result) each(visit func(feature string) error) error {
 	return nil
 }
 
-// WriteGeoJSON writes a FeatureCollection, whose coverage member says whether it is whole.
-func (r *Result) WriteGeoJSON(w io.Writer) error {
+// coverage says, in JSON, whether the export is whole.
+func (r *Result) coverage() string {
 	status := planner.Complete
 	if r.Partial {
 		status = planner.Partial
 	}
-	coverage, err := json.Marshal(map[string]any{"status": status, "missing": append([]planner.Missing{}, r.Missing...)})
-	if err != nil {
-		return err
-	}
+	text, _ := json.Marshal(map[string]any{"status": status, "missing": append([]planner.Missing{}, r.Missing...)}) // these types always encode
+	return string(text)
+}
+
+// WriteGeoJSON writes a FeatureCollection, whose coverage member says whether it is whole.
+func (r *Result) WriteGeoJSON(w io.Writer) error {
 	out, separator := bufio.NewWriterSize(w, 1<<16), "\n"
-	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, coverage)
-	err = r.each(func(feature string) error {
+	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, r.coverage())
+	err := r.each(func(feature string) error {
 		_, err := fmt.Fprint(out, separator, feature)
 		separator = ",\n"
 		return err

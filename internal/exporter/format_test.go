@@ -20,8 +20,8 @@ func TestAFileHoldsTheFormatThatItsNamePromises(t *testing.T) {
 	for _, c := range []struct{ format, path, want string }{
 		{"", "", geojson}, {"", "a.json", geojson}, {"", "tmp.x7Kq2Lw9aB", geojson}, {"", "dump.2024", geojson},
 		{"", "A.CSV", csv}, {"csv", "a.txt", csv}, {"csv", "a.log", csv}, {"", "a.jsonl", ndjson}, {"ndjson", "", ndjson},
-		{"", "a.parquet", "export does not write"}, {"csv", "a.GPKG", "export does not write"}, {"", "a.csv.gz", "export does not write"},
-		{"", "a.mif", "export does not know"}, {"parquet", "", "--format"},
+		{"", "a.parquet", "PAR1"}, {"parquet", "", "PAR1"}, {"csv", "a.parquet", "--format"}, {"", "a.xlsx", "export does not write"}, {"csv", "a.GPKG", "export does not write"}, {"", "a.csv.gz", "export does not write"},
+		{"", "a.mif", "export does not know"}, {"gpkg", "", "--format"},
 	} {
 		var got strings.Builder
 		write, err := Writer(c.format, c.path)

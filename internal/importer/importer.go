@@ -1,4 +1,4 @@
-// Package importer turns CSV, GeoJSON, NDJSON and STAC files into records.
+// Package importer turns CSV, xlsx, GeoJSON, NDJSON and STAC files into records.
 //
 // Open chooses the format and the columns from the start of a file. Run then
 // streams it: a format cuts the text into rows, converters make features of
@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/htmlindex"
 
+	"tidewater/internal/sheet"
 	"tidewater/internal/vfs"
 )
 
@@ -30,6 +31,8 @@ type Import struct {
 	encoding encoding.Encoding
 	format   format
 	layout   layout
+	// worksheet is set if the text is a sheet of a workbook.
+	worksheet *sheet.Worksheet
 	// survey reads the whole file once, the first time that a value has two readings.
 	survey func() *evidence
 }
@@ -53,7 +56,7 @@ func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 	return im, nil
 }
 
-// Size is that of the file, in bytes.
+// Size is that of the file once unpacked, in bytes.
 func (im *Import) Size() int64 { return im.size }
 
 // Close releases the file.

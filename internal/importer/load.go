@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"unicode/utf8"
 
@@ -55,9 +56,10 @@ type Report struct {
 // Saved counts the rows that the archive holds.
 func (r *Report) Saved() int { return r.Added + r.Replaced + r.Unchanged }
 
-// SourceOf returns the default source of a file: a hash of its full path, with links resolved.
+// SourceOf returns the default source of a file: a hash of its full path, with links resolved,
+// and of the sheet if one is named, so that syncing one sheet deletes nothing of another.
 // Changing it would turn the next import of every file into conflicts.
-func SourceOf(path string) (string, error) {
+func SourceOf(path, sheet string) (string, error) {
 	full, err := filepath.Abs(path)
 	if err != nil {
 		return "", err
@@ -65,7 +67,10 @@ func SourceOf(path string) (string, error) {
 	if info, err := os.Stat(full); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
 		return "", fmt.Errorf("%s is a pipe, which has no lasting name: give --source", path)
 	}
-	sum := sha256.Sum256([]byte(resolve(full)))
+	if full = resolve(full); sheet != "" {
+		full += "\x00" + strings.ToLower(sheet)
+	}
+	sum := sha256.Sum256([]byte(full))
 	return "file-" + hex.EncodeToString(sum[:8]), nil
 }
 

@@ -28,6 +28,7 @@ type Options struct {
 	Lon360      bool // longitudes over 180 are west of Greenwich
 	AssumeWGS84 bool // whatever system the file names
 
+	Sheet       string // of a workbook; its first visible one if empty
 	Encoding    string // of a file without a byte order mark; UTF-8 if empty
 	LooseQuotes bool
 }

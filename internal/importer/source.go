@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"tidewater/internal/record"
+	"tidewater/internal/sheet"
 )
 
 const (
@@ -43,14 +44,15 @@ type format interface {
 
 // pass is one reading of the file from its start.
 type pass struct {
-	file  io.Reader
-	bytes int64 // of the file, so far
-	err   error
-	text  *bufio.Reader
+	file      io.Reader
+	bytes     int64 // of the file, so far
+	err       error
+	text      *bufio.Reader
+	worksheet *sheet.Worksheet
 }
 
 func (im *Import) newPass() *pass {
-	p := &pass{file: io.NewSectionReader(im.file, 0, im.size)}
+	p := &pass{file: io.NewSectionReader(im.file, 0, im.size), worksheet: im.worksheet}
 	text := transform.NewReader(p, unicode.BOMOverride(im.encoding.NewDecoder()))
 	p.text = bufio.NewReaderSize(text, int(min(headSize, utf8.UTFMax*im.size)))
 	return p
@@ -68,6 +70,9 @@ func (p *pass) Read(b []byte) (int, error) {
 func (p *pass) rows(f format) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		for r := range f.rows(p.text) {
+			if p.worksheet != nil { // its rows are known by their numbers
+				r.line, r.lastLine = p.worksheet.Row(r.line), p.worksheet.Row(r.lastLine)
+			}
 			if p.err != nil || !yield(r) {
 				return
 			}
@@ -85,7 +90,7 @@ func (im *Import) detectFormat() (format, error) {
 	case head == "":
 		return nil, errors.New("the file is empty")
 	case strings.Contains(head[:min(len(head), 64)], "\x00"):
-		return nil, errors.New("this is not a text file: unpack an archive, save a workbook as CSV, or give --encoding utf-16le")
+		return nil, errors.New("this is not a text file: unpack it, or give --encoding utf-16le")
 	case startsJSON(head):
 		return detectJSON(head, im.options.AssumeWGS84), im.checkOuterCRS(head)
 	}

@@ -19,6 +19,9 @@ type evidence struct {
 
 // prepare decides how the file is read.
 func (im *Import) prepare(ctx context.Context) (err error) {
+	if err := im.unpack(ctx); err != nil {
+		return err
+	}
 	if im.format, err = im.detectFormat(); err != nil {
 		return err
 	}
@@ -47,7 +50,7 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	if needed.Load() {
 		times.orderNote = map[when.Order]string{when.DayFirst: "day first", when.MonthFirst: "month first"}[order()]
 	}
-	im.Choices = im.describe(s)
+	im.Choices = append(im.describeSheet(), im.describe(s)...)
 	return nil
 }
 

@@ -1,5 +1,5 @@
 // Package sheet holds the conventions for spreadsheet cells that import and
-// export share, so that what one writes the other reads.
+// export share, so that what one writes the other reads. It also reads .xlsx workbooks.
 package sheet
 
 import (
