@@ -28,26 +28,57 @@ four times that, and goes back to 0.8 times. Seed 1, `field` mix. Goodput is of 
 
 | members | passing | peak | good at 2× | at 4× | late at 4×, first 3 s | then, of 6,000 to 133,000 | good 5 s after |
 | --- | --: | --: | --: | --: | --: | --: | --: |
-| 8 on 1 core | 192 | 207 | 380 | 573 | 2 | 0 | 100% |
-| 64 on 2 cores | 360 | 378 | 553 | 995 | 35 | 0 | 100% |
-| 65 on 2 cores | 405 | 451 | 656 | 1,087 | 52 | 0 | 99.8% |
-| 65 apart, a storm on one coast | 731 | 749 | 1,150 | 1,795 | 0 | 1 | 100% |
-| 16 apart in three sites, one of them slow | 456 | 492 | 866 | 1,575 | 0 | 0 | 100% |
-| 192 on 16 machines in three sites, two of them slow | 1,026 | 1,161 | 1,850 | 3,080 | 7 | 1 | 100% |
-| 1,000 on 30 cores | 4,165 | 4,427 | 5,578 | 8,168 | 502 | 9 | 100% |
+| 8 on 1 core | 216 | 249 | 420 | 649 | 0 | 0 | 100% |
+| 64 on 2 cores | 405 | 467 | 674 | 1,145 | 0 | 0 | 100% |
+| 65 on 2 cores | 405 | 452 | 709 | 1,238 | 0 | 0 | 100% |
+| 65 apart, a storm on one coast | 731 | 787 | 1,128 | 1,833 | 0 | 0 | 100% |
+| 16 apart in three sites, one of them slow | 456 | 499 | 867 | 1,493 | 0 | 0 | 100% |
+| 192 on 16 machines in three sites, two of them slow | 1,026 | 1,148 | 1,851 | 3,114 | 0 | 0 | 100% |
+| 1,000 on 30 cores, by the price alone | 4,165 | 4,427 | 5,578 | 8,168 | 502 | 9 | 100% |
 
-No lease lapsed. Goodput passes its peak because what gets through is cheap: at 4× the broadest kinds get from under 1% to 10%, and writes 14 to 65%.
+No lease lapsed. Goodput passes its peak because what gets through is cheap: at 4× the broadest kinds get from under 1% to 10%, and writes 8 to 66%.
 
-**The test fails on 1,000 members.** In the first 3 s goodput is 83% of its peak at 2× and 72% at 4×, while a quarter of the searches are let in and time out.
+**The test failed on 1,000 members**, by the price alone. In the first 3 s goodput is 83% of its peak at 2× and 72% at 4×, while a quarter of the searches are let in and time out.
 That run takes 12 minutes. We did not run the storm or the slow machines at that size.
 
-**The aim of no late reply is missed.** The test first allowed none (b10e899), and no setting that we tried met that on shared cores. It now allows 2% in the first 3 s and 0.1% after,
-which only keeps the miss from growing. It checks that broad searches get through only at 2×.
-
-**The test is near its margin.** Of 18 runs over six seeds, one had 0.3% late replies at 2×, and one was 98.8% good afterwards. All our settings traded those two.
+The test checks that broad searches get through only at 2×.
 
 The earlier rules (b10e899) at 4×, for comparison: 394 good and 1,715 late on 8 members, with no recovery in 5 s; 933 good and 704 late on 65, with no write acknowledged.
 They passed 205, 365, 667 and 417 a second on 8, 65, the storm and 16, so the passing rate is the same within the search's step of an eighth.
+
+## Keeping the deadline
+
+By the price alone, the first 3 s at 4× had 2 late replies on 8 members, 35 on 64, 52 on 65 and 7 on 192. The test first allowed none (b10e899). We loosened it to 2%, which was wrong, and it now allows none again.
+
+Tracing the late searches on 65 showed why. Each process gets 3 ms of a core every 100 ms or more, so 25 ms of queued work takes a whole deadline. Searches that had waited 300 ms still found a price of 0.
+Later, a node's held writes came due together, and a price that was stale let them all in. So `admission/backlog.go` follows single waits, with no integral. The table has 65 members, and late replies at 2× and 4× together.
+
+| rules, each row adding to the last | late | seeds |
+| --- | --- | --- |
+| The price alone | 65, 40, 39, 48 | 1 to 4 |
+| A backlog holds writes | 40 | 1 |
+| It refuses searches | 28, 2, 6, 6 | 1 to 4 |
+| A waiting search reckons its margin again, up to half of its deadline; writes are held from 80 ms, not 40 | 1, 0, 2, 0 | 1 to 4 |
+| A backlog borrows threads | 0, 6, 0, 0, 0, 3 | 1 to 6 |
+| A held write's lateness counts as a wait | 0, 0, 1, 1, 0, 0 | 1 to 6 |
+| As landed in 79be0f9: lower thresholds, a margin of up to two thirds, and only a standing backlog refuses | 0 in 15 runs, 1 in one | 1 to 6, 11 to 20 |
+
+**It is not quite kept.** Of 69 runs on the six alliances, two had one late reply: 855 ms on 64 members with seed 2, and 875 ms on 65 with seed 18. Seeds 11 to 20 were not used in tuning.
+With seeds 2, 3, 5 and 6 the storm passes no rate, since the search starts too high. At a given 120 a second it had no late reply.
+
+- **We guessed that order was the cure.** Putting a search's steps at the head of its process's queue left 79 late. Most of the wait is for a core, or before the request is read. The simulation's order is unchanged.
+- A single long wait may be a pause, and then what lay through it should be answered. So a backlog must stand for 50 ms before it refuses, as in CoDel.
+- Holding a write by its own wait alone, with a backlog of 120 ms as the only other reason, left one late reply in 2 of 20 runs. Real nodes acknowledged no more writes for it that we could tell.
+
+On 8 real nodes with 2 cores, on a busy machine, we ran the price alone and these rules in turn. Each cell is good a second, then the slowest reply in ms.
+
+| a second | the price alone | with the backlog |
+| --- | --- | --- |
+| 4,800 | 2,580, 1,078; 2,955, 801 | 2,661, 899; 2,560, 1,664 |
+| 6,400 | 1,608, 5,005; 2,615, 1,930 | 2,441, 2,570; 2,796, 2,059 |
+
+**That shows no gain beyond the noise, and real replies are still late.** Near capacity, at 800 to 1,200 a second, each passed 3 of 15 paired runs of 4 s. They had 93% and 95% good answers, and 82% and 79% of writes acknowledged.
+In six earlier pairs at 1,000 to 1,300 those were 94% and 78% of writes, so the backlog may cost writes near capacity.
 
 ## Rivals
 
@@ -80,7 +111,7 @@ reply at 4× from 1,118, 1,390 and 1,020 ms to 856, 952 and 698.
 ## On real processes
 
 Virtual machines of 8 cores, with the driver on two of them. Single runs of 7 or 8 s after 3 s of warm-up, from fresh starts and in turn. **One setting varied by up to half between runs.**
-"Now" is the controller without the tightening, unless marked, and without the refusal of searches that have waited. Each cell is good a second, then the slowest reply in ms.
+"Now" is the controller without the tightening, unless marked, and without the backlog or the refusal of searches that have waited. Each cell is good a second, then the slowest reply in ms.
 
 | nodes and cores | 1× | earlier at 2× | now at 2× | earlier at 4× | now at 4× |
 | --- | --: | --- | --- | --- | --- |
