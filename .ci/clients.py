@@ -35,7 +35,7 @@ GEOMETRIES = [
 
 
 # Properties named like the options of a search, which GDAL must not send as those options.
-API = json.loads((Path(__file__).parent.parent / "internal/api/openapi.json").read_text())
+API = json.loads((Path(__file__).parent.parent / "internal/node/api/openapi.json").read_text())
 OPTIONS = sorted({p["name"] for p in API["components"]["parameters"].values() if p["in"] == "query"} - {"datetime", "keywords", "instruments"})
 
 

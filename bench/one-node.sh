@@ -47,7 +47,7 @@ load() {
 
 fill() {
 	"$bin/tidewater" cluster init --dir "$dir" --nodes 1 ${2:+--base-port "$2"} >/dev/null
-	go test -C "$(dirname "$0")/.." ./internal/store -run none -bench Fill -benchtime 1x -timeout 0 -large "$(realpath "$node")/data/store" -fill "$1" >&2
+	go test -C "$(dirname "$0")/.." ./internal/storage/store -run none -bench Fill -benchtime 1x -timeout 0 -large "$(realpath "$node")/data/store" -fill "$1" >&2
 	mkdir "$dir/bench"
 	jq -n "{name: \"field\", seed: 23, archives: 1, records: $1, loaded: (now | todate)}" >"$dir/bench/corpus.json"
 	"$bin/tidewater" cluster up --dir "$dir" >/dev/null

@@ -57,7 +57,7 @@ choose() {
 start_tidewater() { taskset -c "$server_cpus" "$tidewater" cluster up --dir "$dir" --nodes "$archives" --base-port "$port" >/dev/null; }
 stop_tidewater() { [[ ! -e $dir/cluster.json ]] || "$tidewater" cluster down --dir "$dir" >/dev/null; }
 
-# The tuning is what journal/opensearch.md found to help. The index's own is in internal/kit/engine.
+# The tuning is what journal/opensearch.md found to help. The index's own is in internal/testing/tidebench/engine.
 opensearch_settings=(
 	discovery.type=single-node network.host=127.0.0.1 cluster.routing.allocation.disk.threshold_enabled=false
 	indices.memory.index_buffer_size=25% thread_pool.write.size=4

@@ -23,7 +23,7 @@ the roofline's row for the owner's queue again, which also holds the decoding of
 ## In the simulation
 
 `sim/cpu.go` gives processes cores to share in turns of 3 ms, with costs from the profile of 1,000 processes. The real planner, answerer and gossip run on it. Writes are
-imitated: they pass admission and take CPU at the owner and six others. `go test ./internal/sim -run TestOverload -large -v` finds the passing rate, jumps from no load to two and
+imitated: they pass admission and take CPU at the owner and six others. `go test ./internal/testing/sim -run TestOverload -large -v` finds the passing rate, jumps from no load to two and
 four times that, and goes back to 0.8 times. Seed 1, `field` mix. Goodput is of the 8 s that follow the first 3.
 
 | members | passing | peak | good at 2× | at 4× | late at 4×, first 3 s | then, of 6,000 to 133,000 | good 5 s after |

@@ -24,7 +24,7 @@ checksums. Its corpus and machine were not those below, so its figures do not co
 ## Method
 
 `go run ./experiments/engine` loads the benchmark corpus into real stores, and times searches together with the reading of their
-hits' bodies. `go test -bench . ./internal/index` compares codecs. The machine was a virtual AMD EPYC with 32 cores, **shared and
+hits' bodies. `go test -bench . ./internal/storage/index` compares codecs. The machine was a virtual AMD EPYC with 32 cores, **shared and
 overloaded** (load average 20 to 500). Variants ran side by side, and repeats still differed by up to 40%, so smaller gaps mean
 nothing. Figures in the tables of results are thread CPU time; the comparisons of orders are wall time.
 

@@ -49,7 +49,7 @@ A step is applied to the key that its archive had for its signer. Without that, 
 
 A node with 1,000 members merges a stale step under 500 later ones in 76 ms, and the stale node takes those 500 in 169 ms (one core of a busy machine).
 
-    go test ./internal/roster -run xx -bench Merge -cpu 1
+    go test ./internal/membership/roster -run xx -bench Merge -cpu 1
 
 `TestForks` adds stewards who sign on the two sides of a partition to the simulation's other faults. Seeds 1 to 3,000 pass with forks, and without.
 

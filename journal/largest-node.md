@@ -5,7 +5,7 @@ one full segment of `field` records 750 times, and ran a real node for the rest.
 
 ## Costs that followed the number of segments
 
-`go test ./internal/store -run none -bench Large -benchtime 1x`, with one writer and `GOMAXPROCS=4`. **The machine was shared**, at a load of 20 to 80.
+`go test ./internal/storage/store -run none -bench Large -benchtime 1x`, with one writer and `GOMAXPROCS=4`. **The machine was shared**, at a load of 20 to 80.
 Before is one run, on 5186d7a; after is the median of three.
 
 | | before: 12 | 750 | after: 12 | 750 | target at 750 |

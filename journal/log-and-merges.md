@@ -76,7 +76,7 @@ Deletions sit in the catalogue until a segment has 4,096 new ones, and then move
 
 Fixed size classes fit badly when bulks come in any size. Our rule has none: merge the longest run of smallest segments
 whose result is at least *g* times its largest input. Rewrites for each record, and then the mean number of segments, from
-the real rule on made-up sizes (`go test -v -run Policy ./internal/store`):
+the real rule on made-up sizes (`go test -v -run Policy ./internal/storage/store`):
 
 | *g* | 100,000 records by 1,000 | 5 million by 10,000 | 50 million by 1,000 |
 | --- | --- | --- | --- |

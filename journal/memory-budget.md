@@ -23,7 +23,7 @@ hold either. Neither saw what really took the memory: members' replies, which we
 
 ## What was built, and what each part gains
 
-**One budget, charged as bytes arrive** (`internal/memory`). Heads, bodies and members' replies all pay into the account of their request.
+**One budget, charged as bytes arrive** (`internal/base/memory`). Heads, bodies and members' replies all pay into the account of their request.
 It has two rules: hold no more than you leave free, and a client that has kept its request waiting for a second gives way when room is needed.
 The first is Choudhury and Hahne's dynamic threshold for switch buffers. It replaces a reserve for "small" requests, which needs a size to be chosen and is wrong for the next one up.
 Nothing waits while it holds memory, so there is no deadlock to reason about.

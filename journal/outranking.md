@@ -23,7 +23,7 @@ A floor goes to owners only once the replies show a match beyond the page. Other
 
 ```sh
 git apply experiments/waves/policies.patch
-go test ./internal/sim -run TestWaves -v -timeout 25m -members 1000 -records 10000000 -seed 7 -searches 1500   # 8 minutes, 40 GB
+go test ./internal/testing/sim -run TestWaves -v -timeout 25m -members 1000 -records 10000000 -seed 7 -searches 1500   # 8 minutes, 40 GB
 ```
 
 Every policy makes 1.8 probes, and every answer was complete. Times are virtual, so they count round trips and no CPU. Sizes grow with the root of the limit.

@@ -85,7 +85,7 @@ At 200 nodes, checking signatures was 66% of the CPU. Each head is now checked o
 ## 100,000 seeds
 
 Seeds 300,000 to 399,999 ran twice, on virtual machines of 4 AMD EPYC cores. A pass took about three core-hours. **No seed broke a rule about
-answers or saved data, but neither pass was clean.** Each seed below replays at its commit with `go test ./internal/sim -run 'TestSeeds$' -seed N -seeds 1`.
+answers or saved data, but neither pass was clean.** Each seed below replays at its commit with `go test ./internal/testing/sim -run 'TestSeeds$' -seed N -seeds 1`.
 
 | commit | passed | given up | failed |
 | --- | --- | --- | --- |

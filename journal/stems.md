@@ -5,7 +5,7 @@
 ## Options
 
 The figures are for the 246,738 plain words of three letters or more in Debian's `wamerican-huge` 2020.12.07 (SCOWL, by Kevin Atkinson):
-`go test ./internal/words -run WordList -v -words FILE`.
+`go test ./internal/model/words -run WordList -v -words FILE`.
 
 1. **Store stems beside words.** It needs more terms and keys, and a rebuild of every segment, for all archives whether anyone stems or not. Not built.
 2. **Search for the stem as a prefix, and filter the dictionary by the stemmer.** This was the first guess, and the word list spoke against it before it was built.

@@ -27,7 +27,7 @@ crypto/tls keeps its read buffer. A cold mesh under load failed for 50 s. Crosse
 
 ## What an ask costs
 
-`experiments/links` runs `internal/peer` alone. Each `.patch` beside it undoes one choice.
+`experiments/links` runs `internal/transport/peer` alone. Each `.patch` beside it undoes one choice.
 
 ```sh
 go build -o /tmp/links ./experiments/links && taskset -c 0-3 /tmp/links -for 6s    # add -reply 8192

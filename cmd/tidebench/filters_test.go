@@ -3,8 +3,8 @@ package main
 import (
 	"testing"
 
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/kit/driver"
+	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/tidebench/driver"
 )
 
 func TestFiltersAgreeWithAScanOnARealCluster(t *testing.T) {

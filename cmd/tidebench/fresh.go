@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/kit/driver"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 type freshOptions struct {

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/cluster"
-	"tidewater/internal/kit/history"
-	"tidewater/internal/kit/judge"
-	"tidewater/internal/kit/recorder"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/tidebench/history"
+	"tidewater/internal/testing/tidebench/judge"
+	"tidewater/internal/testing/tidebench/recorder"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 // recording holds the flags of the commands that record a history.

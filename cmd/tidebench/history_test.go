@@ -13,10 +13,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/kit/history"
-	"tidewater/internal/kit/judge"
-	"tidewater/internal/kit/recorder"
+	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/tidebench/history"
+	"tidewater/internal/testing/tidebench/judge"
+	"tidewater/internal/testing/tidebench/recorder"
 )
 
 // lie returns the address of a proxy that drops the last record of every page.

@@ -9,9 +9,9 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/load"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/load"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 type loadOptions struct {

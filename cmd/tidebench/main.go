@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/kit/corpus"
+	"tidewater/internal/testing/tidebench/corpus"
 )
 
 // errBroken means that the cluster was measured, and broke a promise.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/kit/driver"
+	"tidewater/internal/testing/cluster/clustertest"
+	"tidewater/internal/testing/tidebench/driver"
 )
 
 func tidebench(t *testing.T, dir, line string) (output string, err error) {

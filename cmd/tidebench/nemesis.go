@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/config"
-	"tidewater/internal/kit/history"
-	"tidewater/internal/kit/nemesis"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/tidebench/history"
+	"tidewater/internal/testing/tidebench/nemesis"
 )
 
 func newNemesisCommand() *cobra.Command {

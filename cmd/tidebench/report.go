@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/kit/driver"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 // judging holds the flags of the commands that judge a run.

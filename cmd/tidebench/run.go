@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/kit/driver"
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/driver"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 type runOptions struct {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/about"
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/model/about"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestOtherMembersShowHowAnArchiveDescribesItself(t *testing.T) {

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/mirror"
-	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/vfs"
 )
 
 func newAcceptLossCommand() *cobra.Command {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/backup"
-	"tidewater/internal/config"
-	"tidewater/internal/vfs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/backup"
+	"tidewater/internal/storage/vfs"
 )
 
 type backupOptions struct {

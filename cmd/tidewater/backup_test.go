@@ -6,9 +6,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestLostDataIsNotBackedUpAndARestoreWithdrawsAcceptLoss(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"os"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/config"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
 )
 
 // claim takes a node's folder. A process that has just been killed keeps it until

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestACommandWaitsForTheNodeThatIsEnding(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/testing/cluster"
 )
 
 const (

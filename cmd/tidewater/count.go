@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
+	"tidewater/internal/node/client"
 )
 
 // grouping is a value of --by. One of time has the layout of its keys and the step between them.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/planner"
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestAggregationsAgreeWithAScan(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/demo"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/demo"
 )
 
 type demoOptions struct {

@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestDemoLeavesNothingBehind(t *testing.T) {

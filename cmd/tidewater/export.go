@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tidewater/internal/exporter"
+	"tidewater/internal/files/exporter"
 )
 
 type exportOptions struct {

@@ -7,16 +7,16 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/client"
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/exporter"
-	"tidewater/internal/planner"
-	"tidewater/internal/query"
-	"tidewater/internal/record"
-	"tidewater/internal/store"
-	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
+	"tidewater/internal/files/exporter"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 )
 
 // fetch gathers the records of an export, and fails rather than leave out an archive that was meant.

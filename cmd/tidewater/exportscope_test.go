@@ -9,8 +9,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestAnOwnerCanExportAfterItsRemoval(t *testing.T) {

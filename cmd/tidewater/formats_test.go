@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // Each file in testdata/releases is a cluster as that version left it after a

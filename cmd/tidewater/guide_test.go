@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // runGuide runs the commands of a page of the docs, with only its ports changed.

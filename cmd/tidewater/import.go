@@ -9,8 +9,8 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/importer"
-	"tidewater/internal/when"
+	"tidewater/internal/files/dates"
+	"tidewater/internal/files/importer"
 )
 
 type importOptions struct {
@@ -90,9 +90,9 @@ func (o *importOptions) loads() bool {
 
 func runImport(ctx context.Context, o *importOptions, path string, out, errOut io.Writer) error {
 	if o.dayFirst {
-		o.Order = when.DayFirst
+		o.Order = dates.DayFirst
 	} else if o.monthFirst {
-		o.Order = when.MonthFirst
+		o.Order = dates.MonthFirst
 	}
 	im, err := importer.Open(ctx, path, o.Options)
 	if err != nil {

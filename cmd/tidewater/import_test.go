@@ -9,7 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestImportAndExport(t *testing.T) {

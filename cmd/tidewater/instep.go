@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/clock"
+	"tidewater/internal/base/clock"
 )
 
 // inStepFile lies in a mirror's folder, and changes each time the node says that the mirror holds every

@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/cluster"
+	"tidewater/internal/testing/cluster"
 )
 
 func newJanitorCommand() *cobra.Command {

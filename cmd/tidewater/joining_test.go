@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestJoiningGuide(t *testing.T) {

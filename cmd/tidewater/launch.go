@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/tuning"
+	"tidewater/internal/base/tuning"
+	"tidewater/internal/testing/cluster"
 )
 
 // sessionSize is how many of a cluster's processes share a session. Linux divides

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/importer"
-	"tidewater/internal/sources"
+	"tidewater/internal/files/importer"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/config"
 )
 
 // writerFlags reach an archive's own node, for the commands that change its records.

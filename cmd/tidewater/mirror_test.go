@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // ledger writes to one node of a cluster, and remembers what was acknowledged.

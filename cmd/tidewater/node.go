@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/roster"
-	"tidewater/internal/steward"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/steward"
+	"tidewater/internal/node/config"
 )
 
 type nodeInitOptions struct {

@@ -18,9 +18,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func logOf(t *testing.T, c *clustertest.Cluster, node int) string {

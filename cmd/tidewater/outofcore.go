@@ -7,8 +7,8 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
 )
 
 // threadsPerCore is for a store that is larger than memory. Go does not know when a thread waits for a

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/planner"
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestASearchWaitsForAPausedMemberAsLongAsItsClientDoes(t *testing.T) {

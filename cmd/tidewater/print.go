@@ -15,9 +15,9 @@ import (
 	"github.com/tidwall/gjson"
 	"golang.org/x/term"
 
-	"tidewater/internal/client"
-	"tidewater/internal/planner"
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/planner"
 )
 
 // steersTerminal reports whether a character could move the cursor, start an

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/store"
-	"tidewater/internal/vfs"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 )
 
 func newPurgeCommand() *cobra.Command {

@@ -8,9 +8,9 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/node/client"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // filesWith returns the files under dir that have a text, in any case.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/backup"
-	"tidewater/internal/config"
-	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/backup"
+	"tidewater/internal/storage/vfs"
 )
 
 func newRestoreCommand() *cobra.Command {

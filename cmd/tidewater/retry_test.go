@@ -9,11 +9,11 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
-	"tidewater/internal/sources"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // A delete reaches the node's disk and not its mirror's. No second attempt may then find that there is nothing to do.

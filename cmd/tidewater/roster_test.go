@@ -11,9 +11,9 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestANodeRefusesAStepBeforeTheLastHasSettled(t *testing.T) {

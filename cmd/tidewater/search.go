@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
-	"tidewater/internal/planner"
-	"tidewater/internal/query"
+	"tidewater/internal/model/query"
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/planner"
 )
 
 var errPartial = errors.New("the answer is partial: records that match may be missing")

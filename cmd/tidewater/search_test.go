@@ -7,10 +7,10 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestSearchExplainAndStatus(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
-	"tidewater/internal/config"
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
 )
 
 // addNodeFlags says which node a command reads from.

@@ -15,16 +15,14 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/api"
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/headroom"
-	"tidewater/internal/hugepage"
-	"tidewater/internal/memory"
+	"tidewater/internal/base/memory"
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/node"
-	"tidewater/internal/store"
-	"tidewater/internal/tuning"
-	"tidewater/internal/vfs"
+	"tidewater/internal/node/api"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 )
 
 func newServeCommand() *cobra.Command {
@@ -37,8 +35,8 @@ func newServeCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
-			headroom.Keep(limits.Target)
-			headroom.Allow(int64(2*min(runtime.GOMAXPROCS(0), 16)-1) * 8 << 20) // garbage comes as fast as cores make it
+			memory.KeepNear(limits.Target)
+			memory.AllowGarbage(int64(2*min(runtime.GOMAXPROCS(0), 16)-1) * 8 << 20) // garbage comes as fast as cores make it
 			addThreadsForDisk(dir)
 			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
 		},
@@ -123,7 +121,7 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
 	if tuning.On() {
-		hugepage.Advise()
+		tuning.AdviseHugePages()
 	}
 	for {
 		if err := restoreFromMirror(ctx, dir, cfg, log); err != nil {

@@ -12,13 +12,12 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/api"
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/hugepage"
+	"tidewater/internal/base/tuning"
 	"tidewater/internal/node"
-	"tidewater/internal/tuning"
-	"tidewater/internal/vfs"
+	"tidewater/internal/node/api"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/vfs"
 )
 
 // loadMirror reads a mirror's folder, and returns what runs it.
@@ -30,7 +29,7 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 	log := slog.New(slog.NewTextHandler(logTo, nil)).With("mirror_of", cfg.Archive)
 	return func(ctx context.Context) error {
 		if tuning.On() {
-			hugepage.Advise()
+			tuning.AdviseHugePages()
 		}
 		m, err := node.OpenMirror(dir, cfg, func() bool { return mend(dir, log) }, log)
 		if err != nil {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/client"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/importer"
-	"tidewater/internal/sources"
+	"tidewater/internal/files/importer"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // owner runs commands against one node, as its operator would.

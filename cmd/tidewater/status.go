@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
+	"tidewater/internal/node/client"
 )
 
 type statusOptions struct {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/client"
-	"tidewater/internal/config"
-	"tidewater/internal/roster"
-	"tidewater/internal/steward"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/steward"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
 )
 
 type stewardOptions struct {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/config"
-	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
 )
 
 func newVouchCommand() *cobra.Command {

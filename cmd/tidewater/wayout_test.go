@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/cluster"
-	"tidewater/internal/cluster/clustertest"
-	"tidewater/internal/config"
+	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 // outsider is a node that a test makes beside its cluster.

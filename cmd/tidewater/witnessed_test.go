@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/cluster/clustertest"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestAnOldFolderUndoesNothingAmongThreeMembers(t *testing.T) {

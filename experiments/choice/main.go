@@ -17,10 +17,10 @@ import (
 	"net/http"
 	"slices"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/kit/oracle"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 type reply struct {

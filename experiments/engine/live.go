@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/record"
-	"tidewater/internal/store"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
 )
 
 // writeLive applies the mix's writes, with their flushes and merges. Eight requests

@@ -16,9 +16,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/store"
-	"tidewater/internal/vfs"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/tidebench/corpus"
 )
 
 var (

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/kit/mixquery"
-	"tidewater/internal/query"
-	"tidewater/internal/store"
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/mixquery"
 )
 
 // variants are the kinds that the mix lacks, and the kind on which each is based.

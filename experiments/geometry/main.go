@@ -13,7 +13,7 @@ import (
 	"github.com/peterstace/simplefeatures/geom"
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/geo"
+	"tidewater/internal/model/geo"
 )
 
 type edge struct{ a, b geom.XY }

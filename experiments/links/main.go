@@ -1,6 +1,6 @@
 //go:build linux
 
-// Command links measures internal/peer alone: many processes warm a full mesh,
+// Command links measures internal/transport/peer alone: many processes warm a full mesh,
 // and then ask each other at random. journal/transport.md has the results.
 package main
 
@@ -18,10 +18,10 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/roster/rostertest"
-	"tidewater/internal/vfs"
-	"tidewater/internal/wire"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/peer"
+	"tidewater/internal/transport/wire"
 )
 
 var (

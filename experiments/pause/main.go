@@ -25,8 +25,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/kit/testbed"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/testbed"
 )
 
 const (

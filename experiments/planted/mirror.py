@@ -19,4 +19,4 @@ FAULTS = [
 ]
 
 sys.argv[1:1] = ["-run", "TestMirrors|TestStories/mirror"]
-plant("internal/member", FAULTS)
+plant("internal/node/core", FAULTS)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants one fault of outranking at a time in internal/planner, and shows which tests find it.
+"""Plants one fault of outranking at a time in internal/search/planner, and shows which tests find it.
 
 Run from the root of the repository. The faults go in through `go test -overlay`, so no file changes.
 Arguments go to the simulation, such as `-seeds 200`.
@@ -22,4 +22,4 @@ FAULTS = [
     ("A write in `after` does not lift a bound", "eliminate.go", "t.after[0].Seq > e.Seq", "false"),
 ]
 
-plant("internal/planner", FAULTS)
+plant("internal/search/planner", FAULTS)

@@ -20,7 +20,7 @@ def plant(package: str, faults: list[tuple[str, str, str, str]]) -> None:
             open(tmp + "/planted.go", "w").write(source.replace(old, new))
             json.dump({"Replace": {path: tmp + "/planted.go"}}, open(tmp + "/overlay.json", "w"))
             tests = len(re.findall(r"^--- FAIL", run_tests(tmp + "/overlay.json", "./" + package), re.M))
-            sim = run_tests(tmp + "/overlay.json", "./internal/sim", "-run", "TestSeeds$|TestStories", *sys.argv[1:])
+            sim = run_tests(tmp + "/overlay.json", "./internal/testing/sim", "-run", "TestSeeds$|TestStories", *sys.argv[1:])
         stories, seeds = len(re.findall(r"--- FAIL: TestStories/", sim)), len(re.findall(r": seed \d+: ", sim))
         missed += tests + stories == 0
         print(f"| {name} | {tests} | {stories} | {seeds} |", flush=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plants one fault of witnessed writes at a time in internal/witness, and shows which tests find it.
+"""Plants one fault of witnessed writes at a time in internal/membership/witness, and shows which tests find it.
 
 Run from the root of the repository. Arguments go to the simulation, such as `-seeds 200`.
 """
@@ -20,4 +20,4 @@ FAULTS = [
     ("A planner takes one witness too few", "standing.go", "need := pledge.ReadQuorum(len(witnesses))", "need := max(pledge.ReadQuorum(len(witnesses))-1, 1)"),
 ]
 
-plant("internal/witness", FAULTS)
+plant("internal/membership/witness", FAULTS)

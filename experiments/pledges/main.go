@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/kit/mix"
-	"tidewater/internal/pledge"
-	"tidewater/internal/query"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
 )
 
 const archives, searches, draws = 1000, 4000, 1000

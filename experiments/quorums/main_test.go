@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/pledge"
+	"tidewater/internal/membership/pledge"
 )
 
 func TestTheModelHasTheQuorumsOfTheProduct(t *testing.T) {

@@ -17,7 +17,7 @@ import (
 
 	segmenter "github.com/clipperhouse/uax29/v2/words"
 
-	"tidewater/internal/words"
+	"tidewater/internal/model/words"
 )
 
 var (

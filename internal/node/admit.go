@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tidewater/internal/admission"
+	"tidewater/internal/search/admission"
 )
 
 var errOverloaded = errors.New("this node is overloaded")

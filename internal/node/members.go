@@ -4,15 +4,15 @@ import (
 	"runtime/debug"
 	"time"
 
-	"tidewater/internal/about"
-	"tidewater/internal/geo"
-	"tidewater/internal/manifest"
-	"tidewater/internal/pledge"
-	"tidewater/internal/property"
-	"tidewater/internal/record"
-	"tidewater/internal/view"
-	"tidewater/internal/wire"
-	"tidewater/internal/witness"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/about"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
 )
 
 // Member is one member of the roster as this node sees it.

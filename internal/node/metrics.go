@@ -6,8 +6,8 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
-	"tidewater/internal/answer"
-	"tidewater/internal/store"
+	"tidewater/internal/search/answer"
+	"tidewater/internal/storage/store"
 )
 
 // meters are the metrics that the node updates itself. The rest are read from its parts.

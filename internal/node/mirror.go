@@ -13,29 +13,29 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/admission"
-	"tidewater/internal/clock"
-	"tidewater/internal/config"
-	"tidewater/internal/logs"
-	"tidewater/internal/member"
-	"tidewater/internal/mirror"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
-	"tidewater/internal/vfs"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/logs"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/peer"
+	"tidewater/internal/transport/wire"
 )
 
 // Mirror is one running mirror. It is safe for concurrent use.
 type Mirror struct {
-	core   *member.Mirror
+	core   *core.Mirror
 	cfg    *config.Mirror
 	log    *slog.Logger
 	noisy  *slog.Logger
 	socket *peer.Shared
 	mesh   atomic.Pointer[peer.Mesh] // nil unless the roster has this mirror
 
-	wake          [member.Tasks]chan struct{}
-	runners       [member.Tasks]int
+	wake          [core.Tasks]chan struct{}
+	runners       [core.Tasks]int
 	threads       threads
 	rosterChanged chan struct{}
 }
@@ -44,15 +44,15 @@ type Mirror struct {
 // Mend repairs what damage it can without the node, and reports whether it did.
 func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
-	m.runners[member.Mirroring], m.runners[member.Witnessing], m.runners[member.Compacting] = 1, 1, 2
-	m.runners[member.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
+	m.runners[core.Mirroring], m.runners[core.Witnessing], m.runners[core.Compacting] = 1, 1, 2
+	m.runners[core.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
 	for task := range m.wake {
 		m.wake[task] = make(chan struct{}, m.runners[task])
 	}
-	m.core, err = member.OpenMirror(member.Config{
+	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
-		Wake: func(task member.Task) { notify(m.wake[task]) }, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
+		Wake: func(task core.Task) { notify(m.wake[task]) }, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func()) error {
 	})
 	running.Go(func() {
 		for ctx.Err() == nil {
-			if wait(ctx, noting, member.Idle) && follower.InStep() {
+			if wait(ctx, noting, core.Idle) && follower.InStep() {
 				inStep()
 			}
 		}
@@ -88,15 +88,15 @@ func (m *Mirror) Run(ctx context.Context, inStep func()) error {
 	running.Go(func() { m.keepMesh(ctx) })
 	for task, runners := range m.runners {
 		for range runners {
-			running.Go(func() { runTask(ctx, m.wake[task], func() time.Duration { return m.step(member.Task(task)) }) })
+			running.Go(func() { runTask(ctx, m.wake[task], func() time.Duration { return m.step(core.Task(task)) }) })
 		}
 	}
 	running.Wait()
 	return m.core.Close()
 }
 
-func (m *Mirror) step(task member.Task) time.Duration {
-	if task == member.Compacting {
+func (m *Mirror) step(task core.Task) time.Duration {
+	if task == core.Compacting {
 		defer m.threads.lendIfLong()()
 	}
 	return m.core.Run(task)
@@ -112,7 +112,7 @@ func (m *Mirror) keepMesh(ctx context.Context) {
 			}
 			m.failed(err)
 		}
-		wait(ctx, m.rosterChanged, member.Idle)
+		wait(ctx, m.rosterChanged, core.Idle)
 	}
 }
 
@@ -135,14 +135,14 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	m.log.Info("the roster has this mirror, so members may search it", "roster", known.Number)
 	m.mesh.Store(mesh)
 	defer m.mesh.Store(nil)
-	notify(m.wake[member.Witnessing])
+	notify(m.wake[core.Witnessing])
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running.Go(func() { _ = mesh.Run(ctx) }) // its listener closes without error
 	for ctx.Err() == nil {
-		wait(ctx, m.rosterChanged, member.Idle)
+		wait(ctx, m.rosterChanged, core.Idle)
 		next := chain.Current()
 		if id, admitted := m.core.Self(); !admitted || id != self || m.core.Chain() != chain || !next.Keeps(known) {
 			break

@@ -16,21 +16,21 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/admission"
-	"tidewater/internal/clock"
-	"tidewater/internal/config"
-	"tidewater/internal/datadir"
-	"tidewater/internal/logs"
-	"tidewater/internal/member"
-	"tidewater/internal/peer"
-	"tidewater/internal/roster"
-	"tidewater/internal/vfs"
-	"tidewater/internal/wire"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/logs"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/peer"
+	"tidewater/internal/transport/wire"
 )
 
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
-	member *member.Member
+	member *core.Member
 	mesh   *peer.Mesh
 	chain  *roster.Chain
 	cfg    *config.Config
@@ -41,8 +41,8 @@ type Node struct {
 	metrics *metrics.Set
 	meters  meters
 
-	wake    [member.Tasks]chan struct{}
-	runners [member.Tasks]int
+	wake    [core.Tasks]chan struct{}
+	runners [core.Tasks]int
 	threads threads
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
@@ -66,8 +66,8 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	for task := range n.wake {
 		n.runners[task] = 1
 	}
-	n.runners[member.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
-	n.runners[member.Compacting] = min(max(runtime.GOMAXPROCS(0)/2, 2), 4) // a flush, a long merge and short ones
+	n.runners[core.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
+	n.runners[core.Compacting] = min(max(runtime.GOMAXPROCS(0)/2, 2), 4) // a flush, a long merge and short ones
 	n.longWrites = make(chan struct{}, runtime.GOMAXPROCS(0)+1)
 	for task := range n.wake {
 		n.wake[task] = make(chan struct{}, n.runners[task])
@@ -84,14 +84,14 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 		return nil, err
 	}
 	n.mesh, err = peer.New(peer.Config{
-		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: member.IsRequest,
+		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	n.member, err = member.Open(member.Config{
+	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
 		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
@@ -133,7 +133,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for task, runners := range n.runners {
 		for range runners {
 			group.Go(func() error {
-				runTask(ctx, n.wake[task], func() time.Duration { return n.step(member.Task(task)) })
+				runTask(ctx, n.wake[task], func() time.Duration { return n.step(core.Task(task)) })
 				return nil
 			})
 		}

@@ -3,7 +3,7 @@ package node
 import (
 	"fmt"
 
-	"tidewater/internal/store"
+	"tidewater/internal/storage/store"
 )
 
 // Snapshot returns the node's own records, which the caller releases. It fails

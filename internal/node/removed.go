@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/bucket"
-	"tidewater/internal/planner"
-	"tidewater/internal/query"
-	"tidewater/internal/roster"
-	"tidewater/internal/store"
-	"tidewater/internal/wire"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/wire"
 )
 
 // searchRemoved answers at a node that has learnt of its own removal, so that its owner can still export.

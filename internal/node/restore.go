@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/config"
-	"tidewater/internal/member"
-	"tidewater/internal/mirror"
-	"tidewater/internal/pledge"
-	"tidewater/internal/roster"
-	"tidewater/internal/vfs"
-	"tidewater/internal/witness"
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/vfs"
 )
 
 // Restorer makes the data of a node that has a mirror as new as the mirror's, before the node is opened.
@@ -54,7 +54,7 @@ func (r *Restorer) Run(ctx context.Context) {
 		if r.Problem() == nil {
 			cancel()
 		}
-		return min(wait, member.Idle)
+		return min(wait, core.Idle)
 	})
 }
 

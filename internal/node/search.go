@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/planner"
+	"tidewater/internal/search/planner"
 )
 
 // Search plans and runs a search on the caller's goroutine. If ctx ends first, it gives up on whoever has not answered.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/manifest"
-	"tidewater/internal/view"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
 )
 
 // silenceEvery is how often the log may tell of members that went silent or returned.

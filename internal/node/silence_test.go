@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/manifest"
+	"tidewater/internal/summary/manifest"
 )
 
 func TestEachChangeOfSilenceIsLoggedOnce(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/node/core"
 )
 
 // Ready returns nil once the node answers for its records and has heard from the
@@ -41,7 +41,7 @@ func (n *Node) logStatus(ctx context.Context) {
 				n.log.Warn(problem)
 			}
 		}
-		wait(ctx, n.statusMoved, member.Idle)
+		wait(ctx, n.statusMoved, core.Idle)
 	}
 }
 

@@ -4,18 +4,18 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/member"
+	"tidewater/internal/node/core"
 )
 
 // runTask calls step at once, and then whenever it is due or woken, until ctx ends.
 func runTask(ctx context.Context, woken <-chan struct{}, step func() time.Duration) {
-	timer := time.NewTimer(member.Idle)
+	timer := time.NewTimer(core.Idle)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		switch wait := step(); {
 		case wait <= 0:
 			continue
-		case wait < member.Idle:
+		case wait < core.Idle:
 			timer.Reset(wait)
 		}
 		select {
@@ -26,18 +26,18 @@ func runTask(ctx context.Context, woken <-chan struct{}, step func() time.Durati
 	}
 }
 
-func (n *Node) step(task member.Task) time.Duration {
-	if task == member.Summarising || task == member.Compacting {
+func (n *Node) step(task core.Task) time.Duration {
+	if task == core.Summarising || task == core.Compacting {
 		defer n.threads.lendIfLong()()
 	}
 	wait := n.member.Run(task)
-	if task == member.Answering && wait == 0 {
+	if task == core.Answering && wait == 0 {
 		n.lendForAsks()
 	}
 	return wait
 }
 
-func (n *Node) wakeTask(task member.Task) { notify(n.wake[task]) }
+func (n *Node) wakeTask(task core.Task) { notify(n.wake[task]) }
 
 func notify(c chan struct{}) {
 	select {

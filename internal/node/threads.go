@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/tuning"
+	"tidewater/internal/base/tuning"
 )
 
 const (

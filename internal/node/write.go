@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
-	"tidewater/internal/member"
-	"tidewater/internal/mirror"
-	"tidewater/internal/store"
-	"tidewater/internal/witness"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/core"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/store"
 )
 
 // witnessWait is how long a write waits for its witnesses, to store a wider pledge or an addendum, before it is
@@ -22,7 +22,7 @@ const (
 )
 
 // Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
-func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err error) {
+func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err error) {
 	began, long := time.Now(), len(ops) >= longWrite
 	for {
 		changed := n.nextChange()
@@ -34,7 +34,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err e
 	if ack.Ticket != nil {
 		applied := time.Now()
 		if unstored := n.await(ctx, ack.Ticket, long); unstored != nil {
-			ack, err = member.Ack{}, unstored
+			ack, err = core.Ack{}, unstored
 		} else {
 			ack.Wait = max(ack.Wait-time.Since(applied), ack.Ticket.Held()-n.clock().Mono, 0)
 		}
@@ -55,7 +55,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack member.Ack, err e
 	return ack, nil
 }
 
-func (n *Node) await(ctx context.Context, ticket *member.Ticket, long bool) error {
+func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error {
 	began, woken := time.Now(), make(chan struct{}, 1)
 	for {
 		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
@@ -80,7 +80,7 @@ const longWrite = 250
 
 // apply lets only a few long writes run at once. Each that is runnable would
 // put a turn between every search and its reply.
-func (n *Node) apply(ops []store.Op) (member.Ack, error) {
+func (n *Node) apply(ops []store.Op) (core.Ack, error) {
 	if len(ops) < longWrite {
 		return n.member.Write(ops)
 	}

@@ -6,7 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
 )
 
 // Entry is a key with the time of the newest record that has it, rounded up to a second.

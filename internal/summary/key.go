@@ -5,7 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 )
 

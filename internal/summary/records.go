@@ -4,9 +4,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/property"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 )
 

@@ -4,8 +4,8 @@ import (
 	"io"
 	"slices"
 
-	"tidewater/internal/property"
-	"tidewater/internal/record"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
 )
 
 // The name and version of a segment's summary.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
 )
 
 // MaxSteps is the most spans in Steps.

@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/property"
-	"tidewater/internal/record"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/wire"
+	"tidewater/internal/transport/wire"
 )
 
 // A stored summary. Numbers are varints, times are in seconds, and each block follows its length.

@@ -12,11 +12,11 @@ package summary
 import (
 	"slices"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/property"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary/cells"
-	"tidewater/internal/words"
 )
 
 // The versions of what a summary means. Raise the low byte of one with any change to that half.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 )
 

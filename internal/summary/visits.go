@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"tidewater/internal/record"
+	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 )
 

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/record"
-	"tidewater/internal/store"
-	"tidewater/internal/vfs"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/tidebench/corpus"
 )
 
 const batch, batchesEach = 20, 6

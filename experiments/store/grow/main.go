@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/kit/corpus"
-	"tidewater/internal/record"
-	"tidewater/internal/store"
-	"tidewater/internal/vfs"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/tidebench/corpus"
 )
 
 var (

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/commitlog"
-	"tidewater/internal/vfs"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/vfs"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
 )
 
 const (

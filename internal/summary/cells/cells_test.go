@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
-	"tidewater/internal/wire"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
 )
 
 const year = 365 * 24 * 3600e6

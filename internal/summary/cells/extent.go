@@ -1,8 +1,8 @@
 package cells
 
 import (
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
 )
 
 // extent is what follows from a table's cells. The zero extent covers nothing.

@@ -3,7 +3,7 @@ package cells
 import (
 	"slices"
 
-	"tidewater/internal/geo"
+	"tidewater/internal/model/geo"
 )
 
 const (

@@ -3,8 +3,8 @@ package cells
 import (
 	"math"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
 )
 
 // maxBoxes is the most parts of a region that are searched for one by one.

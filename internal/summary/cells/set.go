@@ -7,9 +7,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"tidewater/internal/geo"
-	"tidewater/internal/record"
-	"tidewater/internal/wire"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
 )
 
 const (

@@ -1,6 +1,6 @@
 package cells
 
-import "tidewater/internal/cpu"
+import "tidewater/internal/base/cpu"
 
 // warmKids is how many groups below each are fetched. A search mostly ends in one of the first.
 const warmKids = 3

@@ -1,0 +1,4 @@
+package tuning
+
+// AdviseHugePages does nothing, since macOS takes no such advice.
+func AdviseHugePages() {}

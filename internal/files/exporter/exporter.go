@@ -1,0 +1,216 @@
+// Package exporter saves every match of a search as GeoJSON, NDJSON, CSV or GeoParquet.
+package exporter
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/tidwall/pretty"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/query"
+	"tidewater/internal/node/client"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/vfs"
+)
+
+// A page that is not complete is asked for this often, in case a node was only slow.
+const (
+	attempts   = 3
+	retryPause = 300 * time.Millisecond
+)
+
+// Result holds all the matches on disk. Nothing is written out until the last
+// page is in, so an export that fails leaves no file that looks whole.
+type Result struct {
+	Records int
+	// Partial is set if any page was, and Missing lists the archives that any page lacked.
+	Partial bool
+	Missing []planner.Missing
+
+	spool *os.File // one Feature a line
+	// took is how long the last page took.
+	took time.Duration
+}
+
+// Searcher gives the pages of a search, as client.Client does.
+type Searcher interface {
+	Search(context.Context, client.Search) (*client.Page, error)
+}
+
+// Fetch pages through a search, and reports the number of records so far after each page.
+func Fetch(ctx context.Context, node Searcher, search client.Search, progress func(records int)) (*Result, error) {
+	spool, err := vfs.ScratchFile()
+	if err != nil {
+		return nil, err
+	}
+	r := &Result{spool: spool}
+	if err := r.fetch(ctx, node, search, progress); err != nil {
+		return nil, errors.Join(err, r.Close())
+	}
+	return r, nil
+}
+
+// Close releases the records.
+func (r *Result) Close() error { return r.spool.Close() }
+
+func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search, progress func(int)) error {
+	search.Limit = query.MaxLimit
+	page, err := r.page(ctx, node, &search)
+	if err != nil {
+		return err
+	}
+	ranked := rankingFor(search.Q, search.Stem, page.Next)
+	if ranked != nil {
+		search.SortBy, r.Partial, r.Missing = "", false, nil
+		page, err = r.page(ctx, node, &search)
+	}
+	for ; err == nil; page, err = r.page(ctx, node, &search) {
+		if err = r.keep(page, ranked); err != nil || page.Next == "" {
+			break
+		}
+		search.Cursor = page.Next
+		progress(r.Records)
+	}
+	if err != nil || ranked == nil {
+		return err
+	}
+	sorted, err := ranked.sort(r.spool)
+	if err == nil {
+		err, r.spool = r.spool.Close(), sorted
+	}
+	return err
+}
+
+// keep adds a page to the spool, and to the ranking unless that is nil.
+func (r *Result) keep(page *client.Page, ranked *ranking) error {
+	lines := make([]byte, 0, len(page.JSON))
+	for _, feature := range page.Features {
+		feature = pretty.UglyInPlace(feature)
+		if lines = append(append(lines, feature...), '\n'); ranked != nil {
+			if err := ranked.add(feature); err != nil {
+				return err
+			}
+		}
+	}
+	r.Records += len(page.Features)
+	_, err := r.spool.Write(lines)
+	return err
+}
+
+// ask first tries a deadline that fits the last page's time, and only then the export's own.
+// The delete of a record on a page waits for that page's whole deadline.
+func (r *Result) ask(ctx context.Context, node Searcher, search client.Search) (*client.Page, error) {
+	const slack = 4
+	began, brief := time.Now(), search
+	defer func() { r.took = time.Since(began) }()
+	if brief.DeadlineMS = max(planner.DefaultDeadline, slack*r.took).Milliseconds(); brief.DeadlineMS < search.DeadlineMS {
+		page, err := node.Search(ctx, brief)
+		if err != nil || page.Coverage.Status == planner.Complete || page.Coverage.Status == planner.Partial && r.Partial && len(r.unforeseen(page)) == 0 {
+			return page, err
+		}
+	}
+	return node.Search(ctx, search)
+}
+
+// unforeseen returns the archives that a page lacks, and that no page before it did.
+func (r *Result) unforeseen(page *client.Page) []planner.Missing {
+	return slices.DeleteFunc(slices.Clone(page.Coverage.Missing), func(m planner.Missing) bool {
+		return slices.ContainsFunc(r.Missing, func(known planner.Missing) bool { return known.Archive == m.Archive })
+	})
+}
+
+// page asks for fewer records after a refusal, since a page of large ones may be too much for a node.
+func (r *Result) page(ctx context.Context, node Searcher, search *client.Search) (*client.Page, error) {
+	for attempt := 1; ; attempt++ {
+		page, err := r.ask(ctx, node, *search)
+		if err != nil {
+			return nil, err
+		}
+		refused, missing := page.Coverage.Status == planner.Refused, r.unforeseen(page)
+		switch {
+		case page.Coverage.Status == planner.Complete:
+			search.Limit = min(2*search.Limit, query.MaxLimit)
+			return page, nil
+		case attempt < attempts && (refused || !r.Partial || len(missing) > 0):
+			search.Limit = max(1, search.Limit/16)
+		case refused:
+			return nil, fmt.Errorf("refused, and nothing was written: %s%s", page.Refusal, ListMissing(page.Coverage.Missing))
+		default:
+			r.Partial, r.Missing = true, append(r.Missing, missing...)
+			search.Limit = min(2*search.Limit, query.MaxLimit)
+			return page, nil
+		}
+		if !clock.Sleep(ctx, retryPause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// ListMissing names each archive and its reason, to end a message with.
+func ListMissing(missing []planner.Missing) (text string) {
+	for _, m := range missing {
+		text += fmt.Sprintf("; missing: %s (%s)", m.Archive, m.Reason)
+	}
+	return text
+}
+
+// each calls visit with every Feature, in the order of the search.
+func (r *Result) each(visit func(feature string) error) error {
+	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	lines := bufio.NewReaderSize(r.spool, 1<<16)
+	for range r.Records {
+		line, err := lines.ReadString('\n')
+		if err != nil {
+			return err
+		}
+		if err := visit(line[:len(line)-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// coverage says, in JSON, whether the export is whole.
+func (r *Result) coverage() string {
+	status := planner.Complete
+	if r.Partial {
+		status = planner.Partial
+	}
+	text, _ := json.Marshal(map[string]any{"status": status, "missing": append([]planner.Missing{}, r.Missing...)}) // these types always encode
+	return string(text)
+}
+
+// WriteGeoJSON writes a FeatureCollection, whose coverage member says whether it is whole.
+func (r *Result) WriteGeoJSON(w io.Writer) error {
+	out, separator := bufio.NewWriterSize(w, 1<<16), "\n"
+	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, r.coverage())
+	err := r.each(func(feature string) error {
+		_, err := fmt.Fprint(out, separator, feature)
+		separator = ",\n"
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Fprint(out, "\n]}\n")
+	return out.Flush()
+}
+
+// WriteNDJSON writes one Feature a line.
+func (r *Result) WriteNDJSON(w io.Writer) error {
+	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	_, err := io.Copy(w, r.spool)
+	return err
+}

@@ -1,0 +1,75 @@
+package exporter
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/vfs"
+)
+
+func parquetOf(t *testing.T, r Result, features ...string) *parquet.File {
+	t.Helper()
+	var err error
+	if r.spool, err = vfs.ScratchFile(); err != nil {
+		t.Fatal(err)
+	}
+	defer r.Close()
+	for _, feature := range features {
+		fmt.Fprintln(r.spool, feature)
+	}
+	r.Records = len(features)
+	var out bytes.Buffer
+	if err := r.WriteParquet(&out); err != nil {
+		t.Fatal(err)
+	}
+	file, err := parquet.OpenFile(bytes.NewReader(out.Bytes()), int64(out.Len()))
+	if err != nil || file.NumRows() != int64(len(features)) {
+		t.Fatal(file, err)
+	}
+	return file
+}
+
+func TestAColumnHasATypeThatHoldsAllItsValues(t *testing.T) {
+	for _, c := range []struct{ name, first, second, want string }{
+		{"x", "1", "null", "INT(64,true) [1 <null>]"}, {"x", "1", "2.5", "DOUBLE [1 2.5]"}, {"x", "true", "false", "BOOLEAN [true false]"},
+		{"x", "9007199254740993", "0.5", "STRING [9007199254740993 0.5]"}, {"x", "99999999999999999999", "1", "STRING [99999999999999999999 1]"},
+		{"x", "7", `"007"`, "STRING [7 007]"}, {"x", `{"a":1}`, "[2]", `JSON [{"a":1} [2]]`}, {"x", `["a","b"]`, "[]", "STRING [a b <null>]"},
+		{"updated", `"1970-01-01T01:00:01+01:00"`, `"0001-01-01T00:00:00Z"`, "TIMESTAMP(isAdjustedToUTC=true,unit=MICROS) [1000000 -62135596800000000]"},
+		{"updated", `"1970-01-01T00:00:00Z"`, `"soon"`, "STRING [1970-01-01T00:00:00Z soon]"}, {"Geometry", `"a"`, `"b"`, "STRING [a b]"},
+	} {
+		const feature = `{"id":"a","geometry":null,"properties":{%q:%s}}`
+		file := parquetOf(t, Result{}, fmt.Sprintf(feature, c.name, c.first), fmt.Sprintf(feature, c.name, c.second))
+		paths := file.Schema().Columns()
+		last, _ := file.Schema().Lookup(paths[len(paths)-1]...)
+		rows, values := make([]parquet.Row, 2), []string{}
+		_, _ = parquet.NewReader(file).ReadRows(rows)
+		for _, row := range rows {
+			for _, v := range row {
+				if v.Column() == last.ColumnIndex {
+					values = append(values, v.String())
+				}
+			}
+		}
+		if got := fmt.Sprint(last.Node.Type(), " ", values); got != c.want || !strings.HasSuffix(paths[len(paths)-1][0], c.name) {
+			t.Errorf("%+v: got %s in %s", c, got, paths)
+		}
+	}
+}
+
+func TestParquetMetadataHasTheShapesAndTheCoverage(t *testing.T) {
+	file := parquetOf(t, Result{Partial: true, Missing: []planner.Missing{{Archive: "b"}}},
+		`{"geometry":{"type":"Point","coordinates":[1,2,3]}}`, `{"geometry":null}`, `{"geometry":{"type":"LineString","coordinates":[[-4,5],[6,7]]}}`)
+	geo, _ := file.Lookup("geo")
+	coverage, _ := file.Lookup(coverageKey)
+	got := gjson.Get(geo, "columns.geometry.[geometry_types,bbox]").Raw + gjson.Get(coverage, "[status,missing.0.archive]").Raw
+	if want := `[["LineString","Point Z"],[-4,2,6,7]]["partial","b"]`; got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+	parquetOf(t, Result{})
+}

@@ -1,0 +1,153 @@
+package importer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"tidewater/internal/model/record"
+)
+
+var errDuplicate = errors.New("duplicate id")
+
+// batch is the records of one write, one a line, and for each its row, labelled with its id.
+type batch struct {
+	lines []byte
+	rows  []BadRow
+}
+
+// collector gathers converted rows into batches. It gives no two records one id, so batches may be written in any order.
+type collector struct {
+	out Output
+	// prefix begins every id.
+	prefix string
+	// mark, if not nil, is a further property and the two braces that end a record.
+	mark []byte
+	// checkLast, if not nil, may refuse the record of a table's last row.
+	checkLast func(ctx context.Context, line []byte, lastCell string) error
+	ids       seen
+	roll      roll
+	summary   Summary
+	first     []byte
+}
+
+func (im *Import) newCollector(out Output) *collector {
+	return &collector{out: out, prefix: im.options.IDPrefix}
+}
+
+func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- *batch) error {
+	b := new(batch)
+	for chunk := range chunks {
+		if len(b.lines) >= batchBytes && len(chunk.rows) > 0 { // so the last row is in the last batch
+			next := &batch{lines: make([]byte, 0, batchBytes+batchBytes/4), rows: make([]BadRow, 0, len(b.rows))}
+			if err := send(ctx, batches, b); err != nil {
+				return err
+			}
+			b = next
+		}
+		<-chunk.converted
+		for i := range chunk.rows {
+			if err := c.take(b, &chunk.rows[i], &chunk.features[i]); err != nil {
+				return err
+			}
+		}
+		c.out.Progress(chunk.bytesRead)
+	}
+	if err := c.dropIfCut(ctx, b); err != nil || len(b.lines) == 0 {
+		return err
+	}
+	return send(ctx, batches, b)
+}
+
+// take adds a row's record to b, or rejects the row.
+func (c *collector) take(b *batch, r *row, f *feature) error {
+	if f.id != "" {
+		f.id = c.prefix + f.id
+	}
+	if f.err == nil {
+		if err := c.settleID(f, r.line); err != nil {
+			return err
+		}
+	}
+	if f.err == nil {
+		f.err = c.appendTo(b, r, f)
+	}
+	c.count(r, f)
+	c.roll.noteRow(r, f)
+	if f.err != nil {
+		return c.noteBad(r, f)
+	}
+	return nil
+}
+
+func (c *collector) appendTo(b *batch, r *row, f *feature) error {
+	lines := appendRecord(b.lines, f.id, f.rest)
+	if c.mark != nil {
+		lines = append(lines[:len(lines)-len("}}")], c.mark...)
+	}
+	// The prefix and the mark may have taken it past a limit, and a node would refuse the whole batch.
+	if line := lines[len(b.lines):]; len(line) > record.MaxSize/2 || len(f.id) > record.MaxIDSize {
+		if _, err := record.Parse(line); err != nil {
+			return err
+		}
+	}
+	if c.first == nil {
+		c.first = bytes.Clone(lines)
+	}
+	b.lines = append(lines, '\n')
+	b.rows = append(b.rows, BadRow{Line: r.line, LastLine: r.lastLine, Ordinal: r.ordinal, Label: f.id})
+	return nil
+}
+
+// settleID numbers equal rows that have no id, and tells apart equal ids from
+// different collections. Any other repeat is a bad row.
+func (c *collector) settleID(f *feature, line int) error {
+	if f.derived {
+		before, err := c.ids.add("\xff"+f.id, 1, 1) // no id holds this byte
+		if before > 0 {
+			f.id += "-" + strconv.FormatUint(before+1, 10)
+			c.summary.Repeated++
+		}
+		if err != nil {
+			return err
+		}
+	}
+	first, err := c.ids.add(f.id, uint64(line), 0)
+	if err == nil && f.collection != "" {
+		var sameCollection uint64
+		sameCollection, err = c.ids.add(f.collection+"\xff"+f.id, uint64(line), 0)
+		if renamed := f.collection + ":" + f.id; err == nil && first > 0 && sameCollection == 0 && len(renamed) <= record.MaxIDSize {
+			f.id = renamed
+			if first, err = c.ids.add(f.id, uint64(line), 0); first == 0 {
+				c.summary.Renamed++
+			}
+		}
+	}
+	if first > 0 {
+		f.err = fmt.Errorf("%w: the row on line %d has it too, and is the one loaded", errDuplicate, first)
+	}
+	return err
+}
+
+func (c *collector) count(r *row, f *feature) {
+	if f.err != nil {
+		bad := BadRow{Line: r.line, LastLine: r.lastLine, Ordinal: r.ordinal, Cause: f.err}
+		if f.id != "" && !f.derived {
+			bad.Label = f.id
+		} else if len(r.cells) > 0 {
+			bad.Label = r.cells[0]
+		}
+		c.summary.Bad++
+		c.out.Reject(bad)
+		return
+	}
+	c.summary.Records++
+	if f.unplaced {
+		c.summary.Unplaced++
+	}
+	if f.undated {
+		c.summary.Undated++
+	}
+}

@@ -1,0 +1,219 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/model/record"
+)
+
+// feature is a converted row. Its id is apart, since it depends on the rows before.
+type feature struct {
+	id         string
+	derived    bool   // the id is a hash of the row
+	collection string // where an exported record came from
+	rest       []byte // the JSON after the id
+	undated    bool
+	unplaced   bool
+	err        error
+}
+
+func appendRecord(dst []byte, id string, rest []byte) []byte {
+	return append(appendString(append(dst, `{"id":`...), id), rest...)
+}
+
+// converter turns rows into features. Each goroutine has its own.
+type converter struct {
+	*Import
+	item    item
+	scratch []byte
+	// written is the title and the description of the row, and marked the names of its other text.
+	written [2]string
+	marked  []string
+}
+
+func (c *converter) convert(r *row) (f feature) {
+	if f.err = c.item.read(r, c.format); f.err != nil {
+		return f
+	}
+	if f.err = c.readID(&f); f.err != nil {
+		return f
+	}
+	if f.err = c.writeRest(&f, r.size); f.err != nil {
+		return f
+	}
+	if c.surelyValid(r, &f) {
+		return f
+	}
+	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.
+	c.scratch = appendRecord(c.scratch[:0], f.id, f.rest)
+	_, f.err = record.Parse(c.scratch)
+	return f
+}
+
+// surelyValid holds for a small record that is made only of cells that were
+// checked as they were read. It spares most rows of a table a second parse,
+// which would cost as much as all the rest.
+func (c *converter) surelyValid(r *row, f *feature) bool {
+	return r.cells != nil && !c.layout.exported && c.item.columns.value(c.layout.position.shape) == "" && len(f.rest) < record.MaxSize/2 &&
+		len(f.id) <= record.MaxIDSize && !strings.ContainsRune(f.id, utf8.RuneError)
+}
+
+func (c *converter) writeRest(f *feature, size int) error {
+	it, l := &c.item, &c.layout
+	times, err := l.times.read(it.columns)
+	if err != nil {
+		return err
+	}
+	geometry, geometryFrom, err := l.position.geometry(it)
+	if err != nil {
+		return err
+	}
+	if err := l.times.checkZone(it.columns, geometry); err != nil {
+		return err
+	}
+	f.undated, f.unplaced = times.undated, geometry == ""
+	if l.exported {
+		it.restoreExported()
+	}
+	b := append(make([]byte, 0, size+size/2+256), `,"type":"Feature","geometry":`...)
+	if f.unplaced {
+		geometry = "null"
+	}
+	b = appendJSON(b, geometry)
+	for _, m := range it.members {
+		if !isOneOf(m.name, "id type geometry properties") && (m.name != "bbox" || geometryFrom[0] == "") {
+			b = appendJSON(appendKey(b, m.name), m.json)
+		}
+	}
+	b = append(b, `,"properties":{"datetime":`...)
+	if times.values[0] == "" {
+		b = append(b, "null"...)
+	} else {
+		b = appendString(b, times.values[0])
+	}
+	for i, t := range times.values[1:] {
+		if t != "" {
+			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
+		}
+	}
+	b = c.appendText(b)
+	c.marked = c.marked[:0]
+	b = c.appendTags(b, "keywords", l.keywords)
+	b = c.appendTags(b, "instruments", l.instruments)
+	f.rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
+	return nil
+}
+
+func (c *converter) appendText(b []byte) []byte {
+	columns, l := c.item.columns, &c.layout
+	title := columns.prose(cmp.Or(l.title, "title"))
+	b = appendProse(b, "title", title)
+	var text field
+	if len(l.text) == 0 {
+		text = columns.prose("description")
+	}
+	for _, name := range l.text {
+		switch f := columns.prose(name); {
+		case text.text == "" && (f.text != "" || name == "description"):
+			text = f
+		case f.text != "" && !hasParagraph(text.text, f.text): // as in an exported table
+			text = field{text: text.text + "\n\n" + f.text}
+		}
+	}
+	c.written = [2]string{title.text, text.text}
+	return appendProse(b, "description", text)
+}
+
+func appendProse(b []byte, name string, f field) []byte {
+	switch {
+	case f.name == name && (strings.HasPrefix(f.json, `"`) || f.json == "null"):
+		return append(appendKey(b, name), f.json...)
+	case f.text != "":
+		return appendString(appendKey(b, name), f.text)
+	}
+	return b
+}
+
+func (c *converter) appendTags(b []byte, name, column string) []byte {
+	f := c.item.columns.get(cmp.Or(column, name))
+	if f.name == name && strings.HasPrefix(f.json, "[") {
+		return appendJSON(appendKey(b, name), f.json)
+	}
+	tags := spreadsheet.SplitList(f.text)
+	if len(tags) == 0 {
+		return b
+	}
+	b = append(appendKey(b, name), '[')
+	for _, tag := range tags {
+		b = append(appendString(b, tag), ',')
+	}
+	return append(b[:len(b)-1], ']')
+}
+
+// appendColumns keeps every column that the record does not already hold under
+// its name or as its geometry. One whose name the record needs becomes source_NAME.
+func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand bool) []byte {
+	l, isFeature := &c.layout, len(c.item.members) > 0 || c.layout.exported
+	for _, f := range c.item.columns {
+		name, held := f.name, false
+		switch name {
+		case "datetime", "start_datetime", "end_datetime":
+			held = timesStand || name == l.times.start || name == l.times.end
+		case record.TextProperty:
+			c.marked = append(c.marked, spreadsheet.SplitList(f.text)...)
+			continue
+		case "title":
+			held = name == cmp.Or(l.title, name)
+		case "description":
+			held = len(l.text) == 0 || slices.Contains(l.text, name)
+		case "keywords":
+			held = name == cmp.Or(l.keywords, name)
+		case "instruments":
+			if held = name == cmp.Or(l.instruments, name); held {
+				c.mark(name, f)
+			}
+		default:
+			if isFeature || name == "" || name != geometryFrom[0] && name != geometryFrom[1] && (name != "id" || l.id != name) {
+				b = c.appendProperty(b, name, f)
+			}
+			continue
+		}
+		if !held && f.text != "" {
+			for name = "source_" + name; c.item.columns.get(name).name != ""; {
+				name = "source_" + name
+			}
+			b = c.appendProperty(b, name, f)
+		}
+	}
+	return b
+}
+
+func (c *converter) appendProperty(b []byte, name string, f field) []byte {
+	b = appendKey(b, name)
+	at := len(b)
+	if b = c.appendValue(b, f); b[at] == '"' || b[at] == '[' {
+		c.mark(name, f)
+	}
+	return b
+}
+
+func (c *converter) appendValue(b []byte, f field) []byte {
+	if f.json != "" {
+		return appendJSON(b, f.json)
+	}
+	number := f.text
+	if c.layout.decimalComma && len(number) <= maxDigits+2 {
+		if strings.Contains(number, ".") { // 1.234 may be a thousand or so
+			return appendString(b, f.text)
+		}
+		number = strings.Replace(number, ",", ".", 1)
+	}
+	if isPlainNumber(number) && f.name != c.layout.id {
+		return append(b, number...)
+	}
+	return appendString(b, f.text)
+}

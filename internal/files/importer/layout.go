@@ -1,0 +1,131 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tidewater/internal/files/dates"
+	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/model/record"
+)
+
+// layout says which columns give each part of a record. An empty name means none.
+type layout struct {
+	id        string
+	idNamed   bool // by a flag: it beats a Feature's own, and every row needs one
+	times     timeLayout
+	position  positionLayout
+	title     string
+	text      []string
+	textNamed bool // by a flag: no other column is marked as text
+	// zoneColumns are no text, or "new york" would find every row in that zone.
+	zoneColumns map[string]bool
+	keywords    string
+	instruments string
+
+	decimalComma bool
+	exported     bool // the table is one that export wrote
+}
+
+func (im *Import) chooseLayout(s *sample) error {
+	o, l := &im.options, &im.layout
+	t, isTable := im.format.(*table)
+	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
+	l.id = cmp.Or(o.ID, s.find(idNames, func(name string) bool {
+		values := s.values(name)
+		slices.Sort(values)
+		return key(name) == "id" || len(slices.Compact(values))*2 > len(values)
+	}))
+	if err := l.times.choose(s, o, func() *dates.Evidence { return &im.survey().times }); err != nil {
+		return err
+	}
+	if err := l.position.choose(s, o, im.survey); err != nil {
+		return err
+	}
+	l.exported = isTable && len(s.names) > len(spreadsheet.FeatureColumns) && slices.Equal(s.names[:len(spreadsheet.FeatureColumns)], spreadsheet.FeatureColumns)
+	l.chooseText(s, o, isTable)
+	l.zoneColumns = map[string]bool{}
+	for _, name := range s.filter(namesZones) {
+		l.zoneColumns[name] = true
+	}
+	l.decimalComma = isTable && t.delimiter != ',' && (s.share(l.position.lat.degrees, hasComma) > 0 ||
+		slices.ContainsFunc(s.names, func(name string) bool { return s.share(name, provesDecimalComma) > 0.5 }))
+	return nil
+}
+
+func hasComma(text string) bool { return strings.Contains(text, ",") }
+
+// provesDecimalComma holds for 3,5 but not for 3,500.
+func provesDecimalComma(text string) bool {
+	whole, fraction, ok := strings.Cut(text, ",")
+	return ok && len(fraction) != 3 && isPlainNumber(whole+"."+fraction)
+}
+
+func (l *layout) chooseText(s *sample, o *Options, isTable bool) {
+	l.title, l.text = cmp.Or(o.Title, s.find(titleNames, nil)), o.Text
+	l.instruments = cmp.Or(o.Instruments, s.find(instrumentNames, nil))
+	if len(o.Text) > 0 { // keywords are searched as text, and the user has said what is
+		l.keywords = cmp.Or(o.Keywords, s.find("keywords", nil))
+		return
+	}
+	l.keywords = cmp.Or(o.Keywords, s.find(keywordNames, nil))
+	if (!isTable || l.exported) && slices.Contains(s.names, "description") {
+		l.text = []string{"description"}
+		return
+	}
+	for wanted := range strings.FieldsSeq(textNames) {
+		l.text = append(l.text, s.filter(func(name string) bool {
+			return strings.HasSuffix(key(name), wanted) && name != l.title && name != record.TextProperty
+		})...)
+	}
+	if len(l.text) == 0 && !s.hasMember("stac_version") {
+		used := append(l.times.columns(), l.id, l.position.lon.degrees, l.position.lat.degrees, l.position.shape, l.title, l.keywords, l.instruments, record.SourceProperty)
+		l.text = s.filter(func(name string) bool { return !slices.Contains(used, name) && s.share(name, isProse) > 0.5 })
+	}
+}
+
+func isProse(text string) bool {
+	return strings.Contains(text, " ") && strings.IndexFunc(text, unicode.IsLetter) == 0
+}
+
+// Choice is one decision about how to read the file.
+type Choice struct{ Part, Source string }
+
+func (im *Import) describe(s *sample) []Choice {
+	l := &im.layout
+	id, position := cmp.Or(l.id, "made from each row's content (--id names a column)"), l.position.String()
+	if s.hasMember("id") && !l.idNamed {
+		id = "each feature's own"
+	}
+	if s.hasMember("geometry") && !l.position.pointNamed {
+		position = "each feature's geometry"
+	}
+	if position == "" && slices.ContainsFunc(s.items, func(it item) bool { g, _ := it.bareGeometry(); return g != "" }) {
+		position = "each geometry"
+	}
+	text := strings.Join(l.text, ", ")
+	if !l.textNamed {
+		text = join(", and ", text, "every other column of text")
+	}
+	choices := []Choice{
+		{"format", im.format.String()},
+		{"id", id},
+		{"time", l.times.String()},
+		{"position", cmp.Or(position, "none (--lon and --lat name columns)")},
+		{"title", cmp.Or(l.title, "none (--title names a column)")},
+		{"text", text},
+		{"keywords", l.keywords},
+		{"instruments", l.instruments},
+	}
+	if l.decimalComma {
+		choices = append(choices, Choice{"numbers", "with decimal commas"})
+	}
+	return slices.DeleteFunc(choices, func(c Choice) bool { return c.Source == "" })
+}
+
+// join leaves out empty parts.
+func join(separator string, parts ...string) string {
+	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), separator)
+}

@@ -1,0 +1,153 @@
+package importer
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+)
+
+// uploaders lets a node parse one batch while it saves another.
+const uploaders = 3
+
+// Load says how a file's records enter an archive.
+type Load struct {
+	// Source is the name that each record remembers.
+	Source string
+	// Replace lets a row change a record of another source, or of none.
+	Replace bool
+	// Sync deletes the source's records that the file lacks.
+	Sync bool
+	// DryRun changes nothing, and reports what would change.
+	DryRun bool
+
+	// Reject and Progress are as in Output, except that conflicts come out of order. Reject is never called concurrently.
+	Reject   func(BadRow)
+	Progress func(bytes int64)
+	// Leaving is told of each record that Sync is about to delete.
+	Leaving func(sources.Listed)
+}
+
+// Report says what a load did. Records counts the rows that were read, conflicts included.
+type Report struct {
+	Summary
+	// First is the file's first record.
+	First                      []byte
+	Added, Replaced, Unchanged int
+	// Of the unchanged records, Adopted took the source, and Foreign kept another.
+	Adopted, Foreign int
+	Conflicts        int
+	sources.Deletion
+	// Spared counts the records that Sync would have deleted but for Doubt, which says
+	// why the file may have rows that were not seen.
+	Spared int
+	Doubt  error
+}
+
+// Saved counts the rows that the archive holds.
+func (r *Report) Saved() int { return r.Added + r.Replaced + r.Unchanged }
+
+// SourceOf returns the default source of a file: a hash of its full path, with links resolved,
+// and of the sheet if one is named, so that syncing one sheet deletes nothing of another.
+// Changing it would turn the next import of every file into conflicts.
+func SourceOf(path, sheet string) (string, error) {
+	full, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	if info, err := os.Stat(full); err == nil && !info.Mode().IsRegular() && !info.IsDir() {
+		return "", fmt.Errorf("%s is a pipe, which has no lasting name: give --source", path)
+	}
+	if full = resolve(full); sheet != "" {
+		full += "\x00" + strings.ToLower(sheet)
+	}
+	sum := sha256.Sum256([]byte(full))
+	return "file-" + hex.EncodeToString(sum[:8]), nil
+}
+
+// resolve follows the links in as much of an absolute path as exists.
+func resolve(path string) string {
+	if resolved, err := filepath.EvalSymlinks(path); err == nil {
+		return resolved
+	}
+	if dir := filepath.Dir(path); dir != path {
+		return filepath.Join(resolve(dir), filepath.Base(path))
+	}
+	return path
+}
+
+// CheckSource refuses a name that no record could remember.
+func CheckSource(name string) error {
+	if name == "" || len(name) > record.MaxSourceSize || !utf8.ValidString(name) {
+		return fmt.Errorf("--source needs a name of 1 to %d bytes of UTF-8", record.MaxSourceSize)
+	}
+	return nil
+}
+
+// Load writes the whole file to a node, and only then deletes. After an error, the report says how far it came.
+func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
+	before, err := im.file.Stat()
+	if err != nil {
+		return report, err
+	}
+	var mu sync.Mutex // guards report and l.Reject while rows are read and written
+	reject := func(bad BadRow) {
+		mu.Lock()
+		defer mu.Unlock()
+		l.Reject(bad)
+	}
+	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
+	defer c.ids.close()
+	c.mark = append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
+	if l.Sync && !im.endsInLineBreak() {
+		c.checkLast = to.checkWhole
+	}
+	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
+		result, err := to.Import(ctx, b.lines, l.Replace, l.DryRun)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		report.add(result)
+		b.rejectConflicts(result.Conflicts, l.Reject)
+		return nil
+	})
+	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
+		err = l.sync(ctx, to, &c.ids, im.doubt(c, before), &report)
+	}
+	return report, err
+}
+
+func (r *Report) add(batch sources.Imported) {
+	r.Added, r.Replaced, r.Unchanged = r.Added+batch.Added, r.Replaced+batch.Replaced, r.Unchanged+batch.Unchanged
+	r.Adopted, r.Foreign, r.Conflicts = r.Adopted+batch.Adopted, r.Foreign+batch.Foreign, r.Conflicts+len(batch.Conflicts)
+}
+
+var errNoSource = errors.New("it would change a record that has no source, written through the API or by an earlier release")
+
+// rejectConflicts lists the rows of conflicts, which are in the batch's order.
+func (b *batch) rejectConflicts(conflicts []sources.Conflict, reject func(BadRow)) {
+	for _, row := range b.rows {
+		if len(conflicts) == 0 {
+			return
+		}
+		if row.Label != conflicts[0].ID {
+			continue
+		}
+		if row.Cause = errNoSource; conflicts[0].Source != "" {
+			row.Cause = fmt.Errorf("it would change a record of another source, %.80q", conflicts[0].Source)
+		}
+		reject(row)
+		conflicts = conflicts[1:]
+	}
+}

@@ -1,0 +1,81 @@
+package importer
+
+import (
+	"fmt"
+
+	"tidewater/internal/files/dates"
+	"tidewater/internal/model/record"
+)
+
+// Options override what the importer would choose. Errors name them as the
+// flags of the import command.
+type Options struct {
+	// Names of columns or properties.
+	ID, Time, TimeOfDay, End, EndTimeOfDay string
+	Lon, Lat                               string
+	Title, Keywords, Instruments           string
+	Text                                   []string
+
+	IDPrefix string // begins every id
+
+	Zone      string // of times that name none; UTC if empty
+	Order     dates.Order
+	FirstYear int
+	Epoch     string // a when.Unit, or such as "days since 1950-01-01"
+	Format    string // of dates, such as DDMMYY
+	Undated   string // the time of rows that have none
+
+	Lon360      bool // longitudes over 180 are west of Greenwich
+	AssumeWGS84 bool // whatever system the file names
+
+	Sheet       string // of a workbook; its first visible one if empty
+	Encoding    string // of a file without a byte order mark; UTF-8 if empty
+	LooseQuotes bool
+}
+
+type namedColumn struct {
+	flag string
+	name *string
+}
+
+func (o *Options) columns() []namedColumn {
+	columns := []namedColumn{
+		{"id", &o.ID}, {"time", &o.Time}, {"time-of-day", &o.TimeOfDay}, {"end", &o.End}, {"end-time-of-day", &o.EndTimeOfDay},
+		{"lon", &o.Lon}, {"lat", &o.Lat}, {"title", &o.Title}, {"keywords", &o.Keywords}, {"instruments", &o.Instruments},
+	}
+	for i := range o.Text {
+		columns = append(columns, namedColumn{"text", &o.Text[i]})
+	}
+	return columns
+}
+
+// timeColumn returns what the options say about every column of times, and the time of rows that have none.
+func (o *Options) timeColumn() (c dates.Column, undated *record.Span, err error) {
+	c.FirstYear, c.YearLast = o.FirstYear, o.Order != dates.Unknown
+	c.Order = func() dates.Order { return o.Order }
+	if o.FirstYear < 0 || o.FirstYear > 9900 {
+		return c, nil, fmt.Errorf("--first-year: %d is not a year from 1 to 9900", o.FirstYear)
+	}
+	if o.Zone != "" {
+		if c.Zone, err = dates.Zone(o.Zone); err != nil {
+			return c, nil, fmt.Errorf("--timezone: %w", err)
+		}
+	}
+	if o.Undated != "" {
+		span, err := c.Read(o.Undated, "")
+		if err != nil {
+			return c, nil, fmt.Errorf("--undated: %w", err)
+		}
+		undated = &span
+	}
+	if c.Format = dates.ParseFormat(o.Format); c.Format == "" && o.Format != "" {
+		return c, nil, fmt.Errorf("--date-format: %q is not a pattern such as YYYYMMDD, DD/MM/YY or YYYYMMDDhhmm", o.Format)
+	}
+	var ok bool
+	if unit := dates.Unit(o.Epoch); unit.Valid() {
+		c.Unit, c.Epoch = unit, unit.Epoch()
+	} else if c.Epoch, ok = dates.ParseEpoch(o.Epoch); !ok && o.Epoch != "" {
+		return c, nil, fmt.Errorf(`--epoch: %q is not s, ms, us, ns, excel, or such as "days since 1950-01-01"`, o.Epoch)
+	}
+	return c, undated, nil
+}

@@ -1,0 +1,151 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/files/dates"
+	"tidewater/internal/model/record"
+)
+
+var stacTimeNames = [...]string{"datetime", "start_datetime", "end_datetime"}
+
+// rowTimes is the time of one row.
+type rowTimes struct {
+	values  [3]string // of stacTimeNames
+	stand   bool      // they are the row's own columns of those names
+	undated bool
+}
+
+// stacTimes returns the values of stacTimeNames, if they are valid.
+func stacTimes(columns fields) (values [3]string, parsed [3]record.Time) {
+	for i, name := range stacTimeNames {
+		f := columns.get(name)
+		if f.text == "" && (f.json == "" || f.json == "null") {
+			continue
+		}
+		t, err := record.ParseTime(f.text)
+		if err != nil {
+			return [3]string{}, parsed
+		}
+		// The node refuses a leap second, which many clients cannot read.
+		if values[i], parsed[i] = f.text, t; f.json == "" || f.text[17:19] == "60" {
+			values[i] = t.String()
+		}
+	}
+	return values, parsed
+}
+
+func (t *timeLayout) read(columns fields) (rowTimes, error) {
+	name := t.start
+	if t.stac {
+		values, parsed := stacTimes(columns)
+		span, instant := record.Span{Start: parsed[1], End: parsed[2]}, record.Span{Start: parsed[0], End: parsed[0]}
+		switch hasSpan := values[1] != "" && values[2] != ""; {
+		case hasSpan && span.Start > span.End:
+			return rowTimes{}, errors.New("start_datetime is after end_datetime")
+		case hasSpan && values[0] != "" && contradicts(columns, instant, span):
+			if !t.instantNamed {
+				return rowTimes{}, conflict(columns, span)
+			}
+		case hasSpan || values[0] != "":
+			return rowTimes{values: values, stand: true}, nil
+		}
+		if slices.Contains(stacTimeNames[:], name) && columns.value(name) == "" && columns.value("datetime") != "" {
+			name = "datetime"
+		}
+	}
+	if date := columns.value(name); date == "" || dates.Undated(date) {
+		return t.orUndated(fmt.Errorf("%s is missing", cmp.Or(name, "the time")))
+	}
+	span, err := t.readSpan(columns, name)
+	if errors.Is(err, dates.ErrPlaceholder) {
+		return t.orUndated(err)
+	} else if err != nil {
+		return rowTimes{}, err
+	}
+	if text := columns.value("datetime"); t.stac && name == "start_datetime" && text != "" {
+		if instant, err := t.starts.Read(text, ""); err != nil {
+			return rowTimes{}, fmt.Errorf("datetime: %w", err)
+		} else if contradicts(columns, instant, span) {
+			return rowTimes{}, conflict(columns, span)
+		}
+	}
+	times := rowTimes{values: [3]string{span.Start.String()}}
+	if span.End > span.Start {
+		times.values[1], times.values[2] = times.values[0], span.End.String()
+	}
+	return times, nil
+}
+
+// contradicts reports whether a row would show one time and be found by another.
+// In JSON an hour is let pass, since satellites' catalogues often stamp a scene just outside its span.
+func contradicts(columns fields, instant, span record.Span) bool {
+	const hour = 3600e6
+	if wholeDays := (span.End+1)%1e6 == 0; columns.get("datetime").json != "" && !wholeDays {
+		span.Start, span.End = span.Start-hour, span.End+hour
+	}
+	return !span.Overlaps(instant)
+}
+
+func conflict(columns fields, span record.Span) error {
+	return fmt.Errorf("datetime, %.60s, conflicts with start_datetime and end_datetime, %v to %v; change all three, or give --time datetime",
+		columns.value("datetime"), span.Start, span.End)
+}
+
+func (t *timeLayout) orUndated(cause error) (rowTimes, error) {
+	if t.undated == nil {
+		return rowTimes{}, fmt.Errorf("%w; --undated gives such rows a time, as in --undated 1990/2020", cause)
+	}
+	return rowTimes{values: [3]string{"", t.undated.Start.String(), t.undated.End.String()}, undated: true}, nil
+}
+
+func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, err error) {
+	readDate := func(c dates.Column, clock string) (record.Span, error) {
+		if t.inParts {
+			return c.ReadParts(dates.Parts{
+				Year: columns.value(name), Month: columns.value(t.month), Day: columns.value(t.day), DayOfYear: columns.value(t.dayOfYear),
+			}, clock)
+		}
+		return c.Read(columns.value(name), clock)
+	}
+	clock := t.starts.clock(columns.value(t.startClock))
+	if t.startsInHours && clock != "" {
+		clock = fmt.Sprintf("%s:%02s:%02s", clock, columns.value(t.minute), columns.value(t.second))
+	}
+	if half := columns.value(t.half); clock != "" && half != "" && !strings.HasSuffix(strings.ToUpper(clock), "M") {
+		clock += " " + half
+	}
+	if span, err = readDate(t.zoned(&t.starts, columns), clock); err != nil {
+		return span, fmt.Errorf("%s: %w", name, err)
+	}
+	var end record.Span
+	switch date, clock := columns.value(t.end), t.ends.clock(columns.value(t.endClock)); {
+	case date != "":
+		end, err = t.zoned(&t.ends, columns).Read(date, clock)
+	case clock != "":
+		end, err = readDate(t.zoned(&t.ends, columns), clock)
+	default:
+		return span, nil
+	}
+	if errors.Is(err, dates.ErrPlaceholder) { // as if the end were blank
+		return span, nil
+	} else if err != nil {
+		return span, fmt.Errorf("%s: %w", join(" + ", t.end, t.endClock), err)
+	}
+	if span.End = end.End; span.End < span.Start {
+		return span, fmt.Errorf("the end, %v, is before the start, %v", span.End, span.Start)
+	}
+	return span, nil
+}
+
+// clock gives back the leading zeros of a time of day.
+func (c *timeColumn) clock(text string) string {
+	if len(text) < c.clockDigits && allDigits(text) {
+		return strings.Repeat("0", c.clockDigits-len(text)) + text
+	}
+	return text
+}

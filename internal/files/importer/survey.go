@@ -1,0 +1,96 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/files/dates"
+)
+
+// evidence is what all the rows of a file show about its columns. The first
+// rows are not enough, since the last may contradict them.
+type evidence struct {
+	times    dates.Evidence
+	lon, lat signs
+}
+
+// prepare decides how the file is read.
+func (im *Import) prepare(ctx context.Context) (err error) {
+	if err := im.unpack(ctx); err != nil {
+		return err
+	}
+	if im.format, err = im.detectFormat(); err != nil {
+		return err
+	}
+	s, err := im.readSample(ctx)
+	if err != nil {
+		return err
+	}
+	if len(s.items) > 0 { // otherwise its rows will say what is wrong
+		if err := s.resolve(&im.options); err != nil {
+			return err
+		}
+	}
+	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx) })
+	if err := im.chooseLayout(s); err != nil {
+		return err
+	}
+	times := &im.layout.times
+	order, needed := times.starts.Order, new(atomic.Bool)
+	times.starts.Order = func() dates.Order {
+		needed.Store(true)
+		return order()
+	}
+	if err := im.firstQuestion(s); err != nil {
+		return errors.Join(ctx.Err(), err)
+	}
+	if needed.Load() {
+		times.orderNote = map[dates.Order]string{dates.DayFirst: "day first", dates.MonthFirst: "month first"}[order()]
+	}
+	im.Choices = append(im.describeSheet(), im.describe(s)...)
+	return nil
+}
+
+// gather reads the whole file. If that is cut short, it has no evidence to give.
+func (im *Import) gather(ctx context.Context) *evidence {
+	e, l, p := new(evidence), &im.layout, im.newPass()
+	var it item
+	for r := range p.rows(im.format) {
+		if ctx.Err() != nil {
+			return new(evidence)
+		}
+		if it.read(&r, im.format) == nil {
+			e.times.Add(it.columns.value(l.times.start))
+			e.times.Add(it.columns.value(l.times.end))
+			e.lon.add(it.columns.value(l.position.lon.degrees))
+			e.lat.add(it.columns.value(l.position.lat.degrees))
+		}
+	}
+	if p.err != nil {
+		return new(evidence)
+	}
+	return e
+}
+
+// firstQuestion asks once what would otherwise be asked about most rows.
+func (im *Import) firstQuestion(s *sample) (first error) {
+	questions := 0
+	for i := range s.items {
+		_, err := im.layout.times.read(s.items[i].columns)
+		if !isQuestion(err) {
+			_, _, err = im.layout.position.geometry(&s.items[i])
+		}
+		if isQuestion(err) {
+			if questions++; first == nil {
+				first = fmt.Errorf("line %d: %w. Nothing was loaded", s.lines[i], err)
+			}
+		}
+	}
+	if questions*2 <= len(s.items) {
+		return nil
+	}
+	return first
+}

@@ -1,0 +1,185 @@
+package importer
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+)
+
+// idsPerSearch keeps a list of the longest ids within the 1 MiB that a search allows.
+const idsPerSearch = 1000
+
+// roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.
+// A sync deletes only when every row is accounted for by an id.
+type roll struct {
+	// doubt is about the first bad row that could stand for any record.
+	doubt error
+	// lastInDoubt is set if the last row so far could be the start of a longer one.
+	lastInDoubt bool
+	// cells is the most that any row has had.
+	cells int
+	// lastCell ends the last row so far, if that is a table's and gave a record.
+	lastCell string
+}
+
+func (l *roll) noteRow(r *row, f *feature) {
+	l.lastInDoubt = r.cells != nil && (f.err != nil || len(r.cells) < l.cells)
+	l.cells = max(l.cells, len(r.cells))
+	if l.lastCell = ""; f.err == nil && len(r.cells) > 0 {
+		l.lastCell = strings.TrimSpace(r.cells[len(r.cells)-1])
+	}
+}
+
+var errCutCell = errors.New("the file seems cut short, since it ends without a line break in the middle of a stored value; add a line break if that is meant")
+
+// dropIfCut makes a bad row of the last, which ends b, if the file was cut inside its last cell.
+func (c *collector) dropIfCut(ctx context.Context, b *batch) error {
+	if c.checkLast == nil || c.roll.lastCell == "" {
+		return nil
+	}
+	start := bytes.LastIndexByte(b.lines[:len(b.lines)-1], '\n') + 1
+	err := c.checkLast(ctx, b.lines[start:], c.roll.lastCell)
+	if !errors.Is(err, errCutCell) {
+		return err
+	}
+	bad := b.rows[len(b.rows)-1]
+	b.lines, b.rows = b.lines[:start], b.rows[:len(b.rows)-1]
+	bad.Cause, c.roll.doubt = err, cmp.Or(c.roll.doubt, err)
+	c.summary.Records--
+	c.summary.Bad++
+	c.out.Reject(bad)
+	return nil
+}
+
+// checkWhole returns errCutCell if the stored record has a longer value, with the same start, where a row has its last cell.
+func (u *Uploader) checkWhole(ctx context.Context, line []byte, lastCell string) error {
+	row := gjson.ParseBytes(line)
+	var stored []byte
+	err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+		stored, err = u.Node.Get(ctx, u.Archive, row.Get("id").String())
+		return err
+	})
+	if err == nil && cuts(row, gjson.ParseBytes(stored), lastCell) {
+		return errCutCell
+	}
+	return err
+}
+
+func cuts(row, stored gjson.Result, cell string) bool {
+	if row.Type != gjson.JSON {
+		return strings.HasSuffix(row.String(), strings.TrimSuffix(cell, ".")) && stored.String() != row.String() && strings.HasPrefix(stored.String(), row.String())
+	}
+	for key, value := range row.ForEach {
+		if cuts(value, stored.Get(gjson.Escape(key.String())), cell) {
+			return true
+		}
+	}
+	return false
+}
+
+// unreadKey is the key in seen of a bad row's id. No id holds its first byte.
+func unreadKey(id string) string { return "\xfe" + id }
+
+// noteBad protects the record of a bad row.
+func (c *collector) noteBad(r *row, f *feature) error {
+	var why string
+	switch {
+	case f.id == "" || f.derived: // a derived id changes with any edit of the row
+		why = "has no id that could be read"
+	case errors.Is(f.err, errDuplicate):
+		why = "repeats an id, perhaps in place of its own"
+	case r.cells != nil && r.lastLine > r.line:
+		why = "spans lines, which may be other rows"
+	}
+	if why != "" {
+		if c.roll.doubt == nil {
+			c.roll.doubt = fmt.Errorf("the bad row on line %d %s", r.line, why)
+		}
+		return nil
+	}
+	ids := []string{f.id, f.collection + ":" + f.id}
+	if len(r.cells) > 0 && c.prefix+r.cells[0] != f.id { // a stray delimiter before the id may have shifted it
+		for _, cell := range r.cells {
+			ids = append(ids, c.prefix+cell)
+		}
+	}
+	for _, id := range ids {
+		if _, err := c.ids.add(unreadKey(id), 1, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// doubt says why a file that has been read to its end may have rows that were not seen.
+// Before is the file's state from before that reading.
+func (im *Import) doubt(c *collector, before fs.FileInfo) error {
+	info, err := im.file.Stat()
+	switch {
+	case err != nil:
+		return err
+	case info.Size() != im.size || !info.ModTime().Equal(before.ModTime()):
+		return errors.New("the file changed while it was read")
+	case c.roll.doubt != nil:
+		return c.roll.doubt
+	case c.summary.Records+c.summary.Bad == 0:
+		return errors.New("the file has no rows; 'tidewater delete' empties a source")
+	case c.roll.lastInDoubt && !im.endsInLineBreak():
+		return errors.New("the file seems cut short, since its last row is incomplete and has no line break")
+	}
+	return nil
+}
+
+func (im *Import) endsInLineBreak() bool {
+	var tail [2]byte // a line break of UTF-16LE ends in a zero
+	_, err := im.file.ReadAt(tail[:], im.size-int64(len(tail)))
+	if tail[1] == 0 {
+		tail[1] = tail[0]
+	}
+	return err == nil && (tail[1] == '\n' || tail[1] == '\r')
+}
+
+// sync deletes the records of the source that no row of the file stands for.
+func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, report *Report) error {
+	var lacking []string
+	err := to.List(ctx, client.Selection{Source: l.Source, IDsOnly: true}, func(held sources.Listed) {
+		if !ids.has(held.ID) && !ids.has(unreadKey(held.ID)) {
+			lacking = append(lacking, held.ID)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if doubt != nil {
+		report.Spared, report.Doubt = len(lacking), doubt
+		return nil
+	}
+	var leaving []sources.Version
+	for part := range slices.Chunk(lacking, idsPerSearch) {
+		err := to.List(ctx, client.Selection{Source: l.Source, Search: client.Search{IDs: part}}, func(held sources.Listed) {
+			if slices.Contains(part, held.ID) { // a search takes a blank id for no condition
+				l.Leaving(held)
+				leaving = append(leaving, held.Version)
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if l.DryRun {
+		report.Deleted = len(leaving)
+		return nil
+	}
+	report.Deletion, err = to.Delete(ctx, leaving)
+	return err
+}

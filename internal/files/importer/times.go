@@ -1,0 +1,245 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/files/dates"
+	"tidewater/internal/model/record"
+)
+
+// timeLayout says which columns give a record's time, and how to read them.
+type timeLayout struct {
+	start, startClock string
+	month, day        string // with start as the year
+	dayOfYear         string
+	minute, second    string // with startClock as the hour
+	startsInHours     bool
+	end, endClock     string
+	zone              string
+	// stac lets valid datetime, start_datetime and end_datetime columns stand as they are.
+	stac bool
+	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
+	instantNamed bool
+	inParts      bool // start is a column of years
+	// endUnseen and zoneUnseen are set for a column that is blank in the first rows, and was taken by its name.
+	endUnseen, zoneUnseen bool
+	half                  string // the column that says AM or PM
+	// starts and ends read the two dates. Each may get its zone from the zone column.
+	starts, ends timeColumn
+	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
+	forIDs  dates.Reader
+	undated *record.Span
+
+	orderNote string
+}
+
+func (t *timeLayout) columns() []string {
+	return []string{t.start, t.startClock, t.month, t.day, t.end, t.endClock, t.zone}
+}
+
+// timeColumn is how a date and its time of day are read.
+type timeColumn struct {
+	dates.Column
+	clockDigits int    // in a time of day such as 93015, whose leading zeros may be lost
+	zoneName    string // if a flag or the header gives it
+	flagged     bool   // --timezone is given
+}
+
+// choose looks for a time of day and an end only if no flag names the time.
+func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence) error {
+	column, undated, err := o.timeColumn()
+	if err != nil {
+		return err
+	}
+	*t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated}
+	if t.start == "" {
+		if err := t.findStart(s); err != nil {
+			return err
+		}
+		t.findCompanions(s)
+	}
+	if t.inParts = isOneOf(key(t.start), yearNames); t.inParts && o.Time == "" && t.month == "" {
+		t.dayOfYear = s.find(dayOfYearNames, nil)
+	}
+	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
+		t.startClock, t.minute, t.second = "", "", ""
+	}
+	t.instantNamed = o.Time == "datetime"
+	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime")
+	if o.Zone == "" && (o.Time == "" || t.startClock != "" || s.share(t.start, hasColon) > 0) {
+		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
+			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
+		if t.zone == "" {
+			t.zone, t.zoneUnseen = s.find(zoneNames, s.isUnseen), true
+		}
+	}
+	t.half = s.find("ampm meridiem", nil)
+
+	column.Survey, column.Head = survey, new(dates.Evidence)
+	for _, value := range append(s.values(t.start), s.values(t.end)...) {
+		column.Head.Add(value)
+	}
+	if flagged := cmp.Or(o.Order, column.Format.Order()); flagged != dates.Unknown {
+		column.Order = func() dates.Order { return flagged }
+	} else {
+		stated := dates.ParseFormat(s.header(t.start)).Order()
+		column.Order = func() dates.Order { return stated | survey().Order }
+	}
+	t.forIDs = dates.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
+	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.startClock)
+	if t.starts.zoneName == "" && t.starts.Unzoned == nil && (t.zone == "" || t.zoneUnseen) {
+		t.starts = t.starts.zonedBy(s.zoneNote)
+	}
+	t.ends = t.starts
+	if _, ownEpoch := dates.ParseEpoch(s.header(t.end)); ownEpoch || dates.ParseFormat(s.header(t.end)) != "" {
+		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
+	}
+	t.ends = t.ends.under(s, t.end, t.endClock)
+	return nil
+}
+
+// under adds what the headers of a date and its time of day say.
+func (c timeColumn) under(s *sample, date, clock string) timeColumn {
+	c.Column = c.WithHeader(s.header(date))
+	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && len(s.values(units)) > 0 {
+		values := slices.Compact(s.values(units))
+		if len(values) == 1 {
+			c.Column = c.WithHeader(values[0])
+		} else if _, ok := dates.ParseEpoch(values[0]); ok && c.Epoch.String() == "" {
+			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
+		}
+	}
+	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
+		c.clockDigits = len("150405")
+	}
+	return c.zonedBy(s.header(date)).zonedBy(s.header(clock))
+}
+
+func isQuestion(err error) bool {
+	_, ok := errors.AsType[dates.Question](err)
+	return ok
+}
+
+// isTime leaves out 930 and the like, which are times of day or measurements.
+func isTime(text string) bool {
+	_, err := dates.Reader{}.Read(text, "")
+	return len(text) > 3 && (err == nil || isQuestion(err))
+}
+
+// isDate holds only for what can be nothing else.
+func isDate(text string) bool { return len(text) >= 8 && !isPlainNumber(text) && isTime(text) }
+
+func (t *timeLayout) findStart(s *sample) error {
+	t.start = s.find(timeNames, func(name string) bool {
+		return s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || s.share(name, dates.IsClock) < 0.5)
+	})
+	if t.start != "" {
+		return nil
+	}
+	named := s.filter(func(name string) bool {
+		k := key(name)
+		return s.share(name, isDate) > 0.5 || (strings.Contains(k, "date") || strings.Contains(k, "timestamp")) && s.share(name, isTime) > 0.5
+	})
+	year, month := s.find("year", nil), s.find("month", nil)
+	switch {
+	case year != "" && (month != "" || len(named) == 0):
+		t.start, t.month, t.day = year, s.find(monthNames, nil), s.find(dayNames, nil)
+	case len(named) == 1:
+		t.start = named[0]
+	case len(named) > 1:
+		return fmt.Errorf("which of %s is the time of a record? Name it with --time", strings.Join(named, ", "))
+	default: // its rows will say what is wrong with them
+		t.start = cmp.Or(s.find(timeNames, nil), s.first(func(name string) bool {
+			_, ok := dates.ParseEpoch(s.header(name))
+			return ok
+		}))
+		if t.start == "" { // such as yr, mo and dy
+			t.start, t.month, t.day = s.find(yearNames, nil), s.find(monthNames, nil), s.find(dayNames, nil)
+		}
+	}
+	if t.start == "" && t.undated == nil && len(s.items) > 0 {
+		return errors.New("no column holds a time: name one with --time, or date every row, as in --undated 1990/2020; " + s.listNames())
+	}
+	return nil
+}
+
+func (t *timeLayout) findCompanions(s *sample) {
+	if t.start == "" {
+		return
+	}
+	holdsClocks := func(name string) bool { return name != t.start && s.share(name, dates.IsClock) > 0.5 }
+	clockOf := func(date string) string { return strings.Replace(key(date), "date", "time", 1) }
+	zone := dates.ZoneIn(s.header(t.start))
+	// Of time_local and time_utc, the one that goes with date_utc is in its zone.
+	suits := func(name string) bool {
+		own := dates.ZoneIn(s.header(name))
+		return holdsClocks(name) && (own == "" || zone == "" || own == zone)
+	}
+	namedClock := t.startClock != ""
+	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, suits), s.first(func(name string) bool {
+		return (strings.HasPrefix(key(name), "time") && dates.ZoneIn(name) != "" || isZone(name)) && s.share(name, hasColon) > 0.5 && suits(name)
+	}))
+	t.end = cmp.Or(t.end, s.find(endNames, func(name string) bool {
+		return name != t.start && s.share(name, isTime) > 0.5 && (key(name) != "endtime" || !holdsClocks(name))
+	}))
+	if t.startClock != "" {
+		t.endClock = cmp.Or(t.endClock, s.find("endtime timeend", holdsClocks))
+	}
+	// Where no time of day is over 24, 9 may be nine o'clock or 00:09, so the whole day stands.
+	if over24 := func(v string) bool { return !allDigits(v) || len(v) > 2 || len(v) == 2 && v > "24" }; !namedClock &&
+		s.share(t.startClock, over24)+s.share(t.endClock, over24) == 0 {
+		t.startClock, t.endClock = "", ""
+	}
+	if t.startClock == "" {
+		t.findHours(s)
+	}
+	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, func(name string) bool { return name != t.start && s.isUnseen(name) }))
+	if t.end == "" {
+		t.end = s.find("enddatetime enddate dateend", s.isUnseen)
+		t.endUnseen = t.end != ""
+	}
+}
+
+// findHours looks for a time of day in columns of hours, minutes and seconds.
+func (t *timeLayout) findHours(s *sample) {
+	below := func(limit int) func(name string) bool {
+		return func(name string) bool {
+			return s.share(name, func(v string) bool { n, err := strconv.Atoi(v); return err == nil && n >= 0 && n < limit }) > 0.9
+		}
+	}
+	hours := s.find("hour hh", below(25))
+	if minutes := s.find("minute min mi mm", below(60)); hours == "" && minutes != "" {
+		hours = s.find("hr", below(25)) // alone, this may be a heart rate or a duration
+	}
+	if hours != "" {
+		t.startClock, t.startsInHours = hours, true
+		if t.minute = s.find("minute min mi mm", below(60)); t.minute != "" && slices.Index(s.names, t.minute) == slices.Index(s.names, hours)+1 {
+			t.second = s.find("second sec ss", below(61))
+		} else {
+			t.minute = s.find("minute", below(60))
+		}
+	}
+}
+
+func (t *timeLayout) String() string {
+	text := join(" to ", join(" + ", t.start, t.month, t.day, t.dayOfYear, t.startClock, t.minute, t.second), join(" + ", t.end, t.endClock))
+	if text != "" {
+		zone := "in " + cmp.Or(t.starts.zoneName, "UTC") + " unless a zone is written"
+		if t.zone != "" && !t.zoneUnseen && t.starts.zoneName == "" {
+			zone = "in the zone of " + t.zone
+		}
+		text = join(", ", text, t.orderNote, zone)
+	}
+	if epoch := t.starts.Epoch.String(); epoch != "" {
+		text += "; numbers are " + epoch
+	}
+	if t.undated != nil {
+		text = join("; ", text, fmt.Sprintf("undated rows span %v to %v", t.undated.Start, t.undated.End))
+	}
+	return text
+}

@@ -1,0 +1,102 @@
+package importer
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding"
+
+	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/storage/vfs"
+)
+
+// The first bytes of files that are not text.
+const (
+	gzipMagic    = "\x1f\x8b"
+	zipMagic     = "PK\x03\x04"
+	oleMagic     = "\xd0\xcf\x11\xe0" // an .xls file, or the wrapper of an encrypted .xlsx
+	parquetMagic = "PAR1\x15"
+)
+
+// unpack replaces a compressed file or a workbook with its text. All of it is
+// unpacked before a row is read, so a damaged file loads and deletes nothing.
+func (im *Import) unpack(ctx context.Context) error {
+	if im.startsWith(gzipMagic) {
+		if err := im.replace(ctx, gunzip); err != nil {
+			return err
+		}
+	}
+	switch {
+	case im.startsWith(zipMagic):
+		im.encoding = encoding.Nop
+		return im.replace(ctx, func(w io.Writer, r *io.SectionReader) (err error) {
+			im.worksheet, err = spreadsheet.WriteAsCSV(ctx, w, r, im.options.Sheet)
+			return err
+		})
+	case im.startsWith(oleMagic):
+		return errors.New("this is an encrypted workbook, or an older Office file such as .xls: save it as .xlsx with no password, or as CSV")
+	case im.startsWith(parquetMagic):
+		return errors.New("import does not read Parquet: convert it, as with ogr2ogr -f GeoJSONSeq")
+	case im.options.Sheet != "":
+		return errors.New("--sheet: this is not an .xlsx workbook")
+	}
+	return nil
+}
+
+func (im *Import) describeSheet() []Choice {
+	if im.worksheet == nil {
+		return nil
+	}
+	text := im.worksheet.Name
+	if others := im.worksheet.Others; len(others) > 0 {
+		text += fmt.Sprintf(" (--sheet names another: %.200s)", strings.Join(others, ", "))
+	}
+	return []Choice{{Part: "sheet", Source: text}}
+}
+
+func (im *Import) startsWith(magic string) bool {
+	var head strings.Builder
+	_, _ = io.Copy(&head, io.NewSectionReader(im.file, 0, int64(len(magic)))) // the first pass reports a failure to read
+	return head.String() == magic
+}
+
+// replace swaps the file for a scratch file that convert fills.
+func (im *Import) replace(ctx context.Context, convert func(io.Writer, *io.SectionReader) error) error {
+	scratch, err := vfs.ScratchFile()
+	if err != nil {
+		return err
+	}
+	packed := im.file
+	defer packed.Close()
+	im.file = scratch
+	// Closing the file ends a conversion that was interrupted.
+	defer context.AfterFunc(ctx, func() { _ = packed.Close() })()
+	out := bufio.NewWriterSize(scratch, 1<<18)
+	if err = convert(out, io.NewSectionReader(packed, 0, im.size)); ctx.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	im.size, err = scratch.Seek(0, io.SeekCurrent)
+	return err
+}
+
+func gunzip(w io.Writer, r *io.SectionReader) error {
+	text, err := gzip.NewReader(bufio.NewReaderSize(r, 1<<16))
+	if err == nil {
+		_, err = text.WriteTo(w)
+	}
+	if _, ofDisk := errors.AsType[*fs.PathError](err); err != nil && !ofDisk {
+		return fmt.Errorf("the gzip file is damaged or cut short: %w", err)
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+)
+
+// attemptTimeout gives a batch time to cross a slow link.
+const attemptTimeout = 5 * time.Minute
+
+// deleteBatch is how many records one request deletes. It is large, since each request may wait for the
+// searches that hold its records, and it keeps the longest ids within a request's limit.
+const deleteBatch = 100_000
+
+// Uploader changes the archive of one node.
+type Uploader struct {
+	Node client.Client
+	// Patience is how long to keep trying one request.
+	Patience time.Duration
+	// Waiting is told why a request is being tried again, once for each request.
+	Waiting func(error)
+	// Archive is set by Connect.
+	Archive string
+}
+
+// Connect learns the node's archive. It does not wait for a node that is not there.
+func (u *Uploader) Connect(ctx context.Context) error {
+	return u.retry(ctx, false, func(ctx context.Context) error {
+		network, err := u.Node.Network(ctx)
+		u.Archive = network.Archive
+		return err
+	})
+}
+
+// Import returns once the node has acknowledged the lines. If it takes a second attempt,
+// what the first one wrote counts as unchanged.
+func (u *Uploader) Import(ctx context.Context, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
+	err = u.retry(ctx, true, func(ctx context.Context) (err error) {
+		result, err = u.Node.Import(ctx, u.Archive, lines, replace, dryRun)
+		return err
+	})
+	return result, err
+}
+
+// List visits every record of a selection.
+func (u *Uploader) List(ctx context.Context, s client.Selection, visit func(sources.Listed)) error {
+	for more := true; more; more = s.Cursor != "" {
+		var page sources.Listing
+		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+			page, err = u.Node.List(ctx, u.Archive, s)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, held := range page.Records {
+			visit(held)
+		}
+		s.Cursor = page.Next
+	}
+	return nil
+}
+
+// Delete removes the records that are still as they were listed. After an error, it counts those acknowledged.
+// It ends with an empty request, which waits for the searches that may hold what an interrupted run deleted.
+func (u *Uploader) Delete(ctx context.Context, records []sources.Version) (sum sources.Deletion, _ error) {
+	for _, part := range append(slices.Collect(slices.Chunk(records, deleteBatch)), []sources.Version{}) {
+		var result sources.Deletion
+		err := u.retry(ctx, true, func(ctx context.Context) (err error) {
+			result, err = u.Node.Delete(ctx, u.Archive, part)
+			return err
+		})
+		if err != nil {
+			return sum, err
+		}
+		sum.Deleted, sum.Changed = sum.Deleted+result.Deleted, sum.Changed+result.Changed
+	}
+	return sum, nil
+}
+
+func (u *Uploader) retry(ctx context.Context, evenUnanswered bool, request func(context.Context) error) error {
+	var giveUp time.Time
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, 2*time.Second) {
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
+		err := request(attempt)
+		cancel()
+		passing := evenUnanswered
+		if refusal, ok := errors.AsType[*client.Error](err); ok {
+			passing = refusal.Status >= http.StatusBadGateway && refusal.Status <= http.StatusGatewayTimeout ||
+				refusal.Status == http.StatusTooManyRequests
+		}
+		if err == nil || !passing || ctx.Err() != nil {
+			return err
+		}
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(u.Patience)
+			u.Waiting(err)
+		}
+		if !time.Now().Before(giveUp) {
+			return fmt.Errorf("gave up after %v: %w", u.Patience, err)
+		}
+		if !clock.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}

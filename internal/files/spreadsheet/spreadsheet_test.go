@@ -1,0 +1,25 @@
+package spreadsheet
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+)
+
+func FuzzCellsReadBack(f *testing.F) {
+	for _, text := range []string{"=1+1", "\t@SUM(A1)", "'=a", "NA", "'tis", "-", "oil, crude", "[", `["a"]`, ""} {
+		f.Add(text, "b")
+	}
+	f.Fuzz(func(t *testing.T, a, b string) {
+		cell := Guard(a)
+		if Unguard(cell) != a || strings.IndexAny(strings.TrimSpace(cell), "=+-@") == 0 || cell == "NA" {
+			t.Errorf("%q is written as %q", a, cell)
+		}
+		for _, tags := range [][]string{{a}, {a, b}} {
+			if got := SplitList(JoinList(tags)); utf8.ValidString(a) && utf8.ValidString(b) && !slices.Equal(got, tags) {
+				t.Errorf("%q came back as %q", tags, got)
+			}
+		}
+	})
+}

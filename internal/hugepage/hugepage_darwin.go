@@ -1,4 +1,0 @@
-package hugepage
-
-// Advise does nothing, since macOS takes no such advice.
-func Advise() {}

@@ -1,0 +1,115 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/storage/vfs"
+)
+
+// The stored chain is a roster file inside the checksummed envelope of vfs.Save.
+const (
+	storedName   = "roster"
+	storedFormat = 1
+)
+
+// Chain holds one node's roster. It only gains entries, and a roster is on disk before
+// anyone sees it. It is safe for concurrent use, and readers never wait for the disk.
+type Chain struct {
+	fs      vfs.FS
+	current atomic.Pointer[Roster]
+
+	mu     sync.Mutex // orders the writes of the file
+	stored *Roster
+}
+
+// OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's
+// folder. Where a change of stewards forbids that, the file wins if it has one that is not stored.
+func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
+	r, err := ParseFile(seed)
+	if err != nil {
+		return nil, fmt.Errorf("roster file: %w", err)
+	}
+	stored, err := load(disk)
+	if err != nil {
+		return nil, fmt.Errorf("stored roster: %w", err)
+	}
+	if stored != nil {
+		if stored.Alliance() != r.Alliance() {
+			return nil, fmt.Errorf("the roster file has another charter than the one that this node has run under. "+
+				"To move the node to that alliance, with its key and records, delete the file %q in its folder", storedName)
+		}
+		r = reconcile(r, stored)
+	}
+	c := &Chain{fs: disk, stored: r}
+	c.current.Store(r)
+	return c, nil
+}
+
+func load(disk vfs.FS) (*Roster, error) {
+	file, err := vfs.Load(disk, storedName, storedFormat)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ParseFile(file)
+}
+
+func reconcile(seed, stored *Roster) *Roster {
+	winner, loser := seed, stored
+	if slices.ContainsFunc(stored.entries, func(e *entry) bool { return e.digest == seed.handover }) {
+		winner, loser = stored, seed
+	}
+	if merged, err := winner.with(loser.Entries(1), true); err == nil {
+		return merged
+	}
+	return winner
+}
+
+// Current returns the roster that the node tells others of.
+func (c *Chain) Current() *Roster { return c.current.Load() }
+
+// Owed returns the entries after roster held that the holder of key may be shown: all for
+// a member or its mirror, those up to its removal for one that was, and none for a stranger.
+func (c *Chain) Owed(key ed25519.PublicKey, held uint64) [][]byte {
+	r := c.Current()
+	last := r.removedBy(key)
+	if _, member := r.MachineOf(key); member {
+		last = r.Number
+	}
+	return r.Entries(0)[min(held, last):last]
+}
+
+// File returns the current roster as a roster file.
+func (c *Chain) File() []byte { return c.Current().File() }
+
+// Store verifies entries as [Roster.With] does, and saves them durably. If any were new it passes their roster
+// to use, and makes it current once use has returned true. So nobody is told of a roster before the node acts on it.
+func (c *Chain) Store(use func(*Roster) bool, signed ...[]byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next, refused := c.stored.With(signed...)
+	if next == c.stored {
+		return refused
+	}
+	if err := vfs.Save(c.fs, storedName, storedFormat, next.File()); err != nil {
+		return fmt.Errorf("store roster %d: %w", next.Number, err)
+	}
+	if c.stored = next; use(next) {
+		c.current.Store(next)
+	}
+	return refused
+}
+
+// Extend is Store for a caller that has nothing to do first.
+func (c *Chain) Extend(signed ...[]byte) (grew bool, err error) {
+	err = c.Store(func(*Roster) bool { grew = true; return true }, signed...)
+	return grew, err
+}

@@ -1,0 +1,155 @@
+// Package roster says who belongs to an alliance. A charter names the steward
+// keys and the founding members, and is roster 1. Each later roster is the one
+// before it with one steward-signed step applied. Steps that were signed at the same
+// time are put in an order that every node agrees on; see history.go.
+package roster
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+
+	"tidewater/internal/transport/wire"
+)
+
+// ErrRemoved is what a node tells its operator once it has learnt of its own removal.
+var ErrRemoved = errors.New("a steward has removed this node from the alliance. To join again it needs a new key")
+
+// Digest is the SHA-256 of a signed entry.
+type Digest = [sha256.Size]byte
+
+// Member is one archive's node.
+type Member struct {
+	ID      wire.NodeID
+	Archive string
+	Key     ed25519.PublicKey
+	// Addr is the host and port at which other members reach it.
+	Addr string
+	// Admitted is the number of the first roster that holds it: 1 for a founder.
+	Admitted uint64
+	// WitnessReset is the number of the last roster that reset its witnesses, or 0.
+	WitnessReset uint64
+	// EarlierKeys counts the removed members whose archive had the same name.
+	EarlierKeys uint64
+	Mirror      Mirror
+	// EverMirrored says that this roster or an earlier one gives it a mirror.
+	EverMirrored bool
+}
+
+// Roster is the membership at one point of the chain. It is immutable.
+type Roster struct {
+	// Number counts its entries.
+	Number uint64
+	// Members are in order of ID.
+	Members []Member
+	// Name is the alliance's name, and Stewards the keys that may sign a step.
+	Name     string
+	Stewards []ed25519.PublicKey
+	// Skipped says which steps of a merged fork could not be applied, and why.
+	Skipped []error
+
+	charter  *Roster  // roster 1
+	entries  []*entry // in the order in which they were applied
+	hash     uint32   // of the entries, in any order
+	hashes   []uint32 // of each roster so far, this one included
+	heads    []Digest // the entries that are no parent of another: several after a merge
+	handover Digest   // the last entry that set the stewards
+	trunk    uint64   // the roster on which the last step of the longest branch was signed, or 0 for the charter
+	forks    int
+	removed  []removal
+	sizes    []int32 // of each earlier roster, from the first
+
+	// Indexes into Members. They hold no pointers, so the collector skips them.
+	byID      []int32 // -1 for a removed member
+	byArchive []int32 // sorted by name
+	byKey     []int32 // sorted by key
+}
+
+// Alliance identifies the alliance: it is the digest of its charter. Every step names
+// it, through the digests of its parents.
+func (r *Roster) Alliance() Digest { return r.entries[0].digest }
+
+// Slots is one more than the highest ID ever given.
+func (r *Roster) Slots() int { return len(r.byID) }
+
+// ByID finds a member by its number.
+func (r *Roster) ByID(id wire.NodeID) (*Member, bool) {
+	if int(id) >= len(r.byID) || r.byID[id] < 0 {
+		return nil, false
+	}
+	return &r.Members[r.byID[id]], true
+}
+
+// ByArchive finds a member by the name of its archive.
+func (r *Roster) ByArchive(archive string) (*Member, bool) {
+	at, ok := slices.BinarySearchFunc(r.byArchive, archive, func(i int32, archive string) int {
+		return strings.Compare(r.Members[i].Archive, archive)
+	})
+	if !ok {
+		return nil, false
+	}
+	return &r.Members[r.byArchive[at]], true
+}
+
+// ByKey finds a member by its public key.
+func (r *Roster) ByKey(key ed25519.PublicKey) (*Member, bool) {
+	at, ok := slices.BinarySearchFunc(r.byKey, key, func(i int32, key ed25519.PublicKey) int {
+		return bytes.Compare(r.Members[i].Key, key)
+	})
+	if !ok {
+		return nil, false
+	}
+	return &r.Members[r.byKey[at]], true
+}
+
+// Removed reports whether key once belonged to a member and no longer does.
+func (r *Roster) Removed(key ed25519.PublicKey) bool { return r.removedBy(key) > 0 }
+
+// removal is a member that was, and the number of the first roster without it.
+type removal struct {
+	archive string
+	key     ed25519.PublicKey
+	number  uint64
+}
+
+func (r *Roster) removedBy(key ed25519.PublicKey) uint64 {
+	if i := slices.IndexFunc(r.removed, func(gone removal) bool { return gone.key.Equal(key) }); i >= 0 {
+		return r.removed[i].number
+	}
+	return 0
+}
+
+// Own finds the member that a node with this key is, or says why it is none.
+func (r *Roster) Own(key ed25519.PrivateKey) (*Member, error) {
+	public := key.Public().(ed25519.PublicKey)
+	if m, ok := r.ByKey(public); ok {
+		return m, nil
+	}
+	if r.Removed(public) {
+		return nil, ErrRemoved
+	}
+	return nil, errors.New("this node's key is not in its roster: copy in the roster.pem that admits it")
+}
+
+// IsSteward reports whether key may sign the next step.
+func (r *Roster) IsSteward(key ed25519.PublicKey) bool { return hasKey(r.Stewards, key) }
+
+func hasKey(keys []ed25519.PublicKey, key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(keys, func(k ed25519.PublicKey) bool { return k.Equal(key) })
+}
+
+// index builds the lookup tables of a roster that is not yet shared.
+func (r *Roster) index(slots int) {
+	r.byID = slices.Repeat([]int32{-1}, slots)
+	order := make([]int32, len(r.Members))
+	for i, m := range r.Members {
+		r.byID[m.ID], order[i] = int32(i), int32(i)
+	}
+	r.byArchive, r.byKey = order, slices.Clone(order)
+	slices.SortFunc(r.byArchive, func(a, b int32) int { return cmp.Compare(r.Members[a].Archive, r.Members[b].Archive) })
+	slices.SortFunc(r.byKey, func(a, b int32) int { return bytes.Compare(r.Members[a].Key, r.Members[b].Key) })
+}

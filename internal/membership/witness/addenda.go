@@ -1,0 +1,256 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"time"
+
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// addendaFile is the log of the manifests and write positions that the node holds as a witness.
+	addendaFile = "witness-addenda"
+	// The log is written afresh once it is this much longer than twice its first frame.
+	addendaSlack = 1 << 20
+)
+
+// A frame of the log is a run of entries, each a field of tag logEntry. An entry's
+// delta starts from the manifest of the last entry with the same owner, if there is one.
+const (
+	logGeneration = 1*wire.Field | wire.Number // counts frames; the mark repeats it, so that an old copy is noticed
+	logEntry      = 2*wire.Field | wire.Blob | wire.Required
+
+	entryOwner    = 1*wire.Field | wire.Number | wire.Required
+	entryProgress = 2*wire.Field | wire.Blob | wire.Required
+	entryHead     = 3*wire.Field | wire.Blob | wire.Required
+	entryDelta    = 4*wire.Field | wire.Blob | wire.Required
+)
+
+// addendaLog is the open log. All owners share each frame, and so each sync.
+type addendaLog struct {
+	writer     *commitlog.Writer // nil if the next save must write the log afresh
+	limit      int64
+	generation uint64
+}
+
+// custody is what a witness holds of one owner in the log.
+type custody struct {
+	manifest *manifest.Manifest // the highest edition, or nil
+	// logged is the manifest and the position as last synced.
+	logged   *manifest.Manifest
+	position stamp
+}
+
+// hearAddendum holds an owner's manifest. It checks no signature: the link shows who sent
+// it, and a bad one can spoil only that archive. Whoever is handed it later does check.
+func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
+	answer := message{kind: receipt, nonce: w.keeper.nonce, asker: m.asker, sent: m.sent, round: m.round}
+	head, err := manifest.ReadSealed(m.head)
+	if err == nil && (head.Owner != d.Owner || head.Version.Incarnation() != m.stamps[claim].Major) {
+		err = manifest.ErrForged
+	}
+	if err == nil {
+		err = w.hold(d, head, m.delta)
+	}
+	switch {
+	case errors.Is(err, manifest.ErrMissing):
+		answer.have = manifest.AppendHave([]byte{}, d.manifest)
+	case err != nil:
+		w.counts.forged.Add(1)
+		return
+	default:
+		if m.stamps[progress].outranks(d.Stamps[progress]) {
+			d.Stamps[progress] = m.stamps[progress]
+		}
+		w.confirm(d, false, m.nonce == w.keeper.nonce)
+		d.heardAt, w.keeper.unlogged, answer.confirmed = now, true, d.current
+	}
+	w.keeper.replies = append(w.keeper.replies, reply{d.Owner, answer})
+}
+
+// hold takes a manifest in place of an earlier one.
+func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
+	if d.manifest != nil && !d.manifest.Edition().Before(head.Edition()) {
+		return nil
+	}
+	m, err := manifest.Assemble(head, d.manifest, delta)
+	if err == nil {
+		d.manifest, w.keeper.unlogged = m, true
+		w.unlist(d)
+	}
+	return err
+}
+
+func appendEntry(frame []byte, d *ward, base *manifest.Manifest) []byte {
+	return wire.AppendNested(frame, logEntry, func(b []byte) []byte {
+		b = wire.AppendNested(wire.AppendUint(b, entryOwner, d.Owner), entryProgress, d.Stamps[progress].append)
+		b = wire.AppendBlob(b, entryHead, d.manifest.Bytes())
+		return wire.AppendNested(b, entryDelta, func(b []byte) []byte { return d.manifest.AppendSince(b, base) })
+	})
+}
+
+// saveAddenda syncs what the log lacks, in one frame.
+func (w *Witness) saveAddenda() error {
+	log := &w.keeper.log
+	if !w.keeper.unlogged {
+		return nil
+	}
+	afresh := log.writer == nil || log.writer.Size() > log.limit
+	frame := wire.AppendUint(make([]byte, 0, 2<<10), logGeneration, log.generation+1)
+	empty := len(frame)
+	for _, d := range w.state.Wards {
+		switch {
+		case d.manifest == nil:
+		case afresh:
+			frame = appendEntry(frame, d, nil)
+		case d.manifest != d.logged || !d.position.same(d.Stamps[progress]):
+			frame = appendEntry(frame, d, d.logged)
+		}
+	}
+	var err error
+	if afresh {
+		err = log.rewrite(w.cfg.Data, frame)
+	} else if len(frame) > empty {
+		err = log.writer.Append(frame)
+	} else {
+		w.keeper.unlogged = false
+		return nil
+	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("save %s: %w", addendaFile, err), log.close())
+	}
+	for _, d := range w.state.Wards {
+		d.logged, d.position = d.manifest, d.Stamps[progress]
+	}
+	log.generation, w.keeper.unlogged = log.generation+1, false
+	w.counts.syncs.Add(1)
+	return w.mark.update(func(v *markValues) { v.logged = log.generation })
+}
+
+// rewrite replaces the log with one that holds only frame.
+func (l *addendaLog) rewrite(data vfs.FS, frame []byte) (err error) {
+	const draft = addendaFile + vfs.DraftSuffix
+	if err = l.close(); err != nil {
+		return err
+	}
+	if l.writer, err = commitlog.Create(data, draft); err != nil {
+		return err
+	}
+	if err = l.writer.Append(frame); err != nil {
+		return err
+	}
+	if err = data.Rename(draft, addendaFile); err != nil {
+		return err
+	}
+	l.limit = 2*int64(len(frame)) + addendaSlack
+	return data.SyncDir(".")
+}
+
+func (l *addendaLog) close() error {
+	writer := l.writer
+	if l.writer = nil; writer == nil {
+		return nil
+	}
+	return writer.Close()
+}
+
+// readAddenda returns what a log holds, by owner. After an error that is what came before the damage.
+func readAddenda(data vfs.FS) (held map[wire.NodeID]custody, generation uint64, err error) {
+	content, err := vfs.ReadFile(data, addendaFile)
+	if err != nil {
+		return nil, 0, err
+	}
+	held = map[wire.NodeID]custody{}
+	_, err = commitlog.Read(content, func(frame []byte) error {
+		f := wire.NewFields(frame)
+		for f.Next() {
+			switch f.Tag {
+			case logGeneration:
+				generation = f.Uint()
+			case logEntry:
+				f.Check(readEntry(f.Blob(), held))
+			default:
+				f.Unknown()
+			}
+		}
+		if errors.Is(f.Err(), wire.ErrUnsupported) {
+			return fmt.Errorf("%s: %w", addendaFile, vfs.ErrNewerFormat)
+		} else if f.Err() != nil {
+			return fmt.Errorf("%s: %w", addendaFile, vfs.ErrCorrupt)
+		}
+		return nil
+	})
+	return held, generation, err
+}
+
+func readEntry(entry []byte, held map[wire.NodeID]custody) error {
+	var owner wire.NodeID
+	var c custody
+	var signed, delta []byte
+	f := wire.NewFields(entry)
+	for f.Next() {
+		switch f.Tag {
+		case entryOwner:
+			owner = wire.NodeID(f.Bounded(math.MaxInt32))
+		case entryProgress:
+			r := wire.NewReader(f.Blob())
+			c.position = readStamp(&r)
+			f.Check(r.Done())
+		case entryHead:
+			signed = f.Blob()
+		case entryDelta:
+			delta = f.Blob()
+		default:
+			f.Unknown()
+		}
+	}
+	if err := f.Err(); err != nil {
+		return err
+	}
+	head, err := manifest.ReadSealed(signed)
+	if err == nil {
+		c.manifest, err = manifest.Assemble(head, held[owner].manifest, delta)
+	}
+	if err == nil {
+		held[owner] = c
+	}
+	return err
+}
+
+// openAddenda gives the wards what the log holds of them, and reports whether it has all that was ever synced.
+// The first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
+func (w *Witness) openAddenda() (whole bool, err error) {
+	held, generation, err := readAddenda(w.cfg.Data)
+	damaged := errors.Is(err, vfs.ErrCorrupt)
+	if err != nil && !damaged && !errors.Is(err, fs.ErrNotExist) {
+		return false, fmt.Errorf("open %s: %w", addendaFile, err)
+	}
+	for _, d := range w.state.Wards {
+		member, ok := w.roster.ByID(d.Owner)
+		for id, c := range held {
+			// A merged fork can give an owner another ID. Its position still counts, but its manifest names the old one.
+			if !ok || id != d.Owner && w.roster.Forks() == 0 {
+				continue
+			}
+			if c.position.outranks(d.Stamps[progress]) && w.wasSigned(c.position, progress, member.Key) {
+				d.Stamps[progress] = c.position
+			}
+			if id == d.Owner && (w.roster.Forks() == 0 || w.signedBy(member.Key, c.manifest)) {
+				d.manifest = c.manifest
+			}
+		}
+	}
+	w.keeper.log.generation = max(generation, w.mark.logged)
+	return !damaged && generation >= w.mark.logged, nil
+}
+
+func (w *Witness) signedBy(key []byte, m *manifest.Manifest) bool {
+	_, err := manifest.Verify(m.Bytes(), key, w.roster.Alliance())
+	return err == nil
+}

@@ -1,0 +1,83 @@
+package witness
+
+import (
+	"errors"
+	"sync"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/transport/wire"
+)
+
+type received struct {
+	from wire.NodeID
+	at   clock.Instant
+	message
+}
+
+// maxQueued bounds the addenda, inquiries or testimonies of one member that wait for a Tick. Whatever is dropped is sent again.
+const maxQueued = 32
+
+// inbox holds messages until the next Tick. A tell, a report and an echo carry
+// their sender's whole state, so the last of each is enough.
+type inbox struct {
+	mu      sync.Mutex
+	queued  []received
+	budgets map[wire.NodeID]ratelimit.Bucket
+}
+
+// senderBudget bounds the bytes that one member can make this node sync, or send in testimonies.
+var senderBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 16 << 20}
+
+// inquiryCost is about the size of a whole manifest.
+const inquiryCost = 48 << 10
+
+func (b *inbox) put(in received) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	alike := 0
+	for i := range b.queued {
+		old := &b.queued[i]
+		if old.from != in.from || old.kind != in.kind {
+			continue
+		}
+		if alike++; in.kind <= echo {
+			if !old.stamps[progress].outranks(in.stamps[progress]) {
+				*old = in
+			}
+			return
+		}
+	}
+	budget, cost := b.budgets[in.from], len(in.delta)
+	if in.kind == inquiry {
+		cost = inquiryCost
+	}
+	if alike < maxQueued && senderBudget.Take(&budget, in.at.Mono, int64(cost)) {
+		b.queued, b.budgets[in.from] = append(b.queued, in), budget
+	}
+}
+
+func (b *inbox) take() []received {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	queued := b.queued
+	b.queued = nil
+	return queued
+}
+
+// Receive takes a receipt at once, and queues any other message for the next Tick, so that no link waits for the disk.
+func (w *Witness) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+	m, err := decode(body)
+	switch {
+	case errors.Is(err, wire.ErrUnsupported):
+	case err != nil:
+		return err
+	case from.IsMirror() && m.kind != inquiry:
+	case m.kind == receipt:
+		w.rounds.hear(now, from, &m)
+	default:
+		w.inbox.put(received{from, now, m})
+		w.cfg.Wake()
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// CheckHomeFormat returns vfs.ErrNewerFormat if a later version wrote the mark, and no other error.
+func CheckHomeFormat(home vfs.FS) error {
+	_, err := readSlots(home, markFile)
+	return vfs.OnlyNewer(err)
+}
+
+// CheckDataFormats is CheckHomeFormat for this package's files in the data folder.
+func CheckDataFormats(data vfs.FS) error {
+	_, err := readSlots(data, heardFile)
+	_, _, logErr := readAddenda(data)
+	return errors.Join(vfs.CheckFormat(data, StateFile, stateFormat), vfs.OnlyNewer(err), vfs.OnlyNewer(logErr))
+}
+
+// Acknowledged is what a node's folder says that its data must hold, as read at one moment.
+type Acknowledged struct {
+	written, missing position
+	accepting        bool
+}
+
+// ReadAcknowledged reads the mark of a node that may be running, and changes nothing.
+// A mark that is absent or damaged asks for no write.
+func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
+	if a.accepting, _, err = lossAccepted(home); err != nil {
+		return a, err
+	}
+	values, err := readSlots(home, markFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return a, err
+	}
+	var v markValues
+	v.read(values)
+	a.written, a.missing = v.written, v.missing
+	return a, nil
+}
+
+// Seq returns the sequence number of the last acknowledged write.
+func (a Acknowledged) Seq() uint64 { return a.written.seq }
+
+// HeldBy returns an error unless a data folder whose store has reached seq holds every acknowledged write.
+func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {
+	if a.accepting {
+		return errors.New("accept-loss has been run, and takes effect at the node's next start: start it first")
+	}
+	s, err := loadState(data)
+	if err != nil {
+		return err
+	}
+	for _, p := range []position{a.missing, a.written} {
+		if !s.Lineage.explains(p, seq) {
+			return fmt.Errorf("the data lacks write %d, which this node has acknowledged: it is an older copy or another history, and ends at write %d", p.seq, seq)
+		}
+	}
+	return nil
+}
+
+// WithdrawAcceptance undoes an AcceptLoss that has not taken effect, and reports whether there was one.
+func WithdrawAcceptance(home vfs.FS) (withdrawn bool, err error) {
+	if withdrawn, _, err = lossAccepted(home); !withdrawn {
+		return false, err
+	}
+	return true, clearAcceptance(home)
+}
+
+// read fills v from the slots of a mark.
+func (v *markValues) read(slots [][]byte) {
+	if len(slots) > 0 && slots[0] != nil {
+		r := wire.NewReader(slots[0])
+		for _, field := range v.fields() {
+			*field = r.Uint64()
+		}
+	}
+}

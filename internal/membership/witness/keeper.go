@@ -1,0 +1,227 @@
+package witness
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// heardFile has a slot for each ward, with its ID and progress stamp: these come too often for the state file.
+const heardFile = "witness-heard"
+
+// ward is an owner for which this node is, or once was, a witness. It is kept for
+// good, because an owner with an empty disk follows its headers from its first witnesses.
+type ward struct {
+	_      struct{} `cbor:",toarray"`
+	Owner  wire.NodeID
+	Stamps [slots]stamp
+	// Doubt is set while the stamps may be older than some that this node has echoed.
+	Doubt bool
+
+	custody
+
+	// confirmed is set once the owner has told this process its header, and current once
+	// it has sent it a manifest or said that none is due. A merge sets both. Until then the witness abstains.
+	confirmed, current bool
+	merge
+	// heardAt is when the checked owner last spoke, and calledAt when this witness last asked it to.
+	heardAt, calledAt time.Duration
+	listed            bool
+	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
+	viewed *manifest.Manifest
+	silent bool
+}
+
+// unconfirmed reports whether a witness abstains although the ward's pledge names it.
+func (d *ward) unconfirmed(witness wire.NodeID) bool {
+	return (!d.confirmed || !d.current) && slices.Contains(d.Stamps[header].Witnesses, witness)
+}
+
+// keeper is the node's side as a witness of others.
+type keeper struct {
+	nonce uint64
+	heard *slotFile
+	log   addendaLog
+	// unlogged says that the log may lack something, and change that what the node vouches for may have changed.
+	unlogged, change bool
+	// These leave once the state and the log are saved.
+	owed    []request
+	replies []reply
+	relays  []*manifest.Manifest
+
+	openedAt, mergeFrom, nextLook time.Duration
+}
+
+// reply is a receipt or a testimony that is due.
+type reply struct {
+	to wire.NodeID
+	message
+}
+
+// request is an echo that is due.
+type request struct {
+	owner wire.NodeID
+	asker uint64
+	sent  time.Duration
+}
+
+// owe notes that an owner's message is to be echoed, in place of any earlier one.
+func (k *keeper) owe(owner wire.NodeID, m *message) {
+	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
+}
+
+// call sends an owner an echo that it did not ask for, unless one is due anyway. A checked owner answers with a tell.
+func (k *keeper) call(owner wire.NodeID) {
+	if !slices.ContainsFunc(k.owed, func(r request) bool { return r.owner == owner }) {
+		k.owed = append(k.owed, request{owner: owner})
+	}
+}
+
+func (w *Witness) openKeeper(now clock.Instant) (err error) {
+	w.keeper.nonce = w.cfg.Rand.Uint64() | 1
+	w.keeper.openedAt, w.keeper.mergeFrom = now.Mono, now.Mono+mergeWait
+	w.reseatWards()
+	var heard [][]byte
+	if w.keeper.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
+		return err
+	}
+	for _, value := range heard {
+		r := wire.NewReader(value)
+		owner, s := r.NodeID(), readStamp(&r)
+		i := w.findWard(owner)
+		m, member := w.roster.ByID(owner)
+		if r.Err() == nil && i >= 0 && member && s.outranks(w.state.Wards[i].Stamps[progress]) && w.wasSigned(s, progress, m.Key) {
+			w.state.Wards[i].Stamps[progress] = s
+		}
+	}
+	whole, err := w.openAddenda()
+	old := !whole || w.state.Generation < w.mark.generation
+	if old {
+		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
+		w.dirty, w.keeper.unlogged = true, !whole
+	}
+	for _, d := range w.state.Wards {
+		d.Doubt = d.Doubt || old
+	}
+	if err == nil && old {
+		err = w.saveState() // before the log is written afresh, which would hide that it was old
+	}
+	return err
+}
+
+// ward returns an owner's ward, which is new if there was none.
+func (w *Witness) ward(owner wire.NodeID) *ward {
+	if i := w.findWard(owner); i >= 0 {
+		return w.state.Wards[i]
+	}
+	d := &ward{Owner: owner, Doubt: w.state.Amnesia}
+	w.state.Wards = append(w.state.Wards, d)
+	return d
+}
+
+func (w *Witness) findWard(owner wire.NodeID) int {
+	return slices.IndexFunc(w.state.Wards, func(d *ward) bool { return d.Owner == owner })
+}
+
+// genuine reports whether a member has signed each of its stamps that would be stored.
+func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
+	for slot, s := range told {
+		if s.outranks(held[slot]) && !s.verify(w.signer.context, slot, owner.Key) {
+			return false
+		}
+	}
+	return true
+}
+
+// hearTell stores what an owner says.
+func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
+	owner, member := w.roster.ByID(from)
+	if !member {
+		return
+	}
+	var held [slots]stamp
+	i := w.findWard(from)
+	if i >= 0 {
+		held = w.state.Wards[i].Stamps
+	}
+	told := m.stamps
+	if m.kind == addendum {
+		told = [slots]stamp{claim: told[claim]}
+	}
+	if !w.genuine(owner, told, held) {
+		w.counts.forged.Add(1)
+		return
+	}
+	if m.kind == tell {
+		w.keeper.owe(from, m)
+	}
+	if !m.stamps[claim].exists() {
+		return
+	}
+	d := w.ward(from)
+	if m.stamps[claim].outranks(d.Stamps[claim]) {
+		d.Stamps[claim], w.dirty = m.stamps[claim], true
+		if d.manifest == nil {
+			w.unlist(d) // it was listed as one that never started
+		}
+	}
+	current := m.stamps[claim].same(d.Stamps[claim])
+	if !current {
+		w.keeper.owe(from, m)
+	}
+	if m.kind == addendum {
+		// A process that is old or fenced may run beside the one that vouches for this node.
+		if current && w.phase <= checked {
+			w.hearAddendum(now.Mono, d, m)
+		}
+		return
+	}
+	// Even a fenced process's progress is kept: it may have acknowledged those writes.
+	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
+		d.Stamps[progress] = s
+		if w.keeper.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
+			w.dirty = true // the state file holds it too, and reports a failing disk
+		}
+	}
+	if current && m.stamps[header].outranks(d.Stamps[header]) {
+		d.Stamps[header], w.dirty, w.keeper.change = m.stamps[header], true, true
+		w.unlist(d)
+	}
+	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce {
+		w.confirm(d, true, m.confirmed)
+		d.heardAt = now.Mono
+	}
+}
+
+// confirm notes that a ward's header, its manifest or both are as high as any that this node may have forgotten.
+func (w *Witness) confirm(d *ward, header, manifest bool) {
+	w.keeper.change = w.keeper.change || header && !d.confirmed
+	d.confirmed, d.current = d.confirmed || header, d.current || manifest
+	if d.confirmed && d.current && d.Doubt {
+		d.Doubt, w.dirty = false, true
+	}
+}
+
+// sendReplies must follow the save, and show: whatever is echoed is durable, and no later beat hides it.
+func (w *Witness) sendReplies() {
+	for _, due := range w.keeper.owed {
+		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
+		if i := w.findWard(due.owner); i >= 0 {
+			d := w.state.Wards[i]
+			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
+		}
+		w.cfg.Net.Send(due.owner, wire.Witness, m.encode())
+	}
+	for _, r := range w.keeper.replies {
+		w.cfg.Net.Send(r.to, wire.Witness, r.encode())
+	}
+	for _, m := range w.keeper.relays {
+		w.cfg.Relay(m)
+	}
+	w.keeper.owed, w.keeper.replies, w.keeper.relays = w.keeper.owed[:0], nil, nil
+}

@@ -1,0 +1,153 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// listAfter is the age of an owner's last beat at which its witnesses list it.
+	// The rest of the lease is for the listings to spread.
+	listAfter = 15 * time.Second
+	// lookEvery is how often a witness looks at an owner that is silent. It lists none that it has heard from in that time.
+	lookEvery = 3 * time.Second
+)
+
+// neverStarted reports whether no process is known to have claimed the ward's key.
+func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
+
+// mayBeEmpty reports whether a member holds no record if it has never started. A new key can inherit data.
+func mayBeEmpty(m *roster.Member) bool { return m.WitnessReset == 0 && m.EarlierKeys == 0 }
+
+// unlist withdraws a ward's listing. It takes effect before any reply leaves.
+func (w *Witness) unlist(d *ward) {
+	if d.listed {
+		d.listed, w.keeper.change = false, true
+	}
+}
+
+// held returns what to vouch for. A replaced witness abstains, which hides no newer pledge.
+func (w *Witness) held() []pledge.Held {
+	var held []pledge.Held
+	for _, d := range w.state.Wards {
+		h := pledge.Held{Owner: d.Owner, Number: d.Stamps[header].Major, Listed: d.listed}
+		if d.listed && d.manifest != nil {
+			h.Edition = d.manifest.Edition()
+		}
+		if d.listed || d.confirmed && slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
+			held = append(held, h)
+		}
+	}
+	slices.SortFunc(held, func(a, b pledge.Held) int { return cmp.Compare(a.Owner, b.Owner) })
+	return held
+}
+
+// lookAtWards finds the owners that are silent. It lists those for which this node may vouch, and merges the others.
+func (w *Witness) lookAtWards(now clock.Instant) {
+	k := &w.keeper
+	if now.Mono < k.nextLook || w.phase != checked {
+		return
+	}
+	k.nextLook = max(now.Mono+watchEvery, k.mergeFrom)
+	lookBy := func(at time.Duration) { k.nextLook = min(k.nextLook, at) }
+	if now.Mono < k.mergeFrom {
+		lookBy(k.mergeFrom)
+	}
+	w.cfg.View.Read(func(v *view.State) {
+		if v.Roster != w.roster {
+			lookBy(now.Mono + retryFirst)
+			return
+		}
+		w.findWards(now, v)
+		for _, d := range w.state.Wards {
+			e := entry(v, d.Owner)
+			d.viewed, d.silent = e.Manifest, true
+			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
+				d.silent, d.calledAt = false, 0
+				lookBy(now.Mono + left)
+			}
+		}
+	})
+	for _, d := range w.state.Wards {
+		member, ok := w.roster.ByID(d.Owner)
+		if ok && d.unconfirmed(w.cfg.Self) {
+			k.call(d.Owner)
+			lookBy(now.Mono + retryMost)
+		}
+		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
+			w.unlist(d)
+			continue
+		}
+		lookBy(now.Mono + lookEvery)
+		switch {
+		case d.heardAt != 0 && now.Mono < d.heardAt+lookEvery:
+		case !d.current || !d.confirmed:
+			if now.Mono >= k.mergeFrom {
+				lookBy(w.inquire(now, d, member))
+			}
+		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
+		case d.manifest != nil && d.Stamps[header].exists():
+			w.list(d, member)
+		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && (!w.state.Reseated || member.Admitted > 1):
+			d.listed, k.change = true, k.change || !d.listed
+		}
+	}
+}
+
+// mayBeRunning calls on a ward that has no recent beat, and reports whether it may still answer. If gossip is only
+// slow, listings would slow it further, and planners can ask the owner.
+func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
+	if w.cfg.Net.Link(d.Owner).State == wire.Down {
+		return false
+	}
+	if d.calledAt <= d.heardAt {
+		d.calledAt = now.Mono
+		w.keeper.call(d.Owner)
+	}
+	return now.Mono < d.calledAt+lookEvery
+}
+
+// list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
+func (w *Witness) list(d *ward, member *roster.Member) {
+	d.listed, w.keeper.change = true, w.keeper.change || !d.listed
+	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member.Key, d.manifest) {
+		w.keeper.relays = append(w.keeper.relays, d.manifest)
+	}
+}
+
+// findWards makes a ward of each silent member that has this node for a witness, as far as the view or the roster tells.
+func (w *Witness) findWards(now clock.Instant, v *view.State) {
+	for i := range w.roster.Members {
+		m := &w.roster.Members[i]
+		e := entry(v, m.ID)
+		var witnesses []wire.NodeID
+		switch {
+		case m.ID == w.cfg.Self:
+		case e.Manifest == nil && now.Mono >= w.keeper.openedAt+listAfter:
+			witnesses = firstOf(v, m)
+		case e.Manifest != nil && now.Age(e.Vouched) >= listAfter && e.Manifest.Standing.Own != nil:
+			witnesses = e.Manifest.Standing.Own.Witnesses
+		}
+		if slices.Contains(witnesses, w.cfg.Self) {
+			w.ward(m.ID)
+		}
+	}
+}
+
+// firstOf returns the witnesses that a member starts with.
+func firstOf(v *view.State, m *roster.Member) []wire.NodeID {
+	return v.FirstWitnesses(m.ID, func() []wire.NodeID { return First(v.Roster.At(max(m.Admitted, m.WitnessReset)), m.ID) })
+}
+
+// committed reports whether a manifest shows that the pledge of a header was committed.
+func committed(h stamp, m *manifest.Manifest) bool {
+	return m != nil && m.Standing.Own != nil && m.Standing.Own.Number == h.Major && digest(m.Standing.Own) == h.Tag|1
+}

@@ -1,0 +1,142 @@
+package witness
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// watchEvery is the only timer of an idle node.
+	watchEvery = 10 * time.Second
+	// replaceAfter is how long a witness may stay silent, on top of the lease.
+	replaceAfter = 30 * time.Second
+)
+
+// self returns the node's entry in the roster, which is empty once it is removed.
+func (w *Witness) self() *roster.Member {
+	if m, ok := w.roster.ByID(w.cfg.Self); ok {
+		return m
+	}
+	return &roster.Member{}
+}
+
+// origin returns the number of the roster from which the node's chain of pledges starts.
+func (w *Witness) origin() uint64 { return max(w.self().Admitted, w.self().WitnessReset) }
+
+// ranked returns the first count of an owner's eligible fellow members, in an order that a stable hash fixes.
+func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, count int, eligible func(wire.NodeID) bool) (ids []wire.NodeID) {
+	var ranks []uint64
+	var pair [8]byte
+	for i := range r.Members {
+		id := r.Members[i].ID
+		binary.LittleEndian.PutUint64(pair[:], uint64(owner)<<32|uint64(id))
+		rank := xxh3.HashSeed(pair[:], salt)
+		if id != owner && (len(ids) < count || rank < ranks[count-1]) && eligible(id) {
+			at, _ := slices.BinarySearch(ranks, rank)
+			ranks, ids = slices.Insert(ranks, at, rank), slices.Insert(ids, at, id)
+			ranks, ids = ranks[:min(len(ids), count)], ids[:min(len(ids), count)]
+		}
+	}
+	return ids
+}
+
+// First returns the witnesses that a member starts with, given the roster that admitted it or reset them.
+func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
+	ids := ranked(r, owner, r.Number, pledge.MaxWitnesses, func(wire.NodeID) bool { return true })
+	slices.Sort(ids)
+	return ids
+}
+
+// restart begins a new chain of pledges if there is none, or the roster has reset the witnesses.
+// The first pledge allows anything and follows from the roster, so an empty disk knows it.
+func (w *Witness) restart(now clock.Instant) {
+	s, first := &w.state, pledge.First(w.self().WitnessReset)
+	if s.Own.p == nil || s.Own.p.Number < first {
+		if first > 0 {
+			w.drop(unknownMirror)
+		}
+		s.Own.p = &pledge.Pledge{Number: first, Witnesses: First(w.roster.At(max(w.origin(), 1)), w.cfg.Self)}
+		s.Pending.p, s.Before = nil, nil
+		w.recheck(now)
+	}
+	w.successors, w.sample = nil, drawSample(w.roster, w.cfg.Self)
+	w.meet(now)
+}
+
+func (w *Witness) followRoster(now clock.Instant) {
+	if r := w.cfg.Chain.Current(); r != w.roster {
+		w.roster, w.nextWatch = r, now.Mono
+		w.restart(now)
+	}
+}
+
+// admitted reports whether no planner can still be sure of a roster from before the node's origin.
+func (w *Witness) admitted() bool { return w.settled(w.origin()) }
+
+func (w *Witness) settled(n uint64) bool { return n == 1 || n > 1 && w.state.Settled >= n }
+
+func (w *Witness) settle(n uint64) {
+	if !w.settled(n) {
+		w.state.Settled, w.dirty = n, true
+	}
+}
+
+// watch looks after what can wait: lazy syncs, witnesses that are behind, and ones that should be replaced.
+func (w *Witness) watch(now clock.Instant) {
+	w.nextWatch = now.Mono + watchEvery
+	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
+	_, _ = w.mark.file.sync(), w.keeper.heard.sync()
+	if w.phase != checked || !w.begun() || w.outversioned(now) {
+		return
+	}
+	own, written := w.state.Own.p, w.reporter.position()
+	w.successors, w.wishedAt = nil, 0
+	w.findSite()
+	w.cfg.View.Read(func(v *view.State) {
+		var kept []wire.NodeID
+		for _, c := range w.contacts {
+			e, heard := entry(v, c.id), c.last.stamps[progress]
+			if e.Fresh(now) {
+				c.silentSince = now.Mono
+				if _, vouches := e.Manifest.Standing.Holds(w.cfg.Self); !vouches {
+					c.poke()
+				}
+			}
+			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
+				c.poke()
+			}
+			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter {
+				kept = append(kept, c.id)
+			}
+		}
+		w.chooseSuccessors(now, v, kept)
+	})
+	w.gate.settle()
+	w.considerScan()
+}
+
+// outversioned acts on a version of this node's that another process signed, and that hides this one's.
+func (w *Witness) outversioned(now clock.Instant) bool {
+	var newest manifest.Version
+	w.cfg.View.Read(func(v *view.State) { newest = entry(v, w.cfg.Self).Newest })
+	switch {
+	case newest.Incarnation() > w.incarnation:
+		w.fence(newest.Incarnation())
+	case newest.Incarnation() == w.incarnation && newest > w.cfg.Publisher.Version():
+		// The machine was rolled back, and no witness could say that this incarnation had been used.
+		w.claimIncarnation(now, w.incarnation+1)
+	default:
+		return false
+	}
+	return true
+}

@@ -1,0 +1,149 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// No disk can show that its whole machine was not rolled back, so after every start a witness abstains.
+// If an owner is not there to answer it, the witness merges what a read quorum of the others hold.
+
+// mergeWait is how long a witness waits first. By then every quorum that counted its last process is complete or void.
+const mergeWait = quorumTime + time.Second
+
+// merge is a witness's progress in merging one ward.
+type merge struct {
+	testified []testified
+	wait      time.Duration // from askedAt to the next inquiry
+	askedAt   time.Duration
+	hint      []wire.NodeID // the witnesses that an inquiry named, while this one knows of no pledge
+}
+
+type testified struct {
+	witness wire.NodeID
+	blank   bool // it knows of no pledge
+}
+
+// mergeSets returns the sets of witnesses of which a merge needs a read quorum, or none if it cannot tell.
+func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
+	h := d.Stamps[header]
+	switch {
+	case h.exists() && h.Major < pledge.First(member.WitnessReset):
+		return nil
+	case h.exists() && (len(h.Before) == 0 || committed(h, d.manifest) || committed(h, d.viewed)):
+		return [][]wire.NodeID{h.Witnesses}
+	case h.exists():
+		return [][]wire.NodeID{h.Witnesses, h.Before}
+	case d.viewed != nil && d.viewed.Standing.Own != nil:
+		return [][]wire.NodeID{d.viewed.Standing.Own.Witnesses} // they will show a header
+	case d.hint != nil:
+		return [][]wire.NodeID{d.hint}
+	}
+	return [][]wire.NodeID{First(w.roster.At(max(member.Admitted, member.WitnessReset)), d.Owner)}
+}
+
+// counts reports whether a witness has testified. One that knows of no pledge, though one was
+// made, has lost its disk or has been away all along, and must merge first.
+func (d *ward) counts(witness wire.NodeID) bool {
+	pledged := d.Stamps[header].exists()
+	return slices.ContainsFunc(d.testified, func(t testified) bool { return t.witness == witness && (!t.blank || !pledged) })
+}
+
+// inquire asks the witnesses that have yet to testify, and returns when to ask again.
+func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
+	if d.wait == 0 || now.Mono >= d.askedAt+d.wait {
+		m := message{kind: inquiry, about: d.Owner, asker: w.keeper.nonce, have: manifest.AppendHave([]byte{}, d.manifest)}
+		if m.stamps[header] = d.Stamps[header]; d.manifest != nil {
+			m.head = d.manifest.Bytes()
+		}
+		ids := slices.Concat(w.mergeSets(d, member)...)
+		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
+			if id != w.cfg.Self && !d.counts(id) {
+				w.cfg.Net.Send(id, wire.Witness, m.encode())
+			}
+		}
+		d.askedAt, d.wait = now.Mono, min(max(2*d.wait, retryFirst), lookEvery)
+	}
+	return d.askedAt + d.wait
+}
+
+// hearInquiry answers from the disk, even while this node abstains: otherwise a common restart would never end.
+func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
+	owner, member := w.roster.ByID(m.about)
+	if !member || m.about == w.cfg.Self {
+		return
+	}
+	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.state.Amnesia}
+	i := w.findWard(m.about)
+	if h := m.stamps[header]; (i < 0 || !w.state.Wards[i].Stamps[header].exists()) && slices.Contains(h.Witnesses, w.cfg.Self) {
+		// This node may have no other way to learn that it is a witness.
+		if w.wasSigned(h, header, owner.Key) {
+			w.ward(m.about).hint = h.Witnesses
+			i, w.keeper.nextLook = w.findWard(m.about), 0
+		}
+	}
+	if i >= 0 {
+		d := w.state.Wards[i]
+		answer.stamps, answer.doubt = d.Stamps, d.Doubt
+		if theirs, err := manifest.ReadSealed(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
+			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
+		}
+	}
+	w.keeper.replies = append(w.keeper.replies, reply{from, answer})
+}
+
+// hearTestimony takes in whatever the owner has signed, and ends the merge if that was the last word that it needed.
+func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
+	i := w.findWard(m.about)
+	owner, member := w.roster.ByID(m.about)
+	if i < 0 || !member || m.asker != w.keeper.nonce {
+		return
+	}
+	d := w.state.Wards[i]
+	if d.wait == 0 || d.current && d.confirmed {
+		return // no inquiry was sent, or none is needed any more
+	}
+	for slot, s := range m.stamps {
+		if s.outranks(d.Stamps[slot]) && !w.wasSigned(s, slot, owner.Key) {
+			w.counts.forged.Add(1)
+			return
+		}
+	}
+	for slot, s := range m.stamps {
+		if s.outranks(d.Stamps[slot]) {
+			d.Stamps[slot], w.dirty, w.keeper.change, w.keeper.nextLook = s, true, true, 0
+		}
+	}
+	if m.head != nil {
+		head, err := manifest.Verify(m.head, owner.Key, w.roster.Alliance())
+		if err != nil || head.Owner != d.Owner || w.hold(d, head, m.delta) != nil {
+			return // the next inquiry says again what is held
+		}
+	}
+	// A witness with another roster may know of a reset, after which its word no longer counts.
+	if m.doubt || !w.roster.Includes(m.roster) {
+		return
+	}
+	d.testified = append(slices.DeleteFunc(d.testified, func(t testified) bool { return t.witness == from }), testified{from, !m.stamps[header].exists()})
+	sets := w.mergeSets(d, owner)
+	for _, set := range sets {
+		others := slices.DeleteFunc(slices.Clone(set), func(id wire.NodeID) bool {
+			_, stays := w.roster.ByID(id)
+			return !stays || id == w.cfg.Self || !d.counts(id)
+		})
+		if len(others) < pledge.ReadQuorum(len(set)) {
+			return
+		}
+	}
+	if len(sets) > 0 && (d.Stamps[header].exists() || d.viewed == nil && d.hint == nil) {
+		w.confirm(d, true, true)
+		d.merge, w.keeper.nextLook = merge{}, 0
+		w.counts.merges.Add(1)
+	}
+}

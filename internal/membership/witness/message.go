@@ -1,0 +1,235 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// A witness keeps one stamp in each of three slots for an owner: the highest that it was told.
+//
+//	slot      Major          Minor        Tag
+//	claim     incarnation    0            the process's nonce
+//	progress  incarnation    sequence     the nonce of the process that wrote it
+//	header    pledge number  incarnation  the pledge's digest; see tag
+const (
+	claim = iota
+	progress
+	header
+	slots
+)
+
+// stamp is a statement that an owner signs, so that a witness can withhold it but
+// not invent it. The signature covers the alliance. The zero value is no statement.
+type stamp struct {
+	_                 struct{} `cbor:",toarray"`
+	Major, Minor, Tag uint64
+	// Witnesses are those of a header's pledge, and Before those of the committed pledge before it.
+	Witnesses, Before []wire.NodeID
+	Signature         []byte
+}
+
+func (s stamp) exists() bool { return len(s.Signature) > 0 }
+
+func (s stamp) outranks(o stamp) bool {
+	return s.exists() && (!o.exists() || s.Major > o.Major || s.Major == o.Major && s.Minor > o.Minor)
+}
+
+func (s stamp) same(o stamp) bool {
+	return s.exists() == o.exists() && s.Major == o.Major && s.Minor == o.Minor && s.Tag == o.Tag
+}
+
+func (s stamp) appendFields(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.Major), s.Minor)
+	dst = binary.LittleEndian.AppendUint64(dst, s.Tag)
+	return pledge.AppendWitnesses(pledge.AppendWitnesses(dst, s.Witnesses), s.Before)
+}
+
+// What a stamp's signature covers starts with stampContext and the alliance. Up to release
+// 0.2.0 it started with unboundContext alone, and witnesses may still hold such stamps.
+const stampContext, unboundContext = "tidewater stamp 2\x00", "tidewater stamp 1\x00"
+
+func contextOf(alliance roster.Digest) string { return stampContext + string(alliance[:]) }
+
+func (s stamp) signedText(context string, slot int) []byte {
+	return s.appendFields(append([]byte(context), byte(slot)))
+}
+
+func (s stamp) verify(context string, slot int, key ed25519.PublicKey) bool {
+	return voi.Verify(voi.PublicKey(key), s.signedText(context, slot), s.Signature)
+}
+
+// signer signs stamps for one key in one alliance.
+type signer struct {
+	key     ed25519.PrivateKey
+	context string
+}
+
+func (by signer) sign(slot int, s stamp) stamp {
+	s.Signature = ed25519.Sign(by.key, s.signedText(by.context, slot))
+	return s
+}
+
+// wasSigned reports whether the holder of key signed a stamp, in this alliance or before stamps named one.
+func (w *Witness) wasSigned(s stamp, slot int, key ed25519.PublicKey) bool {
+	return s.verify(w.signer.context, slot, key) || s.verify(unboundContext, slot, key)
+}
+
+// append encodes a stamp:
+//
+//	exists | major | minor | tag u64 | witnesses | witnesses before | signature (64)
+func (s stamp) append(dst []byte) []byte {
+	dst = wire.AppendBool(dst, s.exists())
+	if !s.exists() {
+		return dst
+	}
+	return append(s.appendFields(dst), s.Signature...)
+}
+
+func readStamp(r *wire.Reader) stamp {
+	if !r.Bool() {
+		return stamp{}
+	}
+	return stamp{
+		Major: r.Uvarint(), Minor: r.Uvarint(), Tag: r.Uint64(),
+		Witnesses: pledge.ReadWitnesses(r), Before: pledge.ReadWitnesses(r),
+		Signature: slices.Clone(r.Take(ed25519.SignatureSize)),
+	}
+}
+
+type messageKind uint8
+
+const (
+	tell      messageKind = iota // owner to witness: store these, and echo. With no stamps it polls any member.
+	report                       // a tell that is echoed only to fence its sender
+	echo                         // witness to owner: what it holds
+	addendum                     // owner to witness: sync this manifest and this progress
+	receipt                      // witness to owner: it has, or the delta did not fit
+	inquiry                      // witness to witness: what do you hold of this owner?
+	testimony                    // the answer
+)
+
+type message struct {
+	kind   messageKind
+	stamps [slots]stamp
+	// nonce names the witness's process. A tell that repeats it was made after that
+	// process started, so its header is at least as high as any that the witness forgot.
+	nonce uint64
+	// asker names the owner's process. An echo that repeats it was made after that process started.
+	asker uint64
+
+	// sent is when the owner made a request, by its own clock, and round numbers an addendum. The reply repeats both.
+	sent  time.Duration
+	round uint64
+	// about is the owner that an inquiry or a testimony concerns.
+	about wire.NodeID
+	// head and delta are a manifest. have, unless it is nil, lists the parts from which a delta must start.
+	head, delta, have []byte
+
+	// confirmed says in an echo that the witness vouches for the header's number, in a receipt
+	// that it may list the manifest, and in a tell that the owner's writes need no addenda.
+	confirmed bool
+
+	// The rest is set only by a witness.
+	roster uint64 // the version of the witness's roster
+	doubt  bool   // the witness knows that it may have forgotten something
+}
+
+// The fields of a message. A stamp is as stamp.append gives it.
+const (
+	tagKind      = 1*wire.Field | wire.Number | wire.Required
+	tagClaim     = 2*wire.Field | wire.Blob
+	tagProgress  = 3*wire.Field | wire.Blob
+	tagHeader    = 4*wire.Field | wire.Blob
+	tagNonce     = 5*wire.Field | wire.Number
+	tagAsker     = 6*wire.Field | wire.Number
+	tagRoster    = 7*wire.Field | wire.Number
+	tagConfirmed = 8*wire.Field | wire.Number
+	tagDoubt     = 9*wire.Field | wire.Number
+	tagSent      = 10*wire.Field | wire.Number
+	tagRound     = 11*wire.Field | wire.Number
+	tagAbout     = 12*wire.Field | wire.Number
+	tagHead      = 13*wire.Field | wire.Blob
+	tagDelta     = 14*wire.Field | wire.Blob
+	tagHave      = 15*wire.Field | wire.Blob
+)
+
+var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
+
+func (m *message) encode() []byte {
+	dst := wire.AppendUint(make([]byte, 0, 340+len(m.head)+len(m.delta)+len(m.have)), tagKind, m.kind)
+	for slot, s := range m.stamps {
+		if s.exists() {
+			dst = wire.AppendNested(dst, stampTags[slot], s.append)
+		}
+	}
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
+	if m.head != nil {
+		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
+	}
+	if m.have != nil {
+		dst = wire.AppendBlob(dst, tagHave, m.have)
+	}
+	return wire.AppendFlag(wire.AppendFlag(dst, tagConfirmed, m.confirmed), tagDoubt, m.doubt)
+}
+
+// decode returns wire.ErrUnsupported for a kind of message or a required field that this build does not know.
+func decode(body []byte) (m message, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		switch f.Tag {
+		case tagKind:
+			if m.kind = messageKind(f.Uint()); f.Uint() > uint64(testimony) {
+				f.Unknown()
+			}
+		case tagClaim, tagProgress, tagHeader:
+			r := wire.NewReader(f.Blob())
+			m.stamps[slices.Index(stampTags[:], f.Tag)] = readStamp(&r)
+			f.Check(r.Done())
+		case tagNonce:
+			m.nonce = f.Uint()
+		case tagAsker:
+			m.asker = f.Uint()
+		case tagRoster:
+			m.roster = f.Uint()
+		case tagConfirmed:
+			m.confirmed = f.Flag()
+		case tagDoubt:
+			m.doubt = f.Flag()
+		case tagSent:
+			m.sent = time.Duration(f.Bounded(math.MaxInt64))
+		case tagRound:
+			m.round = f.Uint()
+		case tagAbout:
+			m.about = wire.NodeID(f.Bounded(math.MaxInt32))
+		case tagHead:
+			m.head = copyBlob(&f, manifest.MaxHead)
+		case tagDelta:
+			m.delta = copyBlob(&f, manifest.MaxDelta)
+		case tagHave:
+			m.have = copyBlob(&f, manifest.MaxHead)
+		default:
+			f.Unknown()
+		}
+	}
+	return m, f.Err()
+}
+
+// copyBlob returns a copy of a field of at most limit bytes, which is never nil.
+func copyBlob(f *wire.Fields, limit int) []byte {
+	if len(f.Blob()) > limit {
+		f.Fail()
+		return nil
+	}
+	return append([]byte{}, f.Blob()...)
+}

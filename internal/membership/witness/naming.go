@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// A pledge may name the archive's mirror. Planners ask a mirror only while beats vouch for a pledge that names it, so
+// every write must reach the named mirror until a later pledge has dropped it, and dropWait has passed.
+const (
+	// dropWait outlasts a planner's lease on the earlier pledge, and then the longest search.
+	dropWait = manifest.Lease + ask.MaxDeadline + time.Second
+	// unknownMirror stands for any mirror that a forgotten pledge may have named. It is no key's name.
+	unknownMirror pledge.MirrorName = 2
+)
+
+// mirrorsInUse returns the names in the committed pledge, the pending one and a dropped one. A forgotten pledge named no mirror if no roster has had one.
+func (w *Witness) mirrorsInUse() [3]pledge.MirrorName {
+	dropped := w.state.Dropped
+	if dropped == unknownMirror && !w.self().EverMirrored {
+		dropped = 0
+	}
+	return [...]pledge.MirrorName{w.state.Own.p.Mirror, w.newestPledge().Mirror, dropped}
+}
+
+// wantedMirror returns the name for the next pledge.
+func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
+	name := pledge.NameOf(w.cfg.Mirror)
+	switch {
+	case name == 0 || w.forGood || !w.trusted(): // under anything, an old copy of this node could write without the mirror
+		return 0
+	case name == w.state.Own.p.Mirror:
+		return name
+	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
+	case w.mayName() && w.cfg.MirrorLevel() && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
+		return name
+	}
+	return 0
+}
+
+// mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
+func (w *Witness) mayName() bool {
+	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror.Key)
+}
+
+// drop notes that planners may go on asking a mirror that the newest pledge no longer names.
+func (w *Witness) drop(name pledge.MirrorName) {
+	s := &w.state
+	if name == 0 {
+		return
+	}
+	if s.Dropped != 0 && s.Dropped != name {
+		name = unknownMirror
+	}
+	s.Dropped, w.dirty, w.dropEnds = name, true, 0
+}
+
+// stepDrop waits out a drop. The wait begins once the committed pledge has been shown, and again after each start.
+func (w *Witness) stepDrop(now clock.Instant) {
+	switch s := &w.state; {
+	case s.Dropped == 0:
+	case w.phase == checked && w.mirrorsInUse()[2] == 0: // the check has shown the roster to be current
+		s.Dropped, w.dirty = 0, true
+	case w.phase != checked || !w.admitted() || !w.trusted():
+		w.dropEnds = 0
+	case w.dropEnds == 0 && w.shown.standing.Own != s.Own.p:
+		w.dueBy(now.Mono + retryFirst)
+	case w.dropEnds == 0 || now.Mono < w.dropEnds:
+		w.dropEnds = cmp.Or(w.dropEnds, now.Mono+dropWait)
+		w.dueBy(w.dropEnds)
+	default:
+		s.Dropped, w.dirty, w.dropEnds = 0, true, 0
+	}
+}
+
+// judgeMirror adds to a status what follows from the mirrors in use, and returns the error for a write.
+func (w *Witness) judgeMirror(s *Status, refusal error) error {
+	own := pledge.NameOf(w.cfg.Mirror)
+	s.MirrorDue = w.mayName() && w.state.Own.p.Mirror != own
+	for _, name := range w.mirrorsInUse() {
+		s.MirrorNamed = s.MirrorNamed || name != 0 && name == own
+		if name != 0 && name != own && refusal == nil {
+			s.Writes, refusal = false, ErrDropping
+			s.Problem = fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
+				"searches may still be asking it", dropWait.Seconds())
+		}
+	}
+	return refusal
+}
+
+// NamingPledge returns the pledge in a member's manifest, if it names the mirror that the roster gives the member.
+// A search may ask that mirror if, at its start, the manifest is fresh or the pledge is Newest.
+func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
+	member, ok := v.Roster.ByID(id)
+	m := entry(v, id).Manifest
+	if !ok || m == nil || m.Standing.Own == nil || member.Mirror.Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror.Key) {
+		return nil
+	}
+	return m.Standing.Own
+}
+
+// Newest reports whether a read quorum of fresh witnesses hold no later pledge of a member than p.
+func (ps Pledges) Newest(id wire.NodeID, p *pledge.Pledge) bool {
+	member, _ := ps.view.Roster.ByID(id)
+	_, vouched := ps.vouched(member, p.Witnesses, func(h pledge.Held) bool { return h.Number <= p.Number })
+	return vouched && p.Number >= pledge.First(member.WitnessReset)
+}

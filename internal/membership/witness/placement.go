@@ -1,0 +1,172 @@
+package witness
+
+import (
+	"net"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// A node's witnesses bear two being off. So no machine and no site should have more than two
+// of them: otherwise its loss leaves the node unable to write, or spoiling every search.
+// A site with most of the members is exempt, since no search is complete without it anyway.
+
+const (
+	// near is the round trip below which two members are in one site.
+	near = 15 * time.Millisecond
+	// A node chooses among so many members, which bounds how many can choose one that has a site to itself.
+	shortlist = 48
+	// respreadAfter is how long a better choice must last before the node makes it, since members learn their
+	// sites at different times. Load blurs round trips, so the wait doubles with each such change, up to mostRespreads times.
+	respreadAfter = 25 * time.Second
+	mostRespreads = 6
+	// leaveAfter is how many watches in a row must find a node far from its site before it leaves.
+	leaveAfter = 3
+)
+
+// placer is what a node remembers in order to place its witnesses.
+type placer struct {
+	site         pledge.Site
+	farWatches   int           // in a row
+	crowdedSince time.Duration // when the witnesses were last found to be spread as well as they could be
+	respreads    int
+}
+
+// findSite names the node's site after the first member that is near and up, which may be itself.
+// It keeps the name that it has while it has yet to measure an earlier member.
+func (w *Witness) findSite() {
+	for i := range w.roster.Members {
+		id := w.roster.Members[i].ID
+		link, limit := w.cfg.Net.Link(id), near
+		if w.site == pledge.SiteOf(id) {
+			limit *= 2
+		}
+		switch {
+		case id != w.cfg.Self && link.State == wire.Down:
+		case w.site == pledge.SiteOf(id) && link.RTT >= limit && w.farWatches < leaveAfter:
+			w.farWatches++
+			return
+		case id != w.cfg.Self && link.RTT == 0:
+			w.question(id)
+			return
+		case id == w.cfg.Self || link.RTT < limit:
+			w.site, w.farWatches = pledge.SiteOf(id), 0
+			return
+		}
+	}
+}
+
+// place is where a member runs.
+type place struct {
+	id      wire.NodeID
+	machine string
+	site    pledge.Site
+	central bool // that site has most of the members
+}
+
+func (w *Witness) placeOf(v *view.State, id wire.NodeID) place {
+	p := place{id: id}
+	if m, ok := w.roster.ByID(id); ok {
+		p.machine, _, _ = net.SplitHostPort(m.Addr)
+	}
+	if m := entry(v, id).Manifest; m != nil {
+		p.site = m.Standing.Site
+	}
+	return p
+}
+
+// centre returns the site that more than half of the members name, or 0.
+func centre(v *view.State) pledge.Site {
+	counts := map[pledge.Site]int{}
+	for i := range v.Entries {
+		if m := v.Entries[i].Manifest; m != nil {
+			if counts[m.Standing.Site]++; 2*counts[m.Standing.Site] > len(v.Roster.Members) {
+				return m.Standing.Site
+			}
+		}
+	}
+	return 0
+}
+
+// crowding returns how much worse a set of witnesses is spread for having p too.
+// A third on one machine or in one site counts most, and then a second on the owner's machine.
+func crowding(chosen []place, p place, home string) (cost int) {
+	var onMachine, inSite int
+	for _, other := range chosen {
+		if other.machine == p.machine {
+			onMachine++
+		}
+		if other.site == p.site {
+			inSite++
+		}
+	}
+	if onMachine >= 2 {
+		cost += pledge.MaxWitnesses
+	}
+	if inSite >= 2 && !p.central || p.site == 0 {
+		cost += pledge.MaxWitnesses
+	}
+	if onMachine >= 1 && p.machine == home {
+		cost++
+	}
+	return cost
+}
+
+// spread chooses the witnesses that crowd each other least, and the earlier of equal candidates. It also returns their crowding.
+func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
+	var chosen []place
+	for candidates = slices.Clone(candidates); len(chosen) < pledge.MaxWitnesses && len(candidates) > 0; {
+		best, least := 0, crowding(chosen, candidates[0], home)
+		for i, p := range candidates {
+			if c := crowding(chosen, p, home); c < least {
+				best, least = i, c
+			}
+		}
+		chosen, ids, cost = append(chosen, candidates[best]), append(ids, candidates[best].id), cost+least
+		candidates = slices.Delete(candidates, best, best+1)
+	}
+	slices.Sort(ids)
+	return ids, cost
+}
+
+// chooseSuccessors gives the places that kept leaves free to members that are fresh, and replaces witnesses that
+// crowd each other. A silent witness stays if there is no other.
+func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
+	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
+	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
+		return entry(v, id).Fresh(now) && !slices.Contains(kept, id)
+	})
+	var places []place
+	central := centre(v)
+	for _, id := range slices.Concat(kept, others) {
+		p := w.placeOf(v, id)
+		p.central = p.site == central
+		places = append(places, p)
+	}
+	next, cost := spread(places, home)
+	if len(kept) == pledge.MaxWitnesses {
+		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
+		if _, present := spread(places[:len(kept)], home); cost >= present || unplaced {
+			w.crowdedSince = now.Mono
+		}
+		if now.Mono < w.crowdedSince+respreadAfter<<w.respreads {
+			return
+		}
+		w.crowdedSince, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)
+	}
+	for _, c := range w.contacts {
+		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {
+			next = append(next, c.id)
+		}
+	}
+	if slices.Sort(next); !slices.Equal(next, own.Witnesses) {
+		w.successors = &next
+	}
+	if len(next) < min(len(w.roster.Members)-1, pledge.MaxWitnesses) {
+		w.nextWatch = now.Mono + retryMost // a newcomer is about to start
+	}
+}

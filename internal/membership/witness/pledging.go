@@ -1,0 +1,221 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// Each write that enlarges the area runs up a debt of time. A node that owes more than
+	// mostDebt is being loaded.
+	growthDebt = 400 * time.Millisecond
+	recordDebt = 5 * time.Millisecond
+	mostDebt   = 3 * time.Second
+	// A load goes on widening the area while that is cheap. Each pledge draws on an allowance of
+	// time: growthDebt for a bulk write, smallCost for another, and at least waitCost times as long as
+	// it took. With none left the node pledges anything, and narrows once the debt has run out.
+	// So beyond a burst it makes 1/growthDebt pledges a second, and a load waits for a small part of its time.
+	allowance   = 12 * time.Second
+	smallCost   = 3 * growthDebt
+	waitCost    = 8
+	bulkRecords = 64
+)
+
+// pledger decides on the node's next pledge.
+type pledger struct {
+	successors *[]wire.NodeID // the witnesses to name next, if they are to change
+	calmAt     time.Duration  // when the debt runs out
+	loading    bool
+	paidUntil  time.Duration // when the allowance is whole again
+	proposedAt time.Duration // of a pending pledge that a write waits for, or else 0
+	// forGood keeps the pledge at anything. A folder that may write unchecked could come back at
+	// any time, cut off, and nothing would tell it of a narrower pledge.
+	forGood  bool
+	wishedAt time.Duration // when the node first wished for a pledge that no write is waiting for
+	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
+	removed  uint64        // the store's count of removals at the last scan
+}
+
+func (w *Witness) openPledger(now clock.Instant) {
+	snap := w.cfg.Store.Snapshot()
+	defer snap.Release()
+	w.removed, w.gate.whole = snap.Removed(), snap.Records() == 0
+	w.crowdedSince = now.Mono
+	w.restart(now)
+}
+
+func digest(p *pledge.Pledge) uint64 { return xxh3.Hash(p.Append(nil)) | 1 }
+
+// tag gives a header's Tag: the pledge's digest, or 3 if its content is unknown. The lowest bit is
+// cleared to say that the pledge is anything for good, which the witnesses then keep for an empty disk.
+func (w *Witness) tag(p *pledge.Pledge) uint64 {
+	tag := uint64(3)
+	if p.Number >= w.state.TrustedFrom {
+		tag = digest(p)
+	}
+	if w.forGood && p.Kind == pledge.Anything {
+		tag &^= 1
+	}
+	return tag
+}
+
+func (s stamp) forGood() bool { return s.Tag != 0 && s.Tag&1 == 0 }
+
+func (w *Witness) newestPledge() *pledge.Pledge {
+	if w.state.Pending.p != nil {
+		return w.state.Pending.p
+	}
+	return w.state.Own.p
+}
+
+func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.TrustedFrom }
+
+// stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
+func (w *Witness) stepPledge(now clock.Instant) {
+	if w.phase <= checked && !w.admitted() && w.origin() > 0 {
+		// The admission is settled apart from a reset, which may need newcomers that are waiting for this node.
+		for _, n := range []uint64{w.self().Admitted, w.origin()} {
+			if !w.settled(n) && w.stored(now, n) && w.announced(now) {
+				w.settle(n)
+			}
+		}
+	}
+	if debt := w.gate.takeDebt(); debt > 0 {
+		debt += max(w.calmAt-now.Mono, 0)
+		w.calmAt, w.loading = now.Mono+min(debt, mostDebt), debt > mostDebt
+	}
+	if w.phase != checked || !w.begun() || !w.admitted() {
+		return
+	}
+	if !w.header.exists() {
+		w.signHeader(now)
+	}
+	stored := func(c *contact) bool { return c.last.stamps[header].same(w.header) && c.lately(now) }
+	if w.state.Pending.p == nil {
+		if w.header.forGood() && w.trusted() && w.mirrorsInUse() == [3]pledge.MirrorName{} && w.quorum(pledge.ReadQuorum, w.state.Own.p.Witnesses, stored) {
+			w.unbound = 1
+		}
+		w.propose(now)
+	} else if w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.WriteQuorum, ids, stored) }) && w.released(now, stored) {
+		w.commit(now)
+		w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
+	}
+}
+
+// pay draws on the allowance for a pledge that a write has waited for.
+func (w *Witness) pay(now clock.Instant) {
+	cost := smallCost
+	if w.gate.area().bulk {
+		cost = growthDebt
+	}
+	cost = max(cost, waitCost*(now.Mono-w.proposedAt))
+	w.paidUntil, w.proposedAt = min(max(w.paidUntil, now.Mono)+cost, now.Mono+allowance+mostDebt), 0
+}
+
+// released reports whether nobody can go on judging by the committed pledge. If most of its witnesses were
+// removed, they may still be vouching for it, to a planner that has not heard or to an old copy of this node.
+func (w *Witness) released(now clock.Instant, stored func(*contact) bool) bool {
+	witnesses := w.state.Own.p.Witnesses
+	agreed, _ := w.tally(witnesses, stored)
+	return 2*agreed >= len(witnesses) || w.stored(now, w.roster.Number)
+}
+
+func (w *Witness) signHeader(now clock.Instant) {
+	p := w.newestPledge()
+	h := stamp{Major: p.Number, Minor: w.incarnation, Tag: w.tag(p), Witnesses: p.Witnesses, Before: w.state.Before}
+	if p != w.state.Own.p {
+		h.Before = w.state.Own.p.Witnesses
+	}
+	w.header = w.signer.sign(header, h)
+	w.newest = w.header
+	w.meet(now)
+}
+
+func (w *Witness) commit(now clock.Instant) {
+	s := &w.state
+	for _, id := range s.Own.p.Witnesses {
+		if !slices.Contains(s.Pending.p.Witnesses, id) {
+			w.counts.replaced.Add(1)
+		}
+	}
+	w.counts.pledges.Add(1)
+	if w.proposedAt != 0 {
+		w.pay(now)
+	}
+	if s.Own.p.Mirror != s.Pending.p.Mirror {
+		w.drop(s.Own.p.Mirror)
+	}
+	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
+	w.successors = nil
+	if w.meet(now); w.remaining(s.Own.p.Witnesses) < len(s.Own.p.Witnesses) {
+		w.nextWatch = now.Mono // writes may need more witnesses than are still members
+	}
+}
+
+func (w *Witness) propose(now clock.Instant) {
+	own := w.state.Own.p
+	if w.trusted() && own.Kind == pledge.Area {
+		w.gate.assume(own.Cells)
+	}
+	area := w.gate.area()
+	witnesses := own.Witnesses
+	if w.successors != nil {
+		witnesses = *w.successors
+	}
+	kind, mirror := w.wantedKind(now, len(witnesses), area), w.wantedMirror(now)
+	switch {
+	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind:
+	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && (kind != pledge.Area || !area.shrunk):
+		w.wishedAt = 0
+		return
+	case !w.reachable(now):
+		return
+	}
+	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror}
+	w.gate.propose(next)
+	if w.proposedAt = 0; area.outgrown {
+		w.proposedAt = now.Mono
+	}
+	w.state.Pending.p, w.dirty, w.wishedAt = next, true, 0
+	w.signHeader(now)
+	if len(w.contacts) == 0 {
+		w.dueBy(now.Mono) // no echo will come to prompt the commit
+	}
+}
+
+func (w *Witness) mayNarrow(witnesses int) bool {
+	return witnesses >= pledge.MinWitnesses && w.trusted() && !w.forGood
+}
+
+func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) pledge.Kind {
+	switch own := w.state.Own.p; {
+	case !w.mayNarrow(witnesses):
+		return pledge.Anything
+	case w.cfg.Setting != pledge.Area:
+		return w.cfg.Setting
+	case !area.whole || area.outgrown && w.loading && w.paidUntil > now.Mono+allowance:
+		return pledge.Anything
+	case own.Kind == pledge.Anything && now.Mono < w.calmAt:
+		w.dueBy(w.calmAt)
+		return pledge.Anything
+	}
+	return pledge.Area
+}
+
+// reachable reports whether a write quorum has echoed since the wish for a new pledge arose.
+// A pending pledge binds at once, so a node that is cut off must not narrow.
+func (w *Witness) reachable(now clock.Instant) bool {
+	if w.wishedAt == 0 {
+		w.wishedAt = now.Mono + 1
+		for _, c := range w.contacts {
+			c.poke()
+		}
+	}
+	return w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
+}

@@ -1,0 +1,132 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	pollEvery = 500 * time.Millisecond
+	// pollDials is how many members a round asks whatever their link, since each may cost a handshake.
+	pollDials = 8
+	// announceWait outlasts every beat by which a planner can have confirmed an earlier roster.
+	announceWait = manifest.Lease + time.Second
+)
+
+// poller finds out which roster each member stores. Manifests tell that too, but a recovering member signs none.
+type poller struct {
+	rosters     []uint64      // by ID, the version of the latest that each has echoed to this process
+	sample      []wire.NodeID // see drawSample
+	nextPoll    time.Duration
+	lastPoll    int           // a position in the roster
+	announcedAt time.Duration // zero until enough members have stored the node's admission
+}
+
+// shows returns the version of the latest roster that a member has echoed, or 0.
+func (p *poller) shows(id wire.NodeID) uint64 {
+	if int(id) >= len(p.rosters) {
+		return 0
+	}
+	return p.rosters[id]
+}
+
+// showed returns the number of that roster, or 0 if it is later than this node's or across a fork.
+func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id)) }
+
+// noteRoster keeps the later of two rosters. One across a fork gives way to any, since new stewards can drop it.
+func (w *Witness) noteRoster(id wire.NodeID, version uint64) {
+	w.rosters = append(w.rosters, make([]uint64, max(int(id)+1-len(w.rosters), 0))...)
+	if version > w.rosters[id] || w.roster.Rivals(w.rosters[id]) {
+		w.rosters[id] = version
+	}
+}
+
+// poll asks up to count of the members that have not shown roster oldest or a later one, and
+// up to dials of those whose link is not up. Their echoes also bring whatever stamps they hold.
+func (w *Witness) poll(now clock.Instant, oldest uint64, count, dials int) {
+	if now.Mono >= w.nextPoll {
+		w.nextPoll = now.Mono + pollEvery
+		members := w.roster.Members
+		for left := len(members); left > 0 && count > 0; left-- {
+			w.lastPoll = (w.lastPoll + 1) % len(members)
+			id := members[(int(w.cfg.Self)+len(members)-w.lastPoll)%len(members)].ID
+			if id == w.cfg.Self || w.showed(id) >= oldest {
+				continue
+			}
+			if w.contact(id) == nil {
+				if w.cfg.Net.Link(id).State != wire.Up {
+					if dials--; dials < 0 {
+						continue
+					}
+				}
+				count--
+			}
+			w.question(id)
+		}
+	}
+	w.dueBy(w.nextPoll)
+}
+
+// question asks a member for an echo. A witness gets it with its next tell.
+func (w *Witness) question(id wire.NodeID) {
+	if c := w.contact(id); c != nil {
+		c.poked = true
+		return
+	}
+	w.cfg.Net.Send(id, wire.Witness, (&message{kind: tell, asker: w.keeper.nonce}).encode())
+}
+
+// stored reports whether so many members have moved on that no roster before n can be trusted: by a
+// planner, or by an old copy of this node's folder. Until then it polls the members.
+//
+// A member that publishes a pledge has seen to the planners of the rosters before its own
+// admission, so those of long ago, whose members may be mostly gone, are not counted again.
+func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
+	first := w.state.Settled
+	w.cfg.View.Read(func(v *view.State) {
+		for i := range w.roster.Members {
+			m := &w.roster.Members[i]
+			if held := entry(v, m.ID).Manifest; held != nil && held.Standing.Own != nil {
+				first = max(first, m.Admitted)
+			}
+		}
+		stored = w.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
+	})
+	if !stored {
+		w.poll(now, n, pollDials, pollDials)
+	}
+	return stored
+}
+
+// stores returns the highest roster that a member is known to store.
+func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
+	if m.ID == w.cfg.Self {
+		return w.roster.Number
+	}
+	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.showed(m.ID), m.Admitted)
+}
+
+// announced reports, once the node's admission is stored, whether every member either has it or doubts its own
+// roster. Only then may the node write: a member that is sure of an earlier roster calls its records absent.
+func (w *Witness) announced(now clock.Instant) bool {
+	admitted, lagging := w.self().Admitted, false
+	if w.announcedAt == 0 {
+		w.announcedAt = now.Mono + announceWait
+	}
+	if w.settled(admitted) || now.Mono >= w.announcedAt {
+		return true
+	}
+	w.cfg.View.Read(func(v *view.State) {
+		lagging = slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return w.stores(v, &m) < admitted })
+	})
+	if lagging {
+		w.poll(now, admitted, pollDials, pollDials)
+	}
+	return !lagging
+}

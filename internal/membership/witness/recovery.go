@@ -1,0 +1,339 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// Incarnations keep up with the clock, so that they rise even when every record of the last one is lost.
+	incarnationEpoch = 1767225600 // 2026-01-01
+	incarnationEvery = 4          // seconds
+	maxIncarnation   = 1<<29 - 1  // what a manifest version has room for
+
+	// stragglerWait is how long a starting node that has its quorum waits for the other
+	// witnesses, since one of them may be alone in having heard of the last write.
+	stragglerWait = 500 * time.Millisecond
+	// loneWait is how long a starting node that is the only member waits to be dialled, in case
+	// its folder is from before others joined. They redial it about once a second, or more often.
+	loneWait = 2 * time.Second
+	// After askOthersAfter without a quorum, a node goes on to poll all members:
+	// the witnesses that its disk names may have been replaced long ago.
+	askOthersAfter = 10 * time.Second
+)
+
+type phase uint8
+
+const (
+	checking phase = iota // whether the disk is current
+	checked
+	lost   // the disk lacks acknowledged writes
+	fenced // a newer process has this key
+)
+
+// owner is the node's side as the subject of its witnesses.
+type owner struct {
+	phase phase
+	reservation
+	accepting      bool // the operator has accepted a loss
+	gaps           bool // of more than the latest writes
+	loss           Loss
+	ranBefore      bool // set only by Open
+	vetted         bool // this process has passed a check, and so knows what its key has pledged
+	vettedByOthers bool // it was not the only member then, so meeting new members casts no doubt on that
+	trustsUnbound  bool // see vet
+	claim          stamp
+	header         stamp // of the newest pledge, once this process may tell it
+	newest         stamp // the highest header signed by any process, as far as is known
+	contacts       []*contact
+
+	checkingSince time.Duration
+	vouched       bool          // the operator has given their word for this check
+	nextVouch     time.Duration // when to look for the operator's word again
+	stragglersBy  time.Duration // zero until a quorum has answered
+
+	due, nextWatch time.Duration
+	poller
+	pledger
+	placer
+}
+
+func (w *Witness) openOwner(now clock.Instant) (err error) {
+	if w.accepting, w.gaps, err = lossAccepted(w.cfg.Home); err != nil {
+		return err
+	}
+	saved := slices.Clip(w.state.Lineage)
+	w.lineage.Store(&saved)
+	used := w.mark.incarnation
+	if len(saved) > 0 {
+		used = max(used, saved[len(saved)-1].Incarnation)
+	}
+	w.trustsUnbound = w.state.Writer == nil
+	w.ranBefore = used > 0 || w.accepting
+	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
+	w.claimIncarnation(now, max(used+1, uint64(byClock)))
+	w.missing, w.unbound = w.mark.missing, w.mark.unbound
+	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
+	w.expect(w.mark.missing)
+	w.expect(w.mark.written)
+	if !w.accepting && w.inherited() {
+		w.phase = lost
+	}
+	w.openPledger(now)
+	return w.mark.reserve(w.reservation)
+}
+
+// RanBefore reports whether the folder shows an earlier process, even if the store is empty.
+func (w *Witness) RanBefore() bool { return w.ranBefore }
+
+// claimIncarnation starts the check afresh under a new incarnation.
+func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
+	w.incarnation = incarnation
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Tag: w.cfg.Rand.Uint64()})
+	for _, c := range w.contacts {
+		*c = contact{id: c.id, silentSince: c.silentSince}
+	}
+	w.recheck(now)
+}
+
+func (w *Witness) recheck(now clock.Instant) {
+	if w.phase <= checked {
+		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
+	}
+	if w.state.Own.p != nil {
+		w.meet(now)
+	}
+}
+
+// expect stops the node unless its disk holds the write at p.
+func (w *Witness) expect(p position) {
+	switch {
+	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
+	case w.accepting:
+		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
+	default:
+		w.phase, w.missing = lost, p
+	}
+}
+
+// fence stops this process for good. The mark takes the rival's incarnation, so that a restart outranks it.
+func (w *Witness) fence(rival uint64) { w.phase, w.incarnation = fenced, rival }
+
+func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
+
+// isNews reports whether an echoed stamp would change what the node does.
+func (w *Witness) isNews(slot int, s stamp) bool {
+	switch slot {
+	case claim:
+		return !w.claim.outranks(s) && !w.claim.same(s)
+	case progress:
+		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
+	}
+	return s.outranks(w.newest) || s.forGood() && !w.forGood
+}
+
+// vet reports whether this node signed whatever is news in an echo. A stamp that names no alliance may be from
+// another, so it is taken out, unless the disk too is from before stamps named one.
+func (w *Witness) vet(m *message) bool {
+	for slot, s := range m.stamps {
+		switch {
+		case !w.isNews(slot, s) || s.verify(w.signer.context, slot, w.publicKey()):
+		case !s.verify(unboundContext, slot, w.publicKey()):
+			return false
+		case !w.trustsUnbound:
+			m.stamps[slot] = stamp{}
+		}
+	}
+	return true
+}
+
+// hearEcho learns from a witness. What is news is acted on in any phase, since a slow witness may know most.
+func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
+	if w.phase > checked {
+		return
+	}
+	if !w.vet(m) {
+		w.counts.forged.Add(1)
+		return
+	}
+	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
+	c := w.contact(from)
+	if m.asker == w.keeper.nonce {
+		if c != nil && w.shows(from) == 0 {
+			c.wait = 0 // it may now be sent the claim
+		}
+		w.noteRoster(from, m.roster)
+	}
+	w.forGood = w.forGood || h.forGood()
+	if w.isNews(claim, rival) {
+		// A claim that came after ours is a live rival's. Any other may be a dead process's.
+		if c != nil && c.claimed && rival.Major > w.incarnation {
+			w.fence(rival.Major)
+			return
+		}
+		w.claimIncarnation(now, rival.Major+1)
+	}
+	if w.expect(at); w.phase == lost {
+		return
+	}
+	if h.outranks(w.newest) {
+		w.adopt(now, h)
+	}
+	if c == nil && m.asker == 0 && w.header.exists() { // it has missed that it was replaced
+		w.cfg.Net.Send(from, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+	}
+	// A witness with another roster may know of a reset, after which its word no longer counts.
+	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
+		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {
+			c.wait = 0
+		}
+		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
+		if m.asker == w.keeper.nonce {
+			c.askedAt = min(m.sent, now.Mono)
+		}
+	}
+}
+
+// adopt takes up a pledge that the disk has forgotten. It may have been committed, so
+// it is finished unchanged; as its content is unknown, another then replaces it.
+func (w *Witness) adopt(now clock.Instant, h stamp) {
+	s := &w.state
+	if h.Major >= pledge.First(w.self().WitnessReset+1) {
+		return // made after a reset that is not in our roster yet
+	}
+	w.newest = h
+	if h.Major >= pledge.First(w.self().WitnessReset) {
+		w.settle(w.origin()) // no header is told before that
+	}
+	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
+		return
+	}
+	w.drop(unknownMirror)
+	s.Own.p = &pledge.Pledge{Number: h.Major - 1, Witnesses: h.Before}
+	s.Pending.p = &pledge.Pledge{Number: h.Major, Witnesses: h.Witnesses}
+	s.TrustedFrom, w.dirty = h.Major+1, true
+	w.recheck(now)
+}
+
+// answered reports whether enough witnesses have spoken: a read quorum that trust their own memory, or else all.
+func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
+	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
+	return heard == members || w.quorum(pledge.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
+}
+
+// sure reports whether a witness that has spoken has no reason to doubt its memory. One
+// that knows of no pledge, though one was made, has lost its disk or has been away all along.
+func (w *Witness) sure(c *contact) bool {
+	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
+	return !c.last.doubt && !blank
+}
+
+func (w *Witness) stepRecovery(now clock.Instant) {
+	if w.doubted.Swap(false) {
+		w.vetted = w.vettedByOthers
+		w.recheck(now)
+	}
+	if w.phase == checking {
+		w.check(now)
+	}
+	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
+		w.begin(now)
+	}
+}
+
+// check ends the check of the disk if it can, and otherwise asks those that it lacks.
+func (w *Witness) check(now clock.Instant) {
+	if now.Mono >= w.nextVouch {
+		w.vouched, w.nextVouch = w.takeVouch() || w.vouched, now.Mono+pollEvery
+	}
+	w.dueBy(w.nextVouch)
+	short, oldest := w.unconfirmed()
+	if (short == 0 || w.vouched) && !w.claimed.Swap(true) {
+		w.meet(now)
+	}
+	switch own := w.state.Own.p; {
+	case w.vouched:
+		// Witnesses that have no claim may list the node as one that never started, so no word makes up for them at first.
+		started := own.Number > 0 || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		if started && !w.awaitStragglers(now) {
+			w.pass(now)
+		}
+	case short > 0:
+		w.seekConfirmers(now, short, oldest)
+	case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
+		w.dueBy(w.checkingSince + loneWait)
+	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
+		if now.Mono >= w.checkingSince+askOthersAfter {
+			w.poll(now, w.roster.Number, pollDials, pollDials)
+		}
+	case !w.awaitStragglers(now):
+		w.forGood = w.forGood || !w.vetted && w.orphaned()
+		w.pass(now)
+	}
+}
+
+// pass ends the check.
+func (w *Witness) pass(now clock.Instant) {
+	w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
+}
+
+// orphaned reports whether the witnesses that knew the node's past were reset or mostly
+// removed. They may have been alone in knowing that it once pledged anything for good.
+func (w *Witness) orphaned() bool {
+	reset := w.self().WitnessReset
+	if first := pledge.First(reset); reset > 0 && w.state.Own.p.Number == first && w.newest.Major < first {
+		return true
+	}
+	return !w.jointly(func(ids []wire.NodeID) bool { return 2*w.remaining(ids) >= len(ids) })
+}
+
+func (w *Witness) awaitStragglers(now clock.Instant) bool {
+	if w.stragglersBy == 0 {
+		w.stragglersBy = now.Mono + stragglerWait
+	}
+	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Link(c.id).State != wire.Down }
+	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
+		return false
+	}
+	w.dueBy(w.stragglersBy)
+	return true
+}
+
+// writesUnchecked reports whether the node may take writes although no quorum has answered yet.
+// The setting alone is not enough: an old or empty disk does not know what was pledged under another.
+func (w *Witness) writesUnchecked() bool {
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && w.trusted()
+}
+
+// begun reports whether the lineage has an era for this incarnation.
+func (w *Witness) begun() bool {
+	l := w.state.Lineage
+	return len(l) > 0 && l[len(l)-1].Incarnation == w.incarnation
+}
+
+// begin adds that era, once the writes of the one before have ended.
+func (w *Witness) begin(now clock.Instant) {
+	if !w.gate.refuse(ErrRecovering) {
+		w.dueBy(now.Mono + 10*time.Millisecond)
+		return
+	}
+	s := &w.state
+	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
+	if e.Loss {
+		w.loss.Accepted, w.loss.Held, w.loss.Gaps = true, e.Start, w.gaps
+	}
+	if e.Loss && (w.gaps || w.inherited()) {
+		s.Lineage = nil
+	}
+	s.Lineage, s.Writer, w.dirty = append(s.Lineage, e), w.publicKey(), true
+	if e.Loss && (s.Own.p.Kind != pledge.Anything || s.Pending.p != nil) {
+		// Deleted records may be back, and lie outside the last pledge.
+		s.TrustedFrom = w.newestPledge().Number + 1
+	}
+	w.reporter.begin(e, s.Lineage.position(e.Start))
+}

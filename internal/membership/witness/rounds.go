@@ -1,0 +1,274 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// quorumTime is the longest from a request to the moment at which its reply still counts toward a quorum.
+	// A witness that starts can therefore wait out every quorum that rests on what it may have forgotten.
+	quorumTime = 3 * time.Second
+	// While a round is unanswered, the next starts after an eighth of the usual wait, but no sooner than minRoundGap.
+	minRoundGap = 5 * time.Millisecond
+)
+
+// rounds has witnesses store addenda, so that writes can be acknowledged. A round is one signed
+// addendum, and covers every write that was durable when it began. It goes to the quickest write
+// quorum, and to the other witnesses if one of those is overdue. The writes that wait drive it
+// through their tickets, so it needs no timer of its own. Its lock is never held over the disk.
+type rounds struct {
+	w *Witness
+
+	mu sync.Mutex
+	// sets holds the witnesses of the committed pledge and of a pending one, or nothing if writes are not witnessed.
+	sets    [][]wire.NodeID
+	holders []*holder
+	claim   stamp // none while the node may not write
+
+	round    uint64 // the number of the latest, whose content follows
+	manifest *manifest.Manifest
+	progress stamp
+	beganAt  time.Duration
+	usual    time.Duration // how long a round takes, smoothed
+
+	complete uint64    // the latest round that a write quorum has stored
+	tickets  []*Ticket // those that wait, oldest first
+}
+
+// Ticket is one write's wait for its witnesses.
+type Ticket struct {
+	rounds *rounds
+	round  uint64 // the first that covers the write
+	wake   func()
+	done   bool
+	err    error
+}
+
+// join returns a ticket for all writes so far, or nil if they are not witnessed.
+func (r *rounds) join() *Ticket {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.sets) == 0 {
+		return nil
+	}
+	t := &Ticket{rounds: r, round: r.round + 1, wake: func() {}}
+	if r.claim.exists() {
+		r.tickets = append(r.tickets, t)
+	} else {
+		t.done, t.err = true, ErrRecovering
+	}
+	return t
+}
+
+// Step sends what is due. Until it is done, it must be called again after wait, or as soon as wake
+// is called, which must not block. The write may be acknowledged once Step is done without an error.
+func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done bool, err error) {
+	r := t.rounds
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t.wake = wake; t.done {
+		return 0, true, t.err
+	}
+	if r.round < t.round {
+		if wait := r.beganAt + max(r.usual/8, minRoundGap) - now.Mono; r.complete < r.round && wait > 0 {
+			return wait, false, nil
+		}
+		if err := r.begin(now); err != nil {
+			r.finish(r.round+1, err)
+			return 0, true, err
+		}
+	}
+	due := now.Mono + retryFirst
+	for _, set := range r.sets {
+		due = min(due, r.press(now, set))
+	}
+	return max(due-now.Mono, time.Millisecond), false, nil
+}
+
+// Abandon ends a wait that is not done.
+func (t *Ticket) Abandon() {
+	r := t.rounds
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.tickets = slices.DeleteFunc(r.tickets, func(other *Ticket) bool { return other == t })
+}
+
+// begin starts a round. The position is read first, so the manifest covers all that it names.
+func (r *rounds) begin(now clock.Instant) error {
+	progress := r.w.reporter.stamp(r.w.signer)
+	m, err := r.w.cfg.Publisher.Addendum(now)
+	if err != nil {
+		return err
+	}
+	r.round, r.manifest, r.progress, r.beganAt = r.round+1, m, progress, now.Mono
+	return nil
+}
+
+// press sends the latest round to so many of a set that a write quorum can be expected
+// to store it, and returns when one of them will be overdue.
+func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration) {
+	var buf [pledge.MaxWitnesses]*holder
+	due, short, spare := now.Mono+retryFirst, pledge.WriteQuorum(len(set)), buf[:0]
+	late := func(h *holder) bool {
+		return h.owes && now.Mono >= h.overdueAt() || r.w.cfg.Net.Link(h.id).State == wire.Down
+	}
+	for _, h := range r.holders {
+		switch {
+		case !slices.Contains(set, h.id):
+		case h.holds(now, r.round):
+			short--
+		case h.sent == r.round && h.owes && !late(h):
+			short, due = short-1, min(due, h.overdueAt())
+		default:
+			spare = append(spare, h)
+		}
+	}
+	slices.SortFunc(spare, func(a, b *holder) int { return cmp.Or(cmp.Compare(a.usual, b.usual), cmp.Compare(a.id, b.id)) })
+	for _, h := range spare {
+		if short > 0 && !late(h) {
+			r.send(now, h)
+			short, due = short-1, min(due, h.overdueAt())
+		}
+	}
+	for _, h := range spare {
+		if short > 0 && (h.sent < r.round || now.Mono >= h.sentAt+retryFirst+h.usual) {
+			r.send(now, h)
+		}
+	}
+	return due
+}
+
+// hear takes a witness's receipt.
+func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.holder(from)
+	if h == nil || m.asker != r.w.keeper.nonce || m.round > r.round || m.sent > h.sentAt {
+		return
+	}
+	h.nonce, h.current = m.nonce, m.confirmed
+	if m.have != nil {
+		if m.sent >= h.repairedAt { // the deltas that were already on their way do not fit either
+			h.base, h.have, h.sent, h.repairedAt = nil, m.have, 0, now.Mono
+			r.prompt()
+		}
+		return
+	}
+	h.owes, h.owedSince, h.usual = m.sent < h.sentAt, now.Mono, smooth(h.usual, now.Mono-m.sent)
+	if m.round >= h.stored {
+		h.stored, h.askedAt = m.round, now.Add(m.sent-now.Mono)
+	}
+	if h.current {
+		h.retry = 0
+	}
+	if !h.current || now.Mono-m.sent >= quorumTime {
+		r.prompt()
+	}
+	r.settle(now, m.round)
+}
+
+// prompt has press or tend look at the holders again.
+func (r *rounds) prompt() {
+	if len(r.tickets) > 0 {
+		r.tickets[0].wake()
+	}
+	r.w.cfg.Wake()
+}
+
+// settle completes the highest round, up to last, that a write quorum of each set holds.
+func (r *rounds) settle(now clock.Instant, last uint64) {
+	for _, set := range r.sets {
+		var buf [pledge.MaxWitnesses]uint64
+		stored := buf[:0]
+		for _, h := range r.holders {
+			if slices.Contains(set, h.id) && h.holds(now, r.complete+1) {
+				stored = append(stored, h.stored)
+			}
+		}
+		spare := len(stored) - pledge.WriteQuorum(len(set))
+		if spare < 0 {
+			return
+		}
+		slices.Sort(stored)
+		last = min(last, stored[spare])
+	}
+	if last <= r.complete {
+		return
+	}
+	if r.complete = last; last == r.round {
+		r.usual = smooth(r.usual, now.Mono-r.beganAt)
+	}
+	r.w.counts.rounds.Add(1)
+	r.finish(last, nil)
+	if len(r.tickets) > 0 && last == r.round {
+		r.tickets[0].wake() // to begin the next
+	}
+}
+
+// finish ends the waits for the rounds up to last.
+func (r *rounds) finish(last uint64, err error) {
+	r.tickets = slices.DeleteFunc(r.tickets, func(t *Ticket) bool {
+		if t.round <= last {
+			t.done, t.err = true, err
+			t.wake()
+		}
+		return t.done
+	})
+}
+
+// address says whose word a write needs, and which of them have stored the claim. With no claim, no write gets it.
+func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, contacts []*contact) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !claim.same(r.claim) {
+		r.finish(r.round+1, ErrRecovering)
+		r.claim, r.holders, r.manifest = claim, nil, nil
+	}
+	moved := !slices.EqualFunc(sets, r.sets, slices.Equal)
+	if r.sets = sets; len(sets) == 0 || !claim.exists() {
+		r.finish(r.round+1, nil)
+		r.holders, r.manifest = nil, nil
+		return
+	}
+	r.holders = slices.DeleteFunc(r.holders, func(h *holder) bool {
+		return !slices.ContainsFunc(contacts, func(c *contact) bool { return c.id == h.id })
+	})
+	for _, c := range contacts {
+		h := r.holder(c.id)
+		if h == nil && c.claimed {
+			h, moved = &holder{id: c.id, usual: r.w.cfg.Net.Link(c.id).RTT}, true
+			r.holders = append(r.holders, h)
+		}
+		if h != nil && (h.echoedAt != c.heardAt || h.nonce == 0) {
+			h.nonce, h.echoedAt, h.current, h.retry = c.last.nonce, c.heardAt, h.current && h.nonce == c.last.nonce, 0
+		}
+	}
+	if moved {
+		if r.settle(now, r.round); len(r.tickets) > 0 {
+			r.tickets[0].wake()
+		}
+	}
+}
+
+// cutOff reports whether so many witnesses are out of reach that a write could not be acknowledged.
+func (r *rounds) cutOff() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.sets, func(set []wire.NodeID) bool {
+		reached := 0
+		for _, id := range set {
+			if r.w.cfg.Net.Link(id).State != wire.Down {
+				reached++
+			}
+		}
+		return reached < pledge.WriteQuorum(len(set))
+	})
+}

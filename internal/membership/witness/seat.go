@@ -1,0 +1,58 @@
+package witness
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"slices"
+
+	"tidewater/internal/membership/roster"
+)
+
+// A data folder can turn up under another key, in another alliance, or after a merged fork has given
+// members other IDs. This file keeps what was saved in one setting from being believed in another.
+
+func (w *Witness) publicKey() ed25519.PublicKey { return w.cfg.Key.Public().(ed25519.PublicKey) }
+
+// takeSeat forgets the pledges and wards of a state that was saved under another key or charter. The lineage stays.
+func (w *Witness) takeSeat() {
+	s, alliance := &w.state, w.roster.Alliance()
+	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))
+	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
+		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
+	}
+	s.Seat, s.Settled = seat, min(s.Settled, w.roster.Number) // new stewards may have dropped rosters
+}
+
+// inherited reports whether the store holds writes that were made under another key. Neither this key's
+// mark nor its witnesses know how far those went, so only the operator can say that the copy will do.
+func (w *Witness) inherited() bool {
+	if w.cfg.Store.Seq() == 0 {
+		return false
+	}
+	if w.state.Writer != nil {
+		return !w.state.Writer.Equal(w.publicKey())
+	}
+	return w.mark.keyed != 0 && w.self().EarlierKeys > 0
+}
+
+// reseatWards gives each ward the ID of the member that signed its claim. It drops one that no member
+// signed, unless its ID is a removed member's and so will never be given again.
+func (w *Witness) reseatWards() {
+	w.state.Wards = slices.DeleteFunc(w.state.Wards, func(d *ward) bool {
+		if d.neverStarted() {
+			return true
+		}
+		signed := func(m roster.Member) bool { return w.wasSigned(d.Stamps[claim], claim, m.Key) }
+		m, member := w.roster.ByID(d.Owner)
+		removed := !member && int(d.Owner) < w.roster.Slots()
+		if member && signed(*m) || removed && w.roster.Forks() == 0 {
+			return false
+		}
+		if i := slices.IndexFunc(w.roster.Members, signed); i >= 0 {
+			d.Owner = w.roster.Members[i].ID
+			return false
+		}
+		w.state.Amnesia = w.state.Amnesia || !removed // its owner may be in a roster that is yet to come
+		return !removed
+	})
+}

@@ -1,0 +1,35 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+)
+
+// Settling says what a node that has just started is still doing so that no silent member, itself
+// included, spoils more searches than it must, or returns "". Nothing that is promised rests
+// on it, so it ends after a few seconds in any case. Until then an operator should stop no other node.
+func (w *Witness) Settling() string { return *w.settling.Load() }
+
+func (w *Witness) noteSettling(now clock.Instant) {
+	const patience, poll = time.Second, 20 * time.Millisecond
+	if w.Settling() == "" || w.phase != checked {
+		return
+	}
+	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
+	var doing string
+	switch own := w.state.Own.p; {
+	case now.Mono >= w.keeper.mergeFrom+patience:
+	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && w.rounds.unheld(own):
+		doing = storingPledge
+	case slices.ContainsFunc(w.state.Wards, unmerged):
+		doing = "starting: learning what silent members have written, from their other witnesses"
+	}
+	if w.settling.Store(&doing); doing != "" {
+		w.dueBy(now.Mono + poll)
+	}
+}
+
+const storingPledge = "starting: waiting for this node's witnesses to store its pledge"

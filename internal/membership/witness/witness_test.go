@@ -1,0 +1,381 @@
+package witness
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// These tests have an instant network and no gossip. Package sim tests the protocol with all the rest of a node.
+
+type testNet struct {
+	t        *testing.T
+	alliance *rostertest.Alliance
+	nodes    []*testNode
+	now      clock.Instant
+	rng      *rand.Rand
+	// A test with goroutines sets these.
+	clock clock.Clock
+	loses func() bool
+}
+
+type testNode struct {
+	*Witness
+	net        *testNet
+	id         wire.NodeID
+	home, data *vfs.Mem
+	standing   pledge.Standing
+	setting    pledge.Kind // Area if left out
+	publisher  *manifest.Publisher
+}
+
+func (n *testNode) Start(incarnation uint64)  { n.publisher.Start(incarnation) }
+func (n *testNode) Version() manifest.Version { return n.publisher.Version() }
+func (n *testNode) Halt()                     { n.publisher.Halt() }
+func (*testNode) Link(wire.NodeID) wire.Link  { return wire.Link{} }
+
+func (n *testNode) Addendum(now clock.Instant) (*manifest.Manifest, error) {
+	return n.publisher.Addendum(now)
+}
+
+func (n *testNode) SetStanding(s pledge.Standing) {
+	n.standing = s
+	n.publisher.SetStanding(s)
+}
+
+func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if n.net.clock == nil {
+		return n.net.nodes[to].Receive(n.net.now, n.id, body) == nil
+	}
+	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id, body) == nil
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newNet(t *testing.T, size int) *testNet {
+	net := &testNet{t: t, alliance: rostertest.New(size, 1), rng: rand.New(rand.NewPCG(1, 1))}
+	for id := range size {
+		net.nodes = append(net.nodes, &testNode{net: net, id: wire.NodeID(id), home: vfs.NewMem(), data: vfs.NewMem()})
+		net.nodes[id].open()
+	}
+	net.run(time.Second)
+	return net
+}
+
+func (n *testNode) open() {
+	net, nothing := n.net, func() {}
+	st, err := store.Open(store.Config{FS: vfs.Sub(n.data, "store"), Archive: "a", Wake: nothing})
+	must(net.t, err)
+	n.publisher = manifest.OpenPublisher(manifest.Config{
+		FS: vfs.Sub(n.data, "summary"), Key: net.alliance.Keys[n.id], Self: n.id, Alliance: net.alliance.Roster.Alliance(),
+		Snapshot: func() manifest.Snapshot { return st.Snapshot() }, Entropy: rand.NewChaCha8([32]byte{}), Wake: nothing, WakeMaintain: nothing,
+	}, net.now)
+	chain := net.alliance.Chain(n.data)
+	n.Witness, err = Open(Config{
+		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Setting: cmp.Or(n.setting, pledge.Area),
+		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: n,
+		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, WakeMaintain: nothing, Changed: nothing, Announce: nothing,
+		Relay: func(*manifest.Manifest) {},
+	}, net.now)
+	must(net.t, err)
+}
+
+func (net *testNet) run(d time.Duration) {
+	for end := net.now.Mono + d; net.now.Mono < end; net.now = net.now.Add(10 * time.Millisecond) {
+		for _, n := range net.nodes {
+			n.Tick(net.now)
+			must(net.t, n.Maintain())
+		}
+	}
+}
+
+func (n *testNode) write(now clock.Instant, id string, lon, lat float64) error {
+	r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":{"type":"Point","coordinates":[%g,%g]},`+
+		`"properties":{"datetime":"2020-01-01T00:00:00Z"}}`, id, lon, lat))
+	if err != nil {
+		return err
+	}
+	release, err := n.Admit([]*record.Record{r})
+	if err != nil {
+		return err
+	}
+	defer release()
+	seq, err := n.cfg.Store.Apply([]store.Op{{ID: id, Record: r}})
+	if err != nil {
+		return err
+	}
+	_, err = n.Committed(now, seq)
+	return err
+}
+
+// insist repeats a write until the pledge allows it.
+func (n *testNode) insist(id string, lon, lat float64) {
+	for range 20 {
+		if err := n.write(n.net.now, id, lon, lat); !errors.Is(err, ErrPending) {
+			must(n.net.t, err)
+			return
+		}
+		n.net.run(10 * time.Millisecond)
+	}
+	n.net.t.Fatalf("the pledge never came to allow %s", id)
+}
+
+func TestLoadingAndRoamingMakeFewPledges(t *testing.T) {
+	net := newNet(t, 6)
+	n := net.nodes[0]
+	n.insist("first", 0, 0)
+	net.run(time.Second)
+	for i := range 500 {
+		n.insist(fmt.Sprint("scattered", i), net.rng.Float64()*360-180, net.rng.Float64()*40+40)
+		net.run(20 * time.Millisecond)
+	}
+	net.run(4 * time.Second)
+	loaded := n.Stats().Pledges
+	if own := n.standing.Own; loaded > 15 || own.Kind != pledge.Area || own.Allows(geo.Point(0, -40)) {
+		t.Fatalf("500 scattered records made %d pledges, and the last is of kind %v", loaded, own.Kind)
+	}
+	for i := range 500 {
+		n.insist(fmt.Sprint("track", i), float64(i)*0.02, 0)
+		net.run(100 * time.Millisecond)
+	}
+	if roamed := n.Stats().Pledges - loaded; roamed > 15 || n.standing.Own.Kind != pledge.Area {
+		t.Fatalf("a track of ten degrees made %d pledges, and the last is of kind %v", roamed, n.standing.Own.Kind)
+	}
+}
+
+// load admits batches that each lie in a new place, over witnesses that take lag to answer. It returns the kinds of pledge that they got.
+func (n *testNode) load(batches int, lag time.Duration) (kinds []pledge.Kind) {
+	for i := range batches {
+		batch := slices.Repeat([]*record.Record{{Shape: geo.Point(float64(i), 0)}}, 1000)
+		release, err := n.Admit(batch)
+		for ; errors.Is(err, ErrPending); release, err = n.Admit(batch) {
+			n.Tick(n.net.now)
+			n.net.now = n.net.now.Add(lag)
+			n.net.run(10 * time.Millisecond)
+		}
+		must(n.net.t, err)
+		release()
+		kinds = append(kinds, n.standing.Own.Kind)
+		n.net.run(10 * time.Millisecond)
+	}
+	return kinds
+}
+
+func TestALoadKeepsToItsAreaWhileThatIsCheap(t *testing.T) {
+	for lag, want := range map[time.Duration][2]int{0: {30, 36}, 250 * time.Millisecond: {3, 8}} {
+		net := newNet(t, 6)
+		n := net.nodes[0]
+		n.insist("first", 0, 0)
+		kinds := n.load(100, lag)
+		if exact := slices.Index(kinds, pledge.Anything); exact < want[0] || exact > want[1] || slices.Contains(kinds[exact:], pledge.Area) {
+			t.Errorf("with a lag of %v, the batches had the pledges %v", lag, kinds)
+		}
+		if net.run(4 * time.Second); !n.standing.Own.Allows(geo.Point(99, 0)) || n.standing.Own.Allows(geo.Point(5, 0.5)) {
+			t.Errorf("with a lag of %v, the load left a pledge of kind %v that does not fit it", lag, n.standing.Own.Kind)
+		}
+	}
+}
+
+func TestBusyNodeCoalescesReports(t *testing.T) {
+	net := newNet(t, 2)
+	owner, witness := net.nodes[0], net.nodes[1]
+	saves := witness.Stats().Saves
+	for i := range 100 {
+		owner.insist(fmt.Sprint(i), 0, 0)
+	}
+	net.run(time.Second)
+	if reports, more := owner.Stats().Reports, witness.Stats().Saves-saves; reports != 2 || more != 0 {
+		t.Errorf("%d reports caused %d saves; want the first and the trailing one, and no save", reports, more)
+	}
+	witness.open()
+	if heard := witness.state.Wards[0].Stamps[progress].Minor; heard != 100 {
+		t.Errorf("after a restart the witness knows of write %d", heard)
+	}
+}
+
+func TestForgedEchoIsIgnored(t *testing.T) {
+	net := newNet(t, 3)
+	n := net.nodes[0]
+	for slot := range slots {
+		m := message{kind: echo}
+		m.stamps[slot] = net.nodes[1].signer.sign(slot, stamp{Major: 1 << 20, Minor: 9})
+		net.nodes[1].Send(0, wire.Witness, m.encode())
+		net.run(10 * time.Millisecond)
+	}
+	if s := n.Status(); !s.Answers || !s.Writes || n.Stats().Forged != slots {
+		t.Errorf("status %+v, stats %+v", s, n.Stats())
+	}
+}
+
+func TestNewerProcessFencesOlder(t *testing.T) {
+	net := newNet(t, 3)
+	older := net.nodes[0]
+	newer := &testNode{net: net, home: older.home.Clone(), data: older.data.Clone()}
+	newer.open()
+	net.nodes[0] = newer
+	net.run(time.Second)
+	net.nodes[0] = older
+	if err := older.write(net.now, "late", 0, 0); !errors.Is(err, ErrPending) {
+		t.Errorf("a write outside the pledge gave %v", err)
+	}
+	net.run(time.Second)
+	if s := older.Status(); s.Answers || s.Writes || !strings.Contains(s.Problem, "newer process") {
+		t.Errorf("the older process has status %+v", s)
+	}
+}
+
+func TestFullDiskHoldsBackThePledge(t *testing.T) {
+	net := newNet(t, 6)
+	n := net.nodes[0]
+	n.insist("first", 0, 0)
+	net.run(time.Second)
+	n.data.SetHook(func(vfs.Op, string) error { return syscall.ENOSPC })
+	for range 3 {
+		if err := n.write(net.now, "far", 50, 50); err == nil {
+			t.Fatal("a write outside the saved pledge was acknowledged")
+		}
+		net.run(time.Second)
+	}
+	if s := n.Status(); !s.Answers || s.Writes || !strings.Contains(s.Problem, "cannot save") {
+		t.Fatalf("status %+v", s)
+	}
+	n.data.SetHook(nil)
+	net.run(time.Second)
+	n.insist("far", 50, 50)
+}
+
+func TestConcurrentWritesStayInsideThePledge(t *testing.T) {
+	net := newNet(t, 6)
+	n := net.nodes[0]
+	var writers sync.WaitGroup
+	for w := range 4 {
+		writers.Go(func() {
+			for i := range 200 {
+				if err := n.write(clock.Instant{}, fmt.Sprint(w, i%20), float64(w*20), float64(i/4)); err != nil && !errors.Is(err, ErrPending) {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	net.run(5 * time.Second)
+	writers.Wait()
+	net.run(15 * time.Second)
+	snap := n.cfg.Store.Snapshot()
+	defer snap.Release()
+	must(t, snap.Footprints(func(s geo.Shape, _ record.Span) {
+		if own := n.standing.Own; own.Kind != pledge.Area || !own.Allows(s) {
+			t.Errorf("a pledge of kind %v does not allow %v", own.Kind, s.Bounds())
+		}
+	}))
+}
+
+func TestLossWithGapsHoldsNoEarlierWrite(t *testing.T) {
+	for _, gaps := range []bool{false, true} {
+		net := newNet(t, 2)
+		n := net.nodes[0]
+		n.insist("first", 0, 0)
+		incarnation := n.Status().Incarnation
+		must(t, AcceptLoss(n.home, gaps))
+		n.open()
+		if net.run(time.Second); !n.Status().Writes || n.Holds(incarnation, 1) == gaps {
+			t.Errorf("gaps %v: status %+v, holds the write %v", gaps, n.Status(), n.Holds(incarnation, 1))
+		}
+	}
+}
+
+func TestLineage(t *testing.T) {
+	l := lineage{{Incarnation: 2, Nonce: 7}, {Incarnation: 5, Nonce: 8, Start: 10, Loss: true}, {Incarnation: 6, Nonce: 9, Start: 20}}
+	for p, want := range map[position]bool{
+		{}: true, {5, 8, 20}: true, {6, 9, 25}: true,
+		{2, 7, 15}: true, {3, 1, 30}: true, // given up
+		{5, 8, 21}: false, {5, 1, 12}: false, {6, 9, 26}: false, {7, 1, 21}: false,
+	} {
+		if l.explains(p, 25) != want {
+			t.Errorf("explains(%v) is %v", p, !want)
+		}
+	}
+	if got := l.position(20); got != (position{5, 8, 20}) {
+		t.Errorf("an era without writes moved the position to %v", got)
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	s := stamp{Major: 1 << 20, Witnesses: []wire.NodeID{0, 2}, Signature: make([]byte, 64)}
+	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
+		f.Add((&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1, about: 1, head: make([]byte, 70), have: []byte{}}).encode())
+	}
+	f.Fuzz(func(t *testing.T, body []byte) {
+		net := newNet(t, 2)
+		net.nodes[1].Send(0, wire.Witness, body)
+		net.run(50 * time.Millisecond)
+		net.nodes[0].open()
+		if net.run(time.Second); !net.nodes[0].Status().Writes {
+			t.Errorf("status %+v", net.nodes[0].Status())
+		}
+	})
+}
+
+func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
+	const size = 300
+	net := &testNet{t: t, alliance: rostertest.New(size, 1), rng: rand.New(rand.NewPCG(1, 1))}
+	n := &testNode{net: net, home: vfs.NewMem(), data: vfs.NewMem()}
+	confirmedBy := func(ids []wire.NodeID) bool {
+		n.open()
+		for _, id := range ids {
+			n.noteRoster(id, net.alliance.Roster.Version())
+		}
+		need, _ := n.unconfirmed()
+		return need == 0
+	}
+	sample, mutual := drawSample(net.alliance.Roster, 0), 0
+	var others, rest []wire.NodeID
+	for id := wire.NodeID(1); id < size; id++ {
+		if others = append(others, id); !slices.Contains(sample, id) {
+			rest = append(rest, id)
+		} else if slices.Contains(drawSample(net.alliance.Roster, id), 0) {
+			mutual++
+		}
+	}
+	if !confirmedBy(sample[:sampleNeeds]) || confirmedBy(sample[:sampleNeeds-1]) || !confirmedBy(rest[:size/2]) || mutual < sampleSize*3/4 {
+		t.Errorf("the sample is %v, and %d of them draw this node", sample, mutual)
+	}
+	for range 50 {
+		if confirmedBy(others[:size/2-1]) {
+			t.Fatalf("fewer than half confirmed the roster: %v", others[:size/2-1])
+		}
+		net.rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	}
+}
+
+// One that they can dial waits: see the story roster-growth in package sim.
+func TestALoneNodeThatNoOtherMachineCanDialIsReadyAtOnce(t *testing.T) {
+	net := newNet(t, 1)
+	n := net.nodes[0]
+	n.open()
+	if n.Tick(net.now); !n.Status().Answers || !n.Status().Writes {
+		t.Errorf("after its first tick it is %+v", n.Status())
+	}
+}

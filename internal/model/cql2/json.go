@@ -1,0 +1,88 @@
+package cql2
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/property"
+)
+
+func readJSON(text string) (node, error) {
+	if !json.Valid([]byte(text)) {
+		return node{}, fmt.Errorf("it is not valid JSON: %w", json.Unmarshal([]byte(text), new(json.RawMessage)))
+	}
+	return new(jsonReader).read(gjson.Parse(text), 0)
+}
+
+type jsonReader struct{ nodes int }
+
+// read takes a value that lies within so many operators and lists.
+func (r *jsonReader) read(v gjson.Result, depth int) (node, error) {
+	switch r.nodes++; {
+	case r.nodes > maxTokens:
+		return node{}, errTooMany
+	case depth > MaxNesting:
+		return node{}, errTooDeep
+	case v.Type == gjson.Number:
+		return node{value: property.OfNumber(v.Raw)}, nil
+	case v.Type == gjson.String:
+		return node{value: property.OfText(v.Str), pattern: v.Str}, nil
+	case v.IsBool():
+		return node{value: property.OfBoolean(v.Bool())}, nil
+	case v.IsArray():
+		return r.readCall("list", v, depth)
+	case v.IsObject():
+		return r.readObject(v, depth)
+	}
+	return node{}, errors.New(`nothing can be compared with null; use the op "isNull"`)
+}
+
+func (r *jsonReader) readObject(v gjson.Result, depth int) (node, error) {
+	if v.Get("type").Exists() { // a geometry may have a bbox too
+		return shapeNode([]byte(v.Raw))
+	}
+	for key, value := range v.ForEach {
+		switch isString := value.Type == gjson.String; {
+		case key.Str == "op" && value.Str != "":
+			return r.readCall(strings.ToLower(value.Str), v.Get("args"), depth)
+		case key.Str == "property" && isString:
+			return nameNode(value.Str)
+		case key.Str == "timestamp" && isString:
+			return timeNode(value.Str, property.DateTime)
+		case key.Str == "date" && isString:
+			return timeNode(value.Str, property.Date)
+		case key.Str == "bbox":
+			sides, err := r.readCall(key.Str, value, depth)
+			if err != nil {
+				return node{}, err
+			}
+			return boxNode(sides.args)
+		case key.Str == "interval":
+			return r.readCall(key.Str, value, depth)
+		}
+	}
+	return node{}, fmt.Errorf(`%.60s is none of {"op", "args"}, {"property"}, {"timestamp"}, {"date"}, {"bbox"} and a geometry`, v.Raw)
+}
+
+func (r *jsonReader) readCall(op string, args gjson.Result, depth int) (node, error) {
+	if op == "isnull" && args.IsObject() { // as a late draft had it, and some clients still do
+		arg, err := r.read(args, depth+1)
+		return call(op, arg), err
+	}
+	if !args.IsArray() {
+		return node{}, fmt.Errorf("the args of %.40q must be a list", op)
+	}
+	n := call(op)
+	for _, v := range args.ForEach {
+		arg, err := r.read(v, depth+1)
+		if err != nil {
+			return node{}, err
+		}
+		n.args = append(n.args, arg)
+	}
+	return n, nil
+}

@@ -1,0 +1,173 @@
+package property
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
+)
+
+// Limits on a Census.
+const (
+	MaxListed     = 128 // properties
+	maxListedName = 64  // bytes; a property with a longer name may always be there
+	maxTexts      = 32  // distinct strings of one property
+)
+
+// Census says which properties some records have, other than those that record.IsCore names, and roughly
+// with which values. It merges by union, and is not changed once it is made. The zero Census is of no property.
+type Census struct {
+	// Listed are the first of the properties, by Entry.compare. Every census cuts the same order
+	// short, so none lists a property that one of its parts has left out.
+	Listed []Entry
+	More   bool // there are others after them
+}
+
+// Entry is one property of a Census.
+type Entry struct {
+	Name  string
+	Types Type
+
+	kinds uint8 // a bit for each Kind that it has
+	// bins has, for each of those kinds, the least and the greatest bin of a value.
+	bins [kinds][2]uint32
+	// texts are the hashes of its strings, in order. With more than maxTexts, manyTexts stands for them.
+	texts     []uint16
+	manyTexts bool
+}
+
+// binBytes is how many of a value's bytes make its bin. Ranges are rounded out to whole bins so that they seldom
+// change: numbers to a sixteenth of a power of two, and times to 13 days.
+var binBytes = [kinds]int{Boolean: 1, Number: 2, Time: 3}
+
+func (v Value) bin() uint32 { return uint32(v.word() >> 32 >> (32 - 8*binBytes[v.Kind()])) }
+
+// binStart returns the least value of a bin, and binEnd one that is not below any.
+func binStart(k Kind, bin uint32) Value {
+	return Value(strings.TrimRight(string(binPrefix(k, bin)), "\x00"))
+}
+
+func binEnd(k Kind, bin uint32) Value {
+	return Value(binPrefix(k, bin)) + "\xff\xff\xff\xff\xff\xff\xff\xff"
+}
+
+func binPrefix(k Kind, bin uint32) []byte {
+	b := append(make([]byte, 0, 4), byte(k))
+	for i := binBytes[k] - 1; i >= 0; i-- {
+		b = append(b, byte(bin>>(8*i)))
+	}
+	return b
+}
+
+// hashText takes a Text that has been through Fold, so that one hash serves with CASEI and without.
+func hashText(folded string) uint16 { return uint16(xxh3.HashString(folded)) }
+
+// compareNames puts the members of objects last, since those are what can be many.
+func compareNames(a, b string) int {
+	return cmp.Or(cmp.Compare(strings.Count(a, "."), strings.Count(b, ".")), cmp.Compare(a, b))
+}
+
+func (e *Entry) widen(k Kind, low, high uint32) {
+	if b := &e.bins[k]; e.kinds&(1<<k) != 0 {
+		low, high = min(low, b[0]), max(high, b[1])
+	}
+	e.kinds, e.bins[k] = e.kinds|1<<k, [2]uint32{low, high}
+}
+
+func (e *Entry) addText(hash uint16) {
+	switch i, found := slices.BinarySearch(e.texts, hash); {
+	case found || e.manyTexts:
+	case len(e.texts) == maxTexts:
+		e.texts, e.manyTexts = nil, true
+	default:
+		e.texts = slices.Insert(slices.Clip(e.texts), i, hash) // a copy, since another census may share them
+	}
+}
+
+// CensusOf returns the census of some records.
+func CensusOf(records []*record.Record) Census {
+	if !slices.ContainsFunc(records, func(r *record.Record) bool { return r.HasExtras }) {
+		return Census{}
+	}
+	var c Census
+	var reader Reader
+	var folded []byte
+	var index map[string]int
+	at := 0 // of the last property, since records tend to have theirs in one order
+	visit := func(name string, v Value, t Type) {
+		switch n := len(c.Listed); {
+		case len(name) > maxListedName:
+			return
+		case at+1 < n && c.Listed[at+1].Name == name:
+			at++
+		case at >= n || c.Listed[at].Name != name:
+			var known bool
+			if at, known = index[name]; !known {
+				if at = n; index == nil {
+					index = map[string]int{}
+				}
+				c.Listed = append(c.Listed, Entry{Name: strings.Clone(name)})
+				index[c.Listed[n].Name] = n
+			}
+		}
+		e := &c.Listed[at]
+		e.Types |= t
+		if e.widen(v.Kind(), v.bin(), v.bin()); v.Kind() == Text && !e.manyTexts {
+			folded = appendFolded(folded[:0], string(v))
+			e.addText(hashText(wire.Lent(folded)))
+		}
+	}
+	for _, r := range records {
+		reader.Extras(r, visit)
+	}
+	slices.SortFunc(c.Listed, func(a, b Entry) int { return compareNames(a.Name, b.Name) })
+	return c.cut()
+}
+
+func (c Census) cut() Census {
+	if len(c.Listed) > MaxListed {
+		return Census{slices.Clone(c.Listed[:MaxListed]), true}
+	}
+	return c
+}
+
+// With returns the union of two censuses.
+func (c Census) With(o Census) Census {
+	if len(o.Listed) == 0 {
+		return c
+	}
+	u := Census{make([]Entry, 0, max(len(c.Listed), len(o.Listed))), c.More || o.More}
+	a, b := c.Listed, o.Listed
+	for len(a) > 0 && len(b) > 0 {
+		switch {
+		case a[0].Name == b[0].Name:
+			u.Listed, a, b = append(u.Listed, a[0].with(&b[0])), a[1:], b[1:]
+		case compareNames(a[0].Name, b[0].Name) < 0:
+			u.Listed, a = append(u.Listed, a[0]), a[1:]
+		default:
+			u.Listed, b = append(u.Listed, b[0]), b[1:]
+		}
+	}
+	u.Listed = append(append(u.Listed, a...), b...)
+	return u.cut()
+}
+
+func (e Entry) with(o *Entry) Entry {
+	e.Types |= o.Types
+	for k, bins := range o.bins {
+		if o.kinds&(1<<k) != 0 {
+			e.widen(Kind(k), bins[0], bins[1])
+		}
+	}
+	if o.manyTexts {
+		e.texts, e.manyTexts = nil, true
+	}
+	for _, hash := range o.texts {
+		e.addText(hash)
+	}
+	return e
+}

@@ -1,0 +1,130 @@
+package property
+
+import (
+	"math"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
+)
+
+// MaxName is the most bytes in the name of a property that can be filtered by.
+const MaxName = 256
+
+// Type is a set of the ways in which values are written.
+type Type uint16
+
+// The types. List and Member come with another.
+const (
+	Integer Type = 1 << iota // of 32 bits
+	Long                     // an integer that a float64 holds
+	Huge                     // a larger one
+	Real
+	Flag
+	String
+	Date
+	DateTime
+	Object
+	List   // the value is an entry of a list
+	Member // the property is a member of an object
+)
+
+// Visitor is given one value of a property. The name and the value are valid only during the call.
+type Visitor func(name string, v Value, t Type)
+
+// Reader reads stored bodies. The zero Reader is ready, and it reuses its memory.
+type Reader struct {
+	name, value []byte
+	only        string // if not empty, the one property that is wanted
+	visit       Visitor
+}
+
+// Extras visits the values of every property but those that record.IsCore names.
+func (r *Reader) Extras(rec *record.Record, visit Visitor) {
+	if rec.HasExtras {
+		r.read(rec.JSON, "", visit)
+	}
+}
+
+func (r *Reader) read(body []byte, only string, visit Visitor) {
+	r.name, r.only, r.visit = r.name[:0], only, visit
+	r.members(gjson.Get(wire.Lent(body), "properties"))
+}
+
+// members reads an object, whose name with a dot is r.name unless it is the record's properties.
+func (r *Reader) members(object gjson.Result) {
+	outer := len(r.name)
+	for key, value := range object.ForEach {
+		if outer+len(key.Str) > MaxName || outer == 0 && (key.Str == "" || r.only == "" && record.IsCore(key.Str)) {
+			continue
+		}
+		r.name = append(r.name[:outer], key.Str...)
+		if r.only == "" || r.only == string(r.name) {
+			r.values(&value, Type(min(outer, 1))*Member)
+		}
+		if value.Type == gjson.JSON && value.IsObject() && (outer > 0 || !record.IsCore(key.Str)) {
+			if r.name = append(r.name, '.'); r.only == "" || strings.HasPrefix(r.only, string(r.name)) {
+				r.members(value)
+			}
+		}
+	}
+}
+
+func (r *Reader) values(v *gjson.Result, with Type) {
+	if v.Type != gjson.JSON || !v.IsArray() {
+		r.scalar(v, with)
+		return
+	}
+	empty := true
+	for _, entry := range v.ForEach {
+		r.scalar(&entry, with|List)
+		empty = empty && entry.Type == gjson.Null
+	}
+	if empty {
+		r.emit(append(r.value[:0], byte(Other)), with|List)
+	}
+}
+
+func (r *Reader) scalar(v *gjson.Result, with Type) {
+	b := r.value[:0]
+	switch v.Type {
+	case gjson.Null:
+	case gjson.Number:
+		r.emit(appendNumber(b, v.Raw, v.Num), numberType(v)|with)
+	case gjson.String:
+		t, typ := ParseTime(v.Str)
+		switch {
+		case typ != 0:
+			r.emit(appendTime(b, t), typ|with)
+		case spellsNumber(v.Str):
+			r.emit(appendNumber(b, v.Str, v.Float()), String|with)
+			fallthrough
+		default:
+			typ = String
+		}
+		r.emit(append(append(b, byte(Text)), v.Str...), typ|with)
+	case gjson.True, gjson.False:
+		r.emit(append(b, OfBoolean(v.Type == gjson.True)...), Flag|with)
+	case gjson.JSON:
+		r.emit(append(b, byte(Other)), Object|with)
+	}
+}
+
+func numberType(v *gjson.Result) Type {
+	switch size := math.Abs(v.Num); {
+	case v.Num != math.Trunc(v.Num) || strings.ContainsAny(v.Raw, ".eE"):
+		return Real
+	case size <= math.MaxInt32:
+		return Integer
+	case size < 1<<53:
+		return Long
+	}
+	return Huge
+}
+
+func (r *Reader) emit(value []byte, t Type) {
+	r.value = value
+	r.visit(wire.Lent(r.name), Value(wire.Lent(value)), t)
+}

@@ -1,0 +1,149 @@
+// Package property is the one reading of a record's properties that filters, columns and summaries share.
+//
+// A property has any number of values: none if it is absent or null, one if it is a number, a string
+// or a boolean, and those of its entries if it is a list. A string that spells a time or a decimal
+// number has that as a second value. The member b of an object a is the property "a.b".
+package property
+
+import (
+	"encoding/binary"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/model/record"
+)
+
+// Version changes whenever some record would have other values.
+const Version = 2
+
+// Value is a Kind followed by bytes, such that values of one kind compare as Go strings do.
+type Value string
+
+// Kind is the first byte of a Value. Only values of one kind can be compared.
+type Kind byte
+
+// The kinds of value.
+const (
+	Other Kind = 1 + iota // an object or a list that has no value of its own, but is not null
+	Boolean
+	Number
+	Text
+	Time
+
+	kinds
+)
+
+// Kind returns the kind of v.
+func (v Value) Kind() Kind { return Kind(v[0]) }
+
+// Next returns the least Value above v.
+func (v Value) Next() Value { return v + "\x00" }
+
+// First returns a Value that is above every value of an earlier kind, and above none of this one.
+func (k Kind) First() Value { return Value([]byte{byte(k)}) }
+
+// End returns a Value that is above every value of this kind.
+func (k Kind) End() Value { return (k + 1).First() }
+
+// OfBoolean returns the value of true or false.
+func OfBoolean(b bool) Value {
+	if b {
+		return Boolean.First() + "\x01"
+	}
+	return Boolean.First()
+}
+
+// OfText returns the value of a string.
+func OfText(s string) Value { return Text.First() + Value(s) }
+
+// OfTime returns the value of a time.
+func OfTime(t record.Time) Value { return Value(appendTime(nil, t)) }
+
+// OfNumber returns the value of a decimal number.
+func OfNumber(text string) Value {
+	f, _ := strconv.ParseFloat(text, 64) // out of range, it is an infinity
+	return Value(appendNumber(nil, text, f))
+}
+
+const signBit = 1 << 63
+
+func appendTime(dst []byte, t record.Time) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, byte(Time)), uint64(t)^signBit)
+}
+
+// appendNumber appends f, the nearest float64, without trailing zeros. A whole number that
+// fits an int64 is kept exactly: as the float64 below it, and then the difference.
+func appendNumber(dst []byte, text string, f float64) []byte {
+	var rest int64
+	if math.Abs(f) >= 1<<53 {
+		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+			if f >= 1<<63 || int64(f) > n {
+				f = math.Nextafter(f, math.Inf(-1))
+			}
+			rest = n - int64(f)
+		}
+	}
+	bits := math.Float64bits(f) | signBit // as -0 has it too
+	if f < 0 {
+		bits = -bits &^ signBit
+	}
+	dst = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(append(dst, byte(Number)), bits), uint16(rest))
+	for dst[len(dst)-1] == 0 {
+		dst = dst[:len(dst)-1]
+	}
+	return dst
+}
+
+// spellsNumber reports whether s is digits, perhaps with a sign and a point. An exponent is left out, since codes look like that.
+func spellsNumber(s string) bool {
+	const longest = 40
+	if s == "" || len(s) > longest || s[0] > '9' {
+		return false
+	}
+	if s[0] == '-' || s[0] == '+' {
+		s = s[1:]
+	}
+	whole, fraction, _ := strings.Cut(s, ".")
+	return len(whole)+len(fraction) > 0 && strings.Trim(whole, "0123456789")+strings.Trim(fraction, "0123456789") == ""
+}
+
+// Float returns a Number, or the float64 just below it.
+func (v Value) Float() float64 {
+	bits := v.word()
+	if bits&signBit == 0 {
+		return -math.Float64frombits(-bits &^ signBit)
+	}
+	return math.Float64frombits(bits &^ signBit)
+}
+
+// Time returns a Time.
+func (v Value) Time() record.Time { return record.Time(v.word() ^ signBit) }
+
+func (v Value) word() uint64 {
+	var b [8]byte
+	copy(b[:], v[1:])
+	return binary.BigEndian.Uint64(b[:])
+}
+
+// ParseTime reads an RFC 3339 time, one that lacks only its zone and is taken as UTC,
+// or a date, which stands for its first moment. The type is Date or DateTime, or else 0.
+func ParseTime(s string) (record.Time, Type) {
+	const date = len(time.DateOnly)
+	if len(s) < date || s[4] != '-' || s[7] != '-' {
+		return 0, 0
+	}
+	typ := DateTime
+	switch {
+	case len(s) == date:
+		s, typ = s+"T00:00:00Z", Date
+	case !strings.ContainsAny(s[date:], "Zz+-"):
+		s += "Z"
+	}
+	t, err := record.ParseTime(s)
+	if err != nil {
+		return 0, 0
+	}
+	return t, typ
+}

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"slices"
+
+	"tidewater/internal/model/property"
+)
+
+// Archives says which archives a search covers. The zero value covers all.
+type Archives struct {
+	Only   []string // if there are any, no others are searched
+	Except []string // not searched, even if Only names them too
+}
+
+// Has reports whether an archive is searched.
+func (a Archives) Has(archive string) bool {
+	return (len(a.Only) == 0 || slices.Contains(a.Only, archive)) && !slices.Contains(a.Except, archive)
+}
+
+// In returns what q asks of the records of one archive. It has no node of the kind Archive.
+func (q *Query) In(archive string) *Query {
+	switch {
+	case q.Op == Archive:
+		return Constant(q.Test.Has(property.OfText(archive)))
+	case !q.Has(Archive):
+		return q
+	}
+	c := &Query{Op: q.Op, Kids: make([]*Query, len(q.Kids))}
+	for i, kid := range q.Kids {
+		c.Kids[i] = kid.In(archive)
+	}
+	return c
+}
+
+// Excludes reports whether the name of an archive proves that none of its records matches q.
+func (q *Query) Excludes(archive string) bool { return !q.mayGive(true, property.OfText(archive)) }
+
+// mayGive reports whether Match may give that result for some record of an archive.
+func (q *Query) mayGive(result bool, archive property.Value) bool {
+	switch q.Op {
+	case Archive:
+		return q.Test.Has(archive) == result
+	case Not:
+		return q.Kids[0].mayGive(!result, archive)
+	case And, Or:
+		oneIsEnough := (q.Op == Or) == result
+		return oneIsEnough == slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.mayGive(result, archive) == oneIsEnough })
+	}
+	return true
+}

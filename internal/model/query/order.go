@@ -1,0 +1,86 @@
+package query
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/record"
+)
+
+// Order is how matches are ranked. Hits sort by rank, highest first, then by
+// archive and id, ascending bytewise.
+type Order uint8
+
+// The orders that a search may ask for.
+const (
+	Newest Order = iota
+	Oldest
+	Relevance
+)
+
+// Rank ranks a record by its sort time. For Relevance, use Weights.Rank.
+func (o Order) Rank(sort record.Time) int64 {
+	if o == Oldest {
+		return -int64(sort)
+	}
+	return int64(sort)
+}
+
+// Weights fix BM25 for one search, so that ranks from all nodes compare.
+type Weights struct {
+	IDF       []float32 // one for each of the query's ScoredWords
+	MeanWords float32
+}
+
+// The usual BM25 constants, and the fixed-point scale of a rank.
+const (
+	saturation   = 1.2
+	lengthWeight = 0.75
+	rankScale    = 1 << 20
+)
+
+// IDF is the weight of a word that holders out of records have.
+func IDF(records, holders int64) float32 {
+	return float32(math.Log1p((float64(max(records-holders, 0)) + 0.5) / (float64(max(holders, 0)) + 0.5)))
+}
+
+// Rank scores a record of so many words, which has each scored word tf times.
+// Conversions keep products from being fused, so every CPU gives the same rank.
+func (w Weights) Rank(tf []uint32, words uint32) int64 {
+	length := float64(words) / max(float64(w.MeanWords), 1)
+	damping := float64(saturation * (1 - lengthWeight + float64(lengthWeight*length)))
+	var rank int64
+	for i, n := range tf[:min(len(tf), len(w.IDF))] {
+		rank += int64(float64(w.IDF[i]) * float64(n) * ((saturation + 1) * rankScale) / (float64(n) + damping))
+	}
+	return rank
+}
+
+// RankRecord scores a record for some scored words. It counts them in tf, which has a place for each.
+func (w Weights) RankRecord(r *record.Record, scored []string, tf []uint32) int64 {
+	clear(tf)
+	length := uint32(0)
+	for word := range r.Words() {
+		if i := slices.Index(scored, word); i >= 0 {
+			tf[i]++
+		}
+		length++
+	}
+	return w.Rank(tf, length)
+}
+
+// Position is the place of a record in an order.
+type Position struct {
+	Rank        int64
+	Archive, ID string
+}
+
+// Compare is negative if p comes earlier on the page than o.
+func (p Position) Compare(o Position) int {
+	if p.Rank != o.Rank {
+		return cmp.Compare(o.Rank, p.Rank)
+	}
+	return cmp.Or(strings.Compare(p.Archive, o.Archive), strings.Compare(p.ID, o.ID))
+}

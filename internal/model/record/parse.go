@@ -1,0 +1,300 @@
+package record
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/pretty"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/transport/wire"
+)
+
+// parser holds the members of one Feature, and buffers that outlive it.
+type parser struct {
+	feature
+	scanner
+	heights geo.Heights
+	buffer  []byte
+	others  []string // keys and values, as written, of members that we do not read
+}
+
+type feature struct {
+	kind, id, geometry, bbox, properties, links, assets gjson.Result
+	datetime, start, end                                gjson.Result
+	title, description, keywords, instruments           gjson.Result
+	marks, source                                       gjson.Result
+	repeated                                            string // one of our own properties that appears twice, which earlier releases stored
+	hasExtras                                           bool
+	hasNodesMember                                      bool // one that the node sets, and never stores
+}
+
+var parsers = sync.Pool{New: func() any { return new(parser) }}
+
+// Parse reads a Feature that is to be written, and refuses what this release
+// does not store. The record shares no memory with data.
+func Parse(data []byte) (*Record, error) {
+	p, _ := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	err := p.checkJSON(data)
+	if err == nil && p.spaced {
+		err = p.checkJSON(pretty.Ugly(data))
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := p.read()
+	if err == nil {
+		err = p.writeBody(r)
+	}
+	if err == nil {
+		err = p.checkNew(r)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// ParseStored reads a stored body, and keeps a copy of it unchanged as the record's JSON.
+// It accepts all that any release has stored, so a new rule belongs in checkNew.
+func ParseStored(body []byte) (*Record, error) {
+	p, _ := parsers.Get().(*parser)
+	defer parsers.Put(p)
+	if err := p.checkJSON(body); err != nil {
+		return nil, err
+	}
+	r, err := p.read()
+	if err != nil {
+		return nil, err
+	}
+	r.JSON = bytes.Clone(body)
+	return r, nil
+}
+
+// checkJSON scans data, which must not change until the record has been read.
+func (p *parser) checkJSON(data []byte) error {
+	switch {
+	case len(data) > MaxSize:
+		return errTooLarge
+	case !utf8.Valid(data):
+		return errors.New("the record is not valid UTF-8")
+	case p.scan(data):
+		return nil
+	case NestsTooDeep(data):
+		return fmt.Errorf("the record nests more than %d deep", MaxNesting)
+	}
+	return fmt.Errorf("the record is not valid JSON: %w", json.Compact(new(bytes.Buffer), data)) // which only says why
+}
+
+// read makes a record, all but its JSON, of the text that was scanned. It shares no memory with that.
+func (p *parser) read() (*Record, error) {
+	p.feature, p.others = feature{}, p.others[:0]
+	if err := p.split(wire.Lent(p.text)); err != nil {
+		return nil, err
+	}
+	r := &Record{HasExtras: p.hasExtras, Undated: p.datetime.Type == gjson.Null}
+	for _, step := range [...]func(*parser, *Record) error{
+		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText,
+	} {
+		if err := step(p, r); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+var errTooLarge = fmt.Errorf("the record is larger than %d MiB", MaxSize>>20)
+
+// NestsTooDeep reports whether data nests deeper than MaxNesting. It is right as
+// far as data is valid JSON, so it can come before validation, which recurses.
+func NestsTooDeep(data []byte) bool {
+	if bytes.Count(data, []byte("["))+bytes.Count(data, []byte("{")) <= MaxNesting {
+		return false
+	}
+	depth, quoted := 0, false
+	for i := 0; i < len(data) && depth <= MaxNesting; i++ {
+		switch c := data[i]; {
+		case c == '\\':
+			i++
+		case c == '"':
+			quoted = !quoted
+		case quoted:
+		case c == '[' || c == '{':
+			depth++
+		case c == ']' || c == '}':
+			depth--
+		}
+	}
+	return depth > MaxNesting
+}
+
+// split finds the members that we read. One that appears twice is refused,
+// since a client might read the other value than the index did.
+func (p *parser) split(text string) error {
+	if text[p.skipSpace(0)] != '{' {
+		return errors.New("a record must be a JSON object")
+	}
+	var properties []member
+	for _, m := range p.outer {
+		name := unquoted(m.key.in(text))
+		if member := p.member(name); member != nil {
+			if err := setOnce(member, name, m.value.in(text)); err != nil {
+				return err
+			}
+			if member == &p.properties {
+				properties = p.inner[m.from:m.to]
+			}
+		} else if setByNode(name) {
+			p.hasNodesMember = true
+		} else {
+			p.others = append(p.others, m.key.in(text), m.value.in(text))
+		}
+	}
+	if p.kind.Str != "Feature" {
+		return errors.New(`a record must have "type": "Feature"`)
+	}
+	if !p.properties.IsObject() {
+		return errors.New(`a record needs a "properties" object with a datetime`)
+	}
+	for _, m := range properties {
+		name := unquoted(m.key.in(text))
+		if member := p.property(name); member != nil {
+			if err := setOnce(member, name, m.value.in(text)); err != nil {
+				if !strings.HasPrefix(name, ownPrefix) {
+					return err
+				}
+				p.repeated = name
+			}
+		} else {
+			p.hasExtras = true
+		}
+	}
+	return nil
+}
+
+func setOnce(member *gjson.Result, name, value string) error {
+	if member.Exists() {
+		return fmt.Errorf("member %q appears twice", name)
+	}
+	setResult(member, value)
+	return nil
+}
+
+func (f *feature) member(name string) *gjson.Result {
+	switch name {
+	case "type":
+		return &f.kind
+	case "id":
+		return &f.id
+	case "geometry":
+		return &f.geometry
+	case "bbox":
+		return &f.bbox
+	case "properties":
+		return &f.properties
+	case "links":
+		return &f.links
+	case "assets":
+		return &f.assets
+	}
+	return nil
+}
+
+func (f *feature) property(name string) *gjson.Result {
+	switch name {
+	case "datetime":
+		return &f.datetime
+	case "start_datetime":
+		return &f.start
+	case "end_datetime":
+		return &f.end
+	case "title":
+		return &f.title
+	case "description":
+		return &f.description
+	case "keywords":
+		return &f.keywords
+	case "instruments":
+		return &f.instruments
+	case TextProperty:
+		return &f.marks
+	case SourceProperty:
+		return &f.source
+	}
+	return nil
+}
+
+func (p *parser) readID(r *Record) error {
+	id := p.id.Str
+	if p.id.Type == gjson.Number { // GeoJSON allows it, and STAC needs a string
+		id = p.id.Raw
+		p.id.Raw = `"` + id + `"`
+	}
+	switch {
+	case id == "":
+		return errors.New(`a record needs an "id" that is a string and not empty`)
+	case len(id) > MaxIDSize:
+		return fmt.Errorf("id is longer than %d bytes", MaxIDSize)
+	case strings.Contains(id, replacement) && strings.Count(id, replacement) > replacementsWritten(p.id.Raw):
+		// Different ids would be read as the same one, and replace each other.
+		return errors.New("id holds half of a surrogate pair")
+	}
+	r.ID = strings.Clone(id)
+	return nil
+}
+
+// replacement is what gjson reads half of a surrogate pair as.
+const replacement = "\ufffd"
+
+// replacementsWritten counts those that a JSON string really has, escaped or not.
+func replacementsWritten(raw string) int {
+	raw = strings.ToLower(strings.ReplaceAll(raw, `\\`, ""))
+	return strings.Count(raw, replacement) + strings.Count(raw, `\ufffd`)
+}
+
+func (p *parser) readShape(r *Record) (err error) {
+	if r.Shape, p.heights, err = geo.WithHeights(p.geometry); err != nil {
+		return fmt.Errorf("geometry: %w", err)
+	}
+	return nil
+}
+
+func (p *parser) readTime(r *Record) error {
+	instant, hasInstant, errInstant := optionalTime("datetime", p.datetime)
+	start, hasStart, errStart := optionalTime("start_datetime", p.start)
+	end, hasEnd, errEnd := optionalTime("end_datetime", p.end)
+	switch err := cmp.Or(errInstant, errStart, errEnd); {
+	case err != nil:
+		return err
+	case hasStart && hasEnd && start > end:
+		return errors.New("start_datetime is after end_datetime")
+	case hasStart && hasEnd:
+		r.Sort, r.Span = start, Span{start, end}
+	case hasInstant:
+		r.Span = Span{instant, instant}
+	default:
+		return errors.New("a record needs a datetime, or both start_datetime and end_datetime")
+	}
+	if hasInstant {
+		r.Sort = instant
+	}
+	return nil
+}
+
+func optionalTime(name string, v gjson.Result) (t Time, present bool, err error) {
+	if v.Type == gjson.Null {
+		return 0, false, nil
+	}
+	if t, err = ParseTime(v.String()); err != nil {
+		return 0, false, fmt.Errorf("%s: %w", name, err)
+	}
+	return t, true, nil
+}

@@ -1,0 +1,92 @@
+// Package record reads GeoJSON Features into what is matched and what is
+// stored, and turns stored bodies back into STAC Items.
+package record
+
+import (
+	"iter"
+	"strings"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/words"
+)
+
+// Limits on one record.
+const (
+	MaxSize       = 4 << 20 // bytes of JSON, as written and as stored
+	MaxIDSize     = 1024
+	MaxSourceSize = 1024
+	// MaxNesting bounds the recursion of whatever reads a stored body. New records must nest less.
+	MaxNesting = 64
+)
+
+// Properties that have a meaning of our own. They are stored and returned like any other.
+const (
+	ownPrefix = "tidewater:"
+	// TextProperty lists the names of further properties that count as text. Each
+	// of their strings, alone or in a list, is a field. Other values are passed over.
+	TextProperty = ownPrefix + "text"
+	// SourceProperty names what the record was imported from.
+	SourceProperty = ownPrefix + "source"
+)
+
+// Record is one Feature of an archive.
+type Record struct {
+	ID    string
+	Sort  Time // what the default order goes by
+	Span  Span // what a search by time must overlap
+	Shape geo.Shape
+	// Text is the folded words, with ' ' between words and '\n' between fields
+	// or keywords, and words.Also or Then between words that share a position. It has no empty word or field.
+	Text string
+	// Tags are distinct terms from InstrumentTerm, KeywordTerm and SourceTerm, sorted.
+	Tags []string
+	// JSON is the stored body. ParseStored makes the same record of it again.
+	JSON []byte
+	// HasExtras says that it has some property that IsCore does not name, and Undated that its datetime is null.
+	HasExtras, Undated bool
+}
+
+// IsCore reports whether a property is one of those that a Record's own fields are read from.
+func IsCore(name string) bool { return noFeature.property(name) != nil }
+
+// noFeature is never written to.
+var noFeature feature
+
+// InstrumentTerm is the term under which an instrument is indexed. No word can equal it.
+func InstrumentTerm(tag string) string { return "\x01" + words.FoldTag(tag) }
+
+// KeywordTerm is the term under which a whole keyword is indexed. No word can equal it.
+func KeywordTerm(tag string) string { return "\x02" + words.FoldTag(tag) }
+
+const sourceMark = "\x03"
+
+// SourceTerm is the term under which a source is indexed, exactly as it is written. No word can equal it.
+func SourceTerm(source string) string { return sourceMark + source }
+
+// Source returns the value of SourceProperty, or "" if the record has none.
+func (r *Record) Source() string {
+	for _, tag := range r.Tags {
+		if source, ok := strings.CutPrefix(tag, sourceMark); ok {
+			return source
+		}
+	}
+	return ""
+}
+
+// Words yields the words of the text in order, repeats included.
+func (r *Record) Words() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		text, start := r.Text, 0
+		for i := range len(text) {
+			if text[i] <= ' ' {
+				if !yield(text[start:i]) {
+					return
+				}
+				start = i + 1
+			}
+		}
+		if start < len(text) {
+			yield(text[start:])
+		}
+	}
+}

@@ -1,0 +1,74 @@
+package sources
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
+)
+
+// Verdict is what an import does with one record.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Added     Verdict = iota // no record has its id
+	Replaced                 // it changes a record that it may change
+	Adopted                  // an equal record takes its source
+	Unchanged                // an equal record has its source already
+	Foreign                  // an equal record keeps another source
+	Barred                   // it would change a record that it may not
+)
+
+// Judge compares an imported record with the stored body of its id.
+func Judge(stored []byte, rec *record.Record, replace bool) Verdict {
+	if bytes.Equal(stored, rec.JSON) {
+		return Unchanged
+	}
+	source := Of(stored)
+	own := source == rec.Source()
+	var marks []string // what an import adds to a row, which tells nothing of another's record
+	if !own {
+		marks = []string{record.SourceProperty, record.TextProperty}
+	}
+	// A stored body may leave out a box that a reader is given, and an export therefore has.
+	served := func(body []byte) gjson.Result { return gjson.ParseBytes(record.AppendItem(nil, body, "", "", "")) }
+	switch equal := sameJSON(served(stored), served(rec.JSON), marks); {
+	case equal && own:
+		return Unchanged
+	case equal && (replace || source == ""):
+		return Adopted
+	case equal:
+		return Foreign
+	case own || replace:
+		return Replaced
+	}
+	return Barred
+}
+
+// Of returns the source of a stored body, or "" if it has none.
+func Of(body []byte) string {
+	return gjson.GetBytes(body, "properties."+gjson.Escape(record.SourceProperty)).Str
+}
+
+// sameJSON ignores the order of members, how strings are escaped, and members with the ignored names.
+// Numbers must be spelled alike, since a float64 cannot tell long ones apart.
+func sameJSON(a, b gjson.Result, ignored []string) bool {
+	switch {
+	case a.Raw == b.Raw:
+		return true
+	case a.IsObject() && b.IsObject():
+		as, bs := a.Map(), b.Map()
+		for _, name := range ignored {
+			delete(as, name)
+			delete(bs, name)
+		}
+		return maps.EqualFunc(as, bs, func(a, b gjson.Result) bool { return sameJSON(a, b, ignored) })
+	case a.IsArray() && b.IsArray():
+		return slices.EqualFunc(a.Array(), b.Array(), func(a, b gjson.Result) bool { return sameJSON(a, b, nil) })
+	}
+	return a.Type == gjson.String && b.Type == gjson.String && a.Str == b.Str
+}

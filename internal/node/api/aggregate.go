@@ -1,0 +1,190 @@
+package api
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/planner"
+)
+
+// The aggregations, and the parameters that shape them.
+const (
+	totalCount         = "total_count"
+	timeFrequency      = "datetime_frequency"
+	archiveFrequency   = "collection_frequency"
+	tileFrequency      = "centroid_geotile_grid_frequency"
+	instrumentsByCount = "instrument_frequency"
+	keywordsByCount    = "keyword_frequency"
+
+	aggregationsParam = "aggregations"
+	intervalParam     = timeFrequency + "_interval"
+	precisionParam    = tileFrequency + "_precision"
+	maxBucketsParam   = "max_buckets"
+
+	distribution = "frequency_distribution"
+)
+
+var (
+	aggregationNames = []string{totalCount, timeFrequency, archiveFrequency, instrumentsByCount, keywordsByCount, tileFrequency}
+	intervals        = map[string]bucket.Kind{"day": bucket.Day, "week": bucket.Week, "month": bucket.Month, "quarter": bucket.Quarter, "year": bucket.Year}
+)
+
+var aggregationForms = map[string]form{aggregationsParam: list, intervalParam: text, precisionParam: number, maxBucketsParam: number}
+
+// formOf looks up a parameter of a search or of an aggregation.
+func formOf(name string) (form, bool) {
+	if f, ok := forms[name]; ok {
+		return f, true
+	}
+	f, ok := aggregationForms[name]
+	return f, ok
+}
+
+// aggregation is what a request to /aggregate has beside a search's conditions and options.
+type aggregation struct {
+	names      []string
+	maxBuckets int
+}
+
+func isAggregation(r *http.Request) bool { return strings.HasSuffix(r.Pattern, "/aggregate") }
+
+// aggregation reads what is to be counted. It passes over the parameters of a page, which clients send with every request.
+func (p params) aggregation() (a *aggregation, page query.Page, err error) {
+	a, page = new(aggregation), query.Page{Count: true}
+	for _, name := range p[aggregationsParam] {
+		if name = strings.TrimSpace(name); !slices.Contains(aggregationNames, name) {
+			return nil, page, badRequest("aggregations: %.80q is not offered; give some of %s", name, strings.Join(aggregationNames, ", "))
+		} else if !slices.Contains(a.names, name) {
+			a.names = append(a.names, name)
+		}
+	}
+	if len(a.names) == 0 {
+		a.names = []string{totalCount}
+	}
+	zoom, errZoom := p.integer(precisionParam, 0, 0)
+	a.maxBuckets, err = p.integer(maxBucketsParam, bucket.MaxBuckets, 1)
+	interval, known := intervals[cmp.Or(p.first(intervalParam), "month")]
+	switch err = cmp.Or(err, errZoom); {
+	case err != nil:
+		return nil, page, err
+	case !known:
+		return nil, page, badRequest("%s must be one of %s", intervalParam, strings.Join(slices.Sorted(maps.Keys(intervals)), ", "))
+	case zoom > bucket.MaxZoom:
+		return nil, page, badRequest("%s must be at most %d", precisionParam, bucket.MaxZoom)
+	}
+	kinds := map[string]bucket.Grouping{
+		timeFrequency: {Kind: interval}, tileFrequency: {Kind: bucket.Tile, Zoom: uint8(zoom)},
+		instrumentsByCount: {Kind: bucket.Instrument}, keywordsByCount: {Kind: bucket.Keyword},
+	}
+	for _, name := range a.names {
+		if g, ok := kinds[name]; ok {
+			g.Limit = min(a.maxBuckets, g.Kind.Most())
+			page.Groupings = append(page.Groupings, g)
+		}
+	}
+	return a, page, nil
+}
+
+// replyWithCounts sends an aggregation.
+func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) {
+	status, b := http.StatusOK, s.appendCounts(nil, result)
+	if result.Coverage.Status == planner.Refused {
+		status = http.StatusServiceUnavailable
+	}
+	write := func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) }
+	sendSlowly(w, s.Memory, func() {
+		if len(b) < largeReply {
+			write(w, s.http)
+		} else {
+			compress(w, s.http, s.Memory, write)
+		}
+	})
+}
+
+// appendCounts appends the whole of an aggregation's reply.
+func (s *search) appendCounts(b []byte, result *planner.Result) []byte {
+	refused := result.Coverage.Status == planner.Refused
+	if b = append(b, `{"type":"AggregationCollection",`...); refused {
+		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
+	}
+	if b = append(appendCoverage(append(b, `"coverage":`...), &result.Coverage), `,"aggregations":[`...); !refused {
+		b = s.appendAggregations(b, result)
+	}
+	return append(append(append(b, `],"links":[{"rel":"root","type":"`+jsonType+`","href":"`...), baseURL(s.http)...), `/"}]}`...)
+}
+
+func (s *search) appendAggregations(b []byte, result *planner.Result) []byte {
+	next := 0
+	for i, name := range s.aggregation.names {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		switch b = appendString(append(b, `{"name":`...), name); name {
+		case totalCount:
+			b = strconv.AppendInt(append(b, `,"data_type":"integer","value":`...), result.Count, 10)
+		case archiveFrequency:
+			counts := map[bucket.Key]int64{}
+			for _, archive := range result.Counts.Archives {
+				counts[archive.Key] = archive.Count
+			}
+			b = appendTable(b, &bucket.Grouping{Kind: bucket.Keyword}, bucket.TableOf(counts, s.aggregation.maxBuckets))
+		default:
+			b = appendTable(b, &s.Page.Groupings[next], result.Counts.Tables[next])
+			next++
+		}
+		b = append(b, '}')
+	}
+	return b
+}
+
+// appendTable lists periods in order of time, and other buckets from the largest.
+func appendTable(b []byte, g *bucket.Grouping, t bucket.Table) []byte {
+	keyType := "datetime"
+	if g.Kind >= bucket.Tile {
+		keyType = "string"
+		slices.SortFunc(t.Buckets, bucket.BySize)
+	}
+	b = append(strconv.AppendInt(append(b, `,"data_type":"`+distribution+`","overflow":`...), t.Overflow, 10), `,"buckets":[`...)
+	for i, each := range t.Buckets {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = append(append(appendString(append(b, `{"key":`...), g.Name(each.Key)), `,"data_type":"`...), keyType...)
+		b = append(strconv.AppendInt(append(b, `","frequency":`...), each.Count, 10), '}')
+	}
+	return append(b, ']')
+}
+
+// aggregationLinks are those of the landing page or of a collection, whose URL has no final slash.
+func aggregationLinks(self string) []link {
+	return []link{
+		{Rel: "aggregate", Type: jsonType, Href: self + "/aggregate", Method: http.MethodGet},
+		{Rel: "aggregate", Type: jsonType, Href: self + "/aggregate", Method: http.MethodPost},
+		{Rel: "aggregations", Type: jsonType, Href: self + "/aggregations"},
+	}
+}
+
+// aggregations lists what /aggregate offers, which is the same for every archive.
+func (s *server) aggregations(w http.ResponseWriter, r *http.Request) error {
+	if name := r.PathValue("archive"); name != "" && !s.isCollection(name) {
+		return s.unlisted(r, name)
+	}
+	offered := []map[string]string{{"name": totalCount, "data_type": "integer"}}
+	for _, name := range aggregationNames[1:] {
+		keyType := "string"
+		if name == timeFrequency {
+			keyType = "datetime"
+		}
+		offered = append(offered, map[string]string{"name": name, "data_type": distribution, distribution + "_data_type": keyType})
+	}
+	return sendJSON(w, http.StatusOK, map[string]any{"type": "AggregationCollection", "aggregations": offered, "links": []link{
+		{Rel: "root", Type: jsonType, Href: baseURL(r) + "/"},
+		{Rel: "self", Type: jsonType, Href: baseURL(r) + r.URL.EscapedPath()},
+	}})
+}

@@ -1,0 +1,148 @@
+// Package api serves a node's STAC API over HTTP.
+package api
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net/http"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/VictoriaMetrics/metrics"
+
+	"tidewater/internal/base/logs"
+	"tidewater/internal/base/memory"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node"
+	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/store"
+)
+
+// Node is what the API needs of a running node.
+type Node interface {
+	Search(context.Context, planner.Request) planner.Result
+	AdmitWrite(bytes int64, arrived time.Time) error
+	Write(context.Context, []store.Op) (core.Ack, error)
+	Snapshot() (*store.Snapshot, error)
+	Ready() error
+	Members() []node.Member
+	Chain() *roster.Chain
+	SubmitRoster(entry []byte) error
+	Metrics() *metrics.Set
+}
+
+// everyArchive is the reserved name of the collection that spans the alliance.
+const everyArchive = "all"
+
+type server struct {
+	cfg  *config.Config
+	node Node
+	log  *slog.Logger
+
+	transit *memory.Budget
+	uploads uploads
+	// parsers has a place for each core. More would only stand in line ahead of searches.
+	parsers chan struct{}
+	order   writeOrder
+
+	unauthorized atomic.Uint64
+}
+
+// A handler that returns an error has written nothing.
+type handler func(http.ResponseWriter, *http.Request) error
+
+type methods map[string]handler
+
+// Handler returns the whole API of a node.
+func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
+	return newServer(cfg, n, log).handler()
+}
+
+func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
+	return &server{
+		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
+		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+	}
+}
+
+func (s *server) handler() http.Handler {
+	mux := http.NewServeMux()
+	for path, m := range s.routes() {
+		mux.Handle(path, s.dispatch(m))
+	}
+	mux.Handle("/map", s.dispatch(methods{"GET": toMapPage}))
+	return underBase(s.cfg.BaseURL, mux)
+}
+
+func (s *server) routes() map[string]methods {
+	read, write := s.forReaders, s.forWriter
+	return map[string]methods{
+		"/{$}":                                {"GET": read(s.landing)},
+		"/api":                                {"GET": read(s.openAPI)},
+		"/conformance":                        {"GET": read(s.conformance)},
+		"/search":                             {"GET": read(s.search), "POST": read(s.search)},
+		"/aggregate":                          {"GET": read(s.search), "POST": read(s.search)},
+		"/aggregations":                       {"GET": read(s.aggregations)},
+		"/collections/{archive}/aggregate":    {"GET": read(s.search), "POST": read(s.search)},
+		"/collections/{archive}/aggregations": {"GET": read(s.aggregations)},
+		"/collections":                        {"GET": read(s.collections)},
+		"/collections/{archive}":              {"GET": read(s.collection)},
+		"/queryables":                         {"GET": read(s.queryables)},
+		"/collections/{archive}/queryables":   {"GET": read(s.queryables)},
+		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
+		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
+		"/collections/{archive}/import":       {"POST": write(s.importLines)},
+		"/collections/{archive}/list":         {"POST": write(s.list)},
+		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
+		"/collections/{archive}/items":        {"GET": read(s.search), "POST": write(s.create)},
+		"/collections/{archive}/items/{id...}": {
+			"GET": read(s.item), "PUT": write(s.replace), "PATCH": write(s.patch), "DELETE": write(s.delete),
+		},
+		"/debug/pprof/{name}": {"GET": s.forOperator(s.profile)},
+		"/map/{file...}":      {"GET": read(s.mapPage)},
+		"/places":             {"GET": read(s.places)},
+		"/network":            {"GET": read(s.network)},
+		"/metrics":            {"GET": read(s.metrics)},
+		"/roster":             {"GET": read(s.roster), "POST": s.extendRoster},
+		"/readyz":             {"GET": s.ready},
+		"/":                   nil,
+	}
+}
+
+func (s *server) dispatch(m methods) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		s.allowOrigin(w.Header(), r)
+		method := r.Method
+		if method == http.MethodHead {
+			method = http.MethodGet
+		}
+		var err error
+		switch h := m[method]; {
+		case strings.ContainsFunc(r.Host, needsEscape): // links repeat it as it is
+			err = badRequest("the host name is not valid")
+		case h != nil:
+			err = h(w, r)
+		case m == nil:
+			err = problemf(http.StatusNotFound, "there is nothing at %.200q; the links at / show what there is", r.URL.Path)
+		default:
+			allowed := strings.Join(slices.Sorted(maps.Keys(m)), ", ")
+			w.Header().Set("Allow", allowed)
+			if method == http.MethodOptions {
+				w.WriteHeader(http.StatusNoContent)
+				return
+			}
+			err = problemf(http.StatusMethodNotAllowed, "this path takes %s", allowed)
+		}
+		if err != nil {
+			s.fail(w, r, err)
+		}
+	}
+}
+
+func needsEscape(c rune) bool { return c <= ' ' || c > '~' || c == '"' || c == '\\' }

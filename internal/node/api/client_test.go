@@ -1,0 +1,65 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/search/planner"
+)
+
+// fetchRecords gets body through sendRecords, from a server that listens as a node does.
+func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([]byte, error) {
+	srv := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		sendRecords(w, r, time.Now().Add(left), func() { send(w, http.StatusOK, geoJSONType, body) })
+	}))
+	srv.Listener, srv.Config.ConnContext = &backlog{TCPListener: srv.Listener.(*net.TCPListener)}, withClient
+	if secure {
+		srv.StartTLS()
+	} else {
+		srv.Start()
+	}
+	defer srv.Close()
+	var got []byte
+	for range 2 { // the second on the same connection
+		reply, err := srv.Client().Get(srv.URL)
+		if err != nil {
+			return nil, err
+		}
+		if got, err = io.ReadAll(reply.Body); err != nil {
+			t.Fatalf("%d of %d bytes were sent: %v", len(got), len(body), err)
+		}
+		_ = reply.Body.Close()
+	}
+	return got, nil
+}
+
+func TestRecordsThatHaveExpiredAreNotSent(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		for _, size := range []int{10, 20_000, maxGathered, 5 * maxGathered} {
+			body := bytes.Repeat([]byte("0123456789"), size/10)
+			if got, err := fetchRecords(t, secure, time.Hour, body); err != nil || !bytes.Equal(got, body) {
+				t.Errorf("TLS %v, in time: got %d of %d bytes, and %v", secure, len(got), len(body), err)
+			}
+			if got, err := fetchRecords(t, secure, -time.Millisecond, body); err == nil {
+				t.Errorf("TLS %v, expired: got %d of %d bytes", secure, len(got), len(body))
+			}
+		}
+	}
+}
+
+func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
+	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil), expires: time.Now().Add(-time.Millisecond)}
+	s.Memory = memory.NewBudget(0).Open()
+	found := &planner.Result{Hits: []planner.Hit{{Body: []byte(`{"type":"Feature","id":"gone","geometry":null,"properties":{}}`)}}}
+	s.reply(w, found, new(bytes.Buffer))
+	if body := w.Body.String(); w.Code != http.StatusServiceUnavailable || strings.Contains(body, "gone") || !strings.Contains(body, `"status":"refused"`) {
+		t.Errorf("%d %s", w.Code, body)
+	}
+}

@@ -1,0 +1,163 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node"
+	"tidewater/internal/search/planner"
+)
+
+const collectionsPerPage = 100
+
+func collectionURL(base, archive string) string {
+	return base + "/collections/" + url.PathEscape(archive)
+}
+
+func (s *server) isCollection(name string) bool {
+	_, ok := s.node.Chain().Current().ByArchive(name)
+	return ok || name == everyArchive
+}
+
+// provesUnknown reports whether a search of one name shows that no archive of that name holds a record. A newcomer
+// writes nothing while a member can be sure of an earlier roster, but one that is not ready may have forgotten a later.
+func (s *server) provesUnknown(result *planner.Result, name string) bool {
+	return result.Coverage.Status == planner.Complete && s.node.Ready() == nil && !s.isCollection(name)
+}
+
+func noCollection(name string) error {
+	return problemf(http.StatusNotFound, "no archive is named %.80q; /collections lists them", name)
+}
+
+// catalog lists the collection of every archive, then the members by name.
+func (s *server) catalog() []node.Member {
+	members := s.node.Members()
+	slices.SortFunc(members, func(a, b node.Member) int { return strings.Compare(a.Archive, b.Archive) })
+	all := node.Member{Archive: everyArchive, Known: true, Box: geo.Nowhere, Span: record.Span{Start: record.MaxTime, End: record.MinTime}}
+	for _, m := range members {
+		if hasExtent(m) {
+			all.Box, all.Span = all.Box.Union(m.Box), all.Span.Union(m.Span)
+		}
+	}
+	return slices.Insert(members, 0, all)
+}
+
+func named(name string) func(node.Member) bool {
+	return func(m node.Member) bool { return m.Archive == name }
+}
+
+func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
+	catalog, name := s.catalog(), r.PathValue("archive")
+	i := slices.IndexFunc(catalog, named(name))
+	if i >= 0 {
+		return sendJSON(w, http.StatusOK, describe(catalog[i], baseURL(r)))
+	}
+	return s.unlisted(r, name)
+}
+
+// unlisted returns the error for a name that this node's roster lacks.
+func (s *server) unlisted(r *http.Request, name string) error {
+	result := s.node.Search(context.WithoutCancel(r.Context()), planner.Request{
+		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
+		Deadline: planner.DefaultDeadline, MinCoverage: 1,
+	})
+	if s.provesUnknown(&result, name) {
+		return noCollection(name)
+	}
+	return cannotSay(&result)
+}
+
+// collections pages by the last name given, so a change of members skips nobody else.
+func (s *server) collections(w http.ResponseWriter, r *http.Request) error {
+	p, err := urlParams(r.URL)
+	if err != nil {
+		return err
+	}
+	limit, err := p.integer("limit", collectionsPerPage, 1)
+	if err != nil {
+		return err
+	}
+	rest, base := s.catalog(), baseURL(r)
+	if last := p.first(cursorParam); last == everyArchive {
+		rest = rest[1:]
+	} else if last != "" {
+		rest = slices.DeleteFunc(rest[1:], func(m node.Member) bool { return m.Archive <= last })
+	}
+	page := make([]map[string]any, min(limit, query.MaxLimit, len(rest)))
+	for i := range page {
+		page[i] = describe(rest[i], base)
+	}
+	links := []link{
+		{Rel: "self", Type: jsonType, Href: base + r.URL.RequestURI()},
+		{Rel: "root", Type: jsonType, Href: base + "/"},
+	}
+	if len(page) < len(rest) {
+		links = append(links, link{Rel: "next", Type: jsonType, Href: withCursor(r, rest[len(page)-1].Archive)})
+	}
+	return s.sendLargeJSON(w, r, map[string]any{"collections": page, "numberReturned": len(page), "links": links})
+}
+
+// hasExtent does not go by the count of records, which is only an estimate.
+// The manifest of an empty archive gives all time.
+func hasExtent(m node.Member) bool {
+	return m.Known && m.Span != record.AllTime && m.Span.Start <= m.Span.End
+}
+
+// extentOf returns what a member's manifest says of where and when its records lie.
+func extentOf(m node.Member) (bbox []float64, interval []string) {
+	if !hasExtent(m) {
+		return nil, nil
+	}
+	if b := m.Box; !b.Empty() {
+		bbox = []float64{b.West, b.South, b.East, b.North}
+	}
+	return bbox, []string{max(m.Span.Start, record.MinTime).String(), min(m.Span.End, record.MaxTime).String()}
+}
+
+func describe(m node.Member, base string) map[string]any {
+	bbox, known := extentOf(m)
+	if bbox == nil {
+		bbox = []float64{geo.World.West, geo.World.South, geo.World.East, geo.World.North}
+	}
+	interval := make([]*string, 2) // open at both ends, unless known
+	for i := range known {
+		interval[i] = &known[i]
+	}
+	title, description := cmp.Or(m.About.Title, m.Archive), cmp.Or(literal(m.About.Description), "The records of the archive "+m.Archive+".")
+	if m.Archive == everyArchive {
+		title, description = "All archives", "The records of every archive. Each names its own archive as its collection."
+	}
+	self := collectionURL(base, m.Archive)
+	collection := map[string]any{
+		"type":         "Collection",
+		"stac_version": record.STACVersion,
+		"id":           m.Archive,
+		"title":        title,
+		"description":  description,
+		"license":      cmp.Or(m.About.License, "other"),
+		"itemType":     "feature",
+		"extent": map[string]any{
+			"spatial":  map[string]any{"bbox": []any{bbox}},
+			"temporal": map[string]any{"interval": []any{interval}},
+		},
+		"links": append([]link{
+			{Rel: "self", Type: jsonType, Href: self},
+			{Rel: "root", Type: jsonType, Href: base + "/"},
+			{Rel: "parent", Type: jsonType, Href: base + "/"},
+			{Rel: "items", Type: geoJSONType, Href: self + "/items"},
+			{Rel: queryablesRel, Type: schemaType, Href: self + "/queryables"},
+			{Rel: "describedby", Type: schemaType, Href: self + "/schema"},
+		}, aggregationLinks(self)...),
+	}
+	if providers := providersOf(m); providers != nil {
+		collection["providers"] = providers
+	}
+	return collection
+}

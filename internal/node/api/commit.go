@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/idset"
+	"tidewater/internal/model/record"
+	"tidewater/internal/node/core"
+	"tidewater/internal/storage/store"
+)
+
+const writeHeader = "Tidewater-Write"
+
+func notAcknowledged(err error) error {
+	return problemf(http.StatusServiceUnavailable, "not acknowledged, try again: %v", err)
+}
+
+type placeKey struct{}
+
+// withPlace gives a request its place in the order of writes, before its body is read.
+func (s *server) withPlace(r *http.Request) (_ *http.Request, leave func()) {
+	p := s.order.join(arrival(r), func() bool { return socketOf(r).hungUp })
+	return r.WithContext(context.WithValue(r.Context(), placeKey{}, p)), p.leave
+}
+
+// placeIn returns the place that withPlace gave a request.
+func placeIn(ctx context.Context) *place {
+	p, _ := ctx.Value(placeKey{}).(*place)
+	return p
+}
+
+func idsOf(ops []store.Op) idset.Set {
+	hashes := make([]uint64, len(ops))
+	for i, op := range ops {
+		hashes[i] = idset.Hash(op.ID)
+	}
+	return idset.Of(hashes)
+}
+
+// commit writes ops, and on success sets the header that acknowledges them. Each op must have its ID.
+func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
+	return s.writeInTurn(w, r, idsOf(ops), ops, nil)
+}
+
+// awaitSafe returns once all that the store holds is as safe as an acknowledged write. It follows any reading from which
+// a writer could conclude that its work is done, since the store also holds writes that the mirror or the witnesses lack.
+func (s *server) awaitSafe(w http.ResponseWriter, r *http.Request) error { return s.commit(w, r) }
+
+// A plan chooses ops by what is stored.
+type plan func(*store.Snapshot) ([]store.Op, error)
+
+// commitChosen is commit for the ops of a plan, which must be among ids and may be none: it is then awaitSafe.
+// No other write to any of ids takes effect between the making of the plan and its ops.
+func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, ids idset.Set, p plan) error {
+	return s.writeInTurn(w, r, ids, nil, p)
+}
+
+func (s *server) choose(p plan) ([]store.Op, error) {
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return nil, notAcknowledged(err)
+	}
+	defer snap.Release()
+	return p(snap)
+}
+
+// writeInTurn writes ops, or if there is a plan, those that it chooses.
+func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, ops []store.Op, chooser plan) error {
+	var ack core.Ack
+	ctx := r.Context()
+	err := placeIn(ctx).inTurn(ctx, ids, chooser != nil, func(queued func()) (err error) {
+		if chooser != nil {
+			if ops, err = s.choose(chooser); err != nil {
+				return err
+			}
+		}
+		if len(ops) > 0 {
+			ops[0].Queued = queued
+		}
+		ack, err = s.node.Write(ctx, ops)
+		return err
+	})
+	if ack.Wait > 0 { // after the turn, so that it holds up no other write
+		select {
+		case <-time.After(ack.Wait):
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err != nil {
+		return s.refusal(r, err)
+	}
+	w.Header().Set(writeHeader, ack.Token.String())
+	return nil
+}
+
+// refusal words the failure of a write for its client.
+func (s *server) refusal(r *http.Request, err error) error {
+	_, worded := errors.AsType[*problem](err)
+	switch {
+	case worded:
+		return err
+	case errors.Is(err, store.ErrExists):
+		return problemf(http.StatusConflict, "%v; replace it with PUT or by bulk", err)
+	case errors.Is(err, store.ErrNotFound):
+		return noRecord(s.cfg.Archive, r.PathValue("id"))
+	case errors.Is(err, store.ErrChanged):
+		return problemf(http.StatusPreconditionFailed, "%v; read it again for its ETag", err)
+	case errors.Is(err, witness.ErrSealed):
+		return problemf(http.StatusForbidden, "%v", err)
+	}
+	return notAcknowledged(err)
+}
+
+// precondition returns what If-Match and If-None-Match ask of the stored record (RFC 9110), or nil.
+func precondition(r *http.Request) store.Condition {
+	match, noneMatch := entityTags(r, "If-Match"), entityTags(r, "If-None-Match")
+	if match == nil && noneMatch == nil {
+		return nil
+	}
+	return func(stored []byte) bool {
+		tag := record.ETag(stored)
+		is := func(given string) bool { return given == "*" || given == tag || `"`+given+`"` == tag }
+		return (match == nil || slices.ContainsFunc(match, is)) && !slices.ContainsFunc(noneMatch, is) && !slices.Contains(noneMatch, "W/"+tag)
+	}
+}
+
+// entityTags is nil only if the header is absent. An empty one matches nothing.
+func entityTags(r *http.Request, header string) (tags []string) {
+	for _, list := range r.Header.Values(header) {
+		for tag := range strings.SplitSeq(list, ",") {
+			tags = append(tags, strings.TrimSpace(tag))
+		}
+	}
+	return tags
+}

@@ -1,0 +1,16 @@
+package api
+
+import "tidewater/internal/model/query"
+
+// resume moves page to where a cursor left off.
+func resume(page query.Page, q *query.Query, text string) (query.Page, error) {
+	cursor, ok := query.ParseCursor(text)
+	if !ok {
+		return page, badRequest("%s is not from a next link", cursorParam)
+	}
+	if cursor.Order != page.Order || (page.Order == query.Relevance && len(cursor.Weights.IDF) != len(q.ScoredWords())) {
+		return page, badRequest("%s is from a search with another sortby or q", cursorParam)
+	}
+	page.Weights, page.After = cursor.Weights, &cursor.After
+	return page, nil
+}

@@ -1,0 +1,154 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/search/planner"
+)
+
+// itemOverhead is about what record.AppendItem adds to a body.
+const itemOverhead = 640
+
+// reply sends a page. One that is larger than maxGathered is made as the client reads it, so it is never held twice.
+func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *bytes.Buffer) (sent *planner.Result) {
+	size := 0
+	for _, hit := range result.Hits {
+		size += len(hit.Body) + itemOverhead
+	}
+	buffer.Reset()
+	buffer.Grow(min(size, maxGathered) + len(result.Coverage.Missing)*missingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
+	page, rest := s.appendHits(s.appendHead(buffer.AvailableBuffer(), result), result, result.Hits)
+	switch {
+	case len(result.Hits) > 0 && time.Now().After(s.expires): // a refusal tells more than hanging up would
+		return s.reply(w, result.Withheld(), buffer)
+	case result.Coverage.Status == planner.Refused:
+		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
+	case len(page) < largeReply:
+		s.sendUnlessExpired(w, result, func() { send(w, http.StatusOK, geoJSONType, page) })
+	default:
+		s.sendUnlessExpired(w, result, func() {
+			compress(w, s.http, s.Memory, func(w http.ResponseWriter, _ *http.Request) { s.stream(w, result, page, rest) })
+		})
+	}
+	return result
+}
+
+func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result, write func()) {
+	sendSlowly(w, s.Memory, func() {
+		if len(result.Hits) == 0 { // only records expire
+			write()
+		} else {
+			sendRecords(w, s.http, s.expires, write)
+		}
+	})
+}
+
+// stream sends the start of a page, and then the hits that it lacks.
+func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []byte, rest []planner.Hit) {
+	if len(rest) == 0 {
+		send(w, http.StatusOK, geoJSONType, part)
+		return
+	}
+	w.Header().Set("Content-Type", geoJSONType)
+	_, err := w.Write(part)
+	startSending(w, s.http) // or a page that compresses well would be gathered whole, and expire meanwhile
+	for ; err == nil && len(rest) > 0; _, err = w.Write(part) {
+		part, rest = s.appendHits(append(part[:0], ','), result, rest)
+	}
+}
+
+// appendHead begins a page, up to its first record.
+func (s *search) appendHead(b []byte, result *planner.Result) []byte {
+	b = append(b, `{"type":"FeatureCollection",`...)
+	switch {
+	case result.Coverage.Status == planner.Refused:
+		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
+	case s.Page.Count:
+		b = append(strconv.AppendInt(append(b, `"numberMatched":`...), result.Count, 10), ',')
+	}
+	b = strconv.AppendInt(append(b, `"numberReturned":`...), int64(len(result.Hits)), 10)
+	b = appendCoverage(append(b, `,"coverage":`...), &result.Coverage)
+	return append(b, `,"features":[`...)
+}
+
+// appendHits splices stored bodies into a page until b holds maxGathered, and returns the hits that are left.
+// After the last it ends the page. Only fields makes it parse them.
+func (s *search) appendHits(b []byte, result *planner.Result, hits []planner.Hit) (_ []byte, rest []planner.Hit) {
+	base := baseURL(s.http)
+	for i, hit := range hits {
+		if i > 0 {
+			if len(b) >= maxGathered {
+				return b, hits[i:]
+			}
+			b = append(b, ',')
+		}
+		b = s.appendHit(b, hit, base)
+	}
+	return append(s.appendLinks(append(b, `],"links":[`...), result, base), "]}"...), nil
+}
+
+// appendPage appends the whole of a page that has no records.
+func (s *search) appendPage(b []byte, result *planner.Result) []byte {
+	b, _ = s.appendHits(s.appendHead(b, result), result, nil)
+	return b
+}
+
+func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
+	start := len(b)
+	b = record.AppendItem(b, hit.Body, hit.Archive, hit.ID, base)
+	if s.fields != nil {
+		b = s.fields.appendObject(b[:start], gjson.ParseBytes(b[start:]), s.fields.keep)
+	}
+	return b
+}
+
+func (s *search) appendLinks(b []byte, result *planner.Result, base string) []byte {
+	r := s.http
+	b = append(append(append(b, `{"rel":"root","type":"`+jsonType+`","href":"`...), base...), `/"}`...)
+	if r.Method != http.MethodPost {
+		b = append(appendString(append(b, `,{"rel":"self","type":"`+geoJSONType+`","href":`...), base+r.URL.RequestURI()), '}')
+	}
+	if archive := r.PathValue("archive"); archive != "" {
+		b = append(appendString(append(b, `,{"rel":"collection","type":"`+jsonType+`","href":`...), collectionURL(base, archive)), '}')
+	}
+	if !result.More || len(result.Hits) == 0 {
+		return b
+	}
+	cursor := query.Cursor{Order: s.Page.Order, Weights: result.Weights, After: result.Hits[len(result.Hits)-1].Position}.String()
+	b = append(b, `,{"rel":"next","type":"`+geoJSONType+`","href":`...)
+	if r.Method != http.MethodPost {
+		return append(appendString(b, withCursor(r, cursor)), `,"method":"GET"}`...)
+	}
+	// The body is given whole, since not every client can merge one.
+	b = append(appendString(b, withCursor(r, "")), `,"method":"POST","body":{`...)
+	for key, value := range s.body.ForEach {
+		if key.Str != cursorParam {
+			b = append(append(appendKey(b, key), value.Raw...), ',')
+		}
+	}
+	return append(append(append(b, `"`+cursorParam+`":"`...), cursor...), `"}}`...)
+}
+
+// withCursor is the URL of r with another cursor, or with none.
+func withCursor(r *http.Request, cursor string) string {
+	values := r.URL.Query()
+	for name := range values { // clients add their standing parameters to every link again
+		values[name] = distinct(values[name])
+	}
+	if values.Del(cursorParam); cursor != "" {
+		values.Set(cursorParam, cursor)
+	}
+	if len(values) == 0 {
+		return baseURL(r) + r.URL.EscapedPath()
+	}
+	return baseURL(r) + r.URL.EscapedPath() + "?" + values.Encode()
+}
+
+func appendString(b []byte, s string) []byte { return gjson.AppendJSONString(b, s) }

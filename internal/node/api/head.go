@@ -1,0 +1,79 @@
+package api
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/memory"
+)
+
+// head charges for a request's line and headers, which net/http reads before any handler runs. The zero value charges nothing.
+type head struct {
+	mu      sync.Mutex
+	budget  *memory.Budget  // nil unless a head is being read
+	size    int             // so far
+	account *memory.Account // opened only for a head that is not small
+}
+
+// chargeHeads makes a server charge each head as it arrives, until its request has ended.
+func chargeHeads(srv *http.Server, budget *memory.Budget) {
+	srv.ConnState = func(conn net.Conn, state http.ConnState) {
+		if c, ok := beneathTLS(conn).(*client); ok && state != http.StateActive {
+			c.head.begin(budget)
+		}
+	}
+	next := srv.Handler
+	srv.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if c, ok := r.Context().Value(clientKey{}).(*client); ok {
+			c.head.end()
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// begin gives back the last request's head.
+func (h *head) begin(budget *memory.Budget) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.account != nil {
+		h.account.Release()
+	}
+	h.budget, h.size, h.account = budget, 0, nil
+}
+
+func (h *head) end() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.budget = nil; h.account != nil {
+		h.account.Resume() // if it was cut off, its reply cannot be written
+	}
+}
+
+// Read hangs up on a head that finds no room, since there is no request to reply to yet.
+func (c *client) Read(p []byte) (int, error) {
+	n, err := c.TCPConn.Read(p)
+	switch charged, fits := c.chargeHead(n); {
+	case !fits:
+		_ = c.Close()
+		return 0, net.ErrClosed
+	case charged:
+		paceIntake(n)
+	}
+	return n, err
+}
+
+func (c *client) chargeHead(n int) (charged, fits bool) {
+	h := &c.head
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.size += n; h.budget == nil || h.size <= memory.Allowance/4 {
+		return false, true
+	}
+	if h.account == nil {
+		h.account = h.budget.Open()
+		h.account.AwaitClient(func() { _ = c.SetDeadline(time.Now()) }) // closing would wait for a Read
+	}
+	return true, h.account.Take(2 * n) // a buffer grows by doubling
+}

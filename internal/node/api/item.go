@@ -1,0 +1,69 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/search/planner"
+)
+
+func (s *server) item(w http.ResponseWriter, r *http.Request) error {
+	arrived := arrival(r)
+	p, err := urlParams(r.URL)
+	if err != nil {
+		return err
+	}
+	req, err := p.options()
+	if err != nil {
+		return err
+	}
+	expires := countFrom(arrived, &req)
+	req.Memory = s.transit.Open()
+	defer req.Memory.Release()
+	hit, err := s.find(context.WithoutCancel(r.Context()), req, r.PathValue("archive"), r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	w.Header().Set("ETag", record.ETag(hit.Body))
+	body := record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r))
+	// It is not compressed, since the ETag is that of these bytes.
+	sendSlowly(w, req.Memory, func() { sendRecords(w, r, expires, func() { send(w, http.StatusOK, geoJSONType, body) }) })
+	return nil
+}
+
+// find reads one record from its owner. A manifest may lag a write, so it is no
+// proof of absence: a token for no write at all makes the planner ask anyway.
+func (s *server) find(ctx context.Context, req planner.Request, archive, id string) (planner.Hit, error) {
+	req.Query = query.AnyID(id)
+	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
+	known := s.isCollection(archive)
+	if archive == everyArchive {
+		for _, m := range s.node.Chain().Current().Members {
+			req.After = append(req.After, planner.Token{Archive: m.Archive})
+		}
+	} else if req.Archives.Only = []string{archive}; known {
+		req.After = append(req.After, planner.Token{Archive: archive})
+	}
+	switch result := s.node.Search(ctx, req); {
+	case len(result.Hits) > 0:
+		return result.Hits[0], nil
+	case known && result.Coverage.Status == planner.Complete, s.provesUnknown(&result, archive):
+		return planner.Hit{}, noRecord(archive, id)
+	case len(result.Coverage.Missing) > 0:
+		m := result.Coverage.Missing[0]
+		return planner.Hit{}, problemf(http.StatusServiceUnavailable, "%s did not answer (%s); try again", m.Archive, m.Reason)
+	default:
+		return planner.Hit{}, cannotSay(&result)
+	}
+}
+
+func noRecord(archive, id string) error {
+	return problemf(http.StatusNotFound, "%.80s has no record %.200q", archive, id)
+}
+
+func cannotSay(result *planner.Result) error {
+	return problemf(http.StatusServiceUnavailable, "%s", cmp.Or(result.Refusal, "this node is not sure of its roster yet; try again"))
+}

@@ -1,0 +1,62 @@
+package api
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"tidewater/internal/search/planner"
+)
+
+// namedMissing is how many of a refusal's missing archives its log line names.
+const namedMissing = 8
+
+// logProblem logs the refusals that an operator may have to act on. Other mistakes are the client's alone to read.
+func (s *server) logProblem(r *http.Request, p *problem) {
+	message := "refused a request"
+	switch {
+	case p.status == http.StatusUnauthorized, p.status == http.StatusForbidden:
+		message = "a request was not authorized"
+		s.unauthorized.Add(1)
+	case p.status != http.StatusServiceUnavailable && p.status != http.StatusRequestEntityTooLarge, r.URL.Path == "/readyz":
+		return
+	}
+	s.log.Warn(message, "request", requestLog{r}, "status", p.status, "reason", p.Description)
+}
+
+func (s *server) logRefusal(r *http.Request, result *planner.Result) {
+	s.log.Warn("refused a search", "request", requestLog{r}, "reason", result.Refusal, "missing", missingLog(result.Coverage.Missing))
+}
+
+// requestLog says who asked for what. It leaves out the token and the query, which are the client's own.
+type requestLog struct{ *http.Request }
+
+func (r requestLog) LogValue() slog.Value {
+	text := fmt.Sprintf("%.16s %.200s from %s", r.Method, r.URL.Path, r.RemoteAddr)
+	if behind := r.Header.Get("X-Forwarded-For"); behind != "" {
+		text += fmt.Sprintf(" for %.80s", behind)
+	}
+	return slog.StringValue(text)
+}
+
+type missingLog []planner.Missing
+
+func (missing missingLog) LogValue() slog.Value {
+	var names []string
+	for _, m := range missing[:min(len(missing), namedMissing)] {
+		names = append(names, fmt.Sprintf("%.80s (%s)", m.Archive, m.Reason))
+	}
+	if more := len(missing) - len(names); more > 0 {
+		names = append(names, fmt.Sprintf("and %d more", more))
+	}
+	return slog.StringValue(strings.Join(names, ", "))
+}
+
+// connectionLog takes the lines of net/http, such as one for each failed TLS handshake.
+type connectionLog struct{ log *slog.Logger }
+
+func (c connectionLog) Write(line []byte) (int, error) {
+	c.log.Warn("a client's connection failed", "error", strings.TrimSpace(string(line)))
+	return len(line), nil
+}

@@ -1,0 +1,96 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"runtime"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/base/ratelimit"
+)
+
+const (
+	// transitBudget is shared by all bytes on their way from or to a client: bodies of
+	// requests, and members' replies until the page that is made of them has been sent.
+	transitBudget = 256 << 20
+	// expansion is how many times its own size a request takes once it is parsed, and indexed or planned.
+	expansion = 5
+)
+
+var errNoRoom = problemf(http.StatusServiceUnavailable, "this node is busy with other large requests")
+
+// Large heads and bodies that anybody may send are read at intakeRate bytes a second for each core, in steps of at
+// most intakeStep. Unpaced, a few fast senders keep it from all other requests.
+const intakeRate, intakeStep = 64 << 20, 64 << 10
+
+// intake is shared by the whole process, as its cores are.
+var intake = struct {
+	sync.Mutex
+	began  time.Time
+	bucket ratelimit.Bucket
+}{began: time.Now()}
+
+// paceIntake waits for the turn of n bytes that have been read.
+func paceIntake(n int) {
+	limit := ratelimit.Limit{PerSecond: intakeRate * int64(runtime.GOMAXPROCS(0)), Burst: 16 * intakeStep}
+	intake.Lock()
+	now := time.Since(intake.began)
+	limit.Borrow(&intake.bucket, now, int64(n))
+	paid := limit.When(intake.bucket, 0)
+	intake.Unlock()
+	time.Sleep(paid - now)
+}
+
+// metered is a request's body, whose bytes are charged as they arrive.
+type metered struct {
+	io.Reader
+	account *memory.Account
+	size    int // so far
+}
+
+func (m *metered) Read(p []byte) (int, error) {
+	n, err := m.Reader.Read(p[:min(len(p), intakeStep)])
+	if !m.account.Take(2 * n) { // a buffer grows by doubling
+		return n, errNoRoom
+	}
+	if m.size += n; m.size > memory.Allowance {
+		paceIntake(n)
+	}
+	return n, err
+}
+
+// awaitClient runs something that waits for the client to send or to read. If the budget
+// cuts the request off meanwhile, the connection's deadline ends it and the error is errNoRoom.
+func awaitClient(account *memory.Account, setDeadline func(time.Time) error, exchange func() error) error {
+	account.AwaitClient(func() { _ = setDeadline(time.Now()) }) // it fails only if the client has left
+	if err := exchange(); account.Resume() {
+		return err
+	}
+	return errNoRoom
+}
+
+// receive reads the body of a POST that anybody may send, and charges for what will be made of it and of the URL.
+func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, into io.ReaderFrom, limit int64) (err error) {
+	var size int64
+	if r.ContentLength > limit {
+		return tooLarge(limit)
+	}
+	if r.Method == http.MethodPost {
+		err = awaitClient(account, http.NewResponseController(w).SetReadDeadline, func() (err error) {
+			size, err = into.ReadFrom(&metered{Reader: http.MaxBytesReader(w, r.Body, limit), account: account})
+			return err
+		})
+	}
+	switch {
+	case errors.Is(err, errNoRoom):
+		return err
+	case err != nil:
+		return unreadable(err)
+	case !account.Take((expansion-2)*int(size) + expansion*len(r.URL.RawQuery)):
+		return errNoRoom
+	}
+	return nil
+}

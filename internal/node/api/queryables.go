@@ -1,0 +1,156 @@
+package api
+
+import (
+	"cmp"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/cql2"
+	"tidewater/internal/model/property"
+)
+
+const (
+	schemaType    = "application/schema+json"
+	schemaDialect = "https://json-schema.org/draft/2019-09/schema"
+	queryablesRel = "http://www.opengis.net/def/rel/ogc/1.0/queryables"
+	// maxDescribed is the most properties that are described for the whole alliance. The commonest are chosen.
+	maxDescribed = 1000
+)
+
+type object = map[string]any
+
+// coreTypes are the properties that any record may have.
+var coreTypes = map[string]property.Type{
+	"datetime": property.DateTime, "start_datetime": property.DateTime, "end_datetime": property.DateTime,
+	"title": property.String, "description": property.String,
+	"keywords": property.String | property.List, "instruments": property.String | property.List,
+}
+
+// propertyTypes returns what manifests say of the properties of the archive that a path names, or else of every archive.
+func (s *server) propertyTypes(r *http.Request) (map[string]property.Type, error) {
+	archive := cmp.Or(r.PathValue("archive"), everyArchive)
+	if !s.isCollection(archive) {
+		return nil, s.unlisted(r, archive)
+	}
+	types, holders := map[string]property.Type{}, map[string]int{}
+	for _, m := range s.node.Members() {
+		if archive != m.Archive && archive != everyArchive {
+			continue
+		}
+		census, _ := m.Properties.Unpack() // one of a later release says nothing
+		for _, e := range census.Listed {
+			types[e.Name] |= e.Types
+			holders[e.Name]++
+		}
+	}
+	names := slices.SortedFunc(maps.Keys(types), func(a, b string) int { return cmp.Or(holders[b]-holders[a], cmp.Compare(a, b)) })
+	for _, name := range names[min(len(names), maxDescribed):] {
+		delete(types, name)
+	}
+	maps.Copy(types, coreTypes)
+	return types, nil
+}
+
+// queryables describes what a filter can test. It may test any other name too.
+func (s *server) queryables(w http.ResponseWriter, r *http.Request) error {
+	types, err := s.propertyTypes(r)
+	if err != nil {
+		return err
+	}
+	properties := object{
+		"id":         object{"type": "string"},
+		"collection": object{"type": "string", "title": "The record's archive"},
+		"geometry":   object{"format": "geometry-any", "x-ogc-role": "primary-geometry"},
+	}
+	// GDAL sends its conditions on the names in this list of an earlier draft, and tests the others
+	// itself. It quotes no name, writes a boolean as a number, and takes mixed values for strings.
+	forGDAL := []object{}
+	for _, name := range slices.Sorted(maps.Keys(types)) {
+		t := types[name]
+		if (isNumber(t) && t&property.Huge == 0 || t == property.String || isTime(t)) && cql2.IsPlainName(name) {
+			forGDAL = append(forGDAL, object{"id": name})
+		}
+		if properties[name] != nil {
+			name = "properties." + name
+		}
+		properties[name] = schemaOf(t)
+	}
+	return s.sendSchema(w, r, object{"title": "Queryables", "properties": properties, "additionalProperties": true, "queryables": forGDAL})
+}
+
+// recordSchema describes an archive's records. GDAL makes its columns of this, and otherwise guesses them from the first page.
+func (s *server) recordSchema(w http.ResponseWriter, r *http.Request) error {
+	types, err := s.propertyTypes(r)
+	if err != nil {
+		return err
+	}
+	properties := object{}
+	for name, t := range types {
+		switch { // GDAL's integers have 32 bits, and it keeps what has no type as text
+		case t&property.Member != 0:
+		case t&property.Huge != 0, t&property.List != 0 && t&^property.List != property.String:
+			properties[name] = object{}
+		case t&property.Long != 0:
+			properties[name] = schemaOf(t | property.Real)
+		default:
+			properties[name] = schemaOf(t)
+		}
+	}
+	return s.sendSchema(w, r, object{"title": "Records", "properties": object{
+		"type": object{"const": "Feature"}, "id": object{"type": "string"}, "properties": object{"type": "object", "properties": properties},
+	}})
+}
+
+func (s *server) sendSchema(w http.ResponseWriter, r *http.Request, schema object) error {
+	schema["$schema"], schema["$id"], schema["type"] = schemaDialect, baseURL(r)+r.URL.EscapedPath(), "object"
+	body, err := json.Marshal(schema)
+	if err != nil {
+		return err
+	}
+	w.Header().Add("Vary", "Accept")
+	if accept := r.Header.Get("Accept"); strings.Contains(accept, jsonType) && !strings.Contains(accept, schemaType) {
+		return s.sendDocument(w, r, jsonType, body) // GDAL takes only what it asked for
+	}
+	return s.sendDocument(w, r, schemaType, body)
+}
+
+const (
+	wholeTypes = property.Integer | property.Long | property.Huge
+	timeTypes  = property.Date | property.DateTime
+)
+
+func isNumber(t property.Type) bool { return t != 0 && t&^(wholeTypes|property.Real) == 0 }
+
+func isTime(t property.Type) bool { return t != 0 && t&^timeTypes == 0 }
+
+// schemaOf returns the JSON Schema of a property's values.
+func schemaOf(t property.Type) object {
+	switch t &^= property.Member; {
+	case t == property.List:
+		return object{"type": "array"}
+	case t&property.List != 0:
+		return object{"type": "array", "items": schemaOf(t &^ property.List)}
+	case t == property.Date:
+		return object{"type": "string", "format": "date"}
+	case isTime(t):
+		return object{"type": "string", "format": "date-time"}
+	}
+	if t&property.Real != 0 {
+		t &^= wholeTypes
+	}
+	var names []string
+	for name, of := range map[string]property.Type{
+		"integer": wholeTypes, "number": property.Real, "boolean": property.Flag, "string": property.String | timeTypes, "object": property.Object,
+	} {
+		if t&of != 0 {
+			names = append(names, name)
+		}
+	}
+	if slices.Sort(names); len(names) == 1 {
+		return object{"type": names[0]}
+	}
+	return object{"type": names}
+}

@@ -1,0 +1,92 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/config"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/vfs"
+)
+
+// ServeRecovering stands in for a node that cannot open its disk yet. Until ctx ends
+// or retry is closed, every request but /metrics gets a 503. Only /readyz says why.
+func ServeRecovering(ctx context.Context, home vfs.FS, cfg *config.Config, retry <-chan struct{}, why func() error, log *slog.Logger) error {
+	handler, err := recoveringHandler(home, cfg, why, log)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-retry:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return serve(ctx, cfg, log, handler, memory.NewBudget(transitBudget))
+}
+
+func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *slog.Logger) (http.Handler, error) {
+	chain, err := roster.OpenChain(home, cfg.Roster)
+	if err != nil { // the stored roster may be what is damaged
+		chain, err = roster.OpenChain(vfs.NewMem(), cfg.Roster)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := newServer(cfg, nil, log)
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		cause := errors.New("see /readyz")
+		if r.URL.Path == "/readyz" {
+			cause = cmp.Or(why(), errors.New("opening the disk"))
+		}
+		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cause))
+	})
+	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
+		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
+			return stillRecovering(chain.Current(), cfg.Archive, asked.Explain), nil
+		})
+	})
+	for _, pattern := range []string{
+		"GET /search", "POST /search", "GET /collections/{archive}/items",
+		"GET /aggregate", "POST /aggregate", "GET /collections/{archive}/aggregate", "POST /collections/{archive}/aggregate",
+	} {
+		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
+	}
+	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))
+	return underBase(cfg.BaseURL, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close")
+		mux.ServeHTTP(w, r)
+	})), nil
+}
+
+// stillRecovering is the refusal of a node that has no links.
+func stillRecovering(known *roster.Roster, self string, explain bool) *planner.Result {
+	result := nobodyAsked(known, planner.Unreachable, "this node is recovering, and /readyz says why; ask another node")
+	c := &result.Coverage
+	c.RosterInDoubt = true
+	for i, m := range c.Missing {
+		if m.Archive == self {
+			c.Missing[i].Reason = planner.Recovering
+		}
+	}
+	if explain {
+		listEligible(c)
+	}
+	return result
+}
+
+// listEligible explains a refusal in which every eligible archive is missing.
+func listEligible(c *planner.Coverage) {
+	for _, m := range c.Missing {
+		c.EligibleArchives = append(c.EligibleArchives, m.Archive)
+	}
+}

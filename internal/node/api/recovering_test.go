@@ -1,0 +1,52 @@
+package api
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
+)
+
+func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
+	alliance, home := rostertest.New(2, 1), vfs.NewMem()
+	cfg := &config.Config{Roster: alliance.Seed}
+	if _, err := alliance.Chain(home).Extend(alliance.Admit("newcomer:1")); err != nil {
+		t.Fatal(err)
+	}
+	cfg.Archive = "a0001"
+	handler, err := recoveringHandler(home, cfg, func() error { return errors.New("no mirror") }, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const figures = `[coverage.status,coverage.members,coverage.answered,coverage.missing.#.reason]`
+	const refused = `["refused",3,0,["unreachable","recovering","unreachable"]]`
+	for _, c := range []struct {
+		method, url string
+		status      int
+		path, want  string
+	}{
+		{"POST", "http://localhost/search?min_coverage=0", http.StatusServiceUnavailable, figures, refused},
+		{"GET", "http://localhost/collections/all/items", http.StatusServiceUnavailable, figures, refused},
+		{"POST", "http://localhost/aggregate?aggregations=keyword_frequency", http.StatusServiceUnavailable, figures, refused},
+		{"GET", "http://localhost/aggregate", http.StatusServiceUnavailable, "type", "AggregationCollection"},
+		{"GET", "http://localhost/collections/a0001/aggregate", http.StatusServiceUnavailable, figures, refused},
+		{"POST", "http://localhost/collections/all/aggregate", http.StatusServiceUnavailable, figures, refused},
+		{"GET", "http://localhost/search?limit=x", http.StatusBadRequest, "coverage", ""},
+		{"GET", "http://stranger.example/search", http.StatusForbidden, "coverage", ""},
+		{"POST", "http://localhost/collections/a0001/items", http.StatusServiceUnavailable, "description", "recovering: see /readyz"},
+		{"GET", "http://localhost/readyz", http.StatusServiceUnavailable, "description", "recovering: no mirror"},
+	} {
+		w := httptest.NewRecorder()
+		handler.ServeHTTP(w, httptest.NewRequest(c.method, c.url, nil))
+		if got := gjson.Get(w.Body.String(), c.path).String(); w.Code != c.status || got != c.want {
+			t.Errorf("%s %s: %d %s", c.method, c.url, w.Code, w.Body)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/planner"
+)
+
+// maxSearchSize has room for two geometries of the most vertices.
+const maxSearchSize = 16 << 20
+
+// search is one request for a page of records.
+type search struct {
+	planner.Request
+	http        *http.Request
+	body        gjson.Result // of a POST
+	fields      *fieldTree   // nil for whole records
+	aggregation *aggregation // nil unless counts are wanted in place of records
+	expires     time.Time    // of the records found
+}
+
+func (s *server) search(w http.ResponseWriter, r *http.Request) error {
+	arrived := arrival(r)
+	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
+		asked.expires = countFrom(arrived, &asked.Request)
+		wanted, done := whileWanted(r, asked.Deadline)
+		result := s.node.Search(wanted, asked.Request)
+		done()
+		if archive := r.PathValue("archive"); archive != "" && s.provesUnknown(&result, archive) {
+			return nil, noCollection(archive)
+		}
+		return &result, nil
+	})
+}
+
+// serveSearch reads a search if there is room for it, and replies with what run makes of it.
+func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *roster.Chain, run func(*search) (*planner.Result, error)) error {
+	r = r.WithContext(context.WithoutCancel(r.Context())) // a client that closes its sending half still listens
+	account, buffer := s.transit.Open(), takeBuffer()
+	defer account.Release()
+	switch err := receive(w, r, account, buffer, maxSearchSize); {
+	case errors.Is(err, errNoRoom):
+		account.Release()
+		refusal := nobodyAsked(chain.Current(), planner.OverBudget, err.Error()+"; try again shortly, or ask another node")
+		listEligible(&refusal.Coverage) // explain may be in the body, which is not parsed
+		s.logRefusal(r, refusal)
+		w.Header().Set("Connection", "close")
+		if unread := (&search{http: r}); isAggregation(r) {
+			sendEarly(w, r, http.StatusServiceUnavailable, jsonType, unread.appendCounts(nil, refusal))
+		} else {
+			sendEarly(w, r, http.StatusServiceUnavailable, geoJSONType, unread.appendPage(nil, refusal))
+		}
+		return nil
+	case err != nil:
+		return err
+	}
+	defer returnBuffer(buffer)
+	asked, err := parseSearch(r, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
+	if err != nil {
+		return err
+	}
+	asked.Memory = account
+	result, err := run(asked)
+	if err != nil {
+		return err
+	}
+	if asked.Aggregate {
+		asked.replyWithCounts(w, result)
+	} else {
+		result = asked.reply(w, result, buffer)
+	}
+	if result.Coverage.Status == planner.Refused {
+		s.logRefusal(r, result)
+	}
+	return nil
+}
+
+func parseSearch(r *http.Request, body []byte) (*search, error) {
+	s := &search{http: r}
+	p, err := urlParams(r.URL)
+	if err == nil && len(body) > 0 {
+		if s.body, err = parseObject(body); err == nil {
+			err = p.addBody(s.body)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	if archive := r.PathValue("archive"); archive != "" && archive != everyArchive {
+		if named := p["collections"]; named != nil && !slices.Contains(named, archive) && !slices.Contains(named, everyArchive) {
+			return nil, badRequest("collections leaves out %.80q, which the path names", archive)
+		}
+		p["collections"] = []string{archive}
+	}
+	if s.Request, err = p.options(); err != nil {
+		return nil, err
+	}
+	if s.Query, err = p.query(); err != nil {
+		return nil, err
+	}
+	if s.Archives, err = p.archives(); err != nil {
+		return nil, err
+	}
+	if s.Aggregate = isAggregation(r); s.Aggregate {
+		s.aggregation, s.Page, err = p.aggregation()
+		return s, err
+	}
+	for name := range p {
+		if _, ok := aggregationForms[name]; ok {
+			return nil, badRequest("%s belongs to /aggregate, and not to a search", name)
+		}
+	}
+	if s.Page, err = p.page(s.Query, s.Archives); err != nil {
+		return nil, err
+	}
+	s.fields, err = parseFields(p["fields"])
+	return s, err
+}

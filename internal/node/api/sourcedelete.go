@@ -1,0 +1,174 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/core"
+	"tidewater/internal/storage/store"
+)
+
+// A page of a listing ends at listRecords, or once its records' bodies come to listBytes.
+const (
+	listRecords = 20_000
+	listBytes   = 32 << 20
+	// listedTitle is how many characters of a title a listing shows.
+	listedTitle = 70
+)
+
+// selection is client.Selection as the node reads it.
+type selection struct {
+	Source  string          `json:"source"`
+	Search  json.RawMessage `json:"search"`
+	All     bool            `json:"all"`
+	IDsOnly bool            `json:"ids_only"`
+	Cursor  string          `json:"token"`
+}
+
+// readStrictly refuses a member that into lacks, since a condition that is ignored would select too much.
+func readStrictly(w http.ResponseWriter, r *http.Request, limit int64, into any) error {
+	body, err := readBody(w, r, new(bytes.Buffer), limit)
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return badRequest("%.200v", err)
+	}
+	return nil
+}
+
+// list replies with the versions of this archive's records that meet a selection. It asks no other archive.
+func (s *server) list(w http.ResponseWriter, r *http.Request) error {
+	var asked selection
+	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
+		return err
+	}
+	q, err := s.selected(&asked)
+	if err != nil {
+		return err
+	}
+	page := query.Page{Limit: listRecords}
+	if asked.Cursor != "" {
+		if page, err = resume(page, q, asked.Cursor); err != nil {
+			return err
+		}
+	}
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer snap.Release()
+	var found store.Result
+	var fetch store.Fetch
+	if !asked.IDsOnly {
+		fetch = store.Fetch{Hits: listRecords, Bytes: listBytes}
+	}
+	if err := snap.Search(&found, q, page, fetch, func() bool { return r.Context().Err() != nil }); err != nil {
+		return err
+	}
+	if err := s.awaitSafe(w, r); err != nil {
+		return err
+	}
+	return s.sendLargeJSON(w, r, s.listing(&found, asked.IDsOnly))
+}
+
+func (s *server) selected(asked *selection) (*query.Query, error) {
+	p := params{}
+	if len(asked.Search) > 0 {
+		search, err := parseObject(asked.Search)
+		if err == nil {
+			err = p.addBody(search)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	another := func(archive string) bool { return archive != s.cfg.Archive && archive != everyArchive }
+	if slices.ContainsFunc(p["collections"], another) || slices.Contains(p["exclude_collections"], s.cfg.Archive) {
+		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
+	}
+	q, err := p.query()
+	if err != nil {
+		return nil, err
+	}
+	if asked.Source != "" {
+		q = query.All(q, query.AnyTag(record.SourceTerm(asked.Source)))
+	}
+	if !asked.All && q.Op == query.And && len(q.Kids) == 0 {
+		return nil, badRequest("give a source or a condition, or else \"all\" (--all) to select the whole archive")
+	}
+	return q, nil
+}
+
+func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
+	hits, more := found.Hits, found.More
+	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 && !idsOnly {
+		hits, more = hits[:unread], true
+	}
+	page := sources.Listing{Records: make([]sources.Listed, len(hits))}
+	for i, hit := range hits {
+		if idsOnly {
+			page.Records[i].ID = hit.ID
+			continue
+		}
+		title := []rune(gjson.GetBytes(hit.Body, "properties.title").Str)
+		page.Records[i] = sources.Listed{
+			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body)},
+			Datetime: record.Time(hit.Rank).String(), Title: string(title[:min(len(title), listedTitle)]),
+		}
+	}
+	if more {
+		last := hits[len(hits)-1]
+		page.Next = query.Cursor{Order: query.Newest, After: query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID}}.String()
+	}
+	return page
+}
+
+// deleteListed deletes, in one write, those of the given records that have not changed since they were listed.
+// With no records, it waits until every earlier delete could be acknowledged.
+func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
+	var asked struct {
+		Records []sources.Version `json:"records"`
+	}
+	if err := readStrictly(w, r, maxUploadSize, &asked); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(asked.Records, func(v sources.Version) bool { return v.ID == "" || v.ETag == "" }) {
+		return badRequest("each of the records needs an id and an etag; nothing was deleted")
+	}
+	// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
+	deletes := make([]store.Op, len(asked.Records))
+	for i, v := range asked.Records {
+		deletes[i] = store.Op{Kind: store.Delete, ID: v.ID, MayBeAbsent: true}
+	}
+	var result sources.Deletion
+	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
+		changed := make([]bool, len(deletes))
+		if err := snap.GetAll(deletes, func(i int, stored []byte) { changed[i] = record.ETag(stored) != asked.Records[i].ETag }); err != nil {
+			return nil, err
+		}
+		for i, op := range deletes {
+			if !changed[i] {
+				ops = append(ops, op)
+			}
+		}
+		result = sources.Deletion{Deleted: len(ops), Changed: len(asked.Records) - len(ops)}
+		if len(deletes) == 0 {
+			ops = []store.Op{core.EarlierDeletes()}
+		}
+		return ops, nil
+	})
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, result)
+}

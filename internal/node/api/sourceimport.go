@@ -1,0 +1,95 @@
+package api
+
+import (
+	"cmp"
+	"net/http"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/storage/store"
+)
+
+// importLines writes records that name their source, one a line, and leaves out those that would
+// change a record of another source or of none. The rest are written all or nothing.
+func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
+	p := params(r.URL.Query())
+	replace, errReplace := p.flag("replace")
+	dryRun, errDryRun := p.flag("dry_run")
+	if err := cmp.Or(errReplace, errDryRun); err != nil {
+		return err
+	}
+	for name := range p {
+		if name != "replace" && name != "dry_run" {
+			return unsupported(name)
+		}
+	}
+	rows, err := s.readLines(r.Body)
+	if err == nil {
+		err = checkImport(rows)
+	}
+	if err != nil {
+		return err
+	}
+	var result sources.Imported
+	plan := func(snap *store.Snapshot) (ops []store.Op, err error) {
+		ops, result, err = planImport(snap, rows, replace)
+		return ops, err
+	}
+	if !dryRun {
+		err = s.commitChosen(w, r, idsOf(rows), plan)
+	} else if _, err = s.choose(plan); err == nil {
+		err = s.awaitSafe(w, r)
+	}
+	if err != nil {
+		return err
+	}
+	return sendJSON(w, http.StatusOK, result)
+}
+
+func checkImport(rows []store.Op) error {
+	ids := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		switch {
+		case row.Record == nil || row.Record.Source() == "":
+			return badRequest("%.200q is not a record with the property %s; nothing was written", row.ID, record.SourceProperty)
+		case ids[row.ID]:
+			return badRequest("two records have the id %.200q; nothing was written", row.ID)
+		}
+		ids[row.ID] = true
+	}
+	return nil
+}
+
+func planImport(snap *store.Snapshot, rows []store.Op, replace bool) (ops []store.Op, result sources.Imported, err error) {
+	verdicts, barredBy := make([]sources.Verdict, len(rows)), map[int]string{}
+	err = snap.GetAll(rows, func(i int, stored []byte) {
+		if verdicts[i] = sources.Judge(stored, rows[i].Record, replace); verdicts[i] == sources.Barred {
+			barredBy[i] = sources.Of(stored)
+		}
+	})
+	if err != nil {
+		return nil, result, err
+	}
+	result.Conflicts = []sources.Conflict{}
+	for i, row := range rows {
+		switch verdicts[i] {
+		case sources.Added:
+			result.Added++
+		case sources.Replaced:
+			result.Replaced++
+		case sources.Adopted:
+			result.Unchanged, result.Adopted = result.Unchanged+1, result.Adopted+1
+		case sources.Unchanged:
+			result.Unchanged++
+			continue
+		case sources.Foreign:
+			result.Unchanged, result.Foreign = result.Unchanged+1, result.Foreign+1
+			continue
+		case sources.Barred:
+			result.Conflicts = append(result.Conflicts, sources.Conflict{ID: row.ID, Source: barredBy[i]})
+			continue
+		}
+		ops = append(ops, row)
+	}
+	return ops, result, nil
+}

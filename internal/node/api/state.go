@@ -1,0 +1,122 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"time"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/about"
+	"tidewater/internal/transport/wire"
+)
+
+func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
+	awaitBacklog(r) // a node that still owes replies from before a pause should be sent no more
+	if err := s.node.Ready(); err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
+	return sendJSON(w, http.StatusOK, map[string]any{"ready": true, "archive": s.cfg.Archive})
+}
+
+// networkReply is the reply to GET /network.
+type networkReply struct {
+	Archive     string        `json:"archive"` // of the node that replied
+	ForksMerged int           `json:"forks_merged,omitzero"`
+	Members     []memberReply `json:"members"`
+}
+
+// memberReply is one member as a node sees it. What only a manifest can tell is
+// left out until the node holds one.
+type memberReply struct {
+	Archive         string    `json:"archive"`
+	ManifestVersion uint64    `json:"manifest_version"`
+	Fresh           bool      `json:"fresh"`
+	Synced          bool      `json:"synced"`
+	Roster          uint64    `json:"roster"`
+	RosterVersion   uint64    `json:"roster_version,string"`
+	Forked          bool      `json:"forked,omitzero"`
+	Records         int64     `json:"records"`
+	BBox            []float64 `json:"bbox,omitzero"`
+	Interval        []string  `json:"interval,omitzero"`
+	AgeMS           *int64    `json:"age_ms,omitzero"`
+	Pledge          string    `json:"pledge,omitzero"`
+	Version         string    `json:"version,omitzero"` // of its program
+	Link            string    `json:"link"`
+	// Unsupported says that the link is down because the two programs share no version of it.
+	Unsupported bool    `json:"unsupported,omitzero"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
+	// Unreachable says that the member is running, since its beats arrive, and that it and this node cannot reach each other.
+	Unreachable bool         `json:"unreachable,omitzero"`
+	Mirror      *mirrorReply `json:"mirror,omitzero"`
+	About       about.About  `json:"about,omitzero"`
+}
+
+// mirrorReply is a member's mirror as a node sees it.
+type mirrorReply struct {
+	Named       bool    `json:"named"`
+	Link        string  `json:"link"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
+}
+
+var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
+
+func (s *server) network(w http.ResponseWriter, r *http.Request) error {
+	reply := networkReply{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
+	for _, m := range s.node.Members() {
+		out := memberReply{
+			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
+			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked,
+			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About,
+			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
+		}
+		if m.Mirror != nil {
+			out.Mirror = &mirrorReply{m.Mirror.Named, linkNames[m.Mirror.Link.State], milliseconds(m.Mirror.Link.RTT), milliseconds(m.Mirror.Load)}
+		}
+		if out.BBox, out.Interval = extentOf(m); m.Known {
+			out.AgeMS, out.Pledge = new(m.Age.Milliseconds()), m.Pledge.String()
+		}
+		reply.Members = append(reply.Members, out)
+	}
+	return s.sendLargeJSON(w, r, reply)
+}
+
+func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }
+
+func (s *server) places(w http.ResponseWriter, r *http.Request) (err error) {
+	places := []byte(`{"type":"FeatureCollection","features":[]}`)
+	if s.cfg.Places != "" {
+		if places, err = os.ReadFile(s.cfg.Places); err != nil {
+			return err
+		}
+	}
+	return s.sendDocument(w, r, geoJSONType, places)
+}
+
+func (s *server) roster(w http.ResponseWriter, r *http.Request) error {
+	return s.sendDocument(w, r, "application/x-pem-file", s.node.Chain().File())
+}
+
+const maxRosterEntrySize = 1 << 20
+
+// extendRoster needs no token: a steward's signature is the authority.
+func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
+	var entry bytes.Buffer
+	account := s.transit.Open()
+	defer account.Release()
+	if err := receive(w, r, account, &entry, maxRosterEntrySize); err != nil {
+		return err
+	}
+	switch err := s.node.SubmitRoster(entry.Bytes()); {
+	case errors.Is(err, roster.ErrForged):
+		return problemf(http.StatusForbidden, "%v", err)
+	case errors.Is(err, roster.ErrFork), errors.Is(err, roster.ErrGap), errors.Is(err, roster.ErrUnsettled):
+		return problemf(http.StatusConflict, "%v", err)
+	case err != nil:
+		return badRequest("%v", err)
+	}
+	return sendJSON(w, http.StatusOK, map[string]uint64{"roster": s.node.Chain().Current().Number})
+}

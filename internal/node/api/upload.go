@@ -1,0 +1,167 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+)
+
+const (
+	// maxUploadSize is the most that one write may carry, and leastUploadSize what any node takes, however little memory it has.
+	maxUploadSize, leastUploadSize = 256 << 20, 64 << 20
+	uploadTime                     = 15 * time.Minute
+	// heldUpload is the most of an upload that waits in memory for the rest. It covers any one record, and an import's batch.
+	heldUpload = 8 << 20
+	// Writes of up to smallUpload have a line of their own, so that none waits behind a load.
+	smallUpload, smallUploadBudget = 1 << 20, 32 << 20
+)
+
+// line is writes that wait, in order, for memory in which to be parsed and indexed. One that needs more than there is runs alone.
+type line struct {
+	*semaphore.Weighted
+	size int64
+}
+
+func newLine(size int64) line { return line{semaphore.NewWeighted(size), size} }
+
+// uploads is the memory of writes.
+type uploads struct {
+	small, large line
+	most         int64 // bytes of one write
+}
+
+// newUploads gives large writes what the target has beyond the default. One write may take half of the limit.
+func newUploads(m memory.Limits) uploads {
+	u := uploads{newLine(smallUploadBudget), newLine(expansion*leastUploadSize + max(m.Target-memory.DefaultTarget, 0)), maxUploadSize}
+	if m.Hard > 0 {
+		u.most = min(max(m.Hard/2/expansion>>20<<20, leastUploadSize), maxUploadSize)
+	}
+	return u
+}
+
+// upload is the body of a write: in memory, or in a nameless file if it is large or has to wait.
+// So an upload that stalls holds up nobody, and one that is slow is charged only once it is whole.
+type upload struct {
+	account *memory.Account
+	dir     string
+	size    int64
+	held    bytes.Buffer
+	file    *os.File
+	failed  error // the disk's
+}
+
+func (u *upload) Write(p []byte) (int, error) {
+	if u.size += int64(len(p)); u.file == nil && u.size <= heldUpload && u.account.Take(2*len(p)) {
+		return u.held.Write(p)
+	}
+	if u.spill(); u.failed == nil {
+		_, u.failed = u.file.Write(p)
+	}
+	return len(p), u.failed
+}
+
+// spill moves what is held to the file.
+func (u *upload) spill() {
+	if u.file != nil || u.failed != nil {
+		return
+	}
+	if u.file, u.failed = vfs.ScratchFileIn(u.dir); u.failed == nil {
+		_, u.failed = u.held.WriteTo(u.file)
+		u.held = bytes.Buffer{}
+		u.account.Release()
+	}
+}
+
+func (u *upload) reader() io.Reader {
+	if u.file != nil {
+		return io.NewSectionReader(u.file, 0, u.size)
+	}
+	return &u.held
+}
+
+func (u *upload) close() {
+	if u.account.Release(); u.file != nil {
+		_ = u.file.Close() // it has no name, and is not read again
+	}
+}
+
+// admitUpload gives a slow line time to deliver, and runs next when the body is whole and there is memory for it.
+func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handler) error {
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return problemf(http.StatusUnsupportedMediaType, "send the body without a Content-Encoding")
+	}
+	control, deadline := http.NewResponseController(w), time.Now().Add(uploadTime)
+	if err := errors.Join(control.SetReadDeadline(deadline), control.SetWriteDeadline(deadline.Add(time.Minute))); err != nil {
+		return err
+	}
+	if r.PathValue("id") == "" && precondition(r) != nil {
+		return badRequest("If-Match and If-None-Match apply only to the URL of one record")
+	}
+	most := s.uploads.most
+	if r.PathValue("id") != "" {
+		most = record.MaxSize
+	}
+	if r.ContentLength > most {
+		return tooLarge(most)
+	}
+	r, leavePlace := s.withPlace(r)
+	defer leavePlace()
+	if err := s.node.AdmitWrite(r.ContentLength, placeIn(r.Context()).arrived); err != nil {
+		return notAcknowledged(err)
+	}
+	if r.ContentLength >= 0 && r.ContentLength <= memory.Allowance {
+		return next(w, r)
+	}
+	return s.inLine(w, r, most, next)
+}
+
+// inLine receives the whole of a write, and runs next on it once its line has memory for it. The request is a copy that may be changed.
+func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next handler) error {
+	u := &upload{account: s.transit.Open(), dir: s.cfg.Dir}
+	defer u.close()
+	control := http.NewResponseController(w)
+	var readErr error
+	cutOff := awaitClient(u.account, control.SetReadDeadline, func() error {
+		_, readErr = io.Copy(u, http.MaxBytesReader(w, r.Body, most))
+		return nil
+	})
+	switch {
+	case u.failed != nil:
+		return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))
+	case cutOff != nil:
+		return notAcknowledged(cutOff)
+	case readErr != nil:
+		return unreadable(readErr)
+	}
+	l := s.uploads.large
+	if u.size <= smallUpload {
+		l = s.uploads.small
+	}
+	cost := min(expansion*u.size, l.size)
+	if !l.TryAcquire(cost) {
+		if u.spill(); u.failed != nil {
+			return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))
+		}
+		// A client that has only closed its sending half still listens.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTime)
+		defer cancel()
+		if l.Acquire(ctx, cost) != nil {
+			return notAcknowledged(errNoRoom)
+		}
+	}
+	defer l.Release(cost)
+	u.account.Release()
+	r.Body, r.ContentLength = io.NopCloser(u.reader()), u.size
+	return next(w, r)
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"tidewater/internal/model/sources"
+)
+
+// Import writes one Feature a line, each of which names its source. With replace, there are
+// no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
+func (c Client) Import(ctx context.Context, archive string, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
+	options := url.Values{"replace": {strconv.FormatBool(replace)}, "dry_run": {strconv.FormatBool(dryRun)}}
+	_, reply, err := c.do(ctx, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
+	if err != nil {
+		return result, err
+	}
+	err = c.decode(reply, &result)
+	return result, err
+}
+
+// Selection picks records of a node's own archive. One without conditions is refused, unless All is set.
+type Selection struct {
+	Source string `json:"source,omitzero"`
+	Search Search `json:"search"`
+	All    bool   `json:"all,omitzero"`
+	// IDsOnly spares the node reading the records.
+	IDsOnly bool `json:"ids_only,omitzero"`
+	// Cursor is the Next of the Listing before.
+	Cursor string `json:"token,omitzero"`
+}
+
+// List returns one page. It needs no other member.
+func (c Client) List(ctx context.Context, archive string, s Selection) (page sources.Listing, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/list", s, &page)
+	return page, err
+}
+
+// Delete removes those of the records that still have these versions, in one write.
+// After an Error with status 503, the same call may be made again.
+func (c Client) Delete(ctx context.Context, archive string, records []sources.Version) (result sources.Deletion, err error) {
+	err = c.exchange(ctx, "/collections/"+archive+"/delete", map[string]any{"records": records}, &result)
+	return result, err
+}
+
+func (c Client) exchange(ctx context.Context, path string, request, into any) error {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return fmt.Errorf("encoding the request: %w", err)
+	}
+	_, reply, err := c.do(ctx, http.MethodPost, path, body)
+	if err != nil {
+		return err
+	}
+	return c.decode(reply, into)
+}

@@ -1,0 +1,135 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/vfs"
+)
+
+// The names inside a mirror's folder, beside DataDir, RosterFile, PidFile and LogFile.
+const (
+	MirrorSettingsFile = "mirror.toml"
+	MirrorKeyFile      = "mirror.key"
+)
+
+// PublicKey is a key as people pass it on, in base64. The zero value is none.
+type PublicKey [ed25519.PublicKeySize]byte
+
+func (k PublicKey) String() string {
+	if k == (PublicKey{}) {
+		return ""
+	}
+	return base64.StdEncoding.EncodeToString(k[:])
+}
+
+// Key returns nil for none.
+func (k PublicKey) Key() ed25519.PublicKey {
+	if k == (PublicKey{}) {
+		return nil
+	}
+	return k[:]
+}
+
+// UnmarshalText reads what String gave.
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	key, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(key) != 0 && len(key) != len(k) {
+		return fmt.Errorf("%q is not a public key", text)
+	}
+	copy(k[:], key)
+	return nil
+}
+
+func (s *Settings) checkMirror() error {
+	if (s.Mirror == "") != (s.MirrorKey == PublicKey{}) {
+		return errors.New("mirror and mirror_key must be set together")
+	}
+	if s.Mirror == "" {
+		return nil
+	}
+	return roster.CheckAddr(s.Mirror)
+}
+
+// Mirror is the content of a mirror's folder, apart from its data.
+type Mirror struct {
+	Archive      string             `toml:"archive"`
+	Listen       string             `toml:"listen"`
+	StatusListen string             `toml:"status_listen"`
+	NodeKey      PublicKey          `toml:"node_key"`
+	Key          ed25519.PrivateKey `toml:"-"`
+}
+
+const mirrorForm = `# Settings of the mirror of one Tidewater node. They take effect at its next start.
+
+archive = %q
+
+# Where the node connects, and the other members once a steward has admitted this mirror.
+listen = %q
+
+# Where to serve /readyz and /metrics, which need no token.
+%s
+
+# The node's public key. No other may send or copy records.
+node_key = %q
+`
+
+// IsMirror reports whether dir is a mirror's folder.
+func IsMirror(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, MirrorSettingsFile))
+	return err == nil
+}
+
+// LoadMirror reads and checks the folder of a mirror.
+func LoadMirror(dir string) (*Mirror, error) {
+	m := &Mirror{}
+	err := decode(filepath.Join(dir, MirrorSettingsFile), m, m.check)
+	if err == nil {
+		m.Key, err = ReadKey(filepath.Join(dir, MirrorKeyFile))
+	}
+	return m, err
+}
+
+func (m *Mirror) check() error {
+	if m.NodeKey == (PublicKey{}) {
+		return errors.New("node_key is missing")
+	}
+	if m.StatusListen != "" {
+		if err := checkListen("status_listen", m.StatusListen); err != nil {
+			return err
+		}
+	}
+	return errors.Join(roster.CheckArchive(m.Archive), checkListen("listen", m.Listen))
+}
+
+// CreateMirror makes the folder of a new mirror, with a fresh key. It never overwrites one.
+func CreateMirror(dir string, m Mirror) (PublicKey, error) {
+	if _, err := os.Stat(filepath.Join(dir, SettingsFile)); err == nil {
+		return PublicKey{}, fmt.Errorf("%s is a node's folder: a mirror needs its own", dir)
+	}
+	if err := m.check(); err != nil {
+		return PublicKey{}, err
+	}
+	key, err := CreateKey(filepath.Join(dir, MirrorKeyFile))
+	if err != nil {
+		return PublicKey{}, err
+	}
+	status := `# status_listen = "127.0.0.1:7703"`
+	if m.StatusListen != "" {
+		status = fmt.Sprintf("status_listen = %q", m.StatusListen)
+	}
+	return PublicKey(key), createFile(filepath.Join(dir, MirrorSettingsFile), fmt.Appendf(nil, mirrorForm, m.Archive, m.Listen, status, m.NodeKey))
+}
+
+// SaveSettings replaces the settings of the node in dir. Comments that were added are lost.
+func SaveSettings(dir string, s Settings) error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	return vfs.WriteFile(vfs.OS(dir), SettingsFile, s.encode())
+}

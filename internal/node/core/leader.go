@@ -1,0 +1,69 @@
+package core
+
+import (
+	"errors"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/storage/mirror"
+)
+
+// openLeader notes this start in the data folder's history, and begins to ship to the mirror if there is one.
+func (m *Member) openLeader() error {
+	cfg := &m.cfg
+	if cfg.Mirror == nil {
+		return mirror.RunAlone(cfg.Data, cfg.Entropy, m.Store.Seq())
+	}
+	acknowledged, err := witness.ReadAcknowledged(cfg.Home)
+	if err != nil {
+		return err
+	}
+	m.Leader, err = mirror.NewLeader(mirror.LeaderConfig{
+		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, Acknowledged: acknowledged.Seq(),
+		Standing: m.standing, Roster: cfg.Chain.Current, Log: cfg.Log,
+		Wake:    func() { cfg.Wake(Mirroring) },
+		Changed: func() { cfg.Wake(Witnessing); cfg.Changed() },
+		Stop: func(cause error) {
+			if errors.Is(cause, mirror.ErrBehind) {
+				cfg.Restart(cause.Error())
+			} else {
+				cfg.Stop(cause)
+			}
+		},
+	})
+	return err
+}
+
+func (m *Member) standing() mirror.Standing {
+	status := m.Witness.Status()
+	return mirror.Standing{Checked: status.Answers, Named: status.MirrorNamed, Saves: m.Witness.Stats().Saves}
+}
+
+// wakeLeader has the Leader look at a standing or a roster that has changed. Only the Witnessing task calls it.
+func (m *Member) wakeLeader() {
+	if m.Leader == nil {
+		return
+	}
+	if now := (told{m.standing(), m.cfg.Chain.Current().Version()}); now != m.told {
+		m.told = now
+		m.cfg.Wake(Mirroring)
+	}
+}
+
+// told is what the Leader was last woken for.
+type told struct {
+	mirror.Standing
+	roster uint64
+}
+
+// mirrorSettled keeps a node that has just started from being ready until it takes writes, and its mirror answers for it.
+// A mirror that is away or being filled is not waited for.
+func (m *Member) mirrorSettled() error {
+	if m.Leader == nil || m.wasReady.Load() {
+		return nil
+	}
+	if s := m.Leader.Status(); s.Settling() || s.Awaited && s.Problem == nil && (!s.Level || m.Witness.Status().MirrorDue) {
+		return errors.New("starting: bringing the mirror level, and having the witnesses store that it is")
+	}
+	m.wasReady.Store(true)
+	return nil
+}

@@ -1,0 +1,262 @@
+// Package core joins the parts of one node: store, publisher, gossip, witness,
+// planner and answerer. It owns no goroutine, socket or clock, so the same code
+// runs in a real node and in the simulation.
+package core
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/about"
+	"tidewater/internal/node/config"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/search/answer"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/gossip"
+	"tidewater/internal/transport/wire"
+)
+
+// Config is a member's identity and surroundings.
+type Config struct {
+	Key ed25519.PrivateKey
+	// Chain is stored in Home: a node that lost it with its data would take an old roster's few members for all.
+	Chain *roster.Chain
+	// Home is the node's folder, and Data the folder of records and state within it.
+	Home, Data vfs.FS
+	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
+	Reserve *vfs.Reserve
+	Net     wire.Net
+	Clock   clock.Clock
+	// Lag returns how long messages have lately waited for this process to read them.
+	Lag func() time.Duration
+	// Entropy seeds hash chains and random choices.
+	Entropy   io.Reader
+	Pledge    pledge.Kind
+	KeptBytes int64
+	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
+	Mirror ed25519.PublicKey
+	Log    *slog.Logger
+	// Release is the version of the program.
+	Release string
+	// About describes the archive to the other members.
+	About about.About
+	// Cores is how many goroutines can run at once.
+	Cores int
+
+	// Wake says that a task is due. It must not block.
+	Wake func(Task)
+	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.
+	LastingAsk func()
+	// Changed says that writes which were turned away may now succeed.
+	Changed func()
+	// RosterChanged is told of each newly stored roster.
+	RosterChanged func(*roster.Roster)
+	// Restart asks for the member to be closed and opened again, and says why. It must not block.
+	Restart func(why string)
+	// Stop asks for the process to end, and says why. It must not block.
+	Stop func(error)
+	// Failed is told of errors that no caller is waiting for.
+	Failed func(error)
+	// BadReply is told of each reply to a search that no sound member would have sent.
+	BadReply func(archive string, fault error)
+}
+
+// Member is one node's state and logic. It is safe for concurrent use.
+type Member struct {
+	Self      roster.Member
+	View      *view.Table
+	Store     *store.Store
+	Publisher *manifest.Publisher
+	Gossip    *gossip.Gossip
+	Witness   *witness.Witness
+	Planner   *planner.Planner
+	Answerer  *answer.Answerer
+	Admission admission.Controller
+	Leader    *mirror.Leader // nil without a mirror
+
+	submitting sync.Mutex
+	cfg        Config
+	upkeep     upkeep
+	told       told
+	wasReady   atomic.Bool
+}
+
+// Open reads a member's disk. Nothing happens until its tasks are run.
+func Open(cfg Config) (_ *Member, err error) {
+	self, err := cfg.Chain.Current().Own(cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	newRand, err := seed(cfg.Entropy)
+	if err != nil {
+		return nil, err
+	}
+	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
+
+	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
+	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil})
+	if err != nil {
+		return nil, fmt.Errorf("opening the store: %w", err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, m.Store.Close())
+		}
+	}()
+	_ = m.keepReserve() // a full disk is no reason not to start
+	m.Publisher = manifest.OpenPublisher(manifest.Config{
+		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
+		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
+		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
+		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
+	}, cfg.Clock())
+	m.Gossip, err = gossip.New(gossip.Config{
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
+		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged, Restarts: m.restarts,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("opening the kept filters: %w", err)
+	}
+	m.Witness, err = witness.Open(witness.Config{
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Dialable: !config.IsLoopback(self.Addr), Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
+		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
+		Mirror: cfg.Mirror, MirrorLevel: func() bool { return m.Leader.Status().Level },
+		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
+		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
+	}, cfg.Clock())
+	if err != nil {
+		return nil, fmt.Errorf("opening the pledges: %w", err)
+	}
+	if err := m.openLeader(); err != nil {
+		return nil, errors.Join(fmt.Errorf("noting this start: %w", err), m.Witness.Close())
+	}
+	net := loopback{cfg.Net, m}
+	m.Answerer = answer.New(answer.Config{
+		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
+		Roster: func() uint64 { return cfg.Chain.Current().Version() },
+		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: &m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
+	})
+	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
+		m.Answerer.Inherit(cfg.Clock())
+	}
+	m.Planner = planner.New(planner.Config{
+		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
+		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: &m.Admission,
+	})
+	return m, nil
+}
+
+// seed returns a maker of random sources.
+func seed(entropy io.Reader) (func() *rand.Rand, error) {
+	var seed [32]byte
+	if _, err := io.ReadFull(entropy, seed[:]); err != nil {
+		return nil, fmt.Errorf("seeding: %w", err)
+	}
+	seeds := rand.NewChaCha8(seed)
+	return func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }, nil
+}
+
+// Close saves what is kept lazily. No task may be running.
+func (m *Member) Close() error {
+	if m.Leader != nil {
+		m.Leader.Close()
+	}
+	return errors.Join(m.Witness.Close(), m.Store.Close())
+}
+
+// Ready returns nil once the member answers for its records and has heard from the network.
+func (m *Member) Ready() error {
+	if status := m.Witness.Status(); !status.Answers {
+		return errors.New(status.Problem)
+	}
+	if !m.Gossip.Heard() {
+		return errors.New("waiting to hear from the other members")
+	}
+	if doing := m.Witness.Settling(); doing != "" {
+		return errors.New(doing)
+	}
+	return m.mirrorSettled()
+}
+
+// Receive takes a message from an authenticated peer. An error means that the
+// peer sent something that no sound member would.
+func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
+	now := m.cfg.Clock()
+	if from.IsMirror() && kind != wire.Answer && kind != wire.Witness {
+		return nil
+	}
+	switch kind {
+	case wire.Gossip, wire.Bulk:
+		return m.Gossip.Receive(now, from, body)
+	case wire.Witness:
+		return m.Witness.Receive(now, from, body)
+	case wire.Ask:
+		return m.Answerer.Receive(now, from, body)
+	case wire.Answer:
+		return m.Planner.Receive(now, from, body)
+	}
+	return fmt.Errorf("message of unknown kind %d", kind)
+}
+
+// LinkDown says that messages to a peer may have been lost.
+func (m *Member) LinkDown(peer wire.NodeID) { m.Planner.LinkDown(peer) }
+
+func (m *Member) rosterChanged(r *roster.Roster) {
+	m.Witness.RosterChanged()
+	m.cfg.RosterChanged(r)
+}
+
+func (m *Member) holds(req *ask.Request) bool {
+	for _, w := range req.After {
+		if !m.Witness.Holds(w.Incarnation, w.Seq) {
+			return false
+		}
+	}
+	return m.Witness.Status().Answers
+}
+
+func (m *Member) judgeSelf(p *manifest.Probe) (manifest.Judgement, bool) {
+	if !m.Witness.Status().Answers {
+		return manifest.Judgement{}, false
+	}
+	return m.Publisher.JudgeSelf(p), true
+}
+
+// loopback lets a planner ask its own node like any other.
+type loopback struct {
+	wire.Net
+	member *Member
+}
+
+func (l loopback) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if to == l.member.Self.ID {
+		return l.member.Receive(to, kind, body) == nil
+	}
+	return l.Net.Send(to, kind, body)
+}
+
+func (l loopback) Link(to wire.NodeID) wire.Link {
+	if to == l.member.Self.ID {
+		return wire.Link{State: wire.Up}
+	}
+	return l.Net.Link(to)
+}

@@ -1,0 +1,238 @@
+package core
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/search/answer"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// Mirror is the state and logic of an archive's second machine. It stores what its node ships, and answers
+// searches. It takes no writes, plans no search and is no witness. It is safe for concurrent use.
+type Mirror struct {
+	Follower *mirror.Follower
+
+	cfg       Config
+	name      pledge.MirrorName
+	seeds     *rand.Rand // only the Mirroring task uses it
+	chain     atomic.Pointer[roster.Chain]
+	replica   atomic.Pointer[witness.Replica]
+	serving   atomic.Pointer[serving]
+	upkeep    upkeep
+	admission admission.Controller
+}
+
+// serving is a mirror's parts that last as long as one opening of its store. With no store, they turn every ask away.
+type serving struct {
+	store    *store.Store
+	answerer *answer.Answerer
+	inquirer *witness.Inquirer
+}
+
+// OpenMirror reads a mirror's folder, apart from its data. Nothing happens until its tasks are run. Of the
+// Config it takes no Chain: the node sends the roster, and RosterChanged is told of each that is stored.
+// Mend is as for a mirror.Follower.
+func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
+	newRand, err := seed(cfg.Entropy)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
+	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
+		Data: cfg.Data, Archive: archive, Host: host{m}, Mend: mend, Log: cfg.Log,
+		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
+	})
+	host{m}.Opened(nil)
+	file, err := vfs.ReadFile(cfg.Home, config.RosterFile)
+	if err == nil {
+		err = m.openChain(file)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		cfg.Failed(fmt.Errorf("reading the roster, which the node will send again: %w", err))
+	}
+	return m, nil
+}
+
+func (m *Mirror) openChain(file []byte) error {
+	chain, err := roster.OpenChain(m.cfg.Home, file)
+	if err == nil {
+		m.chain.Store(chain)
+	}
+	return err
+}
+
+// Close releases the disk. No task may be running.
+func (m *Mirror) Close() error { return m.Follower.Close() }
+
+// Chain returns the mirror's rosters, or nil if it has none yet. It is another after a change of stewards.
+func (m *Mirror) Chain() *roster.Chain { return m.chain.Load() }
+
+// Self returns the mirror's ID, if a steward has admitted it.
+func (m *Mirror) Self() (id wire.NodeID, admitted bool) {
+	if chain := m.Chain(); chain != nil {
+		id, admitted = chain.Current().MachineOf(m.cfg.Key.Public().(ed25519.PublicKey))
+	}
+	return id, admitted && id.IsMirror()
+}
+
+// Store returns the store, or nil while it is closed. It may be closed at any moment.
+func (m *Mirror) Store() *store.Store { return m.serving.Load().store }
+
+// Answerer returns the one that serves the present store.
+func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().answerer }
+
+// Ready returns nil once the mirror knows that it holds every acknowledged write.
+func (m *Mirror) Ready() error {
+	switch s := m.serving.Load(); {
+	case m.outdated(s):
+		return errors.New("the node's witnesses know of writes that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
+	case m.Follower.Current() || s.inquirer.Passed() != nil:
+		return nil
+	}
+	return m.Follower.Problem()
+}
+
+func (m *Mirror) outdated(s *serving) bool { return s.inquirer.Outdated() && !m.Follower.InStep() }
+
+// inquire keeps asking the witnesses while the node is away.
+func (m *Mirror) inquire(s *serving) time.Duration {
+	const lookEvery = time.Second
+	id, admitted := m.Self()
+	switch {
+	case !admitted:
+		return Idle
+	case m.Follower.InStep():
+		s.inquirer.InStep()
+		return lookEvery
+	}
+	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), s.store.Seq())
+}
+
+// Run does one step of a task, and returns how long until its next step is due.
+func (m *Mirror) Run(task Task) time.Duration {
+	switch s := m.serving.Load(); {
+	case task == Mirroring:
+		return m.Follower.Tick(m.cfg.Clock())
+	case task == Answering:
+		return m.upkeep.next("answering", s.answerer.Serve(), nil)
+	case task == Compacting && s.store != nil && m.Follower.Following():
+		return m.upkeep.compact(s.store)
+	case task == Witnessing && s.store != nil:
+		return m.inquire(s)
+	}
+	return Idle
+}
+
+// Receive takes a message from a member's node.
+func (m *Mirror) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
+	switch s := m.serving.Load(); kind {
+	case wire.Ask:
+		return s.answerer.Receive(m.cfg.Clock(), from, body)
+	case wire.Witness:
+		return s.inquirer.Receive(m.cfg.Clock(), from, body)
+	default:
+		return nil
+	}
+}
+
+// CatchUp takes a roster step from a node with which the mirror has no link, as when its own node is away.
+func (m *Mirror) CatchUp(entry []byte) error {
+	grew, err := m.Chain().Extend(entry)
+	if grew {
+		m.cfg.RosterChanged(m.Chain().Current())
+	}
+	return err
+}
+
+// holds reports whether the mirror may answer a request. Its planner has seen a pledge that names a mirror, which must be this one.
+func (m *Mirror) holds(s *serving, req *ask.Request) bool {
+	if s.store == nil || req.Mirror != uint64(m.name) || m.outdated(s) {
+		return false
+	}
+	if p := s.inquirer.Passed(); !m.Follower.Current() && (p == nil || p.Number != req.Pledge) {
+		return false
+	}
+	reached, replica := s.store.Seq(), m.replica.Load()
+	for _, w := range req.After {
+		if !replica.Holds(w.Incarnation, w.Seq, reached) {
+			return false
+		}
+	}
+	return m.serving.Load() == s
+}
+
+// host is a Mirror as its Follower sees it.
+type host struct{ *Mirror }
+
+func (h host) Opened(opened *store.Store) {
+	cfg, s := &h.cfg, &serving{store: opened}
+	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
+	s.answerer = answer.New(answer.Config{
+		Store: opened, Layers: noLayers{}, Net: cfg.Net, Clock: cfg.Clock, Lag: cfg.Lag,
+		Current: func(req *ask.Request) bool { return h.holds(s, req) },
+		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
+		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Admission: &h.admission, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
+	})
+	h.serving.Store(s)
+	cfg.Wake(Witnessing)
+}
+
+func (h host) StateSaved() error {
+	replica, err := witness.ReadReplica(h.cfg.Data)
+	if err == nil {
+		h.replica.Store(replica)
+	}
+	return err
+}
+
+func (h host) Deleted(seq uint64, ids []string) time.Duration {
+	return h.serving.Load().answerer.Deleted(h.cfg.Clock(), seq, ids...)
+}
+
+func (h host) RosterVersion() uint64 {
+	if chain := h.Chain(); chain != nil {
+		return chain.Current().Version()
+	}
+	return 0
+}
+
+// TakeRoster trusts the node as a node trusts its operator, so it also follows a takeover by new stewards.
+func (h host) TakeRoster(file []byte) error {
+	if err := vfs.WriteFile(h.cfg.Home, config.RosterFile, file); err != nil {
+		return err
+	}
+	entries, err := roster.SplitFile(file)
+	if chain := h.Chain(); err == nil && chain != nil {
+		_, err = chain.Extend(entries...)
+	}
+	if err != nil || h.Chain() == nil {
+		err = h.openChain(file)
+	}
+	if err != nil {
+		h.cfg.Failed(fmt.Errorf("storing the node's roster, without which this mirror answers no search: %w", err))
+		return nil
+	}
+	h.cfg.RosterChanged(h.Chain().Current())
+	return nil
+}
+
+// noLayers is the word filters that a mirror keeps for others.
+type noLayers struct{}
+
+func (noLayers) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }

@@ -1,0 +1,76 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/storage/mirror"
+)
+
+// Ticket is a write's wait for the mirror, and then for the witnesses. One goroutine at a time may use it.
+type Ticket struct {
+	member  *Member
+	seq     uint64
+	deleted []string
+
+	shipped   *mirror.Ticket // nil unless the mirror is awaited
+	asked     clock.Instant  // no later than the request that the mirror last answered; zero if it was not awaited
+	held      time.Duration
+	committed bool
+	witnessed *witness.Ticket // nil unless the witnesses are awaited
+	// Witnessed is set once a write quorum of witnesses have stored the write.
+	Witnessed bool
+}
+
+// Step sends what is due. Until it is done, it must be called again after wait, or as soon as wake
+// is called, which must not block. The write may be acknowledged once Step is done without an error, and Held has passed.
+func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done bool, err error) {
+	if t.shipped != nil {
+		receipt := t.shipped.Receipt(wake)
+		if receipt == nil {
+			return time.Second, false, nil
+		}
+		if t.shipped, t.asked, t.held = nil, receipt.Asked, max(t.held, receipt.Held); receipt.Err != nil {
+			return 0, true, receipt.Err
+		}
+	}
+	if !t.committed {
+		if err := t.commit(now); err != nil {
+			return 0, true, err
+		}
+	}
+	if t.witnessed == nil {
+		return 0, true, nil
+	}
+	if wait, done, err = t.witnessed.Step(now, wake); !done || err != nil {
+		return wait, done, err
+	}
+	if t.witnessed, t.Witnessed = nil, true; t.asked == (clock.Instant{}) || now.Age(t.asked) < witness.MirrorTime {
+		return 0, true, nil
+	}
+	// The mirror may have restarted from an old folder since, and passed its check before the witnesses had the write.
+	t.shipped = t.member.Leader.Ship(t.deleted)
+	return t.Step(now, wake)
+}
+
+// commit tells the mark and the witnesses of the write. That follows the mirror, since a node that is restored from there must lack none that they know of.
+func (t *Ticket) commit(now clock.Instant) (err error) {
+	t.witnessed, err = t.member.Witness.Committed(now, t.seq)
+	t.committed = true
+	return err
+}
+
+// Held returns when no search that the mirror answered can return a record that the write deleted, on the monotonic clock.
+func (t *Ticket) Held() time.Duration { return t.held }
+
+// Abandon ends a wait that is not done, and returns the error for the write.
+func (t *Ticket) Abandon() error {
+	if t.witnessed == nil {
+		return fmt.Errorf("%w: it has not stored the write in time", cmp.Or(t.member.Leader.Status().Problem, mirror.ErrAway))
+	}
+	t.witnessed.Abandon()
+	return witness.ErrUnwitnessed
+}

@@ -1,0 +1,197 @@
+// Package answer is the owner's side of a search. It queues asks fairly, answers
+// them from the node's store, and tracks which records searches still hold.
+package answer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// Config is what an Answerer works with.
+type Config struct {
+	Store  *store.Store
+	Layers manifest.Layers
+	Net    wire.Net
+	Clock  clock.Clock
+	// Lag returns how long messages have lately waited for this process to read them.
+	Lag func() time.Duration
+	// Admission is told how long asks wait, and gives the price that replies name.
+	Admission *admission.Controller
+	// Current reports whether the store is known to hold every acknowledged
+	// write, and those that a request names in particular.
+	Current func(*ask.Request) bool
+	// Roster returns the highest roster number stored.
+	Roster func() uint64
+	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.
+	Cores int
+	// Wake says that Serve has work. It must not block.
+	Wake func()
+	// Lasting, if not nil, is called again and again while an ask that has run for over lastingAfter goes on. It must not block.
+	Lasting func()
+	// Failed is told of an ask that the store could not answer.
+	Failed func(error)
+}
+
+// lastingAfter is longer than a process that is merely short of CPU stands still.
+const lastingAfter = 200 * time.Millisecond
+
+// Stats counts asks by outcome.
+type Stats struct {
+	Answered, Cached, Shed, Yielded, Unsupported, Failed atomic.Uint64
+}
+
+// Answerer answers other nodes' asks. It is safe for concurrent use.
+type Answerer struct {
+	Stats Stats
+
+	cfg      Config
+	queries  query.Decoder
+	handouts handouts
+	cache    cache
+	scratch  sync.Pool
+	trust    trust
+	help     help
+	queue    *admission.Queue[ask.Request]
+}
+
+// job is an ask in the queue.
+type job = admission.Job[ask.Request]
+
+// New returns an Answerer for a store that has just been opened.
+func New(cfg Config) *Answerer {
+	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Cores)}
+	a.scratch.New = func() any {
+		s := new(scratch)
+		if cfg.Cores > 1 {
+			s.result.Share = a.share
+		}
+		return s
+	}
+	return a
+}
+
+// Inherit says that an earlier process may have handed out records until now.
+func (a *Answerer) Inherit(now clock.Instant) {
+	a.handouts.mu.Lock()
+	defer a.handouts.mu.Unlock()
+	a.handouts.inherited = now.Mono + longestHold
+}
+
+// Receive queues an ask, or turns it away at once.
+func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+	req, err := ask.ParseRequest(body)
+	if errors.Is(err, wire.ErrUnsupported) {
+		a.Stats.Unsupported.Add(1)
+		a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Unsupported})
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("ask: %w", err)
+	}
+	if req.Op == ask.OpCancel {
+		a.queue.Cancel(from, req.ID)
+		return nil
+	}
+	req.Payload = bytes.Clone(req.Payload)
+	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono))
+	if a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
+		a.cfg.Wake()
+		return nil
+	}
+	a.Stats.Shed.Add(1)
+	a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Busy, Load: 255})
+	return nil
+}
+
+func (a *Answerer) turnAway(now time.Duration, from wire.NodeID, reply ask.Reply) {
+	reply.Price, reply.Roster = a.cfg.Admission.Price(now).Steps(), a.cfg.Roster()
+	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
+}
+
+// Serve answers the next ask, if there is one, and reports whether more wait.
+func (a *Answerer) Serve() (more bool) {
+	start := a.cfg.Clock().Mono
+	j := a.queue.Pop(start)
+	if j == nil {
+		return a.lendAHand()
+	}
+	s := a.scratch.Get().(*scratch)
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Price: a.cfg.Admission.Price(start).Steps()}
+	reply.Status, reply.Payload = a.answer(j, start, s)
+	again := reply.Status == ask.Busy && j.Yields()
+	if !again {
+		reply.Roster = a.cfg.Roster()
+		s.frame = reply.Append(s.frame[:0])
+		a.cfg.Net.Send(j.From, wire.Answer, s.frame)
+	}
+	if cap(s.frame) <= maxScratch {
+		a.scratch.Put(s)
+	}
+	return a.queue.Done(a.cfg.Clock().Mono, j, again)
+}
+
+// stops reports whether an ask must stop. A long one lets other goroutines run first.
+func (a *Answerer) stops(j *job, start time.Duration) bool {
+	if j.Long() {
+		runtime.Gosched()
+	}
+	now := a.cfg.Clock().Mono
+	if now-start > lastingAfter && a.cfg.Lasting != nil {
+		a.cfg.Lasting()
+	}
+	return a.queue.Stops(now, j)
+}
+
+// Load estimates how long a new ask would wait.
+func (a *Answerer) Load() time.Duration { return a.queue.Wait() }
+
+func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []byte) {
+	var payload []byte
+	var err error
+	switch {
+	case a.queue.Stops(now, j):
+		err = store.ErrStopped
+	case j.Work.Op == ask.OpProve:
+		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
+		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
+		payload = s.payload
+	case !a.cfg.Current(&j.Work):
+		return ask.Recovering, nil
+	case j.Work.Op == ask.OpSearch:
+		payload, err = a.search(j, now, s)
+	case j.Work.Op == ask.OpStats:
+		payload, err = a.wordStats(j)
+	default:
+		err = wire.ErrMalformed
+	}
+	switch {
+	case err == nil:
+		a.Stats.Answered.Add(1)
+		return ask.OK, payload
+	case errors.Is(err, store.ErrStopped) && j.Yields():
+		a.Stats.Yielded.Add(1)
+		return ask.Busy, nil
+	case errors.Is(err, store.ErrStopped):
+		a.Stats.Shed.Add(1)
+		return ask.Busy, nil
+	case errors.Is(err, wire.ErrUnsupported):
+		a.Stats.Unsupported.Add(1)
+		return ask.Unsupported, nil
+	}
+	a.Stats.Failed.Add(1)
+	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.From, err))
+	return ask.Failed, nil
+}

@@ -1,0 +1,109 @@
+package answer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/idset"
+	"tidewater/internal/search/ask"
+)
+
+const longestHold = ask.MaxDeadline + ask.Hold
+
+// AnyID stands, in a call of Deleted, for all the ids that the store lacks. No record has it.
+const AnyID = ""
+
+var anyHash = hashID(AnyID)
+
+// handouts remembers which records are in the hands of searches, so that a
+// delete is not acknowledged while a search could still return its record.
+//
+// A search registers its records after reading them, and a delete registers
+// after it is applied. Whichever comes second sees the other: either the delete
+// waits, or the search finds its snapshot outdated and reads again.
+type handouts struct {
+	mu    sync.Mutex
+	holds holds
+	// lastHold is when all holds have ended.
+	lastHold time.Duration
+	// deletions are those that a running search may have missed, in order of registration.
+	deletions []deletion
+	// forgotten is the highest write sequence that has left deletions.
+	forgotten uint64
+	// inherited is when the searches answered by an earlier process are over.
+	inherited time.Duration
+}
+
+// deletion is the deletes of one batch.
+type deletion struct {
+	ids idset.Set
+	seq uint64
+	// latest is the highest seq of this and all before it, since batches register out of order.
+	latest uint64
+	at     time.Duration
+}
+
+func hashID(id string) uint64 { return idset.Hash(id) }
+
+// hand registers records read at write sequence seq for a search that ends at
+// deadline. It reports false if one of them has been deleted since, or that can no longer be told.
+func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.forget(now); seq < h.forgotten {
+		return false
+	}
+	for _, d := range slices.Backward(h.deletions) {
+		if d.latest <= seq {
+			break
+		}
+		if d.seq > seq && (d.ids.HasAny(ids) || d.ids.HasAny([]uint64{anyHash})) {
+			return false
+		}
+	}
+	for _, id := range ids {
+		h.holds.add(id, now, deadline+ask.Hold)
+		h.lastHold = max(h.lastHold, deadline+ask.Hold)
+	}
+	return true
+}
+
+// Deleted registers that the store has lacked ids since write sequence seq or
+// earlier. It returns how long to wait before telling a client so.
+func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Duration {
+	hashes := make([]uint64, len(ids))
+	for i, id := range ids {
+		hashes[i] = hashID(id)
+	}
+	return max(a.handouts.delete(idset.Of(hashes), seq, now.Mono)-now.Mono, 0)
+}
+
+// delete returns the time from which no search can return any of ids.
+func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.forget(now)
+	latest := seq
+	if n := len(h.deletions); n > 0 {
+		latest = max(latest, h.deletions[n-1].latest)
+	}
+	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
+	until := h.inherited
+	for _, id := range ids {
+		if until = max(until, h.holds.end(id)); id == anyHash {
+			until = max(until, h.lastHold)
+		}
+	}
+	return until
+}
+
+// forget drops the deletions that are older than any search.
+func (h *handouts) forget(now time.Duration) {
+	for len(h.deletions) > 0 && now-h.deletions[0].at > longestHold {
+		h.forgotten = max(h.forgotten, h.deletions[0].seq)
+		h.deletions[0] = deletion{}
+		h.deletions = h.deletions[1:]
+	}
+}

@@ -1,0 +1,190 @@
+// Package ask defines what a planner and the node that it asks say to each other.
+// Each message is a run of tagged fields. A parser's error is wire.ErrUnsupported
+// if a later release has added a field that may not be skipped.
+package ask
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// MaxDeadline is the longest that any search may run.
+	MaxDeadline = 10 * time.Second
+	// Grace is how long after its deadline a planner may still return records.
+	Grace = 50 * time.Millisecond
+	// Hold is how long after that deadline an owner holds back the acknowledgement of their
+	// deletes. It covers Grace and the reply's way out of its process.
+	Hold = 2 * Grace
+	// maxWrites bounds Request.After, which needs one for each restart that its tokens span.
+	maxWrites = 1024
+)
+
+// Op is what an ask wants done. A node answers Unsupported to one that it does not know.
+type Op uint8
+
+// The operations.
+const (
+	OpSearch Op = iota + 1 // payload: Search; reply: Hits
+	OpProve                // payload and reply: the manifest package's proofs of absence
+	OpStats                // payload: a query; reply: Stats
+	// OpCancel says that the request with this ID is no longer wanted. It has no reply of its own.
+	OpCancel
+)
+
+// Request is one ask.
+type Request struct {
+	ID uint64 // echoed in the reply
+	Op Op
+	// Budget is the time that the search had left when this was sent.
+	Budget time.Duration
+	// After lists writes that the owner must hold to answer.
+	After []Write
+	// Mirror and Pledge are set if the archive's mirror may answer: they are its name, and the number of the pledge that gives it.
+	Mirror, Pledge uint64
+	Payload        []byte
+}
+
+// Write names one acknowledged write of an archive.
+type Write struct{ Incarnation, Seq uint64 }
+
+// The fields of a request and of a reply.
+const (
+	tagID      = 1*wire.Field | wire.Number | wire.Required
+	tagPayload = 2*wire.Field | wire.Blob | wire.Required
+
+	tagOp     = 3*wire.Field | wire.Number | wire.Required
+	tagBudget = 5*wire.Field | wire.Number | wire.Required // in microseconds
+	tagAfter  = 6*wire.Field | wire.Blob | wire.Required   // one for each: incarnation:uvarint | seq:uvarint
+
+	tagMirror = 20*wire.Field | wire.Number
+	tagPledge = 21*wire.Field | wire.Number
+
+	tagStatus = 7*wire.Field | wire.Number | wire.Required
+	tagLoad   = 8*wire.Field | wire.Number
+	tagPrice  = 9*wire.Field | wire.Number
+	tagRoster = 10*wire.Field | wire.Number | wire.Required
+)
+
+// Append encodes r.
+func (r *Request) Append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
+	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
+	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
+	for _, w := range r.After {
+		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
+			return binary.AppendUvarint(binary.AppendUvarint(b, w.Incarnation), w.Seq)
+		})
+	}
+	return appendPayload(dst, r.Payload)
+}
+
+func appendPayload(dst, payload []byte) []byte {
+	if len(payload) == 0 {
+		return dst
+	}
+	return wire.AppendBlob(dst, tagPayload, payload)
+}
+
+// ParseRequest decodes a request. Its payload aliases body. One that is not supported still has its ID.
+func ParseRequest(body []byte) (r Request, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		switch f.Tag {
+		case tagID:
+			r.ID = f.Uint()
+		case tagOp:
+			if r.Op = Op(f.Uint()); f.Uint() > uint64(OpCancel) {
+				f.Unknown()
+			}
+		case tagBudget:
+			r.Budget = time.Duration(f.Bounded(int(MaxDeadline.Microseconds()))) * time.Microsecond
+		case tagMirror:
+			r.Mirror = f.Uint()
+		case tagPledge:
+			r.Pledge = f.Uint()
+		case tagAfter:
+			in := wire.NewReader(f.Blob())
+			r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
+			if in.Done() != nil || len(r.After) > maxWrites {
+				f.Fail()
+			}
+		case tagPayload:
+			r.Payload = payloadOf(&f)
+		default:
+			f.Unknown()
+		}
+	}
+	return r, f.Err()
+}
+
+func payloadOf(f *wire.Fields) []byte {
+	if len(f.Blob()) == 0 {
+		return nil
+	}
+	return f.Blob()
+}
+
+// Status says whether an ask was answered.
+type Status uint8
+
+// The statuses. Any other counts as Failed.
+const (
+	OK         Status = iota + 1
+	Busy              // shed, or it could no longer meet its deadline
+	Recovering        // the node does not know that its disk is current
+	Failed
+	Unsupported // the node's release lacks something that the ask needs
+)
+
+// Reply answers one Request. Every request that arrives gets one, however late,
+// so that a planner can tell a slow node from a stopped one.
+type Reply struct {
+	ID     uint64
+	Status Status
+	// Load is the wait in the node's queue in milliseconds, up to 255.
+	Load uint8
+	// Price is the node's admission.Price, in steps.
+	Price uint8
+	// Roster is the version of the node's roster.
+	Roster  uint64
+	Payload []byte
+}
+
+// Millis rounds a wait for Load.
+func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), math.MaxUint8)) }
+
+// Append encodes r.
+func (r *Reply) Append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
+	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagPrice, r.Price), tagRoster, r.Roster)
+	return appendPayload(dst, r.Payload)
+}
+
+// ParseReply decodes a reply. Its payload aliases body. One that is not supported still has its ID.
+func ParseReply(body []byte) (r Reply, err error) {
+	f := wire.NewFields(body)
+	for f.Next() {
+		small := uint8(min(f.Uint(), math.MaxUint8))
+		switch f.Tag {
+		case tagID:
+			r.ID = f.Uint()
+		case tagStatus:
+			r.Status = Status(small)
+		case tagLoad:
+			r.Load = small
+		case tagPrice:
+			r.Price = small
+		case tagRoster:
+			r.Roster = f.Uint()
+		case tagPayload:
+			r.Payload = payloadOf(&f)
+		default:
+			f.Unknown()
+		}
+	}
+	return r, f.Err()
+}

@@ -1,0 +1,52 @@
+package ask
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"tidewater/internal/model/query"
+)
+
+// Whatever a decoder accepts must survive being encoded and decoded again.
+func roundTrip[T any](t *testing.T, data []byte, parse func([]byte) (T, error), encode func(*T, []byte) []byte) {
+	first, err := parse(data)
+	if err != nil {
+		return
+	}
+	if second, err := parse(encode(&first, nil)); err != nil || !reflect.DeepEqual(first, second) {
+		t.Fatalf("%+v became %+v, %v", first, second, err)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add((&Request{ID: 7, Op: OpSearch, Budget: time.Second, After: []Write{{1, 2}}, Payload: []byte("p")}).Append(nil))
+	f.Add((&Reply{ID: 7, Status: OK, Load: 3, Roster: 2, Payload: []byte("p")}).Append(nil))
+	f.Add((&Search{Bodies: 2, Page: query.Page{Limit: 5, After: &query.Position{ID: "x"}, Floor: new(int64(-3))}, Query: []byte("q")}).Append(nil))
+	f.Add((&Stats{Records: 5, Words: 50, Holding: []int64{1, 2}}).Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		roundTrip(t, data, ParseRequest, (*Request).Append)
+		roundTrip(t, data, ParseReply, (*Reply).Append)
+		roundTrip(t, data, ParseSearch, (*Search).Append)
+		roundTrip(t, data, func(b []byte) (Stats, error) { return ParseStats(b, 2) }, (*Stats).Append)
+	})
+}
+
+func FuzzHitsAreInOrder(f *testing.F) {
+	f.Add(AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "a", []byte("{}")), 5, "b", nil))
+	f.Add(AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "b", nil), 5, "a", nil))
+	f.Add(AppendHit(AppendHits(nil, false, 1), 10, "a", nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		last := query.Position{Rank: 9, Archive: "m", ID: "k"}
+		hits, err := ParseHits(data, "m", &query.Page{Limit: 3, After: new(last)})
+		if err != nil {
+			return
+		}
+		for n, hit := range hits.List {
+			if hit.Position("m").Compare(last) <= 0 || n >= 3 {
+				t.Fatalf("hit %d, %+v, follows %+v", n, hit, last)
+			}
+			last = hit.Position("m")
+		}
+	})
+}

@@ -1,0 +1,66 @@
+package ask
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
+)
+
+// Stats is the reply to OpStats: what one archive knows of the rarity of a query's scored words.
+type Stats struct {
+	Records int64
+	Words   int64   // in all records together
+	Holding []int64 // records that hold each word
+}
+
+// The fields of Stats.
+const (
+	tagRecords = 1*wire.Field | wire.Number | wire.Required
+	tagWords   = 2*wire.Field | wire.Number | wire.Required
+	tagHolding = 3*wire.Field | wire.Blob | wire.Required // a uvarint for each word
+)
+
+// Append encodes s.
+func (s *Stats) Append(dst []byte) []byte {
+	dst = wire.AppendUint(wire.AppendUint(dst, tagRecords, s.Records), tagWords, s.Words)
+	return wire.AppendNested(dst, tagHolding, func(b []byte) []byte {
+		for _, n := range s.Holding {
+			b = binary.AppendUvarint(b, uint64(n))
+		}
+		return b
+	})
+}
+
+// ParseStats decodes the statistics of the given number of words, and checks that an archive could have them.
+func ParseStats(payload []byte, words int) (Stats, error) {
+	s := Stats{Holding: make([]int64, words)}
+	f := wire.NewFields(payload)
+	for f.Next() {
+		switch f.Tag {
+		case tagRecords:
+			s.Records = int64(f.Bounded(maxCount))
+		case tagWords:
+			s.Words = int64(f.Bounded(maxCount << 10))
+		case tagHolding:
+			in := wire.NewReader(f.Blob())
+			for i := range s.Holding {
+				s.Holding[i] = int64(in.Int(maxCount))
+			}
+			f.Check(in.Done())
+		default:
+			f.Unknown()
+		}
+	}
+	if err := f.Err(); err != nil {
+		return Stats{}, err
+	}
+	if s.Words/record.MaxSize > s.Records {
+		return Stats{}, errors.New("so few records cannot have so many words")
+	}
+	for i, n := range s.Holding {
+		s.Holding[i] = min(n, s.Records)
+	}
+	return s, nil
+}

@@ -1,0 +1,314 @@
+package planner
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// maxRounds bounds the asks to one member, whose winners may keep changing.
+	maxRounds = 4
+	// spareBodies is how many records past its winners a member is asked for again.
+	spareBodies = 2
+	// One step sends and checks at most stepBytes, and sends at most stepAsks, so that neither
+	// a huge search nor a lack of CPU can keep it from looking at the clock.
+	stepBytes, stepAsks = 1 << 20, 32
+	// lastBytes is what may still be checked once the time is up.
+	lastBytes = 4 * stepBytes
+	// looked is how many of the best targets are taken to show the round trips of the rest.
+	looked = 16
+)
+
+// asker is the stage that gets the page. It asks the best of the queue first, and each full page of
+// replies gives a floor for the next wave. It is done as soon as the page is proved, which is when
+//
+//   - every target has answered, has failed, may not be asked, or has a bound below the page's floor;
+//   - no reply was cut at a higher floor than that; and
+//   - every record on the page is here, and has passed its check.
+//
+// Nothing is decided for good before then. If an archive drops out and the floor falls, those that it
+// had outranked are asked after all.
+type asker struct {
+	*job
+	queue   *queue
+	times   schedule
+	checker *checker
+	pieces
+
+	exchanges []*exchange // in the order of their first asks
+	outbox    []letter
+	// wave is the members that the next wave waits for, until waveEnds.
+	wave     []*exchange
+	waveEnds time.Duration
+
+	page page // over the exchanges that have answered, unless it is stale
+	// stale says that a reply has been dropped or replaced since the page was merged.
+	stale bool
+	// No exchange before this one is awaited. That holds while the floor only rises.
+	firstAwaited int
+
+	work     int // bytes sent and checked in this step
+	insured  bool
+	oversize bool
+}
+
+// letter is an ask that is yet to be sent.
+type letter struct {
+	to      *exchange
+	payload []byte
+}
+
+func newAsker(now time.Duration, j *job, q *queue) *asker {
+	a := &asker{job: j, queue: q, times: schedule{job: j, began: now, ends: never}, page: page{limit: j.Page.Limit}}
+	a.turn.wake, a.turnAt = j.wake, never
+	for _, p := range q.allowed()[:min(q.left(), looked)] {
+		a.times.slowest = max(a.times.slowest, j.net.route(p.id).RTT)
+	}
+	return a
+}
+
+func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
+	if a.times.hasten(); now >= a.times.ends {
+		a.net.giveUp(now)
+		return now, true
+	}
+	for a.work = 0; a.flush(now); {
+		early := now < a.times.fetchAt()
+		switch floor := a.floor(); {
+		case now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
+			a.leaveLine(now)
+			return min(a.waveEnds, a.times.ends), false
+		case early && !a.queue.offers(floor) && a.awaitsAny():
+			a.leaveLine(now)
+			return a.times.fetchAt(), false
+		case !a.checkPage(&a.page, stepBytes):
+		case a.queue.offers(floor):
+			a.beginWave(now, &a.page, a.times.size(now, a.queue, floor))
+		default:
+			flaws := a.page.flaws(a.exchanges, answered)
+			if len(flaws) == 0 && !a.awaitsAny() {
+				return now, true
+			}
+			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.insure(now) {
+				return min(a.nextAlarm(), a.turnAt), false
+			}
+		}
+	}
+	return now, false
+}
+
+func (a *asker) nextAlarm() time.Duration {
+	if a.insured {
+		return a.times.ends
+	}
+	return a.times.insureAt()
+}
+
+// floor returns the floor of the page over all replies.
+func (a *asker) floor() int64 {
+	if a.stale {
+		a.page, a.stale, a.firstAwaited = mergeReplies(a.Page.Limit, a.exchanges, answered), false, 0
+	}
+	return a.page.floor()
+}
+
+// awaits reports whether the page depends on a first reply that has yet to come.
+func (a *asker) awaits(e *exchange) bool {
+	return e.pending && !e.answered && e.bound >= a.page.floor()
+}
+
+func (a *asker) awaitsAny() bool {
+	for a.firstAwaited < len(a.exchanges) && !a.awaits(a.exchanges[a.firstAwaited]) {
+		a.firstAwaited++
+	}
+	return a.firstAwaited < len(a.exchanges)
+}
+
+// beginWave prepares the first asks of up to n targets that a page does not outrank.
+func (a *asker) beginWave(now time.Duration, p *page, n int) {
+	first, floor := len(a.exchanges) == 0, p.floor()
+	taken := a.queue.take(floor, n)
+	exchanges := make([]exchange, len(taken))
+	a.wave, a.waveEnds = a.wave[:0], now
+	for i, t := range taken {
+		e, r := &exchanges[i], a.net.route(t.id)
+		e.prospect, e.subject, a.exchanges = t, len(a.exchanges), append(a.exchanges, e)
+		if a.times.slowest = max(a.times.slowest, r.RTT); !r.doubtful(now) {
+			a.wave, a.waveEnds = append(a.wave, e), max(a.waveEnds, now+a.times.patience(r.RTT))
+		}
+	}
+	if !p.more { // only replies without a floor can show that this page is the last
+		floor = noFloor
+	}
+	for i := range exchanges {
+		a.post(&exchanges[i], terms{bodies: a.times.bodies(now, first, i, len(exchanges)), floor: floor})
+	}
+}
+
+// post puts an ask in the outbox.
+func (a *asker) post(e *exchange, t terms) {
+	e.sent, e.pending = t, true
+	l := letter{to: e}
+	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
+		l.payload = a.outbox[n-1].payload
+	} else {
+		search := ask.Search{Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
+		l.payload = search.Append(nil)
+	}
+	a.outbox = append(a.outbox, l)
+}
+
+// flush sends the outbox, and reports whether this step may do more.
+func (a *asker) flush(now time.Duration) bool {
+	for ; len(a.outbox) > 0 && a.work < stepBytes; a.outbox = a.outbox[1:] {
+		l, e := a.outbox[0], a.outbox[0].to
+		e.asked, e.rounds = true, e.rounds+1
+		a.work += max(len(l.payload), stepBytes/stepAsks)
+		a.net.send(now, e.id, e.subject, e.silent && e.manifest != nil && e.rounds == 1,
+			ask.Request{Op: ask.OpSearch, After: e.after, Payload: l.payload})
+	}
+	return a.work < stepBytes
+}
+
+func (a *asker) onReply(subject int, reply *ask.Reply) error {
+	e := a.exchanges[subject]
+	if e.dropped {
+		a.Memory.Give(len(reply.Payload))
+		return nil
+	}
+	e.bytes += len(reply.Payload)
+	again := e.answered
+	if err := e.take(reply.Payload, &a.Page); err != nil {
+		if !errors.Is(err, wire.ErrUnsupported) {
+			a.condemn(e)
+		}
+		return err
+	}
+	e.sameRoster = e.sameRoster || a.roster.Includes(reply.Roster)
+	if a.stale = a.stale || again; !a.stale {
+		a.page.add(e)
+	}
+	return nil
+}
+
+// onFailure keeps any earlier reply, which may yet turn out to suffice.
+func (a *asker) onFailure(subject int, why Reason) {
+	e := a.exchanges[subject]
+	e.pending, e.reason = false, cmp.Or(e.reason, why)
+	a.oversize = a.oversize || why == OverBudget
+}
+
+// drop gives a target up for good. The page is then exact over the others.
+func (a *asker) drop(e *exchange, why Reason) {
+	a.stale = a.stale || e.answered
+	e.dropped, e.answered, e.pending, e.reason = true, false, false, cmp.Or(e.reason, why)
+	a.Memory.Give(e.bytes) // so that one member's replies do not crowd out the others'
+	e.hits, e.bytes = ask.Hits{}, 0
+}
+
+// condemn drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.
+func (a *asker) condemn(e *exchange) {
+	e.reason, e.bound = Failed, unbounded
+	a.drop(e, Failed)
+}
+
+// checkPage checks the records of a page that are here, until the work of the step comes
+// to some bytes. It reports whether it got through them all, and dropped nobody.
+func (a *asker) checkPage(p *page, bytes int) bool {
+	for _, w := range p.winners {
+		e, hit := w.from, w.hit()
+		if w.index != e.sound || len(hit.Body) == 0 {
+			continue
+		}
+		if a.work >= bytes {
+			return false
+		}
+		if a.work += len(hit.Body); a.checker == nil {
+			a.checker = newChecker(a.Query, &a.Page)
+		}
+		if err := a.checker.check(hit, e.archive); err != nil {
+			a.net.blame(e.id, err)
+			a.condemn(e)
+			return false
+		}
+		e.sound++
+	}
+	return true
+}
+
+// repair asks again each member whose reply does not suffice, or drops it if that cannot help.
+// It returns those that must send pieces instead.
+func (a *asker) repair(flaws []*exchange) (large []*exchange) {
+	for _, e := range flaws {
+		lacks := e.wins > 0 && len(e.hits.List[e.wins-1].Body) == 0
+		switch {
+		case e.pending:
+		case e.reason != "" || e.rounds >= maxRounds && !e.full:
+			a.drop(e, Failed)
+		case lacks && (e.full || e.got.bytes > 0):
+			large = append(large, e)
+		case e.rounds == 1 && lacks:
+			a.stats.Refetches.Add(1)
+			a.post(e, terms{bodies: min(e.wins+spareBodies, a.Page.Limit), floor: noFloor})
+		default:
+			a.stats.Refetches.Add(1)
+			a.post(e, terms{bodies: a.Page.Limit, floor: noFloor})
+		}
+	}
+	return large
+}
+
+// insure asks, once and when it is time, for all that the page would need if every open ask failed. It reports whether it did.
+func (a *asker) insure(now time.Duration) bool {
+	if a.insured || now < a.times.insureAt() {
+		return false
+	}
+	worst := mergeReplies(a.Page.Limit, a.exchanges, settled)
+	if !a.checkPage(&worst, stepBytes) {
+		return true
+	}
+	a.insured = true
+	a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, settled), func(e *exchange) bool { return e.reason != "" }))
+	if a.queue.offers(worst.floor()) {
+		a.beginWave(now, &worst, a.queue.left())
+	}
+	return true
+}
+
+// conclude makes the best page of what is here, and gives every target its fate.
+// If it is too late to return records, no reply counts.
+func (a *asker) conclude(o *outcome, tooLate bool) {
+	for _, e := range a.exchanges {
+		if tooLate {
+			a.drop(e, TimedOut)
+		}
+	}
+	for a.work = 0; a.stale || !a.dropFlaws(); {
+		a.floor()
+	}
+	floor := a.page.floor()
+	a.queue.settle(floor)
+	o.more = a.page.more || slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.outranked })
+	for _, e := range a.exchanges {
+		if e.outranked = !e.answered && e.bound < floor; e.answered {
+			o.count += e.hits.Count
+		}
+		o.more = o.more || e.outranked || e.answered && e.cut(a.Page.Limit, noFloor)
+	}
+	o.hits, o.oversize, o.overloaded, o.cramped = a.page.hits(), a.oversize, a.queue.overloaded, a.queue.cramped
+}
+
+// dropFlaws drops the members whose replies do not suffice for the page, and reports whether there were none.
+func (a *asker) dropFlaws() bool {
+	if a.checkPage(&a.page, lastBytes); !a.stale {
+		for _, e := range a.page.flaws(a.exchanges, answered) {
+			a.drop(e, TimedOut)
+		}
+	}
+	return !a.stale
+}

@@ -1,0 +1,257 @@
+package planner
+
+import (
+	"errors"
+	"time"
+
+	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// stallAfter is how long a request must go unanswered to mark its member as stalled.
+	stallAfter = 300 * time.Millisecond
+	// reviveWait is the time, beyond its round trips, that a member believed to be
+	// down is given to show that it is back.
+	reviveWait = 25 * time.Millisecond
+)
+
+// call is one request that was sent.
+type call struct {
+	to      wire.NodeID
+	subject int
+	open    bool // its stage still waits for it
+	cold    bool // it had to wait for a connection
+	resent  bool
+	lost    bool // the network would not take it
+	sent    time.Duration
+	rtt     time.Duration
+	expires time.Duration // never, unless the member is believed to be down
+	request ask.Request
+
+	// The rest is for an archive with two machines.
+	spare   bool // the other has yet to be asked
+	silent  bool
+	hedgeAt time.Duration
+	twin    int    // the call to the other, or noTwin
+	why     Reason // it failed for
+}
+
+const noTwin = -1
+
+// calls is a search's ledger of requests, and the network of its stages. It decides
+// how long each member is waited for, and turns whatever goes wrong into a Reason.
+type calls struct {
+	job    *job
+	cfg    *Config
+	peers  *peers
+	credit *hedgeCredit
+	plan   *plan
+	inbox  *inbox
+	serial uint64
+
+	list       []call
+	stage      stage         // that the open calls belong to
+	now        time.Duration // of the last delivery
+	nextExpiry time.Duration
+	frame      []byte
+	spare      []event
+}
+
+// route gives the way to the better of a member's machines.
+func (cs *calls) route(to wire.NodeID) route {
+	if p, silent := cs.mirrorOf(to); p != nil {
+		to = cs.choose(cs.now, to, silent, 0)
+	}
+	return cs.routeTo(to)
+}
+
+func (cs *calls) routeTo(to wire.NodeID) route { return route{cs.cfg.Net.Link(to), cs.peers.get(to)} }
+
+func (cs *calls) send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) {
+	if p, _ := cs.mirrorOf(to); p != nil && req.Op != ask.OpProve {
+		cs.sendMirrored(now, to, p, subject, silent, req)
+	} else {
+		cs.call(now, to, subject, silent, req)
+	}
+}
+
+// call sends a request to one machine. The result is valid until the next.
+func (cs *calls) call(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) *call {
+	r := route{cs.cfg.Net.Link(to), cs.peers.asking(to, now)}
+	req.ID = cs.serial<<callBits | uint64(len(cs.list))
+	c := call{to: to, subject: subject, open: true, cold: r.State != wire.Up, sent: now, rtt: r.RTT, request: req, hedgeAt: never, twin: noTwin}
+	cs.inbox.await(to)
+	if c.expires = cs.patience(now, to, r, silent && !to.IsMirror()); !cs.transmit(now, &c) {
+		c.lost, c.expires = true, now
+	}
+	cs.list, cs.nextExpiry = append(cs.list, c), min(cs.nextExpiry, c.expires)
+	return &cs.list[len(cs.list)-1]
+}
+
+func (cs *calls) transmit(now time.Duration, c *call) bool {
+	c.request.Budget = cs.job.deadline - now
+	cs.frame = c.request.Append(cs.frame[:0])
+	return cs.cfg.Net.Send(c.to, wire.Ask, cs.frame)
+}
+
+// patience returns when to stop waiting for a member. One that is believed to be down is still asked, since
+// only an answer can show that it is back. A search that raised its deadline waits for any that is connected.
+func (cs *calls) patience(now time.Duration, id wire.NodeID, r route, silent bool) time.Duration {
+	trips := 2*r.RTT + 6*cs.job.lag
+	switch {
+	case id == cs.cfg.Self, r.State != wire.Down && cs.job.Deadline > DefaultDeadline:
+		return never
+	case silent && r.down():
+		return now
+	case r.down():
+		return now + reviveWait + trips
+	case r.State == wire.Up && silent && !r.heardLately(now):
+		return now + cs.job.Deadline/4 + trips
+	}
+	return never
+}
+
+// deliver tells a stage of the replies and failures since the last step.
+func (cs *calls) deliver(now time.Duration, to stage) {
+	cs.now, cs.stage, cs.spare = now, to, cs.inbox.take(cs.spare)
+	for i := range cs.spare {
+		if e := &cs.spare[i]; e.linkDown {
+			cs.linkBroke(now, e.from)
+		} else if c := &cs.list[e.reply.ID&callMask]; c.open && e.noRoom {
+			cs.fail(c, OverBudget)
+		} else if c.open {
+			cs.receive(c, &e.reply)
+		}
+	}
+	if now >= cs.nextExpiry {
+		cs.expire(now)
+	}
+}
+
+// forget closes the calls of a stage that is done.
+func (cs *calls) forget() {
+	for i := range cs.list {
+		cs.list[i].open = false
+	}
+	cs.nextExpiry = never
+}
+
+// cancel tells the members that have yet to reply that the search is over. That costs
+// a message each, so it is done only if they could work on for longer than an ordinary search.
+func (cs *calls) cancel(now time.Duration) {
+	if cs.job.deadline-now <= DefaultDeadline {
+		return
+	}
+	for i := range cs.list {
+		if c := &cs.list[i]; !c.lost && cs.inbox.awaits(i) {
+			c.request = ask.Request{ID: c.request.ID, Op: ask.OpCancel}
+			cs.transmit(now, c)
+		}
+	}
+}
+
+func (cs *calls) receive(c *call, reply *ask.Reply) {
+	switch reply.Status {
+	case ask.OK:
+		switch err := cs.stage.onReply(c.subject, reply); {
+		case err == nil:
+			cs.settle(c)
+		case errors.Is(err, wire.ErrUnsupported):
+			cs.fail(c, Unsupported)
+		default:
+			cs.blame(c.to, err)
+			cs.settle(c)
+			cs.stage.onFailure(c.subject, Failed)
+		}
+	case ask.Busy:
+		cs.fail(c, Busy)
+	case ask.Recovering:
+		cs.fail(c, Recovering)
+	case ask.Unsupported:
+		cs.fail(c, Unsupported)
+	default:
+		cs.fail(c, Failed)
+	}
+}
+
+func (cs *calls) blame(from wire.NodeID, fault error) {
+	member, _ := cs.job.roster.ByID(from.Member())
+	cs.job.stats.BadReplies.Add(1)
+	cs.cfg.BadReply(member.Archive, fault)
+}
+
+// linkBroke sends a peer's open calls once more if it is already back, as after
+// a restart or a crossed dial, and otherwise gives them up.
+func (cs *calls) linkBroke(now time.Duration, peer wire.NodeID) {
+	for i := range cs.list {
+		c := &cs.list[i]
+		if c.to != peer || !c.open {
+			continue
+		}
+		if link := cs.cfg.Net.Link(peer); c.resent || link.State == wire.Down || !cs.transmit(now, c) {
+			cs.fail(c, unreachable(link))
+		} else {
+			c.resent, c.cold = true, true
+		}
+	}
+}
+
+func unreachable(link wire.Link) Reason {
+	if link.Unsupported {
+		return Unsupported
+	}
+	return Unreachable
+}
+
+func (cs *calls) expire(now time.Duration) {
+	cs.nextExpiry = never
+	for i := range cs.list {
+		if c := &cs.list[i]; c.open && now >= c.hedgeAt {
+			cs.hedgeOverdue(now, i)
+		}
+		switch c := &cs.list[i]; {
+		case !c.open:
+		case now < c.expires:
+			cs.nextExpiry = min(cs.nextExpiry, c.expires, c.hedgeAt)
+		case c.cold && !c.lost && cs.cfg.Net.Link(c.to).State == wire.Up:
+			c.expires, cs.nextExpiry = never, min(cs.nextExpiry, c.hedgeAt) // it has just come back
+		default:
+			cs.stopWaiting(now, c)
+		}
+	}
+}
+
+func (cs *calls) giveUp(now time.Duration) {
+	for i := range cs.list {
+		if c := &cs.list[i]; c.open {
+			c.spare = false
+			cs.stopWaiting(now, c)
+		}
+	}
+}
+
+func (cs *calls) stopWaiting(now time.Duration, c *call) {
+	if link := cs.cfg.Net.Link(c.to); c.lost || link.State == wire.Down {
+		cs.fail(c, unreachable(link))
+		return
+	}
+	if !c.cold && now-c.sent >= min(stallAfter+2*c.rtt, c.expires-c.sent) {
+		cs.peers.stall(c.to, c.sent)
+	}
+	cs.fail(c, TimedOut)
+}
+
+// settle closes a call, and its twin.
+func (cs *calls) settle(c *call) {
+	if c.open = false; c.twin != noTwin {
+		cs.list[c.twin].open = false
+	}
+}
+
+func (cs *calls) fail(c *call, why Reason) {
+	c.open = false
+	if why, goesOn := cs.failOver(int(c.request.ID&callMask), why); !goesOn {
+		cs.stage.onFailure(c.subject, why)
+	}
+}

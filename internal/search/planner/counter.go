@@ -1,0 +1,206 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/ask"
+)
+
+const (
+	// firstBuckets is how many buckets of one grouping the first replies have together, unless each has leastBuckets.
+	firstBuckets, leastBuckets = 1 << 18, 256
+	// bucketBytes is the memory that a bucket of a reply takes once it is parsed, and sumBytes that of its sum.
+	bucketBytes, sumBytes = 32, 80
+)
+
+// counter is the stage that gets an aggregation, in place of the asker. It asks every target for its count and its
+// largest buckets. If some had to leave buckets out, it fixes the keys that will be shown, which are the largest by what
+// has come, and asks those members again for exactly these. A reply counts only if it is exact for every key that is shown.
+type counter struct {
+	*job
+	queue *queue
+	times schedule
+
+	members []countExchange
+	outbox  []int // the members whose asks are yet to be sent
+	pending int
+	first   question
+	fixed   *question // nil until the keys are fixed
+	// sums has the buckets of the replies that are held, for each grouping.
+	sums     []map[bucket.Key]int64
+	oversize bool
+}
+
+// question is an ask's groupings, and its payload.
+type question struct {
+	groupings []bucket.Grouping
+	payload   []byte
+}
+
+// countExchange is the asks to one target, and its latest reply. The target has answered only if no table is cut.
+type countExchange struct {
+	*target
+	sent   *question
+	count  int64
+	tables []bucket.Table
+	bytes  int // of memory that the reply holds
+}
+
+func (e *countExchange) cut() bool { return bucket.AnyCut(e.tables) }
+
+func newCounter(now time.Duration, j *job, q *queue) *counter {
+	c := &counter{job: j, queue: q, times: schedule{job: j, began: now, ends: never}}
+	taken := q.take(noFloor, q.left())
+	groupings := slices.Clone(j.Page.Groupings)
+	for i := range groupings {
+		groupings[i].Limit = min(max(firstBuckets/max(len(taken), 1), leastBuckets), groupings[i].Kind.Most())
+		c.sums = append(c.sums, map[bucket.Key]int64{})
+	}
+	c.first, c.members = c.question(groupings), make([]countExchange, len(taken))
+	for i, p := range taken {
+		c.members[i].target, c.times.slowest = p.target, max(c.times.slowest, j.net.route(p.id).RTT)
+		c.post(i, &c.first)
+	}
+	return c
+}
+
+func (c *counter) question(groupings []bucket.Grouping) question {
+	search := ask.Search{Page: query.Page{Count: true, Floor: new(int64(math.MaxInt64)), Groupings: groupings}, Query: c.encoded}
+	return question{groupings, search.Append(nil)}
+}
+
+func (c *counter) post(member int, q *question) {
+	c.members[member].sent, c.outbox, c.pending = q, append(c.outbox, member), c.pending+1
+}
+
+func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
+	if c.times.hasten(); now >= c.times.ends {
+		c.net.giveUp(now)
+		return now, true
+	}
+	next = c.times.ends
+	if c.fixed == nil && slices.ContainsFunc(c.members, func(e countExchange) bool { return e.cut() }) {
+		if next = c.times.fetchAt(); c.pending == 0 || now >= next {
+			next = c.times.ends
+			c.fix()
+		}
+	}
+	for work := 0; len(c.outbox) > 0; c.outbox = c.outbox[1:] {
+		if work >= stepBytes {
+			return now, false
+		}
+		e := &c.members[c.outbox[0]]
+		e.asked, work = true, work+max(len(e.sent.payload), stepBytes/stepAsks)
+		c.net.send(now, e.id, c.outbox[0], e.silent && e.manifest != nil && e.sent == &c.first,
+			ask.Request{Op: ask.OpSearch, After: e.after, Payload: e.sent.payload})
+	}
+	return next, c.pending == 0
+}
+
+// fix chooses the keys that will be shown, and asks for them where a reply is cut.
+func (c *counter) fix() {
+	var largest []bucket.Table
+	for i, sums := range c.sums {
+		largest = append(largest, bucket.TableOf(sums, c.Page.Groupings[i].Limit))
+	}
+	c.fixed = new(c.question(bucket.Fix(c.Page.Groupings, largest)))
+	for i := range c.members {
+		c.askAgainIfCut(i)
+	}
+}
+
+func (c *counter) askAgainIfCut(member int) {
+	if c.fixed != nil && c.members[member].cut() {
+		c.stats.Refetches.Add(1)
+		c.discard(&c.members[member])
+		c.post(member, c.fixed)
+	}
+}
+
+func (c *counter) onReply(subject int, reply *ask.Reply) error {
+	e := &c.members[subject]
+	defer c.Memory.Give(len(reply.Payload))
+	count, tables, err := ask.ParseCounts(reply.Payload, e.sent.groupings)
+	if err != nil {
+		return err
+	}
+	bytes := len(reply.Payload)
+	for i, t := range tables {
+		for _, b := range t.Buckets {
+			_, summed := c.sums[i][b.Key]
+			bytes += bucketBytes + sumBytes*one(!summed)
+		}
+	}
+	if !c.Memory.Take(bytes) {
+		c.onFailure(subject, OverBudget)
+		return nil
+	}
+	e.count, e.tables, e.bytes, e.sameRoster = count, tables, bytes, e.sameRoster || c.roster.Includes(reply.Roster)
+	e.answered, c.pending = !e.cut(), c.pending-1
+	c.sum(e, 1)
+	c.askAgainIfCut(subject)
+	return nil
+}
+
+func (c *counter) onFailure(subject int, why Reason) {
+	e := &c.members[subject]
+	e.reason, c.pending, c.oversize = cmp.Or(e.reason, why), c.pending-1, c.oversize || why == OverBudget
+}
+
+// sum adds a reply's buckets to the sums, or takes them off.
+func (c *counter) sum(e *countExchange, sign int64) {
+	for i, t := range e.tables {
+		for _, b := range t.Buckets {
+			if c.sums[i][b.Key] += sign * b.Count; sign < 0 && c.sums[i][b.Key] == 0 {
+				delete(c.sums[i], b.Key)
+			}
+		}
+	}
+}
+
+func (c *counter) discard(e *countExchange) {
+	c.sum(e, -1)
+	c.Memory.Give(e.bytes)
+	e.count, e.tables, e.bytes, e.answered = 0, nil, 0, false
+}
+
+// conclude adds up the replies that are exact, and gives every target its fate. If it is too late, no reply counts.
+func (c *counter) conclude(o *outcome, tooLate bool) {
+	c.queue.settle(noFloor)
+	o.oversize, o.overloaded, o.cramped = c.oversize, c.queue.overloaded, c.queue.cramped
+	overflow, restricted := make([]int64, len(c.sums)), false
+	for i := range c.members {
+		e := &c.members[i]
+		if tooLate || !e.answered {
+			c.discard(e)
+			continue
+		}
+		o.count, restricted = o.count+e.count, restricted || e.sent == c.fixed
+		for g, t := range e.tables {
+			overflow[g] += t.Overflow
+		}
+		if e.count > 0 {
+			o.counts.Archives = append(o.counts.Archives, bucket.Bucket{Key: bucket.Key{Text: e.archive}, Count: e.count})
+		}
+	}
+	for g, sums := range c.sums {
+		var t bucket.Table
+		if restricted {
+			t = bucket.TableFor(sums, c.fixed.groupings[g].Keys)
+		} else {
+			t = bucket.TableOf(sums, c.Page.Groupings[g].Limit)
+		}
+		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Overflow: t.Overflow + overflow[g]})
+	}
+}
+
+// Counts is an aggregation's buckets over the archives that answered. Each is exact.
+type Counts struct {
+	Archives []bucket.Bucket // in no order
+	Tables   []bucket.Table  // for each of the page's groupings
+}

@@ -1,0 +1,237 @@
+package planner
+
+import (
+	"slices"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// eliminator is the local pass. It goes through the roster, never through who
+// seems alive, and keeps as a target every member that it cannot rule out.
+type eliminator struct {
+	*job
+	cfg   *Config
+	state *view.State
+	probe *manifest.Probe
+	sieve *sieve
+	plan  *plan
+	// judged is told of each other member's manifest that was opened.
+	judged func(j manifest.Judgement, records int64)
+
+	searched []bool // by id; nil if all are
+	writes   map[wire.NodeID][]ask.Write
+	pledges  *witness.Pledges // read only once a member is found silent
+}
+
+// sieve is the lists that sift reuses from one search to the next.
+type sieve struct {
+	misses    manifest.Misses
+	rest      []wire.NodeID
+	manifests []*manifest.Manifest
+	warmer    manifest.Warmer
+}
+
+// run fills in the plan from the members with the given ids, which are all of the roster.
+// It returns this node's own manifest if that was among those that the search covers.
+func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
+	p := el.plan
+	p.disputed = el.state.Disputed(el.start)
+	p.ruledOut.explain(el.roster, el.Why)
+	el.readArchives()
+	el.readTokens()
+	for _, id := range el.sift(ids) {
+		e := &el.state.Entries[id]
+		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start)}
+		t.after, t.watched = el.writes[id]
+		eligible := true
+		switch {
+		case el.searched != nil && !el.searched[id]:
+			eligible = false
+			p.ruledOut.notSearched(id)
+		case id == el.self:
+			own = e.Manifest
+			el.judgeSelf(&t)
+		case !p.refused || t.silent:
+			eligible = el.judge(e, &t)
+		}
+		t.confirms = el.confirm(id, e, t.silent)
+		if t.judgement.RuledOut() {
+			p.ruledOut.byManifest(id, t.judgement.Cause)
+		} else if eligible {
+			member, _ := el.roster.ByID(id)
+			if t.archive = member.Archive; member.Mirror.Key != nil {
+				t.mirror = el.mirror(id, e)
+				p.mirrored = p.mirrored || t.mirror != nil
+			}
+			p.targets = append(p.targets, t)
+		}
+	}
+	return own
+}
+
+// sift rules out the fresh members that the atlas can, which in most searches is
+// nearly all, and returns the rest with their manifests in the cache, if they may be judged.
+func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
+	sv := el.sieve
+	sv.misses, sv.rest = el.probe.Sift(&el.state.Atlas, sv.misses), sv.rest[:0]
+	manifests := sv.manifests
+	for _, id := range ids {
+		e, cause, wanted := &el.state.Entries[id], sv.misses.Of(id), el.searched == nil || el.searched[id]
+		if cause != manifest.None && wanted && el.writes == nil && id != el.self && e.Fresh(el.start) {
+			el.plan.ruledOut.byManifest(id, cause)
+			el.confirm(id, e, false)
+			continue
+		}
+		if sv.rest = append(sv.rest, id); wanted && e.Manifest != nil {
+			manifests = append(manifests, e.Manifest)
+		}
+	}
+	if el.plan.refused = !el.mayJudge(len(manifests)); !el.plan.refused {
+		el.probe.Warm(manifests, &sv.warmer)
+	}
+	clear(manifests)
+	sv.manifests = manifests[:0]
+	return sv.rest
+}
+
+// mayJudge reports whether admission allows so many manifests to be opened. If not, the
+// search is refused, and they stay eligible. One that asks for the plan itself always gets it.
+func (el *eliminator) mayJudge(manifests int) bool {
+	if manifests <= judgedFreely || el.Explain || len(el.Why) > 0 || el.MaxFanout == 0 {
+		return true
+	}
+	return el.admit(manifests, func(id wire.NodeID) bool {
+		_, found := slices.BinarySearch(el.sieve.rest, id)
+		return found && (el.searched == nil || el.searched[id])
+	})
+}
+
+// confirm counts a member whose live beat shows that it has stored no newer roster, nor one across a fork.
+// This node has no beat, but while it recovers it may have forgotten a roster, and is silent.
+func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
+	if silent {
+		return false
+	}
+	if id != el.self {
+		if el.plan.oldest = max(el.plan.oldest, el.start.Age(e.Vouched)); !el.roster.Includes(e.RosterVersion) {
+			return false
+		}
+	}
+	el.plan.confirmed++
+	return true
+}
+
+func (el *eliminator) judgeSelf(t *target) {
+	j, current := el.cfg.JudgeSelf(el.probe)
+	if t.silent = !current; current && !t.watched {
+		t.judgement = j
+	}
+}
+
+// judge gives a member the judgement of its manifest, if that counts. It reports false if a pledge rules the member out.
+func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
+	// A manifest covers the writes of its own incarnation, up to its own sequence.
+	if t.watched && (len(t.after) != 1 || t.after[0].Incarnation != e.Version.Incarnation() || t.after[0].Seq > e.Seq) {
+		return true
+	}
+	if t.silent {
+		el.readPledges()
+		if asOf, ok := el.pledges.NeverStarted(t.id); ok {
+			el.plan.oldest, t.judgement.Cause = max(el.plan.oldest, el.start.Age(asOf)), manifest.Empty
+			return true
+		}
+		p, asOf, ok := el.pledges.Of(t.id)
+		if !ok {
+			return true
+		}
+		t.vouched = p.Kind == pledge.Sealed || p.Kind == pledge.Manifest
+		el.plan.oldest = max(el.plan.oldest, el.start.Age(asOf))
+		if p.RulesOut(el.Query) {
+			el.plan.ruledOut.byPledge(t.id)
+			return false
+		}
+		if !t.vouched {
+			return true
+		}
+	}
+	t.judgement = el.probe.Judge(e.Manifest, el.cfg.Layers)
+	el.judged(t.judgement, t.records)
+	return true
+}
+
+func (el *eliminator) readPledges() {
+	if el.pledges == nil {
+		el.pledges = new(witness.ReadPledges(el.state, el.start))
+	}
+}
+
+// mirror returns the pledge that lets this search ask a member's mirror, or nil.
+func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) *pledge.Pledge {
+	p := witness.NamingPledge(el.state, id)
+	if p == nil || e.Fresh(el.start) {
+		return p
+	}
+	if el.readPledges(); !el.pledges.Newest(id, p) {
+		return nil
+	}
+	return p
+}
+
+// readArchives notes which members the search covers.
+func (el *eliminator) readArchives() {
+	only, except := el.Archives.Only, el.Archives.Except
+	tested := el.Query.Has(query.Archive)
+	if len(only)+len(except) == 0 && !tested {
+		return
+	}
+	el.searched = slices.Repeat([]bool{len(only) == 0}, el.roster.Slots())
+	mark := func(archives []string, searched bool) (known int) {
+		for _, archive := range archives {
+			if member, ok := el.roster.ByArchive(archive); ok {
+				el.searched[member.ID], known = searched, known+1
+			}
+		}
+		return known
+	}
+	el.plan.closed = mark(only, true) == len(only) && len(only) > 0
+	mark(except, false)
+	for _, member := range el.roster.Members {
+		if tested && el.Query.Excludes(member.Archive) {
+			el.searched[member.ID] = false
+		}
+	}
+}
+
+// readTokens notes each member's latest write in each of its incarnations,
+// since a later incarnation may have lost the writes of an earlier one.
+func (el *eliminator) readTokens() {
+	if len(el.After) == 0 {
+		return
+	}
+	el.writes = map[wire.NodeID][]ask.Write{}
+	var strangers []string
+	for _, token := range el.After {
+		member, ok := el.roster.ByArchive(token.Archive)
+		if !ok {
+			if el.Archives.Has(token.Archive) {
+				strangers = append(strangers, token.Archive)
+			}
+			continue
+		}
+		list := el.writes[member.ID]
+		if i := slices.IndexFunc(list, func(w ask.Write) bool { return w.Incarnation == token.Incarnation }); i >= 0 {
+			list[i].Seq = max(list[i].Seq, token.Seq)
+		} else if token.Incarnation != 0 {
+			list = append(list, ask.Write{Incarnation: token.Incarnation, Seq: token.Seq})
+		}
+		el.writes[member.ID] = list
+	}
+	slices.Sort(strangers)
+	el.plan.strangers = slices.Compact(strangers)
+}

@@ -1,0 +1,124 @@
+package planner
+
+import (
+	"slices"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/query"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// verdicts says why the members that are not eligible were ruled out.
+type verdicts struct {
+	counts RuledOut
+	// why has an entry for each member that the request asked about.
+	why map[wire.NodeID]string
+}
+
+// explain asks for the verdicts on some archives to be kept in words.
+func (v *verdicts) explain(r *roster.Roster, archives []string) {
+	if len(archives) == 0 {
+		return
+	}
+	v.why = map[wire.NodeID]string{}
+	for _, archive := range archives {
+		if member, ok := r.ByArchive(archive); ok {
+			v.why[member.ID] = ""
+		}
+	}
+}
+
+func (v *verdicts) note(id wire.NodeID, count *int, text string) {
+	if *count++; v.why == nil {
+		return
+	}
+	if _, wanted := v.why[id]; wanted {
+		v.why[id] = text
+	}
+}
+
+func (v *verdicts) notSearched(id wire.NodeID) {
+	v.note(id, &v.counts.Collections, "ruled out: the search leaves this collection out")
+}
+
+func (v *verdicts) byPledge(id wire.NodeID) {
+	v.note(id, &v.counts.Pledge, "ruled out: it is silent, but its witnesses vouch that it has pledged to hold nothing in this area")
+}
+
+func (v *verdicts) byManifest(id wire.NodeID, cause manifest.Cause) {
+	switch cause {
+	case manifest.Area:
+		v.note(id, &v.counts.Area, "ruled out by area: its manifest shows no record there")
+	case manifest.Time:
+		v.note(id, &v.counts.Time, "ruled out by time: its manifest shows no record of that time in the area searched")
+	case manifest.Properties:
+		v.note(id, &v.counts.Properties, "ruled out by properties: its manifest shows no record with the values that the filter needs")
+	case manifest.Tags:
+		v.note(id, &v.counts.Tags, "ruled out by tags: its manifest shows none of them")
+	case manifest.Words:
+		v.note(id, &v.counts.Words, "ruled out by words: its filter proves that no record has what the search needs")
+	default:
+		v.note(id, &v.counts.Empty, "ruled out: it holds no records")
+	}
+}
+
+// explain fills in what the request asked to have explained.
+func explain(c *Coverage, j *job, p *plan, probes int) {
+	if j.Explain {
+		c.RuledOut, c.Probes = new(p.ruledOut.counts), probes
+		c.EligibleArchives = append([]string{}, p.strangers...)
+		for i := range p.targets {
+			t := &p.targets[i]
+			if c.EligibleArchives = append(c.EligibleArchives, t.archive); t.outranked {
+				c.OutrankedArchives = append(c.OutrankedArchives, t.archive)
+			}
+		}
+		slices.Sort(c.EligibleArchives)
+		slices.Sort(c.OutrankedArchives)
+	}
+	if len(j.Why) == 0 {
+		return
+	}
+	c.Verdicts = map[string]string{}
+	for _, archive := range j.Why {
+		c.Verdicts[archive] = "not in this node's roster"
+		if member, ok := j.roster.ByArchive(archive); ok {
+			c.Verdicts[archive] = p.ruledOut.why[member.ID]
+		}
+	}
+	for i := range p.targets {
+		t := &p.targets[i]
+		if _, wanted := c.Verdicts[t.archive]; wanted {
+			c.Verdicts[t.archive] = t.whyEligible() + "; " + t.describe(j.Page.Order)
+		}
+	}
+}
+
+func (t *target) whyEligible() string {
+	switch {
+	case t.silent && !t.vouched:
+		return "eligible, since it has not vouched for a manifest lately and no pledge rules it out"
+	case t.watched:
+		return "eligible, since the search must see one of its writes"
+	}
+	return "eligible, since its manifest does not rule out a match"
+}
+
+func (f *fate) describe(order query.Order) string {
+	proof := "outranked: its manifest proves that any match of its own is older than every record on this page"
+	if order == query.Oldest {
+		proof = "outranked: its manifest proves that any match of its own is newer than every record on this page"
+	}
+	switch {
+	case f.answered:
+		return "it was asked, and answered"
+	case f.outranked && f.asked:
+		return "it was asked, but its answer was not needed. It is " + proof
+	case f.outranked:
+		return "it was not asked, since it is " + proof
+	case f.asked:
+		return "it was asked, and is missing: " + string(f.reason)
+	}
+	return "it was not asked: " + string(f.reason)
+}

@@ -1,0 +1,139 @@
+package planner
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
+)
+
+// An archive whose pledge names its mirror has two machines that can answer. A request goes to the nearer or less
+// busy one. It goes to the other too if the first fails or is overdue, and the first reply counts.
+const (
+	// hedgeSlack is how long past its round trip and its queue a machine may take before it is overdue.
+	hedgeSlack = 40 * time.Millisecond
+	// Hedging an overdue request takes the credit of asksPerHedge requests, and up to hedgeBurst hedges can be saved up.
+	// Without credit a request is hedged only after a third of the deadline, so slowness everywhere cannot double the load.
+	asksPerHedge, hedgeBurst = 32, 64
+	// Machines whose costs differ by less than about evenCost share the requests.
+	evenCost = 2 * time.Millisecond
+	// A machine that has not answered is avoided for owedMemory after its last request, and one that has refused for refusedMemory.
+	owedMemory, refusedMemory = 30 * time.Second, 2 * time.Second
+)
+
+// hedgeCredit limits hedges to a share of all requests. Its zero value is full.
+type hedgeCredit struct{ debt atomic.Int64 }
+
+func (h *hedgeCredit) earn() {
+	if h.debt.Load() > 0 {
+		h.debt.Add(-1)
+	}
+}
+
+func (h *hedgeCredit) spend() bool {
+	if h.debt.Load() >= asksPerHedge*hedgeBurst {
+		return false
+	}
+	h.debt.Add(asksPerHedge)
+	return true
+}
+
+// otherOf returns the mirror of a node, or the node of a mirror.
+func otherOf(id wire.NodeID) wire.NodeID {
+	if id.IsMirror() {
+		return id.Member()
+	}
+	return id.Mirror()
+}
+
+// overdueAfter returns how long a reply may take.
+func (r route) overdueAfter(now time.Duration) time.Duration {
+	return r.RTT + r.RTT/4 + 2*r.loadAt(now) + hedgeSlack
+}
+
+// cost estimates how long a reply would take. A machine that may give none costs more than any that should.
+func (r route) cost(now time.Duration, silent bool) time.Duration {
+	const unlikely = ask.MaxDeadline
+	cost := r.RTT + r.loadAt(now)
+	switch {
+	case r.State == wire.Down:
+		return cost + 3*unlikely
+	case r.refused && now-r.heardAt < refusedMemory, r.owedSince > 0 && now-r.owedSince > r.overdueAfter(now) && now-r.askedAt < owedMemory:
+		return cost + 2*unlikely
+	case r.State == wire.Cold, silent && !r.heardLately(now):
+		return cost + unlikely
+	}
+	return cost
+}
+
+// mirrorOf returns the pledge under which this search may ask a member's mirror, or nil.
+func (cs *calls) mirrorOf(id wire.NodeID) (p *pledge.Pledge, silent bool) {
+	if !cs.plan.mirrored {
+		return nil, false
+	}
+	i, ok := findTarget(cs.plan.targets, id)
+	if !ok {
+		return nil, false
+	}
+	return cs.plan.targets[i].mirror, cs.plan.targets[i].silent
+}
+
+// choose returns the machine to ask first. Bias is added to the mirror's cost, and ranges over ±1 of the costs that count as even.
+func (cs *calls) choose(now time.Duration, id wire.NodeID, silent bool, bias float64) wire.NodeID {
+	node, mirror := cs.routeTo(id).cost(now, silent), cs.routeTo(id.Mirror()).cost(now, false)
+	even := evenCost + min(node, mirror, time.Second)/8
+	if mirror+time.Duration(bias*float64(even)) < node {
+		return id.Mirror()
+	}
+	return id
+}
+
+// sendMirrored is send for an archive with two machines.
+func (cs *calls) sendMirrored(now time.Duration, id wire.NodeID, p *pledge.Pledge, subject int, silent bool, req ask.Request) {
+	req.Mirror, req.Pledge = uint64(p.Mirror), p.Number
+	first := cs.choose(now, id, silent, 2*cs.job.rand.Float64()-1)
+	cs.credit.earn()
+	c := cs.call(now, first, subject, silent, req)
+	c.spare, c.silent = true, silent
+	if cs.cfg.Net.Link(otherOf(first)).State != wire.Down {
+		c.hedgeAt = now + cs.routeTo(first).overdueAfter(now) + 6*cs.job.lag
+	}
+	cs.nextExpiry = min(cs.nextExpiry, c.hedgeAt)
+}
+
+// hedgeOverdue sends a call's request to the other machine too, or puts that off.
+func (cs *calls) hedgeOverdue(now time.Duration, index int) {
+	c := &cs.list[index]
+	if latest := c.sent + cs.job.Deadline/3; now < latest && !cs.credit.spend() {
+		c.hedgeAt = latest
+		return
+	}
+	cs.hedge(now, index)
+}
+
+func (cs *calls) hedge(now time.Duration, index int) {
+	c := &cs.list[index]
+	c.spare, c.hedgeAt, c.twin = false, never, len(cs.list)
+	cs.job.stats.MirrorHedges.Add(1)
+	cs.call(now, otherOf(c.to), c.subject, c.silent, c.request).twin = index
+}
+
+// failOver handles the failure of a call. It reports true if the archive's other machine may yet answer,
+// and otherwise returns the reason for the archive, which is its node's.
+func (cs *calls) failOver(index int, why Reason) (Reason, bool) {
+	c := &cs.list[index]
+	if c.why = why; c.spare {
+		cs.hedge(cs.now, index)
+		return why, true
+	}
+	if c.twin == noTwin {
+		return why, false
+	}
+	twin := &cs.list[c.twin]
+	if c.to.IsMirror() && !twin.open {
+		why = twin.why
+	}
+	return why, twin.open
+}

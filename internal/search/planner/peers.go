@@ -1,0 +1,92 @@
+package planner
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// loadMemory is how long a reported load is believed.
+	loadMemory = 5 * time.Second
+	// heardMemory is how long a reply shows that a silent node is running.
+	heardMemory = 30 * time.Second
+)
+
+// peer is what past requests have shown of one member.
+type peer struct {
+	heardAt time.Duration // of the last reply; zero for none
+	load    time.Duration // as it last reported
+	// owedSince is when the first request since its last reply was sent; zero for none.
+	owedSince time.Duration
+	// stalled says that a search has given it up after a long wait, and nothing has come since.
+	stalled bool
+	askedAt time.Duration // of the last request
+	refused bool          // the last reply was no answer
+}
+
+func (p peer) loadAt(now time.Duration) time.Duration {
+	if now-p.heardAt > loadMemory {
+		return 0
+	}
+	return p.load
+}
+
+func (p peer) heardLately(now time.Duration) bool {
+	return p.heardAt > 0 && now-p.heardAt < heardMemory
+}
+
+type peers struct {
+	mu   sync.Mutex
+	byID []peer // by NodeID.Place
+}
+
+// at returns a peer's slot. The caller holds mu.
+func (ps *peers) at(id wire.NodeID) *peer {
+	if short := id.Place() + 1 - len(ps.byID); short > 0 {
+		ps.byID = append(ps.byID, make([]peer, short)...)
+	}
+	return &ps.byID[id.Place()]
+}
+
+func (ps *peers) get(id wire.NodeID) peer {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return *ps.at(id)
+}
+
+func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.at(id)
+	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK}
+}
+
+// asking notes a request to a peer, and returns what was known of it before.
+func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.at(id)
+	before := *p
+	p.owedSince, p.askedAt = cmp.Or(p.owedSince, now), now
+	return before
+}
+
+// linkBroke forgives a peer the requests that may never have reached it.
+func (ps *peers) linkBroke(id wire.NodeID) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.at(id).owedSince = 0
+}
+
+// stall marks a peer that has sent nothing since a request was sent to it.
+func (ps *peers) stall(id wire.NodeID, sent time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if p := ps.at(id); p.heardAt <= sent {
+		p.stalled = true
+	}
+}

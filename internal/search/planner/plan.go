@@ -1,0 +1,76 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// plan is what has been found out about the members for one search.
+type plan struct {
+	// targets are the eligible members, in order of id.
+	targets []target
+	// strangers are searched archives that a write token names and the roster does not.
+	strangers []string
+	ruledOut  verdicts
+
+	// confirmed counts the members whose beats show no roster newer than ours.
+	confirmed int
+	disputed  bool // the roster may be one side of a fork
+	// closed says that the search names only known members, so newcomers cannot matter.
+	closed bool
+	// oldest is the age, at the start, of the oldest beat that the search relies on.
+	oldest   time.Duration
+	mirrored bool // some target has a mirror
+	// refused says that admission has turned the search away, perhaps before its manifests were opened.
+	refused bool
+}
+
+func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
+
+// has reports whether a member is a target.
+func (p *plan) has(id wire.NodeID) bool {
+	_, found := findTarget(p.targets, id)
+	return found
+}
+
+// dropRuledOut removes the targets that proofs have ruled out since the local pass.
+func (p *plan) dropRuledOut() {
+	p.targets = slices.DeleteFunc(p.targets, func(t target) bool {
+		if t.judgement.RuledOut() {
+			p.ruledOut.byManifest(t.id, t.judgement.Cause)
+		}
+		return t.judgement.RuledOut()
+	})
+}
+
+// target is an eligible member.
+type target struct {
+	id      wire.NodeID
+	archive string
+	// manifest is the one version by which the member is judged throughout; it may be nil.
+	manifest *manifest.Manifest
+	records  int64 // by that version
+	// judgement is what that version proves. It is zero unless somebody vouches for the
+	// version, and the version covers the writes that the search must see.
+	judgement manifest.Judgement
+	after     []ask.Write
+	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
+	watched   bool           // the request has a token for it
+	silent    bool           // it has no live beat
+	vouched   bool           // it is silent, but its witnesses vouch for its manifest
+	confirms  bool           // it is counted in plan.confirmed
+
+	fate
+}
+
+// fate is what became of a target. At the end it has answered, or is outranked, or is missing for a reason.
+type fate struct {
+	asked, answered, outranked bool
+	reason                     Reason
+	sameRoster                 bool // a reply showed that it has no roster newer than ours
+}

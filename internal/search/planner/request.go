@@ -1,0 +1,64 @@
+package planner
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/model/query"
+)
+
+// DefaultDeadline is that of a search that names none.
+const DefaultDeadline = 750 * time.Millisecond
+
+// Request is one search.
+type Request struct {
+	Query    *query.Query
+	Archives query.Archives
+	// Page says which records are wanted. If it is ordered by relevance and has
+	// no weights, the planner fixes them and returns them in the result.
+	Page query.Page
+	// Aggregate asks for Result.Counts in place of records. The page must have Count.
+	Aggregate bool
+	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
+	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
+	Deadline time.Duration
+	// Waited is how long the search lay in its socket.
+	Waited time.Duration
+	// MaxFanout limits the nodes asked; negative means only the planner's own budget.
+	MaxFanout   int
+	MinCoverage float64
+	// After lists writes that the search must see.
+	After   []Token
+	Explain bool
+	// Why names archives whose fate Coverage.Verdicts should explain.
+	Why []string
+	// Memory is charged for members' replies. One that finds no room makes its sender missing.
+	Memory *memory.Account
+}
+
+// Token names one acknowledged write. With no incarnation it names whatever the
+// archive has written, so that the archive is always asked.
+type Token struct {
+	Archive          string
+	Incarnation, Seq uint64
+}
+
+// String returns the token as clients see it: incarnation.sequence.archive.
+func (t Token) String() string {
+	return strconv.FormatUint(t.Incarnation, 10) + "." + strconv.FormatUint(t.Seq, 10) + "." + t.Archive
+}
+
+// ParseToken reads what Token.String wrote.
+func ParseToken(text string) (Token, error) {
+	if parts := strings.SplitN(text, ".", 3); len(parts) == 3 && parts[2] != "" {
+		incarnation, err1 := strconv.ParseUint(parts[0], 10, 64)
+		seq, err2 := strconv.ParseUint(parts[1], 10, 64)
+		if err1 == nil && err2 == nil {
+			return Token{Archive: parts[2], Incarnation: incarnation, Seq: seq}, nil
+		}
+	}
+	return Token{}, fmt.Errorf("%.80q is not a token from a Tidewater-Write header", text)
+}

@@ -1,0 +1,142 @@
+package planner
+
+import (
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+)
+
+// Search is one search in progress. One goroutine at a time may use it.
+type Search struct {
+	planner *Planner
+	job     job
+	probe   *manifest.Probe
+	plan    plan
+	calls   calls
+	scratch *scratch
+
+	stage   stage // nil once the search is done
+	prober  *prober
+	queue   *queue // this and the rest are nil until the search has come so far
+	weigher *weigher
+	asker   *asker
+	counter *counter // in place of the asker
+}
+
+// scratch is the lists that a broad search would otherwise have to grow to a thousand items.
+type scratch struct {
+	targets   []target
+	calls     []call
+	prospects []prospect
+	sieve     sieve
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// Start begins a search. The caller then calls Step, at once and whenever wake
+// is called, until it is done. wake must not block.
+func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
+	req.Deadline = min(req.Deadline, ask.MaxDeadline)
+	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
+	s := &Search{planner: p, probe: manifest.NewProbe(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
+	s.job = job{
+		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
+		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, stats: &p.Stats, turns: &p.turns, wake: wake,
+	}
+	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
+	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
+	s.job.ticket = ticket{control: p.cfg.Admission, draw: s.job.rand.Float64()}
+	p.cfg.Admission.SearchWaited(now.Mono, max(s.job.lag, req.Waited))
+	s.plan.targets = s.scratch.targets
+
+	var groups *groups
+	var own *manifest.Manifest
+	p.cfg.View.Read(func(state *view.State) {
+		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
+		e := eliminator{job: &s.job, cfg: &p.cfg, state: state, probe: s.probe, sieve: &s.scratch.sieve, plan: &s.plan}
+		s.prober = newProber(&s.job, s.probe, groups, p.cfg.Layers)
+		e.judged = s.prober.learn
+		own = e.run(groups.ids)
+	})
+	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets), s.plan.has)
+	s.prober.begin(&s.plan, own)
+	s.stage = s.prober
+	return s
+}
+
+// Step moves the search on. It returns how long the caller may wait, if it is
+// not woken, before the next step.
+func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
+	if s.overdue(now) || s.stage == nil {
+		return 0, true
+	}
+	for s.calls.deliver(now.Mono, s.stage); s.stage != nil; s.stage = s.nextStage(now.Mono) {
+		if next, done := s.stage.step(now.Mono); !done {
+			return max(min(next, s.calls.nextExpiry, s.job.nextLook(now.Mono))-now.Mono, 0), false
+		}
+	}
+	return 0, true
+}
+
+// nextStage begins the stage after the one that is done, and returns nil after the last.
+func (s *Search) nextStage(now time.Duration) stage {
+	s.calls.forget()
+	if s.queue == nil {
+		s.plan.dropRuledOut()
+		s.queue = newQueue(&s.job, &s.plan, s.scratch.prospects, manifestBound)
+		s.scratch.prospects = s.queue.waiting
+		s.queue.admit(now)
+		if page := &s.job.Page; page.Order == query.Relevance && len(page.Weights.IDF) == 0 {
+			s.weigher = newWeigher(now, &s.job, s.planner.cfg.View, s.plan.targets, s.queue.allowed())
+			return s.weigher
+		}
+	}
+	if s.asker != nil || s.counter != nil {
+		return nil
+	}
+	if s.job.Aggregate {
+		s.counter = newCounter(now, &s.job, s.queue)
+		return s.counter
+	}
+	if s.weigher != nil {
+		s.job.Page.Weights = s.weigher.weights()
+	}
+	s.asker = newAsker(now, &s.job, s.queue)
+	return s.asker
+}
+
+// overdue reports whether it is too late to return records. An owner holds back
+// a delete only until the deadline and the grace have passed.
+func (s *Search) overdue(now clock.Instant) bool { return now.Mono > s.job.deadline+ask.Grace }
+
+// Finish ends the search and returns its result. Called before the search is
+// done, it gives up on whoever has not answered.
+func (s *Search) Finish(now clock.Instant) Result {
+	s.planner.forget(s.calls.serial)
+	s.calls.cancel(now.Mono)
+	s.calls.inbox.close()
+	o := outcome{probes: s.prober.sent, overloaded: s.plan.refused}
+	if s.asker != nil {
+		s.asker.leaveLine(now.Mono)
+		s.asker.conclude(&o, s.overdue(now))
+	}
+	if s.counter != nil {
+		s.counter.conclude(&o, s.overdue(now))
+	} else if s.job.Aggregate {
+		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
+	}
+	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.probe.Judge(m, s.planner.cfg.Layers).RuledOut() })
+
+	clear(s.plan.targets)
+	clear(s.calls.list)
+	clear(s.scratch.prospects)
+	s.scratch.targets, s.scratch.calls, s.scratch.prospects = s.plan.targets[:0], s.calls.list[:0], s.scratch.prospects[:0]
+	scratches.Put(s.scratch)
+	return result
+}

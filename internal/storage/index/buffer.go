@@ -1,0 +1,79 @@
+package index
+
+import (
+	"slices"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+)
+
+// Buffer indexes the newest records in memory, until there are enough for a
+// segment. It takes one writer at a time; readers use a View.
+type Buffer struct {
+	docs View // everything added; only the writer touches it
+
+	columns bufferColumns
+}
+
+// bufferDoc is what a search reads of a candidate before its record.
+type bufferDoc struct {
+	sort record.Time
+	span record.Span
+	box  geo.Box
+}
+
+// NewBuffer returns an empty buffer.
+func NewBuffer() *Buffer {
+	b := new(Buffer)
+	b.docs.buffer, b.docs.terms, b.docs.ids = b, newPostings(), newPostings()
+	return b
+}
+
+// Add appends a record, which must not change from then on, and returns its doc.
+func (b *Buffer) Add(r *record.Record) (doc uint32) {
+	v := &b.docs
+	doc = uint32(len(v.records))
+	v.ids = v.ids.add(r.ID, doc)
+	for _, tag := range r.Tags {
+		v.terms = v.terms.add(tag, doc)
+	}
+	for word := range r.Words() {
+		v.terms = v.terms.add(word, doc)
+		v.words++
+	}
+
+	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
+	v.root.add(&sum)
+	box := r.Shape.Bounds()
+	v.records = append(roomy(v.records), r)
+	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box})
+	v.boxes = append(roomy(v.boxes), roughen(box.West, box.South, box.East, box.North))
+	v.last.add(&sum)
+	for i, order := range leaderOrders {
+		if leader := &v.last.leaders.docs[i]; *leader == 0 || comesFirst(order, r, v.records[*leader-1]) {
+			*leader = doc + 1
+		}
+	}
+	if doc%leafDocs == leafDocs-1 {
+		v.full, v.last = append(v.full, v.last), envelope{}
+	}
+	const overhead, postingsPerTextByte = 300, 3
+	v.bytes += overhead + len(r.JSON) + len(r.Shape) + (1+postingsPerTextByte)*len(r.Text)
+	return doc
+}
+
+func comesFirst(order query.Order, a, b *record.Record) bool {
+	return order.Rank(a.Sort) > order.Rank(b.Sort) || a.Sort == b.Sort && a.ID < b.ID
+}
+
+// roomy doubles the room in a full slice. Append's own steps of a quarter would copy each element four times.
+func roomy[T any](s []T) []T {
+	if len(s) < cap(s) {
+		return s
+	}
+	return slices.Grow(s, len(s)+1)
+}
+
+// View returns what has been added so far. Only the writer may call it.
+func (b *Buffer) View() *View { return new(b.docs) }

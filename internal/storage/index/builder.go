@@ -1,0 +1,141 @@
+package index
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
+)
+
+// builder writes a segment's sections in order: the book, each row, each term with
+// its postings, and the derived sections. Write and Merge differ only in how they feed it.
+type builder struct {
+	out    pageWriter
+	layout layout
+
+	coder *coder
+	coded []byte
+
+	rows     rowWriter
+	leaves   []envelope
+	leaders  *leaderFinder
+	spans    []record.Span // of the open leaf
+	ticks    []byte
+	ids      table
+	idFilter idFilter
+
+	terms   dictionary
+	derived []SectionWriter // in the order of the list of that name
+}
+
+// newBuilder starts a segment of exactly those records. It borrows the phrase book
+// of like if that will do, and otherwise trains a new one.
+func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
+	docs := records.docs
+	if docs > MaxDocs {
+		return nil, fmt.Errorf("%w: %d records, of at most %d", ErrTooLarge, docs, MaxDocs)
+	}
+	b := &builder{
+		out:      pageWriter{w: w},
+		leaves:   make([]envelope, leaves(uint32(docs))),
+		leaders:  newLeaderFinder(uint32(docs)),
+		ticks:    make([]byte, 0, leaves(uint32(docs))*tickBytes),
+		ids:      newTable(docs),
+		idFilter: emptyIDFilter(docs),
+	}
+	b.rows.out, b.terms = &b.out, newDictionary(&b.out)
+	for _, d := range derived {
+		b.derived = append(b.derived, d.Start(docs))
+	}
+	if like != nil {
+		b.coder, b.layout.BookInfo = like.lend(records), like.layout.BookInfo
+	}
+	if b.coder == nil {
+		b.coder, b.layout.BookInfo = train(records)
+	}
+	const docBytes = 300 // a little more than most take
+	b.out.buf = make([]byte, 0, min(len(b.coder.book)+docs*docBytes, writeBytes+spareBytes))
+	b.layout.Book = b.out.write(b.coder.book)
+	return b, nil
+}
+
+// encode compresses a body. The result is valid until the next call.
+func (b *builder) encode(body []byte, f *facts) []byte {
+	b.coded = b.coder.encode(b.coded[:0], body, f)
+	return b.coded
+}
+
+// addRow adds the next doc and returns its number.
+func (b *builder) addRow(r *row) uint32 {
+	doc := b.layout.Docs
+	b.layout.Docs++
+	b.layout.Words += int64(r.words)
+	b.rows.add(r)
+	b.leaders.add(doc, r)
+	id := keyOf(r.id)
+	b.ids.add(id.hash, doc)
+	b.idFilter.add(id)
+	s := envelopeOf(r)
+	b.leaves[doc>>leafBits].add(&s)
+	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
+		b.closeLeaf()
+	}
+	return doc
+}
+
+func (b *builder) closeLeaf() {
+	b.ticks, b.spans = appendTicks(b.ticks, b.spans, b.leaves[len(b.ticks)/tickBytes].spans), b.spans[:0]
+}
+
+// startTerms follows the last row.
+func (b *builder) startTerms() {
+	b.layout.UsualSort = usualSort(b.leaves)
+	b.layout.Groups = b.rows.finish()
+	if len(b.spans) > 0 {
+		b.closeLeaf()
+	}
+	b.layout.Tree = writeTree(&b.out, b.leaves, b.leaders.levels)
+	b.layout.Ticks = b.out.write(b.ticks)
+	b.layout.IDs = b.out.write(b.ids)
+	b.coder, b.leaves, b.leaders, b.ticks, b.ids = nil, nil, nil, nil, nil
+	b.endSection(recordsSection, recordsVersion)
+	b.out.align()
+	b.out.write(b.idFilter.finish())
+	b.idFilter = nil
+	b.endSection(idFilterSection, idFilterVersion)
+}
+
+// usualSort returns the median of the leaves' latest times. A few old or mistyped dates do not move it, as they would a mean.
+func usualSort(leaves []envelope) record.Time {
+	ends := make([]record.Time, max(len(leaves), 1))
+	for i := range leaves {
+		ends[i] = leaves[i].sorts.End
+	}
+	slices.Sort(ends)
+	return ends[len(ends)/2]
+}
+
+// endSection lists what was written since the last section.
+func (b *builder) endSection(name string, version uint64) {
+	e := sectionEntry{name: name, version: version, required: name == recordsSection}
+	if n := len(b.layout.sections); n > 0 {
+		e.At = b.layout.sections[n-1].At + b.layout.sections[n-1].Len
+	}
+	e.Len = b.out.offset() - e.At
+	b.layout.sections = append(b.layout.sections, e)
+}
+
+// finish follows the last term.
+func (b *builder) finish() error {
+	b.terms.finish(&b.layout.termsHead)
+	b.endSection(termsSection, words.Version)
+	for i, d := range derived {
+		if err := b.derived[i].Finish(&b.out); err != nil {
+			return fmt.Errorf("section %s: %w", d.Name, err)
+		}
+		b.endSection(d.Name, d.Version)
+	}
+	return b.out.finish(&b.layout)
+}

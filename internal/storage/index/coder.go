@@ -1,0 +1,101 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/transport/wire"
+)
+
+// coder compresses bodies against a book. It is safe for concurrent use.
+type coder struct {
+	book     book
+	factual  bool
+	passages *passages       // nil if the book has none
+	slots    [1 << 16]uint16 // an open hash table of phrase+1, under a third full
+}
+
+func newCoder(b book, info bookInfo) *coder {
+	c := &coder{book: b, factual: info.Phrases > 0 && b.factual(), passages: indexPassages(b[len(b)-int(info.Passages):])}
+	for i := range int(info.Phrases) {
+		if phrase := b.phrase(i); len(phrase) > 0 {
+			*c.slot(phrase, len(phrase)) = uint16(i + 1)
+		}
+	}
+	return c
+}
+
+// slot returns the slot that holds the piece text[:n], or the free one where it belongs.
+func (c *coder) slot(text []byte, n int) *uint16 {
+	if n >= slotBytes {
+		at := uint16(xxh3.Hash(text[:n]))
+		for c.slots[at] != 0 && !bytes.Equal(c.book.phrase(int(c.slots[at])-1), text[:n]) {
+			at++
+		}
+		return &c.slots[at]
+	}
+	// A short piece is compared as the two words that its slot in the book would be.
+	if len(text) < slotBytes {
+		text = append(make([]byte, 0, slotBytes), text...)[:slotBytes]
+	}
+	low := le.Uint64(text) & (1<<uint(8*n) - 1)
+	high := le.Uint64(text[8:])&(1<<uint(8*max(n-8, 0))-1) | uint64(n)<<56
+	for at := uint16((low*mixer + high) * mixer >> 48); ; at++ {
+		slot := &c.slots[at]
+		if *slot == 0 {
+			return slot
+		}
+		if have := c.book[(int(*slot)-1)*slotBytes:][:slotBytes]; le.Uint64(have) == low && le.Uint64(have[8:]) == high {
+			return slot
+		}
+	}
+}
+
+// mixer spreads the bits of what it multiplies towards the top.
+const mixer = 0x9e3779b97f4a7c15
+
+func (c *coder) encode(dst, body []byte, f *facts) []byte {
+	for p := range pieces(body, f, c.factual, c.passages) {
+		text := body[p.at:]
+		switch p.kind {
+		case idPiece:
+			dst = append(dst, codeID)
+		case factPiece:
+			dst = append(dst, codeHot+byte(p.fact))
+		case copyPiece:
+			dst = binary.AppendUvarint(binary.AppendUvarint(append(dst, codeCopy), uint64(p.n)), uint64(p.distance))
+		case digitsPiece:
+			for text = text[:p.n]; len(text) >= 2; text = text[2:] {
+				dst = append(dst, codePair+(text[0]-'0')*10+text[1]-'0')
+			}
+			if len(text) == 1 {
+				dst = append(dst, codeDigit+text[0]-'0')
+			}
+		case phrasePiece:
+			switch i := int(*c.slot(text, p.n)) - 1; {
+			case i < 0:
+				dst = appendUnknown(dst, text[:p.n])
+			case i < hotPhrases:
+				dst = append(dst, codeHot+byte(i))
+			default:
+				dst = append(dst, codeCold+byte((i-hotPhrases)>>8), byte(i-hotPhrases))
+			}
+		}
+	}
+	return dst
+}
+
+func appendUnknown(dst, piece []byte) []byte {
+	letters, n := uint64(0), len(piece)-1
+	small := piece[0] == ' ' && n >= 1 && n <= maxLetters
+	for i := n; small && i > 0; i-- {
+		letters, small = letters<<5|uint64(piece[i]-'a'), piece[i]-'a' < 26
+	}
+	if !small {
+		return wire.AppendBytes(append(dst, codeRaw), piece)
+	}
+	dst = le.AppendUint64(append(dst, codeLetters+byte(n-1)), letters)
+	return dst[:len(dst)-8+(5*n+7)/8]
+}

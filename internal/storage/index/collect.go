@@ -1,0 +1,135 @@
+package index
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/transport/wire"
+)
+
+// noRank is below every rank, and unlike the least int64 it can be negated.
+const noRank = -math.MaxInt64
+
+// candidate is a match that may make the page. Its id is read only to break a tie.
+type candidate struct {
+	rank int64
+	part int32
+	doc  uint32
+}
+
+// kept is a candidate that the collector holds. Its id is empty until it has been read.
+type kept struct {
+	candidate
+	id string
+}
+
+// collector keeps the best matches: a page, and one more to show that more exist.
+type collector struct {
+	parts   []contents
+	archive string
+	after   *query.Position
+	size    int
+	// No match ranked outside [floor, ceiling] can make the page.
+	floor, ceiling int64
+	best           []kept // once full, a heap with the worst at its root
+}
+
+func (c *collector) reset(parts []contents, archive string, p query.Page) {
+	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, noRank, math.MaxInt64, c.best[:0]}
+	if p.After != nil {
+		c.ceiling = p.After.Rank
+	}
+	if p.Floor != nil {
+		c.floor = max(*p.Floor, noRank)
+	}
+}
+
+// wants reports whether a match ranked from low to high may make the page.
+func (c *collector) wants(low, high int64) bool { return high >= c.floor && low <= c.ceiling }
+
+func (c *collector) id(m *kept) string {
+	if m.id == "" {
+		m.id = c.parts[m.part].id(m.doc)
+	}
+	return m.id
+}
+
+// tie returns the id of the last match that is kept, if no more can be and it has that rank.
+func (c *collector) tie(rank int64) (id string, ok bool) {
+	if len(c.best) < c.size || rank != c.best[0].rank {
+		return "", false
+	}
+	return c.id(&c.best[0]), true
+}
+
+// compare is negative if a comes first.
+func (c *collector) compare(a, b *kept) int {
+	switch {
+	case a.rank > b.rank:
+		return -1
+	case a.rank < b.rank:
+		return 1
+	}
+	return strings.Compare(c.id(a), c.id(b))
+}
+
+func (c *collector) offer(offered candidate) {
+	if !c.wants(offered.rank, offered.rank) {
+		return
+	}
+	m := kept{candidate: offered}
+	if c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0 {
+		return
+	}
+	if len(c.best) < c.size {
+		if c.best = append(c.best, m); len(c.best) < c.size {
+			return
+		}
+		for i := c.size/2 - 1; i >= 0; i-- {
+			c.sink(i)
+		}
+	} else if c.compare(&m, &c.best[0]) < 0 {
+		c.best[0] = m
+		c.sink(0)
+	}
+	c.floor = c.best[0].rank
+}
+
+// sink restores the heap below i. (container/heap would box every candidate.)
+func (c *collector) sink(i int) {
+	for h := c.best; 2*i+1 < len(h); {
+		worse := 2*i + 1
+		if worse+1 < len(h) && c.compare(&h[worse+1], &h[worse]) > 0 {
+			worse++
+		}
+		if c.compare(&h[worse], &h[i]) <= 0 {
+			return
+		}
+		h[i], h[worse], i = h[worse], h[i], worse
+	}
+}
+
+// page gives r the hits in order, and says whether any match comes after them.
+func (c *collector) page(r *Result, f Fetch) {
+	for _, m := range c.best {
+		c.parts[m.part].warmRow(m.doc)
+	}
+	for i := range c.best {
+		c.id(&c.best[i])
+	}
+	slices.SortFunc(c.best, func(a, b kept) int { return c.compare(&a, &b) })
+	for _, m := range c.best[:min(len(c.best), c.size-1)] {
+		// The id must outlive the mapping. Should r.text move, the earlier ones keep the old array.
+		start := len(r.text)
+		r.text = append(r.text, m.id...)
+		r.Hits = append(r.Hits, Hit{Rank: m.rank, ID: wire.Lent(r.text[start:]), Part: int(m.part), Doc: m.doc})
+	}
+	for i := 0; i < min(f.Hits, len(r.Hits)) && len(r.text) < f.Bytes; i++ {
+		hit, start := &r.Hits[i], len(r.text)
+		r.text = c.parts[hit.Part].appendBody(r.text, hit.Doc)
+		hit.Body = slices.Clip(r.text[start:])
+	}
+	r.More = len(c.best) == c.size
+}

@@ -1,0 +1,128 @@
+package index
+
+import (
+	"cmp"
+	"sync"
+
+	"tidewater/internal/model/bucket"
+	"tidewater/internal/model/query"
+)
+
+// costlySteps is the work, about a millisecond's, after which a search shares out the parts that it has left.
+var costlySteps = 32 << 10
+
+// Helper searches one part for a costly search, and reports whether there are more.
+// Any goroutine may call it at any time, or none: the search does what is left.
+type Helper func() (more bool)
+
+// request is all that defines a search.
+type request struct {
+	parts   []Part
+	archive string
+	query   *query.Query
+	page    query.Page
+	stop    func() bool
+}
+
+// crew shares the parts of one search between the searcher that began it and its helpers.
+type crew struct {
+	request
+	busy sync.WaitGroup // helpers that have a part
+
+	mu    sync.Mutex
+	left  []candidate // the parts that nobody has taken
+	floor int64       // no match below it can make the page
+	// What the helpers have found.
+	found    []candidate
+	count    int64
+	counters []bucket.Counter
+	err      error
+}
+
+// shareOut is called, at most once, in the middle of a part.
+func (s *searcher) shareOut() {
+	if len(s.left) > 0 {
+		s.crew = &crew{request: s.request, left: s.left, floor: s.top.floor, counters: countersOf(s.request.page.Groupings)}
+		s.left = nil
+		s.share(s.crew.help)
+	}
+}
+
+// nextPart returns a part that nobody has searched, if there is one.
+func (s *searcher) nextPart() (part int32, ok bool) {
+	left := &s.left
+	if c := s.crew; c != nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		left, c.floor = &c.left, max(c.floor, s.top.floor)
+	}
+	if len(*left) == 0 {
+		return 0, false
+	}
+	part, *left = (*left)[0].part, (*left)[1:]
+	return part, true
+}
+
+func (c *crew) help() (more bool) {
+	c.mu.Lock()
+	if len(c.left) == 0 {
+		c.mu.Unlock()
+		return false
+	}
+	part, floor := c.left[0].part, c.floor
+	c.left = c.left[1:]
+	c.busy.Add(1)
+	defer c.busy.Done()
+	c.mu.Unlock()
+
+	s := searchers.Get().(*searcher)
+	defer s.release()
+	err := s.searchOne(c.request, part, floor)
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil {
+		c.err, c.left = cmp.Or(c.err, err), nil
+		return false
+	}
+	for _, m := range s.top.best {
+		c.found = append(c.found, m.candidate)
+	}
+	mergeCounters(c.counters, s.groups.counters)
+	c.count, c.floor = c.count+s.count, max(c.floor, s.top.floor)
+	return len(c.left) > 0
+}
+
+func (s *searcher) searchOne(req request, part int32, floor int64) (err error) {
+	read := beginReading()
+	defer read.end(&err)
+	defer guard(&err, trapFaults())
+	s.begin(req, read)
+	s.top.floor = floor
+	return s.searchPart(part)
+}
+
+// dismiss waits for the helpers, and lets no more begin. They use the caller's snapshot, so it comes before any return.
+func (s *searcher) dismiss() {
+	if c := s.crew; c != nil {
+		c.mu.Lock()
+		c.left = nil
+		c.mu.Unlock()
+		c.busy.Wait()
+	}
+}
+
+// gatherHelp adds what the helpers have found to the page and the count.
+func (s *searcher) gatherHelp() error {
+	c := s.crew
+	if c == nil {
+		return nil
+	}
+	s.dismiss()
+	for _, m := range c.found {
+		s.top.offer(m)
+	}
+	s.count += c.count
+	mergeCounters(s.groups.counters, c.counters)
+	return c.err
+}

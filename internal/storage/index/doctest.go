@@ -1,0 +1,251 @@
+package index
+
+import (
+	"strings"
+	"sync"
+	"unicode"
+
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
+)
+
+// docTest is a condition that terms cannot settle: one on a property or an id, or a place or
+// a time that the walk of the tree does not apply. Columns and envelopes say which docs
+// surely meet it and which may, and the few in between are read.
+type docTest struct {
+	query  *query.Query
+	source testable
+	poll   *poller
+	reader property.Reader
+
+	// Of a test of datetime that holds only times: a span around those, and whether it has no others.
+	byTime, oneSpan bool
+	times           record.Span
+
+	// What the columns say of the leaves in [first, end). If whole, they say the same of each.
+	first, end   uint32
+	whole        bool
+	sure, unsure blockMasks
+}
+
+// testable is a source's part in a docTest.
+type testable interface {
+	// columnsAt returns the columns of the leaves in [first, end), which has leaf. It reports false if those have none.
+	columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool)
+	// sortedIn returns the docs of a mask whose sort time is in span.
+	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
+	sortOf(doc uint32) record.Time
+	// mayMeet is false only if no doc of a leaf meets a condition of place or time.
+	mayMeet(q *query.Query, leaf uint32) bool
+	meets(t *docTest, doc uint32, s *searcher) bool
+}
+
+// compileTest returns the condition of a docTest, behind any terms that its matches must have.
+func (p *plan) compileTest(q *query.Query) *condition {
+	c := p.new(opTest)
+	c.test = newDocTest(q)
+	terms := wordsNeeded(q)
+	if len(terms) == 0 {
+		return c
+	}
+	all := p.overTerms(opAnd, terms)
+	all.add(c)
+	return all
+}
+
+// wordsNeeded returns a few words that a title or description has if it passes q: the
+// ASCII letters and digits that stand between two spaces, where every tokenizer parts words.
+func wordsNeeded(q *query.Query) (terms []string) {
+	const most = 4
+	if q.Op != query.Property || q.Test.Name != "title" && q.Test.Name != "description" {
+		return nil
+	}
+	for _, run := range q.Test.Runs() {
+		tokens := strings.Split(run, " ")
+		for i := 1; i < len(tokens)-1 && len(terms) < most; i++ {
+			if split := words.Split(tokens[i]); len(split) == 1 && split[0] == strings.ToLower(tokens[i]) && !strings.ContainsFunc(tokens[i], isOdd) {
+				terms = append(terms, split[0])
+			}
+		}
+	}
+	return terms
+}
+
+func isOdd(c rune) bool { return c > unicode.MaxASCII || !unicode.IsLetter(c) && !unicode.IsDigit(c) }
+
+func newDocTest(q *query.Query) *docTest {
+	t := &docTest{query: q}
+	if q.Op == query.Property && q.Test.Name == "datetime" {
+		t.times, t.byTime = q.Test.Times()
+		t.oneSpan = len(q.Test.Edges) == 2
+	}
+	return t
+}
+
+func (t *docTest) bind(source testable, s *searcher) {
+	t.source, t.poll, t.first, t.end = source, &s.poll, 0, 0
+}
+
+// inColumns reports whether columns have the values that t tests.
+func (t *docTest) inColumns() bool {
+	return t.query.Op == query.Property && !record.IsCore(t.query.Test.Name)
+}
+
+// load reads what the columns say of a leaf and its neighbours, and returns its index in sure and unsure.
+// For a test by time, sure has the docs with no datetime.
+func (t *docTest) load(leaf uint32) uint32 {
+	if leaf < t.first || leaf >= t.end {
+		b, first, end, ok := t.source.columnsAt(leaf)
+		t.first, t.end, t.whole = first, end, !ok || b.count == 0
+		t.sure, t.unsure = blockMasks{}, blockMasks{}
+		switch {
+		case !ok:
+			t.unsure[0] = allDocs
+		case t.byTime:
+			b.marked(undatedDocs, &t.sure)
+		default:
+			b.marked(overflowDocs, &t.unsure)
+			if c, ok := b.find(t.query.Test.Name); ok {
+				t.poll.spend(c.pick(t.query.Test, &t.sure, &t.unsure))
+			}
+		}
+	}
+	if t.whole {
+		return 0
+	}
+	return leaf - t.first
+}
+
+// seek is as for a condition. It reads no further than the block of leaf.
+func (t *docTest) seek(leaf uint32, docs uint32) uint32 {
+	if leaf >= leaves(docs) {
+		return exhausted
+	}
+	if !t.inColumns() {
+		return leaf
+	}
+	i := t.load(leaf)
+	for t.sure[i]|t.unsure[i] == 0 {
+		if i, leaf = i+1, leaf+1; t.whole || leaf == t.end {
+			return t.end
+		}
+	}
+	return leaf
+}
+
+// sort parts the docs of want that surely meet t from those that must be read.
+func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
+	switch op := t.query.Op; {
+	case t.inColumns():
+		i := t.load(leaf)
+		return want & t.sure[i], want & t.unsure[i] &^ t.sure[i]
+	case t.byTime:
+		i := t.load(leaf)
+		if want = t.source.sortedIn(leaf, want&^t.sure[i], t.times); !t.oneSpan {
+			want = keep(leaf, want, func(doc uint32) bool { return t.query.Test.Has(property.OfTime(t.source.sortOf(doc))) })
+		}
+		return want &^ t.unsure[i], want & t.unsure[i]
+	case op != query.Property && op != query.ID && !t.source.mayMeet(t.query, leaf):
+		return 0, 0
+	}
+	return 0, want
+}
+
+// mask is as for a condition.
+func (t *docTest) mask(leaf uint32, want uint64, exact *searcher) uint64 {
+	sure, unsure := t.sort(leaf, want)
+	if exact == nil {
+		return sure | unsure
+	}
+	return sure | keep(leaf, unsure, func(doc uint32) bool { return !t.poll.step() && t.source.meets(t, doc, exact) })
+}
+
+// passes tests the property in a stored body.
+func (t *docTest) passes(body []byte) bool {
+	const bytesPerStep = 32
+	t.poll.spend(len(body) / bytesPerStep)
+	return t.query.Test.Passes(&t.reader, body)
+}
+
+func (seg *reader) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
+	var sum envelope
+	switch seg.envelope(0, leaf, &sum); {
+	case !span.Overlaps(sum.sorts):
+		return 0
+	case span.Contains(sum.sorts):
+		return mask
+	}
+	rows := seg.rowsOf(leaf)
+	return rows.sortedIn(mask, span)
+}
+
+func (seg *reader) sortOf(doc uint32) record.Time {
+	rows := seg.rowsOf(doc >> leafBits)
+	return rows.sort(doc)
+}
+
+func (seg *reader) mayMeet(q *query.Query, leaf uint32) bool {
+	var sum envelope
+	if seg.envelope(0, leaf, &sum); q.Op == query.During {
+		return q.Span.Overlaps(sum.spans)
+	}
+	return sum.traits&hasShape != 0 && q.Region.Bounds().Intersects(sum.box)
+}
+
+func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
+	var r record.Record
+	switch rows := seg.rowsOf(doc >> leafBits); t.query.Op {
+	case query.Property:
+		seg.text = seg.appendBody(seg.text[:0], doc)
+		return t.passes(seg.text)
+	case query.During:
+		return rows.overlaps(doc, t.query.Span)
+	case query.ID:
+		r.ID = seg.id(doc)
+	default:
+		s.shape = rows.footprint(s.shape, doc)
+		r.Shape = s.shape
+	}
+	return t.query.Match(&r)
+}
+
+// bufferLeaves is the size of a buffer's blocks of columns. The docs after its last whole block are read.
+const bufferLeaves = 8
+
+// bufferColumns is the columns of a Buffer. The first search that needs a block builds it.
+type bufferColumns struct{ blocks sync.Map }
+
+func (v *View) columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool) {
+	first = leaf - leaf%bufferLeaves
+	if end = first + bufferLeaves; end<<leafBits > v.size() {
+		return b, first, end, false
+	}
+	encoded, ok := v.buffer.columns.blocks.Load(first)
+	if !ok {
+		var builder blockBuilder
+		var reader property.Reader
+		for doc, r := range v.records[first<<leafBits : end<<leafBits] {
+			builder.addRecord(&reader, uint16(doc), r)
+		}
+		encoded, _ = v.buffer.columns.blocks.LoadOrStore(first, builder.encode())
+	}
+	bytes, _ := encoded.([]byte)
+	return readColumnBlock(heapStretch(bytes)), first, end, true
+}
+
+func (v *View) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
+	return keep(leaf, mask, func(doc uint32) bool { return span.Start <= v.docs[doc].sort && v.docs[doc].sort <= span.End })
+}
+
+func (v *View) sortOf(doc uint32) record.Time { return v.docs[doc].sort }
+
+func (v *View) mayMeet(*query.Query, uint32) bool { return true }
+
+func (v *View) meets(t *docTest, doc uint32, _ *searcher) bool {
+	if t.query.Op == query.Property {
+		return t.passes(v.records[doc].JSON)
+	}
+	return t.query.Match(v.records[doc])
+}

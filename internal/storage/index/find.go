@@ -1,0 +1,91 @@
+package index
+
+import "tidewater/internal/base/cpu"
+
+// FindIDs yields each live doc of parts that has one of ids. What it yields counts only if it returns no error.
+func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err error) {
+	f := finder{parts: parts, ids: ids, yield: yield, reading: beginReading()}
+	defer f.reading.end(&err)
+	defer guard(&err, trapFaults())
+	for p, part := range parts {
+		switch source := part.Source.(type) {
+		case *View:
+			for i, id := range ids {
+				doc, ok := source.findID(id)
+				f.found(i, p, doc, ok)
+			}
+		case *Segment:
+			f.findIn(source, p)
+		}
+	}
+	for range f.waiting {
+		f.start(probe{})
+	}
+	return nil
+}
+
+// finder looks for ids in segments. Each probe waits for some later ones to start, while its memory is fetched.
+type finder struct {
+	parts   []Part
+	ids     []Key
+	yield   func(id, part int, doc uint32)
+	reading *reading
+	reader  *reader // the last that was needed
+	waiting [32]probe
+	started uint
+}
+
+// probe is the search for one id in one segment.
+type probe struct {
+	segment  *Segment
+	part, id int
+	block    uint64 // of the segment's id filter
+}
+
+// findIn seeks all the ids in one segment. Many overlap with one another, and a few with those of the next segments.
+func (f *finder) findIn(seg *Segment, part int) {
+	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
+	if len(ids) < ahead || len(filter) == 0 {
+		for i := range ids {
+			f.start(probe{segment: seg, part: part, id: i})
+		}
+		return
+	}
+	for i, id := range ids {
+		if i+ahead < len(ids) {
+			cpu.PrefetchAt(&filter[filter.blockOf(ids[i+ahead])*cacheLine])
+		}
+		if seg.mayHaveID(id, filter.blockOf(id)) {
+			f.lookUp(probe{segment: seg, part: part, id: i})
+		}
+	}
+}
+
+// start begins a probe, unless it is the zero one, and ends the one that has waited longest.
+func (f *finder) start(next probe) {
+	if seg := next.segment; seg != nil && len(seg.idFilter) > 0 {
+		next.block = seg.idFilter.blockOf(f.ids[next.id])
+		cpu.Prefetch(seg.idFilter[next.block*cacheLine:][:1])
+	}
+	slot := &f.waiting[f.started%uint(len(f.waiting))]
+	p := *slot
+	*slot, f.started = next, f.started+1
+	if p.segment != nil && (len(p.segment.idFilter) == 0 || p.segment.mayHaveID(f.ids[p.id], p.block)) {
+		f.lookUp(p)
+	}
+}
+
+// lookUp goes to the segment's id table.
+func (f *finder) lookUp(p probe) {
+	if f.reader == nil || f.reader.Segment != p.segment {
+		f.reader = f.reading.of(p.segment)
+	}
+	doc, ok := f.reader.findID(f.ids[p.id])
+	f.found(p.id, p.part, doc, ok)
+}
+
+func (f *finder) found(id, part int, doc uint32, ok bool) {
+	if ok && !f.parts[part].Deleted.Has(doc) {
+		f.yield(id, part, doc)
+	}
+}

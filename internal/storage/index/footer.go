@@ -1,0 +1,303 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// A segment file is a body of sections, and a footer that lists them. Fixed-size
+// numbers are little-endian, and checksums are CRC-32C.
+//
+//	+----------------------+  -+
+//	| phrase book          |   |  book.go
+//	| groups of rows       |   |  rows.go: ids, footprints, times and bodies
+//	| group offsets        |  section "records"
+//	| tree                 |   |  tree.go: a box and a time range over runs of docs
+//	| ticks                |   |  ticks.go: roughly when each doc is
+//	| id table             |   |  table.go
+//	+----------------------+  -+
+//	| section "id filter"  |  idfilter.go; a segment may lack it
+//	+----------------------+  -+
+//	| postings, terms      |   |  postings.go, terms.go
+//	| term keys, blocks    |  section "terms"
+//	| term table           |   |
+//	+----------------------+  -+
+//	| other sections       |  sections.go
+//	+----------------------+
+//	| page checksums       |  u32 for each 4 KiB of the body, which is all above
+//	| parity               |  parity.go
+//	| copy of the footer   |  which is all below
+//	| directory            |  wire fields: the lengths of the body and the parity, and an entry for each section
+//	| directory length u32 |
+//	| checksum u32         |  of the directory, its length and the format
+//	| format u32           |
+//	| "TWSG"               |
+//	+----------------------+
+//
+// Every later format must end in the same way from the directory on, so that it can be told from damage.
+//
+// A section's name fixes how it is read, and its version says which code derived its content.
+// A reader skips a section that it does not know, unless that is marked as required.
+const (
+	// Version is the segment format that this package writes.
+	Version = 4
+
+	magic          = "TWSG"
+	maxFooterBytes = 64 << 10 // as far as a copy is sought
+	tailBytes      = 12       // from the checksum on
+
+	recordsSection, recordsVersion = "records", 1
+	// The version of termsSection is that of the tokenizer.
+	termsSection = "terms"
+)
+
+// The fields of the directory, and of each entry in it.
+const (
+	tagBody      = 1*wire.Field | wire.Number | wire.Required
+	tagSection   = 2*wire.Field | wire.Blob | wire.Required
+	tagParity    = 3*wire.Field | wire.Number | wire.Required
+	tagParitySum = 4*wire.Field | wire.Number | wire.Required
+	tagCopied    = 5*wire.Field | wire.Number | wire.Required
+
+	tagName     = 1*wire.Field | wire.Blob | wire.Required
+	tagVersion  = 2*wire.Field | wire.Number | wire.Required
+	tagRequired = 3*wire.Field | wire.Number | wire.Required
+	tagAt       = 4*wire.Field | wire.Number | wire.Required
+	tagLen      = 5*wire.Field | wire.Number | wire.Required
+	tagHead     = 6*wire.Field | wire.Blob | wire.Required
+)
+
+// layout says where everything is.
+type layout struct {
+	Body, Parity uint64 // lengths in bytes
+	copied       bool   // the footer is there twice
+	oneCopy      bool   // and only one of the two is sound
+	ParitySum    uint32
+	recordsHead
+	termsHead
+	sections []sectionEntry
+}
+
+// sectionEntry is one section as the directory lists it.
+type sectionEntry struct {
+	name     string
+	version  uint64
+	required bool
+	extent
+}
+
+// recordsHead and termsHead are stored in their sections' entries, so that opening reads only the footer.
+type recordsHead struct {
+	Docs                           uint32
+	BookInfo                       bookInfo
+	UsualSort                      record.Time
+	Book, Groups, Tree, Ticks, IDs extent
+}
+
+type termsHead struct {
+	Words                          int64
+	TermKeys, TermIndex, TermTable extent
+}
+
+// head returns the struct that a section's entry stores, or nil.
+func (l *layout) head(name string) any {
+	switch name {
+	case recordsSection:
+		return &l.recordsHead
+	case termsSection:
+		return &l.termsHead
+	}
+	return nil
+}
+
+// section returns the entry with that name, or the zero one. No version is zero.
+func (l *layout) section(name string) sectionEntry {
+	if i := slices.IndexFunc(l.sections, func(e sectionEntry) bool { return e.name == name }); i >= 0 {
+		return l.sections[i]
+	}
+	return sectionEntry{}
+}
+
+// footer encodes what follows the parity.
+func (l *layout) footer() (b []byte, err error) {
+	b = wire.AppendUint(b, tagBody, l.Body)
+	b = wire.AppendUint(wire.AppendUint(b, tagParity, l.Parity), tagParitySum, l.ParitySum)
+	b = wire.AppendFlag(b, tagCopied, true)
+	for _, e := range l.sections {
+		entry := wire.AppendUint(wire.AppendBlob(nil, tagName, e.name), tagVersion, e.version)
+		entry = wire.AppendFlag(entry, tagRequired, e.required)
+		entry = wire.AppendUint(wire.AppendUint(entry, tagAt, e.At), tagLen, e.Len)
+		if head := l.head(e.name); head != nil {
+			encoded, err := binary.Append(nil, le, head)
+			if err != nil {
+				return nil, err
+			}
+			entry = wire.AppendBlob(entry, tagHead, encoded)
+		}
+		b = wire.AppendBlob(b, tagSection, entry)
+	}
+	return bytes.Repeat(appendTail(b, Version), 2), nil
+}
+
+func appendTail(directory []byte, format uint32) []byte {
+	b := le.AppendUint32(directory, uint32(len(directory)))
+	b = le.AppendUint32(b, footerSum(b, format))
+	return append(le.AppendUint32(b, format), magic...)
+}
+
+func footerSum(directory []byte, format uint32) uint32 {
+	return checksum(le.AppendUint32(slices.Clip(directory), format))
+}
+
+// readFooter returns a file's layout, and its body with the page checksums and the parity.
+func readFooter(data []byte) (l layout, rest []byte, err error) {
+	if l, rest, err = readLastFooter(data, 1); !errors.Is(err, ErrCorrupt) {
+		return l, rest, err
+	}
+	// The copy ends its own length before the end of the file.
+	for n := 4 + tailBytes; n <= min(len(data)/2, maxFooterBytes); n++ {
+		if end := len(data) - n; string(data[end-len(magic):end]) == magic && int(le.Uint32(data[end-tailBytes-4:])) == n-tailBytes-4 {
+			if copied, rest, err := readLastFooter(data[:end], 0); err == nil && copied.copied {
+				copied.oneCopy = true
+				return copied, rest, nil
+			}
+		}
+	}
+	return l, nil, err
+}
+
+// readLastFooter is readFooter for the footer that data ends with. So many copies precede it, if it has any.
+func readLastFooter(data []byte, copies int) (l layout, rest []byte, err error) {
+	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
+		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
+	}
+	rest, tail := data[:len(data)-tailBytes], data[len(data)-tailBytes:]
+	sum, format := le.Uint32(tail), le.Uint32(tail[4:])
+	if format == 2 || format == 3 {
+		rest, err = l.readFixed(rest, sum)
+	} else {
+		rest, err = l.readTagged(rest, sum, format)
+	}
+	if err != nil {
+		return l, nil, err
+	}
+	if footer := data[len(rest):]; l.copied && copies > 0 {
+		l.oneCopy, rest = !bytes.HasSuffix(rest, footer), rest[:max(len(rest)-len(footer), 0)]
+	}
+	outside := func(e sectionEntry) bool { return e.At > l.Body || e.Len > l.Body-e.At }
+	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || slices.ContainsFunc(l.sections, outside) ||
+		l.Body > uint64(len(rest)) || l.Parity != 0 && l.Parity != parityLen(l.Body) ||
+		l.Body+4*pageCount(l.Body)+l.Parity != uint64(len(rest)) {
+		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
+	}
+	return l, rest, nil
+}
+
+var errFooterSum = fmt.Errorf("%w: its footer fails its checksum", ErrCorrupt)
+
+// readTagged reads the directory that data ends with, and returns what is before it.
+func (l *layout) readTagged(data []byte, sum, format uint32) (rest []byte, _ error) {
+	end := len(data) - 4
+	start := int64(end) - int64(le.Uint32(data[end:]))
+	if start < 0 || footerSum(data[start:], format) != sum {
+		return nil, errFooterSum
+	}
+	if format != Version {
+		return nil, vfs.FormatError("it", int(format), Version)
+	}
+	f := wire.NewFields(data[start:end])
+	for f.Next() {
+		switch f.Tag {
+		case tagBody:
+			l.Body = f.Uint()
+		case tagParity:
+			l.Parity = f.Uint()
+		case tagParitySum:
+			l.ParitySum = uint32(f.Uint())
+		case tagCopied:
+			l.copied = f.Flag()
+		case tagSection:
+			f.Check(l.readEntry(f.Blob()))
+		default:
+			f.Unknown()
+		}
+	}
+	switch err := f.Err(); {
+	case errors.Is(err, wire.ErrUnsupported):
+		return nil, fmt.Errorf("it has a section that this version cannot do without, and cannot read; %w", vfs.ErrNewerFormat)
+	case err != nil || l.section(recordsSection).version == 0:
+		return nil, fmt.Errorf("%w: its directory is malformed", ErrCorrupt)
+	}
+	return data[:start], nil
+}
+
+func (l *layout) readEntry(entry []byte) error {
+	var e sectionEntry
+	var encoded []byte
+	f := wire.NewFields(entry)
+	for f.Next() {
+		switch f.Tag {
+		case tagName:
+			e.name = string(f.Blob())
+		case tagVersion:
+			e.version = f.Uint()
+		case tagRequired:
+			e.required = f.Flag()
+		case tagAt:
+			e.At = f.Uint()
+		case tagLen:
+			e.Len = f.Uint()
+		case tagHead:
+			encoded = f.Blob()
+		default:
+			f.Unknown()
+		}
+	}
+	if e.required && (e.name != recordsSection || e.version != recordsVersion) {
+		return wire.ErrUnsupported
+	}
+	if head := l.head(e.name); head != nil && f.Err() == nil {
+		_, err := binary.Decode(encoded, le, head)
+		f.Check(err)
+	}
+	l.sections = append(l.sections, e)
+	return f.Err()
+}
+
+// fixedFooter is what formats 2 and 3 have in place of a directory and its length. Their checksum
+// covers nothing else. They have the same two sections, and the first tokenizer derived their terms.
+// Format 2 differs only in that its books have no facts.
+type fixedFooter struct {
+	Body                           uint64
+	Docs                           uint32
+	BookInfo                       bookInfo
+	Words                          int64
+	MeanSort                       record.Time
+	Book, Groups, Tree, Ticks, IDs extent
+	TermKeys, TermIndex, TermTable extent
+}
+
+// readFixed is readTagged for a fixedFooter.
+func (l *layout) readFixed(data []byte, sum uint32) (rest []byte, _ error) {
+	var f fixedFooter
+	start := len(data) - binary.Size(&f)
+	if start < 0 || checksum(data[start:]) != sum {
+		return nil, errFooterSum
+	}
+	_, err := binary.Decode(data[start:], le, &f)
+	terms := f.IDs.At + f.IDs.Len
+	*l = layout{
+		Body:        f.Body,
+		recordsHead: recordsHead{f.Docs, f.BookInfo, f.MeanSort, f.Book, f.Groups, f.Tree, f.Ticks, f.IDs},
+		termsHead:   termsHead{f.Words, f.TermKeys, f.TermIndex, f.TermTable},
+		sections:    []sectionEntry{{recordsSection, recordsVersion, true, extent{0, terms}}, {termsSection, 1, false, extent{terms, f.Body - terms}}},
+	}
+	return data[:start], err
+}

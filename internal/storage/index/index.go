@@ -1,0 +1,118 @@
+// Package index is the search engine under the store. The newest records sit in
+// a Buffer and the rest in immutable, memory-mapped Segments; Search answers a
+// query over any number of both, exactly as query.Query.Match would.
+//
+// Within a source, records are docs: numbers from 0, taken 64 at a time as a
+// leaf. Every condition is evaluated on a whole leaf at once, as a 64-bit mask.
+package index
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// MaxDocs is the most records that one segment holds. It bounds the memory
+	// of a merge, at about 17 bytes a doc, whatever the size of the archive.
+	MaxDocs = 1 << docBits
+	// Dropped stands in Merge's mapping for a doc that was left out.
+	Dropped = math.MaxUint32
+
+	docBits  = 22
+	leafBits = 6
+	leafDocs = 1 << leafBits
+	// exhausted is greater than every doc and every leaf.
+	exhausted = math.MaxUint32
+	// allDocs is the mask of a whole leaf.
+	allDocs = math.MaxUint64
+)
+
+var (
+	// ErrCorrupt means that a segment's bytes are not those that were written.
+	ErrCorrupt = fmt.Errorf("segment: %w", vfs.ErrCorrupt)
+	// ErrInternal means that this package went wrong on bytes that passed their checksums.
+	ErrInternal = errors.New("a bug in the index, and no damage to the disk")
+	// ErrTooLarge means that a segment would pass a limit of its format. Nothing usable was written.
+	ErrTooLarge = errors.New("too much for one segment")
+	// ErrStopped means that the caller's stop function ended the work early.
+	ErrStopped = errors.New("stopped before the end")
+	// ErrTooBroad means that a search would need too much memory.
+	ErrTooBroad = errors.New("the search has too many short prefixes for an archive of this size")
+)
+
+// Source is a Segment or a Buffer's View. It is safe for concurrent use.
+// What is passed to a yield function is valid only during that call, and counts only if the method returns no error.
+type Source interface {
+	// Len is the number of docs, deleted ones included.
+	Len() int
+	// Words is the total length of all docs in words, deleted ones included.
+	Words() int64
+	// DocFreq is the number of docs that hold word, deleted ones included.
+	DocFreq(word string) (int64, error)
+	// AppendBody appends a doc's stored JSON to dst.
+	AppendBody(dst []byte, doc uint32) ([]byte, error)
+	// Bodies is AppendBody for many docs.
+	Bodies(docs []uint32, yield func(i int, body []byte)) error
+	// Summary returns a summary of the live docs, which may cover deleted ones too.
+	Summary(deleted Bitmap) summary.Source
+	// Footprints yields the place and time of each live doc. Where a large source
+	// has many within a few kilometres, it may yield one box and span for them all.
+	Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error
+	// IDs yields the id of each live doc.
+	IDs(deleted Bitmap, yield func(id []byte)) error
+
+	usualSort() record.Time
+	open(*reading) contents
+}
+
+// contents is a source during one reading.
+type contents interface {
+	// id may alias the source's memory.
+	id(doc uint32) string
+	warmRow(doc uint32)
+	appendBody(dst []byte, doc uint32) []byte
+	search(s *searcher)
+}
+
+// Part is a source as one snapshot sees it.
+type Part struct {
+	Source  Source
+	Deleted Bitmap
+}
+
+// Key is an id or a term with its hash, so that many sources can be asked for
+// it at the cost of hashing once.
+type Key struct {
+	text string
+	hash uint32
+	high uint32 // more bits of the hash
+}
+
+// NewKey hashes an id.
+func NewKey(text string) Key {
+	hash := xxh3.HashString(text)
+	return Key{text, uint32(hash), uint32(hash >> 32)}
+}
+
+// keyOf is NewKey without a copy. The key is valid while text does not change.
+func keyOf(text []byte) Key { return NewKey(wire.Lent(text)) }
+
+// leaves is the number of leaves that docs fill.
+func leaves(docs uint32) uint32 { return (docs + leafDocs - 1) >> leafBits }
+
+// docsOfLeaf is the mask of the docs that a source of that many docs has in leaf.
+func docsOfLeaf(docs, leaf uint32) uint64 {
+	return allDocs >> (leafDocs - min(docs-leaf<<leafBits, leafDocs))
+}
+
+// bitOf is the mask of one doc within its leaf.
+func bitOf(doc uint32) uint64 { return 1 << (doc % leafDocs) }

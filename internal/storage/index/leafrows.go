@@ -1,0 +1,163 @@
+package index
+
+import (
+	"math/bits"
+
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+	"tidewater/internal/transport/wire"
+)
+
+// leafRows reads the entries and rows of one leaf, by the segment's doc numbers.
+type leafRows struct {
+	pages   *pages
+	group   uint64
+	entries []byte
+}
+
+// entriesOf returns the offset of a leaf's group, and the place of its entries.
+func (s *reader) entriesOf(leaf uint32) (group uint64, entries extent) {
+	doc := leaf << leafBits
+	group = s.pages.uint64(s.layout.Groups.At + 8*uint64(doc/groupDocs))
+	return group, extent{group + uint64(doc%groupDocs)*entryBytes, uint64(min(s.layout.Docs-doc, leafDocs))*entryBytes + 4}
+}
+
+func (s *reader) rowsOf(leaf uint32) leafRows {
+	group, e := s.entriesOf(leaf)
+	return leafRows{&s.pages, group, s.pages.read(e.At, e.Len)}
+}
+
+func (s *reader) warmEntries(leaf uint32, mask uint64) {
+	_, e := s.entriesOf(leaf)
+	if s.pages.disk != nil || uint64(bits.OnesCount64(mask)) > e.Len/cacheLine/2 {
+		s.pages.warm(e.At, e.Len)
+		return
+	}
+	for ; mask != 0; mask &= mask - 1 {
+		cpu.Prefetch(s.pages.bytes[e.At+uint64(firstDoc(0, mask))*entryBytes:][:entryBytes+4])
+	}
+}
+
+// entry includes the `back` of the next doc, which is where this one's row ends.
+func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
+	return (*[entryBytes + 4]byte)(l.entries[doc%leafDocs*entryBytes:])
+}
+
+func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
+func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] &^ exactBit }
+func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }
+
+func (l *leafRows) locator(doc uint32) (_ locator, exact bool) {
+	e := l.entry(doc)
+	return locator(le.Uint64(e[14:])), e[12]&exactBit != 0
+}
+
+func (l *leafRows) extent(doc uint32) extent {
+	e := l.entry(doc)
+	start, end := le.Uint32(e[:]), le.Uint32(e[entryBytes:])
+	return extent{l.group - uint64(start), uint64(start - end)}
+}
+
+func (l *leafRows) words(doc uint32) uint32 {
+	if n := l.length(doc); n < longText {
+		return uint32(n)
+	}
+	return l.row(doc).words
+}
+
+// head reads the start of a row.
+func (l *leafRows) head(doc uint32) (id, packedShape, rest []byte) {
+	e := l.extent(doc)
+	id, rest = field(l.pages.read(e.At, e.Len))
+	packedShape, rest = field(rest)
+	return id, packedShape, rest
+}
+
+// footprint reuses buf.
+func (l *leafRows) footprint(buf geo.Shape, doc uint32) geo.Shape {
+	if where, exact := l.locator(doc); exact {
+		lon, lat := where.point()
+		return geo.AppendPoint(buf[:0], lon, lat)
+	}
+	_, packed, _ := l.head(doc)
+	return geo.AppendUnpacked(buf[:0], packed)
+}
+
+// row leaves out the shape.
+func (l *leafRows) row(doc uint32) row {
+	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
+	r.id, _, r.body = l.head(doc)
+	var before, after, words uint64
+	if l.reach(doc) != instant {
+		before, r.body = uvarint(r.body)
+		after, r.body = uvarint(r.body)
+	}
+	r.span = record.Span{Start: r.sort - record.Time(before), End: r.sort + record.Time(after)}
+	if r.words == longText {
+		words, r.body = uvarint(r.body)
+		r.words = uint32(words)
+	}
+	return r
+}
+
+// sortedIn returns the docs of mask whose sort time is in span.
+func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		// One comparison, and no branch on it: it goes either way.
+		_, outside := bits.Sub64(uint64(span.End-span.Start), uint64(l.sort(firstDoc(0, mask))-span.Start), 0)
+		in |= mask & -mask & (outside - 1)
+	}
+	if span.Start > span.End {
+		return 0
+	}
+	return in
+}
+
+// pointsIn returns the docs of mask that are exact points, and those of them that lie in b.
+func (l *leafRows) pointsIn(mask uint64, b geo.Box) (points, inside uint64) {
+	for ; mask != 0; mask &= mask - 1 {
+		where, exact := l.locator(firstDoc(0, mask))
+		lon, lat := where.point()
+		points |= mask & -mask & -uint64(bit(exact))
+		inside |= mask & -mask & -uint64(bit(b.West <= lon)&bit(lon <= b.East)&bit(b.South <= lat)&bit(lat <= b.North))
+	}
+	return points, points & inside
+}
+
+// overlaps reports whether a doc's span overlaps span.
+func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
+	switch sort, reach := l.sort(doc), l.reach(doc); {
+	case sort < span.Start:
+		if distance(sort, span.Start) > reach {
+			return false
+		}
+	case sort > span.End:
+		if distance(span.End, sort) > reach {
+			return false
+		}
+	case reach != strayReach:
+		return true
+	}
+	return l.row(doc).span.Overlaps(span)
+}
+
+// row reuses buf for the shape.
+func (s *reader) row(buf geo.Shape, doc uint32) row {
+	rows := s.rowsOf(doc >> leafBits)
+	r := rows.row(doc)
+	r.shape = rows.footprint(buf, doc)
+	return r
+}
+
+func (s *reader) id(doc uint32) string {
+	rows := s.rowsOf(doc >> leafBits)
+	id, _, _ := rows.head(doc)
+	return wire.Lent(id)
+}
+
+func (s *reader) warmRow(doc uint32) {
+	rows := s.rowsOf(doc >> leafBits)
+	e := rows.extent(doc)
+	s.pages.warm(e.At, min(e.Len, warmBytes))
+}

@@ -1,0 +1,234 @@
+package index
+
+import (
+	"math/bits"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+)
+
+const (
+	// batchDocs is how many candidates wait before they are looked at, until the page is full.
+	batchDocs = 64
+	// batchLeaves is the most leaves that they may be in.
+	batchLeaves = 24
+	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
+	lensDocs = 4
+	// tickDocs is the same for its ticks, and for its leaders.
+	tickDocs = 3
+)
+
+// batch is leaves with docs that have the right terms. They go through the other
+// tests in stages, so that each stage's memory can be fetched for all at once.
+type batch struct {
+	n, docs int
+	leaves  [batchLeaves]pendingLeaf
+}
+
+type pendingLeaf struct {
+	leafMask
+	doubts doubts
+	tested uint64 // the docs that came to the test of area
+	unsure uint64 // the docs of mask whose footprints must be read
+	sum    envelope
+	rows   leafRows
+}
+
+func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
+	b, seg := &s.batch, s.segment
+	seg.pages.warm(seg.envelopeAt(0, leaf), envelopeBytes)
+	if d&^doubtArea != 0 && bits.OnesCount64(mask) >= tickDocs {
+		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
+	}
+	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
+	b.n, b.docs = b.n+1, b.docs+bits.OnesCount64(mask)
+	// A phrase must be checked before its cursors leave the leaf.
+	if b.docs >= batchDocs && s.top.floor == noRank || b.n == batchLeaves || s.plan.root.hasPhrase {
+		s.flush()
+	}
+}
+
+func (s *searcher) flush() {
+	pending := s.batch.leaves[:s.batch.n]
+	s.batch.n, s.batch.docs = 0, 0
+	for i := range pending {
+		if p := &pending[i]; s.screenLeaf(p) {
+			s.segment.warmEntries(p.leaf, p.mask)
+		}
+	}
+	for i := range pending {
+		p := &pending[i]
+		if p.mask == 0 {
+			continue
+		}
+		p.rows = s.segment.rowsOf(p.leaf)
+		s.narrow(p)
+		for m := p.mask&p.unsure | s.tied(p); m != 0; m &= m - 1 {
+			s.segment.pages.warm(p.rows.extent(firstDoc(p.leaf, m)).At, 1)
+		}
+	}
+	for i := range pending {
+		s.settle(&pending[i])
+	}
+}
+
+// screenLeaf goes by a leaf's envelope and ticks. It counts the matches that they
+// settle, leaves in the mask the docs whose entries are needed, and reports whether any are.
+func (s *searcher) screenLeaf(p *pendingLeaf) bool {
+	s.segment.envelope(0, p.leaf, &p.sum)
+	var ok bool
+	if p.doubts, ok = s.screen(&p.sum, p.doubts); !ok {
+		p.mask = 0
+	}
+	if p.doubts&doubtPage != 0 && bits.OnesCount64(p.mask) >= tickDocs && s.outdone(&p.sum) {
+		if p.doubts &^= doubtPage; !s.counting {
+			p.mask = 0
+		}
+	}
+	open := uint64(allDocs) // the docs whose time or place on the page is in doubt
+	if p.doubts&^doubtArea == 0 {
+		open = 0
+	} else if bits.OnesCount64(p.mask) >= tickDocs {
+		open = s.screenTicks(p)
+	}
+	if p.doubts&doubtArea != 0 && bits.OnesCount64(p.mask) >= lensDocs {
+		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {
+			s.remember(p.leaf, allDocs, 0)
+			p.mask = 0
+		} else if p.doubts&doubtArea == 0 {
+			s.remember(p.leaf, allDocs, allDocs)
+		}
+	}
+	if p.doubts&doubtArea == 0 && !s.plan.root.hasPhrase && p.mask&^open != 0 {
+		s.countLive(p.leaf, p.mask&^open)
+		p.mask &= open
+	}
+	p.tested, p.unsure = 0, 0
+	return p.mask != 0
+}
+
+// screenTicks drops the docs that ticks rule out, and returns those that they leave in doubt.
+func (s *searcher) screenTicks(p *pendingLeaf) (open uint64) {
+	t := s.segment.ticks(p.leaf, &p.sum)
+	if p.doubts&doubtTime != 0 {
+		maybe, sure := t.overlap(s.query.Span)
+		if p.mask, open = p.mask&maybe, ^sure; p.mask&open == 0 {
+			p.doubts &^= doubtTime
+		}
+	}
+	switch {
+	case p.doubts&doubtPage == 0 || p.mask == 0:
+		return open
+	case s.order == query.Relevance || p.sum.traits&hasStray != 0:
+		return allDocs
+	}
+	wanted, _ := t.overlap(s.wantedSorts()) // each doc's span holds its sort time
+	if !s.counting {
+		p.mask &= wanted
+	}
+	return open | wanted
+}
+
+func (s *searcher) countLive(leaf uint32, mask uint64) {
+	s.matched(leaf, mask&^s.deleted.mask(leaf))
+}
+
+// narrow applies every test that seldom reads a row.
+func (s *searcher) narrow(p *pendingLeaf) {
+	if !s.counting && s.order != query.Relevance {
+		p.mask = p.rows.sortedIn(p.mask, s.wantedSorts())
+	}
+	if p.doubts&doubtTime != 0 {
+		var sure uint64
+		if p.sum.traits&hasStray == 0 {
+			sure = p.rows.sortedIn(p.mask, s.query.Span)
+		}
+		if p.sum.traits&hasSpan != 0 {
+			sure |= keep(p.leaf, p.mask&^sure, func(doc uint32) bool { return p.rows.overlaps(doc, s.query.Span) })
+		}
+		p.mask = sure
+	}
+	if p.mask != 0 {
+		p.mask &^= s.deleted.mask(p.leaf)
+	}
+	if s.plan.root.hasPhrase {
+		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
+	}
+	if p.doubts&doubtArea != 0 {
+		p.tested = p.mask
+	}
+	if p.doubts&doubtIntersects != 0 {
+		s.narrowByArea(p, &s.intersects)
+	}
+	if p.doubts&doubtWithin != 0 {
+		s.narrowByArea(p, &s.within)
+	}
+}
+
+// tied returns the docs whose ids will be read to break a tie with either end of the page.
+// Where records have dates and no times, there are thousands.
+func (s *searcher) tied(p *pendingLeaf) uint64 {
+	if p.doubts&doubtPage == 0 || s.order == query.Relevance {
+		return 0
+	}
+	return keep(p.leaf, p.mask, func(doc uint32) bool {
+		rank := s.order.Rank(p.rows.sort(doc))
+		return rank == s.top.floor || rank == s.top.ceiling
+	})
+}
+
+// narrowByArea goes by the docs' locators, and notes those that settle nothing.
+func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
+	var area interface {
+		HasPoint(lon, lat float64) bool
+		Relate(geo.Box) geo.Relation
+	} = region
+	var points, inside uint64
+	if region.IsBox() {
+		points, inside = p.rows.pointsIn(p.mask, region.Bounds())
+	} else if bits.OnesCount64(p.mask) >= lensDocs {
+		s.lens.Focus(region, p.sum.box)
+		area = &s.lens
+	}
+	p.mask = inside | keep(p.leaf, p.mask&^points, func(doc uint32) bool {
+		where, exact := p.rows.locator(doc)
+		switch {
+		case exact:
+			return area.HasPoint(where.point())
+		case where == nowhere:
+			return false
+		}
+		relation := area.Relate(where.box())
+		if relation == geo.Crosses {
+			p.unsure |= bitOf(doc)
+		}
+		return relation != geo.Outside
+	})
+}
+
+// wantedSorts spans the sort times that may make a page that is ordered by time.
+func (s *searcher) wantedSorts() record.Span {
+	if s.order == query.Oldest {
+		return record.Span{Start: record.Time(-max(s.top.ceiling, noRank)), End: record.Time(-s.top.floor)}
+	}
+	return record.Span{Start: record.Time(s.top.floor), End: record.Time(s.top.ceiling)}
+}
+
+// settle tests the footprints still in doubt, and counts and ranks the matches.
+func (s *searcher) settle(p *pendingLeaf) {
+	p.mask &^= keep(p.leaf, p.mask&p.unsure, func(doc uint32) bool {
+		s.shape = p.rows.footprint(s.shape, doc)
+		return !s.inArea(s.shape, p.doubts)
+	})
+	s.remember(p.leaf, p.tested, p.mask)
+	s.matched(p.leaf, p.mask)
+	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
+		doc := firstDoc(p.leaf, m)
+		rank := s.order.Rank(p.rows.sort(doc))
+		if s.order == query.Relevance {
+			rank = s.score(doc, p.rows.words(doc))
+		}
+		s.top.offer(candidate{rank, s.part, doc})
+	}
+}

@@ -1,0 +1,61 @@
+package index
+
+import (
+	"math"
+	"sort"
+
+	"tidewater/internal/model/geo"
+)
+
+// locator is where a doc is, in the 8 bytes that its entry has room for.
+//
+//	an exact point:  | longitude i32 | latitude i32 |                       in 1e-7 degrees
+//	anything else:   | west u24 | width u8 | south u24 | height u8 |   a box around it, in steps
+//
+// Most footprints are points of at most seven decimals, and need nothing more.
+// A size of n stands for (8 + n%8) << (n/8) >> 3 steps. All ones is no footprint.
+type locator uint64
+
+const (
+	boxSteps = 1 << 15 // in a degree: a power of two, so that scaling is exact
+	nowhere  = locator(math.MaxUint64)
+)
+
+// locate reports whether the locator is the whole footprint.
+func locate(shape geo.Shape) (_ locator, exact bool) {
+	if len(shape) == 0 {
+		return nowhere, false
+	}
+	if lon, lat, ok := shape.AsPoint(); ok {
+		x, exactX := geo.InUnits(lon)
+		y, exactY := geo.InUnits(lat)
+		if exactX && exactY {
+			return locator(uint32(x)) | locator(uint32(y))<<32, true
+		}
+	}
+	b := shape.Bounds()
+	return packRange(b.West, b.East) | packRange(b.South, b.North)<<32, false
+}
+
+func (l locator) point() (lon, lat float64) {
+	return float64(int32(l)) / geo.Units, float64(int32(l>>32)) / geo.Units
+}
+
+func (l locator) box() (b geo.Box) {
+	b.West, b.East = unpackRange(uint32(l))
+	b.South, b.North = unpackRange(uint32(l >> 32))
+	return b
+}
+
+func sizeInSteps(size uint32) int64 { return int64(8+size%8) << (size / 8) >> 3 }
+
+func packRange(low, high float64) locator {
+	first, last := int64(math.Floor(low*boxSteps)), int64(math.Ceil(high*boxSteps))
+	size := sort.Search(math.MaxUint8, func(size int) bool { return sizeInSteps(uint32(size)) >= last-first })
+	return locator(first+180*boxSteps)&(1<<24-1) | locator(size)<<24
+}
+
+func unpackRange(packed uint32) (low, high float64) {
+	first := int64(packed&(1<<24-1)) - 180*boxSteps
+	return float64(first) / boxSteps, float64(first+sizeInSteps(packed>>24)) / boxSteps
+}

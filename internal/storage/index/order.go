@@ -1,0 +1,84 @@
+package index
+
+import (
+	"cmp"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/record"
+)
+
+const (
+	// eraBits sets the length of an era: 2^45 µs, about 13 months.
+	eraBits = 45
+	// gridBits sets the cells of the curve: 2^16 a side, about 600 m by 300 m at the equator.
+	gridBits = 16
+	// Within a district of 2^7 cells a side, footprints over speckDegrees across come after the others.
+	districtBits, speckDegrees = 7, 0.003
+)
+
+// Sizes of footprint.
+const (
+	small = iota
+	large // over 0.1 degrees across
+	huge  // over 2
+	absent
+)
+
+// place is a doc's position in a segment: by era, newest first, then by size of
+// footprint, then along a Hilbert curve, then newest first again. A page of the
+// newest seldom needs the older eras, a bay is a few runs of docs in each, and
+// one ocean-sized footprint does not widen the box of 63 points. Where a
+// district has many docs, smaller footprints do not either; where it has few, one
+// leaf spans it whatever their order.
+//
+// Only speed depends on this order; no answer does.
+type place struct {
+	cell uint64
+	sort record.Time
+}
+
+func placeOf(shape geo.Shape, sort record.Time) place {
+	box, size := shape.Bounds(), uint64(small)
+	degrees := max(box.East-box.West, box.North-box.South)
+	switch {
+	case len(shape) == 0:
+		box, size = geo.World, absent
+	case degrees > 2:
+		size = huge
+	case degrees > 0.1:
+		size = large
+	}
+	era := uint64(record.MaxTime>>eraBits - sort>>eraBits)
+	x := gridLine((box.West+box.East)/720 + 0.5)
+	y := gridLine((box.South+box.North)/360 + 0.5)
+	cell := (era<<2|size)<<(2*gridBits) | hilbert(x, y)
+	const inDistrict = 1<<(2*districtBits) - 1
+	cell = cell&^inDistrict<<1 | cell&inDistrict
+	if degrees > speckDegrees {
+		cell |= inDistrict + 1
+	}
+	return place{cell, sort}
+}
+
+func (p place) compare(o place) int {
+	if p.cell != o.cell {
+		return cmp.Compare(p.cell, o.cell)
+	}
+	return cmp.Compare(o.sort, p.sort)
+}
+
+func gridLine(fraction float64) uint32 { return min(uint32(fraction*(1<<gridBits)), 1<<gridBits-1) }
+
+// hilbert is the distance of a cell along the curve.
+func hilbert(x, y uint32) (d uint64) {
+	for bit := gridBits - 1; bit >= 0; bit-- {
+		right, up := x>>bit&1, y>>bit&1
+		d = d<<2 | uint64(3*right^up)
+		// In the lower quadrants the curve is transposed, and in the lower
+		// right one mirrored too. Masks do it without unpredictable branches.
+		lower := up - 1
+		turn := (x^y)&lower ^ -right&lower
+		x, y = x^turn, y^turn
+	}
+	return d
+}

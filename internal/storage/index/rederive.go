@@ -1,0 +1,78 @@
+package index
+
+import (
+	"bytes"
+	"io"
+
+	"tidewater/internal/model/record"
+)
+
+// runOccurrences is how many uses of terms a merge inverts at a time, at about 20 bytes each.
+var runOccurrences = 4 << 20
+
+// Spiller is a writer of a segment that can also keep a merge's scratch data out of the heap.
+// With any other writer, deriving terms anew takes as much memory as the terms take disk.
+type Spiller interface {
+	// Spill returns a copy of data that is valid until the merge returns.
+	Spill(data []byte) ([]byte, error)
+}
+
+// rederiver derives, during a merge, what the inputs cannot hand on. It inverts their records
+// into runs: dictionaries with postings, which are then merged like those of any input.
+type rederiver struct {
+	builder *builder
+	open    inverter
+	runs    []*input
+}
+
+// reusableSections returns, for each derived section, the input's own if a merge may build on it.
+func reusableSections(s *Segment, dropped int) []*io.SectionReader {
+	sections := make([]*io.SectionReader, len(derived))
+	for i, d := range derived {
+		if d.Reusable == nil || d.Reusable(s.Len(), dropped) {
+			sections[i] = s.Section(d.Name, d.Version)
+		}
+	}
+	return sections
+}
+
+// add takes the input's current doc, which is about to become the next doc of the new segment.
+func (d *rederiver) add(in *input, r *record.Record) {
+	doc := d.builder.layout.Docs
+	for i, w := range d.builder.derived {
+		if in.sections[i] == nil {
+			w.Add(doc, r)
+		}
+	}
+	if !in.newTerms {
+		return
+	}
+	if in.row.words = d.open.add(doc, r); len(d.open.occurrences) >= runOccurrences {
+		d.closeRun()
+	}
+}
+
+// closeRun encodes the terms that have been gathered.
+func (d *rederiver) closeRun() {
+	if len(d.open.occurrences) == 0 {
+		return
+	}
+	var file bytes.Buffer
+	out, run := pageWriter{w: &file}, new(Segment)
+	terms := newDictionary(&out)
+	d.open.write(&terms)
+	terms.finish(&run.layout.termsHead)
+	if out.flush(len(out.buf)); out.err != nil {
+		d.builder.out.fail(out.err)
+	}
+	data := file.Bytes()
+	if spiller, ok := d.builder.out.w.(Spiller); ok && len(d.open.occurrences) >= runOccurrences { // the last run may stay
+		var err error
+		if data, err = spiller.Spill(data); err != nil {
+			d.builder.out.fail(err)
+		}
+	}
+	run.body = newBody(data, out.sums)
+	d.runs = append(d.runs, &input{reader: run.wary()})
+	d.open = inverter{occurrences: d.open.occurrences[:0]}
+}

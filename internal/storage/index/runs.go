@@ -1,0 +1,153 @@
+package index
+
+import (
+	"strings"
+	"sync/atomic"
+
+	"tidewater/internal/transport/wire"
+)
+
+// postings maps the terms of a buffer to docs, without a pointer for the collector to follow.
+//
+// One goroutine adds while any number read, with no lock: under one, each commit would wait for
+// readers to be scheduled. Its arrays never move. Whatever is new is filled in first, and
+// then linked to by an atomic store. When an array is full, add goes on in a larger copy of the whole.
+type postings struct {
+	slots []atomic.Uint64 // an open hash table, at most half full: hash<<32 | term+1, or 0 if free
+	terms []bufferTerm
+	runs  []run // the first is not used
+	text  []byte
+	// Terms with the same first two bytes are chained, newest first, for prefixes.
+	firstKin [kinChains]atomic.Uint32 // term+1, or 0 for none
+
+	usedTerms, usedRuns, usedText uint32 // only the writer touches these
+}
+
+type bufferTerm struct {
+	start, end uint32        // of its text
+	nextKin    uint32        // term+1, or 0 for none
+	latest     atomic.Uint32 // its newest run
+}
+
+// run is a term's docs in one leaf.
+type run struct {
+	mask   atomic.Uint64
+	leaf   uint32
+	before uint32 // the term's run before, or 0
+}
+
+const kinChains = 1024
+
+func kinChain(term string) uint64 {
+	key := sortKey(term)
+	return (key>>56*32 + key>>48&0xff) % kinChains
+}
+
+func newPostings() *postings {
+	const terms = 16
+	return &postings{slots: make([]atomic.Uint64, 2*terms), terms: make([]bufferTerm, terms), runs: make([]run, terms), usedRuns: 1}
+}
+
+func (p *postings) textOf(t *bufferTerm) string { return wire.Lent(p.text[t.start:t.end]) }
+
+// find returns a term, or nil, and its slot or the free one where it belongs.
+func (p *postings) find(key Key) (*bufferTerm, *atomic.Uint64) {
+	for i := int(key.hash); ; i++ {
+		slot := &p.slots[i&(len(p.slots)-1)]
+		switch v := slot.Load(); {
+		case v == 0:
+			return nil, slot
+		case uint32(v>>32) == key.hash && p.textOf(&p.terms[uint32(v)-1]) == key.text:
+			return &p.terms[uint32(v)-1], slot
+		}
+	}
+}
+
+// add notes that doc, the last so far, has a term. It returns the postings to use from now on.
+func (p *postings) add(term string, doc uint32) *postings {
+	if int(p.usedTerms) == len(p.terms) || int(p.usedRuns) == len(p.runs) || int(p.usedText)+len(term) > len(p.text) {
+		p = p.grown(len(term))
+	}
+	key, leaf := NewKey(term), doc>>leafBits
+	t, slot := p.find(key)
+	if t == nil {
+		chain := &p.firstKin[kinChain(term)]
+		t = &p.terms[p.usedTerms]
+		t.start, t.nextKin = p.usedText, chain.Load()
+		p.usedTerms, p.usedText = p.usedTerms+1, p.usedText+uint32(copy(p.text[p.usedText:], term))
+		t.end = p.usedText
+		slot.Store(uint64(key.hash)<<32 | uint64(p.usedTerms))
+		chain.Store(p.usedTerms)
+	}
+	latest := t.latest.Load()
+	if latest == 0 || p.runs[latest].leaf != leaf {
+		r := &p.runs[p.usedRuns]
+		r.leaf, r.before, latest = leaf, latest, p.usedRuns
+		p.usedRuns++
+		t.latest.Store(latest)
+	}
+	p.runs[latest].mask.Or(bitOf(doc))
+	return p
+}
+
+// grown returns a copy in which each array is at most two thirds full, with that much more text.
+func (p *postings) grown(text int) *postings {
+	next := &postings{
+		terms: enlarged(p.terms, int(p.usedTerms)), runs: enlarged(p.runs, int(p.usedRuns)), text: enlarged(p.text, int(p.usedText)+text),
+		usedTerms: p.usedTerms, usedRuns: p.usedRuns, usedText: p.usedText,
+	}
+	copy(next.firstKin[:], p.firstKin[:])
+	next.slots = make([]atomic.Uint64, 2*len(next.terms))
+	for i := range p.slots {
+		if v := p.slots[i].Load(); v != 0 {
+			at := int(v >> 32)
+			for next.slots[at&(len(next.slots)-1)].Load() != 0 {
+				at++
+			}
+			next.slots[at&(len(next.slots)-1)].Store(v)
+		}
+	}
+	return next
+}
+
+// enlarged returns a copy of s whose length is a power of two, and at least half as much again as need.
+func enlarged[T any](s []T, need int) []T {
+	size := max(len(s), 64)
+	for 2*size < 3*need {
+		size *= 2
+	}
+	next := make([]T, size)
+	copy(next, s)
+	return next
+}
+
+// runsOf yields those of a term's docs that are among the first docs, newest leaf first.
+func (p *postings) runsOf(t *bufferTerm, docs uint32, yield func(leaf uint32, mask uint64)) {
+	for at := t.latest.Load(); at != 0; at = p.runs[at].before {
+		if r := &p.runs[at]; r.leaf < leaves(docs) {
+			yield(r.leaf, r.mask.Load()&docsOfLeaf(docs, r.leaf))
+		}
+	}
+}
+
+// lookup is runsOf for the term, if any, that equals key.
+func (p *postings) lookup(key Key, docs uint32, yield func(leaf uint32, mask uint64)) {
+	if t, _ := p.find(key); t != nil {
+		p.runsOf(t, docs, yield)
+	}
+}
+
+// lookupPrefix is runsOf for each term that starts with prefix.
+func (p *postings) lookupPrefix(prefix string, docs uint32, yield func(leaf uint32, mask uint64)) {
+	chains := p.firstKin[:]
+	if len(prefix) >= 2 {
+		chains = chains[kinChain(prefix):][:1]
+	}
+	for i := range chains {
+		for at := chains[i].Load(); at != 0; at = p.terms[at-1].nextKin {
+			if t := &p.terms[at-1]; strings.HasPrefix(p.textOf(t), prefix) {
+				p.runsOf(t, docs, yield)
+			}
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package index
+
+import (
+	"slices"
+	"sort"
+
+	"tidewater/internal/model/query"
+)
+
+// ranking is the part of a searcher that orders by relevance.
+type ranking struct {
+	weights query.Weights
+	scored  []string
+	scorers []cursor
+	ahead   []cursor // like scorers, but past the batch
+	tf      []uint32
+
+	// A doc that has no scored word more than n times, and one at or after
+	// position tooLate[n], ranks below tooLateFor. 0 means that no position is too late.
+	tooLate    [8]uint32
+	tooLateFor int64
+}
+
+func (r *ranking) start(q *query.Query, p query.Page) {
+	r.weights, r.scored, r.tooLate, r.tooLateFor = p.Weights, q.ScoredWords(), [8]uint32{}, noRank
+	n := len(r.scored)
+	r.scorers, r.ahead, r.tf = slices.Grow(r.scorers[:0], n)[:n], slices.Grow(r.ahead[:0], n)[:n], slices.Grow(r.tf[:0], n)[:n]
+}
+
+func (r *ranking) bindScorers(seg *reader) {
+	for i, word := range r.scored {
+		l := seg.findTerm(NewKey(word))
+		r.scorers[i].reset(seg, l)
+		r.ahead[i].reset(seg, l)
+	}
+}
+
+func (s *searcher) score(doc, words uint32) int64 {
+	for i := range s.scorers {
+		s.positions[0] = s.scorers[i].appendPositions(s.positions[0][:0], doc)
+		s.tf[i] = uint32(len(s.positions[0]))
+	}
+	return s.weights.Rank(s.tf, words)
+}
+
+// hopeful returns the docs of mask that may reach a rank, going by postings alone. A rank falls with
+// the doc's length, which is in its entry. But each word skips at most one position, so those bound it.
+func (r *ranking) hopeful(leaf uint32, mask uint64, rank int64) uint64 {
+	if rank != r.tooLateFor {
+		r.aimAt(rank)
+	}
+	var uses [leafDocs]use
+	for i := range r.ahead {
+		r.ahead[i].noteUses(leaf, &uses)
+	}
+	for m := mask; m != 0; m &= m - 1 {
+		u := uses[firstDoc(0, m)]
+		late := r.tooLate[min(u.times, 7)]
+		mask &^= m & -m & -uint64(bit(late != 0)&bit(u.last >= late))
+	}
+	return mask
+}
+
+func (r *ranking) aimAt(rank int64) {
+	const longest = 256
+	for n := 1; n < len(r.tooLate)-1; n++ {
+		for i := range r.tf {
+			r.tf[i] = uint32(n)
+		}
+		words := sort.Search(longest, func(words int) bool { return r.weights.Rank(r.tf, uint32(words+1)) < rank })
+		if words < longest {
+			r.tooLate[n] = uint32(max(2*words, 1))
+		}
+	}
+	r.tooLateFor = rank
+}

@@ -1,0 +1,94 @@
+package index
+
+import (
+	"io"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
+)
+
+// derived lists the sections that every segment has besides its records and terms. To add one,
+// or to change how one is derived, add its line here or raise its version. New segments then
+// have it, and older ones are Outdated until the store has passed them through Merge.
+var derived = []Section{summarySection, columnsSection}
+
+// Section describes a part of a segment that can always be derived anew from the segment's records.
+type Section struct {
+	// Name is stored, and is never used again for anything else.
+	Name string
+	// Version starts at 1. A stored section of any other version counts as missing.
+	Version uint64
+	// Start begins the section of a new segment of that many docs.
+	Start func(docs int) SectionWriter
+	// Reusable reports whether a merge that drops some of an input's docs may build on
+	// that input's section. Otherwise it reads the input's records. Nil means always.
+	Reusable func(docs, dropped int) bool
+}
+
+// SectionWriter builds one section. Each doc of the new segment reaches it through either Add or Merge.
+type SectionWriter interface {
+	// Add takes one record. Docs come in ascending order, and before any call of Merge.
+	Add(doc uint32, r *record.Record)
+	// Merge takes the section of a merge's input. moved[doc] is the new number of a doc of that input, or Dropped.
+	Merge(section *io.SectionReader, moved []uint32) error
+	// Finish writes the section.
+	Finish(w io.Writer) error
+}
+
+// Outdated reports whether a section is missing, or was derived by other code than this.
+// Such a segment gives the same answers, slowly. Merge writes it anew with every section current.
+func (s *Segment) Outdated() bool {
+	return s.staleTerms || slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
+}
+
+func (s *Segment) has(name string, version uint64) bool {
+	return s.layout.section(name).version == version
+}
+
+func (s *Segment) hasTerms() bool { return s.has(termsSection, words.Version) }
+
+// Section returns a derived section, or nil if the segment has none of that name and version.
+// Each read checks the pages that it touches, and reports damage as ErrCorrupt.
+func (s *Segment) Section(name string, version uint64) *io.SectionReader {
+	e := s.layout.section(name)
+	if e.version != version {
+		return nil
+	}
+	return io.NewSectionReader(checkedBody{s}, int64(e.At), int64(e.Len))
+}
+
+// checkedBody reads a segment's body, within its bounds.
+type checkedBody struct{ segment *Segment }
+
+// ReadAt asks the disk for little more than p. A scan's read-ahead would cost
+// megabytes for each segment to a start, which reads only the two ends of a section.
+func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
+	const ahead = 128 << 10
+	defer guard(&err, trapFaults())
+	from, to := uint64(at), uint64(at)+uint64(len(p))
+	if from/ahead != to/ahead {
+		b.segment.mapping.Fetch(from, min(to+ahead, b.segment.layout.Body))
+	} else if len(p) > pageBytes {
+		b.segment.mapping.Fetch(from, to)
+	}
+	return copy(p, b.segment.wary().pages.read(from, to-from)), nil
+}
+
+// Records yields each live doc with its record, parsed from the stored body. That takes
+// microseconds a record, so it is for what an Outdated segment lacks.
+func (s *Segment) Records(deleted Bitmap, yield func(doc uint32, r *record.Record)) (err error) {
+	defer guard(&err, trapFaults())
+	r := s.scanner()
+	for doc := range s.layout.Docs {
+		if deleted.Has(doc) {
+			continue
+		}
+		parsed, err := r.record(doc)
+		if err != nil {
+			return err
+		}
+		yield(doc, parsed)
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package index
+
+import (
+	"sync/atomic"
+	"unique"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// Segment is an immutable index over mapped bytes. Its heap is two bits for each 4 KiB of the file
+// and, once it is searched, a byte for every seven docs, its phrase book, its memos and its tallies.
+type Segment struct {
+	root         envelope
+	mapping      vfs.Mapping
+	cold         atomic.Bool // the disk was read during the last reading, or since the one before
+	body         body
+	stamp        atomic.Uint64 // of the mapping, at the end of the last reading
+	layout       layout
+	staleTerms   bool // see stale.go
+	plain        plainDocs
+	levels       levels
+	idFilter     idFilter
+	allSieves    atomic.Pointer[[]sieve]
+	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
+	lent         atomic.Pointer[coder]                 // once a new segment has borrowed the book
+	memos        memos
+	tallies      tallies
+	groupTallies groupTallies
+	dead         deadRows
+}
+
+// Open reads a segment's footer. The segment refers to m from then on.
+// A file that only a later version can read is vfs.ErrNewerFormat.
+func Open(m vfs.Mapping) (_ *Segment, err error) {
+	defer guard(&err, trapFaults())
+	data, err := m.Scattered()
+	if err != nil {
+		return nil, err
+	}
+	l, rest, err := readFooter(data)
+	if err != nil {
+		return nil, err
+	}
+	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
+	s.stamp.Store(m.Stamp(new(vfs.Moment)))
+	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
+	s.body.parity = rest[uint64(len(rest))-l.Parity:]
+	if e := l.section(idFilterSection); e.version == idFilterVersion {
+		s.idFilter = newIDFilter(s.body.bytes, e.extent)
+	}
+	if l.Docs > 0 {
+		s.wary().envelope(s.levels.top, 0, &s.root)
+	}
+	return s, nil
+}
+
+// Verify checks every page, the parity and both footers.
+func (s *Segment) Verify() (err error) {
+	defer guard(&err, trapFaults())
+	r := s.scanner()
+	r.pages.strict = true
+	r.pages.read(0, s.layout.Body)
+	if checksum(s.body.parity) != s.layout.ParitySum || s.layout.oneCopy {
+		s.body.raiseAlarm()
+		panic(damage("its parity or one copy of its footer fails its checksum"))
+	}
+	return nil
+}
+
+// Size is the length of the file.
+func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
+
+// Fullness is the share that s takes of what one segment may hold, in bytes of postings or in
+// distinct terms. A merge of segments whose shares come to no more than 1 is within both limits.
+func (s *Segment) Fullness() float64 {
+	// The half to spare is for gaps, which widen as a merge spreads a list's docs out.
+	postings := 2 * float64(s.layout.section(termsSection).Len) / float64(maxListBytes)
+	return max(postings, float64(s.layout.TermKeys.Len/8)/maxTermBlocks)
+}
+
+// Len implements Source.
+func (s *Segment) Len() int { return int(s.layout.Docs) }
+
+// Words implements Source.
+func (s *Segment) Words() int64 { return s.layout.Words }
+
+func (s *Segment) usualSort() record.Time { return s.layout.UsualSort }
+
+// DocFreq implements Source.
+func (s *Segment) DocFreq(word string) (_ int64, err error) {
+	r := beginReading()
+	defer r.end(&err)
+	defer guard(&err, trapFaults())
+	return int64(r.of(s).findTerm(NewKey(word)).docs), nil
+}
+
+// AppendBody implements Source.
+func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
+	r := beginReading()
+	defer r.end(&err)
+	defer guard(&err, trapFaults())
+	return r.of(s).appendBody(dst, doc), nil
+}
+
+func (s *reader) appendBody(dst []byte, doc uint32) []byte {
+	r := s.row(s.shape, doc)
+	s.shape = r.shape
+	return s.book().decode(dst, r.body, s.facts.of(r.id, r.sort, r.shape))
+}
+
+// book returns the phrase book. Searches use a copy on the heap, since its many pages would
+// all need checking for the sake of one body whenever the stamp changed.
+func (s *reader) book() book {
+	e := s.layout.Book
+	switch {
+	case s.phrases != nil:
+	case s.pages.wary:
+		s.phrases = s.pages.read(e.At, e.Len)
+	default:
+		held := s.heldBook.Load()
+		if held == nil {
+			s.mapping.Fetch(e.At, e.At+e.Len)
+			held = new(unique.Make(wire.Lent(s.wary().book())))
+			s.heldBook.Store(held)
+		}
+		s.phrases = wire.Borrowed(held.Value())
+	}
+	return s.phrases
+}
+
+// Distrust has the pages of the i'th of n shares checked again at their next use.
+func (s *Segment) Distrust(i, n uint64) { s.body.distrust(i, n) }

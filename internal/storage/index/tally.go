@@ -1,0 +1,119 @@
+package index
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"tidewater/internal/model/query"
+)
+
+const (
+	// A count is looked up only if tallyDocs of a segment may have its terms,
+	// and is kept only if it took tallySteps.
+	tallyDocs, tallySteps = 4096, 256
+	// A segment keeps one tally for every docsPerTally docs.
+	docsPerTally = 512
+)
+
+// tally is how many docs of a segment matched a query. A count of a common word in a sea, or
+// of an instrument in a bay, visits much of a large archive, and few such queries exist. Only
+// deletions change the result, so the next count need search only the docs deleted since.
+type tally struct {
+	count   int64
+	deleted version
+}
+
+// tallies is those of one segment, by a hash of the query that nobody can make collide.
+type tallies struct {
+	mu  sync.Mutex
+	all map[[sha256.Size]byte]tally
+}
+
+func (ts *tallies) get(key *[sha256.Size]byte) (tally, bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	t, ok := ts.all[*key]
+	return t, ok
+}
+
+func (ts *tallies) put(key *[sha256.Size]byte, t tally, most int) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	if ts.all == nil {
+		ts.all = map[[sha256.Size]byte]tally{}
+	}
+	for chance := range ts.all {
+		if len(ts.all) >= most {
+			delete(ts.all, chance)
+		}
+		break
+	}
+	ts.all[*key] = t
+}
+
+// tallyKey hashes all that a count and its buckets depend on.
+func (s *searcher) tallyKey() *[sha256.Size]byte {
+	if len(s.encoded) == 0 {
+		s.encoded = append(s.encoded, byte(len(s.request.page.Groupings)))
+		for _, g := range s.request.page.Groupings {
+			s.encoded = append(s.encoded, byte(g.Kind), g.Zoom)
+		}
+		s.encoded = s.request.query.Append(s.encoded)
+		s.key = sha256.Sum256(s.encoded)
+	}
+	return &s.key
+}
+
+// searchTallied is walkAll for a search that counts.
+func (s *searcher) searchTallied(d doubts) {
+	seg, before, steps := s.segment, s.count, s.poll.total
+	t, known := seg.tallies.get(s.tallyKey())
+	gone, related := s.deleted.since(t.deleted)
+	known = known && related
+	page := d&doubtPage != 0 && (known || s.order == query.Relevance) // is quicker to find apart
+	switch {
+	case known && len(gone) > 0:
+		s.count = before + t.count - s.countAmong(gone, d)
+	case known:
+		s.count += t.count
+	case page:
+		s.walkAll(d &^ doubtPage)
+	default:
+		s.walkAll(d)
+	}
+	if s.poll.err == nil && (known || s.poll.total-steps >= tallySteps) {
+		seg.tallies.put(&s.key, tally{s.count - before, s.deleted.version()}, seg.Len()/docsPerTally)
+	}
+	if count := s.count; page && s.bind(seg, seg.layout.Docs) { // afresh, since cursors only go forwards
+		s.counting = false
+		s.walkAll(d)
+		s.counting, s.count = true, count
+	}
+}
+
+// countAmong returns how many of docs match, deleted or not.
+func (s *searcher) countAmong(docs []uint32, d doubts) int64 {
+	for _, doc := range docs {
+		s.sets.add(doc>>leafBits, bitOf(doc))
+	}
+	deleted := s.deleted
+	s.deleted, s.count = Bitmap{}, 0
+	s.walkAmong(s.sets.finish(), d&^doubtPage)
+	s.deleted = deleted
+	return s.count
+}
+
+// walkAmong is walkAll for some docs alone.
+func (s *searcher) walkAmong(docs set, d doubts) {
+	plan := &s.plan
+	root, used := plan.root, plan.used
+	among := plan.new(opIDs)
+	among.bindSet(docs)
+	both := plan.new(opAnd)
+	both.add(among)
+	both.add(root)
+	both.none, both.most, both.byRarity = false, min(root.most, among.mostDocs(s.docs)), append(both.byRarity[:0], among, root)
+	plan.root = both
+	s.walkAll(d)
+	plan.root, plan.used = root, used
+}

@@ -1,0 +1,205 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+	"sort"
+
+	"tidewater/internal/transport/wire"
+)
+
+// Terms are in ascending order, in blocks of 32, each after the lists of its terms.
+//
+//	block:   | offset of the first list uvarint | entry ... |
+//	entry:   | bytes shared with the term before | length, rest of term | docs | length of list |   uvarints
+//	keys:    for each block, the first 8 bytes of its first term, as a u64 that sorts alike
+//	index:   for each block, | offset u64 | length u32 |
+//	table:   leads from a whole term to its block; the keys serve prefixes
+const (
+	blockTerms      = 32
+	blockIndexBytes = 12
+	maxTermBlocks   = valueMask + 1
+)
+
+func sortKey[T string | []byte](term T) uint64 {
+	var key [8]byte
+	copy(key[:], term)
+	return binary.BigEndian.Uint64(key[:])
+}
+
+// dictionary writes the terms section: each term's postings to lists, and then endTerm.
+type dictionary struct {
+	lists listWriter
+	termWriter
+}
+
+func newDictionary(out *pageWriter) dictionary {
+	return dictionary{listWriter{out: out}, termWriter{out: out}}
+}
+
+// endTerm files the postings added to d.lists, if there are any, under term.
+func (d *dictionary) endTerm(term []byte) {
+	if l := d.lists.finish(); l.docs > 0 {
+		d.add(term, l)
+	}
+}
+
+// termWriter writes the terms themselves. They must come in ascending order, each
+// right after its list.
+type termWriter struct {
+	out         *pageWriter
+	block, last []byte
+	keys, index []byte
+	hashes      []uint32 // of each term
+}
+
+func (w *termWriter) add(term []byte, l list) {
+	if len(w.block) == 0 {
+		w.keys = le.AppendUint64(w.keys, sortKey(term))
+		w.block, w.last = binary.AppendUvarint(w.block, l.At), w.last[:0]
+	}
+	shared := commonLen(term, w.last)
+	b := wire.AppendBytes(binary.AppendUvarint(w.block, uint64(shared)), term[shared:])
+	w.block = binary.AppendUvarint(binary.AppendUvarint(b, uint64(l.docs)), l.Len)
+	w.last = append(w.last[:shared], term[shared:]...)
+
+	if w.hashes = append(w.hashes, keyOf(term).hash); len(w.hashes)%blockTerms == 0 {
+		w.closeBlock()
+	}
+}
+
+func (w *termWriter) closeBlock() {
+	e := w.out.write(w.block)
+	w.index = le.AppendUint32(le.AppendUint64(w.index, e.At), w.out.narrow(e.Len, "a block of terms"))
+	w.block = w.block[:0]
+}
+
+func (w *termWriter) finish(l *termsHead) {
+	if len(w.block) > 0 {
+		w.closeBlock()
+	}
+	if len(w.hashes) > maxTermBlocks*blockTerms {
+		w.out.fail(fmt.Errorf("%w: %d distinct terms", ErrTooLarge, len(w.hashes)))
+		return
+	}
+	t := newTable(len(w.hashes))
+	for i, hash := range w.hashes {
+		t.add(hash, uint32(i/blockTerms))
+	}
+	l.TermIndex = w.out.write(w.index)
+	w.out.align()
+	l.TermKeys = w.out.write(w.keys)
+	l.TermTable = w.out.write(t)
+}
+
+func (s *reader) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
+
+// termBlock returns a block's entries, and an empty list just before its first.
+func (s *reader) termBlock(i int) (entries []byte, before list) {
+	b := s.pages.read(s.layout.TermIndex.At+uint64(i)*blockIndexBytes, blockIndexBytes)
+	before.At, entries = uvarint(s.pages.read(le.Uint64(b), uint64(le.Uint32(b[8:]))))
+	return entries, before
+}
+
+// readEntry reads the first of entries, and moves l on to its list.
+func readEntry(entries []byte, l *list) (shared uint64, suffix, rest []byte) {
+	shared, rest = uvarint(entries)
+	suffix, rest = field(rest)
+	docs, rest := uvarint(rest)
+	l.At, l.docs = l.At+l.Len, uint32(docs)
+	l.Len, rest = uvarint(rest)
+	return shared, suffix, rest
+}
+
+// blockOf returns the last block that starts at or before term, or else the first.
+func (s *reader) blockOf(term string) int {
+	want := sortKey(term)
+	after := sort.Search(s.termBlocks(), func(i int) bool {
+		if key := s.pages.uint64(s.layout.TermKeys.At + 8*uint64(i)); key != want {
+			return key > want
+		}
+		entries, l := s.termBlock(i)
+		_, first, _ := readEntry(entries, &l)
+		return string(first) > term
+	})
+	return max(after-1, 0)
+}
+
+// findTerm returns a term's list, which is empty if no doc holds it.
+func (s *reader) findTerm(term Key) list {
+	for block := range s.pages.leads(s.layout.TermTable, term.hash) {
+		if l := s.findInBlock(int(block), term.text); l.docs > 0 {
+			return l
+		}
+	}
+	return list{}
+}
+
+// termSteps is how many reads of findTerm each depend on the one before.
+const termSteps = 3
+
+// warmTerm prefetches what one of them needs.
+func (s *reader) warmTerm(term Key, step int) {
+	if step == 0 {
+		s.pages.warmSlot(s.layout.TermTable, term.hash)
+		return
+	}
+	for block := range s.pages.leads(s.layout.TermTable, term.hash) {
+		if at := s.layout.TermIndex.At + uint64(block)*blockIndexBytes; step == 1 {
+			s.pages.warm(at, blockIndexBytes)
+		} else {
+			s.pages.warm(s.pages.uint64(at), min(uint64(s.pages.uint32(at+8)), warmBytes))
+		}
+		return
+	}
+}
+
+func (s *reader) findInBlock(block int, term string) list {
+	entries, l := s.termBlock(block)
+	matched := uint64(0) // how much of the wanted term the last entry starts with
+	for len(entries) > 0 {
+		shared, suffix, rest := readEntry(entries, &l)
+		entries = rest
+		if shared < matched {
+			break
+		}
+		if shared > matched {
+			continue
+		}
+		left := term[matched:]
+		if string(suffix) == left {
+			return l
+		}
+		for i := 0; i < min(len(suffix), len(left)) && suffix[i] == left[i]; i++ {
+			matched++
+		}
+	}
+	return list{}
+}
+
+// termReader walks the dictionary in order.
+type termReader struct {
+	segment *reader
+	block   int // the next one
+	entries []byte
+	term    []byte
+	list    list
+}
+
+// termsFrom returns a reader just before a block's first term. It reuses buf.
+func (s *reader) termsFrom(block int, buf []byte) termReader {
+	return termReader{segment: s, block: block, term: buf[:0]}
+}
+
+func (r *termReader) next() bool {
+	if len(r.entries) == 0 {
+		if r.block >= r.segment.termBlocks() {
+			return false
+		}
+		r.entries, r.list = r.segment.termBlock(r.block)
+		r.block++
+	}
+	shared, suffix, rest := readEntry(r.entries, &r.list)
+	r.term, r.entries = append(r.term[:shared], suffix...), rest
+	return true
+}

@@ -1,0 +1,228 @@
+package index
+
+import (
+	"bytes"
+	"math/bits"
+
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/model/query"
+)
+
+// seekDocs is the most docs with the right terms that a run may be expected to
+// have, if it is to be worth asking the postings whether it has any.
+const seekDocs = 4
+
+// search walks the tree in doc order, in step with the postings: each skips
+// ahead over what the other has ruled out. Tests go from cheap to dear.
+func (seg *reader) search(s *searcher) {
+	d, ok := s.screen(&seg.root, s.allDoubts())
+	if ok && seg.staleTerms && s.plan.needsTerms() {
+		seg.searchStale(s, d)
+		return
+	}
+	if !ok || !s.enter(seg) {
+		return
+	}
+	if s.counting && s.plan.root.most >= tallyDocs && !s.groups.active() {
+		s.searchTallied(d)
+	} else {
+		s.walkAll(d)
+	}
+}
+
+// enter starts on a segment, and reports whether its terms and ids allow any match.
+func (s *searcher) enter(seg *reader) bool {
+	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
+	s.memo, s.sought, s.near = nil, false, 0
+	return s.bind(seg, seg.layout.Docs)
+}
+
+// walkAll searches the bound segment.
+func (s *searcher) walkAll(d doubts) {
+	seg := s.segment
+	s.spacing = seg.layout.Docs / max(s.plan.root.most, 1)
+	if s.order == query.Relevance {
+		s.bindScorers(seg)
+	}
+	s.walk(seg.levels.top, 0, leaves(seg.layout.Docs), d)
+	s.flush()
+}
+
+// walk searches the leaves in [leaf, end), which ends a node, by way of its children's
+// envelopes on one level. It returns a leaf, at or after end, before which nothing more matches.
+func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
+	// The envelopes of leaves rule out more than postings only where most have the terms, and only the page is wanted.
+	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
+	if level < 0 || above == 0 || byPostings && above&doubtArea == 0 {
+		return s.walkLeaves(leaf, end, above)
+	}
+	shift := level * fanBits
+	first := leaf >> shift >> fanBits << fanBits
+	n := (end-1)>>shift + 1 - first
+	near := uint(1)<<n - 1
+	if above&doubtArea != 0 {
+		near = s.segment.sift(level, first, n, s.reach)
+	}
+	near &= ^uint(0) << (leaf>>shift - first)
+	for m := near; m != 0; m &= m - 1 {
+		s.warmNode(level, first+uint32(bits.TrailingZeros(m)), byPostings, above)
+	}
+	for ; near != 0 && s.poll.err == nil; near &= near - 1 {
+		i := first + uint32(bits.TrailingZeros(near))
+		switch next := min((i+1)<<shift, end); {
+		case leaf >= next:
+		case byPostings:
+			leaf = s.walkLeaves(i, next, above)
+		default:
+			leaf = s.walkNode(level, max(leaf, i<<shift), next, above)
+		}
+	}
+	return max(leaf, end)
+}
+
+// warmNode prefetches what is first read of a child.
+func (s *searcher) warmNode(level int, i uint32, byPostings bool, d doubts) {
+	if !byPostings {
+		s.segment.pages.warm(s.segment.envelopeAt(level, i), envelopeBytes)
+	}
+	switch {
+	case d&doubtArea == 0:
+	case level > 0:
+		cpu.PrefetchAt(s.segment.sieveOf(level-1, i<<fanBits))
+	case s.memo != nil:
+		s.memo.warm(i)
+	}
+}
+
+// walkNode is walk for one of the children.
+func (s *searcher) walkNode(level int, leaf, end uint32, above doubts) uint32 {
+	var sum envelope
+	shift := level * fanBits
+	s.segment.envelope(level, leaf>>shift, &sum)
+	d, ok := s.screen(&sum, above)
+	if ok && level > 0 {
+		// A seek may decode a block, which is wasted where the terms are sure to occur.
+		if s.spacing*seekDocs >= leafDocs<<shift {
+			if leaf = s.plan.root.seek(leaf); leaf >= end {
+				return leaf
+			}
+		}
+		if d, ok = s.relate(&sum, d); ok && d&doubtPage != 0 && s.outdone(&sum) {
+			d, ok = d&^doubtPage, s.counting
+		}
+	}
+	if !ok {
+		return end
+	}
+	return s.walk(level-1, leaf, end, d)
+}
+
+func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
+	root := s.plan.root
+	if d == 0 && root.op == opTerm && !s.groups.active() {
+		s.count += root.cursor.count(leaf<<leafBits, end<<leafBits, s.deleted)
+		s.poll.spend(int(end - leaf))
+		return end
+	}
+	for ; leaf < end; leaf++ {
+		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
+			break
+		}
+		mask, d := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil), d
+		if mask != 0 && d&doubtArea != 0 {
+			mask, d = s.recall(leaf, mask, d)
+		}
+		if mask != 0 && s.order == query.Relevance && !s.counting && s.top.floor != noRank {
+			mask = s.hopeful(leaf, mask, s.top.floor)
+		}
+		switch {
+		case mask == 0:
+		case d != 0:
+			s.enqueue(leaf, mask, d)
+		case root.hasPhrase:
+			s.countLive(leaf, root.mask(leaf, mask, s))
+		default:
+			s.countLive(leaf, mask)
+		}
+	}
+	return leaf
+}
+
+// recall applies what earlier searches of the same area found out about a leaf.
+func (s *searcher) recall(leaf uint32, mask uint64, d doubts) (uint64, doubts) {
+	if s.memo == nil {
+		before, docs := s.near, bits.OnesCount64(mask)
+		s.near, s.nearInAll = before+docs, s.nearInAll+docs
+		if create := before < noteDocs && s.near >= noteDocs; create || !s.sought && s.nearInAll >= recallDocs {
+			s.memo, s.sought = s.segment.memoOf(s.query, create), true
+		}
+	}
+	if s.memo == nil {
+		return mask, d
+	}
+	known, inside := s.memo.recall(leaf)
+	if mask&^known == 0 {
+		d &^= doubtArea
+	}
+	return mask & (inside | ^known), d
+}
+
+// remember is for later searches. A search that was stopped may have cut tests short.
+func (s *searcher) remember(leaf uint32, tested, inside uint64) {
+	if s.memo != nil && tested != 0 && s.poll.err == nil {
+		s.memo.note(leaf, tested, inside)
+	}
+}
+
+func (seg *reader) bind(c *condition, s *searcher) {
+	switch c.op {
+	case opIDs:
+		for _, id := range c.anyOf {
+			if doc, ok := seg.findID(NewKey(id)); ok {
+				s.sets.add(doc>>leafBits, bitOf(doc))
+			}
+		}
+		c.bindSet(s.sets.finish())
+	case opTags:
+		for _, tag := range c.anyOf {
+			s.gather(seg, seg.findTerm(NewKey(tag)))
+		}
+		c.bindSet(s.sets.finish())
+	case opPrefix:
+		c.bindSet(seg.prefixSet(c.key.text, s))
+		if len(s.sets.built) > maxSetLeaves {
+			s.poll.err = ErrTooBroad
+		}
+	default:
+		l := seg.findTerm(c.key)
+		c.listed, c.none = true, l.docs == 0
+		if c.cursor.reset(seg, l); l.docs > 0 {
+			c.cursor.warm()
+		}
+	}
+}
+
+func (seg *reader) prefixSet(prefix string, s *searcher) set {
+	terms := seg.termsFrom(seg.blockOf(prefix), s.term)
+	for terms.next() && !s.poll.step() {
+		if !bytes.HasPrefix(terms.term, []byte(prefix)) {
+			if string(terms.term) > prefix {
+				break
+			}
+			continue
+		}
+		s.gather(seg, terms.list)
+	}
+	s.term = terms.term
+	return s.sets.finish()
+}
+
+// gather adds a list's docs to the set being built.
+func (s *searcher) gather(seg *reader, l list) {
+	c := &s.scratch
+	for c.reset(seg, l); c.load(0) && !s.poll.step(); {
+		for _, doc := range c.docs[:c.n] {
+			s.sets.add(doc>>leafBits, bitOf(doc))
+		}
+	}
+}

@@ -1,0 +1,176 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"strings"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
+)
+
+// Write writes a segment of records, whose ids must be distinct, and returns the
+// doc of each. Like, if not nil, should be the archive's largest segment: sharing
+// its phrase book lets later merges copy bodies without recoding them.
+func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32, err error) {
+	defer guard(&err, trapFaults())
+	all := bodiesOfRecords(records)
+	b, err := newBuilder(w, all, like)
+	if err != nil {
+		return nil, err
+	}
+	if size := termBytes(records); size > maxListBytes { // the inverter counts in 32 bits
+		return nil, fmt.Errorf("%w: %d bytes of text", ErrTooLarge, size)
+	}
+	// Each section, the terms and the bodies have a pass, since all their tables would not fit in the CPU's cache.
+	order := byPlace(records)
+	for i, section := range b.derived {
+		if len(records) < asideDocs || runtime.GOMAXPROCS(0) == 1 {
+			addAll(section, records, order)
+			continue
+		}
+		a := setAside(section, records, order)
+		defer func() { <-a.done }()
+		b.derived[i] = a
+	}
+	terms := newInverter(records)
+	lengths := make([]uint32, len(records))
+	for doc, i := range order {
+		lengths[i] = terms.add(uint32(doc), records[i])
+	}
+	docs = make([]uint32, len(records))
+	for _, i := range order {
+		r := records[i]
+		body, f := all.at(int(i))
+		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f)})
+	}
+	b.startTerms()
+	terms.write(&b.terms)
+	return docs, b.finish()
+}
+
+func termBytes(records []*record.Record) (size uint64) {
+	for _, r := range records {
+		size += uint64(len(r.Text))
+		for _, tag := range r.Tags {
+			size += uint64(len(tag))
+		}
+	}
+	return size
+}
+
+func bodiesOfRecords(records []*record.Record) bodies {
+	var f facts
+	return bodies{len(records), func(i int) ([]byte, *facts) {
+		r := records[i]
+		return r.JSON, f.of(append(f.id[:0], r.ID...), r.Sort, r.Shape)
+	}}
+}
+
+// byPlace returns the indexes of records in the order of a segment.
+func byPlace(records []*record.Record) []int32 {
+	places, order := make([]place, len(records)), make([]int32, len(records))
+	for i, r := range records {
+		places[i], order[i] = placeOf(r.Shape, r.Sort), int32(i)
+	}
+	slices.SortFunc(order, func(i, j int32) int { return places[i].compare(places[j]) })
+	return order
+}
+
+// inverter turns docs of terms into terms of docs.
+type inverter struct {
+	terms       lexicon
+	occurrences []occurrence // in order of doc and position
+}
+
+type occurrence struct{ term, doc, position uint32 }
+
+func newInverter(records []*record.Record) *inverter {
+	size := 0
+	for _, r := range records {
+		size += strings.Count(r.Text, " ") + strings.Count(r.Text, "\n") + 1 + len(r.Tags)
+	}
+	v := &inverter{occurrences: make([]occurrence, 0, size)}
+	v.terms.reserve(size / 4)
+	v.terms.ends, v.terms.arena = make([]uint32, 0, size/3), make([]byte, 0, 3*size)
+	return v
+}
+
+// add takes the next doc and returns its length in words.
+func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
+	note := func(term string, position uint32) {
+		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(NewKey(term)), doc, position})
+	}
+	for _, tag := range r.Tags {
+		note(tag, 0)
+	}
+	var position uint32
+	end := -1
+	for word := range r.Words() {
+		switch {
+		case end < 0 || words.Shares(r.Text[end]):
+		case r.Text[end] == '\n':
+			position += 2 // one is skipped, so that no phrase spans two fields
+		default:
+			position++
+		}
+		note(word, position)
+		length, end = length+1, end+1+len(word)
+	}
+	return length
+}
+
+func (v *inverter) write(b *dictionary) {
+	// A counting sort by term keeps each term's occurrences in order.
+	starts := make([]uint32, v.terms.len()+1)
+	for _, o := range v.occurrences {
+		starts[o.term]++
+	}
+	for t := 1; t < len(starts); t++ {
+		starts[t] += starts[t-1]
+	}
+	type use struct{ doc, position uint32 }
+	sorted := make([]use, len(v.occurrences))
+	for _, o := range slices.Backward(v.occurrences) {
+		starts[o.term]--
+		sorted[starts[o.term]] = use{o.doc, o.position}
+	}
+
+	var positions []uint32
+	var coded []byte
+	for _, t := range v.termOrder() {
+		term, run := v.terms.text(t.term), sorted[starts[t.term]:starts[t.term+1]]
+		for i, o := range run {
+			if !isTag(term) {
+				positions = append(positions, o.position)
+			}
+			if i+1 == len(run) || run[i+1].doc != o.doc {
+				coded, positions = appendPositions(coded[:0], positions), positions[:0]
+				b.lists.add(o.doc, coded)
+			}
+		}
+		b.endTerm(term)
+	}
+}
+
+type keyedTerm struct {
+	key  uint64
+	term uint32
+}
+
+func (v *inverter) termOrder() []keyedTerm {
+	order := make([]keyedTerm, v.terms.len())
+	for t := range uint32(len(order)) {
+		order[t] = keyedTerm{sortKey(v.terms.text(t)), t}
+	}
+	slices.SortFunc(order, func(a, b keyedTerm) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return slices.Compare(v.terms.text(a.term), v.terms.text(b.term))
+	})
+	return order
+}

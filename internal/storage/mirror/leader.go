@@ -1,0 +1,196 @@
+package mirror
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"io"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+)
+
+// Standing is what a Leader needs to know of its node's pledge and witnesses.
+type Standing struct {
+	// Checked says that the disk is known to hold every acknowledged write.
+	Checked bool
+	// Named says that the pledge names the mirror, or is about to.
+	Named bool
+	// Saves changes after each save of the witness file, before any write that rests on it.
+	Saves uint64
+}
+
+// LeaderConfig is what a Leader works with.
+type LeaderConfig struct {
+	Data    vfs.FS
+	Store   *store.Store
+	Mirror  ed25519.PublicKey
+	Entropy io.Reader
+	// Acknowledged is as for a Restorer.
+	Acknowledged uint64
+	Standing     func() Standing
+	Roster       func() *roster.Roster
+	// Wake asks for a Tick, Changed says that Status has, and Stop asks for the node
+	// to be closed, with ErrBehind or ErrSuperseded. None of them may block.
+	Wake, Changed func()
+	Stop          func(error)
+	Log           *slog.Logger
+}
+
+// Status is how a node stands with its mirror.
+type Status struct {
+	// Awaited says that each write waits for the mirror. That begins once a new mirror has been filled.
+	Awaited bool
+	// Level says that the mirror has also been told that it holds every acknowledged write.
+	Level bool
+	// Problem says why the mirror is not storing writes as they come, or is nil.
+	Problem error
+}
+
+// Settling reports whether the first session has yet to show whether the mirror can take writes.
+func (s Status) Settling() bool { return errors.Is(s.Problem, errConnecting) }
+
+// Leader is the running node's side of the pair. It is safe for concurrent use, but only one Tick may run at a time.
+type Leader struct {
+	Port
+	cfg LeaderConfig
+
+	mu      sync.Mutex // guards the next two, and is never held over I/O
+	status  Status
+	waiting []*Ticket // not yet part of a round
+
+	history History // as saved
+	state   *state  // the witness file as last read, or nil
+	saves   uint64  // Standing.Saves before that
+	met     bool    // a mirror has stored this run
+	logged  string
+	session *session // nil between connections
+}
+
+// NewLeader notes the start of a node whose store has just been opened with Mirrored set.
+func NewLeader(cfg LeaderConfig) (*Leader, error) {
+	history, err := begin(cfg.Data, cfg.Entropy, cfg.Store.Seq(), cfg.Mirror)
+	l := &Leader{Port: Port{wake: cfg.Wake}, cfg: cfg, history: history}
+	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
+	cfg.Store.Shipped(0, l.status.Awaited)
+	return l, err
+}
+
+// Status returns the present status without waiting.
+func (l *Leader) Status() Status {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.status
+}
+
+func (l *Leader) update(change func(*Status)) {
+	l.mu.Lock()
+	before := l.status
+	change(&l.status)
+	changed := l.status != before
+	l.mu.Unlock()
+	if changed {
+		l.cfg.Changed()
+	}
+}
+
+// Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
+func (l *Leader) Tick(now clock.Instant) time.Duration {
+	for _, e := range l.take() {
+		if err := l.handle(now, e); err != nil {
+			l.end(err)
+		}
+	}
+	if l.session != nil && l.session.shipping {
+		if err := l.ship(now); err != nil {
+			l.end(err)
+		}
+	}
+	return idle
+}
+
+// Close fails the writes that wait. No Tick may be running.
+func (l *Leader) Close() { l.drop(errors.New("the node is stopping")) }
+
+func (l *Leader) handle(now clock.Instant, e event) error {
+	s, m := l.session, e.message
+	switch {
+	case m == nil && e.err == nil:
+		if s != nil {
+			l.drop(errors.New("connecting again"))
+		}
+		l.session = &session{conn: e.conn}
+		send(e.conn, message{Hello: &hello{l.history.last().ID}})
+	case e.conn == nil && s == nil:
+		return e.err
+	case s == nil || e.conn != s.conn:
+	case e.err != nil:
+		return e.err
+	case m.Welcome != nil && !s.shipping:
+		return l.compare(m.Welcome)
+	case m.Stored != nil:
+		return l.confirm(now, m.Stored)
+	case m.List || m.Read != nil:
+		return s.source.answer(s.conn, m, l.cfg.Data, l.cfg.Store)
+	default:
+		return errOutOfTurn
+	}
+	return nil
+}
+
+// compare has the mirror copy the node's files, unless the log will do.
+func (l *Leader) compare(w *welcome) error {
+	s := l.session
+	s.source.close()
+	if w.Superseded {
+		return ErrSuperseded
+	}
+	ours, theirs := &survey{History: l.history, Seq: l.cfg.Store.Seq()}, &w.Survey
+	behind, err := mirrorLeads(ours, theirs, l.cfg.Acknowledged)
+	switch {
+	case err != nil:
+		return err
+	case behind && ours.holds(theirs):
+		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file
+	case behind && l.met:
+		return ErrSuperseded
+	case behind:
+		return ErrBehind
+	}
+	if after, _ := l.cfg.Store.Unshipped(); theirs.Damage != "" || theirs.Seq < after || len(l.history.upTo(theirs.Seq)) == 0 {
+		l.cfg.Log.Info("copying files to the mirror", "write", ours.Seq, "mirror_write", theirs.Seq, "damage", theirs.Damage)
+		l.update(func(s *Status) { s.Problem = away(errors.New("copying to the mirror")) })
+		send(s.conn, message{Fetch: true})
+		return nil
+	}
+	s.shipping, s.sent, s.roster = true, theirs.Seq, w.Roster
+	return nil
+}
+
+// end ends the session, if there is one, and says why.
+func (l *Leader) end(cause error) {
+	l.drop(cause)
+	if errors.Is(cause, ErrSuperseded) || errors.Is(cause, ErrBehind) {
+		l.cfg.Stop(cause)
+	} else if cause.Error() != l.logged {
+		l.logged = cause.Error()
+		l.cfg.Log.Warn("the mirror is not in step", "writes_wait_for_it", l.Status().Awaited, "error", cause)
+	}
+}
+
+func (l *Leader) drop(cause error) {
+	l.update(func(s *Status) { s.Level, s.Problem = false, away(cause) })
+	failed := l.takeWaiting()
+	if s := l.session; s != nil {
+		hangUp(s.conn, cause)
+		s.source.close()
+		failed, l.session = append(failed, s.tickets()...), nil
+	}
+	for _, t := range failed {
+		t.finish(Receipt{Err: away(cause)})
+	}
+}

@@ -1,0 +1,79 @@
+package mirror
+
+import (
+	"time"
+
+	"tidewater/internal/storage/store"
+)
+
+// message is a CBOR map with one of these fields. A session runs as follows.
+//
+//	node    Hello                  mirror  Welcome
+//	node    Ship...                mirror  Stored...             while the node's log reaches the mirror's last batch
+//	node    Fetch                  mirror  copies, then Welcome  otherwise
+//
+// In a copy the side that is behind sends List and gets a Listing, and then sends Reads, many at a time, and gets a Chunk for each.
+type message struct {
+	Problem string   `cbor:"1,keyasint,omitempty"` // why the sender ends the session
+	Hello   *hello   `cbor:"2,keyasint,omitempty"`
+	Welcome *welcome `cbor:"3,keyasint,omitempty"`
+	Ship    *ship    `cbor:"4,keyasint,omitempty"`
+	Stored  *stored  `cbor:"5,keyasint,omitempty"`
+	Fetch   bool     `cbor:"6,keyasint,omitempty"`
+	List    bool     `cbor:"7,keyasint,omitempty"`
+	Listing *listing `cbor:"8,keyasint,omitempty"`
+	Read    *chunk   `cbor:"9,keyasint,omitempty"`
+	Chunk   *chunk   `cbor:"10,keyasint,omitempty"`
+}
+
+type hello struct {
+	Run string // empty from a Restorer
+}
+
+type welcome struct {
+	Superseded bool
+	Survey     survey
+	Roster     uint64 // the version of the mirror's roster, or zero
+}
+
+// ship is a part of what the mirror lacks. It stores the parts in the order of the fields.
+type ship struct {
+	// Runs replaces the runs of the mirror's history, before any batch that the last of them wrote.
+	Runs    []Run  `cbor:"1,keyasint,omitempty"`
+	Commits []byte `cbor:"2,keyasint,omitempty"`
+	State   *state `cbor:"3,keyasint,omitempty"`
+	Roster  []byte `cbor:"4,keyasint,omitempty"` // a roster file
+	// Deletes has the ids of each waiting write that deletes some.
+	Deletes [][]string `cbor:"5,keyasint,omitempty"`
+	// Current says that the mirror then holds every acknowledged write, and that later ones wait for it.
+	Current bool `cbor:"6,keyasint,omitempty"`
+	// Unasked says that no search which an earlier process of the mirror answered can still be running.
+	Unasked bool `cbor:"7,keyasint,omitempty"`
+}
+
+// state is the witness file, with the rest of the history.
+type state struct {
+	File   []byte // empty if there is none
+	Saves  uint64
+	Mirror []byte
+}
+
+// stored says that the next few Ships are durable, and that the mirror's searches see them.
+type stored struct {
+	Ships int    `cbor:"1,keyasint"`
+	Seq   uint64 `cbor:"2,keyasint"`
+	// Waits says, for each of their Deletes, how long a search that the mirror answered may still return one of the records.
+	Waits []time.Duration `cbor:"3,keyasint,omitempty"`
+}
+
+// listing is the vital files of a data folder at one moment.
+type listing struct {
+	Files map[string]store.Digest
+}
+
+// chunk is up to chunkSize bytes of a file. In a Read it has no data.
+type chunk struct {
+	Name   string
+	Offset int64
+	Data   []byte `cbor:",omitempty"`
+}

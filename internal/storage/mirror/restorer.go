@@ -1,0 +1,157 @@
+package mirror
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/vfs"
+)
+
+// mirrorWait is how long a node that can do without it waits for its mirror at a start.
+const mirrorWait = 2 * time.Second
+
+// RestorerConfig is what a Restorer works with.
+type RestorerConfig struct {
+	Data vfs.FS
+	// Acknowledged is the last write that an earlier process is known to have acknowledged, or zero.
+	Acknowledged uint64
+	// Witnessed says that the node's witnesses know of every acknowledged write. A disk that
+	// looks sound may then be opened while the mirror is away, since they would find it out.
+	Witnessed bool
+	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
+	Mend func() bool
+	// Wake asks for a Tick. It must not block.
+	Wake func()
+	Log  *slog.Logger
+}
+
+// Restorer makes a node's data folder as new as its mirror's, before anything else uses it.
+type Restorer struct {
+	Port
+	cfg     RestorerConfig
+	problem atomic.Pointer[error]
+
+	found    *survey // nil until the folder has been checked
+	goOnAt   time.Duration
+	answered bool // the mirror has spoken, so its word counts
+	conn     Conn
+	fetcher  *fetcher
+	theirs   uint64 // the mirror's last batch
+	copied   bool
+}
+
+// NewRestorer returns a Restorer whose first Tick is due.
+func NewRestorer(cfg RestorerConfig) *Restorer {
+	r := &Restorer{Port: Port{wake: cfg.Wake}, cfg: cfg}
+	r.report(errConnecting)
+	return r
+}
+
+// Problem says what the Restorer is waiting for, and is nil once the folder may be opened. It is safe for concurrent use.
+func (r *Restorer) Problem() error { return *r.problem.Load() }
+
+// Copied reports whether the mirror's store may have replaced the node's, and where it ends.
+func (r *Restorer) Copied() (seq uint64, copied bool) { return r.theirs, r.copied }
+
+func (r *Restorer) report(cause error) {
+	if cause != nil {
+		cause = away(cause)
+	}
+	r.problem.Store(&cause)
+}
+
+// Tick does what is due, and returns the time until it is due again.
+func (r *Restorer) Tick(now clock.Instant) time.Duration {
+	for _, e := range r.take() {
+		if r.Problem() == nil {
+			break
+		}
+		if err := r.handle(now, e); err != nil {
+			r.end(err)
+		}
+	}
+	if r.Problem() == nil || r.answered || !r.cfg.Witnessed || r.check() != nil || r.found.Damage != "" || r.found.blank() || r.found.Seq < r.cfg.Acknowledged {
+		return idle
+	}
+	if r.goOnAt == 0 {
+		r.goOnAt = now.Mono + mirrorWait
+	}
+	if now.Mono < r.goOnAt {
+		return r.goOnAt - now.Mono
+	}
+	r.cfg.Log.Warn("starting without the mirror", "error", r.Problem())
+	r.end(nil)
+	return idle
+}
+
+func (r *Restorer) end(cause error) {
+	if r.conn != nil {
+		r.conn.Close()
+	}
+	if _ = r.fetcher.close(); r.fetcher != nil && cause != nil {
+		r.found = nil // the copy may have stopped in its swap
+	}
+	r.conn, r.fetcher = nil, nil
+	r.report(cause)
+}
+
+// check surveys the folder, unless it has.
+func (r *Restorer) check() (err error) {
+	if r.found != nil {
+		return nil
+	}
+	r.found, err = folder{r.cfg.Data}.surveyMending(r.cfg.Mend)
+	return err
+}
+
+func (r *Restorer) handle(now clock.Instant, e event) error {
+	switch m := e.message; {
+	case m == nil && e.err == nil:
+		r.end(r.Problem())
+		r.conn = e.conn
+		send(r.conn, message{Hello: &hello{}})
+		return nil
+	case e.conn != r.conn:
+		return nil
+	case e.err != nil:
+		r.answered = r.answered || errors.Is(e.err, errTaken)
+		return e.err
+	case m.Welcome != nil && r.fetcher == nil:
+		r.answered = true
+		return r.compare(now, &m.Welcome.Survey)
+	case r.fetcher == nil:
+		return errOutOfTurn
+	}
+	done, err := r.fetcher.take(e.message)
+	r.copied = r.copied || len(r.fetcher.wanted) == 0
+	if done {
+		r.cfg.Log.Info("caught up from the mirror", "from_write", r.found.Seq, "to_write", r.theirs, "bytes", r.fetcher.total, "damage", r.found.Damage)
+		r.end(nil)
+	} else if err == nil {
+		r.report(fmt.Errorf("copying from the mirror, with %s", r.fetcher.progress()))
+	}
+	return err
+}
+
+func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
+	if err := r.check(); err != nil {
+		return err
+	}
+	ours, f := r.found, folder{r.cfg.Data}
+	behind, err := mirrorLeads(ours, theirs, r.cfg.Acknowledged)
+	if err != nil {
+		return err
+	}
+	if !behind {
+		f.dropStaged()
+		r.end(nil)
+		return nil
+	}
+	r.theirs, r.fetcher = theirs.Seq, newFetcher(now, f, r.conn, ours.Damage != "" || !theirs.holds(ours))
+	r.fetcher.stateOnly = ours.Damage == "" && ours.holds(theirs)
+	return nil
+}

@@ -1,0 +1,85 @@
+package mirror
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"tidewater/internal/base/clock"
+)
+
+// maxBacklog is the bytes that may wait to be shipped. Only writes that their clients have given up can add up to it.
+const maxBacklog = 1 << 30
+
+// Ticket is one write's wait for the mirror.
+type Ticket struct {
+	deleted []string
+
+	mu      sync.Mutex
+	wake    func()
+	receipt *Receipt
+}
+
+// Receipt ends a wait. Its times are zero if the write did not have to wait.
+type Receipt struct {
+	// Err is ErrAway with its cause, or nil once the mirror has the write, and its searches see it.
+	Err error
+	// Asked is no later than when the request that showed so was sent.
+	Asked clock.Instant
+	// Held is when, on the monotonic clock, no search that the mirror answered can return a record that the write deleted.
+	Held time.Duration
+}
+
+// Receipt returns nil while the write must wait. Wake is then called once it need not, and must not block.
+func (t *Ticket) Receipt(wake func()) *Receipt {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.wake = wake
+	return t.receipt
+}
+
+func (t *Ticket) finish(r Receipt) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.receipt = &r; t.wake != nil {
+		t.wake()
+	}
+}
+
+// Admit refuses a write that could not be acknowledged, before it reaches the store.
+func (l *Leader) Admit() error {
+	s := l.Status()
+	if !s.Awaited {
+		return nil
+	}
+	if _, bytes := l.cfg.Store.Unshipped(); s.Problem == nil && bytes > maxBacklog {
+		return away(errors.New("it has fallen too far behind"))
+	}
+	return s.Problem
+}
+
+// Ship has the mirror store all that the node's store holds now. Deleted are the ids that the caller's write
+// deletes, or found absent.
+func (l *Leader) Ship(deleted []string) *Ticket {
+	t := &Ticket{deleted: deleted}
+	l.mu.Lock()
+	switch s := l.status; {
+	case !s.Awaited:
+		t.receipt = &Receipt{}
+	case s.Problem != nil:
+		t.receipt = &Receipt{Err: s.Problem}
+	default:
+		l.waiting = append(l.waiting, t)
+	}
+	l.mu.Unlock()
+	l.cfg.Wake()
+	return t
+}
+
+func (l *Leader) takeWaiting() []*Ticket {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waiting := l.waiting
+	l.waiting = nil
+	return waiting
+}

@@ -1,0 +1,262 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/model/record"
+)
+
+// OpKind says what an Op does, and what it needs to find.
+type OpKind uint8
+
+// The kinds of Op.
+const (
+	Upsert  OpKind = iota // writes the record, in place of any with its id
+	Insert                // fails with ErrExists if the id is taken
+	Replace               // fails with ErrNotFound if it is not
+	Delete                // fails with ErrNotFound likewise
+)
+
+// Op is one change. A Delete takes an ID, and the others a Record, which the
+// store keeps and nobody may change afterwards.
+type Op struct {
+	Kind   OpKind
+	ID     string
+	Record *record.Record
+	// If is an optional condition on the record that the op finds.
+	If Condition
+	// MayBeAbsent makes a Delete that finds no record do nothing, whatever its condition.
+	MayBeAbsent bool
+	// Queued, if the first op of a batch has it, may be called during Apply. No batch that is applied
+	// after that call takes effect before this one. It must not block.
+	Queued func()
+}
+
+func (op Op) id() string {
+	if op.Kind == Delete {
+		return op.ID
+	}
+	return op.Record.ID
+}
+
+// maxBatchBytes keeps a group of batches well within the 4 GiB of a log frame.
+const maxBatchBytes = 1 << 30
+
+// request is a batch waiting for its commit.
+type request struct {
+	ops   []Op
+	ids   *sighting
+	bytes int
+	seq   uint64
+	err   error
+	done  chan struct{} // closed once seq and err are set
+}
+
+// Apply makes ops happen in order, all or none, and returns the batch's sequence
+// number once it is durable and visible. After an error that is Refused, nothing
+// has changed. After any other error the batch is not visible, but a restart may
+// find it, until a later batch has succeeded or been refused. No ops make no batch.
+func (s *Store) Apply(ops []Op) (seq uint64, err error) {
+	if err := s.enter(); err != nil {
+		return 0, err
+	}
+	defer s.working.RUnlock()
+	if len(ops) == 0 {
+		return s.Seq(), nil
+	}
+	bytes, upsertsOnly, err := measure(ops)
+	if err == nil && (!s.full.Load() || !deletesOnly(ops)) {
+		err = unlessFullFor(ops, s.thinOut())
+	}
+	if err != nil {
+		return 0, err
+	}
+	if upsertsOnly && bytes >= s.limits.bulk && len(ops) <= s.limits.segment && !conditionsChain(ops) {
+		if err = s.makeRoom(); err == nil {
+			seq, err = s.applyBulk(ops)
+		}
+	} else {
+		seq, err = s.applyLogged(&request{ops: ops, ids: sightingOf(ops), bytes: bytes, done: make(chan struct{})})
+	}
+	s.wakeIfDue()
+	return seq, err
+}
+
+func (s *Store) wakeIfDue() {
+	if s.flushDue() || s.current.Load().wasteful {
+		s.wake()
+	}
+}
+
+func measure(ops []Op) (bytes int, upsertsOnly bool, err error) {
+	upsertsOnly = true
+	for _, op := range ops {
+		upsertsOnly = upsertsOnly && op.Kind == Upsert
+		switch {
+		case op.Kind == Delete:
+			bytes += len(op.ID)
+		case op.Record == nil || op.ID != "" && op.ID != op.Record.ID:
+			return 0, false, fmt.Errorf("the write of %q lacks a record with that id", op.ID)
+		default:
+			bytes += len(op.Record.JSON)
+		}
+	}
+	if bytes > maxBatchBytes {
+		return 0, false, errors.New("the batch is over 1 GiB: send it in parts")
+	}
+	return bytes, upsertsOnly, nil
+}
+
+// applyLogged queues a batch. Whichever writer leads commits all that queued
+// during the last sync, so that they share the next.
+func (s *Store) applyLogged(req *request) (uint64, error) {
+	if err := s.look(req.ids, req.ops); err != nil {
+		return 0, err
+	}
+	s.queueMu.Lock()
+	s.queue = append(s.queue, req)
+	s.queueMu.Unlock()
+	if queued := req.ops[0].Queued; queued != nil {
+		queued()
+	}
+	for {
+		select {
+		case <-req.done:
+			return req.seq, req.err
+		case s.leading <- struct{}{}:
+			if !req.finished() {
+				s.lead()
+			}
+			<-s.leading
+		}
+	}
+}
+
+// awaitQueued returns once every batch that is now in the queue has left it. One that has left holds the turn until it is done.
+func (s *Store) awaitQueued() {
+	s.queueMu.Lock()
+	waiting := slices.Clone(s.queue[max(len(s.queue)-1, 0):])
+	s.queueMu.Unlock()
+	for _, last := range waiting {
+		<-last.done
+	}
+}
+
+// lead commits the next group.
+func (s *Store) lead() {
+	var crowded error
+	if !s.full.Load() || !s.onlyDeletesWait() {
+		crowded = s.makeRoom()
+	}
+	s.lock()
+	defer s.unlock()
+	group := s.takeGroup()
+	if crowded != nil {
+		group = slices.DeleteFunc(group, func(req *request) bool {
+			err := unlessFullFor(req.ops, crowded)
+			if err != nil {
+				finish([]*request{req}, err)
+			}
+			return err != nil
+		})
+	}
+	if len(group) > 0 {
+		s.commitLocked(group)
+	}
+}
+
+func (req *request) finished() bool {
+	select {
+	case <-req.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *Store) takeGroup() []*request {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	n := 0
+	for bytes := 0; n < len(s.queue) && bytes < s.limits.buffer; n++ {
+		bytes += s.queue[n].bytes
+	}
+	group := s.queue[:n]
+	s.queue = append([]*request(nil), s.queue[n:]...)
+	return group
+}
+
+func (s *Store) commitLocked(group []*request) {
+	if err := s.skipFailedLocked(); err != nil {
+		finish(group, err)
+		return
+	}
+	plan := newPlan(s.current.Load())
+	frame := slices.Grow([]byte(nil), frameSize(group))
+	for _, req := range group {
+		if req.err = plan.add(req.ops, req.ids); req.err == nil {
+			req.seq = plan.seq
+			frame = appendEntry(frame, req.seq, nil, req.ops)
+		}
+	}
+	var err error
+	if len(frame) == 0 {
+		// A refusal says what the store holds, which a restart must not change by finding a failed batch.
+		if err = s.log.Settle(); err != nil {
+			err = fmt.Errorf("discard a failed write from the log: %w", err)
+		}
+	} else if err = s.appendLocked(commit{last: plan.seq, frame: frame}); err == nil {
+		s.carryOutLocked(plan)
+	}
+	finish(group, err)
+}
+
+// frameSize returns about how many bytes the entries of a group take.
+func frameSize(group []*request) (size int) {
+	for _, req := range group {
+		size += req.bytes + 4*len(req.ops) + 16
+	}
+	return size
+}
+
+func finish(group []*request, err error) {
+	for _, req := range group {
+		if err != nil { // even a refusal may have rested on a batch that is now lost
+			req.seq, req.err = 0, err
+		}
+		close(req.done)
+	}
+}
+
+// skipFailedLocked gives the sequence numbers of failed batches to empty ones. A copy of
+// the disk may hold a failed batch, and would pass for holding a later one of the same number.
+func (s *Store) skipFailedLocked() error {
+	plan := newPlan(s.current.Load())
+	var frame []byte
+	for plan.seq < s.offered {
+		plan.seq++
+		frame = appendEntry(frame, plan.seq, nil, nil)
+	}
+	if frame == nil {
+		return nil
+	}
+	if err := s.appendLocked(commit{last: plan.seq, frame: frame}); err != nil {
+		return err
+	}
+	s.carryOutLocked(plan)
+	return nil
+}
+
+// appendLocked logs a commit.
+func (s *Store) appendLocked(c commit) error {
+	s.offered = c.last
+	if err := s.log.Append(c.frame); err != nil {
+		return fmt.Errorf("append to the log: %w", err)
+	}
+	s.keep(c)
+	s.logSize.Store(s.log.Size())
+	s.counters.commits.Add(1)
+	return nil
+}

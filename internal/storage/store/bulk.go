@@ -1,0 +1,82 @@
+package store
+
+import (
+	"io"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/index"
+)
+
+// applyBulk writes a large batch straight into a segment, and logs only its name.
+// Nearly all the work needs no lock, so batches side by side use a core each.
+func (s *Store) applyBulk(ops []Op) (uint64, error) {
+	s.bulking.RLock()
+	defer s.bulking.RUnlock()
+	ops = lastOfEachID(ops)
+	records := make([]*record.Record, len(ops))
+	for i, op := range ops {
+		records[i] = op.Record
+	}
+	snap := s.Snapshot()
+	seg, err := s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
+		_, err := index.Write(w, records, like)
+		return err
+	})
+	snap.Release()
+	if err != nil {
+		return 0, err
+	}
+	defer seg.release()
+
+	s.awaitQueued()
+	rivals := sightingOf(ops)
+	err = s.look(rivals, ops)
+
+	s.lock()
+	defer s.unlock()
+	if err == nil {
+		err = s.skipFailedLocked()
+	}
+	if err == nil {
+		err = rivals.moveTo(s.current.Load())
+	}
+	if err == nil {
+		err = rivals.checkAll(ops)
+	}
+	if err == nil {
+		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg})
+	}
+	if err != nil {
+		if unsettled := s.log.Settle(); unsettled == nil { // otherwise the log may name the file after all
+			s.discard(fileName(seg.file, segmentSuffix))
+		} else if Refused(err) {
+			err = unsettled
+		}
+		return 0, err
+	}
+	s.attachLocked(seg, rivals.byPart())
+	return s.Seq(), nil
+}
+
+// attachLocked publishes seg as the next batch.
+func (s *Store) attachLocked(seg *segment, replaced map[int][]uint32) {
+	next := s.draft()
+	next.seq++
+	next.remove(replaced)
+	next.addSegment(seg, next.seq)
+	s.publish(next)
+}
+
+func lastOfEachID(ops []Op) []Op {
+	last := make([]Op, 0, len(ops))
+	at := make(map[string]int, len(ops))
+	for _, op := range ops {
+		if i, seen := at[op.Record.ID]; seen {
+			last[i] = op
+			continue
+		}
+		at[op.Record.ID] = len(last)
+		last = append(last, op)
+	}
+	return last
+}

@@ -1,0 +1,153 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// Verify checks every byte of a store that nobody is writing, and changes nothing.
+// It returns the last sequence number, which is zero for an empty directory.
+func Verify(dir vfs.FS) (seq uint64, err error) {
+	p, err := pin(dir)
+	defer p.release()
+	if err != nil {
+		return 0, err
+	}
+	return p.seq, p.verify()
+}
+
+// Copy writes into the empty directory dst a verified copy of the store in src,
+// which another process may be writing. The copy has every batch that was
+// acknowledged before the call, and ends at the returned one.
+func Copy(dst, src vfs.FS) (seq uint64, err error) {
+	p, err := pinLive(src)
+	defer p.release()
+	if err == nil && p.c != nil {
+		err = p.writeTo(dst)
+	}
+	return p.seq, err
+}
+
+// pinLive is pin for a store that is being written. A writer may remove a file before it is
+// opened, which looks like damage. But it never brings one back, so only real damage repeats.
+func pinLive(dir vfs.FS) (*pinned, error) {
+	const attempts, repeats = 1000, 3
+	failures := map[string]int{}
+	for range attempts {
+		p, err := pin(dir)
+		if !errors.Is(err, vfs.ErrCorrupt) {
+			return p, err
+		}
+		if failures[err.Error()]++; failures[err.Error()] == repeats {
+			return p, err
+		}
+		p.release()
+	}
+	return &pinned{}, errors.New("the store's files are replaced faster than they can be opened: try again")
+}
+
+// pinned is one consistent state of a store's files, which outlives their removal.
+type pinned struct {
+	seq      uint64
+	c        *catalogue // nil for an empty directory
+	logs     [][]byte
+	spilled  map[uint64]index.Bitmap
+	segments []*segment
+}
+
+// pin takes hold of the files that the catalogue and the logs name. The caller
+// releases the result even after an error.
+func pin(dir vfs.FS) (p *pinned, err error) {
+	p = &pinned{spilled: map[uint64]index.Bitmap{}}
+	if p.c, _, err = findCatalogue(dir); p.c == nil {
+		return p, err
+	}
+	// Files are opened before any is read, which leaves a writer little time to remove them.
+	var logs []vfs.File
+	for _, number := range p.c.logs {
+		log, err := dir.OpenRead(fileName(number, logSuffix))
+		if err != nil {
+			return p, mustExist(err)
+		}
+		defer log.Close()
+		logs = append(logs, log)
+	}
+	for _, listed := range p.c.segments {
+		seg, spilled, err := listed.open(dir)
+		if err != nil {
+			return p, err
+		}
+		p.segments, p.spilled[listed.spilled] = append(p.segments, seg), spilled
+	}
+	// The newest log is read first: if it has a batch, those before it no longer change.
+	p.logs = make([][]byte, len(logs))
+	for i, log := range slices.Backward(logs) {
+		if p.logs[i], err = commitlog.ReadLive(log); err != nil {
+			return p, err
+		}
+	}
+	p.seq = p.c.flushed
+	_, err = p.c.replay(p.logs, func(e entry) error {
+		if p.seq = e.seq; e.segment == 0 {
+			return nil
+		}
+		seg, err := openSegment(dir, e.segment, int64(e.size))
+		if err == nil {
+			p.segments = append(p.segments, seg)
+		}
+		return err
+	})
+	return p, err
+}
+
+func (p *pinned) release() {
+	for _, seg := range p.segments {
+		seg.release()
+	}
+}
+
+func (p *pinned) verify() error {
+	for _, seg := range p.segments {
+		if err := seg.verify(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyTo writes the very bytes that it has checked. It reads each once, and past the page cache, which the node needs.
+func (seg *segment) copyTo(dst vfs.File) error {
+	for piece := range seg.Pieces() {
+		sound, err := seg.Scrub(piece)
+		if err != nil {
+			return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
+		}
+		if _, err := dst.Write(sound); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pinned) writeTo(dst vfs.FS) error {
+	for _, seg := range p.segments {
+		err := vfs.Publish(dst, fileName(seg.file, segmentSuffix), seg.copyTo)
+		if err == nil && seg.spilled != 0 {
+			err = saveDeleted(dst, seg.spilled, p.spilled[seg.spilled])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for i, log := range p.logs {
+		if err := vfs.WriteFile(dst, fileName(p.c.logs[i], logSuffix), log); err != nil {
+			return err
+		}
+	}
+	return p.c.save(dst)
+}

@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// A segment becomes suspect when any reader finds a bad page in it, and merges then leave it out.
+// Maintain writes it anew from its records. If those are damaged too it is ruined, and
+// stays as it is until all its records are deleted: its sound pages go on serving.
+
+// watch has a segment that is not shared yet become suspect at its first bad checksum.
+func (s *Store) watch(seg *segment) {
+	seg.OnDamage(func() {
+		if !seg.suspect.Swap(true) {
+			s.wake()
+		}
+	})
+}
+
+// findDamage reports whether any input of a failed merge is suspect. It reads
+// them whole, since a page that the disk cannot read fails no checksum.
+func (snap *Snapshot) findDamage(inputs []candidate) (found bool) {
+	for _, c := range inputs {
+		seg := snap.origins[c.part].segment
+		if c.live > 0 && (seg.suspect.Load() || errors.Is(seg.verify(), vfs.ErrCorrupt)) {
+			seg.suspect.Store(true)
+			found = true
+		}
+	}
+	return found
+}
+
+// mend tries to write one suspect segment anew, and returns the outcome as an error. It returns nil if there is none.
+func (s *Store) mend() error {
+	s.lock()
+	snap := s.Snapshot()
+	defer snap.Release()
+	chosen := s.candidatesLocked(snap, func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
+	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
+	s.claimLocked(snap, chosen, true)
+	s.unlock()
+	if len(chosen) == 0 {
+		return nil
+	}
+	seg := snap.origins[chosen[0].part].segment
+	name := fileName(seg.file, segmentSuffix)
+	var ruin error
+	err := s.rewrite(snap, chosen, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
+		moved, err := index.Mend(w, parts, like, stop)
+		if errors.Is(err, vfs.ErrCorrupt) {
+			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too
+			ruin = err
+		}
+		return moved, err
+	})
+	switch {
+	case ruin != nil:
+		return fmt.Errorf("records in %s cannot be read: %w. Whatever needs them fails, and merges leave the file out. "+
+			"Restart the node if it has a mirror, and otherwise restore a backup", name, ruin)
+	case err != nil:
+		return fmt.Errorf("mend segment %s: %w", name, err)
+	}
+	return fmt.Errorf("segment %s was written anew from its records, and nothing was lost, but check the disk: %w", name, vfs.ErrCorrupt)
+}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// flush turns the buffer into a segment and lists it, and any bulk batches, in
+// the catalogue. Writes go on into a new buffer. The caller holds flushing.
+func (s *Store) flush() error {
+	if err := s.freeze(); err != nil {
+		return err
+	}
+	if err := s.flushFrozen(); err != nil {
+		return err
+	}
+	return s.save()
+}
+
+// flushFrozen turns the oldest frozen buffer into a segment. The caller holds flushing.
+func (s *Store) flushFrozen() error {
+	snap := s.Snapshot()
+	defer snap.Release()
+	at := snap.frozen()
+	input, batches := snap.parts[at], snap.origins[at]
+	if batches.after != snap.flushed {
+		return fmt.Errorf("segments end at batch %d, and the oldest buffer follows batch %d: %w", snap.flushed, batches.after, vfs.ErrCorrupt)
+	}
+	view := input.Source.(*index.View)
+	moved := make([]uint32, view.Len())
+	var seg *segment
+	if live(input) > 0 {
+		var err error
+		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
+			return writeBuffer(w, view, input.Deleted, like, moved)
+		})
+		if err != nil {
+			return err
+		}
+		defer seg.release()
+	}
+
+	s.lock()
+	defer s.unlock()
+	next := s.draft()
+	next.flushed = batches.until
+	if err := s.swapLocked(next, []index.Part{input}, [][]uint32{moved}, seg); err != nil {
+		return err
+	}
+	for len(s.logEnds) > 0 && s.logEnds[0] <= next.flushed {
+		s.retireLocked(fileName(s.logs[0], logSuffix))
+		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
+	}
+	if len(s.logs) > 0 && s.logs[0] > s.condemned.Load() {
+		s.condemned.Store(0)
+	}
+	s.counters.flushes.Add(1)
+	return nil
+}
+
+// freeze closes the buffer to writes, and the log too unless it is still small.
+// It does nothing while an earlier buffer is frozen, which bounds the heap. The caller holds flushing.
+func (s *Store) freeze() error {
+	if s.current.Load().frozen() >= 0 {
+		return nil
+	}
+	if s.nextLog != nil || s.condemned.Load() != 0 || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
+		if err := s.prepareLog(); err != nil {
+			return err
+		}
+	}
+	s.lock()
+	defer s.unlock()
+	if s.nextLog != nil {
+		// A refused frame must not outlive the log: the next one has its number, and is empty.
+		if err := s.log.Settle(); err != nil {
+			return err
+		}
+		s.useLog(s.nextLog)
+		s.nextLog = nil
+	}
+	s.freezeBufferLocked()
+	return nil
+}
+
+func (s *Store) freezeBufferLocked() {
+	next := s.draft()
+	open := &next.origins[len(next.origins)-1]
+	open.newest, open.until = next.seq, next.seq
+	s.buffer = index.NewBuffer()
+	next.addBuffer(s.buffer)
+	s.publish(next)
+}
+
+// prepareLog sets nextLog to an empty log that the catalogue durably lists.
+func (s *Store) prepareLog() error {
+	if s.nextLog == nil {
+		file := s.lastFile.Add(1)
+		name := fileName(file, logSuffix)
+		log, err := commitlog.Create(s.cfg.FS, name)
+		if err == nil {
+			if err = s.cfg.FS.SyncDir("."); err != nil {
+				err = errors.Join(err, log.Close())
+			}
+		}
+		if err != nil {
+			s.discard(name)
+			return err
+		}
+		s.lock()
+		s.nextLog, s.logs = log, append(s.logs, file)
+		s.unlock()
+	}
+	return s.save()
+}
+
+// useLog ends the log in use, if any, and sends later batches to the next of logs.
+func (s *Store) useLog(log *commitlog.Writer) {
+	if s.log != nil {
+		_ = s.log.Close() // all of it is synced
+		s.logEnds = append(s.logEnds, s.Seq())
+	}
+	s.log = log
+	s.logSize.Store(log.Size())
+}
+
+// writeBuffer writes the live records of view as a segment, and notes where each doc moved.
+func writeBuffer(w io.Writer, view *index.View, deleted index.Bitmap, like *index.Segment, moved []uint32) error {
+	var records []*record.Record
+	var from []int
+	for doc := range moved {
+		moved[doc] = index.Dropped
+		if !deleted.Has(uint32(doc)) {
+			records, from = append(records, view.Record(uint32(doc))), append(from, doc)
+		}
+	}
+	docs, err := index.Write(w, records, like)
+	for i, doc := range docs {
+		moved[from[i]] = doc
+	}
+	return err
+}

@@ -1,0 +1,38 @@
+package store
+
+import (
+	"errors"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"tidewater/internal/storage/vfs"
+)
+
+// Writers wait for flushes and merges that are behind, and fail with them. While the disk is full,
+// deletes do neither: they add nothing to flush, and may be the cure.
+
+// TakesDeletes reports whether a file of a store is one of those that deleting records writes.
+func TakesDeletes(name string) bool {
+	name = path.Base(strings.TrimSuffix(name, vfs.DraftSuffix))
+	return name == catalogueName || path.Ext(name) == logSuffix || path.Ext(name) == deletedSuffix
+}
+
+func deletesOnly(ops []Op) bool {
+	return !slices.ContainsFunc(ops, func(op Op) bool { return op.Kind != Delete })
+}
+
+func (s *Store) onlyDeletesWait() bool {
+	s.queueMu.Lock()
+	defer s.queueMu.Unlock()
+	return !slices.ContainsFunc(s.queue, func(req *request) bool { return !deletesOnly(req.ops) })
+}
+
+// unlessFullFor returns the error of a flush or a merge that a batch waited for, if the batch must fail with it.
+func unlessFullFor(ops []Op, err error) error {
+	if errors.Is(err, syscall.ENOSPC) && deletesOnly(ops) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,140 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// Image is the files of a store after one batch. Put in an empty directory, they are that store.
+type Image struct {
+	Seq uint64
+	// Files holds the content by name, until Close. A segment's is mapped, so it is read under vfs.Touch.
+	Files map[string][]byte
+
+	mappings []vfs.Mapping
+}
+
+// Image returns the store's files as they are now. Writes wait while it reads the logs.
+func (s *Store) Image() (*Image, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.working.RUnlock()
+	s.saving.Lock() // so that the catalogue stays, and no file that it needs is removed
+	defer s.saving.Unlock()
+	image := &Image{Files: map[string][]byte{}}
+	if err := s.fillImage(image); err != nil {
+		return nil, errors.Join(err, image.Close())
+	}
+	return image, nil
+}
+
+func (s *Store) fillImage(image *Image) error {
+	dir := s.cfg.FS
+	c, _, err := findCatalogue(dir)
+	if err != nil {
+		return err
+	}
+	if c == nil {
+		return fmt.Errorf("the catalogue is gone: %w", vfs.ErrCorrupt)
+	}
+	var logs [][]byte
+	s.lock()
+	if err = s.log.Settle(); err == nil {
+		logs, err = c.readLogs(dir)
+	}
+	image.Seq = s.Seq()
+	s.unlock()
+	if err != nil {
+		return err
+	}
+	names := append(c.files()[len(logs):], catalogueName)
+	for i, log := range logs {
+		image.Files[fileName(c.logs[i], logSuffix)] = log
+	}
+	reached := c.flushed
+	_, err = c.replay(logs, func(e entry) error {
+		if reached = e.seq; e.segment != 0 {
+			names = append(names, fileName(e.segment, segmentSuffix))
+		}
+		return nil
+	})
+	if err == nil && reached != image.Seq {
+		err = fmt.Errorf("the log ends at batch %d of %d: %w", reached, image.Seq, vfs.ErrCorrupt)
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = mustExist(image.add(dir, names[i]))
+	}
+	return err
+}
+
+func (image *Image) add(dir vfs.FS, name string) (err error) {
+	if path.Ext(name) != segmentSuffix {
+		if image.Files[name], err = vfs.ReadFile(dir, name); err != nil {
+			return err
+		}
+		return vfs.Check(name, image.Files[name])
+	}
+	mapping, err := dir.Map(name)
+	if err == nil {
+		image.Files[name], image.mappings = mapping.Bytes(), append(image.mappings, mapping)
+	}
+	return err
+}
+
+// Close releases the files.
+func (image *Image) Close() (err error) {
+	for _, mapping := range image.mappings {
+		err = errors.Join(err, mapping.Close())
+	}
+	return err
+}
+
+// IsMarker reports whether a file in a store's directory only says how a purge stands there.
+func IsMarker(name string) bool { return name == purgeAsked || name == purgeBegun || name == purgeDone }
+
+// Digest identifies the content of a file that passes CheckFile.
+type Digest struct {
+	Size int64
+	Hash [16]byte
+}
+
+// DigestOf reads only the end of a segment, which has the checksums of all its pages.
+// Content that cannot be read gets a digest that equals no file's.
+func DigestOf(name string, content []byte) Digest {
+	const footerRoom, share = 256 << 10, 128 // checksums and parity take about 1/200 of a segment
+	d := Digest{Size: int64(len(content))}
+	if path.Ext(name) == segmentSuffix {
+		content = content[max(len(content)-len(content)/share-footerRoom, 0):]
+	}
+	if !vfs.Touch(func() { d.Hash = xxh3.Hash128(content).Bytes() }) {
+		d.Size = -1
+	}
+	return d
+}
+
+// CheckFile returns vfs.ErrCorrupt unless a file has the wanted digest and, if it is a segment, every page is sound.
+func CheckFile(dir vfs.FS, name string, want Digest) (err error) {
+	mapping, err := dir.Map(name)
+	if err != nil {
+		return mustExist(err)
+	}
+	defer func() { err = errors.Join(err, mapping.Close()) }()
+	if want.Size < 0 || DigestOf(name, mapping.Bytes()) != want {
+		return fmt.Errorf("%s differs from the original: %w", name, vfs.ErrCorrupt)
+	}
+	if path.Ext(name) != segmentSuffix {
+		return nil
+	}
+	seg, err := index.Open(mapping)
+	if err != nil {
+		return err
+	}
+	return seg.Verify()
+}

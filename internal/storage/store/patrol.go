@@ -1,0 +1,165 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/vfs"
+)
+
+const (
+	// PatrolEvery is how often Patrol should be called. More often does no harm.
+	PatrolEvery = 5 * time.Second
+	// Every byte is checked once in scrubPeriod, which doubles until that takes no more than scrubRate bytes
+	// a second. It is no whole day, so that a node which is off every night does not always miss the same bytes.
+	scrubPeriod = 25 * time.Hour
+	scrubRate   = 1 << 20
+	// scrubCatchUp is the most time that a late call makes up for.
+	scrubCatchUp = time.Minute
+)
+
+// patrol is the state of the work that no write calls for.
+type patrol struct {
+	mu      sync.Mutex
+	last    time.Duration // zero before the first round
+	resumed bool          // it has looked for a purge that a restart cut short
+	purging bool
+	weighed int // the part that was weighed last
+}
+
+// Patrol checks the next share of the store's files for damage, looks for a request to purge, and for a segment
+// whose deleted records are few but large. It leaves the repairs to Maintain. Now is the time since any moment
+// that stays the same over restarts: it says which bytes are due, so that nothing needs saving.
+func (s *Store) Patrol(now time.Duration) error {
+	p := &s.patrol
+	if s.enter() != nil {
+		return nil
+	}
+	defer s.working.RUnlock()
+	if !p.mu.TryLock() {
+		return nil
+	}
+	defer p.mu.Unlock()
+	if since := now - p.last; since >= 0 && since < PatrolEvery/2 {
+		return nil
+	}
+	from := max(p.last, now-scrubCatchUp)
+	if p.last == 0 {
+		from = now
+	}
+	p.last = now
+	return errors.Join(s.followPurge(p), s.scrub(from, now), s.weigh(p))
+}
+
+// scrub checks what is due after one time and by another. A damaged segment is reported when it is mended.
+func (s *Store) scrub(after, until time.Duration) (err error) {
+	snap := s.Snapshot()
+	defer snap.Release()
+	period := scrubPeriod
+	for snap.shelf.bytes > scrubRate*int64(period/time.Second) {
+		period *= 2
+	}
+	// due returns the pieces of a file, counted on through the periods. Its number puts it out of step with others.
+	due := func(file uint64, pieces int) (first, end int64) {
+		phase := float64(file*0x9e3779b97f4a7c15>>40) / (1 << 24)
+		reached := func(t time.Duration) int64 { return int64((t.Seconds()/period.Seconds() + phase) * float64(pieces)) }
+		return reached(after), reached(until)
+	}
+	for _, seg := range snap.shelf.segments {
+		pieces := seg.Pieces()
+		for n, end := due(seg.file, pieces); n < end && !seg.suspect.Load(); n++ {
+			piece := int(n % int64(pieces))
+			if _, damage := seg.Scrub(piece); damage == nil && piece == 0 {
+				err = errors.Join(err, s.scrubDeleted(seg))
+			}
+			s.counters.scrubbed.Add(1)
+		}
+	}
+	if first, end := due(1, 1); first < end {
+		err = errors.Join(err, s.scrubLogs())
+	}
+	return err
+}
+
+// The other files are read only at a start, when damage to them would stop the node.
+// Until then memory has all that they do, so a damaged one is simply written again.
+
+func (s *Store) scrubDeleted(seg *segment) error {
+	s.saving.Lock() // so that the file stays
+	defer s.saving.Unlock()
+	s.lock()
+	file, current := seg.spilled, s.current.Load().partOf(seg.Segment) >= 0
+	s.unlock()
+	if file == 0 || !current {
+		return nil
+	}
+	if _, err := loadDeleted(s.cfg.FS, file, seg.Len()); err != nil {
+		s.lock()
+		defer s.unlock()
+		seg.respill = true
+		s.retireLocked()
+		s.wake()
+		return rewritten(err)
+	}
+	return nil
+}
+
+func (s *Store) scrubLogs() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	c, _, err := findCatalogue(s.cfg.FS)
+	for i := 0; err == nil && c != nil && i < len(c.logs); i++ {
+		err = checkLiveLog(s.cfg.FS, fileName(c.logs[i], logSuffix))
+	}
+	if err == nil {
+		return nil
+	}
+	s.lock()
+	defer s.unlock()
+	s.condemnLogsLocked() // which saves the catalogue too
+	return rewritten(err)
+}
+
+func checkLiveLog(dir vfs.FS, name string) error {
+	f, err := dir.OpenRead(name)
+	if err != nil {
+		return mustExist(err)
+	}
+	defer f.Close()
+	data, err := commitlog.ReadLive(f)
+	if err == nil {
+		_, err = commitlog.Read(data, func([]byte) error { return nil })
+	}
+	if err != nil {
+		return fmt.Errorf("log %s: %w", name, err)
+	}
+	return nil
+}
+
+func rewritten(cause error) error {
+	return fmt.Errorf("%w. The file will be written anew, and nothing is lost, but check the disk", cause)
+}
+
+// weigh takes the next segment with new deletions, and has it rewritten if they take too many of its bytes.
+func (s *Store) weigh(p *patrol) error {
+	snap := s.Snapshot()
+	defer snap.Release()
+	for range snap.shelf.segments {
+		p.weighed = (p.weighed + 1) % len(snap.shelf.segments)
+		seg, deleted := snap.shelf.segments[p.weighed], snap.parts[p.weighed].Deleted
+		if seg.weighed == deleted.Len() || seg.suspect.Load() {
+			continue
+		}
+		seg.weighed = deleted.Len()
+		share, err := seg.DeadShare(deleted)
+		if share*wasteShare >= 1 {
+			seg.hollow.Store(true)
+			s.wake()
+		}
+		return err
+	}
+	return nil
+}

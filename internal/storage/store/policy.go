@@ -1,0 +1,131 @@
+package store
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"tidewater/internal/storage/index"
+)
+
+const (
+	// growth is how many times larger than its largest input a merge's output must
+	// be, so a record is rewritten about log(archive) / log(growth) times.
+	growth = 6
+	// tidyGrowth takes its place once writes have paused. Each segment costs every
+	// search a few cache misses, and small ones take half as much disk again.
+	tidyGrowth = 4.0 / 3
+	// A segment is rewritten alone once one in wasteShare of its records, or of their bytes, is deleted.
+	wasteShare = 3
+	// crowd is the number of segments waiting for a merge at which writers lend a hand.
+	crowd = 32
+)
+
+// candidate is a segment that a merge may take.
+type candidate struct {
+	part, live int
+	size       int // see limits.size
+	wasteful   bool
+}
+
+// size is the room that a part takes in a merge, counted in records: its live ones, or more if it
+// has a greater share of the bytes or terms that one segment may hold. So one limit caps all three.
+func (l limits) size(part index.Part) int {
+	seg, ok := part.Source.(*index.Segment)
+	if !ok || live(part) == 0 {
+		return live(part)
+	}
+	share := max(seg.Fullness(), float64(seg.Size())/float64(l.bytes))
+	return max(live(part), int(math.Ceil(share*float64(l.segment))))
+}
+
+// candidatesLocked returns the listed segments that no merge has and that fit accepts, smallest first.
+func (s *Store) candidatesLocked(snap *Snapshot, fit func(seg *segment, live int) bool) []candidate {
+	var idle []candidate
+	for i, part := range snap.parts {
+		if seg := snap.origins[i].segment; snap.listed(i) && !seg.merging && fit(seg, live(part)) {
+			idle = append(idle, candidate{i, live(part), s.limits.size(part), wasteful(part) || seg.hollow.Load()})
+		}
+	}
+	slices.SortStableFunc(idle, func(a, b candidate) int { return cmp.Compare(a.size, b.size) })
+	return idle
+}
+
+func wasteful(part index.Part) bool {
+	_, isSegment := part.Source.(*index.Segment)
+	return isSegment && part.Deleted.Len()*wasteShare >= part.Source.Len()
+}
+
+func total(chosen []candidate) (sum int) {
+	for _, c := range chosen {
+		sum += c.live
+	}
+	return sum
+}
+
+func totalSize(chosen []candidate) (sum int) {
+	for _, c := range chosen {
+		sum += c.size
+	}
+	return sum
+}
+
+// mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
+func (s *Store) mayStartLocked(c candidate) bool { return !s.long || c.size <= s.longMerge() }
+
+// longMerge is the size above which merges take turns, so that a second caller
+// of Maintain is always free for flushes soon.
+func (s *Store) longMerge() int { return s.limits.segment / 16 }
+
+func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
+	most := s.limits.segment
+	if s.long {
+		most = s.longMerge()
+	}
+	if chosen := s.limits.tier(idle, most, factor); len(chosen) > 0 {
+		return chosen
+	}
+	for i, c := range idle {
+		if c.wasteful && s.mayStartLocked(c) {
+			return idle[i : i+1]
+		}
+	}
+	return nil
+}
+
+// tier returns the longest run of smallest segments, whose sizes come to at most most, that
+// is worth merging: it grows by factor, or doubles and reaches its final size. A
+// full segment stays as it is for good, so none is made with much room to spare.
+func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candidate) {
+	var records, weight int
+	for i, c := range idle {
+		if records += c.size; records > most {
+			break
+		}
+		size := max(c.size, l.tiny)
+		weight += size
+		if !l.full(records) && float64(weight) >= factor*float64(size) ||
+			records > l.segment/8*7 && float64(weight) >= min(factor, 2)*float64(size) {
+			chosen = idle[:i+1]
+		}
+	}
+	return chosen
+}
+
+// full reports whether a segment is too large to be merged with its like.
+func (l limits) full(records int) bool { return records > l.segment/2 }
+
+// crowded is a quick test, with no lock, of whether pickSmallest may find work.
+func (s *Store) crowded(snap *Snapshot) bool { return snap.shelf.small > crowd }
+
+// pickSmallest chooses the cheapest merge that thins out a crowd.
+func (s *Store) pickSmallest(idle []candidate) []candidate {
+	if len(idle) < crowd || s.limits.full(idle[crowd-1].size) {
+		return nil
+	}
+	chosen := idle[:2*growth]
+	for totalSize(chosen) > s.limits.segment {
+		chosen = chosen[:len(chosen)-1]
+	}
+	return chosen
+}

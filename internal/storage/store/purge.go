@@ -1,0 +1,166 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// A deleted or replaced record stays in the log until a flush, and in its segment until a merge. Its words
+// and even its whole body may stay for good in a phrase book, which segments hand on to one another.
+//
+// A purge leaves none of that. It starts a new era, and then replaces every log and segment of an earlier one.
+// A segment of the new era is made from live records alone, and borrows a book only from another such.
+//
+// Another process asks for a purge with an empty file, which the store renames as the purge goes on.
+// A purge that a restart cuts short begins again.
+const (
+	purgeAsked = "purge"
+	purgeBegun = "purging"
+	purgeDone  = "purged"
+)
+
+// RequestPurge asks the store in dir, whether it is open or not, to rid its files of all that has been deleted or replaced so far.
+func RequestPurge(dir vfs.FS) error {
+	f, err := dir.Create(purgeAsked)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Close(), dir.SyncDir("."))
+}
+
+// Purged reports whether the last request has been met. If the request was lost, as when a mirror's files are replaced, it asks again.
+func Purged(dir vfs.FS) (bool, error) {
+	// A request moves through the names in this order, so it cannot slip between two looks.
+	for _, name := range []string{purgeAsked, purgeBegun, purgeDone} {
+		if found, err := exists(dir, name); found || err != nil {
+			return found && name == purgeDone, err
+		}
+	}
+	return false, RequestPurge(dir)
+}
+
+func exists(dir vfs.FS, name string) (bool, error) {
+	f, err := dir.OpenRead(name)
+	if err != nil {
+		return false, unlessAbsent(err)
+	}
+	return true, f.Close()
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// followPurge begins a purge that was asked for, or ends one that Maintain has carried out.
+func (s *Store) followPurge(p *patrol) error {
+	dir := s.cfg.FS
+	asked, err := exists(dir, purgeAsked)
+	switch {
+	case asked:
+		if err = unlessAbsent(dir.Remove(purgeDone)); err == nil {
+			err = dir.Rename(purgeAsked, purgeBegun)
+		}
+	case err == nil && !p.resumed:
+		asked, err = exists(dir, purgeBegun)
+		p.resumed = err == nil
+	}
+	switch {
+	case err != nil:
+		return err
+	case asked:
+		s.beginEra()
+		p.purging, p.resumed = true, true
+	case p.purging:
+		if done, err := s.finishPurge(); !done {
+			return err
+		}
+		p.purging = false
+	}
+	return nil
+}
+
+func (s *Store) beginEra() {
+	s.bulking.Lock() // no batch that has borrowed an old book may arrive after the purge
+	defer s.bulking.Unlock()
+	s.lock()
+	defer s.unlock()
+	next := s.draft()
+	next.era++
+	s.publish(next)
+	s.condemnLogsLocked()
+}
+
+// condemnLogsLocked has Maintain replace every log that there is now.
+func (s *Store) condemnLogsLocked() {
+	s.condemned.Store(slices.Max(s.logs))
+	s.wake()
+}
+
+// purge rewrites the smallest segment of an earlier era, and reports whether it did.
+func (s *Store) purge() (bool, error) {
+	if s.current.Load().shelf.unpurged == 0 {
+		return false, nil
+	}
+	return s.mergeOne(func(snap *Snapshot, part int) bool { return snap.unpurged(part) })
+}
+
+func (snap *Snapshot) unpurged(part int) bool {
+	seg := snap.origins[part].segment
+	return seg != nil && seg.era < snap.era
+}
+
+// mergerFor returns how to merge some segments. One of an earlier era must hand on nothing but its live records.
+func (snap *Snapshot) mergerFor(chosen []candidate) merger {
+	if slices.ContainsFunc(chosen, func(c candidate) bool { return snap.unpurged(c.part) }) {
+		return index.Mend
+	}
+	return index.Merge
+}
+
+// finishPurge reports whether no file of an earlier era is left. It removes those that the store does not use.
+func (s *Store) finishPurge() (done bool, err error) {
+	// A segment of an earlier era can only come of a flush or a merge of others, so once there is none there will be none.
+	flushed := s.condemned.Load() == 0
+	snap := s.Snapshot()
+	defer snap.Release()
+	for part, seg := range snap.shelf.segments {
+		if snap.unpurged(part) && seg.ruined.Load() {
+			return false, fmt.Errorf("a purge cannot rewrite %s: %w", fileName(seg.file, segmentSuffix), vfs.ErrCorrupt)
+		}
+	}
+	if !flushed || snap.shelf.unpurged > 0 {
+		return false, nil
+	}
+	dir := s.cfg.FS
+	if err := s.save(); err != nil { // which removes the files that were replaced
+		return false, err
+	}
+	names, err := dir.List(".")
+	for _, name := range names {
+		if strings.HasPrefix(name, AsidePrefix) || s.isLeftover(name) {
+			err = errors.Join(err, unlessAbsent(dir.Remove(name)))
+		}
+	}
+	if err == nil {
+		err = dir.SyncDir(".")
+	}
+	if err == nil {
+		err = dir.Rename(purgeBegun, purgeDone)
+	}
+	return err == nil, err
+}
+
+// isLeftover reports whether the store has failed to remove a file that nothing names.
+func (s *Store) isLeftover(name string) bool {
+	_, failed := s.leftovers.Load(name)
+	return failed
+}

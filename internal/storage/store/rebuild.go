@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"io"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// A segment is outdated if it lacks a section that this version derives from the records, or
+// has one that another version derived. It answers rightly all the same, but slowly. Any merge
+// brings its inputs up to date, so a rebuild is a merge of one segment: it survives a crash,
+// and reaches mirrors and backups, as every merge does.
+
+// rebuild rewrites the smallest outdated segment, and reports whether it did.
+func (s *Store) rebuild() (bool, error) {
+	if s.Outdated() == 0 {
+		return false, nil
+	}
+	return s.mergeOne(func(snap *Snapshot, part int) bool { return outdated(snap.parts[part]) })
+}
+
+// Outdated returns how many live records are in segments that wait for their rebuild.
+func (s *Store) Outdated() (records int64) {
+	for _, part := range s.current.Load().parts {
+		if outdated(part) {
+			records += int64(live(part))
+		}
+	}
+	return records
+}
+
+func outdated(part index.Part) bool {
+	seg, ok := part.Source.(*index.Segment)
+	return ok && seg.Outdated()
+}
+
+// spiller is the index.Spiller of a new segment. Its scratch files lose their names as soon as
+// they are mapped. They are numbered, so the next Open removes any that a crash leaves.
+type spiller struct {
+	io.Writer
+	store  *Store
+	mapped []vfs.Mapping
+}
+
+func (s *spiller) Spill(data []byte) ([]byte, error) {
+	dir, name := s.store.cfg.FS, fileName(s.store.lastFile.Add(1), ".scratch")
+	f, err := dir.Create(name)
+	if err != nil {
+		return nil, err
+	}
+	defer s.store.discard(name)
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	mapping, err := dir.Map(name)
+	if err != nil {
+		return nil, err
+	}
+	s.mapped = append(s.mapped, mapping)
+	return mapping.Bytes(), nil
+}
+
+func (s *spiller) close() {
+	for _, mapping := range s.mapped {
+		_ = mapping.Close() // unmapping fails only for a range that was never mapped
+	}
+}

@@ -1,0 +1,162 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// Salvage makes a damaged store usable, at the price of records. It leaves out the records
+// that cannot be read, and the log from its first damage on, which also undoes the deletions
+// logged there. It returns what was wrong, and touches a sound store not at all. The files that
+// it gives up are kept, with AsidePrefix before their names. A store that lacks its catalogue,
+// or has a file of a newer format, is refused.
+func Salvage(dir vfs.FS) (damage []error, err error) { return salvage(dir, true) }
+
+// Mend is Salvage for damage that costs no record. Any other is vfs.ErrCorrupt, and changes nothing.
+func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false) }
+
+// salvager is a store that is being opened from what can be read of its files.
+type salvager struct {
+	*Store
+	mayLose bool
+	damage  []error
+	made    []string // new segments, which nothing names yet
+}
+
+func salvage(dir vfs.FS, mayLose bool) (damage []error, err error) {
+	if err := CheckFormats(dir); err != nil {
+		return nil, err
+	}
+	if _, err := Verify(dir); !errors.Is(err, vfs.ErrCorrupt) {
+		return nil, err
+	}
+	c, names, err := findCatalogue(dir)
+	if err != nil {
+		return nil, fmt.Errorf("nothing says which records were deleted: %w", err)
+	}
+	s := &salvager{Store: newStore(Config{FS: dir}, standardLimits), mayLose: mayLose}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	names = append(names, c.files()...) // a lost file's number is not used again
+	s.numberAfter(names)
+	if err := s.read(c); err != nil {
+		s.discard(s.made...)
+		return nil, err
+	}
+	return s.damage, s.restart(names)
+}
+
+func (s *salvager) read(c *catalogue) error {
+	var kept []listedSegment
+	for _, listed := range c.segments {
+		sound, err := s.rescue(listed)
+		if err != nil {
+			return err
+		}
+		if sound.file != 0 {
+			kept = append(kept, sound)
+		}
+	}
+	c.segments = kept
+	if err := s.load(c); err != nil {
+		return err
+	}
+	logs, readErr := c.readLogs(s.cfg.FS)
+	_, replayErr := c.replay(logs, func(e entry) error {
+		if e.segment != 0 {
+			sound, err := s.rescue(listedSegment{file: e.segment, size: e.size})
+			if err != nil {
+				return err
+			}
+			e.segment, e.size = sound.file, sound.size
+		}
+		return s.redo(e)
+	})
+	return errors.Join(s.lose(readErr), s.lose(replayErr))
+}
+
+// lose notes damage that costs records, or returns it if that is not allowed.
+// It returns any other error too, since the file may be readable another time.
+func (s *salvager) lose(cause error) error {
+	if !s.mayLose || !errors.Is(cause, vfs.ErrCorrupt) {
+		return cause
+	}
+	s.damage = append(s.damage, cause)
+	return nil
+}
+
+// rescue returns a sound segment as it is. For a damaged one it returns a new one
+// with the live records that can be read, or the zero value if there are none.
+func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
+	seg, spilled, err := listed.open(s.cfg.FS)
+	if err != nil {
+		return listedSegment{}, s.lose(err)
+	}
+	defer seg.release()
+	cause := seg.verify()
+	if cause == nil {
+		return listed, nil
+	}
+	part := index.Part{Source: seg.Segment, Deleted: spilled.With(listed.recent...)}
+	lost := unreadable(part)
+	cause = fmt.Errorf("%w; %d of its %d records cannot be read", cause, len(lost), live(part))
+	if len(lost) == 0 {
+		s.damage = append(s.damage, cause)
+	} else if err := s.lose(cause); err != nil {
+		return listedSegment{}, err
+	}
+	if part.Deleted = part.Deleted.With(lost...); live(part) == 0 {
+		return listedSegment{}, nil
+	}
+	mended, err := s.writeSegment(s.current.Load(), func(w io.Writer, like *index.Segment) error {
+		_, err := index.Mend(w, []index.Part{part}, like, nil)
+		return err
+	})
+	if err != nil {
+		return listedSegment{}, s.lose(err)
+	}
+	defer mended.release()
+	s.made = append(s.made, fileName(mended.file, segmentSuffix))
+	return listedSegment{file: mended.file, size: uint64(mended.Size()), newest: listed.newest}, nil
+}
+
+// unreadable returns the live docs whose records cannot be read.
+func unreadable(part index.Part) (docs []uint32) {
+	var body []byte
+	for doc := range uint32(part.Source.Len()) {
+		if part.Deleted.Has(doc) {
+			continue
+		}
+		var err error
+		if body, err = part.Source.AppendBody(body[:0], doc); errors.Is(err, vfs.ErrCorrupt) {
+			docs = append(docs, doc)
+		}
+	}
+	return docs
+}
+
+// restart saves what the store now shows as segments and an empty log, and sets
+// aside whichever of names that leaves out.
+func (s *Store) restart(names []string) error {
+	s.freezeBufferLocked()
+	if err := s.flushFrozen(); err != nil {
+		return err
+	}
+	if err := s.prepareLog(); err != nil {
+		return err
+	}
+	needed := s.catalogueLocked().files()
+	for _, name := range names {
+		if !slices.Contains(needed, name) {
+			if err := s.cfg.FS.Rename(name, AsidePrefix+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return s.cfg.FS.SyncDir(".")
+}

@@ -1,0 +1,115 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"syscall"
+
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// segment is a mapped segment file. It is unmapped with the last snapshot that shows it.
+type segment struct {
+	*index.Segment
+	file    uint64
+	era     int // of the snapshot that it was made from
+	mapping vfs.Mapping
+	refs    atomic.Int32
+	suspect atomic.Bool // a page has failed its checksum or could not be read
+	ruined  atomic.Bool // so has a page that holds records
+	hollow  atomic.Bool // its deleted records take too many of its bytes
+	weighed int         // how many they were when the patrol last looked
+
+	// The rest is guarded by the store's turn.
+	merging bool
+	// The deleted docs are those in the file numbered spilled, if not zero, and recent.
+	spilled uint64
+	recent  []uint32
+	respill bool // that file is damaged
+}
+
+func (seg *segment) retain() { seg.refs.Add(1) }
+
+func (seg *segment) release() {
+	if seg.refs.Add(-1) == 0 {
+		_ = seg.mapping.Close() // unmapping fails only for a range that was never mapped
+	}
+}
+
+func (seg *segment) verify() error {
+	if err := seg.Verify(); err != nil {
+		return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
+	}
+	return nil
+}
+
+// openSegment maps a segment that must have the given size. The caller releases it.
+func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
+	name := fileName(file, segmentSuffix)
+	mapping, err := fs.Map(name)
+	if err != nil {
+		return nil, mustExist(err)
+	}
+	seg := &segment{file: file, mapping: mapping}
+	seg.retain()
+	if got := int64(len(mapping.Bytes())); got != size {
+		err = fmt.Errorf("it has %d bytes of %d: %w", got, size, vfs.ErrCorrupt)
+	} else {
+		seg.Segment, err = index.Open(mapping)
+	}
+	if err != nil {
+		seg.release()
+		return nil, fmt.Errorf("segment %s: %w", name, err)
+	}
+	return seg, nil
+}
+
+// writeSegment makes a durable segment that nothing names yet. The caller releases it.
+// fill gets the largest segment of snap's era, whose compression the new one shares.
+func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
+	var like *index.Segment
+	snap.eachSegment(func(seg *segment) {
+		if seg.era == snap.era && (like == nil || seg.Len() > like.Len()) {
+			like = seg.Segment
+		}
+	})
+	file := s.lastFile.Add(1)
+	name := fileName(file, segmentSuffix)
+	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error {
+		out := spiller{Writer: w, store: s}
+		defer out.close()
+		return fill(&out, like)
+	})
+	s.full.Store(errors.Is(err, syscall.ENOSPC))
+	var seg *segment
+	if err == nil {
+		seg, err = openSegment(s.cfg.FS, file, size)
+	}
+	if err != nil {
+		s.discard(name)
+		return nil, fmt.Errorf("write segment %s: %w", name, err)
+	}
+	seg.era = snap.era
+	s.watch(seg)
+	return seg, nil
+}
+
+func writeSynced(fs vfs.FS, name string, fill func(io.Writer) error) (size int64, err error) {
+	f, err := fs.Create(name)
+	if err != nil {
+		return 0, err
+	}
+	if err = fill(f); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		size, err = f.Size()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return 0, err
+	}
+	return size, fs.SyncDir(".")
+}

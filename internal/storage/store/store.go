@@ -1,0 +1,149 @@
+// Package store keeps one archive's records: durable, replaceable by id, and
+// searchable through immutable snapshots.
+//
+// The files are a catalogue, logs, segments and lists of deleted records. The
+// catalogue names segments that hold every write up to some sequence number, and
+// the logs that hold the rest. The order of all writes follows from four rules:
+//
+//  1. A batch is in a synced log before any snapshot shows it.
+//  2. A file is synced, with its name, before a log or the catalogue names it.
+//  3. A file is removed only once a catalogue that does not need it is durable.
+//  4. A log is needed until segments hold every batch up to its last, with no gap.
+//
+// The store starts no goroutine and reads no clock.
+package store
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/storage/commitlog"
+	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
+)
+
+// Errors that callers branch on. Damage is vfs.ErrCorrupt.
+var (
+	ErrExists   = errors.New("a record with this id exists")
+	ErrNotFound = errors.New("no record has this id")
+	ErrClosed   = errors.New("the store is closed")
+	ErrStopped  = index.ErrStopped
+)
+
+// Config is what a store needs from its node.
+type Config struct {
+	// FS is a directory that holds nothing else.
+	FS      vfs.FS
+	Archive string
+	// Wake asks for calls to Maintain. It must not block, and may be nil.
+	Wake func()
+	// Mirrored keeps each commit for AppendCommits, until Shipped lets it go.
+	Mirrored bool
+}
+
+// limits are the sizes that shape the files. Tests shrink them.
+type limits struct {
+	buffer    int   // bytes of heap at which buffered records become a segment
+	perRecord int   // the buffer is this many bytes for each record of the archive, if that is more
+	backlog   int   // like buffer, at which writers wait, and it grows as much; a flush takes eight syncs whatever its size
+	bulk      int   // bytes of JSON from which a batch becomes a segment at once
+	spill     int   // deletions from a segment that the catalogue carries itself
+	segment   int   // most records in a segment
+	bytes     int64 // most bytes in the inputs of a merge
+	tiny      int   // segments with fewer records count as this large
+	tail      int64 // most bytes kept for a mirror that writes do not wait for
+}
+
+var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
+
+// Store is one archive's records. It is safe for concurrent use.
+// Locks nest in this order: working, patrol, bulking, leading, flushing, saving, turn, queueMu.
+type Store struct {
+	cfg      Config
+	limits   limits
+	current  atomic.Pointer[Snapshot] // replaced only with the turn
+	lastFile atomic.Uint64
+	logSize  atomic.Int64 // of the log being written
+	unsaved  atomic.Bool  // the catalogue on disk may be out of date
+	closed   atomic.Bool
+	full     atomic.Bool // the last segment to be written found no room
+	// condemned is the number of the last log that must be replaced however small it is, or zero.
+	condemned atomic.Uint64
+	leftovers sync.Map // the names of the files that could not be removed
+
+	// working is shared by every call that touches the disk, so that Close can wait.
+	working sync.RWMutex
+
+	// bulking is shared by the bulk batches that are being written.
+	bulking sync.RWMutex
+
+	flushing sync.Mutex
+	nextLog  *commitlog.Writer // the last of logs, if it is not in use yet
+
+	saving sync.Mutex
+
+	// leading is held by the writer that commits the next group. It is a channel so
+	// that a writer can wait for either the lead or its result. The others do not
+	// wait for the turn, where thousands of them would keep a flush out for seconds.
+	leading chan struct{}
+
+	// turn is the lock on changing the current snapshot and the fields below. It
+	// is a channel, so it is taken in order of arrival.
+	turn    chan struct{}
+	buffer  *index.Buffer
+	log     *commitlog.Writer
+	logs    []uint64 // oldest first
+	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
+	offered uint64   // the last sequence number given to the log, which may have failed to take it
+	garbage []string // files to remove after the next save of the catalogue
+	long    bool     // a long merge is running
+
+	queueMu sync.Mutex
+	queue   []*request
+
+	tail     tail
+	patrol   patrol
+	counters counters
+}
+
+func (s *Store) lock()   { s.turn <- struct{}{} }
+func (s *Store) unlock() { <-s.turn }
+
+// enter admits a call that touches the disk, which ends with working.RUnlock.
+func (s *Store) enter() error {
+	s.working.RLock()
+	if s.closed.Load() {
+		s.working.RUnlock()
+		return ErrClosed
+	}
+	return nil
+}
+
+func (s *Store) wake() {
+	if s.cfg.Wake != nil {
+		s.cfg.Wake()
+	}
+}
+
+// Seq returns the sequence number of the last batch, or zero.
+func (s *Store) Seq() uint64 { return s.current.Load().seq }
+
+// Close abandons merges and waits for writes. Snapshots already taken stay valid.
+func (s *Store) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	s.working.Lock()
+	defer s.working.Unlock()
+	s.publish(&Snapshot{seq: s.Seq(), err: ErrClosed})
+	s.Shipped(math.MaxUint64, false)
+	var err error
+	for _, log := range []*commitlog.Writer{s.log, s.nextLog} {
+		if log != nil {
+			err = errors.Join(err, log.Close())
+		}
+	}
+	return err
+}

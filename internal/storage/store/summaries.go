@@ -1,0 +1,29 @@
+package store
+
+import (
+	"tidewater/internal/storage/index"
+	"tidewater/internal/summary"
+)
+
+// Summaries returns a source for each part. Together they cover every live record.
+func (snap *Snapshot) Summaries() []summary.Source {
+	if snap.err != nil {
+		return []summary.Source{{Load: func() (*summary.Summary, error) { return nil, snap.err }}}
+	}
+	sources := make([]summary.Source, len(snap.parts))
+	for i, part := range snap.parts {
+		sources[i] = part.Source.Summary(part.Deleted)
+	}
+	return sources
+}
+
+// Purged is Removed, less the deleted records that segments still hold.
+func (snap *Snapshot) Purged() uint64 {
+	var held uint64
+	for _, part := range snap.parts {
+		if _, ok := part.Source.(*index.Segment); ok {
+			held += uint64(part.Deleted.Len())
+		}
+	}
+	return snap.removed - min(held, snap.removed)
+}

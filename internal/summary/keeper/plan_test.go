@@ -1,0 +1,52 @@
+package keeper
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// nowhere is a node with no layers of its own and no way to its peers.
+type nowhere struct{}
+
+func (nowhere) Send(wire.NodeID, wire.Kind, []byte) bool           { return false }
+func (nowhere) Link(wire.NodeID) wire.Link                         { return wire.Link{} }
+func (nowhere) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
+
+func lonely(t *testing.T, members *view.Table) *Keeper {
+	k, err := Open(Config{Own: nowhere{}, View: members, Net: nowhere{}, FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return k
+}
+
+func TestTheLargestOwnersAreGivenUpPastTheLimitOnDuties(t *testing.T) {
+	k := lonely(t, view.New(rostertest.New(1000, 1).Roster))
+	check := func(when string) (kept int) {
+		var sum int64
+		for _, f := range k.fetching {
+			sum += int64(f.ref.Size())
+		}
+		if sum > MaxDuties || sum < MaxDuties*9/10 {
+			t.Errorf("%s it means to hold %d bytes", when, sum)
+		}
+		return len(k.fetching)
+	}
+	for id := wire.NodeID(999); id > 0; id-- { // the largest come first, and 10 GB in all
+		o, size := &k.owners[id], 20_000*uint32(id)
+		o.duties, o.dutySize = []manifest.ListedLayer{{LayerRef: manifest.LayerRef{Pages: 1, Bytes: size}}}, int64(size)
+		k.reconsider(id, o.dutySize)
+		k.pursue(id)
+	}
+	check("before a plan")
+	k.replan()
+	if kept := check("after it"); kept < 400 || k.owners[1].choice == nothing || k.owners[999].choice != nothing {
+		t.Errorf("it keeps %d owners, and not the smallest", kept)
+	}
+}

@@ -1,0 +1,94 @@
+package manifest_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary/manifest"
+)
+
+const (
+	now  record.Time = 18e14 // by an owner's clock, at its start
+	day  record.Time = 86400e6
+	year             = 365 * day
+)
+
+func dated(id, text string, lon float64, at record.Time) *record.Record {
+	return &record.Record{ID: id, Text: text, Shape: geo.Point(lon, 50), Sort: at, Span: record.Span{Start: at, End: at}}
+}
+
+// TestBoundsFollowWordsPlacesAndTimes has a busy home at 10° east, and strays at 20°.
+func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
+	o := among(1000)
+	records := []*record.Record{
+		dated("stray", "kelp", 20, now-10*year), dated("later stray", "seal", 20, now-2*year),
+		dated("old", "wreck", 10, now-20*year), dated("misdated", "typo", 30, now+50*year),
+	}
+	for i := range 5000 {
+		records = append(records, dated(fmt.Sprint("r", i), fmt.Sprint("shore kelp w", i), 10, now-day-record.Time(i)*day/2))
+	}
+	o.write(records)
+	o.settle()
+	o.write([]*record.Record{dated("fresh", "shore otter", 10, now)})
+	m := o.run(10 * time.Second).Manifest
+
+	home, away := query.Intersecting(box(9.9, 49.9, 10.1, 50.1)), query.Intersecting(box(19.9, 49.9, 20.1, 50.1))
+	until := func(end record.Time) *query.Query {
+		return query.Overlapping(record.Span{Start: record.MinTime, End: end})
+	}
+	for _, c := range []struct {
+		name        string
+		q           *query.Query
+		least, most record.Time
+	}{
+		{"everything", query.All(), now + 50*year, now + 51*year},
+		{"up to the present", until(now + day), now, now},
+		{"up to a year without records", until(now - 15*year), now - 20*year, now - 20*year + 26*day},
+		{"home", home, now, now},
+		{"the strays", away, now - 2*year, now - 2*year + day},
+		{"a fresh word", wordQuery("otter"), now, now},
+		{"a word that the fresh record lacks", wordQuery("kelp"), now - day, now - day},
+		{"that word at home", query.All(home, wordQuery("kelp")), now - day, now - day},
+		{"that word among the strays", query.All(away, wordQuery("kelp")), now - 10*year, now - 8*year},
+		{"an old word", wordQuery("wreck"), now - 20*year, now - 16*year},
+		{"an old word beyond the depth at home", query.All(home, wordQuery("wreck")), now - 20*year, now - 16*year},
+		{"the older of two", textQuery("wreck AND kelp"), now - 20*year, now - 16*year},
+		{"the newer of two", textQuery("wreck OR seal"), now - 2*year, now - 3*year/2},
+		{"one of them negated", textQuery("wreck OR NOT seal"), now + 50*year, now + 51*year},
+	} {
+		p := probeOf(c.q)
+		for judge, j := range map[string]manifest.Judgement{"a keeper": p.Judge(m, o), "a proof": proved(t, p, m, o)} {
+			if bound := record.Time(j.Bound()); j.RuledOut() || bound < c.least || bound > c.most {
+				t.Errorf("%s, by %s: %v, bound %v, want %v to %v", c.name, judge, j.Cause, bound, c.least, c.most)
+			}
+		}
+	}
+	for name, q := range map[string]*query.Query{
+		"a word of home among the strays": query.All(away, wordQuery("shore")),
+		"an old word since a later year":  query.All(wordQuery("wreck"), query.Overlapping(record.Span{Start: now - 10*year, End: record.MaxTime})),
+	} {
+		for _, page := range []query.Page{{}, {Count: true}, {Order: query.Oldest}, {Order: query.Relevance}} {
+			if !proved(t, manifest.NewProbe(q, page), m, o).RuledOut() {
+				t.Errorf("%s is not ruled out for %+v", name, page)
+			}
+		}
+	}
+	oldest := manifest.NewProbe(away, query.Page{Order: query.Oldest}).Judge(m, o)
+	if first := -record.Time(oldest.Bound()); first > now-10*year || first < now-10*year-day {
+		t.Errorf("the oldest stray is bounded by %v", first)
+	}
+}
+
+func TestAKeeperThatLacksAFreshTierStillProvesAWordAbsent(t *testing.T) {
+	o, m := harbour()
+	keeper := kept{}.fetch(m, o)
+	o.write([]*record.Record{dated("fresh", "erosion", 10, now)})
+	m = o.settle()
+	if j := proved(t, probeOf(wordQuery("erosion")), m, keeper); !ruledOut(t, wordQuery("kelp"), m, keeper) || j.Bound() < int64(now) {
+		t.Errorf("the fresh word has the bound %d, or the absent one is not ruled out", j.Bound())
+	}
+}

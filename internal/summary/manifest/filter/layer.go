@@ -1,0 +1,211 @@
+// Package filter holds sets of hashed keys that may say "maybe" of an absent key but never "no" of a
+// present one: layers, which store a grade with each key and whose pages can be proved against a
+// Merkle root, and short append-only lists.
+package filter
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// pageKeys is how many keys a page has on average, in about 100 bytes. A proof carries one page,
+	// and each page costs 13 bytes besides its keys.
+	pageKeys = 56
+	// MaxPages and MaxBytes bound a layer.
+	MaxPages = 1 << 22
+	MaxBytes = 1 << 30
+
+	offsetSize = 4
+	blockSize  = 4096
+)
+
+// Ref names a layer, and is all that checking a proof needs.
+type Ref struct {
+	Root         Digest
+	Pages, Bytes uint32
+}
+
+// Size returns the bytes of the layer as it is stored and fetched.
+func (r Ref) Size() int { return int(r.Bytes) }
+
+// Valid reports whether a layer could have these sizes.
+func (r Ref) Valid() bool {
+	return 1 <= r.Pages && r.Pages <= MaxPages && int(r.Pages)*offsetSize+treeSize(r.Pages) <= r.Size() && r.Bytes <= MaxBytes
+}
+
+// PageOf returns the page that answers for k, in a layer of so many.
+func PageOf(k summary.Key, pages uint32) int {
+	const below = 64 - summary.PositionBits
+	page, _ := bits.Mul64(uint64(k)>>below<<(below+summary.SliceBits), uint64(pages))
+	return int(page)
+}
+
+// Layer is an immutable filter of the keys of one slice, with its Merkle tree.
+//
+//	where each page ends (u32 each) | pages (page.go) | digests of level 2 (16 bytes each) | of level 3 | ... | root
+//
+// Level 1, the digests of single pages, is cheaper to recompute than to store.
+// The root is the checksum, and the manifest that names it gives the format.
+//
+// A layer's file can rot or be cut short long after it was opened. So Open leaves checksums on the heap,
+// and nothing is believed without its own. The tree could do the same for a dozen SHA-256 sums a look-up.
+type Layer struct {
+	ref                 Ref
+	data                []byte // may fault, and be unmapped once the Layer is garbage: use it under read
+	pageSums, blockSums []uint32
+	damaged             atomic.Bool
+}
+
+func checksum(b []byte) uint32 { return uint32(xxh3.Hash(b)) }
+
+// Open checks every byte of data against ref, and reports whether they agree.
+// It does not copy data. release, if not nil, runs when data is no longer used.
+func Open(ref Ref, data []byte, release func()) (*Layer, bool) {
+	l := &Layer{ref: ref, data: data}
+	sound := ref.Valid() && len(data) == ref.Size() && l.read(l.check)
+	switch {
+	case release == nil:
+	case sound:
+		runtime.AddCleanup(l, func(release func()) { release() }, release)
+	default:
+		release()
+	}
+	if !sound {
+		return nil, false
+	}
+	return l, true
+}
+
+func (l *Layer) check() bool {
+	l.sum()
+	same := l.pageEnd(int(l.ref.Pages)-1) == len(l.data)-treeSize(l.ref.Pages)
+	root := l.eachDigest(func(stored []byte, d Digest) { same = same && Digest(stored) == d })
+	return same && root == l.ref.Root
+}
+
+func (l *Layer) sum() {
+	sums := make([]uint32, l.ref.Pages, int(l.ref.Pages)+len(l.data)/blockSize+1)
+	for i := range sums {
+		sums[i] = checksum(l.page(i))
+	}
+	for block := range slices.Chunk(l.data, blockSize) {
+		sums = append(sums, checksum(block))
+	}
+	l.pageSums, l.blockSums = sums[:l.ref.Pages], sums[l.ref.Pages:]
+}
+
+func (l *Layer) pageEnd(i int) int {
+	if i < 0 {
+		return int(l.ref.Pages) * offsetSize
+	}
+	return int(binary.LittleEndian.Uint32(l.data[i*offsetSize:]))
+}
+
+// page returns nothing if its offsets make no sense.
+func (l *Layer) page(i int) []byte {
+	if from, to := l.pageEnd(i-1), l.pageEnd(i); from <= to && to <= len(l.data) {
+		return l.data[from:to]
+	}
+	return nil
+}
+
+// read runs check, which reads l.data, and reports whether it returned true.
+func (l *Layer) read(check func() bool) (sound bool) {
+	if !vfs.Touch(func() { sound = check() }) || !sound {
+		l.damaged.Store(true)
+	}
+	runtime.KeepAlive(l)
+	return sound
+}
+
+// Ref returns the layer's name.
+func (l *Layer) Ref() Ref { return l.ref }
+
+// Damaged reports whether a read has found the layer changed since it was opened.
+// Its holder should then replace it. Its sound pages still answer.
+func (l *Layer) Damaged() bool { return l.damaged.Load() }
+
+// AppendPage appends a copy of a page, so that the bytes checked are the bytes used, and reports whether it is sound.
+func (l *Layer) AppendPage(dst []byte, i int) (_ []byte, sound bool) {
+	start := len(dst)
+	sound = l.read(func() bool {
+		dst = append(dst, l.page(i)...)
+		return checksum(dst[start:]) == l.pageSums[i]
+	})
+	return dst, sound
+}
+
+// AppendChunk appends those of the n bytes from offset that the layer has, or none if they are damaged.
+func (l *Layer) AppendChunk(dst []byte, offset, n int) []byte {
+	if offset < 0 || offset > len(l.data) || n < 0 {
+		return dst
+	}
+	end := offset + min(n, len(l.data)-offset)
+	l.read(func() bool {
+		for at := offset / blockSize; at*blockSize < end; at++ {
+			if l.blockSums[at] != checksum(l.data[at*blockSize:min((at+1)*blockSize, len(l.data))]) {
+				return false
+			}
+		}
+		dst = append(dst, l.data[offset:end]...)
+		return true
+	})
+	return dst
+}
+
+// PagesFor returns the pages of each layer of a filter that has so many keys in all its slices.
+func PagesFor(keys int) uint32 { return uint32(min(keys/(summary.Slices*pageKeys)+1, MaxPages)) }
+
+// Builder makes the layers of one filter, a layer for each slice.
+type Builder struct {
+	owner  wire.NodeID
+	pages  uint32
+	page   pageWriter
+	at     int // the page being written
+	data   []byte
+	layers []*Layer // those that are finished
+}
+
+// NewBuilder starts a filter whose layers have that many pages each.
+func NewBuilder(owner wire.NodeID, pages uint32) *Builder {
+	return &Builder{owner: owner, pages: pages, data: make([]byte, pages*offsetSize)}
+}
+
+// Add adds a key. Keys must come in order.
+func (b *Builder) Add(k summary.Key, grade Grade) {
+	for slice, page := k.Slice(), PageOf(k, b.pages); len(b.layers) < slice || b.at < page; {
+		b.endPage()
+	}
+	b.page.keys[k.Kind()] = append(b.page.keys[k.Kind()], gradedKey{k, grade})
+}
+
+func (b *Builder) endPage() {
+	b.data = b.page.flush(b.data, b.owner)
+	binary.LittleEndian.PutUint32(b.data[b.at*offsetSize:], uint32(len(b.data)))
+	if b.at++; b.at < int(b.pages) {
+		return
+	}
+	data := append(make([]byte, 0, len(b.data)+treeSize(b.pages)), b.data...)
+	l := &Layer{ref: Ref{Pages: b.pages, Bytes: uint32(cap(data))}, data: data[:cap(data)]}
+	l.ref.Root = l.eachDigest(func(stored []byte, d Digest) { copy(stored, d[:]) })
+	l.sum()
+	b.layers, b.at, b.data = append(b.layers, l), 0, b.data[:b.pages*offsetSize]
+}
+
+// Finish returns the layers, on the heap.
+func (b *Builder) Finish() [summary.Slices]*Layer {
+	for len(b.layers) < summary.Slices {
+		b.endPage()
+	}
+	return [summary.Slices]*Layer(b.layers)
+}

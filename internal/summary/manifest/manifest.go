@@ -1,0 +1,112 @@
+package manifest
+
+import (
+	"bytes"
+	"fmt"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/model/about"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/property"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
+	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/transport/wire"
+)
+
+// cover is what a probe is judged by. It is immutable. Planners read it with
+// cold caches, so what every judgement needs comes first, and is not behind a pointer.
+type cover struct {
+	gaps  summary.Gaps
+	owner wire.NodeID
+	lull  lull
+	cells cells.Table
+	// Every key is in a folded tier, or else in newest.
+	folded tiers
+	newest filter.List
+	// Every word of a record has a time no earlier than the record's in some tier, unless open
+	// covers the record. So has that word in each of the record's places, unless unkeyed does.
+	fresh         tiers
+	open, unkeyed cells.List
+	tags          filter.List
+	steps         steps
+	// properties is empty if the records have none beyond the core, unless gaps has AnyProperty.
+	properties property.Packed
+}
+
+// Manifest is one whole version. It is immutable and safe to share.
+type Manifest struct {
+	cover
+	*Head
+	Span     record.Span // around every record's time
+	Box      geo.Box     // around every footprint
+	Standing pledge.Standing
+	Release  string       // of its owner's program
+	About    *about.About // nil if its owner says nothing
+
+	parts []part // as Head.parts lists them
+}
+
+// Size returns the bytes of the head and the parts.
+func (m *Manifest) Size() int {
+	size := len(m.signed)
+	for _, p := range m.parts {
+		size += len(p.bytes)
+	}
+	return size
+}
+
+// decode fills in what follows from the parts. It starts from prev's values, and
+// reads only the parts that differ from prev's.
+func (m *Manifest) decode(prev *Manifest) error {
+	if m.later || prev.later {
+		prev = nothing
+		*m = Manifest{Head: m.Head, parts: m.parts}
+	}
+	m.owner, m.gaps, m.lull, m.Span, m.Box = m.Owner, m.signedGaps, m.signedLull, record.AllTime, geo.World
+	if !m.samePart(prev.Head, partRelease) {
+		m.Release = string(m.part(partRelease))
+	}
+	if !m.samePart(prev.Head, partAbout) {
+		if m.About = nil; m.part(partAbout) != nil {
+			m.About = new(about.Parse(m.part(partAbout)))
+		}
+	}
+	switch {
+	case m.later:
+		m.gaps = summary.Anything
+		return nil
+	case m.placeVersion != summary.PlaceVersion:
+		m.gaps = summary.Anything
+	case m.wordVersion != summary.WordVersion:
+		m.gaps |= summary.Anything &^ summary.AnyPlace
+	}
+	for _, tag := range [...]wire.Tag{partPledge, partHeld} {
+		if !m.samePart(prev.Head, tag) && !m.decodePart(tag) {
+			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
+		}
+	}
+	m.folded, m.newest, m.fresh = m.part(partFolded), m.part(partNewest), m.part(partFresh)
+	m.open, m.unkeyed, m.tags, m.steps = m.part(partOpen), m.part(partUnkeyed), m.part(partTags), m.part(partSteps)
+	m.properties = m.part(partProperties)
+
+	if !m.samePart(prev.Head, partCells) || !m.samePart(prev.Head, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
+		m.cells = cells.NewTable(m.part(partCells))
+	}
+	m.cells.ExtendLog(m.part(partLog))
+	m.Span, m.Box = m.cells.Span(), m.cells.Box()
+	return nil
+}
+
+func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
+	r := wire.NewReader(m.part(tag))
+	switch tag {
+	case partPledge:
+		m.Standing.Own = pledge.ReadLog(&r)
+	case partHeld:
+		s := pledge.ReadStanding(&r)
+		m.Standing.Held, m.Standing.Site = s.Held, s.Site
+	}
+	return r.Done() == nil
+}

@@ -1,0 +1,107 @@
+package manifest
+
+import (
+	"iter"
+	"math/bits"
+
+	"tidewater/internal/model/record"
+)
+
+// maxKeys is the most keys of one probe. Conditions beyond them may hold.
+const maxKeys = 64
+
+// KeySet has one bit for each key of a probe.
+type KeySet uint64
+
+// All yields the number of each key.
+func (s KeySet) All() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; s != 0 && yield(bits.TrailingZeros64(uint64(s))); s &= s - 1 {
+		}
+	}
+}
+
+// need is the keys that a record must have to match: all of keys and
+// kids, or any of them. It has no negation, since a filter can prove a word
+// absent from an archive, but never present in each record. The zero need is always met.
+type need struct {
+	any  bool
+	keys KeySet
+	kids []need
+}
+
+func (n need) trivial() bool { return n.keys == 0 && len(n.kids) == 0 }
+
+// join returns the need for all, or for any, of some needs. It flattens them, so
+// that the result has fewer nodes than keys.
+func join(anyOf bool, needs ...need) need {
+	n := need{any: anyOf}
+	for _, kid := range needs {
+		switch {
+		case kid.trivial() && anyOf:
+			return need{}
+		case kid.any == anyOf || len(kid.kids) == 0 && bits.OnesCount64(uint64(kid.keys)) <= 1:
+			n.keys, n.kids = n.keys|kid.keys, append(n.kids, kid.kids...)
+		default:
+			n.kids = append(n.kids, kid)
+		}
+	}
+	if n.keys == 0 && len(n.kids) == 1 {
+		return n.kids[0]
+	}
+	return n
+}
+
+// refute returns some of the absent keys that are enough to show that n is not
+// met, or 0 if it may be met.
+func (n *need) refute(absent KeySet) KeySet {
+	if !n.any {
+		enough := n.keys & absent
+		enough &= -enough
+		for i := 0; i < len(n.kids) && enough == 0; i++ {
+			enough = n.kids[i].refute(absent)
+		}
+		return enough
+	}
+	if n.keys&^absent != 0 {
+		return 0
+	}
+	enough := n.keys
+	for i := range n.kids {
+		more := n.kids[i].refute(absent)
+		if more == 0 {
+			return 0
+		}
+		enough |= more
+	}
+	return enough
+}
+
+// latest returns the latest time of any record that meets n, by what is known of its keys.
+func (n *need) latest(j *Judgement) record.Time {
+	time := whenever
+	if n.any && !n.trivial() {
+		time = never
+	}
+	combine := func(t record.Time) {
+		if n.any {
+			time = max(time, t)
+		} else {
+			time = min(time, t)
+		}
+	}
+	for key := range n.keys.All() {
+		switch {
+		case j.Lacks&(1<<key) != 0:
+			combine(never)
+		case key < timedKeys:
+			combine(j.times[key])
+		default:
+			combine(whenever)
+		}
+	}
+	for i := range n.kids {
+		combine(n.kids[i].latest(j))
+	}
+	return time
+}

@@ -1,0 +1,138 @@
+package manifest
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"testing"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/transport/wire"
+)
+
+// signParts makes the manifest that a member with any bytes in its parts, and any further fields in its head, would.
+func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Manifest, error) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	delta := h.describe(orNothing(prev), contents)
+	verified, err := Verify(signFields(h.appendFields(fields), key, roster.Digest{}), key.Public().(ed25519.PublicKey), roster.Digest{})
+	if err != nil {
+		return nil, err
+	}
+	return Assemble(verified, prev, delta)
+}
+
+func ours() *Head {
+	return &Head{placeVersion: summary.PlaceVersion, wordVersion: summary.WordVersion}
+}
+
+type noLayers struct{}
+
+func (noLayers) Layer(wire.NodeID, Digest) *Layer { return nil }
+
+var anyProbe = NewProbe(query.All(
+	&query.Query{Op: query.Prefix, Words: []string{"erosion"}}, query.Overlapping(record.Span{Start: 1, End: 2}),
+	query.AnyTag(record.InstrumentTerm("lidar")), query.AnyID("r-1"),
+), query.Page{})
+
+func TestOnlyWhatIsUnderstoodRulesOut(t *testing.T) {
+	const later = 40 * wire.Field
+	otherPlaces, otherWords := ours(), ours()
+	otherPlaces.placeVersion++
+	otherWords.wordVersion++
+	var previous *Manifest
+	for _, c := range []struct {
+		name   string
+		head   *Head
+		fields []byte
+		part   content
+		want   Cause
+	}{
+		{"this release", ours(), nil, content{}, Empty},
+		{"another geometry", otherPlaces, nil, content{}, None},
+		{"another tokenizer", otherWords, nil, content{}, Empty},
+		{"a required field", ours(), wire.AppendUint(nil, later|wire.Required, 1), content{}, None},
+		{"a field that may be skipped", ours(), wire.AppendUint(nil, later, 1), content{}, Empty},
+		{"a required part", ours(), nil, content{later | wire.Blob | wire.Required, []byte("wider")}, None},
+		{"a part that may be skipped", ours(), nil, content{later | wire.Blob, []byte("narrower")}, Empty},
+	} {
+		m, err := signParts(c.head, previous, c.fields, c.part)
+		if err != nil {
+			t.Fatalf("%s: %v", c.name, err)
+		}
+		var atlas Atlas
+		atlas.Draw(nil, m)
+		if j := anyProbe.Judge(m, noLayers{}); j.Cause != c.want || anyProbe.Sift(&atlas, nil).Of(m.Owner) != c.want {
+			t.Errorf("an empty manifest with %s: %+v", c.name, j)
+		}
+		delta, _ := m.AppendDelta(nil, nil)
+		if relayed, err := Assemble(m.Head, nil, delta); err != nil || !bytes.Equal(relayed.part(c.part.tag), c.part.bytes) {
+			t.Errorf("%s is not relayed whole: %v", c.name, err)
+		}
+		previous = m
+	}
+}
+
+func TestAnotherTokenizerIsRuledOutByTimeButNotByWords(t *testing.T) {
+	s, h := summary.Of([]*record.Record{{Sort: 1, Span: record.Span{Start: 1, End: 2}}}), ours()
+	h.wordVersion++
+	m, err := signParts(h, nil, nil, content{partCells, s.Cells.List(2)}, content{partSteps, encodeSteps(s.Steps)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	later := NewProbe(query.Overlapping(record.Span{Start: 1e15, End: 1e15}), query.Page{})
+	if words, times := anyProbe.Judge(m, noLayers{}), later.Judge(m, noLayers{}); words.RuledOut() || times.Cause != Time {
+		t.Errorf("by words %+v, and by time %+v", words, times)
+	}
+}
+
+func TestOversizedPartsAreRefusedByTheirHead(t *testing.T) {
+	sum := 0
+	for number := range wire.Tag(maxParts) {
+		for _, tag := range []wire.Tag{number*wire.Field | wire.Blob, number*wire.Field | wire.Blob | wire.Required} {
+			unit, most, known := shapeOf(tag)
+			if _, err := signParts(ours(), nil, nil, content{tag, make([]byte, unit*(most+1))}); err == nil {
+				t.Errorf("part %d may exceed its limit", number)
+			}
+			if known {
+				sum += unit * most
+			}
+		}
+	}
+	if sum > maxPartBytes {
+		t.Errorf("the parts may take %d bytes", sum)
+	}
+}
+
+func FuzzSignedParts(f *testing.F) {
+	t := newTier(filter.NewBuilder(0, 3).Finish(), 0, 1<<64-1)
+	f.Add([]byte{0, 0}, bytes.Repeat([]byte{9}, 48), t[:], byte(0))
+	f.Fuzz(func(t *testing.T, standing, items, layers []byte, gaps byte) {
+		h := ours()
+		h.signedGaps = summary.Gaps(gaps)
+		m, err := signParts(h, nil, nil, content{partPledge, standing}, content{partHeld, standing}, content{partCells, items},
+			content{partLog, items}, content{partSteps, items}, content{partTags, items}, content{partFolded, layers},
+			content{partNewest, items}, content{partFresh, layers}, content{partOpen, items}, content{partUnkeyed, items})
+		if err != nil {
+			return
+		}
+		new(Atlas).Draw(nil, m)
+		world, _ := geo.BoxShape(-180, -90, 180, 90)
+		region, _ := geo.NewRegion(world)
+		word := &query.Query{Op: query.Word, Words: []string{"kelp"}}
+		for _, p := range []*Probe{anyProbe, NewProbe(word, query.Page{}), NewProbe(query.All(word, query.Intersecting(region)), query.Page{})} {
+			var claims []Claim
+			j := p.Judge(m, noLayers{})
+			for key := range j.Open.All() {
+				claims = append(claims, Claim{m, &j, key})
+			}
+			reply, err := Prove(nil, p.AppendRequest(nil, claims), noLayers{})
+			if err != nil || p.Check(claims, reply) != nil {
+				t.Errorf("an owner's manifest makes an honest planner or keeper look bad: %v", err)
+			}
+		}
+	})
+}

@@ -1,0 +1,129 @@
+package manifest
+
+import (
+	"slices"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/cells"
+)
+
+// Probe is a query prepared for judging many manifests: hashed and put on the
+// grid once. It is immutable.
+type Probe struct {
+	order query.Order
+	byAge bool // the age of a word can outrank an archive
+	span  record.Span
+	// A match touches both regions, though perhaps with different parts of itself.
+	searches []cells.Search
+	placed   bool       // the query has a region
+	goal     cells.Goal // of the first search
+
+	keys       []summary.Key
+	lengths    []int
+	need       need
+	properties *propertyNeed
+	// Which of the keys are of each sort.
+	instruments, keywords, ids, timed KeySet
+}
+
+// NewProbe prepares the query for a page. Bounds are in the page's order, and relevance has none.
+func NewProbe(whole *query.Query, page query.Page) *Probe {
+	q := whole.Split()
+	q.Span = spanOf(&q)
+	p := &Probe{
+		order: page.Order, byAge: page.Order == query.Newest && !page.Count,
+		span: q.Span, placed: q.Intersects != nil || q.Within != nil, properties: propertyNeedOf(whole, false),
+	}
+	if q.Intersects != nil || !p.placed {
+		p.searches = append(p.searches, cells.NewSearch(q.Intersects, q.Span))
+	}
+	if q.Within != nil {
+		p.searches = append(p.searches, cells.NewSearch(q.Within, q.Span))
+	}
+	// Lists go first, since one that does not fit whole is left out.
+	isList := func(c *query.Query) bool { return c.Op == query.Tags || c.Op == query.IDs }
+	others := slices.DeleteFunc(slices.Clone(q.Rest), isList)
+	lists := slices.DeleteFunc(q.Rest, func(c *query.Query) bool { return !isList(c) })
+	p.need = p.needOf(&query.Query{Kids: append(lists, others...)}, false)
+
+	switch p.order {
+	case query.Newest:
+		p.goal = cells.Latest
+	case query.Oldest:
+		p.goal = cells.Earliest
+	}
+	if p.placed && p.timed != 0 {
+		p.goal |= cells.Places
+	}
+	return p
+}
+
+// Lengths returns, for each key, the bytes of its word. The caller must not change it.
+func (p *Probe) Lengths() []int { return p.lengths }
+
+// Timed reports whether proofs about a key can tell when and where an archive has it, and that would help.
+func (p *Probe) Timed(key int) bool { return p.timed&(1<<key) != 0 && (p.placed || p.byAge) }
+
+// addKey returns no key if the probe is full.
+func (p *Probe) addKey(k summary.Key, text string) KeySet {
+	if i := slices.Index(p.keys, k); i >= 0 {
+		return 1 << i
+	}
+	if len(p.keys) == maxKeys {
+		return 0
+	}
+	key := KeySet(1) << len(p.keys)
+	p.keys, p.lengths = append(p.keys, k), append(p.lengths, len(text))
+	switch list := summary.ListOf(text); {
+	case k.Kind() == summary.ID:
+		p.ids |= key
+	case k.Kind() == summary.Prefix:
+	case list == summary.AnyInstrument:
+		p.instruments, p.timed = p.instruments|key, p.timed|key
+	case list == summary.AnyKeyword:
+		p.keywords, p.timed = p.keywords|key, p.timed|key
+	default:
+		p.timed |= key
+	}
+	return key
+}
+
+// addList adds a list of alternatives whole, or not at all.
+func (p *Probe) addList(list []string, key func(string) summary.Key) need {
+	n := need{any: true}
+	if len(p.keys)+len(list) <= maxKeys {
+		for _, item := range list {
+			n.keys |= p.addKey(key(item), item)
+		}
+	}
+	return n
+}
+
+// needOf returns what a record needs to meet q, or if negated, to fail it.
+// Failing a condition needs nothing, and so does any condition that has no keys.
+func (p *Probe) needOf(q *query.Query, negated bool) (n need) {
+	switch {
+	case q.Op == query.Not:
+		return p.needOf(q.Kids[0], !negated)
+	case q.Op == query.And || q.Op == query.Or || q.Op == query.Sequence && !negated:
+		kids := make([]need, len(q.Kids))
+		for i, kid := range q.Kids {
+			kids[i] = p.needOf(kid, negated)
+		}
+		return join((q.Op == query.Or) != negated, kids...)
+	case negated:
+	case q.Op == query.Tags:
+		return p.addList(q.Words, summary.TermKey)
+	case q.Op == query.IDs:
+		return p.addList(q.Words, summary.IDKey)
+	case q.Op == query.Prefix && len(q.Words[0]) >= summary.MinPrefix:
+		n.keys = p.addKey(summary.PrefixKey(q.Words[0]), q.Words[0])
+	case q.Op == query.Word || q.Op == query.Phrase:
+		for _, word := range q.Words {
+			n.keys |= p.addKey(summary.TermKey(word), word)
+		}
+	}
+	return n
+}

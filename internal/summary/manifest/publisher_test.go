@@ -1,0 +1,412 @@
+package manifest_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/geo"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+func among(members int) *owner {
+	o := newOwner()
+	o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, members)})
+	o.settle()
+	return o
+}
+
+func TestBeatsComeOnlyWhileTheVersionCovers(t *testing.T) {
+	o := among(1000)
+	old := notes("w", 2000)
+	old[0].Shape = nil
+	o.write(old)
+	o.settle()
+	o.write(notes("x", 1))
+	first := o.run(0)
+	o.write(old[:1])
+	later := o.run(10 * time.Second)
+	if later.Manifest != first.Manifest || later.Beat.Index != 3 || later.Vouched != first.Vouched.Add(9*time.Second) ||
+		(manifest.Beat{Index: 3}).Wall(later.Manifest.Signed) != later.Vouched.Wall {
+		t.Errorf("after a write that widens nothing: %+v", later)
+	}
+	for i := range 4 { // uses up the burst
+		o.run(time.Second)
+		o.write(notes(fmt.Sprint("x", i), 1))
+	}
+	widenedAt := o.now
+	if r := o.run(4 * time.Second); r.Vouched.Mono > widenedAt.Mono || !ruledOut(t, wordQuery("x30"), r.Manifest, o) {
+		t.Errorf("vouched at %v for a version that lacks the write of %v", r.Vouched, widenedAt)
+	}
+	o.Halt()
+	if r := o.run(time.Minute); r.Manifest != nil {
+		t.Error("released while halted")
+	}
+	before := o.Version()
+	o.Start(1)
+	if r := o.run(0); r.Manifest.Version != before+1 || r.Vouched != o.now {
+		t.Errorf("after a start: version %d follows %d", r.Manifest.Version, before)
+	}
+}
+
+func TestCoveringNamesTheVersionThatWillHoldAWrite(t *testing.T) {
+	o := among(1000)
+	for i := range 8 {
+		o.write(notes(fmt.Sprint("x", i), 1))
+		covering, m := o.Covering(), o.run(time.Second).Manifest
+		if covers := !ruledOut(t, wordQuery(fmt.Sprintf("x%d0", i)), m, o); covers != (m.Version >= covering) || o.Covering() < covering {
+			t.Errorf("write %d: version %d covers it: %v; Covering went from %d to %d", i, m.Version, covers, covering, o.Covering())
+		}
+	}
+}
+
+func TestPaceOfVersions(t *testing.T) {
+	for _, c := range []struct {
+		members      int
+		spread, want time.Duration
+	}{{5, 0, time.Second}, {100, 0, 4 * time.Second}, {1000, 0, 9 * time.Second}, {1000, 20 * time.Second, 6 * time.Second}} {
+		o := among(c.members)
+		o.SetSpread(c.spread)
+		var signed []int64
+		for i := range 600 {
+			o.write(notes(fmt.Sprint("w", i, "x"), 1))
+			if m := o.run(100 * time.Millisecond).Manifest; i == 0 && m.Seq != 1 {
+				t.Errorf("%+v: a quiet node did not publish at once", c)
+			} else {
+				signed = append(signed, m.Signed)
+			}
+		}
+		signed = slices.Compact(signed)
+		if gap := time.Duration(signed[len(signed)-2]-signed[len(signed)-3]) * time.Microsecond; gap != c.want {
+			t.Errorf("%+v: versions %v apart", c, gap)
+		}
+		o.SetRoster(&roster.Roster{Number: 2, Members: make([]roster.Member, c.members)})
+		if m := o.run(500 * time.Millisecond).Manifest; roster.NumberOf(m.Roster) != 2 {
+			t.Errorf("%+v: a new roster waits", c)
+		}
+		o.SetStanding(pledge.Standing{Own: &pledge.Pledge{Number: 4}, Held: []pledge.Held{{Owner: 3, Number: 9}}})
+		if s := pull(nil, o.run(500*time.Millisecond).Manifest).Standing; s.Own == nil || s.Own.Number != 4 || len(s.Held) != 1 {
+			t.Errorf("%+v: a new pledge waits: %+v", c, s)
+		}
+	}
+}
+
+func TestACrowdedNetworkAllowsNoBurst(t *testing.T) {
+	for _, c := range []struct {
+		crowded bool
+		spread  time.Duration
+		want    int
+	}{{false, 0, 9}, {true, 0, 7}, {true, 20 * time.Second, 11}} {
+		o := among(1000)
+		o.SetCrowded(c.crowded)
+		o.SetSpread(c.spread)
+		before := o.run(time.Minute).Manifest.Version
+		for i := range 590 {
+			o.write(notes(fmt.Sprint("w", i, "x"), 1))
+			o.run(100 * time.Millisecond)
+		}
+		if got := int(o.Version() - before); got != c.want {
+			t.Errorf("%+v: %d versions in a minute", c, got)
+		}
+	}
+}
+
+func TestAWitnessPublishesItsFirstWriteAtOnceInACrowd(t *testing.T) {
+	o := among(1000)
+	o.SetCrowded(true)
+	o.run(time.Minute)
+	o.SetStanding(pledge.Standing{Held: []pledge.Held{{Owner: 3, Number: 9}}})
+	witnessing := o.run(500 * time.Millisecond).Manifest
+	o.write(notes("w", 1))
+	if m := o.run(time.Second).Manifest; len(witnessing.Standing.Held) != 1 || m.SameButPledges(witnessing.Head) {
+		t.Errorf("version %d holds %v, and a second later the version is %d", witnessing.Version, witnessing.Standing.Held, m.Version)
+	}
+}
+
+func TestNodesThatBecomeBusyTogetherPublishApart(t *testing.T) {
+	var inSecond [9]int
+	for id := range wire.NodeID(45) {
+		o := newOwner()
+		o.cfg.Self = id
+		o.open(2)
+		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
+		o.SetCrowded(true)
+		first := o.run(0).Manifest
+		o.write(notes("w", 1))
+		for second := range inSecond {
+			if o.run(time.Second).Manifest != first {
+				inSecond[second]++
+				break
+			}
+		}
+	}
+	if slices.Min(inSecond[:]) < 3 || slices.Max(inSecond[:]) > 7 {
+		t.Errorf("45 versions fell into the pace's nine seconds as %v", inSecond)
+	}
+}
+
+func TestALinkIsNeverReleasedEarly(t *testing.T) {
+	o := newOwner()
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 3000 { // long enough to use up a chain
+		if rng.IntN(1500) == 0 {
+			o.now.Wall += rng.Int64N(600e6) - 300e6
+		}
+		o.now.Wall -= 100
+		r := o.run(2900 * time.Millisecond)
+		if r.Vouched.Mono > o.now.Mono || r.Beat.Wall(r.Manifest.Signed) > o.now.Wall ||
+			o.now.Age(r.Vouched) > 2*manifest.BeatEvery || r.Manifest.FirstBeat().Check(r.Beat) != nil {
+			t.Fatalf("at %+v: %+v", o.now, r)
+		}
+	}
+}
+
+func TestAnUpdateIsSmallAndCheap(t *testing.T) {
+	o, m := harbour()
+	held := pull(nil, m)
+	o.write(notes("fresh", 30))
+	m = o.run(0).Manifest
+	update := m.AppendUpdate(nil)
+	if size := len(m.Bytes()) + len(update); size > 800 || m.UpdateSize() > len(update) {
+		t.Errorf("thirty new words take %d bytes", size)
+	}
+	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
+		t.Errorf("%v allocations", allocs)
+	}
+}
+
+func TestFoldsLeaveKeepersNoGapAndLittleToFetch(t *testing.T) {
+	o, keeper := among(1000), kept{}
+	o.write(notes("first", 40_000))
+	keeper.fetch(o.settle(), o)
+	base := folded(o.settle())[0]
+	for i := range 150 {
+		o.write(notes(fmt.Sprint("w", i, "x"), 30))
+		m := o.run(time.Second).Manifest
+		if !ruledOut(t, wordQuery("absent"), m, keeper) { // the keeper is always a second behind
+			t.Fatalf("after %d s the keeper cannot prove anything", i)
+		}
+		keeper.fetch(m, o)
+		if folded(m)[0] != base || m.Size() > 10_000 {
+			t.Fatalf("after %d s: %d bytes, layers %v", i, m.Size(), folded(m))
+		}
+	}
+	fetched := 0
+	for _, l := range keeper {
+		fetched += l.Ref().Size()
+	}
+	if beyond := fetched - summary.Slices*base.Size(); beyond > 150*30*60 {
+		t.Errorf("%d bytes were fetched for each new record", beyond/(150*30))
+	}
+}
+
+func TestABulkLoadIsSummarisedWhenItPauses(t *testing.T) {
+	o, keeper := among(1000), kept{}
+	for i := range 8 {
+		o.write(notes(fmt.Sprint("w", i, "x"), 9000))
+		keeper.fetch(o.run(500*time.Millisecond).Manifest, o)
+	}
+	m := o.run(1500 * time.Millisecond).Manifest
+	if keeper.fetch(m, o); len(keeper) != summary.Slices || !ruledOut(t, wordQuery("absent"), m, keeper) {
+		t.Errorf("%d layers were made, and the last version has %v", len(keeper), folded(m))
+	}
+}
+
+func TestDeletesNarrow(t *testing.T) {
+	o, far := among(10), notes("far", 3000)
+	var ids []string
+	for _, r := range far {
+		r.Shape, r.Tags, ids = geo.Point(-70, -30), []string{record.InstrumentTerm("sonar")}, append(ids, r.ID)
+	}
+	o.write(append(notes("near", 3000), far...))
+	o.settle()
+	o.write(nil, ids...)
+	m := o.run(30 * time.Second).Manifest
+	for name, q := range map[string]*query.Query{
+		"word":       wordQuery("far7"),
+		"area":       query.Intersecting(box(-71, -31, -69, -29)),
+		"instrument": query.AnyTag(far[0].Tags...),
+	} {
+		if !ruledOut(t, q, m, o) {
+			t.Errorf("the deleted records' %s is still there", name)
+		}
+	}
+	if files := must(o.cfg.FS.List(".")); len(files) != 2 || m.Records != 3000 {
+		t.Errorf("%d records, files %v", m.Records, files)
+	}
+}
+
+func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
+	o, before := harbour()
+	o.open(2)
+	m := o.run(0).Manifest
+	if !slices.Equal(folded(m), folded(before)) || m.Version.Incarnation() != 2 || m.FirstBeat() == before.FirstBeat() ||
+		!ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("flooding"), m, o) {
+		t.Errorf("after a restart: version %#x, layers %v", m.Version, folded(m))
+	}
+
+	// Another store with the same sequence number, beside the old checkpoint.
+	other := newOwner()
+	other.write(notes("kelp", 1))
+	other.write(notes("seal", 1))
+	other.cfg.FS = o.cfg.FS
+	other.open(3)
+	for _, more := range []int{0, 2100} { // the second time, after a fold on top of the old layer
+		other.write(notes("x", more))
+		if ruledOut(t, wordQuery("kelp0"), other.settle(), other) {
+			t.Error("the checkpoint of another store hides a word")
+		}
+	}
+}
+
+// watched counts the stored summaries that are loaded.
+type watched struct {
+	manifest.Snapshot
+	loads *int
+}
+
+func (w watched) Summaries() []summary.Source {
+	sources := w.Snapshot.Summaries()
+	for i, source := range sources[:len(sources)-1] {
+		sources[i].Load = func() (*summary.Summary, error) {
+			*w.loads++
+			return source.Load()
+		}
+	}
+	return sources
+}
+
+func TestAFoldAfterARestartReadsOnlyWhatTheTiersLack(t *testing.T) {
+	o := newOwner()
+	o.write(notes("old", 60_000))
+	o.store.Merge(2)
+	o.settle()
+	o.write(notes("late", 1)) // only among the newest keys, which a restart forgets
+	loads := 0
+	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &loads} }
+	o.open(2)
+	o.write(notes("new", 2100))
+	m := o.settle()
+	if len(folded(m)) != 2*summary.Slices || loads != 1 { // the start needs its outline
+		t.Errorf("%d layers, after %d loads of the segment's summary", len(folded(m)), loads)
+	}
+	for _, word := range []string{"old7", "late0", "new7"} {
+		if ruledOut(t, wordQuery(word), m, o) {
+			t.Errorf("%q is lost", word)
+		}
+	}
+}
+
+func TestADamagedCheckpointCostsOnlyARebuild(t *testing.T) {
+	for file := range 2 {
+		o, _ := harbour()
+		name := must(o.cfg.FS.List("."))[file]
+		data := must(vfs.ReadFile(o.cfg.FS, name))
+		clear(data[len(data)/4 : len(data)/2])
+		if err := vfs.WriteFile(o.cfg.FS, name, data); err != nil {
+			t.Fatal(err)
+		}
+		o.open(2)
+		if m := o.run(0).Manifest; !ruledOut(t, wordQuery("kelp"), m, o) || ruledOut(t, wordQuery("erosion"), m, o) {
+			t.Errorf("wrong after damage to %s", name)
+		}
+	}
+}
+
+func TestAFullDiskCostsOnlyAsks(t *testing.T) {
+	o := newOwner()
+	o.store.Apply(notes("w", 5000))
+	disk := o.cfg.FS.(*vfs.Mem)
+	disk.SetCapacity(1)
+	o.open(2)
+	o.now = o.now.Add(time.Minute)
+	if _, err := o.Maintain(o.now); err == nil {
+		t.Error("the full disk went unreported")
+	}
+	if r, _ := o.Tick(o.now); ruledOut(t, wordQuery("w7"), r.Manifest, o) {
+		t.Error("a word is lost")
+	}
+	disk.SetCapacity(1 << 20)
+	if !ruledOut(t, wordQuery("kelp"), o.settle(), o) {
+		t.Error("the filter was not built once there was room")
+	}
+}
+
+func TestConcurrentWritesAndUpkeep(t *testing.T) {
+	o := newOwner()
+	var writers sync.WaitGroup
+	for w := range 4 {
+		writers.Go(func() {
+			for i := range 20 {
+				records := notes(fmt.Sprint("w", w, "x", i, "y"), 150)
+				o.write(records)
+				if o.JudgeSelf(probeOf(wordQuery(records[i].ID))).RuledOut() {
+					t.Error("an applied word is ruled out")
+				}
+			}
+		})
+	}
+	for o.store.Snapshot().Seq() < 80 {
+		o.run(time.Second)
+	}
+	writers.Wait()
+	m := o.settle()
+	for _, r := range o.store.Records() {
+		if probeOf(wordQuery(r.ID)).Judge(m, o).RuledOut() {
+			t.Fatalf("%s is lost", r.ID)
+		}
+	}
+}
+
+func TestTheCountOfRecordsFollows(t *testing.T) {
+	o := among(3)
+	records := notes("w", 3)
+	done := o.Widen(records)
+	o.run(0) // signs before the write is applied
+	o.store.Apply(records)
+	done()
+	if m := o.run(manifest.BeatEvery).Manifest; m.Records != 3 || m.Seq != 1 {
+		t.Errorf("%d records at sequence %d", m.Records, m.Seq)
+	}
+}
+
+func TestTwoHistoriesOfOneIncarnationKeepApart(t *testing.T) {
+	first, second := newOwner(), newOwner()
+	second.now.Wall += 1234
+	a, b := first.settle(), second.settle()
+	if gap := max(a.Version, b.Version) - min(a.Version, b.Version); a.Version.Incarnation() != b.Version.Incarnation() || gap < 1000 {
+		t.Errorf("versions %d and %d", a.Version, b.Version)
+	}
+}
+
+func TestAMergeOfFoldedSegmentsIsReadOnlyOnce(t *testing.T) {
+	o := newOwner()
+	for _, stem := range []string{"a", "b"} {
+		o.write(notes(stem, 30_000))
+		o.store.Merge(1)
+	}
+	o.settle()
+	o.store.Merge(3)
+	loads := 0
+	o.cfg.Snapshot = func() manifest.Snapshot { return watched{o.store.Snapshot(), &loads} }
+	o.open(2)
+	loads = 0
+	for i := range 3 {
+		o.write(notes(fmt.Sprint("new", i, "x"), 2100))
+		o.settle()
+	}
+	o.open(3)
+	if m := o.settle(); loads != 1 || ruledOut(t, wordQuery("a7"), m, o) { // the start needs its outline
+		t.Errorf("the merged segment was read %d more times, or its word is lost", loads)
+	}
+}

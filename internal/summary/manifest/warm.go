@@ -1,0 +1,38 @@
+package manifest
+
+import (
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/summary/cells"
+)
+
+// Warmer is the memory that Probe.Warm reuses.
+type Warmer = cells.Warmer
+
+// Warm brings what Judge will read of some manifests into the cache, which takes
+// a fraction of the time that Judge would wait for them one by one.
+func (p *Probe) Warm(ms []*Manifest, w *Warmer) {
+	for _, m := range ms {
+		cpu.PrefetchAt(&m.cover)
+	}
+	for _, m := range ms {
+		if p.placed {
+			w.Add(&p.searches[0], &m.cells)
+		}
+		if len(p.keys) > 0 {
+			cpu.Prefetch(m.folded)
+		}
+	}
+	w.Warm(&p.searches[0])
+}
+
+// warmClaims prefetches for the claims that Check will come to after the first.
+func warmClaims(claims []Claim) {
+	const near, far = 2, 4
+	if len(claims) > far {
+		cpu.PrefetchAt(&claims[far].Manifest.cover)
+	}
+	if len(claims) > near {
+		cpu.Prefetch(claims[near].Manifest.folded)
+		cpu.Prefetch(claims[near].Manifest.fresh)
+	}
+}

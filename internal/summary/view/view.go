@@ -1,0 +1,112 @@
+// Package view holds what this node knows of every member: its newest whole
+// manifest, and how lately its owner vouched for it. Gossip writes the view;
+// the planner and the witnesses read it.
+package view
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// Entry is what is known of one member. Its zero value rules nothing out.
+type Entry struct {
+	// Manifest is the newest version that is whole here, or nil. It is kept when stale.
+	Manifest *manifest.Manifest
+	// Vouched is the latest moment at which the owner is known to have vouched
+	// for that version. Wall is by the owner's clock. Mono is on ours, summed
+	// hop by hop, and is never later than the truth.
+	Vouched clock.Instant
+	// Records, RosterVersion, Seq and Version repeat Manifest, so that a pass over all
+	// members follows no pointers.
+	Records            int64
+	RosterVersion, Seq uint64
+	Version            manifest.Version
+	// Newest is the highest version whose signature or seal this node has checked.
+	Newest manifest.Version
+	// Synced says that this node holds every layer of Manifest that it means to keep.
+	Synced bool
+}
+
+// Fresh reports whether Manifest may be used to rule its owner out.
+func (e *Entry) Fresh(now clock.Instant) bool {
+	return e.Manifest != nil && now.Age(e.Vouched) < manifest.Lease
+}
+
+// State is the view at one moment.
+type State struct {
+	Roster *roster.Roster
+	// Entries is indexed by NodeID, and has Roster.Slots() elements. The entry
+	// of a removed member is zero.
+	Entries []Entry
+	// Atlas has the manifests of the entries.
+	Atlas manifest.Atlas
+	// Outdated says that the node has stored a later roster, which it can use only after a restart.
+	Outdated bool
+
+	settled atomic.Pointer[roster.Roster] // the last that Disputed found settled
+	firsts  *sync.Map                     // by NodeID, for this roster; see FirstWitnesses
+}
+
+// FirstWitnesses returns the witnesses that a member starts with. It calls find once for each roster.
+func (s *State) FirstWitnesses(id wire.NodeID, find func() []wire.NodeID) []wire.NodeID {
+	found, ok := s.firsts.Load(id)
+	if !ok {
+		found = find()
+		s.firsts.Store(id, found)
+	}
+	ids, _ := found.([]wire.NodeID)
+	return ids
+}
+
+// Set makes m the manifest of its owner's entry. Nothing else may change Entry.Manifest.
+func (s *State) Set(m *manifest.Manifest, vouched clock.Instant) {
+	e := &s.Entries[m.Owner]
+	s.Atlas.Draw(e.Manifest, m)
+	e.Manifest, e.Vouched = m, vouched
+	e.Records, e.RosterVersion, e.Seq, e.Version = m.Records, m.Roster, m.Seq, m.Version
+	e.Newest = max(e.Newest, m.Version)
+}
+
+// SetRoster makes room for the members of r and forgets all others.
+func (s *State) SetRoster(r *roster.Roster) {
+	entries := make([]Entry, r.Slots())
+	for _, m := range r.Members {
+		if int(m.ID) < len(s.Entries) {
+			entries[m.ID] = s.Entries[m.ID]
+		}
+	}
+	s.Roster, s.Entries, s.firsts = r, entries, new(sync.Map)
+}
+
+// Table guards a State. It is safe for concurrent use.
+type Table struct {
+	mu    sync.RWMutex
+	state State
+}
+
+// New returns a view of r's members in which nothing is known of them.
+func New(r *roster.Roster) *Table {
+	t := &Table{}
+	t.state.SetRoster(r)
+	return t
+}
+
+// Read calls f with the state, which f must not change or keep. Manifests and
+// the roster are immutable and may be kept. f must not call Read or Write.
+func (t *Table) Read(f func(*State)) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	f(&t.state)
+}
+
+// Write lets f change the state. Every search waits for f, so it must be brief.
+func (t *Table) Write(f func(*State)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f(&t.state)
+}

@@ -1,0 +1,69 @@
+package cluster
+
+import (
+	"net"
+	"path/filepath"
+	"slices"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/steward"
+	"tidewater/internal/node/config"
+)
+
+// ports returns how many ports the cluster takes. The mirrors' follow the nodes', two for each as well.
+func (s Spec) ports() int {
+	if s.Mirrors {
+		return 2 * portsPerNode * s.Nodes
+	}
+	return portsPerNode * s.Nodes
+}
+
+// addMirror gives node i a mirror, on the host after its own.
+func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, settings config.Settings) (err error) {
+	statusAddr, addr := s.addresses(s.Nodes+i, i+1)
+	node.MirrorDir, node.MirrorAddr, settings.Mirror = node.Dir+"-mirror", addr, addr
+	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key)}
+	if !s.Unadmitted {
+		node.MirrorURL, mirror.StatusListen = "http://"+statusAddr, config.ListenFor(statusAddr)
+	}
+	if settings.MirrorKey, err = config.CreateMirror(filepath.Join(dir, node.MirrorDir), mirror); err != nil {
+		return err
+	}
+	if !s.Unadmitted {
+		card.Mirror = roster.Mirror{Key: settings.MirrorKey.Key(), Addr: addr}
+	}
+	return config.SaveSettings(filepath.Join(dir, node.Dir), settings)
+}
+
+// Mirrors returns the mirrors on host, or all of them if host is empty, in the
+// form that Up and Down take.
+func (c *Cluster) Mirrors(host string) []Node {
+	var mirrors []Node
+	for _, n := range c.Nodes {
+		if at, _, err := net.SplitHostPort(n.MirrorAddr); err == nil && (host == "" || at == host) {
+			mirrors = append(mirrors, Node{Archive: "the mirror of " + n.Archive, Dir: n.MirrorDir, URL: n.MirrorURL, PeerAddr: n.MirrorAddr})
+		}
+	}
+	return mirrors
+}
+
+// Processes returns all the mirrors and nodes.
+func (c *Cluster) Processes() []Node { return append(c.Mirrors(""), c.Nodes...) }
+
+// listens returns the addresses that the node or mirror in dir listens on.
+func listens(dir string) ([]string, error) {
+	if config.IsMirror(dir) {
+		m, err := config.LoadMirror(dir)
+		return slices.DeleteFunc([]string{m.Listen, m.StatusListen}, func(addr string) bool { return addr == "" }), err
+	}
+	settings, err := config.LoadSettings(dir)
+	return []string{settings.Listen, settings.PeerListen}, err
+}
+
+// whyNotMirroring counts a mirror that has no URL as ready once it runs. Its node says the rest.
+func whyNotMirroring(dir string) string {
+	if pid, _ := config.Running(dir); pid == 0 {
+		return "starting"
+	}
+	return ""
+}

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
+)
+
+// What work costs on a Machine. The figures are from a profile of 1,000 processes on one kernel.
+const (
+	sendCost    = 25 * time.Microsecond
+	receiveCost = 30 * time.Microsecond
+	taskCost    = 5 * time.Microsecond
+	// requestCost is HTTP and the local pass, which a refusal takes too. pageCost is the rest of an answer.
+	requestCost, pageCost = 400 * time.Microsecond, 600 * time.Microsecond
+
+	// timeSlice is how long the kernel lets a process run while others wait, and goTurn how long Go lets a goroutine.
+	timeSlice, goTurn = 3 * time.Millisecond, 10 * time.Millisecond
+)
+
+// Machine is some cores, which the processes of its nodes take in turn. Each process
+// does its work in order of arrival. A node with no Machine does everything at once.
+type Machine struct {
+	Cores int
+	// Used is the CPU time so far.
+	Used time.Duration
+
+	busy     int
+	runnable []*process
+}
+
+// workload is a process's work on its Machine.
+type workload struct {
+	work      []func()
+	scheduled int           // how many of its threads are running or runnable
+	spent     time.Duration // by the piece of work in hand
+}
+
+// run does a piece of a process's work, once it has a core.
+func (p *process) run(do func()) {
+	m := p.node.Machine
+	if m == nil {
+		do()
+		return
+	}
+	if p.work = append(p.work, do); p.scheduled < p.threads() {
+		p.scheduled, m.runnable = p.scheduled+1, append(m.runnable, p)
+		m.dispatch()
+	}
+}
+
+// spend charges the piece of work in hand. The process's clock, and all that it sends from now on, are later by as much.
+func (p *process) spend(cost time.Duration) {
+	if p.node.Machine != nil {
+		p.spent += cost
+	}
+}
+
+func (m *Machine) dispatch() {
+	for m.busy < m.Cores && len(m.runnable) > 0 {
+		p := m.runnable[0]
+		m.busy, m.runnable = m.busy+1, m.runnable[1:]
+		p.node.world.after(0, nil, func() { m.hold(p, timeSlice) })
+	}
+}
+
+// hold does a process's next piece of work, or takes its core away.
+func (m *Machine) hold(p *process, left time.Duration) {
+	if len(p.work) > 0 && !p.dead && left > 0 {
+		do := p.work[0]
+		p.work = p.work[1:]
+		do()
+		spent := p.spent
+		p.spent, m.Used = 0, m.Used+spent
+		p.node.world.after(spent, nil, func() { m.hold(p, left-spent) })
+		return
+	}
+	if len(p.work) > 0 && !p.dead && p.scheduled <= p.threads() {
+		m.runnable = append(m.runnable, p)
+	} else {
+		p.scheduled--
+	}
+	m.busy--
+	m.dispatch()
+}
+
+// runTask runs a step of a task. On a Machine, a worker goes on answering for as long as Go would let it.
+func (p *process) runTask(task core.Task) (next time.Duration) {
+	for {
+		p.spend(taskCost)
+		if next = p.core.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn {
+			return next
+		}
+	}
+}
+
+// spendOnSending charges a message, and the search that an answer took.
+func (p *process) spendOnSending(kind wire.Kind, body []byte) {
+	if p.spend(sendCost); kind == wire.Answer && p.node.Machine != nil {
+		if reply, _ := ask.ParseReply(body); reply.Status == ask.OK {
+			p.spend(p.node.AskCost)
+		}
+	}
+}
+
+// read takes a message out of its socket, once the process has a core.
+func (p *process) read(handle func()) {
+	w := p.node.world
+	arrived := w.now
+	p.run(func() {
+		p.lag.Add(w.now, min(w.now-arrived, maxLag))
+		p.spend(receiveCost)
+		handle()
+	})
+}
+
+// The lag of messages is averaged and capped as a mesh does.
+const lagMemory, maxLag = 100 * time.Millisecond, 400 * time.Millisecond
+
+// threads is one, and two more while a real node would borrow them.
+func (p *process) threads() int {
+	if p.Member != nil && p.Admission.Starved(p.clock().Mono) {
+		return 3
+	}
+	return 1
+}

@@ -1,0 +1,92 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/storage/vfs"
+)
+
+// Disk is a node's folder and the data folder in it, with the writes that reached them.
+type Disk struct {
+	home, data *vfs.Mem
+	writes     []*Write
+	accepting  bool // accept-loss is yet to take effect
+}
+
+var errDisk = errors.New("the disk failed")
+
+func (d *Disk) setHook(hook func(vfs.Op, string) error) {
+	d.home.SetHook(hook)
+	d.data.SetHook(hook)
+}
+
+// Crash cuts the node's power: unsynced data is lost.
+func (n *Node) Crash() {
+	w := n.world
+	n.Kill()
+	w.logf("%s loses power", n.Archive)
+	n.disk.home, n.disk.data = n.disk.home.Crash(w.rng.Uint64()), n.disk.data.Crash(w.rng.Uint64())
+	for _, write := range n.writes {
+		write.marked = false
+	}
+}
+
+// CrashWithin cuts the power just before one of the node's next steps of I/O, and calls then.
+func (n *Node) CrashWithin(steps int, then func()) {
+	n.disk.setHook(func(vfs.Op, string) error {
+		if steps--; steps == 0 {
+			n.Crash()
+			then()
+		}
+		return nil
+	})
+}
+
+// FailDisk makes a share of the running process's I/O fail; zero repairs it.
+func (n *Node) FailDisk(share float64) {
+	if n.process == nil {
+		return
+	}
+	n.world.logf("the disk of %s fails %.0f%% of steps", n.Archive, 100*share)
+	n.process.diskHurt = n.process.diskHurt || share > 0
+	n.disk.setHook(func(vfs.Op, string) error {
+		if n.world.chance(share) {
+			return errDisk
+		}
+		return nil
+	})
+}
+
+// Copy returns a snapshot of the node's whole folder.
+func (n *Node) Copy() Disk {
+	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting}
+}
+
+// EmptyDisk returns the folder of a node that has never run.
+func EmptyDisk() Disk { return Disk{home: vfs.NewMem(), data: vfs.NewMem()} }
+
+// Restore kills the node and puts back a copy of its data folder or, if whole, of its entire machine.
+func (n *Node) Restore(d Disk, whole bool) {
+	n.Kill()
+	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
+	n.disk.data, n.disk.writes, n.restored = d.data.Clone(), d.writes, true
+	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
+	if whole {
+		n.disk.home, n.disk.accepting, n.rolledBack = d.home.Clone(), d.accepting, true
+		for _, write := range n.writes {
+			write.marked = false
+		}
+	}
+}
+
+// AcceptLoss kills the node and runs the command of that name.
+func (n *Node) AcceptLoss() {
+	n.Kill()
+	n.world.logf("the operator of %s accepts a loss", n.Archive)
+	if err := witness.AcceptLoss(n.disk.home, false); err != nil {
+		panic(err)
+	}
+	n.disk.accepting = true
+}

@@ -1,0 +1,254 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+)
+
+// faults strikes at random. Each fault undoes itself after a while, unless calm comes first.
+type faults struct {
+	*World
+	clients *clients
+	kinds   []func(*Node)
+	copies  map[*Node][]Disk
+	// current holds the disk that a rollback took away, and how many writes the node had then.
+	current map[*Node]takenDisk
+	// victim is the one node whose whole machine is rolled back. With two, one can
+	// be the other's witness, and a loss may rightly go unseen in more ways than the model knows.
+	victim *Node
+	// spoilt is the node whose disk, or whose mirror's, has been old since spoiltAt, or nil.
+	spoilt   *Node
+	spoiltAt time.Duration
+	calm     bool
+}
+
+type takenDisk struct {
+	Disk
+	writes int
+}
+
+// newFaults draws a subset of the kinds of fault, so that each gets runs that it dominates.
+func newFaults(w *World, c *clients) *faults {
+	f := &faults{World: w, clients: c, copies: map[*Node][]Disk{}, current: map[*Node]takenDisk{}, victim: pick(w, w.Nodes)}
+	all := []func(*Node){
+		f.kill, f.crash, f.crashMidway, f.restartAll, f.pause, f.isolate, f.partition, f.storm,
+		f.slowGossip, f.skew, f.failDisk, f.rollBack, f.rollBackMachine, f.join, f.leave, f.reset, f.reconfigure,
+		f.widenAndVanish, f.joinUnseen,
+	}
+	w.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	f.kinds = all[:2+w.rng.IntN(len(all)/2)]
+	return f
+}
+
+func (f *faults) strike(n *Node) {
+	if other := pick(f.World, f.Machines()); f.chance(0.5) {
+		f.copies[other] = append(f.copies[other], other.Copy())
+	}
+	pick(f.World, f.kinds)(n)
+}
+
+// maxMeddledRosters ends a chain reaction: each step makes witness messages, and those make more steps.
+const maxMeddledRosters = 64
+
+// meddle writes or strikes in the middle of whatever n is doing.
+func (f *faults) meddle(n *Node) {
+	switch {
+	case f.calm || f.alliance.Roster.Number > maxMeddledRosters:
+	case f.maxEvents > 0 && f.scheduled > f.maxEvents/2:
+		// Leaps breed likewise. Stopping them lets the run end and be judged, in place of being given up.
+	case f.chance(0.8):
+		f.clients.leap(n)
+	default:
+		f.strike(n)
+	}
+}
+
+// later undoes a fault after a moment, within a lease, or after one.
+func (f *faults) later(undo func()) {
+	f.after(f.upTo(pick(f.World, []time.Duration{time.Second, 20 * time.Second, 90 * time.Second})), nil, func() {
+		if !f.calm {
+			undo()
+		}
+	})
+}
+
+func (f *faults) kill(n *Node)  { n.Kill(); f.later(n.Start) }
+func (f *faults) crash(n *Node) { n.Crash(); f.later(n.Start) }
+func (f *faults) pause(n *Node) { n.Pause(); f.later(n.Resume) }
+func (f *faults) skew(n *Node) {
+	n.Skew = f.upTo(10*time.Minute) - 5*time.Minute
+	f.later(func() { n.Skew = 0 })
+}
+func (f *faults) failDisk(n *Node) {
+	n.FailDisk(pick(f.World, []float64{0.1, 1}))
+	f.later(func() { n.FailDisk(0) })
+}
+func (f *faults) reconfigure(n *Node) { n.Setting = pledge.Kind(f.rng.IntN(4)); f.kill(n) }
+
+func (f *faults) crashMidway(n *Node) {
+	if n.process != nil {
+		n.CrashWithin(1+f.rng.IntN(30), func() { f.later(n.Start) })
+	}
+}
+
+func (f *faults) restartAll(*Node) {
+	for _, n := range f.Machines() {
+		pick(f.World, []func(){n.Kill, n.Crash})()
+		f.after(f.upTo(3*time.Second), nil, n.Start)
+	}
+}
+
+func (f *faults) isolate(n *Node) { f.split([]*Node{n}) }
+
+func (f *faults) partition(*Node) { f.split(f.some(0.5)) }
+
+func (f *faults) some(share float64) []*Node {
+	return slices.DeleteFunc(f.Machines(), func(*Node) bool { return !f.chance(share) })
+}
+
+func (f *faults) outside(side []*Node) []*Node {
+	return slices.DeleteFunc(f.Machines(), func(n *Node) bool { return slices.Contains(side, n) })
+}
+
+// widenAndVanish lets only some witnesses hear of a wider pledge, and nobody of the
+// manifest that has it. Then another node, which may be one of those, forgets.
+func (f *faults) widenAndVanish(n *Node) {
+	before := f.victim.Copy()
+	f.Cut([]*Node{n}, f.some(0.4))
+	f.clients.leap(n)
+	f.after(f.upTo(25*time.Millisecond), nil, func() {
+		if f.calm {
+			return
+		}
+		f.Cut([]*Node{n}, f.Nodes)
+		if f.chance(0.5) {
+			f.restore(f.victim, before, true)
+		}
+	})
+	f.after(30*time.Second+f.upTo(time.Minute), nil, f.Heal)
+}
+
+// joinUnseen admits a crowd on the far side of a partition.
+func (f *faults) joinUnseen(via *Node) {
+	side, known := append(f.some(0.2), via), len(f.Nodes)
+	for range min(1+f.rng.IntN(known+1), maxMembers+4-known) {
+		side = append(side, f.Admit(via))
+	}
+	rest := f.outside(side)
+	f.Cut(side, rest)
+	f.Cut(rest, side)
+	for _, n := range f.Nodes[known:] {
+		n.Start()
+	}
+	f.after(30*time.Second+f.upTo(time.Minute), nil, f.Heal)
+}
+
+func (f *faults) split(side []*Node) {
+	rest := f.outside(side)
+	way := f.rng.IntN(4)
+	if way != 0 {
+		f.Cut(side, rest)
+	}
+	if way != 1 {
+		f.Cut(rest, side)
+	}
+	f.later(f.Heal)
+}
+
+func (f *faults) storm(*Node) {
+	f.Weather = Weather{
+		Delay: f.upTo(100 * time.Millisecond), Jitter: f.upTo(300 * time.Millisecond),
+		Loss: f.rng.Float64() / 3, Stray: f.rng.Float64() / 10,
+	}
+	f.logf("weather %+v", f.Weather)
+	f.later(func() { f.Weather = Calm })
+}
+
+func (f *faults) slowGossip(*Node) {
+	f.Weather.GossipDelay = f.upTo(40 * time.Second)
+	f.logf("weather %+v", f.Weather)
+	f.later(func() { f.Weather.GossipDelay = 0 })
+}
+
+func (f *faults) rollBack(n *Node)      { f.restore(n, f.anyCopy(n), false) }
+func (f *faults) rollBackMachine(*Node) { f.restore(f.victim, f.anyCopy(f.victim), true) }
+
+func (f *faults) anyCopy(n *Node) Disk { return pick(f.World, append(f.copies[n], EmptyDisk())) }
+
+func (f *faults) restore(n *Node, d Disk, whole bool) {
+	n.Kill()
+	if _, taken := f.current[n]; !taken {
+		f.current[n] = takenDisk{n.Copy(), len(n.writes)}
+	}
+	n.Restore(d, whole)
+	f.later(func() {
+		n.Start()
+		f.later(func() { f.attend(n) })
+	})
+}
+
+// attend does what a node's message tells its operator to do.
+func (f *faults) attend(n *Node) {
+	if n.process == nil {
+		return
+	}
+	problem := n.process.Witness.Status().Problem
+	taken, ok := f.current[n]
+	switch lost := strings.Contains(problem, "accept-loss"); {
+	case lost && !n.restored:
+		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
+	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
+		n.Restore(taken.Disk, false)
+	case lost:
+		n.AcceptLoss()
+	case strings.Contains(problem, "newer process"):
+		if !n.rolledBack {
+			f.violate("%s is fenced with no rival", n.Archive)
+		}
+		n.Kill()
+	default:
+		return
+	}
+	delete(f.current, n)
+	n.Start()
+}
+
+func (f *faults) join(via *Node) {
+	for range 1 + f.rng.IntN(3) {
+		if len(f.Nodes) < maxMembers || f.chance(0.1) {
+			f.later(f.Admit(via).Start)
+		}
+	}
+}
+
+func (f *faults) leave(n *Node) {
+	if via := pick(f.World, f.Nodes); !n.removed && via != n && !via.removed {
+		f.Remove(n, via)
+	}
+}
+
+func (f *faults) reset(n *Node) {
+	if !n.removed {
+		f.Reset(n, pick(f.World, f.Nodes))
+	}
+}
+
+// end undoes every fault that a machine's owner could.
+func (f *faults) end() {
+	f.calm, f.Weather = true, Calm
+	f.Heal()
+	for _, n := range f.Machines() {
+		n.Skew = 0
+		if n.removed || n.process != nil && n.process.diskHurt {
+			n.Kill()
+		}
+		n.disk.setHook(nil)
+		if !n.removed {
+			n.Start()
+			n.Resume()
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/transport/wire"
+)
+
+// Fork has two stewards sign from the same roster, each unaware of the other. Later steps follow both.
+func (w *World) Fork(first, second func()) {
+	a := w.alliance
+	base, seed := a.Roster, a.Seed
+	first()
+	side := a.Roster
+	a.Roster, a.Seed, w.forked = base, seed, true
+	second()
+	a.Merge(side)
+}
+
+// fork lets two stewards change the roster on the two sides of a partition.
+func (f *faults) fork(n *Node) {
+	members := f.members()
+	if n.removed || len(f.Nodes) >= maxMembers+4 || len(members) < 3 {
+		return
+	}
+	side, known := append(f.some(0.4), n), len(f.Nodes)
+	rest := f.outside(side)
+	step := func(among *[]*Node) func() {
+		return func() {
+			switch via, subject := pick(f.World, *among), pick(f.World, members); {
+			case f.chance(0.7):
+				*among = append(*among, f.Admit(via))
+			case subject.removed:
+			case f.chance(0.5) && subject != via:
+				f.Remove(subject, via)
+			default:
+				f.Reset(subject, via)
+			}
+		}
+	}
+	if len(rest) == 0 {
+		return
+	}
+	f.Fork(step(&side), step(&rest))
+	f.Cut(side, rest)
+	f.Cut(rest, side)
+	for _, n := range f.Nodes[known:] {
+		n.Start()
+	}
+	f.after(f.upTo(time.Minute), nil, f.Heal)
+}
+
+// Node.ID is a node's place in World.Nodes. Until a fork it is also its ID in every roster.
+
+// idIn returns the node's ID in r.
+func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
+	if n.of != nil {
+		return r.MachineOf(n.public())
+	}
+	if !n.world.forked {
+		_, ok := r.ByID(n.ID)
+		return n.ID, ok
+	}
+	m, ok := r.ByKey(rostertest.Public(n.world.alliance.Keys[n.ID]))
+	if !ok {
+		return 0, false
+	}
+	return m.ID, true
+}
+
+// peer returns the node that has an ID in the process's roster.
+func (p *process) peer(id wire.NodeID) *Node {
+	w := p.node.world
+	if id.IsMirror() {
+		return p.peer(id.Member()).mirrorIn(p.chain.Current())
+	}
+	if m, ok := p.chain.Current().ByID(id); ok && w.forked {
+		for _, n := range w.Nodes {
+			if n.Archive == m.Archive {
+				return n
+			}
+		}
+	}
+	return w.Nodes[id]
+}
+
+// restart closes the process and starts another, as the real program does when a member asks.
+func (p *process) restart(why string) {
+	n := p.node
+	n.world.logf("%s restarts: %s", n.Archive, why)
+	n.world.after(taskDelay, p, func() {
+		n.Kill()
+		n.Start()
+	})
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/search/planner"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// ledger is the model of one archive: every value that each id was ever given.
+type ledger struct {
+	ids    []string
+	values map[string][]value
+	writes []*Write // all that reached a store
+
+	// secluded are the writes that it took after its whole machine was rolled back to when it was the only
+	// member, and before it rejoined. Nothing on its disk could tell it that there were others to inform.
+	secluded []*Write
+
+	restored       bool   // its data folder was replaced at some time
+	rolledBack     bool   // so was its whole machine
+	roamed         bool   // it has run with the setting anything
+	orphaned       bool   // it began to answer after a reset of its witnesses, or once so many were removed as could be most of them
+	unheard        bool   // its witnesses were reset
+	incarnation    uint64 // the last under which it answered
+	wroteUnchecked bool   // it took a write before its witnesses had answered
+}
+
+// value is what a write made of an id. It holds from the write's start at the
+// earliest, and replaces the values before it from its acknowledgement at the latest.
+type value struct {
+	record *record.Record // nil for a delete
+	write  *Write
+}
+
+// Write is one batch that a client sent.
+type Write struct {
+	Node  *Node
+	Token planner.Token
+	// Err is why it was not acknowledged, once Done.
+	Err  error
+	Done bool
+
+	values       []idValue
+	began, acked time.Duration
+	patience     time.Duration // how much longer it waits for its witnesses, as a long write does
+	durable      bool          // the store has said so
+	marked       bool          // the mark surely holds it
+	witnessed    bool          // a write quorum of witnesses had stored it before it was acknowledged
+	settled      bool          // every witness has had time to store it
+	forgiven     bool          // it is lost, and that broke no promise
+	forgivenAt   time.Duration
+}
+
+func (l *ledger) wroteSecluded(id string) bool {
+	return len(l.secluded) > 0 && slices.ContainsFunc(l.values[id], func(v value) bool { return slices.Contains(l.secluded, v.write) })
+}
+
+type idValue struct {
+	id     string
+	record *record.Record
+}
+
+func (l *ledger) add(write *Write) {
+	if l.values == nil {
+		l.values = map[string][]value{}
+	}
+	for _, v := range write.values {
+		if l.values[v.id] == nil {
+			l.ids = append(l.ids, v.id)
+		}
+		l.values[v.id] = append(l.values[v.id], value{v.record, write})
+	}
+}
+
+// possible returns the records that an id may have had since a time, with nil for none.
+// The write seen counts as acknowledged by then.
+func (l *ledger) possible(id string, since time.Duration, seen *Write) (records []*record.Record) {
+	for _, v := range slices.Backward(l.values[id]) {
+		if records = append(records, v.record); v.write.acked < since || v.write == seen {
+			return records
+		}
+	}
+	return append(records, nil)
+}
+
+// deleted reports whether a delete of the record has been acknowledged, and not undone by a loss.
+func (l *ledger) deleted(r *record.Record) bool {
+	for _, v := range slices.Backward(l.values[r.ID]) {
+		if v.record == r {
+			return false
+		}
+		if v.record == nil && v.write.acked != never && v.write.durable {
+			return true
+		}
+	}
+	return false
+}
+
+func sameRecord(body []byte) func(*record.Record) bool {
+	return func(r *record.Record) bool { return r == nil && body == nil || r != nil && bytes.Equal(r.JSON, body) }
+}

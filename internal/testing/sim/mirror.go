@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"log/slog"
+	"slices"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/core"
+	"tidewater/internal/storage/mirror"
+	"tidewater/internal/transport/wire"
+)
+
+// A mirror is a Node that is not among World.Nodes, and whose process has a Mirror in place of a Member.
+
+// NewMirrored is New with a mirror for each of the members that mirrored picks.
+func NewMirrored(seed uint64, members int, mirrored func(int) bool) *World {
+	w := New(seed, members)
+	charter := roster.Charter{Name: "test", Stewards: w.alliance.Roster.Stewards, Founders: slices.Clone(w.alliance.Roster.Members)}
+	for i, n := range w.Nodes {
+		if mirrored(i) {
+			charter.Founders[i].Mirror = roster.Mirror{Key: n.NewMirror().public(), Addr: "spare:1"}
+		}
+	}
+	entry, err := charter.Sign(w.alliance.Steward)
+	if err != nil {
+		panic(err)
+	}
+	w.alliance.Seed = roster.EncodeFile(entry)
+	w.alliance.Roster = w.alliance.Chain(EmptyDisk().home).Current()
+	for _, n := range w.Nodes {
+		n.seed = w.alliance.Seed
+	}
+	return w
+}
+
+// NewMirror makes a mirror and puts it in the node's settings. It is not running, and no steward has admitted it.
+func (n *Node) NewMirror() *Node {
+	n.Mirror = &Node{
+		ID: n.ID.Mirror(), Archive: n.Archive + "'s mirror", world: n.world, disk: EmptyDisk(),
+		of: n, key: n.world.alliance.MirrorKey(n.Archive, len(n.mirrors)),
+	}
+	n.mirrors = append(n.mirrors, n.Mirror)
+	return n.Mirror
+}
+
+// AdmitMirror has the steward admit a mirror, and hand the entry to via.
+func (w *World) AdmitMirror(m, via *Node) {
+	w.logf("%s is admitted through %s", m.Archive, via.Archive)
+	w.alliance.Step(roster.Step{Action: roster.SetMirror, Archive: m.of.Archive, Key: m.public(), Addr: "spare:1"})
+	w.Submit(via)
+}
+
+// public returns the key of a mirror, or nil for none.
+func (n *Node) public() ed25519.PublicKey {
+	if n == nil {
+		return nil
+	}
+	return rostertest.Public(n.key)
+}
+
+// Machines returns every node and mirror.
+func (w *World) Machines() []*Node {
+	all := slices.Clone(w.Nodes)
+	for _, n := range w.Nodes {
+		all = append(all, n.mirrors...)
+	}
+	return all
+}
+
+// mirrorIn returns the one of the node's mirrors that a roster has, or else one that never ran.
+func (n *Node) mirrorIn(r *roster.Roster) *Node {
+	for _, m := range n.mirrors {
+		if _, ok := m.idIn(r); ok {
+			return m
+		}
+	}
+	return &Node{ID: n.ID.Mirror(), world: n.world, of: n, key: n.world.alliance.Steward, stoppedAt: -time.Hour}
+}
+
+var noLog = slog.New(slog.DiscardHandler)
+
+// startMirror is Start for a mirror.
+func (n *Node) startMirror() {
+	n.world.logf("%s starts", n.Archive)
+	p := n.newProcess()
+	cfg := p.config(n.key)
+	cfg.RosterChanged = func(*roster.Roster) { p.chain = p.mirror.Chain(); p.wake(core.Witnessing) }
+	var err error
+	if p.mirror, err = core.OpenMirror(cfg, n.of.Archive, nil); err != nil {
+		n.world.violate("%s cannot start: %v", n.Archive, err)
+		return
+	}
+	n.process, p.core, p.chain = p, p.mirror, p.mirror.Chain()
+	p.wake(core.Mirroring)
+}
+
+// restorer is the core of a process that has yet to open its member.
+type restorer struct {
+	*mirror.Restorer
+	process *process
+}
+
+// restore begins the start of a node that has a mirror.
+func (n *Node) restore() {
+	w := n.world
+	w.logf("%s compares its disk with its mirror's", n.Archive)
+	p := n.newProcess()
+	acknowledged, err := witness.ReadAcknowledged(n.disk.home)
+	chain, errChain := roster.OpenChain(n.disk.home, n.seed)
+	if err != nil || errChain != nil {
+		w.violate("%s cannot start: %v, %v", n.Archive, err, errChain)
+		return
+	}
+	r := restorer{process: p, Restorer: mirror.NewRestorer(mirror.RestorerConfig{
+		Data: n.disk.data, Acknowledged: acknowledged.Seq(), Log: noLog, Wake: func() { p.wake(core.Mirroring) },
+		Witnessed: n.Setting == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
+	})}
+	n.restoring, p.core = p, r
+	p.dial(n.Mirror, &r.Port, 0)
+	p.wake(core.Mirroring)
+}
+
+func (r restorer) Receive(wire.NodeID, wire.Kind, []byte) error { return nil }
+
+func (r restorer) Run(core.Task) time.Duration {
+	p, n := r.process, r.process.node
+	wait := r.Tick(p.clock())
+	if seq, copied := r.Copied(); copied {
+		n.disk.writes = slices.DeleteFunc(slices.Clone(n.Mirror.disk.writes), func(write *Write) bool { return write.Token.Seq > seq })
+	}
+	if r.Problem() == nil && !p.dead {
+		n.stopRestoring()
+		n.open()
+	}
+	return wait
+}
+
+func (n *Node) stopRestoring() {
+	if p := n.restoring; p != nil {
+		p.dead, n.restoring = true, nil
+		p.hangUp()
+	}
+}
+
+// level reports whether the node is running, and its mirror holds every write.
+func (n *Node) level() bool {
+	return n.Running() && n.process.Leader != nil && n.process.Leader.Status().Level
+}
+
+// identity returns the public key of a node or a mirror.
+func (n *Node) identity() ed25519.PublicKey {
+	if n.of != nil {
+		return n.public()
+	}
+	return rostertest.Public(n.world.alliance.Keys[n.ID])
+}
+
+func (p *process) catchUp(entry []byte) error {
+	if p.mirror != nil {
+		return p.mirror.CatchUp(entry)
+	}
+	return p.CatchUp(entry)
+}

@@ -1,0 +1,174 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/wire"
+)
+
+// Weather is what the network does to every message.
+type Weather struct {
+	// A message takes Delay and up to Jitter more, which reorders them.
+	Delay, Jitter time.Duration
+	// GossipDelay is added to each hop of gossip.
+	GossipDelay time.Duration
+	// Loss is the share of messages lost, and Stray the share held for up to strayDelay.
+	Loss, Stray float64
+}
+
+// ThreeSites are round trips for World.Sites.
+var ThreeSites = [][]time.Duration{
+	{0, 80 * time.Millisecond, 200 * time.Millisecond},
+	{80 * time.Millisecond, 0, 140 * time.Millisecond},
+	{200 * time.Millisecond, 140 * time.Millisecond, 0},
+}
+
+// delay returns the least time that a message takes between two nodes.
+func (w *World) delay(from, to *Node) time.Duration {
+	if n := wire.NodeID(len(w.Sites)); n > 0 {
+		return w.Weather.Delay + w.Sites[from.site(n)][to.site(n)]/2
+	}
+	return w.Weather.Delay
+}
+
+// site puts a mirror in the site after its node's.
+func (n *Node) site(sites wire.NodeID) wire.NodeID {
+	if n.of != nil {
+		return (n.of.ID + 1) % sites
+	}
+	return n.ID % sites
+}
+
+// Calm is a sound network.
+var Calm = Weather{Delay: time.Millisecond, Jitter: 4 * time.Millisecond}
+
+const (
+	strayDelay = time.Minute
+	// noticeAfter is how long a link takes to notice that its peer is gone.
+	noticeAfter = 2 * time.Second
+)
+
+// Cut loses what each of from sends to each of to, until Heal.
+func (w *World) Cut(from, to []*Node) {
+	for _, a := range from {
+		for _, b := range to {
+			if a != b {
+				w.cuts[[2]wire.NodeID{a.ID, b.ID}] = w.now
+			}
+		}
+	}
+	w.logf("cut %v -> %v", from, to)
+}
+
+// Heal ends all cuts.
+func (w *World) Heal() {
+	w.logf("cuts healed")
+	clear(w.cuts)
+}
+
+// Send implements wire.Net. A message can reach a later process than the one that it was meant for.
+func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if p.chain == nil {
+		return false
+	}
+	w, from, dest := p.node.world, p.node, p.peer(to)
+	if !p.links(dest) || p.dead || from.hidden(dest, kind) {
+		return false
+	}
+	p.spendOnSending(kind, body)
+	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
+	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
+	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {
+		w.onWitness(p.node)
+	}
+	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
+		return true
+	}
+	delay := p.spent + w.delay(from, dest) + w.upTo(w.Weather.Jitter)
+	if kind == wire.Gossip || kind == wire.Bulk {
+		delay += w.Weather.GossipDelay
+	}
+	if w.chance(w.Weather.Stray) {
+		delay += w.upTo(strayDelay)
+	}
+	body = bytes.Clone(body)
+	w.after(delay, nil, func() {
+		for _, receiver := range dest.receivers(from, kind) {
+			if receiver.paused {
+				receiver.backlog = append(receiver.backlog, func() { receiver.receive(from, kind, body) })
+			} else {
+				receiver.read(func() { receiver.receive(from, kind, body) })
+			}
+		}
+	})
+	return true
+}
+
+func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
+	if p.chain == nil {
+		return
+	}
+	if !p.links(from) {
+		p.refuse(from)
+		return
+	}
+	// Across a fork, an honest relay can name a member by an ID that means another here.
+	id, _ := from.idIn(p.chain.Current())
+	if err := p.core.Receive(id, kind, body); err != nil && !from.amnesic() && !p.node.world.forked {
+		p.failed(err)
+	}
+}
+
+// links reports whether the process's roster has both itself and peer.
+func (p *process) links(peer *Node) bool {
+	_, self := p.node.idIn(p.chain.Current())
+	_, other := peer.idIn(p.chain.Current())
+	return self && other
+}
+
+// refuse does what a mesh does with a dialler that it has no link for: whichever is ahead tells the other.
+func (p *process) refuse(dialler *Node) {
+	w := p.node.world
+	_, there := w.cuts[[2]wire.NodeID{dialler.ID, p.node.ID}]
+	_, back := w.cuts[[2]wire.NodeID{p.node.ID, dialler.ID}]
+	if there || back || !dialler.Running() || dialler.process.chain == nil || !dialler.process.links(p.node) {
+		return
+	}
+	for _, pair := range [][2]*process{{p, dialler.process}, {dialler.process, p}} {
+		from, to := pair[0], pair[1]
+		key := to.node.identity()
+		if owed := from.chain.Owed(key, to.chain.Current().Number); len(owed) > 0 {
+			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
+				for _, entry := range owed {
+					if err := to.catchUp(entry); err != nil {
+						if !w.forked || !errors.Is(err, roster.ErrGap) {
+							to.failed(err)
+						}
+						return
+					}
+				}
+			})
+		}
+	}
+}
+
+// Link implements wire.Net.
+func (p *process) Link(to wire.NodeID) wire.Link {
+	w, peer := p.node.world, p.peer(to)
+	link := wire.Link{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
+	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
+		link.State = wire.Down
+	}
+	for _, way := range [][2]wire.NodeID{{p.node.ID, peer.ID}, {peer.ID, p.node.ID}} {
+		if since, cut := w.cuts[way]; cut && w.now-since > noticeAfter {
+			link.State = wire.Down
+		}
+	}
+	return link
+}

@@ -1,0 +1,277 @@
+package sim
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/search/admission"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/mixquery"
+)
+
+var (
+	large       = flag.Bool("large", false, "let TestOverload run all its alliances; each of 1,000 takes minutes and 15 GB")
+	passingRate = flag.Float64("passing", 0, "the rate that TestOverload takes to pass, in place of searching for it")
+)
+
+const (
+	recordsASearch = 5
+	// recordCost is what a record takes at its owner, and witnessCost what a write takes at each witness.
+	recordCost, witnessCost, witnesses = 300 * time.Microsecond, 500 * time.Microsecond, 6
+	passShare                          = 0.99
+)
+
+// plant is an alliance on machines, and the traffic that it gets.
+type plant struct {
+	name    string
+	members int
+	mix     string
+	// machine returns the number of a member's machine, and its cores.
+	machine func(member int) (number, cores int)
+	// askCost is what an ask takes at the largest archive. It falls with the size of the archive.
+	askCost time.Duration
+	sites   [][]time.Duration
+	// from is a rate that passes.
+	from float64
+	// quick says that it is tested without -large.
+	quick bool
+}
+
+func shared(cores int) func(int) (int, int) { return func(int) (int, int) { return 0, cores } }
+
+func apart(member int) (int, int) { return member, 1 }
+
+// fewSlow deals members to 16 machines with cores to spare, but for two.
+func fewSlow(slow, fast int) func(int) (int, int) {
+	return func(member int) (int, int) {
+		if member%16 < 2 {
+			return member % 16, slow
+		}
+		return member % 16, fast
+	}
+}
+
+var plants = []plant{
+	{name: "8", members: 8, machine: shared(1), askCost: time.Millisecond, from: 120, quick: true},
+	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 200},
+	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 200, quick: true},
+	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
+	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
+	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
+	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
+	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
+}
+
+func (p plant) start(t *testing.T) *loaded {
+	c := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: *firstSeed, Archives: p.members, Records: int64(p.members) * 500}))
+	l := &loaded{World: New(*firstSeed, p.members), Corpus: c, mix: must(mix.New(c, cmp.Or(p.mix, corpus.Field), *firstSeed))}
+	l.Unjudged, l.Sites, l.Weather = true, p.sites, Weather{Delay: 50 * time.Microsecond}
+	var largest int64
+	for a, n := range l.Nodes {
+		l.fill(a, func(int, *record.Record) {})
+		l.after(l.upTo(time.Second), nil, n.Start)
+		largest = max(largest, c.Members[a].Size)
+	}
+	if !l.AwaitReady(time.Minute) {
+		t.Fatal(l.unready(), l.Err())
+	}
+	l.Advance(15 * time.Second)
+	machines := map[int]*Machine{}
+	for a, n := range l.Nodes {
+		number, cores := p.machine(a)
+		machines[number] = cmp.Or(machines[number], &Machine{Cores: cores})
+		n.Machine = machines[number]
+		n.AskCost = time.Duration(float64(p.askCost) * math.Pow(float64(c.Members[a].Size)/float64(largest), 0.7))
+	}
+	return l
+}
+
+// trial is what became of the traffic of some seconds.
+type trial struct {
+	rate          float64
+	length        time.Duration
+	searches      []*Search
+	kinds         []string
+	writes, acked int
+	lapsed        bool
+}
+
+// offer sends searches and writes at random moments. The trial is complete once the last has had its deadline.
+func (l *loaded) offer(rate float64, length time.Duration) *trial {
+	tr := &trial{rate: rate, length: length}
+	writer, writeShare := l.mix.Writer(0, 1), recordsASearch/l.mix.RecordsPerWrite()
+	for end := l.now + length; l.now < end && l.Err() == nil; {
+		l.Advance(time.Duration(l.rng.ExpFloat64() / rate / (1 + writeShare) * float64(time.Second)))
+		if l.chance(writeShare / (1 + writeShare)) {
+			l.imitate(writer.Next(epoch), tr)
+			continue
+		}
+		q, req := l.mix.Query(l.rng.Uint64()), Ask("", nil, 0)
+		req.Query, req.Page.Limit, req.Page.Count, req.MinCoverage = must(mixquery.Translate(q)), q.PageSize(), q.Count, 1
+		tr.searches, tr.kinds = append(tr.searches, pick(l.World, l.Nodes).Search(req, nil)), append(tr.kinds, q.Kind)
+	}
+	for _, n := range l.Nodes {
+		n.process.View.Read(func(v *view.State) {
+			for id := range v.Entries {
+				tr.lapsed = tr.lapsed || id != int(n.ID) && !v.Entries[id].Fresh(n.process.clock())
+			}
+		})
+	}
+	return tr
+}
+
+// imitate passes a write through admission, and takes its CPU at the owner and some witnesses. Nothing is stored.
+func (l *loaded) imitate(w mix.Write, tr *trial) {
+	const recordBytes = 400
+	p := l.Nodes[w.Versions[0].Archive].process
+	tr.writes++
+	write := admission.Write{Bytes: int64(len(w.Versions)) * recordBytes, Due: p.clock().Mono}
+	var try func()
+	try = func() {
+		switch p.Admission.Try(p.clock().Mono, &write, l.rng.Float64()) {
+		case admission.Refused:
+			return
+		case admission.Held:
+			l.after(admission.RetryAfter, p, try)
+			return
+		case admission.Admitted:
+		}
+		tr.acked++
+		p.spend(time.Duration(len(w.Versions)) * recordCost)
+		for range witnesses {
+			witness := pick(l.World, l.Nodes).process
+			witness.run(func() { witness.spend(witnessCost) })
+		}
+	}
+	p.run(func() {
+		p.spend(requestCost / 2)
+		try()
+	})
+}
+
+func good(s *Search) bool {
+	return s.Done && s.Coverage.Status == planner.Complete && s.Took <= planner.DefaultDeadline
+}
+
+func late(s *Search) bool { return !s.Done || s.Took > planner.DefaultDeadline+100*time.Millisecond }
+
+// wasted reports whether a search failed after it had asked somebody.
+func wasted(s *Search) bool { return !good(s) && s.Coverage.Asked > 0 }
+
+func (tr *trial) count(which func(*Search) bool) (n int) {
+	for _, s := range tr.searches {
+		if which(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (tr *trial) goodput() float64 { return float64(tr.count(good)) / tr.length.Seconds() }
+
+func (tr *trial) passes() bool {
+	return float64(tr.count(good)) >= passShare*float64(len(tr.searches)) && float64(tr.acked) >= passShare*float64(tr.writes)
+}
+
+// byKind returns how many searches of each kind were good, and how many were sent.
+func (tr *trial) byKind() map[string][2]int {
+	tallies := map[string][2]int{}
+	for i, s := range tr.searches {
+		tally := tallies[tr.kinds[i]]
+		if tally[1]++; good(s) {
+			tally[0]++
+		}
+		tallies[tr.kinds[i]] = tally
+	}
+	return tallies
+}
+
+func (tr *trial) String() string {
+	took, kinds, tallies := []time.Duration{0}, "", tr.byKind()
+	for _, s := range tr.searches {
+		if good(s) {
+			took = append(took, s.Took)
+		}
+	}
+	slices.Sort(took)
+	for _, kind := range slices.Sorted(maps.Keys(tallies)) {
+		kinds += fmt.Sprintf(" %s %d%%", kind, 100*tallies[kind][0]/tallies[kind][1])
+	}
+	percent := func(n int) float64 { return 100 * float64(n) / float64(len(tr.searches)) }
+	return fmt.Sprintf("%5.0f a second: %5.0f good (%.1f%%), %.1f%% wasted, %d late, p50 %d ms, p99 %d; writes %.1f%%;%s",
+		tr.rate, tr.goodput(), percent(tr.count(good)), percent(tr.count(wasted)), tr.count(late),
+		took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), 100*float64(tr.acked)/float64(tr.writes), kinds)
+}
+
+// climb raises the rate by an eighth at a time until it fails. It returns the last that passed, and the best goodput.
+func (l *loaded) climb(t *testing.T, from float64) (passing, peak float64) {
+	for rate := from; ; rate *= 1.125 {
+		tr := l.offer(rate, 5*time.Second)
+		l.Advance(time.Second)
+		if peak = max(peak, tr.goodput()); !tr.passes() {
+			t.Log("fails", tr)
+			l.Advance(5 * time.Second)
+			return passing, peak
+		}
+		passing = rate
+	}
+}
+
+// overload jumps from no load to some times the passing rate, and goes back to a little under it.
+func (l *loaded) overload(t *testing.T, passing, times, peak float64) {
+	onset, over := l.offer(times*passing, 3*time.Second), l.offer(times*passing, 8*time.Second)
+	l.offer(0.8*passing, 5*time.Second)
+	after := l.offer(0.8*passing, 4*time.Second)
+	l.Advance(3 * time.Second)
+	t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
+	if min(onset.goodput(), over.goodput()) < 0.9*peak {
+		t.Errorf("at %v times, goodput fell", times)
+	}
+	if onset.count(late)+over.count(late) > 0 {
+		t.Errorf("at %v times, replies were late", times)
+	}
+	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(l.Nodes)/2 }) == 0 {
+		t.Error("broad searches starved")
+	}
+	if over.lapsed || !after.passes() {
+		t.Errorf("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
+	}
+}
+
+func TestOverload(t *testing.T) {
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			if !*large && (!p.quick || p.members > 16 && testing.Short()) {
+				t.Skip("takes long")
+			}
+			if p.quick {
+				t.Parallel()
+			}
+			l := p.start(t)
+			passing, peak := *passingRate, *passingRate
+			if passing == 0 {
+				if passing, peak = l.climb(t, p.from); passing == 0 {
+					t.Fatal("no rate passes")
+				}
+			}
+			t.Logf("%.0f a second pass, and the peak is %.0f", passing, peak)
+			for _, times := range []float64{2, 4} {
+				l.overload(t, passing, times, peak)
+			}
+			if l.Err() != nil {
+				t.Error(l.Err())
+			}
+		})
+	}
+}

@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/core"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// Node is one archive's machine.
+type Node struct {
+	ID      wire.NodeID
+	Archive string
+	// Setting, Mirror and KeptBytes take effect at the next Start.
+	Mirror    *Node
+	Setting   pledge.Kind
+	KeptBytes int64
+	// Skew is how wrong the wall clock is. It may change at any moment.
+	Skew time.Duration
+	// Machine, if set, makes work take time. AskCost is what the store then takes for one ask.
+	Machine *Machine
+	AskCost time.Duration
+
+	world     *World
+	seed      []byte // the roster file in its folder
+	disk      Disk
+	process   *process // nil while stopped
+	restoring *process // the one that compares the disk with the mirror's, before that
+	mirrors   []*Node  // all that it has had
+	of        *Node    // whose mirror this is, if it is one; key is then its own
+	key       ed25519.PrivateKey
+	stoppedAt time.Duration
+	removed   bool
+	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
+	twin, original, deceived *Node
+	ledger
+}
+
+func (n *Node) String() string { return n.Archive }
+
+// process is one run of a node's program.
+type process struct {
+	*core.Member // nil in a mirror, and while restoring
+	mirror       *core.Mirror
+	core         interface {
+		Run(core.Task) time.Duration
+		Receive(wire.NodeID, wire.Kind, []byte) error
+	}
+	pipes []*pipe
+	workload
+	lag     ratelimit.Mean // of messages
+	node    *Node
+	chain   *roster.Chain
+	started time.Duration
+	dead    bool
+	paused  bool
+	muted   bool // all of its gossip is lost
+	// resumedAt is when its last pause ended, and backlog what waits for the current one to.
+	resumedAt time.Duration
+	backlog   []func()
+
+	due      [core.Tasks]time.Duration // of each task's next run
+	blocked  []func()                  // writes that wait for a pledge
+	diskHurt bool                      // its disk has failed it, so errors are expected
+	answered bool                      // its disk has been audited as current
+	versions []manifest.Version        // the highest that its view has shown, by ID
+}
+
+// taskDelay is the most that a woken task waits for its goroutine.
+const taskDelay = 2 * time.Millisecond
+
+// Start runs the node or mirror, unless it is running.
+func (n *Node) Start() {
+	switch {
+	case n.process != nil || n.restoring != nil:
+	case n.of != nil:
+		n.startMirror()
+	case n.Mirror != nil:
+		n.restore()
+	default:
+		n.open()
+	}
+}
+
+func (n *Node) newProcess() *process {
+	return &process{node: n, started: n.world.now, lag: ratelimit.Mean{Memory: lagMemory}}
+}
+
+func (p *process) config(key ed25519.PrivateKey) core.Config {
+	n := p.node
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
+	return core.Config{
+		Key: key, Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
+		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
+		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
+		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
+		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,
+		Stop: func(cause error) { n.world.violate("%s stops: %v", n.Archive, cause) },
+	}
+}
+
+func (n *Node) open() {
+	w := n.world
+	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
+	p := n.newProcess()
+	var err error
+	if p.chain, err = roster.OpenChain(n.disk.home, n.seed); err == nil {
+		p.Member, err = core.Open(p.config(w.alliance.Keys[n.ID]))
+	}
+	if err != nil {
+		if p.dead = true; !n.removed {
+			w.violate("%s cannot start: %v", n.Archive, err)
+		}
+		return
+	}
+	n.process, n.roamed = p, n.roamed || n.Setting == pledge.Anything
+	if p.core = p.Member; p.Leader != nil {
+		p.dial(n.Mirror, &p.Leader.Port, 0)
+	}
+	p.Gossip.SetCurves(w.verify, agree)
+	n.auditSaved()
+	for task := range core.Tasks {
+		if task != core.Mirroring { // its first connection wakes that
+			p.wake(task)
+		}
+	}
+}
+
+// Kill ends the process at once. What it wrote stays, synced or not.
+func (n *Node) Kill() {
+	p, w := n.process, n.world
+	if n.stopRestoring(); p == nil {
+		n.disk.setHook(nil)
+		return
+	}
+	w.logf("%s is killed", n.Archive)
+	n.disk.setHook(nil)
+	p.dead, n.process, n.stoppedAt = true, nil, w.now
+	p.hangUp()
+	for _, peer := range w.Nodes {
+		if other := peer.process; other != nil {
+			w.after(w.Weather.Delay, other, func() {
+				if id, ok := n.idIn(other.chain.Current()); ok || !w.forked && n.of == nil {
+					other.LinkDown(id)
+				}
+			})
+		}
+	}
+}
+
+// Pause freezes the process. Its clocks run on, and messages pile up for it.
+func (n *Node) Pause() {
+	if n.process != nil {
+		n.world.logf("%s pauses", n.Archive)
+		n.process.paused = true
+	}
+}
+
+// Resume ends a pause.
+func (n *Node) Resume() {
+	p, w := n.process, n.world
+	if p == nil || !p.paused {
+		return
+	}
+	w.logf("%s resumes", n.Archive)
+	for _, do := range p.backlog {
+		w.after(0, p, do)
+	}
+	p.paused, p.resumedAt, p.backlog = false, w.now, nil
+}
+
+// Running reports whether the node can take a client's request.
+func (n *Node) Running() bool { return n.process != nil && !n.process.paused }
+
+// Ready reports whether the node says that it is ready, and takes writes.
+func (n *Node) Ready() bool {
+	return n.Running() && n.process.Witness.Status().Writes && n.process.Ready() == nil
+}
+
+func (p *process) clock() clock.Instant {
+	now := p.node.world.now + p.spent
+	return clock.Instant{Wall: epoch + (now + p.node.Skew).Microseconds(), Mono: now - p.started}
+}
+
+func (p *process) wake(task core.Task) { p.schedule(task, p.node.world.upTo(taskDelay)) }
+
+// schedule runs a task after d, unless it is due sooner.
+func (p *process) schedule(task core.Task, d time.Duration) {
+	w := p.node.world
+	at := w.now + max(d, time.Microsecond)
+	if p.due[task] != 0 && p.due[task] <= at {
+		return
+	}
+	p.due[task] = at
+	w.after(at-w.now, p, func() {
+		if p.due[task] != at {
+			return
+		}
+		p.due[task] = 0
+		if next := p.runTask(task); next < core.Idle {
+			p.schedule(task, next)
+		}
+	})
+}
+
+func (p *process) changed() {
+	if p.dead || p.Member == nil {
+		return
+	}
+	w, status := p.node.world, p.Witness.Status()
+	w.logf("%s: %+v", p.node.Archive, status)
+	if status.Answers && !p.answered {
+		p.answered = true
+		p.node.auditCurrent(status.Incarnation)
+	}
+	if status.Answers && len(p.node.secluded) > 0 && len(p.chain.Current().Members) > 1 {
+		w.after(manifest.Lease, p, func() { p.node.secluded = nil })
+	}
+	for _, retry := range p.blocked {
+		w.after(w.upTo(taskDelay), p, retry)
+	}
+	p.blocked = nil
+}
+
+// failed takes an error that a sound disk and sound peers never cause.
+func (p *process) failed(err error) {
+	if !p.diskHurt && !p.dead {
+		p.node.world.violate("%s failed: %v", p.node.Archive, err)
+	}
+}

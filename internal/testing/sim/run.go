@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+)
+
+const (
+	maxMembers = 10
+	// maxSmallEvents is about four times what the busiest runs of a small alliance need.
+	maxSmallEvents = 150_000
+)
+
+// Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
+// suffers faults under load, and must then heal. The world's Err says whether it kept its promises.
+func Run(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, plain) }
+
+// RunForking is Run with stewards who also sign at the same time.
+func RunForking(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, forking)
+}
+
+// RunMirrored is Run with mirrors for most founders.
+func RunMirrored(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, mirrored)
+}
+
+type variant int
+
+const (
+	plain variant = iota
+	forking
+	mirrored
+)
+
+func run(seed uint64, members int, log io.Writer, kind variant) *World {
+	var maxEvents uint64
+	if members == 0 {
+		maxEvents = maxSmallEvents
+		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
+	}
+	w := NewMirrored(seed, members, func(i int) bool { return kind == mirrored && i%4 != 3 })
+	w.Log, w.maxEvents = log, maxEvents
+	c := newClients(w)
+	f := newFaults(w, c)
+	switch kind {
+	case forking:
+		f.kinds = append(f.kinds, f.fork, f.fork)
+	case mirrored:
+		f.strikeMirrors()
+	}
+	if w.chance(0.1) {
+		w.Sites = ThreeSites
+	}
+	usual := pick(w, []pledge.Kind{pledge.Manifest, pledge.Manifest, pledge.Manifest, pledge.Area})
+	for _, n := range w.Nodes {
+		n.KeptBytes = pick(w, []int64{0, 1 << 20})
+		if n.Setting = usual; w.chance(0.2) {
+			n.Setting = pick(w, []pledge.Kind{pledge.Anything, pledge.Area})
+		}
+		for _, machine := range append([]*Node{n}, n.mirrors...) {
+			w.after(w.upTo(time.Second), nil, machine.Start)
+		}
+	}
+	if !w.AwaitReady(15 * time.Second) {
+		w.violate("a new alliance is not ready")
+	}
+	for _, n := range w.Nodes {
+		if w.chance(0.8) {
+			c.write(n)
+		}
+	}
+	// Long enough for witnesses to sync what they have heard.
+	w.Advance(12 * time.Second)
+	for _, n := range w.Nodes {
+		for _, write := range n.writes {
+			write.settled = members > 1
+		}
+	}
+
+	// Faults and clients dwell on a few nodes, so that they meet.
+	focus := []*Node{f.victim, pick(w, w.Nodes)}
+	node := func() *Node { return pick(w, pick(w, [][]*Node{focus, w.Nodes})) }
+	// The windows of the pledge protocol last milliseconds, which chance alone would miss.
+	w.onWitness = func(n *Node) {
+		if w.chance(0.1 / float64(members)) {
+			w.after(w.upTo(5*time.Millisecond), nil, func() { f.meddle(n) })
+		}
+	}
+	for end := w.now + 40*time.Second + w.upTo(50*time.Second); w.now < end && w.violation == nil; {
+		switch n := node(); {
+		case w.chance(0.06):
+			// Often right behind a write, before news of it has spread.
+			if w.chance(0.5) {
+				c.write(n)
+				w.Advance(w.upTo(20 * time.Millisecond))
+			}
+			f.strike(n)
+		case w.chance(0.2):
+			c.write(n)
+		default:
+			planner := pick(w, w.Nodes)
+			c.search(planner, n)
+			planner.auditPledges()
+		}
+		w.Advance(w.upTo(800 * time.Millisecond))
+	}
+	w.onWitness = nil
+	if f.end(); kind == mirrored {
+		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
+	}
+	if w.checkHealing(c, f); kind == mirrored && w.violation == nil {
+		w.checkMirrors()
+	}
+	return w
+}
+
+// members returns the nodes that have not been removed.
+func (w *World) members() []*Node {
+	return slices.DeleteFunc(slices.Clone(w.Nodes), func(n *Node) bool { return n.removed })
+}

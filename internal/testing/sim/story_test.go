@@ -1,0 +1,359 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/model/query"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// TestStories plays each file of testdata, with the model judging throughout. After
+// -rewrite, review the differences. A block holds one command a line, and then what they print.
+//
+// Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n2.x0 the first member that
+// was none, n2.twin its twin, m2 its newest mirror, n1..n4 a range, site0 every third node, and "others" every node that the line does not name before. See story.do for the commands.
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		t.Parallel()
+		s := &story{t: t, copies: map[*Node]Disk{}}
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			s.out.Reset()
+			for line := range strings.Lines(d.Input) {
+				if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
+					s.do(s.parse(line))
+				}
+				if s.World != nil && s.Err() != nil {
+					d.Fatalf(t, "%s: %v", line, s.Err())
+				}
+			}
+			return s.out.String()
+		})
+	})
+}
+
+// far is the round trip between any two of a story's sites, so that no node can tell the other two apart by itself.
+const far = 80 * time.Millisecond
+
+type story struct {
+	*World
+	t       *testing.T
+	out     strings.Builder
+	copies  map[*Node]Disk
+	serial  int
+	write   *Write    // the last one acknowledged
+	unheard *Write    // the last one sent
+	open    []*Search // started with "begin"
+}
+
+// command is a verb, groups of nodes that "/" divides, and options.
+type command struct {
+	verb    string
+	nodes   []*Node
+	second  []*Node
+	options map[string]string
+}
+
+func (c command) has(option string) bool { _, ok := c.options[option]; return ok }
+
+func (s *story) parse(line string) command {
+	fields := strings.Fields(line)
+	c := command{verb: fields[0], options: map[string]string{}}
+	group := &c.nodes
+	for _, field := range fields[1:] {
+		var a, b int
+		switch {
+		case field == "/":
+			group = &c.second
+		case field == "others":
+			for _, n := range s.members() {
+				if !slices.Contains(c.nodes, n) && !slices.Contains(c.second, n) {
+					*group = append(*group, n)
+				}
+			}
+		case scans(field, "site%d", &a):
+			for i := a; i < len(s.Nodes); i += len(s.Sites) {
+				*group = append(*group, s.Nodes[i])
+			}
+		case scans(field, "n%d..n%d", &a, &b):
+			*group = append(*group, s.Nodes[a:b+1]...)
+		case scans(field, "n%d.w%d", &a, &b):
+			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
+			*group = append(*group, s.Nodes[first[b]])
+		case scans(field, "n%d.x%d", &a, &b):
+			first := witness.First(s.alliance.Chain(EmptyDisk().home).Current().At(1), wire.NodeID(a))
+			rest := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *Node) bool { return int(n.ID) == a || slices.Contains(first, n.ID) })
+			*group = append(*group, rest[b])
+		case scans(field, "m%d", &a):
+			*group = append(*group, s.Nodes[a].mirrors[len(s.Nodes[a].mirrors)-1])
+		case scans(field, "n%d.twin", &a):
+			*group = append(*group, s.Nodes[a].twin)
+		case scans(field, "n%d", &a):
+			*group = append(*group, s.Nodes[a])
+		default:
+			name, value, _ := strings.Cut(field, "=")
+			c.options[name] = strings.ReplaceAll(value, "+", " ")
+		}
+	}
+	return c
+}
+
+func scans(field, format string, into ...any) bool {
+	_, err := fmt.Sscanf(field, format, into...)
+	return err == nil
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func (c command) duration(option string) time.Duration {
+	return must(time.ParseDuration(c.options[option]))
+}
+
+func (c command) number(option string) int { return must(strconv.Atoi(c.options[option])) }
+
+func (c command) place() *[2]float64 {
+	var at [2]float64
+	if !scans(c.options["at"], "%g,%g", &at[0], &at[1]) {
+		return nil
+	}
+	return &at
+}
+
+func (s *story) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
+func (s *story) do(c command) {
+	switch c.verb {
+	case "found":
+		s.found(c)
+	case "advance":
+		s.Advance(c.duration("by"))
+	case "cut":
+		if s.Cut(c.nodes, c.second); !c.has("one-way") {
+			s.Cut(c.second, c.nodes)
+		}
+	case "heal":
+		s.Heal()
+	case "weather":
+		s.Weather = Weather{Delay: c.duration("delay")}
+	case "admit":
+		for range c.number("count") {
+			if n := s.Admit(c.nodes[0]); !c.has("stopped") {
+				n.Start()
+			}
+		}
+	case "fork":
+		s.Fork(func() { s.step(c.nodes) }, func() { s.step(c.second) })
+	case "finish":
+		for _, search := range s.open {
+			s.report(search)
+		}
+		s.open = nil
+	default:
+		for _, n := range c.nodes {
+			s.doAt(n, c)
+		}
+	}
+}
+
+// step has a steward admit a node through the first of nodes, or remove the second if there is one.
+func (s *story) step(nodes []*Node) {
+	if len(nodes) > 1 {
+		s.Remove(nodes[1], nodes[0])
+	} else {
+		s.Admit(nodes[0]).Start()
+	}
+}
+
+// found starts an alliance. Unless it is empty, node i has one record "survey" at i*10,50.
+func (s *story) found(c command) {
+	s.World = NewMirrored(1, c.number("size"), func(i int) bool { return c.has("mirrors") && i < c.number("mirrors") })
+	if testing.Verbose() {
+		s.Log = os.Stdout
+	}
+	if c.has("sites") {
+		s.Sites = [][]time.Duration{{0, far, far}, {far, 0, far}, {far, far, 0}}
+	}
+	for _, n := range s.Machines() {
+		if !c.has("lean") { // a lean node keeps only the filters that fall to its group
+			n.KeptBytes = 1 << 20
+		}
+		if c.has("pledge") {
+			n.Setting = must(pledge.ParseKind(c.options["pledge"]))
+		}
+		n.Start()
+	}
+	s.AwaitReady(10 * time.Second)
+	for i, n := range s.Nodes {
+		if s.serial++; !c.has("empty") {
+			n.Write(Put("first", "survey", &[2]float64{float64(i % 18 * 10), 50}, s.serial))
+		}
+	}
+	s.Advance(15 * time.Second)
+}
+
+func (s *story) doAt(n *Node, c command) {
+	simple := map[string]func(){
+		"start": n.Start, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
+		"copy":         func() { s.copies[n] = n.Copy() },
+		"rollback":     func() { n.Restore(s.copies[n], c.has("machine")) },
+		"wipe":         func() { n.Restore(EmptyDisk(), c.has("machine")) },
+		"twin":         func() { n.Twin(s.copies[n]) },
+		"lie":          func() { n.Lie(c.second[0]) },
+		"vouch":        func() { must(0, witness.Vouch(n.disk.home)) },
+		"ready":        func() { s.Await(time.Minute, n.Ready) },
+		"restart":      func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
+		"mute":         func() { n.process.muted = true },
+		"skew":         func() { n.Skew = c.duration("by") },
+		"set":          func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
+		"remove":       func() { s.Remove(n, c.second[0]) },
+		"reset":        func() { s.Reset(n, c.second[0]) },
+		"current":      func() { s.printf("current m%d: %v", n.of.ID, n.process.mirror.Ready()) },
+		"unmirror":     func() { n.Mirror = nil },
+		"new-mirror":   func() { n.NewMirror() },
+		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },
+		"reply":        func() { s.awaitReply(n, c, s.now, s.unheard) },
+		"submit":       func() { s.Submit(n) },
+		"handover":     func() { n.seed = s.alliance.Seed }, // a copy of today's roster file
+		"await":        func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
+		"status":       func() { s.status(n, c.has("why")) },
+		"touch":        func() { s.printf("touch n%d: %v", n.ID, n.process.Witness.InTouch(n.process.clock())) },
+		"pledge":       func() { s.pledge(n, c.second[0]) },
+		"write":        func() { s.send(n, c, s.puts(c)...) },
+		"delete":       func() { s.send(n, c, store.Op{Kind: store.Delete, ID: c.options["id"]}) },
+		"search":       func() { s.report(s.search(n, c)) },
+		"begin":        func() { s.open = append(s.open, s.search(n, c)) },
+	}
+	do, ok := simple[c.verb]
+	if !ok {
+		s.t.Fatalf("unknown command %q", c.verb)
+	}
+	do()
+}
+
+// puts makes one record or, with count, that many with a number after their id and a word of their own.
+func (s *story) puts(c command) (ops []store.Op) {
+	if s.serial++; !c.has("count") {
+		return []store.Op{Put(c.options["id"], c.options["text"], c.place(), s.serial)}
+	}
+	for i := range c.number("count") {
+		s.serial++
+		ops = append(ops, Put(fmt.Sprint(c.options["id"], i), fmt.Sprint(c.options["text"], " word", s.serial), c.place(), s.serial))
+	}
+	return ops
+}
+
+// send waits for the reply, unless the client goes away.
+func (s *story) send(n *Node, c command, ops ...store.Op) {
+	began, write := s.now, n.Write(ops...)
+	if c.has("long") {
+		write.patience = time.Minute
+	}
+	if s.unheard = write; !c.has("unheard") {
+		s.awaitReply(n, c, began, write)
+	}
+}
+
+func (s *story) awaitReply(n *Node, c command, began time.Duration, write *Write) {
+	s.Await(time.Minute, func() bool { return write.Done })
+	outcome := "acknowledged"
+	if write.Err != nil {
+		outcome = write.Err.Error()
+	} else {
+		s.write = write
+	}
+	if c.verb == "delete" && s.now > began+s.witnessing() {
+		outcome += ", after a wait"
+	}
+	s.printf("%s n%d: %s", c.verb, n.ID, outcome)
+}
+
+// witnessing is the longest that sound witnesses take over a write.
+func (s *story) witnessing() time.Duration {
+	return 2 * (s.Weather.Delay + s.Weather.Jitter + taskDelay)
+}
+
+func (s *story) search(n *Node, c command) *Search {
+	req := Ask(c.options["text"], c.place(), 0.1)
+	var after *Write
+	if c.has("after") {
+		after = s.write
+	}
+	if c.has("of") {
+		req.Archives.Only = []string{c.options["of"]}
+	}
+	if c.has("strict") {
+		req.MinCoverage = 1
+	}
+	if c.has("oldest") {
+		req.Page.Order = query.Oldest
+	}
+	req.Page.Count = c.has("count")
+	if c.has("limit") {
+		req.Page.Limit = c.number("limit")
+	}
+	if c.has("deadline") {
+		req.Deadline = c.duration("deadline")
+	}
+	return n.Search(req, after)
+}
+
+func (s *story) report(search *Search) {
+	s.Await(time.Minute, func() bool { return search.Done })
+	c := search.Coverage
+	line := fmt.Sprintf("search n%d: %s, %d eligible, %d asked", search.planner.ID, c.Status, c.Eligible, c.Asked)
+	// Whether one that was asked answers before it is outranked is chance.
+	if unasked := min(c.Outranked, c.Eligible-c.Asked); unasked > 0 {
+		line += fmt.Sprintf(", %d outranked", unasked)
+	}
+	if c.RosterInDoubt {
+		line += ", roster in doubt"
+	}
+	for _, m := range c.Missing[:min(len(c.Missing), 3)] {
+		line += fmt.Sprintf(", %s %s", short(m.Archive), m.Reason)
+	}
+	var found []string
+	for _, hit := range search.Hits {
+		found = append(found, short(hit.Archive)+"/"+hit.ID)
+	}
+	s.printf("%s; found %v", line, found)
+}
+
+func short(archive string) string { return fmt.Sprint("n", must(strconv.Atoi(archive[1:]))) }
+
+func (s *story) status(n *Node, why bool) {
+	status := n.process.Witness.Status()
+	line := fmt.Sprintf("status n%d: answers=%v writes=%v", n.ID, status.Answers, status.Writes)
+	if why {
+		line += "\n  " + cmp.Or(status.Problem, status.Notice)
+	}
+	s.printf("%s", line)
+}
+
+// pledge prints the pledge by which planner could judge n.
+func (s *story) pledge(n, planner *Node) {
+	planner.process.View.Read(func(v *view.State) {
+		p, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(n.ID)
+		if !ok {
+			s.printf("pledge n%d: none usable", n.ID)
+			return
+		}
+		s.printf("pledge n%d: %v, witnesses %v", n.ID, p.Kind, p.Witnesses)
+	})
+}

@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"slices"
+
+	"tidewater/internal/transport/wire"
+)
+
+// Twin starts a second process with the node's key, on a copy of a folder. It takes
+// part in the witness protocol alone, and each message for the node reaches both.
+func (n *Node) Twin(d Disk) *Node {
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n}
+	n.twin.disk = Disk{home: d.home.Clone(), data: d.data.Clone()}
+	n.twin.Start()
+	return n.twin
+}
+
+// Lie makes the node a witness that confirms all that owner sends it, and goes on
+// vouching for what it held before. A twin that talks only to the owner does the confirming.
+func (n *Node) Lie(owner *Node) { n.Twin(n.Copy()).deceived = owner }
+
+// hidden reports whether a twin keeps a message from leaving.
+func (n *Node) hidden(to *Node, kind wire.Kind) bool {
+	return n.original != nil && (kind != wire.Witness || n.deceived != nil && n.deceived != to)
+}
+
+// receivers returns the running processes that get a message for the node.
+func (n *Node) receivers(from *Node, kind wire.Kind) []*process {
+	all := []*process{n.process}
+	switch twin := n.twin; {
+	case twin == nil || kind != wire.Witness:
+	case twin.deceived == nil:
+		all = append(all, twin.process)
+	case twin.deceived == from:
+		all[0] = twin.process
+	}
+	return slices.DeleteFunc(all, func(p *process) bool { return p == nil })
+}

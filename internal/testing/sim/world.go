@@ -1,0 +1,175 @@
+// Package sim runs a whole alliance in one goroutine: the real code of package
+// member, over a virtual clock, network and disk. Clients write, delete and search
+// while faults strike, and a plain model judges every answer against the promises.
+// All that happens follows from a seed. Only tests use this package.
+package sim
+
+import (
+	"container/heap"
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/gossip"
+	"tidewater/internal/transport/wire"
+)
+
+// epoch is the true wall time at which every simulation starts.
+var epoch = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro()
+
+// World is one alliance and everything around it.
+type World struct {
+	Nodes   []*Node // by ID, removed ones included
+	Weather Weather
+	// Sites, if set, has the round trips between sites, beyond the weather's. Nodes are dealt to the sites in turn.
+	Sites [][]time.Duration
+	// Log, if set, is told of faults, writes and searches.
+	Log io.Writer
+	// Unjudged turns off the judging of searches, for stores that were filled behind the model's back.
+	Unjudged bool
+
+	rng       *rand.Rand
+	alliance  *rostertest.Alliance
+	founders  int
+	forked    bool
+	now       time.Duration
+	events    events
+	scheduled uint64
+	maxEvents uint64                           // if set, turns a run that would never end into a failure
+	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
+	heads     map[string]*manifest.Head        // those verified, by key and bytes
+	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
+	trace     uint64
+	violation error
+}
+
+// New founds an alliance whose members pledge their manifests. None is running yet.
+func New(seed uint64, members int) *World {
+	w := &World{
+		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
+		alliance: rostertest.New(members, seed), cuts: map[[2]wire.NodeID]time.Duration{},
+		heads: map[string]*manifest.Head{},
+	}
+	for range members {
+		w.addNode()
+	}
+	return w
+}
+
+func (w *World) addNode() *Node {
+	m, _ := w.alliance.Roster.ByKey(rostertest.Public(w.alliance.Keys[len(w.Nodes)]))
+	n := &Node{
+		ID: wire.NodeID(len(w.Nodes)), Archive: m.Archive, Setting: pledge.Manifest, world: w, seed: w.alliance.Seed,
+		disk: EmptyDisk(),
+	}
+	w.Nodes = append(w.Nodes, n)
+	return n
+}
+
+// Admit has the steward admit a new node, and hand the entry to via.
+func (w *World) Admit(via *Node) *Node {
+	w.alliance.Admit(fmt.Sprintf("newcomer%d:1", len(w.Nodes)))
+	n := w.addNode()
+	w.logf("%s is admitted through %s", n.Archive, via.Archive)
+	w.Submit(via)
+	return n
+}
+
+// Remove has the steward remove n, and hand the entry to via.
+func (w *World) Remove(n, via *Node) {
+	w.logf("%s is removed through %s", n.Archive, via.Archive)
+	w.alliance.Step(roster.Step{Action: roster.Remove, Archive: n.Archive})
+	n.removed = true
+	w.Submit(via)
+}
+
+// Reset has the steward reset n's witnesses, and hand the entry to via.
+func (w *World) Reset(n, via *Node) {
+	w.logf("the witnesses of %s are reset through %s", n.Archive, via.Archive)
+	w.alliance.Step(roster.Step{Action: roster.ResetWitnesses, Archive: n.Archive})
+	n.unheard = true
+	w.Submit(via)
+}
+
+// Submit hands a node every entry of the steward's that it lacks, if it is running.
+func (w *World) Submit(via *Node) {
+	if !via.Running() {
+		return
+	}
+	if err := via.process.Gossip.Submit(w.alliance.Roster.Entries(1)...); err != nil {
+		via.process.failed(err)
+	}
+}
+
+// Advance runs the world for d, or until a promise is broken.
+func (w *World) Advance(d time.Duration) { w.Await(d, func() bool { return false }) }
+
+// Await runs the world until done, which it asks after each event, and reports false if limit passed first.
+func (w *World) Await(limit time.Duration, done func() bool) bool {
+	end := w.now + limit
+	for w.violation == nil && !done() {
+		if len(w.events) == 0 || w.events[0].at > end {
+			w.now = end
+			return false
+		}
+		e := heap.Pop(&w.events).(*event)
+		w.now = e.at
+		switch p := e.process; {
+		case p != nil && p.dead:
+		case p != nil && p.paused:
+			p.backlog = append(p.backlog, e.do)
+		case p != nil:
+			p.run(e.do)
+		default:
+			e.do()
+		}
+	}
+	return w.violation == nil
+}
+
+// Err returns the first promise that was broken.
+func (w *World) Err() error { return w.violation }
+
+// Trace returns a digest of every message sent, so that two runs can be compared.
+func (w *World) Trace() uint64 { return w.trace }
+
+func (w *World) violate(format string, args ...any) {
+	if w.violation == nil {
+		w.violation = fmt.Errorf("at %v: "+format, append([]any{w.now}, args...)...)
+	}
+}
+
+func (w *World) logf(format string, args ...any) {
+	if w.Log != nil {
+		fmt.Fprintf(w.Log, "%9.3f "+format+"\n", append([]any{w.now.Seconds()}, args...)...)
+	}
+}
+
+// verify is manifest.Verify with a memory. Without one, signatures are two thirds of a large run.
+func (w *World) verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*manifest.Head, error) {
+	name := string(key) + string(signed)
+	if head := w.heads[name]; head != nil {
+		return head, nil
+	}
+	head, err := manifest.Verify(signed, key, alliance)
+	w.heads[name] = head
+	return head, err
+}
+
+// agree gives each pair of members a secret without the cost of keeping it from the others.
+func agree(own ed25519.PrivateKey, other ed25519.PublicKey) gossip.Secret {
+	a, b := binary.LittleEndian.Uint64(own[ed25519.SeedSize:]), binary.LittleEndian.Uint64(other)
+	return gossip.Secret{min(a, b), max(a, b)}
+}
+
+// upTo returns a random time of at most d.
+func (w *World) upTo(d time.Duration) time.Duration { return time.Duration(w.rng.Int64N(int64(d) + 1)) }
+
+func (w *World) chance(p float64) bool { return w.rng.Float64() < p }

@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"fmt"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"tidewater/internal/testing/tidebench/engine"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+const (
+	searchTimeout = 5 * time.Second
+	// writeTimeout allows for a delete that waits out the longest deadline of a search.
+	writeTimeout = 15 * time.Second
+	// maxConnections to one node. Requests past it fail at once, which bounds the driver's own backlog.
+	maxConnections = 4096
+	// sharedConnections keeps a backlog at every node of a small cluster within the limit on open files.
+	sharedConnections = 15_000
+)
+
+// A client keeps connections to one node.
+type client struct {
+	http          fasthttp.HostClient
+	authorization string
+}
+
+func newClient(node testbed.Node, nodes int) (*client, error) {
+	address, err := url.Parse(node.URL)
+	if err != nil || address.Scheme != "http" {
+		return nil, fmt.Errorf("the url of %s is %q, and must start with http://", node.Archive, node.URL)
+	}
+	return &client{fasthttp.HostClient{
+		Addr: address.Host, MaxConns: min(maxConnections, max(sharedConnections/nodes, 256)), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
+		MaxIdemponentCallAttempts: 1, // a repeated write would escape the ledger
+	}, "Bearer " + node.Token}, nil
+}
+
+// An exchange is the memory of one request and its reply.
+type exchange struct {
+	body     []byte
+	request  fasthttp.Request
+	response fasthttp.Response
+}
+
+var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+// do sends a request whose body was built in x.body, and leaves the reply in x.response.
+func (c *client) do(x *exchange, r engine.Request, timeout time.Duration) error {
+	if r.Body != nil {
+		x.body = r.Body[:0]
+	}
+	x.request.Reset()
+	x.request.SetRequestURI(r.Path)
+	x.request.SetHost(c.http.Addr)
+	x.request.Header.SetMethod(r.Method)
+	x.request.Header.SetContentType(r.ContentType)
+	x.request.Header.Set("Authorization", c.authorization)
+	x.request.SetBodyRaw(r.Body)
+	return c.http.DoTimeout(&x.request, &x.response, timeout)
+}

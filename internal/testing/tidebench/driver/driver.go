@@ -1,0 +1,154 @@
+// Package driver offers a cluster an open-loop load, records what comes back, and reports on it.
+package driver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/engine"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// Driver is a client of every node of one loaded cluster.
+type Driver struct {
+	cluster *testbed.Cluster
+	corpus  *corpus.Corpus
+	loaded  time.Time
+	engine  engine.Engine
+	ledger  *testbed.Ledger
+	clients []*client
+	usable  []int // the nodes that get requests, in order
+	asked   []int // those of them that get searches
+}
+
+// Open prepares to drive a cluster. Options are as for engine.For, and archives to avoid get no requests.
+func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, error) {
+	d := &Driver{cluster: cluster}
+	for number, node := range cluster.Nodes {
+		c, err := newClient(node, len(cluster.Nodes))
+		if err != nil {
+			return nil, err
+		}
+		d.clients = append(d.clients, c)
+		if !slices.Contains(avoid, node.Archive) {
+			d.usable = append(d.usable, number)
+		}
+	}
+	if len(d.usable) == 0 || len(d.usable)+len(avoid) != len(cluster.Nodes) {
+		return nil, fmt.Errorf("the archives to avoid must be distinct members, and not all of them: %v", avoid)
+	}
+	d.asked = d.usable
+	err := cluster.RequireRunning(d.usable)
+	if err != nil {
+		return nil, err
+	}
+	if d.corpus, d.loaded, err = cluster.Corpus(); err != nil {
+		return nil, err
+	}
+	if d.engine, err = engine.For(cluster, d.corpus, options); err != nil {
+		return nil, err
+	}
+	if d.ledger, err = cluster.NewLedger(); err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// AskOnly sends searches to the nodes of some hosts, as analysts use a node near them. Writes still go everywhere.
+func (d *Driver) AskOnly(hosts []string) error {
+	d.asked = slices.DeleteFunc(slices.Clone(d.asked), func(number int) bool {
+		return !slices.Contains(hosts, d.cluster.Nodes[number].Host())
+	})
+	if len(d.asked) == 0 {
+		return fmt.Errorf("no node's url names one of the hosts %v", hosts)
+	}
+	return nil
+}
+
+// Expect says which archives will go down. They get writes, but no searches.
+func (d *Driver) Expect(down []string) error {
+	numbers, err := numbersOf(d.cluster, down)
+	if err != nil {
+		return err
+	}
+	if d.asked = slices.DeleteFunc(slices.Clone(d.asked), func(number int) bool { return slices.Contains(numbers, number) }); len(d.asked) == 0 {
+		return errors.New("no node is left to send searches to")
+	}
+	return nil
+}
+
+// Settle waits until the load has been over for some time. For the length of a lease, an answer may rightly
+// lack loaded records, and the oracle can say little.
+func (d *Driver) Settle(ctx context.Context, since time.Duration) error {
+	return sleepUntil(ctx, d.loaded.Add(since))
+}
+
+// Close ends the driver's connections and its ledger.
+func (d *Driver) Close() error {
+	for _, c := range d.clients {
+		c.http.CloseIdleConnections()
+	}
+	return d.ledger.Close()
+}
+
+// A receipt is the outcome of a write.
+type receipt struct {
+	trouble string // empty if it was acknowledged
+	token   string
+	replied bool
+}
+
+// write sends a write once, and keeps the ledger. An error is the ledger's.
+func (d *Driver) write(w mix.Write) (receipt, error) {
+	x := exchanges.Get().(*exchange)
+	defer exchanges.Put(x)
+	request := d.engine.Write(x.body, w)
+	if err := d.ledger.Sending(w, time.Now().UnixMicro()); err != nil {
+		return receipt{}, err
+	}
+	if err := d.clients[w.Versions[0].Archive].do(x, request, writeTimeout); err != nil {
+		return receipt{trouble: cause(err)}, nil
+	}
+	if status, reply := x.response.StatusCode(), x.response.Body(); !d.engine.Acknowledged(w, status, reply) {
+		return receipt{trouble: fmt.Sprintf("%d %.160s", status, bytes.TrimSpace(reply)), replied: true}, nil
+	}
+	return receipt{token: string(x.response.Header.Peek("Tidewater-Write")), replied: true}, d.ledger.Acknowledged(w, time.Now().UnixMicro())
+}
+
+// search asks a random node, and leaves the reply in x. Like any client, it turns to another node when one
+// has gone, with the clock still running.
+func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) engine.Glance {
+	const tries = 3
+	request := d.engine.Search(x.body, q)
+	for try := 1; ; try++ {
+		err := d.clients[d.asked[dice.Below(len(d.asked))]].do(x, request, searchTimeout)
+		if err == nil {
+			break
+		}
+		if try == tries || errors.Is(err, fasthttp.ErrTimeout) || errors.Is(err, fasthttp.ErrNoFreeConns) {
+			return engine.Glance{Reason: cause(err)}
+		}
+	}
+	glance := d.engine.Glance(x.response.StatusCode(), x.response.Body())
+	if glance.Status == "" {
+		glance.Reason = fmt.Sprintf("%d %.160s", x.response.StatusCode(), glance.Reason)
+	}
+	return glance
+}
+
+// cause leaves out addresses, so that like errors are counted together.
+func cause(err error) string {
+	if op, ok := errors.AsType[*net.OpError](err); ok {
+		err = op.Err
+	}
+	return err.Error()
+}

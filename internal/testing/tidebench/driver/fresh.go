@@ -1,0 +1,173 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/engine"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
+)
+
+// FreshPlan describes a measurement of how soon a new word is found.
+type FreshPlan struct {
+	Seed     uint64
+	Words    int           // each goes to another live archive, as far as they reach
+	Planners int           // asked for each word, drawn at random
+	Poll     time.Duration // between one planner's searches
+	Gap      time.Duration // between words
+	Busy     time.Duration // how long each archive has been taking new words when its own is written
+	After    bool          // searches carry the write's token
+}
+
+// Freshness is the time from the acknowledgement of a write to the first answer that has it.
+type Freshness struct {
+	Words   int    `json:"words"`
+	Waits   int    `json:"waits"`
+	AtOnce  int    `json:"at_once"` // waits that the first search ended
+	Never   int    `json:"never"`   // waits that outlasted the lease, which breaks a promise
+	Each    Spread `json:"each_planner"`
+	Slowest Spread `json:"slowest_planner"`
+}
+
+func (f *Freshness) String() string {
+	return fmt.Sprintf("%d new words, %d waits: %d found at once, %d not within 30 s\neach planner: %v\nslowest planner of a word: %v\n",
+		f.Words, f.Waits, f.AtOnce, f.Never, f.Each, f.Slowest)
+}
+
+type freshRun struct {
+	*Driver
+	FreshPlan
+
+	mu            sync.Mutex
+	stamp         int64
+	result        Freshness
+	each, slowest []time.Duration
+}
+
+// Fresh writes records with words that no archive holds, and searches for each until the planners find it.
+func (d *Driver) Fresh(ctx context.Context, plan FreshPlan) (*Freshness, error) {
+	dice := corpus.NewDice(plan.Seed)
+	rng := rand.New(&dice)
+	shuffled := func() []int {
+		nodes := slices.Clone(d.usable)
+		rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		return nodes
+	}
+	live := slices.DeleteFunc(shuffled(), func(archive int) bool { return !d.corpus.Members[archive].Live })
+	r := &freshRun{Driver: d, FreshPlan: plan, result: Freshness{Words: min(plan.Words, len(live))}}
+	group, ctx := errgroup.WithContext(ctx)
+	for i, archive := range live[:r.result.Words] {
+		start, planners := time.Now().Add(time.Duration(i)*plan.Gap), shuffled()[:min(plan.Planners, len(d.usable))]
+		group.Go(func() error { return r.trial(ctx, start, archive, planners) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	r.result.Waits, r.result.Each, r.result.Slowest = len(r.each), spread(r.each), spread(r.slowest)
+	return &r.result, nil
+}
+
+func (r *freshRun) trial(ctx context.Context, start time.Time, archive int, planners []int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	found := make(chan struct{})
+	if r.Busy > 0 {
+		group.Go(func() error { return r.keepBusy(ctx, start, archive, found) })
+	}
+	group.Go(func() error {
+		defer close(found)
+		if err := sleepUntil(ctx, start.Add(r.Busy)); err != nil {
+			return err
+		}
+		return r.timeWord(ctx, archive, planners)
+	})
+	return group.Wait()
+}
+
+// keepBusy writes ten new words a second until stop is closed.
+func (r *freshRun) keepBusy(ctx context.Context, next time.Time, archive int, stop <-chan struct{}) error {
+	for ; ; next = next.Add(100 * time.Millisecond) {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-stop:
+			return nil
+		case <-time.After(time.Until(next)):
+		}
+		write, _ := r.newWord(archive)
+		if _, err := r.write(write); err != nil {
+			return err
+		}
+	}
+}
+
+// newWord returns the insert of a record that has a label, and the label.
+func (r *freshRun) newWord(archive int) (mix.Write, corpus.Word) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var record corpus.Record
+	for {
+		r.stamp = max(r.stamp+1, time.Now().UnixMicro())
+		r.corpus.Fill(&record, corpus.Version{Key: corpus.Key{Archive: archive, Index: uint64(r.stamp)}, Stamp: r.stamp})
+		if word := slices.Max(record.Words); word.IsLabel() {
+			return mix.Write{Versions: []corpus.Version{record.Version}}, word
+		}
+	}
+}
+
+func (r *freshRun) timeWord(ctx context.Context, archive int, planners []int) error {
+	write, word := r.newWord(archive)
+	receipt, err := r.write(write)
+	if err != nil || receipt.trouble != "" {
+		return errors.Join(fmt.Errorf("write to %s: %s", r.cluster.Nodes[archive].Archive, receipt.trouble), err)
+	}
+	acked, options := time.Now(), `,"min_coverage":0`
+	if r.After {
+		options += fmt.Sprintf(`,"after":[%q]`, receipt.token)
+	}
+	api, err := engine.For(r.cluster, r.corpus, options)
+	if err != nil {
+		return err
+	}
+	q := &mix.Query{Words: []corpus.Word{word}, From: mix.Dawn, To: mix.Dusk}
+	waits := make([]time.Duration, len(planners))
+	var polling sync.WaitGroup
+	for i, planner := range planners {
+		polling.Go(func() { waits[i] = r.poll(ctx, api, planner, q, acked) })
+	}
+	polling.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.each, r.slowest = append(r.each, waits...), append(r.slowest, slices.Max(waits))
+	return ctx.Err()
+}
+
+// poll returns how long after the acknowledgement the planner found the word.
+func (r *freshRun) poll(ctx context.Context, api engine.Engine, planner int, q *mix.Query, acked time.Time) time.Duration {
+	var x exchange
+	for try := 0; ; try++ {
+		began, found := time.Now(), false
+		if r.clients[planner].do(&x, api.Search(x.body, q), searchTimeout) == nil {
+			answer, err := api.Read(x.response.Body(), began.UnixMicro())
+			found = err == nil && len(answer.Items) > 0
+		}
+		if found || began.Sub(acked).Microseconds() > oracle.Lease || sleepUntil(ctx, began.Add(r.Poll)) != nil {
+			r.mu.Lock()
+			if !found {
+				r.result.Never++
+			} else if try == 0 {
+				r.result.AtOnce++
+			}
+			r.mu.Unlock()
+			return time.Since(acked)
+		}
+	}
+}

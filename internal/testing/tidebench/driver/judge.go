@@ -1,0 +1,84 @@
+package driver
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"tidewater/internal/testing/tidebench/engine"
+	"tidewater/internal/testing/tidebench/oracle"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// evidence is a run's sampled replies, read and ready for the oracle.
+type evidence struct {
+	oracle     *oracle.Oracle
+	api        engine.Engine
+	searches   []oracle.Search
+	unreadable []error
+}
+
+func readEvidence(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (*evidence, error) {
+	c, loaded, err := cluster.Corpus()
+	if err != nil {
+		return nil, err
+	}
+	api, err := engine.For(cluster, c, "")
+	if err != nil {
+		return nil, err
+	}
+	changes, err := cluster.Changes()
+	if err != nil {
+		return nil, err
+	}
+	searches, unreadable := make([]oracle.Search, len(samples)), make([]error, len(samples))
+	for i, s := range samples {
+		searches[i] = oracle.Search{Query: s.Query, Began: s.Began - (api.Lag() + 2*slack).Microseconds(), Ended: s.Ended + slack.Microseconds()}
+		searches[i].Answer, unreadable[i] = api.Read(s.Reply, searches[i].Began+slack.Microseconds())
+		searches[i].AsOf -= slack.Microseconds()
+	}
+	return &evidence{oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes), api, searches, unreadable}, nil
+}
+
+// ScanShare does the part of a run's check that concerns some archives, and writes the result for Standard.Shares.
+func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Duration, archives []int) error {
+	e, err := readEvidence(cluster, log.Samples, slack)
+	if err != nil {
+		return err
+	}
+	return e.oracle.ScanShare(w, e.searches, archives)
+}
+
+// judge returns the verdicts by kind of query. It lists the first wrong answers in r.
+func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, standard Standard) (map[string][]judged, error) {
+	const listed = 20
+	c, _, err := cluster.Corpus()
+	if err != nil {
+		return nil, err
+	}
+	if r.Corpus, r.Records = c.Name, c.Records; len(samples) == 0 {
+		return nil, nil
+	}
+	e, err := readEvidence(cluster, samples, standard.ClockSlack)
+	if err != nil {
+		return nil, err
+	}
+	var verdicts []oracle.Verdict
+	if len(standard.Shares) == 0 {
+		verdicts = e.oracle.Judge(e.searches)
+	} else if verdicts, err = e.oracle.JudgeShares(e.searches, standard.Shares); err != nil {
+		return nil, err
+	}
+	byKind := map[string][]judged{}
+	for i, verdict := range verdicts {
+		if e.unreadable[i] != nil {
+			verdict.Wrong = fmt.Errorf("the reply cannot be read: %w", e.unreadable[i])
+		}
+		q := samples[i].Query
+		byKind[q.Kind] = append(byKind[q.Kind], judged{verdict, &samples[i], e.searches[i].Coverage})
+		if verdict.Wrong != nil && len(r.Wrong) < listed {
+			r.Wrong = append(r.Wrong, Wrong{verdict.Wrong.Error(), string(e.api.Search(nil, q).Body), string(samples[i].Reply)})
+		}
+	}
+	return byKind, nil
+}

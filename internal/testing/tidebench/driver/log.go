@@ -1,0 +1,139 @@
+package driver
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
+)
+
+// Log is what one or more drivers saw of a run, after its warm-up.
+type Log struct {
+	Plan               Plan
+	Searches           map[string][]Outcome // by kind
+	Writes             []WriteOutcome
+	Samples            []Sample
+	Troubles           map[string]int // why searches were not complete, or writes not acknowledged
+	NodeCPU, DriverCPU float64        // seconds
+	AnonMiB            []float64      // of each node's process at the end
+}
+
+// Outcome is what became of one search.
+type Outcome struct {
+	Delay, Latency    time.Duration // from the moment it was due until it was sent, and until it came back
+	Second            int32         // of the run in which it was due
+	Eligible, Asked   int32
+	Outranked, Probes int32
+	Status            uint8
+	Count, Explain    bool // as the query had them; Probes is known only with Explain
+}
+
+// The values of Outcome.Status.
+const (
+	failed = iota
+	complete
+	partial
+	refused
+)
+
+var (
+	statusNames = []string{"failed", oracle.Complete, oracle.Partial, oracle.Refused}
+	statuses    = statusNames[complete:]
+)
+
+// WriteOutcome is what became of one write.
+type WriteOutcome struct {
+	Latency          time.Duration
+	Ended            int64 // microseconds since 1970
+	Archive, Records int
+	Delete, Acked    bool
+	Replied          bool // if only with a refusal
+}
+
+// Sample is a reply that was kept for the oracle. Its moments are microseconds since 1970.
+type Sample struct {
+	Query        *mix.Query
+	Number       uint64 // of the query in its mix
+	Second       int32  // of the run in which it was due
+	Began, Ended int64
+	Reply        []byte
+}
+
+func newLog(plan Plan) *Log {
+	return &Log{Plan: plan, Searches: map[string][]Outcome{}, Troubles: map[string]int{}}
+}
+
+func (l *Log) note(trouble string) {
+	const kept = 200 // descriptions may each name another archive
+	if len(l.Troubles) >= kept && l.Troubles[trouble] == 0 {
+		trouble = "others"
+	}
+	l.Troubles[trouble]++
+}
+
+const logFormat = "tidebench log 2"
+
+// Save writes the log of one driver.
+//
+//	gzip, with its CRC-32, whose comment is logFormat: the Log in gob encoding
+func (l *Log) Save(path string) error {
+	var file bytes.Buffer
+	zip := gzip.NewWriter(&file)
+	zip.Comment = logFormat
+	if err := errors.Join(gob.NewEncoder(zip).Encode(l), zip.Close()); err != nil {
+		return err
+	}
+	return os.WriteFile(path, file.Bytes(), 0o600)
+}
+
+func readLog(path string) (*Log, error) {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	zip, err := gzip.NewReader(bytes.NewReader(file))
+	if err != nil || zip.Comment != logFormat {
+		return nil, errors.New("not a driver's log of this version")
+	}
+	data, err := io.ReadAll(zip)
+	if err != nil {
+		return nil, err
+	}
+	l := new(Log)
+	return l, gob.NewDecoder(bytes.NewReader(data)).Decode(l)
+}
+
+// MergeLogs reads the logs that the drivers of one run saved. It needs all of them.
+func MergeLogs(paths []string) (*Log, error) {
+	all, seen := newLog(Plan{}), map[int]bool{}
+	for i, path := range paths {
+		l, err := readLog(path)
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		share := l.Plan.Share
+		if l.Plan.Share = 0; i == 0 {
+			all.Plan = l.Plan
+		}
+		if l.Plan != all.Plan || seen[share] || l.Plan.Shares != len(paths) {
+			return nil, fmt.Errorf("%s is share %d/%d: give one log for each share of one run", path, share, l.Plan.Shares)
+		}
+		seen[share] = true
+		for kind, outcomes := range l.Searches {
+			all.Searches[kind] = append(all.Searches[kind], outcomes...)
+		}
+		for trouble, n := range l.Troubles {
+			all.Troubles[trouble] += n
+		}
+		all.Writes, all.Samples = append(all.Writes, l.Writes...), append(all.Samples, l.Samples...)
+		all.NodeCPU, all.DriverCPU, all.AnonMiB = all.NodeCPU+l.NodeCPU, all.DriverCPU+l.DriverCPU, append(all.AnonMiB, l.AnonMiB...)
+	}
+	return all, nil
+}

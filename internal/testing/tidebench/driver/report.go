@@ -1,0 +1,251 @@
+package driver
+
+import (
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/testing/tidebench/oracle"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// Standard is what a run is held to.
+type Standard struct {
+	Limit      time.Duration // a later answer is not good
+	Partial    bool          // a partial answer is good too, as in runs with faults
+	ClockSlack time.Duration // how far apart the clocks of drivers and nodes may be
+	// Down are archives that stop before or during the run, and do not come back. They are
+	// all down from DownFrom into its timed part.
+	Down     []string
+	DownFrom time.Duration
+	// Baseline, if not nil, is a run of the same searches with every node up.
+	Baseline *Log
+	// Shares, if there are any, were written by ScanShare and stand in for the scan.
+	Shares []io.Reader
+}
+
+// passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
+const passShare = 0.99
+
+// allKinds stands for every kind of search together.
+const allKinds = "all"
+
+// Report is the result of one run. Shares are of 1.
+type Report struct {
+	Corpus   string  `json:"corpus"`
+	Mix      string  `json:"mix"`
+	Seed     uint64  `json:"seed"`
+	Nodes    int     `json:"nodes"`
+	Records  int64   `json:"records"`
+	Rate     float64 `json:"rate"`
+	Duration float64 `json:"seconds"`
+	Passed   bool    `json:"passed"`
+	// Goodput is good answers a second, less the share that the sample shows to be wrong.
+	Goodput float64             `json:"goodput"`
+	All     Searches            `json:"all"`
+	Kinds   map[string]Searches `json:"kinds"`
+	// Uncounted and Counted split each kind, and "all", by whether the search asked for a count.
+	Uncounted map[string]Searches `json:"uncounted"`
+	Counted   map[string]Searches `json:"counted"`
+	Timeline  []Second            `json:"timeline"`
+	Upserts   Writes              `json:"upserts"`
+	Deletes   Writes              `json:"deletes"`
+	Outage    *Outage             `json:"outage,omitempty"`
+	Troubles  map[string]int      `json:"troubles"`
+	Wrong     []Wrong             `json:"wrong"`
+
+	Processes   int     `json:"processes"` // nodes on the drivers' machines, which the next three describe
+	NodeCores   float64 `json:"node_cores"`
+	MeanAnonMiB float64 `json:"mean_anon_mib"`
+	MaxAnonMiB  float64 `json:"max_anon_mib"`
+	DriverCores float64 `json:"driver_cores"`
+	SendDelay   Spread  `json:"send_delay"` // the part of the latency that is the driver's
+}
+
+// Searches describes the searches of one kind, or of all.
+type Searches struct {
+	Sent      int     `json:"sent"`
+	Good      float64 `json:"good"`
+	Complete  float64 `json:"complete"`
+	Partial   float64 `json:"partial"`
+	Refused   float64 `json:"refused"`
+	Failed    float64 `json:"failed"`
+	Latency   Spread  `json:"latency"`
+	Eligible  float64 `json:"mean_eligible"`
+	Asked     float64 `json:"mean_asked"`
+	Outranked float64 `json:"mean_outranked"`
+
+	// The rest is of the sample alone.
+	Probes    float64 `json:"mean_probes"`
+	Checked   int     `json:"checked"`
+	Wrong     int     `json:"wrong"`
+	WithMatch float64 `json:"with_match"`
+	Holders   float64 `json:"mean_holders"`
+	// AskedPerHolder is a ratio of sums, over the answers that were not refused.
+	AskedPerHolder float64 `json:"asked_per_holder"`
+}
+
+// Second describes the searches that were due in one second.
+type Second struct {
+	Good    int    `json:"good"`
+	Latency Spread `json:"latency"`
+}
+
+// Writes describes write requests to running nodes.
+type Writes struct {
+	Sent    int     `json:"sent"`
+	Records int     `json:"records"`
+	Acked   float64 `json:"acknowledged"`
+	Latency Spread  `json:"latency"`
+}
+
+// Wrong is a wrong answer.
+type Wrong struct {
+	Why   string `json:"why"`
+	Query string `json:"query"`
+	Reply string `json:"reply"`
+}
+
+// Spread sums up durations, in milliseconds.
+type Spread struct {
+	P50 float64 `json:"p50_ms"`
+	P99 float64 `json:"p99_ms"`
+	Max float64 `json:"max_ms"`
+}
+
+func spread(durations []time.Duration) Spread {
+	if len(durations) == 0 {
+		return Spread{}
+	}
+	slices.Sort(durations)
+	at := func(quantile float64) float64 {
+		return float64(durations[int(math.Ceil(quantile*float64(len(durations))))-1].Microseconds()) / 1000
+	}
+	return Spread{at(0.5), at(0.99), at(1)}
+}
+
+// ratio is 0 of nothing.
+func ratio(part, whole int) float64 {
+	if whole == 0 {
+		return 0
+	}
+	return float64(part) / float64(whole)
+}
+
+// A judged sample.
+type judged struct {
+	oracle.Verdict
+	*Sample
+	coverage oracle.Coverage
+}
+
+// Assess checks the log's sample with the oracle, and sums the run up. The cluster's folder must hold the
+// ledger of every driver that ever wrote to it.
+func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, error) {
+	down, err := numbersOf(cluster, standard.Down)
+	if err != nil {
+		return nil, err
+	}
+	seconds, writes := log.Plan.Duration.Seconds(), toRunningNodes(log.Writes, down)
+	r := &Report{
+		Mix: log.Plan.Mix, Seed: log.Plan.Seed, Nodes: len(cluster.Nodes), Rate: log.Plan.Rate, Duration: seconds,
+		Kinds: map[string]Searches{}, Troubles: log.Troubles, Upserts: sumWrites(writes, false), Deletes: sumWrites(writes, true),
+		Uncounted: map[string]Searches{}, Counted: map[string]Searches{},
+		Processes: len(log.AnonMiB), NodeCores: log.NodeCPU / seconds, DriverCores: log.DriverCPU / seconds,
+	}
+	sample, err := r.judge(cluster, log.Samples, standard)
+	if err != nil {
+		return nil, err
+	}
+	if len(down) > 0 {
+		r.Outage = &Outage{Down: len(down), Writes: len(log.Writes) - len(writes)}
+		if err := r.Outage.compare(sample, standard); err != nil {
+			return nil, err
+		}
+	}
+	for kind, outcomes := range log.Searches {
+		r.Kinds[kind] = standard.sum(outcomes, sample[kind])
+		r.Uncounted[kind], r.Counted[kind] = standard.split(outcomes, sample[kind])
+	}
+	all, allJudged := slices.Concat(slices.Collect(maps.Values(log.Searches))...), slices.Concat(slices.Collect(maps.Values(sample))...)
+	r.All = standard.sum(all, allJudged)
+	r.Uncounted[allKinds], r.Counted[allKinds] = standard.split(all, allJudged)
+	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong, r.All.Checked))
+	acked := r.Upserts.Acked*float64(r.Upserts.Sent) + r.Deletes.Acked*float64(r.Deletes.Sent)
+	r.Passed = r.All.Good >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(writes))
+
+	bySecond, delays := make([][]Outcome, int(math.Ceil(seconds))), make([]time.Duration, len(all))
+	for i, o := range all {
+		bySecond[o.Second], delays[i] = append(bySecond[o.Second], o), o.Delay
+	}
+	for _, outcomes := range bySecond {
+		s := standard.sum(outcomes, nil)
+		r.Timeline = append(r.Timeline, Second{int(math.Round(s.Good * float64(s.Sent))), s.Latency})
+	}
+	r.SendDelay = spread(delays)
+	for _, mib := range log.AnonMiB {
+		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
+	}
+	return r, nil
+}
+
+// split sums up the searches without a count, and those with one.
+func (s Standard) split(outcomes []Outcome, sample []judged) (uncounted, counted Searches) {
+	part := func(count bool) Searches {
+		return s.sum(slices.DeleteFunc(slices.Clone(outcomes), func(o Outcome) bool { return o.Count != count }),
+			slices.DeleteFunc(slices.Clone(sample), func(j judged) bool { return j.Query.Count != count }))
+	}
+	return part(false), part(true)
+}
+
+func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
+	var statuses [refused + 1]int
+	var good, eligible, asked, outranked, probes, explained int
+	n, latencies := len(outcomes), make([]time.Duration, len(outcomes))
+	for i, o := range outcomes {
+		statuses[o.Status]++
+		latencies[i], eligible, asked, outranked = o.Latency, eligible+int(o.Eligible), asked+int(o.Asked), outranked+int(o.Outranked)
+		if o.Explain && o.Status != failed {
+			probes, explained = probes+int(o.Probes), explained+1
+		}
+		if o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial) {
+			good++
+		}
+	}
+	sum := Searches{
+		Sent: n, Good: ratio(good, n), Latency: spread(latencies), Checked: len(sample),
+		Complete: ratio(statuses[complete], n), Partial: ratio(statuses[partial], n),
+		Refused: ratio(statuses[refused], n), Failed: ratio(statuses[failed], n),
+		Eligible: ratio(eligible, n-statuses[failed]), Asked: ratio(asked, n-statuses[failed]),
+		Outranked: ratio(outranked, n-statuses[failed]), Probes: ratio(probes, explained),
+	}
+	var answers, withMatch, holders, sampleAsked int
+	for _, j := range sample {
+		if j.Wrong != nil {
+			sum.Wrong++
+		}
+		if j.coverage.Status != oracle.Refused {
+			answers, withMatch, holders, sampleAsked = answers+1, withMatch+min(1, j.Holders), holders+j.Holders, sampleAsked+j.coverage.Asked
+		}
+	}
+	sum.WithMatch, sum.Holders, sum.AskedPerHolder = ratio(withMatch, answers), ratio(holders, answers), ratio(sampleAsked, holders)
+	return sum
+}
+
+func sumWrites(outcomes []WriteOutcome, deletes bool) Writes {
+	var sum Writes
+	var latencies []time.Duration
+	for _, o := range outcomes {
+		if o.Delete != deletes {
+			continue
+		}
+		sum.Sent, sum.Records = sum.Sent+1, sum.Records+o.Records
+		if o.Acked {
+			latencies = append(latencies, o.Latency)
+		}
+	}
+	sum.Acked, sum.Latency = ratio(len(latencies), sum.Sent), spread(latencies)
+	return sum
+}

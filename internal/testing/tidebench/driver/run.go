@@ -1,0 +1,170 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
+	"tidewater/internal/testing/tidebench/testbed"
+)
+
+// Plan describes one run at one rate.
+type Plan struct {
+	Mix              string // the corpus's own if empty
+	Seed             uint64
+	Rate             float64 // searches a second, of all drivers together
+	Writes           float64 // records for each search
+	Warmup, Duration time.Duration
+	Sample           int // about how many answers are kept for the oracle, by all drivers together
+	Share, Shares    int // this driver's number, from 0, and how many there are
+}
+
+// A run is a Plan in progress.
+type run struct {
+	*Driver
+	Plan
+	mix   *mix.Mix
+	group *errgroup.Group
+	from  time.Time // the end of the warm-up
+
+	mu  sync.Mutex
+	log *Log
+}
+
+// Run sends searches and writes at random moments that do not depend on the replies, and times each from the
+// moment it was due. It returns when all have come back or timed out.
+func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
+	plan.Mix = cmp.Or(plan.Mix, d.corpus.Name)
+	m, err := mix.New(d.corpus, plan.Mix, plan.Seed)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: newLog(plan)}
+	group.Go(func() error { return r.sendSearches(ctx) })
+	group.Go(func() error { return r.sendWrites(ctx) })
+	group.Go(func() error { return r.watchProcesses(ctx) })
+	return r.log, group.Wait()
+}
+
+func sleepUntil(ctx context.Context, moment time.Time) error {
+	if wait := time.Until(moment); wait > 0 {
+		clock.Sleep(ctx, wait)
+	}
+	return ctx.Err()
+}
+
+// arrivals calls arrive at this driver's share of a Poisson process, until the run ends.
+func (r *run) arrivals(ctx context.Context, rate float64, dice *corpus.Dice, arrive func(due time.Time)) error {
+	for at := -r.Warmup.Seconds(); ; {
+		at -= math.Log(1-dice.Float()) / rate * float64(r.Shares)
+		if !(at < r.Duration.Seconds()) { // also for a rate of zero
+			return nil
+		}
+		due := r.from.Add(time.Duration(at * float64(time.Second)))
+		if err := sleepUntil(ctx, due); err != nil {
+			return err
+		}
+		arrive(due)
+	}
+}
+
+// sendSearches draws the timed searches from a stream of their own, so that a seed repeats them after any warm-up.
+func (r *run) sendSearches(ctx context.Context) error {
+	dice, timed := corpus.NewDice(r.Seed, uint64(r.Share), 2), corpus.NewDice(r.Seed, uint64(r.Share), 4)
+	sampleShare := float64(r.Sample) / (r.Rate * r.Duration.Seconds())
+	return r.arrivals(ctx, r.Rate, &dice, func(due time.Time) {
+		number, sampled := dice.Uint64(), false
+		if !due.Before(r.from) {
+			number, sampled = timed.Uint64(), timed.Chance(sampleShare)
+		}
+		r.group.Go(func() error {
+			r.timeSearch(number, due, sampled)
+			return nil
+		})
+	})
+}
+
+func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
+	x := exchanges.Get().(*exchange)
+	defer exchanges.Put(x)
+	q, began := r.mix.Query(number), time.Now()
+	q.Explain = sampled
+	glance := r.search(x, q, corpus.NewDice(number))
+	ended := time.Now()
+	if due.Before(r.from) {
+		return
+	}
+	outcome := Outcome{
+		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due),
+		Status: uint8(slices.Index(statuses, glance.Status) + 1), Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
+		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain,
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log.Searches[q.Kind] = append(r.log.Searches[q.Kind], outcome)
+	if glance.Status != oracle.Complete {
+		r.log.note("search " + statusNames[outcome.Status] + ": " + glance.Reason)
+	}
+	if sampled && outcome.Status != failed {
+		r.log.Samples = append(r.log.Samples, Sample{q, number, outcome.Second, began.UnixMicro(), ended.UnixMicro(), slices.Clone(x.response.Body())})
+	}
+}
+
+func (r *run) sendWrites(ctx context.Context) error {
+	dice, writer := corpus.NewDice(r.Seed, uint64(r.Share), 3), r.mix.Writer(r.Share, r.Shares)
+	return r.arrivals(ctx, r.Rate*r.Writes/r.mix.RecordsPerWrite(), &dice, func(due time.Time) {
+		w := writer.Next(due.UnixMicro())
+		if _, usable := slices.BinarySearch(r.usable, w.Versions[0].Archive); usable {
+			r.group.Go(func() error { return r.timeWrite(w, due) })
+		}
+	})
+}
+
+func (r *run) timeWrite(w mix.Write, due time.Time) error {
+	receipt, err := r.write(w)
+	if err != nil || due.Before(r.from) {
+		return err
+	}
+	outcome := WriteOutcome{
+		Archive: w.Versions[0].Archive, Records: len(w.Versions), Delete: w.Delete,
+		Acked: receipt.trouble == "", Replied: receipt.replied, Latency: time.Since(due), Ended: time.Now().UnixMicro(),
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log.Writes = append(r.log.Writes, outcome)
+	if !outcome.Acked {
+		r.log.note("write: " + receipt.trouble)
+	}
+	return nil
+}
+
+// watchProcesses reads the nodes of this machine, and the driver, as the timed part starts and ends.
+func (r *run) watchProcesses(ctx context.Context) error {
+	if err := sleepUntil(ctx, r.from); err != nil {
+		return err
+	}
+	before := r.cluster.Processes()
+	ownBefore, _ := testbed.ReadUsage("self")
+	if err := sleepUntil(ctx, r.from.Add(r.Duration)); err != nil {
+		return err
+	}
+	after := r.cluster.Processes()
+	own, _ := testbed.ReadUsage("self")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.log.NodeCPU, r.log.DriverCPU = after.CPUSince(before), own.CPUSeconds-ownBefore.CPUSeconds
+	for _, usage := range after {
+		r.log.AnonMiB = append(r.log.AnonMiB, usage.AnonMiB)
+	}
+	return nil
+}

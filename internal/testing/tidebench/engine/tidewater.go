@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/testing/tidebench/mix"
+	"tidewater/internal/testing/tidebench/oracle"
+)
+
+type tidewater struct {
+	corpus   *corpus.Corpus
+	archives []string
+	options  string
+}
+
+func (*tidewater) BeforeLoad(int) []Request { return nil }
+func (*tidewater) AfterLoad(int) []Request  { return nil }
+func (*tidewater) Lag() time.Duration       { return 0 }
+
+func (t *tidewater) Write(buffer []byte, w mix.Write) Request {
+	first := w.Versions[0]
+	collection := "/collections/" + t.archives[first.Archive]
+	if w.Delete {
+		return Request{Method: http.MethodDelete, Path: collection + "/items/" + t.corpus.Members[first.Archive].ID(first.Index)}
+	}
+	return Request{http.MethodPost, collection + "/bulk", linesType, appendLines(buffer, t.corpus, w.Versions, t.corpus.AppendJSON)}
+}
+
+// Acknowledged takes the delete of a record that is already gone as done.
+func (*tidewater) Acknowledged(w mix.Write, status int, _ []byte) bool {
+	return status/100 == 2 || w.Delete && status == http.StatusNotFound
+}
+
+func (t *tidewater) Search(buffer []byte, q *mix.Query) Request {
+	return Request{http.MethodPost, "/search", jsonType, q.AppendJSON(buffer, t.options)}
+}
+
+// Glance skips the records unparsed. None of the corpus has a member named coverage.
+func (*tidewater) Glance(status int, reply []byte) Glance {
+	_, coverage, found := bytes.Cut(reply, []byte(`"coverage":`))
+	if !found {
+		return Glance{Reason: gjson.GetBytes(reply, "description").Str}
+	}
+	g := Glance{
+		Status:    gjson.GetBytes(coverage, "status").Str,
+		Eligible:  int(gjson.GetBytes(coverage, "eligible").Int()),
+		Asked:     int(gjson.GetBytes(coverage, "asked").Int()),
+		Outranked: int(gjson.GetBytes(coverage, "outranked").Int()),
+		Probes:    int(gjson.GetBytes(coverage, "probes").Int()),
+	}
+	if refused := g.Status == oracle.Refused; refused && status != http.StatusServiceUnavailable || !refused && status != http.StatusOK {
+		return Glance{Reason: "the coverage says " + g.Status}
+	}
+	if g.Status != oracle.Complete {
+		if g.Reason = gjson.GetBytes(coverage, "missing.0.reason").Str; g.Reason == "" {
+			g.Reason = gjson.GetBytes(reply, "description").Str
+		}
+	}
+	return g
+}
+
+func (*tidewater) Read(reply []byte, _ int64) (oracle.Answer, error) {
+	type link struct{ Rel string }
+	page := struct {
+		Features      []json.RawMessage
+		NumberMatched int64
+		Links         []link
+		Coverage      struct {
+			oracle.Coverage
+			AsOf time.Time `json:"as_of"`
+		}
+	}{NumberMatched: -1}
+	if err := json.Unmarshal(reply, &page); err != nil {
+		return oracle.Answer{}, err
+	}
+	return oracle.Answer{
+		Items: items(page.Features), Last: !slices.Contains(page.Links, link{"next"}), Count: page.NumberMatched,
+		AsOf: page.Coverage.AsOf.UnixMicro(), Coverage: page.Coverage.Coverage,
+	}, nil
+}
+
+func items(features []json.RawMessage) (items []oracle.Item) {
+	for _, f := range features {
+		items = append(items, oracle.Item{Archive: gjson.GetBytes(f, "collection").Str, ID: gjson.GetBytes(f, "id").Str, Feature: f})
+	}
+	return items
+}

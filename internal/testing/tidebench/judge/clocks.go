@@ -1,0 +1,45 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater/internal/testing/tidebench/history"
+)
+
+// clocks knows when each node's clock was set. A nil *clocks means that all share the recorder's.
+type clocks struct{ jumps map[int]spans }
+
+// offset bounds how far a node's clock was ahead of the recorder's, by the Date of its reply.
+func offset(call *history.Call) (least, most history.Time) {
+	return call.Date - call.Done, call.Date + history.Second - call.Sent
+}
+
+func readClocks(h *history.History) *clocks {
+	c, previous := &clocks{map[int]spans{}}, map[int]*history.Call{}
+	all := calls(h)
+	slices.SortFunc(all, func(a, b *history.Call) int { return cmp.Compare(a.Done, b.Done) })
+	for _, call := range all {
+		if call.Date == 0 || call.Done-call.Sent > history.Second { // a slow reply bounds too loosely to show a jump
+			continue
+		}
+		if before := previous[call.Node]; before != nil {
+			least, most := offset(call)
+			if was, wasMost := offset(before); least > wasMost || most < was {
+				c.jumps[call.Node] = append(c.jumps[call.Node], span{before.Sent, call.Done})
+			}
+		}
+		previous[call.Node] = call
+	}
+	return c
+}
+
+// asOf bounds a reply's as_of on the recorder's clock. It cannot if the planner's clock was set meanwhile.
+func (c *clocks) asOf(s *history.Search) (earliest, latest history.Time, ok bool) {
+	stated := history.Time(s.Coverage.AsOf.UnixMicro())
+	if c == nil {
+		return stated, stated, true
+	}
+	least, most := offset(&s.Call)
+	return stated - most, stated - least, s.Date != 0 && !c.jumps[s.Node].touch(&s.Call)
+}

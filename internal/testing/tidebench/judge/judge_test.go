@@ -1,0 +1,326 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/testing/tidebench/history"
+)
+
+const ms = history.Millisecond
+
+func at(seconds float64) history.Time { return 1.8e15 + history.Time(seconds*1e6) }
+
+func call(node int, sent float64, status int) history.Call {
+	return history.Call{Node: node, Sent: at(sent), Done: at(sent) + 10*ms, Status: status, Date: at(float64(int(sent)))}
+}
+
+// stall makes a search end at some moment, and stand still between two others.
+func stall(s *history.Search, done, from, to float64) {
+	s.Done, s.Stalls = at(done), []history.Span{{From: at(from), To: at(to)}}
+}
+
+// judged fills in the times on the wire that a doctor left alone.
+func (s *story) judged(ownClocks bool) (*Report, error) {
+	for _, c := range calls(&s.History) {
+		c.Left, c.Arrived = cmp.Or(c.Left, c.Sent), cmp.Or(c.Arrived, c.Done)
+	}
+	return Judge(&s.History, ownClocks)
+}
+
+// rekey removes b at 120, admits it at 160 and has it write at 161. It returns a search that does not count b.
+func (s *story) rekey(sent float64) *history.Search {
+	s.note(120, history.Remove)
+	s.note(121, history.Removed)
+	s.note(160, history.Admit)
+	s.write(1, 161, "t8")
+	search := s.search(sent, "a1")
+	search.Coverage.Members, search.Coverage.Eligible, search.Coverage.Asked, search.Coverage.Answered = 1, 1, 1, 1
+	return search
+}
+
+// ofA returns a complete search of the first archive alone, which counts both.
+func (s *story) ofA(sent float64) *history.Search {
+	search := s.search(sent, "a1")
+	search.Query.Archives, search.Coverage.Eligible, search.Coverage.Asked, search.Coverage.Answered = []int{0}, 1, 1, 1
+	return search
+}
+
+// poll returns a reading of /network after the audit's, with a version of b.
+func (s *story) poll(node int, sent float64, version int64) *history.Poll {
+	s.Polls = append(s.Polls, &history.Poll{Call: call(node, sent, 200), Network: true, Connection: 1, Versions: []int64{7, version}})
+	return s.Polls[len(s.Polls)-1]
+}
+
+// racingGet returns a get that begins before the deletion, and has its record.
+func (s *story) racingGet(done float64) *history.Get {
+	g := &history.Get{Call: call(1, 60, 200), ID: "a2", Item: &s.items("a2")[0]}
+	g.Done, s.Gets = at(done), append(s.Gets, g)
+	return g
+}
+
+// story is an honest history of two archives, in which every check has something to judge.
+type story struct {
+	history.History
+	deletion                                        *history.Write
+	first, second, racing, later, watching, partial *history.Search
+}
+
+func (s *story) write(node int, sent float64, token string, ids ...string) *history.Write {
+	w := &history.Write{Call: call(node, sent, 200), Kind: history.Bulk, Token: token}
+	for _, id := range ids {
+		w.Records = append(w.Records, history.Record{ID: id, Start: int64(sent), End: int64(sent), Title: "dune " + id})
+	}
+	s.Writes = append(s.Writes, w)
+	return w
+}
+
+func (s *story) items(ids ...string) (items []history.Item) {
+	for _, id := range ids {
+		for _, w := range s.Writes {
+			if i := slices.IndexFunc(w.Records, func(r history.Record) bool { return r.ID == id }); i >= 0 {
+				items = append(items, history.Item{Archive: w.Node, ID: id, Digest: w.Records[i].Digest()})
+				break
+			}
+		}
+	}
+	return items
+}
+
+func (s *story) search(sent float64, ids ...string) *history.Search {
+	search := &history.Search{
+		Call: call(0, sent, 200), Query: history.Query{Phrases: []string{"dune"}}, Items: s.items(ids...),
+		Options:  history.Options{Limit: 10, Order: history.Newest, DeadlineMS: 750},
+		Coverage: &history.Coverage{Status: "complete", Ratio: 1, Members: 2, Eligible: 2, Asked: 2, Answered: 2, AsOf: time.UnixMicro(int64(at(sent - 5)))},
+	}
+	s.Searches = append(s.Searches, search)
+	return search
+}
+
+func (s *story) note(when float64, kind string) {
+	s.Faults = append(s.Faults, &history.Fault{At: at(when), Kind: kind, Archives: []string{"b"}, Copied: at(10)})
+}
+
+func newStory() *story {
+	s := &story{History: history.History{Run: history.Run{Archives: []string{"a", "b"}}}}
+	s.write(0, 1, "t1", "a1", "a2")
+	s.write(1, 2, "t2", "b1")
+	s.write(1, 40, "t3", "b2")
+	s.deletion = &history.Write{Call: call(0, 60.1, 204), Kind: history.Delete, Token: "t4", Records: []history.Record{{ID: "a2"}}}
+	s.deletion.Done = at(60.8)
+	s.Writes = append(s.Writes, s.deletion)
+	s.write(1, 80, "t5", "b3")
+
+	s.first, s.second = s.search(50, "b2", "b1"), s.search(51, "a1", "a2")
+	s.first.Options.Limit, s.first.Next, s.first.Options.Count, s.first.Matched = 2, true, true, new(4)
+	s.second.Options.Limit, s.second.Previous = 2, &s.items("b1")[0]
+	s.racing, s.later = s.search(60, "b2", "b1", "a1", "a2"), s.search(65, "b2", "b1", "a1")
+	s.racing.Done = at(60.7)
+	s.later.Options.Explain, s.later.Coverage.EligibleArchives = true, []string{"a", "b"}
+	s.watching = s.search(81, "b3")
+	s.watching.Query.IDs, s.watching.Options.After = []string{"b3"}, []string{"t5"}
+	s.Gets = []*history.Get{{Call: call(1, 70, 200), ID: "a1", Item: &s.items("a1")[0]}, {Call: call(1, 71, 404), ID: "a2"}}
+
+	s.note(90, history.OldDisk)
+	s.note(100, history.Restore)
+	s.partial = s.search(95, "a1")
+	c := s.partial.Coverage
+	c.Status, c.Ratio, c.Answered, c.Missing = "partial", 0.5, 1, []history.Missing{{Archive: "b", Reason: "recovering"}}
+	s.Polls = []*history.Poll{
+		{Call: call(0, 20, 200), Network: true, Versions: []int64{5, 5}},
+		{Call: call(0, 21, 200), Network: true, Versions: []int64{5, 6}},
+		{Call: call(1, 96, 503)},
+	}
+	for node := range 2 {
+		final := call(node, 110, 200)
+		final.Final = true
+		s.Polls = append(s.Polls, &history.Poll{Call: final}, &history.Poll{Call: final, Network: true, Connection: 1, Versions: []int64{7, 7}, Current: 2})
+		s.write(node, 110, "t6").Final = true
+		everything, own := s.search(110, "b3", "b2", "b1", "a1"), s.search(110)
+		everything.Call, own.Call, own.Query = final, final, history.Query{Archives: []int{node}, IDs: []string{"none"}}
+	}
+	return s
+}
+
+func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
+	caught := map[Check]bool{}
+	for name, c := range map[string]struct {
+		doctor func(*story)
+		want   []Check
+	}{
+		"honest":                    {func(*story) {}, nil},
+		"a saved record is not got": {func(s *story) { s.Gets[0].Status, s.Gets[0].Item = 404, nil }, []Check{Saved}},
+		"an asked node lacks one":   {func(s *story) { s.later.Items = s.items("b2", "a1") }, []Check{Saved}},
+		"a replaced version returns": {func(s *story) {
+			s.write(1, 80.5, "t7", "b3").Records[0].Title = "marsh"
+			s.Searches = s.Searches[:5]
+			s.Polls = s.Polls[:3]
+		}, []Check{Saved}},
+		"a deleted record returns": {func(s *story) { s.later.Items = s.racing.Items }, []Check{Deleted}},
+		"a delete does not wait":   {func(s *story) { s.deletion.Done = at(60.2) }, []Check{DeletedInFlight}},
+		"a frozen planner keeps its page": {func(s *story) {
+			stall(s.racing, 63, 60, 63)
+			s.Faults = append(s.Faults, &history.Fault{At: at(60.5), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(63), Kind: history.Up, Archives: []string{"a"}})
+		}, []Check{DeletedInFlight}},
+		"a planner frozen after the delete writes its page later": {func(s *story) {
+			stall(s.racing, 63.1, 60, 63.1)
+			s.Faults = append(s.Faults, &history.Fault{At: at(61), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(63), Kind: history.Up, Archives: []string{"a"}})
+		}, []Check{DeletedInFlight}},
+		"a stalled client reads the page of a planner that is still frozen": {func(s *story) {
+			s.racing.Done, s.racing.Arrived = at(63), at(60.4)
+			s.Faults = append(s.Faults, &history.Fault{At: at(60.5), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(64), Kind: history.Up, Archives: []string{"a"}})
+		}, nil},
+		"a stalled client reads an earlier page late": {func(s *story) {
+			s.racing.Done, s.racing.Arrived = at(63), at(60.7)
+			s.Faults = append(s.Faults, &history.Fault{At: at(59), Kind: history.Down, Archives: []string{"a"}}, &history.Fault{At: at(60.05), Kind: history.Up, Archives: []string{"a"}})
+		}, nil},
+		"an old write is hidden":                      {func(s *story) { s.search(35, "a1", "a2") }, []Check{Lease}},
+		"a write before as_of is":                     {func(s *story) { s.search(46).Query.IDs = []string{"b2"} }, []Check{AsOf}},
+		"a write after as_of may be":                  {func(s *story) { s.search(44).Query.IDs = []string{"b2"} }, nil},
+		"as_of is too old":                            {func(s *story) { s.later.Coverage.AsOf = time.UnixMicro(int64(at(34))) }, []Check{AsOf}},
+		"a token is ignored":                          {func(s *story) { s.watching.Items = nil }, []Check{After}},
+		"partial is called complete":                  {func(s *story) { s.partial.Coverage.Status = "complete" }, []Check{TrueCoverage}},
+		"min_coverage is not met":                     {func(s *story) { s.partial.Options.MinCoverage = 0.7 }, []Check{TrueCoverage}},
+		"max_fanout is passed":                        {func(s *story) { s.later.Options.MaxFanout = 1 }, []Check{TrueCoverage}},
+		"there is no coverage":                        {func(s *story) { s.later.Coverage = nil }, []Check{TrueCoverage}},
+		"a dead node answers":                         {func(s *story) { s.note(64, history.Down); s.note(66, history.Up) }, []Check{TrueCoverage}},
+		"the order is wrong":                          {func(s *story) { slices.Reverse(s.later.Items) }, []Check{ExactPage}},
+		"a record is altered":                         {func(s *story) { s.later.Items[0].Digest++ }, []Check{ExactPage}},
+		"a record is no match":                        {func(s *story) { s.later.Query.Not = "b1" }, []Check{ExactPage}},
+		"a short page is not last":                    {func(s *story) { s.later.Next = true }, []Check{ExactPage}},
+		"a page repeats a record":                     {func(s *story) { s.second.Items, s.second.Next = s.items("b1", "a1"), true }, []Check{Paging}},
+		"a next link is lacking":                      {func(s *story) { s.first.Next = false }, []Check{Lease}},
+		"the count is off":                            {func(s *story) { *s.first.Matched++ }, []Check{Count}},
+		"a version falls":                             {func(s *story) { s.Polls[1].Versions[1] = 4 }, []Check{ForwardOnly}},
+		"after a restart it may":                      {func(s *story) { s.Polls[1].Versions[1], s.Polls[1].Connection = 4, 9 }, nil},
+		"but not the node's own":                      {func(s *story) { s.Polls[1].Versions[0], s.Polls[1].Connection = 4, 9 }, []Check{OwnVersion}},
+		"a reply is late":                             {func(s *story) { stall(s.later, 65.9, 65.76, 65.8) }, []Check{OnTime}},
+		"a planner hangs up late":                     {func(s *story) { s.later.Failure, s.later.Status, s.later.Done = history.Broken, 0, at(65.9) }, []Check{OnTime}},
+		"a stalled one may be":                        {func(s *story) { stall(s.later, 65.9, 65.76, 65.82) }, nil},
+		"but not by a stall in its wait":              {func(s *story) { stall(s.later, 65.9, 65.1, 65.76) }, []Check{OnTime}},
+		"or after the reply had come":                 {func(s *story) { stall(s.later, 67, 65.9, 67); s.later.Arrived = at(65.9) }, []Check{OnTime}},
+		"a page comes just after a delete":            {func(s *story) { s.racing.Done = at(60.81) }, []Check{DeletedInFlight}},
+		"a planner stalls unnoted and keeps its page": {func(s *story) { stall(s.racing, 63, 60, 63) }, []Check{DeletedInFlight}},
+		"an owner shows less than a peer did":         {func(s *story) { s.Polls[1].Versions[1], s.Polls[4].Versions[1] = 8, 8 }, []Check{OwnVersion}},
+		"partial lacks nobody":                        {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},
+		"complete is in doubt":                        {func(s *story) { s.later.Coverage.InDoubt = true }, []Check{TrueCoverage}},
+		"a 503 is bare":                               {func(s *story) { s.Polls[2].Omits = "Retry-After" }, []Check{Errors}},
+		"a bad bulk is taken":                         {func(s *story) { s.write(0, 200, "t7", "a3").Spoilt = true }, []Check{Writes}},
+		"a bad bulk leaves a record": {func(s *story) {
+			w := s.write(0, 3, "", "a3")
+			w.Spoilt, w.Status, s.later.Items = true, 400, s.items("b2", "a3", "b1", "a1")
+		}, []Check{Saved}},
+		"an insert replaces":                 {func(s *story) { s.write(0, 200, "t7", "a1").Kind = history.Insert }, []Check{Writes}},
+		"a replace inserts":                  {func(s *story) { s.write(0, 200, "t7", "a2").Kind = history.Replace }, []Check{Writes}},
+		"a free id is taken":                 {func(s *story) { w := s.write(0, 200, "", "a2"); w.Kind, w.Status = history.Insert, 409 }, []Check{Writes}},
+		"an open archive refuses":            {func(s *story) { s.write(1, 200, "", "b4").Status = 403 }, []Check{Writes}},
+		"a sealed one does not":              {func(s *story) { s.note(199, history.Seal); s.write(1, 200, "t7", "b4") }, []Check{Writes}},
+		"a removed member is not counted":    {func(s *story) { s.rekey(155) }, nil},
+		"nor a new one, by an earlier as_of": {func(s *story) { s.rekey(164) }, nil},
+		"but by a later":                     {func(s *story) { s.rekey(170) }, []Check{Lease, Membership}},
+		"unless the roster is in doubt":      {func(s *story) { c := s.rekey(170).Coverage; c.Status, c.InDoubt = "partial", true }, nil},
+		"or the search is of another":        {func(s *story) { s.rekey(170).Query.Archives = []int{0} }, nil},
+		"doubt hides no counted member": {func(s *story) {
+			c := s.rekey(170).Coverage
+			c.Status, c.InDoubt, c.Members = "partial", true, 2
+		}, []Check{Lease}},
+		"a search of a removed member is a 400": {func(s *story) {
+			search := s.rekey(155)
+			search.Query.Archives, search.Status, search.Coverage, search.Items = []int{1}, 400, nil, nil
+		}, []Check{TrueCoverage}},
+		"a new member is unknown before it writes": {func(s *story) {
+			s.rekey(155)
+			s.Gets = append(s.Gets, &history.Get{Call: call(0, 160.5, 404), Archive: 1, ID: "b1"})
+		}, nil},
+		"but not afterwards": {func(s *story) {
+			s.rekey(155)
+			s.Gets = append(s.Gets, &history.Get{Call: call(0, 162, 404), Archive: 1, ID: "b1"})
+		}, []Check{Saved}},
+		"nor to itself": {func(s *story) {
+			s.rekey(155)
+			s.Gets = append(s.Gets, &history.Get{Call: call(1, 170, 404), Archive: 1, ID: "b1"})
+		}, []Check{Saved}},
+		"a planner that is cut off counts a removed member": {func(s *story) { s.rekey(157); s.ofA(156) }, nil},
+		"but not once it has heard":                         {func(s *story) { s.rekey(125); s.ofA(156) }, []Check{Membership}},
+		"nor in a search of all":                            {func(s *story) { s.rekey(157); s.ofA(156).Query.Archives = nil }, []Check{Membership}},
+		"a removed member is not listed":                    {func(s *story) { s.rekey(155); s.poll(0, 130, -1); s.poll(0, 165, 8) }, nil},
+		"it comes back with a lower version":                {func(s *story) { s.rekey(155); s.poll(0, 130, -1); s.poll(0, 165, 0) }, []Check{ForwardOnly}},
+		"or shows one itself":                               {func(s *story) { s.rekey(155); s.poll(1, 160.5, 3).Connection = 2 }, []Check{OwnVersion}},
+		"a get ends before a delete does":                   {func(s *story) { s.racingGet(60.7) }, nil},
+		"a delete overtakes a get":                          {func(s *story) { s.racingGet(60.81) }, []Check{DeletedInFlight}},
+		"unless the record was on its way":                  {func(s *story) { s.racingGet(60.81).Transit = 20 * ms }, nil},
+		"a removed member answers":                          {func(s *story) { s.rekey(155); s.search(156, "b3", "b2", "b1", "a1") }, []Check{Membership}},
+		"an old disk is ready":                              {func(s *story) { s.Polls[2].Status = 200 }, []Check{OldDisk}},
+		"an old disk takes a write":                         {func(s *story) { s.write(1, 97, "t7") }, []Check{OldDisk}},
+		"a member stays stale":                              {func(s *story) { s.Polls[4].Current = 1 }, []Check{Heals}},
+		"a 503 may not have happened":                       {func(s *story) { s.write(0, 3, "", "a3").Status = 503 }, nil},
+		"or it may":                                         {func(s *story) { s.write(0, 3, "", "a3").Status = 503; s.later.Items = s.items("b2", "a3", "b1", "a1") }, nil},
+		"but not in part": {func(s *story) {
+			s.write(0, 3, "", "a3", "a4").Status = 503
+			s.later.Items = s.items("b2", "a3", "b1", "a1")
+		}, []Check{Saved}},
+		"a copy that lacks nothing loses nothing": {func(s *story) {
+			s.Faults[0].Copied, s.Faults[1].Kind = at(85), history.AcceptLoss
+			s.write(1, 97, "t7", "b4")
+			s.Searches = s.Searches[:6]
+			s.search(115, "b4", "b3", "b2", "b1", "a1")
+			s.Polls = append(s.Polls[:3], &history.Poll{Call: call(1, 101, 200)})
+		}, nil},
+		"a lost write is not missed": {func(s *story) {
+			s.Faults[1].Kind, s.Searches = history.AcceptLoss, s.Searches[:7]
+			s.Polls, s.Searches[6].Items = s.Polls[:3], s.items("b1", "a1")
+			s.Polls = append(s.Polls, &history.Poll{Call: call(1, 101, 200)})
+			s.Searches[6].Options.After = []string{"t3"}
+		}, []Check{After}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory()
+			c.doctor(s)
+			slices.SortStableFunc(s.Writes, func(a, b *history.Write) int { return int(a.Sent - b.Sent) })
+			report, err := s.judged(false)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Equal(report.Violated(), c.want) || name == "honest" && len(report.Unknown()) > 0 {
+				t.Errorf("want %q violated:\n%v", c.want, report)
+			}
+			for _, check := range c.want {
+				caught[check] = true
+			}
+		})
+	}
+	if len(caught) != len(Checks) {
+		t.Errorf("faults are planted only for %v", caught)
+	}
+}
+
+func TestNothingJudgedIsUnknown(t *testing.T) {
+	report, err := Judge(&history.History{Run: history.Run{Archives: []string{"a"}}}, false)
+	if err != nil || !slices.Equal(report.Unknown(), Checks) {
+		t.Errorf("%v\n%v", err, report)
+	}
+}
+
+func TestAsOfIsReadOnThePlannersOwnClock(t *testing.T) {
+	for _, skew := range []time.Duration{-7 * time.Minute, 7 * time.Minute} {
+		for _, c := range []struct {
+			sent float64
+			want []Check
+		}{{44, nil}, {47, []Check{AsOf}}} {
+			s := newStory()
+			s.search(c.sent).Query.IDs = []string{"b2"}
+			for _, search := range s.Searches {
+				search.Coverage.AsOf = search.Coverage.AsOf.Add(skew)
+			}
+			for _, call := range calls(&s.History) {
+				call.Date += history.Time(skew.Microseconds())
+			}
+			report, err := s.judged(true)
+			if err != nil || !slices.Equal(report.Violated(), c.want) {
+				t.Errorf("skew %v, sent at %g: %v\n%v", skew, c.sent, err, report)
+			}
+		}
+	}
+}

@@ -1,0 +1,165 @@
+package oracle
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"tidewater/internal/testing/tidebench/corpus"
+)
+
+// A position is a record's place in the order of a page.
+type position struct {
+	time        int64
+	archive, id string
+}
+
+func (p position) compare(o position) int {
+	return cmp.Or(cmp.Compare(o.time, p.time), cmp.Compare(p.archive, o.archive), cmp.Compare(p.id, o.id))
+}
+
+func (p position) String() string {
+	return p.archive + "/" + p.id + " of " + string(corpus.AppendTime(nil, p.time))
+}
+
+// A tally is what a scan found for one search. Only holders looks at the archives that were missing.
+type tally struct {
+	limit        int
+	sure, unsure int64
+	first        []position // the first page of the sure matches
+	holders      []bool     // by archive: it has a sure match
+}
+
+func (o *Oracle) newTallies(searches []Search) []tally {
+	tallies := make([]tally, len(searches))
+	for i := range tallies {
+		tallies[i] = tally{limit: searches[i].Query.PageSize(), holders: make([]bool, len(o.names))}
+	}
+	return tallies
+}
+
+func (t *tally) place(p position) {
+	at, _ := slices.BinarySearchFunc(t.first, p, position.compare)
+	t.first = slices.Insert(t.first, at, p)
+	t.first = t.first[:min(len(t.first), t.limit)]
+}
+
+func (t *tally) add(o *tally) {
+	t.sure, t.unsure = t.sure+o.sure, t.unsure+o.unsure
+	for _, p := range o.first {
+		t.place(p)
+	}
+	for archive, holds := range o.holders {
+		t.holders[archive] = t.holders[archive] || holds
+	}
+}
+
+// A stretch is the records of one archive with indexes in [from, to).
+type stretch struct {
+	archive  int
+	from, to uint64
+}
+
+const stretchSize = 100_000
+
+// A scanner is one core's part of a scan.
+type scanner struct {
+	*Oracle
+	searches []Search
+	sieve    *sieve
+	tallies  []tally
+	tried    []uint64 // by search: the serial of the last version tried against it
+	serial   uint64
+	record   corpus.Record
+	leads    []lead
+}
+
+// scan generates every version of every record of the archives, on all cores, and tries it against the searches.
+func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
+	sieve, stretches := newSieve(o.corpus, searches), make(chan stretch)
+	scanners := make([]*scanner, runtime.GOMAXPROCS(0))
+	var scanning sync.WaitGroup
+	for i := range scanners {
+		s := &scanner{Oracle: o, searches: searches, sieve: sieve, tallies: o.newTallies(searches), tried: make([]uint64, len(searches))}
+		scanners[i] = s
+		scanning.Go(func() {
+			for part := range stretches {
+				s.scanStretch(part)
+			}
+		})
+	}
+	for archive := range archives {
+		size := uint64(o.corpus.Members[archive].Size)
+		stretches <- stretch{archive, size, math.MaxUint64}
+		for ; size > 0; size -= min(size, stretchSize) {
+			stretches <- stretch{archive, size - min(size, stretchSize), size}
+		}
+	}
+	close(stretches)
+	scanning.Wait()
+	for _, s := range scanners[1:] {
+		for i := range searches {
+			scanners[0].tallies[i].add(&s.tallies[i])
+		}
+	}
+	return scanners[0].tallies
+}
+
+// scanStretch goes backwards, as later indexes tend to be newer and so few records displace a page.
+func (s *scanner) scanStretch(part stretch) {
+	changes := s.history.between(part.archive, part.from, part.to)
+	loaded := part.from < uint64(s.corpus.Members[part.archive].Size)
+	for index := part.to; index > part.from && (loaded || len(changes) > 0); {
+		if index--; !loaded {
+			index = changes[len(changes)-1].Index
+		}
+		first := len(changes)
+		for first > 0 && changes[first-1].Index == index {
+			first--
+		}
+		for version := range s.lives(corpus.Key{Archive: part.archive, Index: index}, loaded, changes[first:]) {
+			s.try(&version)
+		}
+		changes = changes[:first]
+	}
+}
+
+func (s *scanner) try(version *life) {
+	r, archive := &s.record, &s.corpus.Members[version.Archive]
+	s.corpus.Fill(r, version.Version)
+	var box corpus.Box
+	if len(r.Footprint.Points) > 0 {
+		box = corpus.Bounds(r.Footprint.Points)
+	}
+	s.serial++
+	s.leads = s.sieve.appendLeads(s.leads[:0], r, box)
+	for _, l := range s.leads {
+		if !l.box.Meets(box) || s.tried[l.search] == s.serial {
+			continue
+		}
+		s.tried[l.search] = s.serial
+		search, t := &s.searches[l.search], &s.tallies[l.search]
+		if search.missing[r.Archive] && t.holders[r.Archive] {
+			continue
+		}
+		found := min(version.shows(search), matches(search.Query, archive, r))
+		if found == yes {
+			t.holders[r.Archive] = true
+		}
+		switch {
+		case found == no || search.missing[r.Archive]:
+		case found == unsure:
+			t.unsure++
+		case search.visit != nil:
+			search.visit(r)
+		default:
+			t.sure++
+			if len(t.first) < t.limit || r.Start >= t.first[t.limit-1].time {
+				t.place(position{r.Start, s.names[r.Archive], archive.ID(r.Index)})
+			}
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// header starts every message but those of rosters and layers. Times are nanoseconds on a monotonic clock.
+//
+//	type (1) | length | the fields below, of which each type uses some | a list, in a frame or a pull
+type header struct {
+	flags         byte
+	roster        uint64
+	session       uint64
+	stamp         time.Duration
+	echoedSession uint64 // zero until the sender has heard from the receiver
+	echo          time.Duration
+	pull          uint64 // the number of the pull that this answers, or zero
+}
+
+const (
+	flagChosen      = 1 << iota // the sender chooses the receiver as a neighbour
+	flagWantListing             // it has not had the receiver's listing
+	flagListing                 // the items are its listing
+	flagUnheard                 // the receiver has been silent to it, so the way there may be cut
+)
+
+const (
+	tagFlags = (iota+1)*wire.Field | wire.Required
+	tagRoster
+	tagSession
+	tagStamp
+	tagEchoedSession
+	tagEcho
+	tagPull
+)
+
+func (h *header) append(dst []byte, kind byte) []byte {
+	var buf [64]byte
+	b := wire.AppendUint(buf[:0], tagFlags, h.flags)
+	b = wire.AppendUint(b, tagRoster, h.roster)
+	b = wire.AppendUint(b, tagSession, h.session)
+	b = wire.AppendUint(b, tagStamp, h.stamp)
+	b = wire.AppendUint(b, tagEchoedSession, h.echoedSession)
+	b = wire.AppendUint(b, tagEcho, h.echo)
+	b = wire.AppendUint(b, tagPull, h.pull)
+	return wire.AppendBytes(append(dst, kind), b)
+}
+
+// readHeader reports false if the message cannot be used: it is malformed, as r then says, or of a later release.
+func readHeader(r *wire.Reader) (h header, ok bool) {
+	f := wire.NewFields(r.Bytes())
+	for f.Next() {
+		switch f.Tag {
+		case tagFlags:
+			h.flags = byte(f.Uint())
+		case tagRoster:
+			h.roster = f.Uint()
+		case tagSession:
+			h.session = f.Uint()
+		case tagStamp:
+			h.stamp = time.Duration(f.Bounded(int(maxTime)))
+		case tagEchoedSession:
+			h.echoedSession = f.Uint()
+		case tagEcho:
+			h.echo = time.Duration(f.Bounded(int(maxTime)))
+		case tagPull:
+			h.pull = f.Uint()
+		default:
+			f.Unknown()
+		}
+	}
+	if errors.Is(f.Err(), wire.ErrMalformed) {
+		r.Fail()
+	}
+	return h, r.Err() == nil && f.Err() == nil
+}
+
+// maxTime bounds stamps and ages, so that sums of a few cannot overflow.
+const maxTime = 50 * 365 * 24 * time.Hour
+
+type itemKind uint8
+
+const (
+	itemSubscribe itemKind = iota
+	itemUnsubscribe
+	itemBeatNotice
+	itemNotice
+	itemPressingNotice // of a version that is being hurried
+	itemBeat
+	itemVersion
+	itemLater // left for later releases, and skipped
+)
+
+// maxHops is the most hops that an item can tell of.
+const maxHops = 31
+
+// item is what a frame says about one origin. Items come in order of origin.
+//
+//	hops<<3 + kind (1) | origin, less the one before | and then, for a
+//	subscribe:   followers
+//	beat notice: tag (2) | index
+//	notice:      version | index, whether pressing or not
+//	beat:        tag (4) | index | link (16) | age
+//	version:     head | delta | seals | index | link (16) | age
+//	later:       length | fields
+//
+// Followers, head, delta and seals follow their lengths. The age is in milliseconds,
+// rounded up, at the moment that the frame's echo stands for.
+type item struct {
+	kind             itemKind
+	hops             uint8 // from the origin to the sender
+	origin           wire.NodeID
+	tag              tag
+	version          manifest.Version
+	beat             manifest.Beat
+	age              time.Duration
+	head, delta      []byte
+	followers, seals []byte // lists, as in followers.go
+}
+
+// tag is the start of a version's anchor: a short name for its chain of beats.
+type tag [4]byte
+
+const shortTag = 2
+
+func (it *item) append(dst []byte, previous wire.NodeID) []byte {
+	dst = binary.AppendUvarint(append(dst, it.hops<<3|byte(it.kind)), uint64(it.origin-previous))
+	switch it.kind {
+	case itemSubscribe:
+		return wire.AppendBytes(dst, it.followers)
+	case itemUnsubscribe:
+		return dst
+	case itemBeatNotice:
+		dst = append(dst, it.tag[:shortTag]...)
+	case itemNotice, itemPressingNotice:
+		dst = binary.AppendUvarint(dst, uint64(it.version))
+	case itemBeat:
+		dst = append(dst, it.tag[:]...)
+	case itemVersion:
+		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), it.seals)
+	}
+	dst = binary.AppendUvarint(dst, uint64(it.beat.Index))
+	if it.kind < itemBeat {
+		return dst
+	}
+	millis := (min(max(it.age, 0), maxTime) + time.Millisecond - 1) / time.Millisecond
+	return binary.AppendUvarint(append(dst, it.beat.Link[:]...), uint64(millis))
+}
+
+// read decodes the item that follows it. Its slices alias the input.
+func (it *item) read(r *wire.Reader) {
+	first := r.Byte()
+	*it = item{kind: itemKind(first & 7), hops: first >> 3, origin: it.origin + r.NodeID()}
+	switch it.kind {
+	case itemSubscribe:
+		it.followers = r.Bytes()
+		return
+	case itemUnsubscribe:
+		return
+	case itemBeatNotice:
+		copy(it.tag[:], r.Take(shortTag))
+	case itemNotice, itemPressingNotice:
+		it.version = manifest.Version(r.Uvarint())
+	case itemBeat:
+		copy(it.tag[:], r.Take(len(it.tag)))
+	case itemVersion:
+		it.head, it.delta, it.seals = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta)), r.Bytes()
+	case itemLater:
+		r.Bytes()
+		return
+	}
+	it.beat.Index = uint32(r.Int(manifest.MaxIndex))
+	if it.kind >= itemBeat {
+		copy(it.beat.Link[:], r.Take(len(it.beat.Link)))
+		it.age = time.Duration(r.Int(int(maxTime/time.Millisecond))) * time.Millisecond
+	}
+}

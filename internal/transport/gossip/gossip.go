@@ -1,0 +1,275 @@
+package gossip
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary/keeper"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+// Publisher is the source of this node's own news. It is a [manifest.Publisher].
+type Publisher interface {
+	manifest.Layers
+	Tick(clock.Instant) (manifest.Release, time.Duration)
+	SetSpread(time.Duration)
+	SetCrowded(bool)
+	SetRoster(*roster.Roster)
+}
+
+// Config is what gossip needs of its node.
+type Config struct {
+	Self      wire.NodeID
+	Key       ed25519.PrivateKey
+	Chain     *roster.Chain
+	Publisher Publisher
+	View      *view.Table
+	Net       wire.Net
+	Rand      *rand.Rand
+	// FS is a folder for kept filter layers, and KeptBytes their budget.
+	FS        vfs.FS
+	KeptBytes int64
+	// Wake asks for an early Tick. It must not block.
+	Wake func()
+	// RosterChanged is told of each newly stored roster, in order.
+	RosterChanged func(*roster.Roster)
+	// Restarts, if set, reports whether the node restarts to take up a roster that it has stored. Gossip then keeps to the old one.
+	Restarts func(old, next *roster.Roster) bool
+}
+
+// Stats counts what gossip has done since the start.
+type Stats struct {
+	MessagesReceived         uint64
+	BytesSent, BytesReceived uint64
+	Versions                 uint64 // accepted from other members
+	Signatures               uint64 // checked, for want of a seal
+	Pulls                    uint64 // origins asked for
+	Replayed                 uint64 // versions and beats that were not newer than what was held
+	Forged                   uint64 // heads, parts, beats and rosters that failed their check
+	Conflicts                uint64 // second signed heads of one version
+	Malformed                uint64 // messages that were unreadable or too large
+	Limited                  uint64 // versions put off because their origin was over its rate
+	Throttled                uint64 // messages dropped because their sender was over its budget
+	Neighbours               int
+	Kept                     keeper.Stats
+}
+
+// The first byte of a message. Those from kept.FirstMessage up are the keeper's.
+const (
+	msgProbe = iota + 1
+	msgPong
+	msgFrame
+	msgPull
+	msgRosters
+)
+
+// A peer's budget is counted in bytes: those it sends, those it makes us send, one for each
+// follower that it makes us go through, and a fine for each check that it makes us do in vain.
+var peerBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 32 << 20}
+
+const (
+	messageCost = 2 << 10
+	wasteCost   = 64 << 10
+	maxMessage  = 1 << 20
+)
+
+// peer is what is remembered of every member as a sender, neighbour or not.
+type peer struct {
+	aliveUntil time.Duration // it answered lately enough to be chosen until then
+	budget     ratelimit.Bucket
+}
+
+// Gossip is one node's part in the protocol. It is safe for concurrent use,
+// but only one Tick may run at a time.
+type Gossip struct {
+	cfg    Config
+	keeper *keeper.Keeper
+	heard  atomic.Bool
+	// adopting orders roster changes, which reach the publisher outside mu.
+	adopting sync.Mutex
+	checker  checker
+
+	mu      sync.Mutex
+	now     clock.Instant // of the call in progress
+	roster  *roster.Roster
+	origins []origin      // by NodeID
+	based   set           // those that have a base
+	renewed []wire.NodeID // those whose new beat is not yet in the view; empty between calls
+	peers   []peer        // by NodeID
+	secrets []Secret      // by NodeID, as far as they have been worked out
+	rings   [ringCount]ring
+	links   []*link
+	schedule
+	spread     spread
+	out        []byte     // the message being made
+	part, list []byte     // fields of it whose length comes first
+	merged     []follower // for follow to work in
+	stats      Stats
+}
+
+// New returns a core that knows only the roster.
+func New(cfg Config) (*Gossip, error) {
+	r := cfg.Chain.Current()
+	keeper, err := keeper.Open(keeper.Config{
+		Self: cfg.Self, Own: cfg.Publisher, View: cfg.View, Net: cfg.Net, FS: cfg.FS, Budget: cfg.KeptBytes, MaxDuties: keeper.MaxDuties,
+		Rand: rand.New(rand.NewPCG(cfg.Rand.Uint64(), cfg.Rand.Uint64())), Wake: cfg.Wake,
+	})
+	if err != nil {
+		return nil, err
+	}
+	g := &Gossip{cfg: cfg, keeper: keeper, checker: checker{manifest.Verify, manifest.Assemble, agree}}
+	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
+	cfg.Publisher.SetRoster(r)
+	g.setRoster(r)
+	return g, nil
+}
+
+// Layers returns the filter layers that this node holds, its own included.
+func (g *Gossip) Layers() manifest.Layers { return g.keeper }
+
+// Heard reports whether this node is alone in its roster, or has at some time
+// held every manifest that one of its neighbours held when they met.
+func (g *Gossip) Heard() bool { return g.heard.Load() }
+
+// Stats returns the counters.
+func (g *Gossip) Stats() Stats {
+	keeper := g.keeper.Stats()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	stats := g.stats
+	stats.Neighbours, stats.Kept = len(g.links), keeper
+	return stats
+}
+
+// Tick does what is due, and returns how long it is until the next Tick.
+func (g *Gossip) Tick(now clock.Instant) time.Duration {
+	release, wait := g.cfg.Publisher.Tick(now)
+
+	g.mu.Lock()
+	g.now = now
+	g.publish(release)
+	g.showBeats()
+	newRound := g.startRound()
+	g.act()
+	g.nextTick = now.Mono + min(wait, g.nextDue()-now.Mono)
+	wait = g.nextTick - now.Mono
+	var spread time.Duration
+	crowded := g.stats.Versions-g.versionsBefore > crowdedRound
+	if newRound {
+		spread, g.versionsBefore = g.spread.estimate(), g.stats.Versions
+	}
+	g.mu.Unlock()
+
+	if newRound {
+		g.cfg.Publisher.SetSpread(spread)
+		g.cfg.Publisher.SetCrowded(crowded)
+		g.agreeSecrets()
+	}
+	return min(wait, g.keeper.Tick(now.Mono))
+}
+
+// Announce hands this node's newest version to its neighbours before it returns, so that the
+// version outlives this process. They pass it on at their own pace. It may run beside a Tick.
+func (g *Gossip) Announce(now clock.Instant) {
+	release, _ := g.cfg.Publisher.Tick(now)
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now = now
+	g.publish(release)
+	g.showBeats()
+	for _, l := range g.links {
+		if l.subscribed.has(g.cfg.Self) && l.owedVersion.has(g.cfg.Self) {
+			g.flush(l)
+		}
+	}
+	g.wakeBy(g.nextDue())
+}
+
+// Receive takes a message of kind Gossip or Bulk. An error means that the
+// message held something that no sound member would have made.
+func (g *Gossip) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+	if len(body) > 0 && body[0] >= keeper.FirstMessage {
+		return g.keeper.Receive(now.Mono, from, body)
+	}
+	rosters, err := g.receive(now, from, body)
+	if err == nil && rosters != nil {
+		err = g.storeRosters(from, rosters)
+	}
+	if err != nil {
+		return fmt.Errorf("gossip from member %d: %w", from, err)
+	}
+	return nil
+}
+
+// receive returns any roster entries, which must be stored without the lock.
+func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rosters [][]byte, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now = now
+	g.stats.MessagesReceived++
+	g.stats.BytesReceived += uint64(len(body))
+	if !g.member(from) || !g.member(g.cfg.Self) || from == g.cfg.Self {
+		return nil, nil
+	}
+	if !peerBudget.Take(&g.peers[from].budget, now.Mono, messageCost+int64(min(len(body), maxMessage))) {
+		g.stats.Throttled++
+		return nil, nil
+	}
+	r := wire.NewReader(body)
+	if len(body) > maxMessage {
+		r.Fail()
+	}
+	switch r.Byte() { // a type that a later release has added is ignored
+	case msgProbe:
+		g.receiveProbe(from, &r)
+	case msgPong:
+		g.receivePong(from, &r)
+	case msgFrame:
+		err = g.receiveFrame(from, &r)
+		g.showBeats()
+	case msgPull:
+		g.receivePull(from, &r)
+	case msgRosters:
+		rosters = readRosters(&r)
+	}
+	if r.Err() != nil {
+		g.stats.Malformed++
+		err = r.Err()
+	}
+	g.act()
+	g.wakeBy(g.nextDue())
+	return rosters, err
+}
+
+func (g *Gossip) member(id wire.NodeID) bool {
+	_, ok := g.roster.ByID(id)
+	return ok
+}
+
+// charge takes from a peer's budget, and reports whether any is left.
+func (g *Gossip) charge(id wire.NodeID, cost int) bool {
+	budget := &g.peers[id].budget
+	peerBudget.Spend(budget, g.now.Mono, int64(cost))
+	return peerBudget.Has(*budget, g.now.Mono, messageCost)
+}
+
+// send sends g.out. Repair covers a message that is dropped, here or later.
+func (g *Gossip) send(to wire.NodeID, kind wire.Kind) {
+	const retained = 32 << 10
+	g.stats.BytesSent += uint64(len(g.out))
+	g.cfg.Net.Send(to, kind, g.out)
+	if cap(g.out) > retained {
+		g.out, g.part, g.list = nil, nil, nil
+	}
+}

@@ -1,0 +1,315 @@
+package gossip
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/view"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// quietAfter is how long an origin must have changed nothing but pledges for its next change to hurry.
+	quietAfter = 20 * time.Second
+	// settleFor is how long a parent that stood in for a late one is kept, whatever
+	// hops others tell of. It bounds what a neighbour gains by lying about them.
+	settleFor = 30 * time.Second
+	// suspectAge is how far a hop sum may exceed twice the age by the owner's clock.
+	// An honest one counts at most the way back as well.
+	suspectAge = 10 * time.Second
+)
+
+// position orders an origin's news: by version, then by beat, and then by addendum.
+type position struct {
+	version manifest.Version
+	index   uint32
+}
+
+func (p position) before(q position) bool {
+	return p.version < q.version || p.version == q.version && p.index < q.index
+}
+
+func (p position) addendum() bool { return p.index > manifest.MaxBeat }
+
+// origin is what this node holds of one member, and how it gets more.
+type origin struct {
+	// Caches are cold, so what a notice or a beat needs comes first, and is not behind a pointer.
+	manifest *manifest.Manifest // the newest that is whole, or nil
+	version  manifest.Version
+	vouched  time.Duration // the beat was released no earlier than this, on our clock
+	parent   *link         // the neighbour that is asked to push
+	beat     manifest.Beat
+	tag      tag
+	hops     uint8
+	lapsed   bool  // the last news had to be pulled from another than the parent
+	signed   int64 // when the version was, by its owner's clock
+	want
+	changed  int64 // when the last version was signed that changed more than pledges
+	pressing bool  // this one does, and the origin was quiet
+
+	// base is the manifest that neighbours who are owed a version were last told of.
+	base      *manifest.Manifest
+	followers []follower // in order of member
+
+	settled time.Duration // until then, hops do not change the parent
+	// doubted made a beat much older than its owner's clock does, and is avoided until doubtEnds.
+	doubted   wire.NodeID
+	doubtEnds time.Duration
+
+	awaited *manifest.Head // checked, but not yet whole
+	budget  ratelimit.Bucket
+}
+
+func (o *origin) position() position { return position{o.version, o.beat.Index} }
+
+func (o *origin) doubts(l *link, now time.Duration) bool {
+	return o.doubted == l.id && now < o.doubtEnds
+}
+
+// publish takes this node's own news. What the network holds from a later
+// incarnation stays: versions only move forward, even one's own.
+func (g *Gossip) publish(r manifest.Release) {
+	if r.Manifest == nil || !g.member(g.cfg.Self) {
+		return
+	}
+	o := &g.origins[g.cfg.Self]
+	if o.position().before(position{r.Manifest.Version, r.Beat.Index}) {
+		g.advance(g.cfg.Self, r.Manifest, r.Beat, r.Vouched.Mono, nil)
+	}
+}
+
+// Relay spreads a manifest that this node holds as its silent owner's witness, unless a later one
+// is held. The caller has checked the signature. Nobody knows how old it is, so it gets no beat of its own.
+func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.now = now
+	if g.member(m.Owner) && g.origins[m.Owner].position().before(position{m.Version, m.FirstBeat().Index}) {
+		g.origins[m.Owner].keepSeals(nil)
+		g.advance(m.Owner, m, m.FirstBeat(), -maxTime, nil)
+		g.wakeBy(g.nextDue())
+	}
+}
+
+// advance moves an origin to a later position, which has been checked, and owes
+// the news to every neighbour but the one it came from.
+func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Beat, vouched time.Duration, from *link) {
+	o := &g.origins[id]
+	vouched = max(vouched, -maxTime)
+	if o.manifest != nil {
+		vouched = max(vouched, o.vouched) // a later link, version or addendum was not released earlier
+	}
+	newVersion := m != o.manifest
+	if newVersion {
+		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest.Head) {
+			o.pressing, o.changed = g.now.Wall-o.changed > quietAfter.Microseconds(), m.Signed
+		}
+		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 // the lease is running out
+		if !g.owesVersion(id) {
+			o.base = o.manifest
+			g.based.add(id)
+		}
+		g.install(o, m, clock.Instant{Wall: beat.Wall(m.Signed), Mono: vouched})
+	} else {
+		g.renewed = append(g.renewed, id)
+	}
+	o.beat, o.vouched = beat, vouched
+
+	for _, l := range g.links {
+		subscribed := l.subscribed.has(id)
+		switch {
+		case l == from || !subscribed && l.claims.has(id) && o.position() == o.highest:
+			l.owedVersion.remove(id)
+			l.owedBeat.remove(id)
+		case !newVersion:
+			l.owedBeat.add(id)
+		default:
+			l.owedVersion.add(id)
+			switch {
+			case subscribed && o.pressing:
+				g.hurry(l, ifAtAll)
+			case subscribed:
+				g.hurry(l, ifIdle)
+			case o.pressing:
+				g.hurry(l, noHaste)
+			}
+		}
+	}
+	g.progressed(id)
+}
+
+// showBeats puts the beats that one call has taken in the view together.
+func (g *Gossip) showBeats() {
+	if len(g.renewed) == 0 {
+		return
+	}
+	g.cfg.View.Write(func(s *view.State) {
+		for _, id := range g.renewed {
+			o := &g.origins[id]
+			s.Entries[id].Vouched = clock.Instant{Wall: o.beat.Wall(o.signed), Mono: o.vouched}
+		}
+	})
+	g.renewed = g.renewed[:0]
+}
+
+func (g *Gossip) owesVersion(id wire.NodeID) bool {
+	return slices.ContainsFunc(g.links, func(l *link) bool { return l.owedVersion.has(id) })
+}
+
+// releaseBases lets go of the replaced manifests that no delta will start from.
+func (g *Gossip) releaseBases() {
+	for id := range union(g.based) {
+		if !g.owesVersion(id) {
+			g.origins[id].base = nil
+			g.based.remove(id)
+		}
+	}
+}
+
+// install puts a new version in the view.
+func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant) {
+	sameLayers := o.manifest != nil && m.SameLayers(o.manifest.Head)
+	anchor := m.FirstBeat().Link
+	o.manifest, o.version, o.signed, o.tag = m, m.Version, m.Signed, tag(anchor[:])
+	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {
+		o.awaited = nil
+	}
+	concerned := g.keeper.Concerns(m)
+	g.cfg.View.Write(func(s *view.State) {
+		s.Set(m, vouched)
+		e := &s.Entries[m.Owner]
+		e.Synced = m.Owner == g.cfg.Self || !concerned || !m.HasLayers() || e.Synced && sameLayers
+	})
+	if concerned && !sameLayers && g.keeper.Changed(m.Owner) {
+		g.wakeBy(g.now.Mono)
+	}
+	g.caughtUp(m.Owner)
+}
+
+// caughtUp stops Heard from waiting for an origin.
+func (g *Gossip) caughtUp(id wire.NodeID) {
+	for _, l := range g.links {
+		l.lacking.remove(id)
+	}
+}
+
+// await keeps a checked head until its parts come, so that it is checked only once.
+func (g *Gossip) await(head *manifest.Head) {
+	g.origins[head.Owner].awaited = head
+	g.cfg.View.Write(func(s *view.State) {
+		e := &s.Entries[head.Owner]
+		e.Newest = max(e.Newest, head.Version)
+	})
+}
+
+// noticed takes a neighbour's word that it has reached p.
+func (g *Gossip) noticed(l *link, it *item, p position) {
+	id := it.origin
+	o := &g.origins[id]
+	if (p.version < o.version || o.position().addendum() && p.before(o.position())) && !l.owedVersion.has(id) {
+		l.owedNotice.add(id)
+	}
+	if p.before(o.position()) {
+		return
+	}
+	l.owedVersion.remove(id)
+	l.owedBeat.remove(id)
+	newer := p != o.position()
+	switch {
+	case o.parent == l:
+		o.hops = min(it.hops+1, maxHops)
+		if newer {
+			l.owedChoice.add(id) // it would have pushed, had it known
+		}
+	case o.parent == nil || it.hops+1 < o.hops && g.now.Mono >= o.settled:
+		if o.manifest != nil && !o.doubts(l, g.now.Mono) {
+			g.setParent(l, it)
+		}
+	}
+	if newer {
+		g.claim(l, id, p, g.patience(o, l, p, it.kind == itemPressingNotice))
+	}
+}
+
+// take accepts checked news that l brought. If we had to ask for it, l takes the parent's place,
+// unless the parent is alive and pushed the news before: then the delay was most likely further up.
+//
+// A relay that overstates ages could keep origins silent to all below it, since
+// an age never falls. So news that is far older by the hop sum than by its owner's
+// clock is taken only when asked for, and other neighbours are asked first.
+func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
+	id, now := it.origin, g.now.Mono
+	o := &g.origins[id]
+	vouched, asked := h.echo-it.age, h.pull != 0 && l.asked(id)
+	signed := o.signed
+	if m != o.manifest {
+		signed = m.Signed
+	}
+	byClock := g.now.Age(clock.Instant{Wall: it.beat.Wall(signed), Mono: now})
+	// An addendum, and a version past its lease, come from a witness at any age.
+	timely := m.Addendum == 0 && byClock < manifest.Lease
+	if h.pull == 0 && timely {
+		g.spread.observe(now - vouched)
+	}
+	switch {
+	case timely && (now-vouched-suspectAge)/2 > byClock:
+		if o.parent == l {
+			o.parent = nil
+		}
+		o.doubted, o.doubtEnds = l.id, now+settleFor
+		l.owedChoice.add(id)
+		if !asked {
+			g.claim(l, id, position{m.Version, it.beat.Index}, now)
+			return
+		}
+	case o.parent == l:
+		o.hops, o.lapsed = min(it.hops+1, maxHops), false
+	case o.parent == nil:
+		g.setParent(l, it)
+	case asked && (o.lapsed || o.parent.late(now)):
+		o.settled = now + settleFor
+		g.setParent(l, it)
+	default:
+		o.lapsed = o.lapsed || asked
+		l.owedChoice.add(id)
+	}
+	if m != o.manifest {
+		// Only what is accepted is charged, so that no relay can use up an owner's budget.
+		originBudget.Borrow(&o.budget, now, it.cost())
+		g.stats.Versions++
+		if h.pull == 0 {
+			idleVersions.Spend(&g.idle, now, 1)
+		}
+		if all := o.keepSeals(it.seals); (!all || len(it.seals) == 0) && o.parent != nil {
+			o.parent.owedChoice.add(id) // its list may have been lost
+		}
+	}
+	g.advance(id, m, it.beat, vouched, l)
+}
+
+// replayed counts a payload that brought nothing, and tells a neighbour that is not the parent to stop.
+func (g *Gossip) replayed(l *link, id wire.NodeID) {
+	g.stats.Replayed++
+	if g.origins[id].parent != l {
+		l.owedChoice.add(id)
+	}
+}
+
+func (g *Gossip) setParent(l *link, it *item) {
+	id := it.origin
+	if id == g.cfg.Self {
+		return
+	}
+	o := &g.origins[id]
+	if o.parent != nil {
+		o.parent.owedChoice.add(id)
+	}
+	o.parent, o.hops, o.lapsed = l, min(it.hops+1, maxHops), false
+	l.owedChoice.add(id)
+	if o.manifest == nil {
+		g.hurry(l, ifIdle) // a node that has just started soon has more to say
+	}
+}

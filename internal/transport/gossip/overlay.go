@@ -1,0 +1,137 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// The members stand on a few rings, each in another order given by a hash of
+// their keys. A node chooses its nearest live successor on each ring, and
+// accepts whoever chooses it. Any one ring joins all live members, and together
+// they are a random graph in which 1,000 nodes are about four hops apart.
+const (
+	ringCount = 3
+	// maxLinks bounds the links. Those chosen by others may not use up the last few.
+	maxLinks  = 24
+	maxGuests = maxLinks - 2*ringCount
+	// silence is how long a neighbour may say nothing before another is chosen.
+	silence = 4 * time.Second
+	// linger is how long the link to a silent one is kept, as it may only be slow.
+	linger = manifest.Lease
+	// maxSearch is the most members that a ring with no live successor probes in a round.
+	maxSearch = 8
+)
+
+// ring is one order of the other members, starting after this node.
+type ring struct {
+	successors []wire.NodeID
+	cursor     int // the last of those passed over that was probed
+	search     int // how many to probe in the next round, if none is alive
+}
+
+func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
+	me, ok := r.ByID(self)
+	if !ok {
+		return ring{}
+	}
+	start := xxh3.HashSeed(me.Key, uint64(seed))
+	distance := make([]uint64, r.Slots())
+	successors := make([]wire.NodeID, 0, len(r.Members))
+	for _, m := range r.Members {
+		if m.ID != self {
+			distance[m.ID] = xxh3.HashSeed(m.Key, uint64(seed)) - start
+			successors = append(successors, m.ID)
+		}
+	}
+	slices.SortFunc(successors, func(a, b wire.NodeID) int { return cmp.Compare(distance[a], distance[b]) })
+	return ring{successors: successors}
+}
+
+func (g *Gossip) alive(id wire.NodeID) bool {
+	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Link(id).State != wire.Down
+}
+
+// markAlive records an answer to something that we sent lag ago.
+func (g *Gossip) markAlive(id wire.NodeID, lag time.Duration) {
+	g.peers[id].aliveUntil = g.now.Mono + silence + min(lag, linger)
+}
+
+// choose links to a different live successor on each ring, and lets go of the
+// links that neither end wants. With probe, it also looks for nearer ones.
+func (g *Gossip) choose(probe bool) {
+	chosen := make([]wire.NodeID, 0, ringCount)
+	for i := range g.rings {
+		r := &g.rings[i]
+		passed := r.successors
+		if at := slices.IndexFunc(passed, func(id wire.NodeID) bool { return g.alive(id) && !slices.Contains(chosen, id) }); at >= 0 {
+			chosen, passed = append(chosen, passed[at]), passed[:at]
+		}
+		if probe {
+			g.probe(r, passed)
+		}
+	}
+	for i := len(g.links) - 1; i >= 0; i-- {
+		l := g.links[i]
+		if g.alive(l.id) {
+			l.chosen = slices.Contains(chosen, l.id)
+		}
+		switch {
+		case g.now.Mono-l.heardAt > linger:
+			g.drop(l)
+		case !l.chosen && !l.invited:
+			g.flush(l) // so that it lets go too
+			g.drop(l)
+		}
+	}
+	for _, id := range chosen {
+		if g.link(id) == nil {
+			if l := g.open(id, maxLinks); l != nil {
+				l.chosen = true
+			}
+		}
+	}
+}
+
+// probe tries the nearest of the members that a ring passed over, which joins
+// the ring again when a partition heals, and the others in turn.
+// A probe is a header with a stamp, and a pong returns that stamp.
+func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
+	others := 1
+	if len(passed) == len(r.successors) {
+		others, r.search = r.search, min(2*r.search+1, maxSearch)
+	} else {
+		r.search = 1
+	}
+	g.out = (&header{stamp: g.now.Mono}).append(g.out[:0], msgProbe)
+	for i := range min(1+others, len(passed)) {
+		id := passed[0]
+		if i > 0 {
+			r.cursor = r.cursor%(len(passed)-1) + 1
+			id = passed[r.cursor]
+		}
+		if g.link(id) == nil { // a link's own frames show whether it is alive
+			g.send(id, wire.Gossip)
+		}
+	}
+}
+
+func (g *Gossip) receiveProbe(from wire.NodeID, r *wire.Reader) {
+	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
+		g.out = (&header{stamp: h.stamp}).append(g.out[:0], msgPong)
+		g.send(from, wire.Gossip)
+	}
+}
+
+func (g *Gossip) receivePong(from wire.NodeID, r *wire.Reader) {
+	if h, ok := readHeader(r); ok && h.stamp <= g.now.Mono {
+		g.markAlive(from, g.now.Mono-h.stamp)
+		g.choose(false)
+	}
+}

@@ -1,0 +1,221 @@
+package gossip
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	pullOrigins = 64        // asked of one neighbour at a time
+	answerBytes = 512 << 10 // past which an answer only gives notices
+	maxHave     = 1 << 10
+	// One neighbour can hold up a repair for pullTimeout, a few round trips, and
+	// originTimeout for each origin, so that a busy machine is not sent all twice.
+	pullTimeout   = 500 * time.Millisecond
+	originTimeout = 50 * time.Millisecond
+)
+
+// want is news that neighbours claim to hold and we do not. Claims are
+// unchecked, so they decide only whom to ask and when.
+type want struct {
+	next, highest position      // the claim that due is for, and the highest made
+	due           time.Duration // when to stop waiting for the parent to push
+	wanted, asked bool
+}
+
+// patience returns how long to wait for the parent to push what l claims to hold.
+// The parent's path is the shortest, but rounds fall unevenly along it.
+func (g *Gossip) patience(o *origin, l *link, p position, pressing bool) time.Duration {
+	now := g.now.Mono
+	switch {
+	case o.parent == nil || o.parent == l || o.parent.late(now):
+		return now
+	case p.version == o.version && !p.addendum():
+		return g.onRound(now+3*slowRound+o.parent.lag, slowRound)
+	case pressing:
+		return g.onRound(now+o.parent.lag/2, fastRound)
+	}
+	return g.onRound(now+2*middleRound+o.parent.lag, fastRound)
+}
+
+// claim records that l holds p, which is to be pulled at due unless it comes first.
+func (g *Gossip) claim(l *link, id wire.NodeID, p position, due time.Duration) {
+	w := &g.origins[id].want
+	l.claims.add(id)
+	if !w.wanted {
+		*w = want{next: p, highest: p, due: due, wanted: true, asked: w.asked}
+	}
+	if due < w.due {
+		w.next, w.due = p, due
+	}
+	if w.highest.before(p) {
+		w.highest = p
+	}
+	g.nextPull = min(g.nextPull, w.due)
+}
+
+// progressed lets go of the claims that an origin's new position has met.
+func (g *Gossip) progressed(id wire.NodeID) {
+	o := &g.origins[id]
+	switch {
+	case !o.wanted || o.position().before(o.next):
+	case o.position().before(o.highest):
+		o.next, o.due = o.highest, g.patience(o, nil, o.highest, false)
+		g.nextPull = min(g.nextPull, o.due)
+	default:
+		g.forgetClaims(id)
+	}
+}
+
+func (g *Gossip) forgetClaims(id wire.NodeID) {
+	g.origins[id].wanted = false
+	for _, l := range g.links {
+		l.claims.remove(id)
+	}
+}
+
+// lapsing reports whether an origin's lease is running out, so that every neighbour with news of it
+// is asked at once. One at a time, a few lost pulls would outlast the lease.
+func (o *origin) lapsing(now time.Duration) bool {
+	age := now - o.vouched
+	return o.manifest != nil && manifest.Lease/2 < age && age < manifest.Lease
+}
+
+// request is one origin in a pull that has not been answered.
+type request struct {
+	origin wire.NodeID
+	pull   uint64
+	until  time.Duration
+}
+
+// pullOverdue asks for what has not come in time, each origin from one neighbour.
+// Those that answered their last pull go first, starting with a random one, so
+// that none can have every first turn.
+func (g *Gossip) pullOverdue() {
+	for _, l := range g.links {
+		expired := g.endRequests(l, func(q request) bool { return q.until <= g.now.Mono })
+		l.failed = l.failed || expired
+	}
+	g.nextPull = never
+	first := g.cfg.Rand.IntN(maxLinks)
+	for _, failed := range [...]bool{false, true} {
+		for i := range g.links {
+			l := g.links[(first+i)%len(g.links)]
+			if l.failed == failed && len(l.requests) <= pullOrigins/2 && !l.late(g.now.Mono) {
+				g.pull(l)
+			}
+		}
+	}
+	for _, l := range g.links {
+		for _, q := range l.requests {
+			g.nextPull = min(g.nextPull, q.until)
+		}
+	}
+}
+
+// pull asks l for whatever it claims that is overdue. A claim is used up by asking.
+//
+//	a header with its number | for each origin, in order: origin | version held | index held | parts held, after their length
+func (g *Gossip) pull(l *link) {
+	now, earlier := g.now.Mono, len(l.requests)
+	g.out = (&header{pull: l.pulls + 1}).append(g.out[:0], msgPull)
+	for id := range union(l.claims) {
+		o := &g.origins[id]
+		due := max(o.due, originBudget.When(o.budget, versionCost))
+		if o.doubts(l, now) {
+			due += 2 * slowRound // any other neighbour goes first
+		}
+		switch {
+		case o.asked && (!o.lapsing(now) || l.asked(id)):
+			continue
+		case due > now:
+			g.nextPull = min(g.nextPull, due)
+			continue
+		}
+		l.claims.remove(id)
+		l.requests, o.asked = append(l.requests, request{origin: id, pull: l.pulls + 1}), true
+		for _, n := range []uint64{uint64(id), uint64(o.version), uint64(o.beat.Index)} {
+			g.out = binary.AppendUvarint(g.out, n)
+		}
+		g.part = manifest.AppendHave(g.part[:0], o.manifest)
+		if g.out = wire.AppendBytes(g.out, g.part); len(l.requests) == pullOrigins {
+			break
+		}
+	}
+	asked := l.requests[earlier:]
+	if len(asked) == 0 {
+		return
+	}
+	until := g.onRound(now+pullTimeout+time.Duration(len(l.requests))*originTimeout+3*min(l.lag, silence), fastRound)
+	for i := range asked {
+		asked[i].until = until
+	}
+	l.pulls++
+	g.stats.Pulls += uint64(len(asked))
+	g.send(l.id, wire.Gossip)
+}
+
+// endRequests ends some of l's requests, so that others can be asked for whatever they did not
+// bring. It reports whether there were any.
+func (g *Gossip) endRequests(l *link, over func(request) bool) (ended bool) {
+	l.requests = slices.DeleteFunc(l.requests, func(q request) bool {
+		if !over(q) {
+			return false
+		}
+		o := &g.origins[q.origin]
+		o.asked, o.wanted = false, slices.ContainsFunc(g.links, func(l *link) bool { return l.claims.has(q.origin) })
+		g.nextPull, ended = 0, true
+		return true
+	})
+	return ended
+}
+
+// receivePull answers with one frame.
+func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
+	h, ok := readHeader(r)
+	l := g.link(from)
+	if !ok || l == nil || l.theirSession == 0 {
+		return
+	}
+	f := g.startFrame(l, 0, h.pull)
+	for n := 0; r.Len() > 0; n++ {
+		id, held := r.NodeID(), position{manifest.Version(r.Uvarint()), uint32(r.Int(manifest.MaxIndex))}
+		have := r.Take(r.Int(maxHave))
+		if n == pullOrigins || id < f.previous || r.Err() != nil || g.member(id) && f.addAnswer(id, held, have) != nil {
+			r.Fail()
+			return
+		}
+	}
+	lane := wire.Gossip
+	if len(g.out) > maxPush {
+		lane = wire.Bulk
+	}
+	g.charge(from, len(g.out))
+	g.send(from, lane)
+}
+
+func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error) {
+	g := f.g
+	o := &g.origins[id]
+	switch {
+	case o.manifest == nil || !held.before(o.position()):
+		return nil
+	case held.version == o.version && !o.position().addendum():
+		f.add(itemBeat, id, nil)
+	case len(g.out) > answerBytes:
+		f.add(itemNotice, id, nil)
+		return nil
+	default:
+		if g.part, err = o.manifest.AppendDelta(g.part[:0], have); err != nil {
+			return err
+		}
+		f.add(itemVersion, id, g.part)
+	}
+	// It will most likely subscribe, and must not miss what comes before it has.
+	f.to.subscribed.add(id)
+	return nil
+}

@@ -1,0 +1,255 @@
+package gossip
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+// ErrConflict reports a second head that an owner signed under one version.
+var ErrConflict = errors.New("its owner signed another manifest of that version")
+
+// originBudget limits the versions that one owner can make the network carry.
+// Each costs its bytes, but at least versionCost: four a second.
+var originBudget = ratelimit.Limit{PerSecond: 64 << 10, Burst: 1 << 20}
+
+const versionCost = 16 << 10
+
+func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
+
+// checker turns a peer's bytes into a manifest. A test of 1,000 nodes in one
+// process shares the results, which are immutable, between them.
+type checker struct {
+	verify   func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)
+	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
+	agree    func(ed25519.PrivateKey, ed25519.PublicKey) Secret
+}
+
+// SetCurves replaces the two costly calls, before any other call: a simulation
+// checks each head once for all its nodes, and need keep no secret from them.
+func (g *Gossip) SetCurves(
+	verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error), agree func(ed25519.PrivateKey, ed25519.PublicKey) Secret,
+) {
+	g.checker.verify, g.checker.agree = verify, agree
+}
+
+// receiveFrame takes a frame's items one by one. A bad item does not spoil the
+// rest, since an owner that signs two chains can make an honest relay carry one.
+func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
+	h, ok := readHeader(r)
+	if !ok {
+		return nil
+	}
+	if h.session == 0 || h.roster == 0 {
+		r.Fail()
+		return nil
+	}
+	l := g.greet(from, &h)
+	if l == nil {
+		return nil
+	}
+	for it := (item{}); r.Len() > 0; {
+		if it.read(r); r.Err() != nil {
+			return nil
+		}
+		if !g.member(it.origin) {
+			continue // the two rosters differ
+		}
+		if err := g.receiveItem(l, &h, &it); err != nil {
+			if errors.Is(err, ErrConflict) {
+				g.stats.Conflicts++
+			} else {
+				g.stats.Forged++
+			}
+			bad = cmp.Or(bad, fmt.Errorf("about member %d: %w", it.origin, err))
+			if !g.charge(from, wasteCost) {
+				return bad
+			}
+		}
+	}
+	if h.pull != 0 {
+		l.failed = false
+		g.endRequests(l, func(q request) bool { return q.pull == h.pull })
+	}
+	l.listed = l.listed || h.flags&flagListing != 0
+	if !g.heard.Load() {
+		for _, l := range g.links {
+			if l.listed && l.lacking.empty() {
+				g.heard.Store(true)
+			}
+		}
+	}
+	return bad
+}
+
+// greet takes a frame's header. It returns the link only if the items can be
+// used: they were meant for this session, so their ages can be placed on our clock.
+func (g *Gossip) greet(from wire.NodeID, h *header) *link {
+	now := g.now.Mono
+	invited := h.flags&flagChosen != 0
+	l := g.link(from)
+	if l == nil && invited {
+		l = g.open(from, maxGuests)
+	}
+	if l == nil {
+		return nil
+	}
+	if h.pull == 0 { // answers take another lane, and may be overtaken
+		l.invited, l.roster = invited, h.roster
+	}
+	if !l.invited && !l.chosen {
+		g.drop(l)
+		return nil
+	}
+	if h.session != l.theirSession {
+		g.restart(l)
+		l.theirSession, l.echo = h.session, echo{h.stamp, now}
+	}
+	l.echo.observe(h.stamp, now)
+	if h.flags&flagWantListing != 0 && now >= l.listAfter {
+		l.listingOwed, l.due = true, 0
+	}
+	if h.echoedSession != l.session {
+		return nil
+	}
+	if h.echo > now {
+		// Our clock has stood still, as in a suspended machine: no old stamp can be trusted.
+		g.drop(l)
+		return nil
+	}
+	if l.silent(now) {
+		l.listed = false // much may have been lost
+	}
+	l.heardAt, l.lag = now, now-h.echo
+	if h.flags&flagUnheard == 0 {
+		g.markAlive(from, l.lag)
+	}
+	if g.owesRosters(l) {
+		g.hurry(l, noHaste)
+	}
+	return l
+}
+
+func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
+	o := &g.origins[it.origin]
+	switch it.kind {
+	case itemSubscribe, itemUnsubscribe:
+		if it.kind == itemSubscribe {
+			l.subscribed.add(it.origin)
+		} else {
+			l.subscribed.remove(it.origin)
+		}
+		// An item of two bytes costs a pass over all the followers.
+		if peerBudget.Take(&g.peers[l.id].budget, g.now.Mono, int64(len(o.followers))) {
+			g.follow(l, it.origin, it.followers)
+		}
+	case itemNotice, itemPressingNotice:
+		if h.flags&flagListing != 0 && it.version > o.version {
+			l.lacking.add(it.origin)
+		}
+		g.noticed(l, it, position{it.version, it.beat.Index})
+	case itemBeatNotice:
+		if o.manifest != nil && [shortTag]byte(it.tag[:]) == [shortTag]byte(o.tag[:]) {
+			g.noticed(l, it, position{o.version, it.beat.Index})
+		} else {
+			l.owedNotice.add(it.origin) // whichever of us is behind will find out
+		}
+	case itemBeat:
+		if o.manifest != nil && it.tag == o.tag {
+			return g.receiveBeat(l, h, it)
+		}
+		l.owedNotice.add(it.origin)
+	case itemVersion:
+		return g.receiveVersion(l, h, it)
+	}
+	return nil
+}
+
+// receiveBeat takes a beat of the version that is held.
+func (g *Gossip) receiveBeat(l *link, h *header, it *item) error {
+	o := &g.origins[it.origin]
+	if it.beat.Index <= o.beat.Index {
+		// Whatever age comes with it, a beat that is held gets no younger.
+		g.replayed(l, it.origin)
+		return nil
+	}
+	if err := o.beat.Check(it.beat); err != nil {
+		return err
+	}
+	g.take(l, h, it, o.manifest)
+	return nil
+}
+
+func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
+	id := it.origin
+	o := &g.origins[id]
+	owner, version, err := manifest.Peek(it.head)
+	switch {
+	case err != nil:
+		return err
+	case owner != id:
+		return fmt.Errorf("head of member %d: %w", owner, manifest.ErrForged)
+	case version < o.version, version == o.version && o.position().addendum() && it.beat.Index < o.beat.Index:
+		g.replayed(l, id)
+		return nil
+	case version == o.version && o.manifest != nil && bytes.Equal(it.head, o.manifest.Bytes()):
+		return g.receiveBeat(l, h, it)
+	}
+	need := it.cost()
+	if h.pull != 0 && l.asked(id) {
+		need = 0 // its bytes have come, so it is taken on credit, and the next pull waits
+	}
+	if !originBudget.Has(o.budget, g.now.Mono, need) {
+		g.stats.Limited++
+		g.claim(l, id, position{version, it.beat.Index}, g.onRound(g.now.Mono, slowRound))
+		return nil
+	}
+	head, err := g.verify(it)
+	if err != nil {
+		return err
+	}
+	m, err := g.checker.assemble(head, o.manifest, it.delta)
+	if errors.Is(err, manifest.ErrMissing) {
+		due := g.now.Mono
+		if h.pull != 0 || !g.charge(l.id, versionCost) { // asking again at once could go on for ever
+			due = g.onRound(due, fastRound)
+		}
+		g.claim(l, id, position{version, it.beat.Index}, due)
+		g.await(head)
+		return nil
+	}
+	if err == nil {
+		err = head.FirstBeat().Check(it.beat)
+	}
+	if err != nil {
+		return err
+	}
+	g.take(l, h, it, m)
+	return nil
+}
+
+// verify checks a head that is not the one held, nor older.
+func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
+	o := &g.origins[it.origin]
+	switch {
+	case o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()):
+		return o.awaited, nil
+	case g.sealed(it):
+		head, err = manifest.ReadSealed(it.head)
+	default:
+		member, _ := g.roster.ByID(it.origin)
+		g.stats.Signatures++
+		head, err = g.checker.verify(it.head, member.Key, g.roster.Alliance())
+	}
+	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
+		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
+	}
+	return head, err
+}

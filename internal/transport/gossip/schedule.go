@@ -1,0 +1,125 @@
+package gossip
+
+import (
+	"math"
+	"time"
+
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/transport/wire"
+)
+
+// All of a node's timers fall on the ticks of the fast round, so that one wake-up
+// serves every link. Pulls and a quiet origin's pushes wait for that round at
+// most, other news of versions for the middle one, and beats for the slow one.
+const (
+	fastRound   = 350 * time.Millisecond
+	middleRound = 2 * fastRound
+	slowRound   = 2 * middleRound
+	never       = time.Duration(math.MaxInt64)
+	// sweepEvery is how long a link takes to repeat a notice of every origin.
+	sweepEvery = time.Minute
+	// crowdedRound is the versions in a slow round beyond which owners keep strictly to their pace.
+	crowdedRound = 50
+)
+
+// haste says which allowance may send a frame before its round.
+type haste uint8
+
+const (
+	noHaste haste = iota
+	ifIdle        // a version, while there are so few that each can have a frame
+	ifAtAll       // the version of a quiet origin, which an analyst may be waiting for
+)
+
+var (
+	// idleVersions is drawn on by every version that is pushed to this node. The
+	// network is idle while it is half full, which a busy one never lets it be.
+	idleVersions = ratelimit.Limit{PerSecond: 8, Burst: 60}
+	// hastyFrames is drawn on by the frames that leave early in a busy network.
+	hastyFrames = ratelimit.Limit{PerSecond: 8, Burst: 40}
+)
+
+// schedule holds the times at which something is due.
+type schedule struct {
+	phase       time.Duration // of this node's rounds, so that nodes do not wake together
+	nextRound   time.Duration // the next slow one
+	nextPull    time.Duration
+	nextTick    time.Duration // as last promised to the caller
+	idle, hasty ratelimit.Bucket
+	// versionsBefore is how many had been accepted when this slow round began.
+	versionsBefore uint64
+}
+
+// onRound returns the first tick of a round that comes after t.
+func (s *schedule) onRound(t, round time.Duration) time.Duration {
+	return t + round - (t+s.phase)%round
+}
+
+// hurry makes l's next frame leave before the slow round.
+func (g *Gossip) hurry(l *link, h haste) {
+	round := middleRound
+	if h == ifAtAll {
+		round = fastRound
+	}
+	l.due, l.haste = min(l.due, g.onRound(g.now.Mono, round)), max(l.haste, h)
+}
+
+// startRound begins a slow round if one is due, and reports whether it was.
+func (g *Gossip) startRound() bool {
+	now := g.now.Mono
+	if now < g.nextRound {
+		return false
+	}
+	// If this node has been held up, its neighbours' silence proves nothing yet.
+	if g.nextRound > 0 && now-g.nextRound > slowRound {
+		for _, l := range g.links {
+			g.peers[l.id].aliveUntil += now - g.nextRound
+			l.heardAt = min(l.heardAt+now-g.nextRound, now)
+		}
+	}
+	g.nextRound = g.onRound(now, slowRound)
+	g.choose(true)
+	g.releaseBases()
+	for _, l := range g.links {
+		for range 1 + len(g.origins)/int(sweepEvery/slowRound) {
+			l.sweep = (l.sweep + 1) % wire.NodeID(len(g.origins))
+			l.owedNotice.add(l.sweep)
+		}
+		if now-l.sentAt >= middleRound {
+			l.due = 0
+		}
+	}
+	return true
+}
+
+// act sends the pulls and frames that are due.
+func (g *Gossip) act() {
+	now := g.now.Mono
+	if g.nextPull <= now {
+		g.pullOverdue()
+	}
+	for _, l := range g.links {
+		if l.due <= now ||
+			l.haste >= ifIdle && idleVersions.Has(g.idle, now, idleVersions.Burst/2) ||
+			l.haste == ifAtAll && hastyFrames.Take(&g.hasty, now, 1) {
+			g.flush(l)
+		}
+		l.haste = noHaste
+	}
+}
+
+func (g *Gossip) nextDue() time.Duration {
+	due := min(g.nextRound, g.nextPull)
+	for _, l := range g.links {
+		due = min(due, l.due)
+	}
+	return due
+}
+
+// wakeBy makes sure of a Tick no later than t.
+func (g *Gossip) wakeBy(t time.Duration) {
+	if t < g.nextTick {
+		g.nextTick = 0 // one request is enough until it comes
+		g.cfg.Wake()
+	}
+}

@@ -1,0 +1,134 @@
+package gossip
+
+import (
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// maxPush is the largest delta that is pushed. A larger one is noticed, and
+	// then pulled on the bulk lane, where it cannot hold up beats.
+	maxPush = 8 << 10
+	// maxOwnPush is the same for the owner, which may not live to be pulled from.
+	maxOwnPush = 64 << 10
+	// pushBytes is the size of a frame past which its versions become notices.
+	pushBytes = 64 << 10
+)
+
+// frame is a frame being made in g.out.
+type frame struct {
+	g        *Gossip
+	to       *link
+	previous wire.NodeID
+}
+
+func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
+	h := header{flags: flags, roster: g.roster.Version(), session: l.session, stamp: g.now.Mono, pull: pull}
+	if l.chosen {
+		h.flags |= flagChosen
+	}
+	if !l.listed {
+		h.flags |= flagWantListing
+	}
+	if l.silent(g.now.Mono) {
+		h.flags |= flagUnheard
+	}
+	if echo := l.echo.at(g.now.Mono); l.theirSession != 0 && echo >= 0 {
+		h.echoedSession, h.echo = l.theirSession, echo
+	}
+	g.out = h.append(g.out[:0], msgFrame)
+	return frame{g: g, to: l}
+}
+
+// add appends an item about what is held of an origin. The delta is for itemVersion.
+func (f *frame) add(kind itemKind, id wire.NodeID, delta []byte) {
+	g := f.g
+	o := &g.origins[id]
+	it := item{
+		kind: kind, hops: o.hops, origin: id, tag: o.tag, version: o.version,
+		beat: o.beat, age: g.now.Mono - o.vouched, delta: delta,
+	}
+	switch kind {
+	case itemSubscribe:
+		g.list = g.appendFollowers(g.list[:0], o)
+		it.followers = g.list
+	case itemVersion:
+		g.list = g.appendSeals(g.list[:0], f.to, id)
+		it.head, it.seals = o.manifest.Bytes(), g.list
+	}
+	g.out, f.previous = it.append(g.out, f.previous), id
+}
+
+// flush sends l one frame with all that it is owed.
+func (g *Gossip) flush(l *link) {
+	if g.owesRosters(l) {
+		g.sendRosters(l)
+	}
+	var flags byte
+	if l.listingOwed {
+		flags = flagListing
+		l.listingOwed, l.listAfter = false, g.now.Mono+slowRound+l.lag
+		for id := range g.origins {
+			l.owedNotice.add(wire.NodeID(id))
+		}
+	}
+	f := g.startFrame(l, flags, 0)
+	for id := range union(l.owedVersion, l.owedBeat, l.owedNotice, l.owedChoice) {
+		f.addOwed(id)
+	}
+	clear(l.owedVersion)
+	clear(l.owedBeat)
+	clear(l.owedNotice)
+	clear(l.owedChoice)
+	l.sentAt, l.due = g.now.Mono, never
+	g.charge(l.id, len(g.out))
+	g.send(l.id, wire.Gossip)
+}
+
+func (f *frame) addOwed(id wire.NodeID) {
+	g, l := f.g, f.to
+	o := &g.origins[id]
+	if l.owedChoice.has(id) {
+		if o.parent == l {
+			f.add(itemSubscribe, id, nil)
+		} else {
+			f.add(itemUnsubscribe, id, nil)
+		}
+	}
+	// Pushes to a neighbour that is not reading would only pile up.
+	push := l.subscribed.has(id) && g.now.Mono-l.heardAt < silence+l.lag
+	version, beat := l.owedVersion.has(id), l.owedBeat.has(id)
+	switch {
+	case o.manifest == nil:
+	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
+		f.add(itemVersion, id, g.part)
+	case beat && push && !version:
+		f.add(itemBeat, id, nil)
+	case version && o.pressing:
+		f.add(itemPressingNotice, id, nil)
+	case version || l.owedNotice.has(id):
+		f.add(itemNotice, id, nil)
+	case beat:
+		f.add(itemBeatNotice, id, nil)
+	}
+}
+
+// makeDelta puts in g.part what leads from o's base to its manifest, and reports
+// whether that is small enough to push. Versions may have been skipped, here or
+// upstream, and without this every node below would have to pull in its turn.
+func (g *Gossip) makeDelta(o *origin) bool {
+	m, most := o.manifest, maxPush
+	if m.Owner == g.cfg.Self {
+		most = maxOwnPush
+	}
+	if m.UpdateSize() > most {
+		return false
+	}
+	if o.base == nil || m.Follows(o.base.Head) {
+		g.part = m.AppendUpdate(g.part[:0])
+		return true
+	}
+	var err error
+	g.part, err = m.AppendDelta(g.part[:0], manifest.AppendHave(nil, o.base))
+	return err == nil && len(g.part) <= most
+}

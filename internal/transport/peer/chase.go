@@ -1,0 +1,188 @@
+package peer
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+// A note is a message on the stream that settles an exchange:
+//
+//	| verb u8 | the request's number u64, little endian | kind u8 | body |
+//
+// The asker chases a request once, and the peer answers with one of the other verbs. Notes keep their
+// order. So each request and reply is delivered once or the connection ends, whatever befalls datagrams.
+type note struct {
+	verb   verb
+	number uint64
+	kind   wire.Kind
+	body   []byte
+}
+
+type verb uint8
+
+const (
+	chased    verb = iota // here is the request again
+	settled               // it had come, and any reply takes the stream
+	missed                // it had not come until now, and any reply takes the stream
+	repeated              // here is its reply again
+	forgotten             // its reply was sent, and is no longer kept
+)
+
+const (
+	// noteKind is the kind of a note's frames. It falls in the search lane.
+	noteKind wire.Kind = 127
+	noteHead int       = 10
+)
+
+var (
+	errReplyLost = errors.New("a reply was lost")
+	errNoRoom    = errors.New("too much waits for the peer")
+)
+
+// chase runs when a reply is overdue. Until the request is settled the link's others take the stream,
+// so a peer that is slow, paused or cut off meets TCP's flow control and timeouts.
+func (r *request) chase() {
+	c := r.conn
+	c.link.mu.Lock()
+	defer c.link.mu.Unlock()
+	switch x := c.exchanges; {
+	case x == nil || x.find(r.number) < 0:
+	case !r.extended && c.link.mesh.port.unread(): // this process is behind, and the reply may be there
+		r.extended = true
+		r.timer.Reset(replySlack)
+	default:
+		r.overdue = true
+		x.overdue++
+		c.link.mesh.awaited.Add(-1)
+		c.link.mesh.chased.Add(1)
+		c.noteLocked(note{chased, r.number, r.kind, r.body})
+	}
+}
+
+// noteLocked sends a note or breaks the connection.
+func (c *conn) noteLocked(n note) {
+	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, noteHead+len(n.body)), byte(n.verb)), n.number)
+	b = append(append(b, byte(n.kind)), n.body...)
+	if l := c.link; l.backlog.hasRoom(noteKind, len(b), l.mesh.queued.Load()) {
+		c.streamLocked(noteKind, b)
+	} else {
+		l.breakLocked(c, errNoRoom)
+	}
+}
+
+func (c *conn) receiveNote(b []byte) error {
+	if len(b) < noteHead || len(b) > noteHead+maxLetter {
+		return errBadFrame
+	}
+	n := note{verb(b[0]), binary.LittleEndian.Uint64(b[1:]), wire.Kind(b[9]), b[noteHead:]}
+	news, err := c.takeNote(n)
+	if news {
+		c.link.mesh.deliver(c.link.id, n.kind, n.body)
+	}
+	return err
+}
+
+// takeNote reports whether the note holds a message that has not been delivered.
+func (c *conn) takeNote(n note) (news bool, err error) {
+	c.link.mu.Lock()
+	defer c.link.mu.Unlock()
+	x := c.exchanges
+	switch {
+	case c.cause != nil:
+		return false, c.cause
+	case x == nil || n.verb > forgotten: // notes follow a trial
+		return false, errBadFrame
+	case n.verb == chased:
+		return c.answerChaseLocked(n.number), nil
+	case !c.closeLocked(n.number) || n.verb == settled:
+		return false, nil
+	case n.verb == forgotten:
+		return false, errReplyLost
+	}
+	x.proven = false
+	c.link.mesh.lost.Add(1)
+	return n.verb == repeated, nil
+}
+
+// answerChaseLocked reports whether the request had not come before.
+func (c *conn) answerChaseLocked(number uint64) (news bool) {
+	x, answer := c.exchanges, note{verb: forgotten, number: number}
+	if !x.seen.has(number) {
+		x.seen.add(number)
+		x.drafts.drop(label{number: number})
+		answer.verb = missed
+	} else if i := slices.IndexFunc(x.owed, func(d debt) bool { return d.number == number }); i >= 0 {
+		x.owed = slices.Delete(x.owed, i, i+1)
+		answer.verb = settled
+	} else if reply, ok := c.link.mesh.replies.find(x, number); ok {
+		answer.verb, answer.kind, answer.body = repeated, reply.kind, reply.body
+	}
+	c.noteLocked(answer)
+	return answer.verb == missed
+}
+
+const (
+	// A reply is kept for at least keepReplies, which allows for a chase that TCP has to send twice.
+	keepReplies = 2 * time.Second
+	// maxKept bounds the bytes of replies in that time. The rest take the stream.
+	maxKept = 8 << 20
+)
+
+// replies keeps those sent lately as datagrams, in case they are chased. Its two generations take
+// turns, so it needs no timer and makes no garbage.
+type replies struct {
+	mu         sync.Mutex
+	young, old generation
+}
+
+type generation struct {
+	began  time.Duration
+	list   []keptReply
+	bodies []byte
+}
+
+type keptReply struct {
+	to         *exchanges
+	number     uint64
+	kind       wire.Kind
+	start, end int32
+}
+
+// keep reports false if there is no room.
+func (r *replies) keep(now time.Duration, to *exchanges, number uint64, reply letter) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	g := &r.young
+	if now-g.began >= keepReplies {
+		spare := r.old
+		if clear(spare.list); cap(spare.bodies) > max(2*len(g.bodies), maxLetter) { // a burst is over
+			spare = generation{}
+		}
+		r.old, r.young = r.young, generation{now, spare.list[:0], spare.bodies[:0]}
+	}
+	start := len(g.bodies)
+	if start+len(reply.body)+len(g.list)*messageCost > maxKept {
+		return false
+	}
+	g.bodies = append(g.bodies, reply.body...)
+	g.list = append(g.list, keptReply{to, number, reply.kind, int32(start), int32(len(g.bodies))})
+	return true
+}
+
+func (r *replies) find(to *exchanges, number uint64) (reply letter, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, g := range [...]*generation{&r.young, &r.old} {
+		for _, k := range slices.Backward(g.list) {
+			if k.to == to && k.number == number {
+				return letter{kind: k.kind, body: slices.Clone(g.bodies[k.start:k.end])}, true
+			}
+		}
+	}
+	return reply, false
+}

@@ -1,0 +1,314 @@
+package peer
+
+import (
+	"cmp"
+	"crypto/cipher"
+	"net"
+	"net/netip"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+// An exchange is a request and a reply that go as datagrams. The reply is the request's only
+// acknowledgement and has none itself, so an exchange wakes each end once. Nothing is sent twice as a
+// datagram: a request whose reply is overdue is chased over the stream, which settles it (chase.go).
+// journal/datagrams.md has the measurements.
+const (
+	// A reply is overdue after a round trip and replySlack, but no sooner than minPatience. Chasing
+	// a peer that is merely busy adds to its work, and near peers seldom lose anything.
+	replySlack  = 30 * time.Millisecond
+	minPatience = 150 * time.Millisecond
+	// From farTrip on, letters carry parity, since a search has no time for a second try.
+	farTrip = 20 * time.Millisecond
+	// The wait between trials of a path that loses datagrams doubles up to 2^maxFailures times firstTrialWait.
+	firstTrialWait = 250 * time.Millisecond
+	maxFailures    = 8
+	// replyRoom is the part of the socket's buffer that is reckoned for each awaited reply.
+	replyRoom = 8 << 10
+)
+
+// exchanges is one connection's part in exchanges, in both directions. link.mu guards it.
+type exchanges struct {
+	aead  cipher.AEAD
+	route route
+	limit int // the longest datagram that the path carries whole
+
+	// proven says that the last news of the path was a reply by datagram. Until then requests take the
+	// stream, and a trial, which is an empty request that nobody chases, goes beside one now and then.
+	// The dialler makes the first at once, and a trial prompts one in return.
+	proven    bool
+	failures  uint8
+	trial     uint64 // the number of the last one
+	nextTrial time.Duration
+
+	last    uint64     // the number of our latest request
+	open    []*request // not yet settled, oldest first
+	overdue int        // how many of them are being chased
+	// held and trip are what the last reply showed of the peer's delay and of the path's.
+	held, trip time.Duration
+
+	seen   window
+	owed   []debt // oldest first
+	drafts unfinished
+}
+
+// debt is a peer's request whose sender waits for a datagram. Any message of the right kind pays it,
+// since what a reply answers is for its body to say.
+type debt struct {
+	number  uint64
+	kind    wire.Kind
+	arrived time.Duration
+}
+
+// request is one of ours. Its timer runs until it is settled or overdue.
+type request struct {
+	conn     *conn
+	number   uint64
+	kind     wire.Kind
+	body     []byte
+	sent     time.Duration
+	timer    *time.Timer
+	overdue  bool
+	extended bool // its timer has been set a second time
+}
+
+var requests = sync.Pool{New: func() any { return new(request) }}
+
+func replyKind(request wire.Kind) wire.Kind {
+	if request == wire.Ask {
+		return wire.Answer
+	}
+	return request
+}
+
+// exchangesLocked returns nil if the connection can have none. They use the connection's own
+// two addresses, so that a firewall rule which cuts one cuts the other, and the ports of the roster.
+func (c *conn) exchangesLocked() *exchanges {
+	p := c.link.mesh.port
+	if c.exchanges != nil || p == nil {
+		return c.exchanges
+	}
+	aead, err := datagramCipher(c.tls.ConnectionState())
+	if err != nil {
+		return nil
+	}
+	_, service, _ := net.SplitHostPort(c.link.addr)
+	number, _ := strconv.Atoi(service) // the roster has checked it
+	local, remote := c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), c.socket.RemoteAddr().(*net.TCPAddr).AddrPort()
+	c.exchanges = &exchanges{aead: aead, route: p.route(local.Addr(), netip.AddrPortFrom(remote.Addr(), uint16(number)))}
+	return c.exchanges
+}
+
+// exchangeLocked sends a message as a request or a reply, or reports that it must take the stream.
+// The connection may have broken by then.
+func (c *conn) exchangeLocked(kind wire.Kind, body []byte) bool {
+	if isRequest := c.link.mesh.cfg.IsRequest; isRequest != nil && isRequest(kind, body) {
+		return c.requestLocked(kind, body)
+	}
+	return c.exchanges != nil && c.replyLocked(kind, body)
+}
+
+func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
+	m, x := c.link.mesh, c.exchangesLocked()
+	if x == nil || !x.hasRoom() {
+		return false
+	}
+	if !x.proven {
+		c.tryLocked()
+		return false
+	}
+	now := m.uptime()
+	if m.awaited.Load() >= int64(m.port.buffer/replyRoom) {
+		return false
+	}
+	if x.last++; !c.postLocked(label{number: x.last}, letter{kind: kind, body: body}) {
+		return false
+	}
+	r := requests.Get().(*request)
+	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, kind, append(r.body[:0], body...), now, false
+	rtt := time.Duration(c.link.rtt.Load())
+	if patience := max(rtt+rtt/8+replySlack+2*x.held, minPatience); r.timer == nil {
+		r.timer = time.AfterFunc(patience, r.chase)
+	} else {
+		r.timer.Reset(patience)
+	}
+	x.open = append(x.open, r)
+	m.awaited.Add(1)
+	m.exchanged.Add(1)
+	return true
+}
+
+// hasRoom reports whether another request may be numbered.
+func (x *exchanges) hasRoom() bool {
+	return x.overdue == 0 && x.last < maxNumber && (len(x.open) == 0 || x.last+1-x.open[0].number < windowSize)
+}
+
+// tryLocked sends a trial if one is needed and due.
+func (c *conn) tryLocked() {
+	m := c.link.mesh
+	if m.cfg.IsRequest == nil {
+		return
+	}
+	if x, now := c.exchangesLocked(), m.uptime(); x != nil && !x.proven && x.hasRoom() && now >= x.nextTrial {
+		x.nextTrial, x.failures = now+firstTrialWait<<x.failures, min(x.failures+1, maxFailures)
+		x.last++
+		x.trial = x.last
+		c.postLocked(label{number: x.trial}, letter{})
+	}
+}
+
+func (c *conn) replyLocked(kind wire.Kind, body []byte) bool {
+	m, x := c.link.mesh, c.exchanges
+	i := slices.IndexFunc(x.owed, func(d debt) bool { return d.kind == kind })
+	if i < 0 {
+		return false
+	}
+	d, now := x.owed[i], m.uptime()
+	x.owed = slices.Delete(x.owed, i, i+1)
+	reply := letter{kind, now - d.arrived, body}
+	if len(body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply) {
+		return true
+	}
+	c.noteLocked(note{verb: settled, number: d.number})
+	return false
+}
+
+// postLocked reports whether the kernel took enough datagrams for the letter to arrive.
+// A label may be posted only once, whatever the outcome, since it makes the nonces.
+func (c *conn) postLocked(name label, l letter) bool {
+	m, x := c.link.mesh, c.exchanges
+	if x.limit == 0 {
+		x.limit = c.socket.segmentSize()
+	}
+	p := packets.Get().(*packet)
+	defer packets.Put(p)
+	far := time.Duration(c.link.rtt.Load()) >= farTrip
+	if !p.seal(x.aead, header{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
+		return false
+	}
+	whole := divideUp(letterHead+len(l.body), p.size-overhead)
+	if m.port.send(&x.route, p.sealed, p.size) < whole {
+		x.limit = 0 // the path may have narrowed
+		return false
+	}
+	return true
+}
+
+// closeLocked ends the open request of that number, and reports whether there was one.
+func (c *conn) closeLocked(number uint64) bool {
+	x := c.exchanges
+	i := x.find(number)
+	if i < 0 {
+		return false
+	}
+	r := x.open[i]
+	x.open = slices.Delete(x.open, i, i+1)
+	x.drafts.drop(label{number, true})
+	if r.overdue {
+		x.overdue--
+		return true
+	}
+	c.link.mesh.awaited.Add(-1)
+	if r.timer.Stop() { // otherwise chase is about to look at it
+		r.conn = nil
+		requests.Put(r)
+	}
+	return true
+}
+
+func (x *exchanges) find(number uint64) int {
+	return slices.IndexFunc(x.open, func(r *request) bool { return r.number == number })
+}
+
+// endExchangesLocked goes with the end of the connection, whose LinkDown covers them.
+func (c *conn) endExchangesLocked() {
+	if x := c.exchanges; x != nil {
+		for len(x.open) > 0 {
+			c.closeLocked(x.open[0].number)
+		}
+		c.exchanges, x.owed, x.drafts = nil, nil, nil
+	}
+}
+
+// receiveDatagram takes whatever came to the port. stamp is the kernel's, in microseconds since 1970.
+func (m *Mesh) receiveDatagram(datagram []byte, stamp int64) {
+	h, ok := parseHeader(datagram)
+	l := m.linkTo(h.from)
+	if !ok || l == nil {
+		return
+	}
+	waited := min(max(wallTime()-time.Duration(stamp)*time.Microsecond, 0), ackTimeout)
+	if got, ok := l.open(h, datagram, m.uptime()-waited); ok {
+		m.noteArrival(stamp)
+		m.deliver(l.id, got.kind, got.body)
+	}
+}
+
+// open returns the letter that a datagram completes, unless it is forged or has come before.
+func (l *link) open(h header, datagram []byte, arrived time.Duration) (got letter, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	c := l.conn
+	if c == nil || h.dialler == c.dialled {
+		return got, false
+	}
+	x := c.exchangesLocked()
+	if x == nil || !x.awaits(h.label) {
+		return got, false
+	}
+	sealed := datagram[headerSize:]
+	piece, err := x.aead.Open(sealed[:0], datagram[:headerSize], sealed, nil)
+	if err != nil {
+		return got, false
+	}
+	whole := x.drafts.add(h, piece)
+	if whole == nil {
+		return got, false
+	}
+	if got = parseLetter(whole); h.reply {
+		c.takeReplyLocked(h.number, got.held, arrived)
+	} else {
+		c.takeRequestLocked(h.number, got.kind, arrived)
+	}
+	return got, true
+}
+
+func (x *exchanges) awaits(l label) bool {
+	if l.reply {
+		return l.number == x.trial && x.trial != 0 || x.find(l.number) >= 0
+	}
+	return !x.seen.has(l.number)
+}
+
+func (c *conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
+	x := c.exchanges
+	if x.seen.add(number); !knownKind(kind) {
+		c.postLocked(label{number, true}, letter{})
+		c.tryLocked()
+		return
+	}
+	if len(x.owed) == windowSize { // no sound peer has so many open
+		x.owed = slices.Delete(x.owed, 0, 1)
+	}
+	x.owed = append(x.owed, debt{number, replyKind(kind), arrived})
+}
+
+// takeReplyLocked also measures the round trip, since the stream may now be too quiet to. It takes the
+// lesser of two readings, because a process may be preempted between reading its clock and sending.
+func (c *conn) takeReplyLocked(number uint64, held, arrived time.Duration) {
+	x := c.exchanges
+	if x.proven = true; number == x.trial {
+		x.trial = 0
+		return
+	}
+	trip := max(arrived-x.open[x.find(number)].sent-held, time.Microsecond)
+	c.link.rtt.Store(int64(min(trip, cmp.Or(x.trip, time.Duration(c.link.rtt.Load())))))
+	x.held, x.trip, x.failures, x.nextTrial = min(held, minPatience), trip, 0, 0
+	c.closeLocked(number)
+}
+
+func (m *Mesh) uptime() time.Duration { return time.Since(m.began) }

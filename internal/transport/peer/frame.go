@@ -1,0 +1,95 @@
+package peer
+
+import (
+	"errors"
+	"sync"
+
+	"tidewater/internal/transport/wire"
+)
+
+// A frame is the plaintext of one TLS record, which gives its length and its checksum.
+//
+//	| more (1 bit) | kind (7 bits) | up to maxPayload bytes of the message |
+//
+// more says that the message goes on in the next frame of the same lane.
+// Frames of different lanes may alternate.
+const (
+	moreFlag = 0x80
+	// crypto/tls keeps, for each link, a buffer as large as the largest record
+	// that it has read. At this size that buffer stays within 2 KiB.
+	maxPayload = 1400
+)
+
+// Lanes, from the most urgent.
+const (
+	controlLane = iota
+	searchLane
+	bulkLane
+	laneCount
+)
+
+var lanes = [...]uint8{
+	wire.Gossip: controlLane, wire.Witness: controlLane,
+	wire.Ask: searchLane, wire.Answer: searchLane,
+	wire.Bulk: bulkLane,
+}
+
+func knownKind(kind wire.Kind) bool { return kind >= wire.Gossip && kind <= wire.Bulk }
+
+// laneOf also gives the lanes of kinds that later releases add, so that their frames can be read and dropped.
+func laneOf(kind wire.Kind) uint8 {
+	if knownKind(kind) {
+		return lanes[kind]
+	}
+	return uint8(kind) % laneCount
+}
+
+// appendFrame appends the first frame of body, and returns what is left of it.
+func appendFrame(dst []byte, kind wire.Kind, body []byte) (frame, rest []byte) {
+	head, n := byte(kind), min(len(body), maxPayload)
+	if n < len(body) {
+		head |= moreFlag
+	}
+	return append(append(dst, head), body[:n]...), body[n:]
+}
+
+var errBadFrame = errors.New("malformed frame")
+
+// assembly holds one connection's unfinished messages, one for each lane.
+type assembly struct {
+	lanes [laneCount]struct {
+		kind wire.Kind // zero when no message is unfinished
+		body []byte
+	}
+	size int // of all three
+}
+
+var assemblies = sync.Pool{New: func() any { return new(assembly) }}
+
+// maxPooled is the largest buffer that is kept for the next message.
+const maxPooled = 256 << 10
+
+// add takes a frame of the given kind. If that ends a message it returns the
+// body, which is valid until the next call.
+func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, err error) {
+	lane := &a.lanes[laneOf(kind)]
+	if lane.kind != 0 && lane.kind != kind || len(lane.body)+len(payload) > wire.MaxBody {
+		return nil, errBadFrame
+	}
+	lane.kind, lane.body = kind, append(lane.body, payload...)
+	a.size += len(payload)
+	if more {
+		return nil, nil
+	}
+	body = lane.body
+	a.size -= len(body)
+	lane.kind, lane.body = 0, body[:0]
+	if cap(body) > maxPooled {
+		lane.body = nil
+	}
+	return body, nil
+}
+
+func (a *assembly) unfinished(kind wire.Kind) bool {
+	return a != nil && a.lanes[laneOf(kind)].kind != 0
+}

@@ -1,0 +1,150 @@
+package peer
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// patience only ends a test that would otherwise hang.
+const patience = 30 * time.Second
+
+type delivery struct {
+	from wire.NodeID
+	kind wire.Kind
+	body []byte
+}
+
+type testNode struct {
+	*Mesh
+	chain *roster.Chain
+	inbox chan delivery
+	downs chan wire.NodeID
+	// While paused is locked the node reads nothing.
+	paused sync.RWMutex
+	stop   func()
+}
+
+func (n *testNode) store(entry []byte) error {
+	_, err := n.chain.Extend(entry)
+	n.SetRoster(n.chain.Current())
+	return err
+}
+
+// freeAddr returns an address that a mesh can listen on. A connection keeps its
+// port until the test ends, so the kernel gives that to no other socket meanwhile.
+func freeAddr(t testing.TB) string {
+	t.Helper()
+	ln, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ln.Close()
+	for _, open := range []func() (net.Conn, error){func() (net.Conn, error) { return net.Dial("tcp", ln.Addr().String()) }, ln.Accept} {
+		end, err := open()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = end.Close() })
+	}
+	return ln.Addr().String()
+}
+
+func newAlliance(t testing.TB, n int) *rostertest.Alliance {
+	t.Helper()
+	addrs := make([]string, n)
+	for i := range addrs {
+		addrs[i] = freeAddr(t)
+	}
+	return rostertest.NewAt(addrs, 1)
+}
+
+func start(t testing.TB, a *rostertest.Alliance, id wire.NodeID, adjust ...func(*Mesh)) *testNode {
+	t.Helper()
+	member, _ := a.Roster.ByID(id)
+	return startAt(t, a, id, member.Addr, adjust...)
+}
+
+func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string, adjust ...func(*Mesh)) *testNode {
+	t.Helper()
+	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.NodeID, 1<<10), chain: a.Chain(vfs.NewMem())}
+	var err error
+	n.Mesh, err = New(Config{
+		Key: a.Keys[id], Chain: n.chain, Listen: listen, Log: slog.New(slog.DiscardHandler),
+		Handle: func(from wire.NodeID, kind wire.Kind, body []byte) {
+			n.paused.RLock()
+			defer n.paused.RUnlock()
+			n.inbox <- delivery{from, kind, bytes.Clone(body)}
+		},
+		LinkDown:  func(id wire.NodeID) { n.downs <- id },
+		CatchUp:   n.store,
+		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, change := range adjust {
+		change(n.Mesh)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error)
+	go func() { done <- n.Run(ctx) }()
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			t.Error(err)
+		}
+		if s := n.Stats(); s.QueuedBytes != 0 || s.AssemblingBytes != 0 {
+			t.Errorf("a stopped mesh still counts %d queued and %d unfinished bytes", s.QueuedBytes, s.AssemblingBytes)
+		}
+	})
+	t.Cleanup(n.stop)
+	return n
+}
+
+func next[T any](t testing.TB, c chan T) T {
+	t.Helper()
+	select {
+	case v := <-c:
+		return v
+	case <-time.After(patience):
+		t.Fatal("nothing arrived")
+		panic("unreachable")
+	}
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}
+
+func (n *testNode) await(t testing.TB, id wire.NodeID, state wire.LinkState) {
+	t.Helper()
+	eventually(t, "the link reaches its state", func() bool { return n.Link(id).State == state })
+}
+
+// reaches sends one message and sees it arrive. It then lets the loser of two crossed dials end:
+// if the test broke the winner first, the loser would be installed, and break as well.
+func (n *testNode) reaches(t testing.TB, to *testNode) {
+	t.Helper()
+	if !n.Send(to.self, wire.Ask, []byte("hello")) {
+		t.Fatal("Send dropped the message")
+	}
+	if got := next(t, to.inbox); got.from != n.self || string(got.body) != "hello" {
+		t.Fatalf("got %q from %d", got.body, got.from)
+	}
+	eventually(t, "no handshake is left", func() bool { return len(n.accepts)+len(to.accepts) == 0 })
+}

@@ -1,0 +1,21 @@
+package peer
+
+import (
+	"runtime"
+	"testing"
+
+	"tidewater/internal/transport/wire"
+)
+
+func TestKernelStampsArrivals(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux stamps a stream's data")
+	}
+	a := newAlliance(t, 2)
+	from, to := start(t, a, 0), start(t, a, 1)
+	eventually(t, "a wait is measured", func() bool {
+		from.Send(1, wire.Ask, nil)
+		next(t, to.inbox)
+		return to.Lag() > 0
+	})
+}

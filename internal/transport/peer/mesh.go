@@ -1,0 +1,233 @@
+// Package peer carries messages between members, over one mutual-TLS connection
+// for each pair. Short requests and their replies go as datagrams instead, where those get
+// through. An idle link has no timer, no buffer of ours and no traffic.
+package peer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/wire"
+)
+
+// Config is what a Mesh needs. Every field but Listener and IsRequest is required.
+type Config struct {
+	Key ed25519.PrivateKey
+	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
+	Chain *roster.Chain
+	// CatchUp stores a step that came from a node with which there is no link.
+	CatchUp func(entry []byte) error
+	// Listen is the address to accept on. If it names a host, dials leave from that host too.
+	Listen string
+	// Listener, if set, is a socket on Listen that is open already.
+	Listener net.Listener
+	// Handle takes each message. body is valid only during the call. While it
+	// runs, that one connection is not read, or for a datagram no other datagram.
+	// Up to 65 calls may overlap, so it must not wait for another message.
+	Handle func(from wire.NodeID, kind wire.Kind, body []byte)
+	// IsRequest reports whether a message will soon be answered by one other: an Ask by an Answer, and
+	// the rest by their own kind. Such pairs may go as datagrams. A wrong guess costs only time.
+	IsRequest func(kind wire.Kind, body []byte) bool
+	// LinkDown reports that a connection broke or a dial failed, so messages to
+	// and from that peer may be lost. It never runs inside a call to the Mesh.
+	LinkDown func(wire.NodeID)
+	Log      *slog.Logger
+}
+
+// Mesh is one node's links to all other members. It implements wire.Net.
+type Mesh struct {
+	cfg      Config
+	self     wire.NodeID
+	tls      *tls.Config
+	speaks   versions
+	listener net.Listener
+	dialer   net.Dialer
+	began    time.Time
+
+	port    *port // nil if there can be no datagrams
+	replies replies
+	awaited atomic.Int64 // open requests that are not overdue
+
+	// ctx ends with Run, which then waits for tasks.
+	ctx   context.Context
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+
+	changing sync.Mutex // serialises replacements of table
+	table    atomic.Pointer[table]
+	joined   chan struct{} // tells the warmer of new members
+
+	// process tells this run of the node from others, and tickets orders its dials and accepts.
+	process uint64
+	tickets atomic.Uint64
+
+	dials, accepts gate
+	// congestion is how much longer than the network alone recent dials took.
+	congestion  atomic.Int64
+	lastReached atomic.Pointer[time.Time]
+	introduced  atomic.Bool
+	readers     *readers
+	lag         ratelimit.Mean
+	counters
+}
+
+// table is immutable. links is indexed by NodeID.Place. A node has one to every other
+// member's node and to every mirror, and a mirror has one to every node. The rest are nil.
+type table struct {
+	roster *roster.Roster
+	links  []*link
+}
+
+// ownID returns the ID of the node or mirror that has key.
+func ownID(r *roster.Roster, key ed25519.PrivateKey) (wire.NodeID, error) {
+	if id, ok := r.MachineOf(key.Public().(ed25519.PublicKey)); ok {
+		return id, nil
+	}
+	_, err := r.Own(key)
+	return 0, err
+}
+
+// New opens the listening socket. Run, which closes it, or Abandon must follow.
+func New(cfg Config) (*Mesh, error) {
+	r := cfg.Chain.Current()
+	self, err := ownID(r, cfg.Key)
+	if err != nil {
+		return nil, err
+	}
+	m := &Mesh{
+		cfg: cfg, self: self, speaks: spoken, lag: ratelimit.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
+		began: time.Now(), dials: newGate(), accepts: newGate(), readers: newReaders(),
+	}
+	if m.tls, err = m.newTLSConfig(); err != nil {
+		return nil, err
+	}
+	if m.listener = cfg.Listener; m.listener == nil {
+		if m.listener, err = Listen(cfg.Listen); err != nil {
+			return nil, err
+		}
+	}
+	m.dialer = net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
+	local := m.listener.Addr().(*net.TCPAddr)
+	if !local.IP.IsUnspecified() {
+		m.dialer.LocalAddr, m.dialer.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, shareSourcePorts
+	}
+	if m.port, err = openPort(local); err != nil {
+		cfg.Log.Warn("cannot open the peer port for UDP, so all messages take TCP", "cause", err)
+	}
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.congestion.Store(int64(assumedCongestion))
+	m.table.Store(&table{})
+	m.SetRoster(r)
+	return m, nil
+}
+
+// Listen opens a socket that suits a Mesh.
+func Listen(addr string) (net.Listener, error) {
+	listen := net.ListenConfig{KeepAlive: -1}
+	listen.SetMultipathTCP(false) // it lacks the options that tune sets
+	listener, err := listen.Listen(context.Background(), "tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("listen for peers: %w", err)
+	}
+	return listener, nil
+}
+
+// Run accepts connections and warms links until ctx ends. When it returns,
+// every connection is closed and no callback is running.
+func (m *Mesh) Run(ctx context.Context) error {
+	m.tasks.Go(m.acceptAll)
+	m.tasks.Go(m.warmAll)
+	if m.port != nil {
+		m.tasks.Go(func() { m.port.receive(m.receiveDatagram) })
+	}
+	<-ctx.Done()
+
+	m.stop()
+	err := m.listener.Close()
+	m.changing.Lock()
+	for _, l := range m.table.Load().links {
+		l.retire()
+	}
+	m.changing.Unlock()
+	m.port.close()
+	m.tasks.Wait()
+	m.readers.close()
+	return err
+}
+
+// SetRoster lets in new members, cuts off removed ones and redials those that
+// moved. A roster without this node cuts off everyone. An older one is ignored.
+func (m *Mesh) SetRoster(r *roster.Roster) {
+	m.changing.Lock()
+	defer m.changing.Unlock()
+	old := m.table.Load()
+	if m.ctx.Err() != nil || old.roster != nil && r.Number <= old.roster.Number {
+		return
+	}
+	links := make([]*link, 2*r.Slots())
+	copy(links, old.links)
+	own, err := ownID(r, m.cfg.Key)
+	stays := err == nil && own == m.self
+	for member := range wire.NodeID(r.Slots()) {
+		for _, id := range [...]wire.NodeID{member, member.Mirror()} {
+			l := &links[id.Place()]
+			addr, ok := r.Machine(id)
+			if wanted := ok && stays && id != m.self && (!id.IsMirror() || !m.self.IsMirror()); !wanted || *l != nil && rekeyed(old.roster, r, id) {
+				(*l).retire()
+				if *l = nil; !wanted {
+					continue
+				}
+			}
+			if *l == nil {
+				*l = &link{mesh: m, id: id, addr: addr}
+			}
+			(*l).move(addr)
+		}
+	}
+	m.table.Store(&table{r, links})
+	select {
+	case m.joined <- struct{}{}:
+	default:
+	}
+}
+
+// rekeyed reports whether id is that of a mirror which has been replaced by another. Both rosters have its member.
+func rekeyed(old, next *roster.Roster, id wire.NodeID) bool {
+	was, _ := old.ByID(id.Member())
+	is, _ := next.ByID(id.Member())
+	return id.IsMirror() && !was.Mirror.Key.Equal(is.Mirror.Key)
+}
+
+// Link reports what is known of the way to a peer. It takes no lock.
+func (m *Mesh) Link(to wire.NodeID) wire.Link {
+	l := m.linkTo(to)
+	if l == nil {
+		return wire.Link{State: wire.Down}
+	}
+	state := l.state()
+	return wire.Link{State: state, RTT: time.Duration(l.rtt.Load()), Unsupported: state != wire.Up && l.unsupported.Load()}
+}
+
+func (m *Mesh) linkTo(id wire.NodeID) *link {
+	if links := m.table.Load().links; id.Place() < len(links) {
+		return links[id.Place()]
+	}
+	return nil
+}
+
+// Abandon closes the sockets of a mesh that will never run.
+func (m *Mesh) Abandon() error {
+	m.stop()
+	m.port.close()
+	return m.listener.Close()
+}

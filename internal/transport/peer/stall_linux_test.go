@@ -1,0 +1,22 @@
+package peer
+
+import (
+	"testing"
+
+	"tidewater/internal/transport/wire"
+)
+
+func TestAPeerThatTakesNothingIsDropped(t *testing.T) {
+	t.Parallel() // it waits out ackTimeout
+	a := newAlliance(t, 2)
+	node, paused := start(t, a, 0), start(t, a, 1)
+	node.reaches(t, paused)
+	paused.paused.Lock()
+	defer paused.paused.Unlock()
+	node.Send(1, wire.Gossip, nil) // its handler hangs on this
+	node.Send(1, wire.Bulk, make([]byte, 16<<20))
+	next(t, node.downs)
+	if queued := node.Stats().QueuedBytes; queued != 0 {
+		t.Errorf("%d bytes still wait for it", queued)
+	}
+}

@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/transport/wire"
+)
+
+// Stats is a snapshot of a Mesh's gauges and counters.
+type Stats struct {
+	// Up, Down and Cold count the other members by the state of their link.
+	Up, Down, Cold int
+	// QueuedBytes wait to be sent, and AssemblingBytes are of messages that have partly arrived.
+	QueuedBytes, AssemblingBytes int64
+
+	// Received counts messages, by wire.Kind.
+	Received [wire.Bulk + 1]uint64
+	// Dropped counts the messages that Send refused.
+	Dropped uint64
+	// Connected counts connections made, and Crossed the ones given up for the peer's own dial.
+	Connected, Crossed uint64
+	FailedDials        uint64
+	// Refused counts the incoming connections that did not prove a member's key.
+	Refused uint64
+	// Violations counts the connections closed for bad framing or for taking too much memory.
+	Violations uint64
+	// Exchanged counts the requests sent as datagrams, Chased those whose reply was overdue,
+	// and Lost those that, or whose reply, first came by the stream.
+	Exchanged, Chased, Lost uint64
+}
+
+type counters struct {
+	queued, assembling                                            atomic.Int64
+	received                                                      [wire.Bulk + 1]atomic.Uint64
+	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
+	exchanged, chased, lost                                       atomic.Uint64
+}
+
+// Stats reads the gauges and counters.
+func (m *Mesh) Stats() Stats {
+	s := Stats{
+		QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
+		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
+		Refused: m.refused.Load(), Violations: m.violations.Load(),
+		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(),
+	}
+	for kind := range s.Received {
+		s.Received[kind] = m.received[kind].Load()
+	}
+	for _, l := range m.table.Load().links {
+		if l == nil || l.id.IsMirror() {
+			continue
+		}
+		switch l.state() {
+		case wire.Up:
+			s.Up++
+		case wire.Down:
+			s.Down++
+		case wire.Cold:
+			s.Cold++
+		}
+	}
+	return s
+}
