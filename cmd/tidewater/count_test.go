@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
@@ -45,7 +45,7 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 	request := client.Aggregate{Names: append(names, "total_count"), Zoom: 7, Search: client.Search{
 		Filter: "mag > 1", BBox: []float64{-90, 0, -63, 50}, DeadlineMS: 10_000, After: tokens,
 	}}
-	compare := func(status planner.Status) {
+	compare := func(status coverage.Status) {
 		t.Helper()
 		found, page, err := node.Aggregate(t.Context(), request)
 		check(t, err)
@@ -74,7 +74,7 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 			t.Errorf("%v: want %q and exit code %d, got %d:\n%s%s", args, want, code, r.Code, r.Stdout, r.Stderr)
 		}
 	}
-	compare(planner.Complete)
+	compare(coverage.Complete)
 	count(0, "a0000       6000  "+strings.Repeat("█", 40)+"\n", "--by", "archive")
 	count(0, "YEAR  RECORDS\n2017 ", "--by", "year")
 	count(0, "Records: 24000.\nComplete")
@@ -82,7 +82,7 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 
 	c.Kill(2)
 	matches = slices.DeleteFunc(matches, func(keys []string) bool { return keys[1] == "a0002" })
-	compare(planner.Partial)
+	compare(coverage.Partial)
 	count(exitPartial, "Records: 18000.\nPARTIAL", "--by", "keyword")
 	count(exitFailure, "refused", "--min-coverage", "1")
 }

@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/store"
@@ -80,7 +81,7 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	defer f.snap.Release()
 	result, err := exporter.Fetch(ctx, f, client.Search{}, progress)
 	if err == nil && acknowledged.HeldBy(dataOf(dir), f.snap.Seq()) != nil {
-		result.Partial, result.Missing = true, []planner.Missing{{Archive: settings.Archive, Reason: planner.Recovering}}
+		result.Partial, result.Missing = true, []coverage.Missing{{Archive: settings.Archive, Reason: coverage.Recovering}}
 	}
 	return result, err
 }
@@ -98,7 +99,7 @@ func (f *folder) Search(ctx context.Context, s client.Search) (*client.Page, err
 	if err := f.snap.Search(&f.found, query.All(), query.Page{Limit: s.Limit, After: f.last}, fetch, nil); err != nil {
 		return nil, err
 	}
-	page := &client.Page{Coverage: planner.Coverage{Status: planner.Complete}}
+	page := &client.Page{Coverage: coverage.Report{Status: coverage.Complete}}
 	for _, hit := range f.found.Hits {
 		if hit.Body != nil {
 			page.Features = append(page.Features, record.AppendItem(nil, hit.Body, f.archive, hit.ID, f.baseURL))

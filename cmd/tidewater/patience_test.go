@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
@@ -24,7 +24,7 @@ func TestASearchWaitsForAPausedMemberAsLongAsItsClientDoes(t *testing.T) {
 	c.Settle()
 	c.Pause(1)
 	page, err := planning.Search(t.Context(), client.Search{})
-	if check(t, err); len(page.Coverage.Missing) != 1 || page.Coverage.Missing[0].Reason != planner.TimedOut {
+	if check(t, err); len(page.Coverage.Missing) != 1 || page.Coverage.Missing[0].Reason != coverage.TimedOut {
 		t.Fatalf("while it is paused: %+v", page.Coverage)
 	}
 

@@ -17,7 +17,7 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 )
 
 // steersTerminal reports whether a character could move the cursor, start an
@@ -84,7 +84,7 @@ func printPages(out io.Writer, pages []*client.Page) {
 	}
 	table.Flush()
 	switch first, last := pages[0], pages[len(pages)-1]; {
-	case shown == 0 && first.Coverage.Status == planner.Refused:
+	case shown == 0 && first.Coverage.Status == coverage.Refused:
 	case shown == 0:
 		fmt.Fprintln(out, "No records found.")
 	case first.Matched != nil:
@@ -96,7 +96,7 @@ func printPages(out io.Writer, pages []*client.Page) {
 	}
 	whole := true
 	for i, page := range pages {
-		if page.Coverage.Status == planner.Complete {
+		if page.Coverage.Status == coverage.Complete {
 			continue
 		}
 		if whole = false; len(pages) > 1 {
@@ -117,9 +117,9 @@ func minute(datetime string) string {
 	return strings.Replace(t.String()[:len("2006-01-02T15:04")], "T", " ", 1)
 }
 
-func printCoverage(out io.Writer, c *planner.Coverage) {
+func printCoverage(out io.Writer, c *coverage.Report) {
 	verdict := "Complete"
-	if c.Status != planner.Complete {
+	if c.Status != coverage.Complete {
 		verdict = strings.ToUpper(printable(string(c.Status)))
 	}
 	fmt.Fprintf(out, "%s: %d members, %d eligible, %d asked, %d answered.\n", verdict, c.Members, c.Eligible, c.Asked, c.Answered)

@@ -10,7 +10,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 )
 
 var errPartial = errors.New("the answer is partial: records that match may be missing")
@@ -81,10 +81,10 @@ func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Wri
 // outcome is nil only if every page is complete.
 func outcome(pages ...*client.Page) (err error) {
 	for _, page := range pages {
-		if page.Coverage.Status == planner.Refused {
+		if page.Coverage.Status == coverage.Refused {
 			return fmt.Errorf("refused: %s", page.Refusal)
 		}
-		if page.Coverage.Status != planner.Complete {
+		if page.Coverage.Status != coverage.Complete {
 			err = errPartial
 		}
 	}

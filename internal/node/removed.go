@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/wire"
@@ -21,9 +22,9 @@ import (
 func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *roster.Roster) planner.Result {
 	self := n.member.Self.Archive
 	// The archive that answers is counted, although the roster no longer has it.
-	coverage := planner.Coverage{Members: len(known.Members) + 1, Eligible: 1, Missing: []planner.Missing{}, AsOf: time.Now().UTC()}
+	report := coverage.Report{Members: len(known.Members) + 1, Eligible: 1, Missing: []coverage.Missing{}, AsOf: time.Now().UTC()}
 	if req.Explain {
-		coverage.EligibleArchives = []string{self}
+		report.EligibleArchives = []string{self}
 	}
 	var result planner.Result
 	var err error
@@ -37,22 +38,22 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 	if err != nil {
 		return planner.Result{Coverage: noneReached(known, self, req.Explain), Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
 	}
-	coverage.Status, coverage.Ratio, coverage.Asked, coverage.Answered = planner.Complete, 1, 1, 1
-	result.Coverage = coverage
+	report.Status, report.Ratio, report.Asked, report.Answered = coverage.Complete, 1, 1, 1
+	result.Coverage = report
 	return result
 }
 
 // noneReached is the coverage of a removed node's refusal. It has ruled nobody out, so every archive is missing, its own too.
-func noneReached(known *roster.Roster, self string, explain bool) planner.Coverage {
+func noneReached(known *roster.Roster, self string, explain bool) coverage.Report {
 	archives := []string{self}
 	for _, m := range known.Members {
 		if m.Archive != self {
 			archives = append(archives, m.Archive)
 		}
 	}
-	c := planner.Coverage{Status: planner.Refused, RosterInDoubt: true, Members: len(archives), Eligible: len(archives), AsOf: time.Now().UTC()}
+	c := coverage.Report{Status: coverage.Refused, RosterInDoubt: true, Members: len(archives), Eligible: len(archives), AsOf: time.Now().UTC()}
 	for _, archive := range archives {
-		c.Missing = append(c.Missing, planner.Missing{Archive: archive, Reason: planner.Unreachable})
+		c.Missing = append(c.Missing, coverage.Missing{Archive: archive, Reason: coverage.Unreachable})
 	}
 	if explain {
 		c.EligibleArchives = archives

@@ -17,7 +17,8 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -33,7 +34,7 @@ type Result struct {
 	Records int
 	// Partial is set if any page was, and Missing lists the archives that any page lacked.
 	Partial bool
-	Missing []planner.Missing
+	Missing []coverage.Missing
 
 	spool *os.File // one Feature a line
 	// took is how long the last page took.
@@ -111,9 +112,9 @@ func (r *Result) ask(ctx context.Context, node Searcher, search client.Search) (
 	const slack = 4
 	began, brief := time.Now(), search
 	defer func() { r.took = time.Since(began) }()
-	if brief.DeadlineMS = max(planner.DefaultDeadline, slack*r.took).Milliseconds(); brief.DeadlineMS < search.DeadlineMS {
+	if brief.DeadlineMS = max(ask.DefaultDeadline, slack*r.took).Milliseconds(); brief.DeadlineMS < search.DeadlineMS {
 		page, err := node.Search(ctx, brief)
-		if err != nil || page.Coverage.Status == planner.Complete || page.Coverage.Status == planner.Partial && r.Partial && len(r.unforeseen(page)) == 0 {
+		if err != nil || page.Coverage.Status == coverage.Complete || page.Coverage.Status == coverage.Partial && r.Partial && len(r.unforeseen(page)) == 0 {
 			return page, err
 		}
 	}
@@ -121,9 +122,9 @@ func (r *Result) ask(ctx context.Context, node Searcher, search client.Search) (
 }
 
 // unforeseen returns the archives that a page lacks, and that no page before it did.
-func (r *Result) unforeseen(page *client.Page) []planner.Missing {
-	return slices.DeleteFunc(slices.Clone(page.Coverage.Missing), func(m planner.Missing) bool {
-		return slices.ContainsFunc(r.Missing, func(known planner.Missing) bool { return known.Archive == m.Archive })
+func (r *Result) unforeseen(page *client.Page) []coverage.Missing {
+	return slices.DeleteFunc(slices.Clone(page.Coverage.Missing), func(m coverage.Missing) bool {
+		return slices.ContainsFunc(r.Missing, func(known coverage.Missing) bool { return known.Archive == m.Archive })
 	})
 }
 
@@ -134,9 +135,9 @@ func (r *Result) page(ctx context.Context, node Searcher, search *client.Search)
 		if err != nil {
 			return nil, err
 		}
-		refused, missing := page.Coverage.Status == planner.Refused, r.unforeseen(page)
+		refused, missing := page.Coverage.Status == coverage.Refused, r.unforeseen(page)
 		switch {
-		case page.Coverage.Status == planner.Complete:
+		case page.Coverage.Status == coverage.Complete:
 			search.Limit = min(2*search.Limit, query.MaxLimit)
 			return page, nil
 		case attempt < attempts && (refused || !r.Partial || len(missing) > 0):
@@ -155,7 +156,7 @@ func (r *Result) page(ctx context.Context, node Searcher, search *client.Search)
 }
 
 // ListMissing names each archive and its reason, to end a message with.
-func ListMissing(missing []planner.Missing) (text string) {
+func ListMissing(missing []coverage.Missing) (text string) {
 	for _, m := range missing {
 		text += fmt.Sprintf("; missing: %s (%s)", m.Archive, m.Reason)
 	}
@@ -182,11 +183,11 @@ func (r *Result) each(visit func(feature string) error) error {
 
 // coverage says, in JSON, whether the export is whole.
 func (r *Result) coverage() string {
-	status := planner.Complete
+	status := coverage.Complete
 	if r.Partial {
-		status = planner.Partial
+		status = coverage.Partial
 	}
-	text, _ := json.Marshal(map[string]any{"status": status, "missing": append([]planner.Missing{}, r.Missing...)}) // these types always encode
+	text, _ := json.Marshal(map[string]any{"status": status, "missing": append([]coverage.Missing{}, r.Missing...)}) // these types always encode
 	return string(text)
 }
 

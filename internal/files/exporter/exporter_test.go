@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -36,7 +37,7 @@ func newScanner(t *testing.T, count int) *scanner {
 
 func (n *scanner) Search(_ context.Context, s client.Search) (*client.Page, error) {
 	if n.asked = append(n.asked, s); s.DeadlineMS < n.needsMS {
-		return &client.Page{Coverage: planner.Coverage{Status: planner.Refused}}, nil
+		return &client.Page{Coverage: coverage.Report{Status: coverage.Refused}}, nil
 	}
 	q, err := query.ParseText(s.Q)
 	page := query.Page{Weights: query.Weights{IDF: []float32{0.5, 3}, MeanWords: 6}}
@@ -52,7 +53,7 @@ func (n *scanner) Search(_ context.Context, s client.Search) (*client.Page, erro
 		}
 	}
 	slices.SortFunc(hits, func(a, b planner.Hit) int { return a.Compare(b.Position) })
-	found := &client.Page{Coverage: planner.Coverage{Status: planner.Complete}}
+	found := &client.Page{Coverage: coverage.Report{Status: coverage.Complete}}
 	for _, hit := range hits[:min(len(hits), s.Limit)] {
 		found.Features = append(found.Features, record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, "http://node"))
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
 
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -63,11 +63,11 @@ func TestAColumnHasATypeThatHoldsAllItsValues(t *testing.T) {
 }
 
 func TestParquetMetadataHasTheShapesAndTheCoverage(t *testing.T) {
-	file := parquetOf(t, Result{Partial: true, Missing: []planner.Missing{{Archive: "b"}}},
+	file := parquetOf(t, Result{Partial: true, Missing: []coverage.Missing{{Archive: "b"}}},
 		`{"geometry":{"type":"Point","coordinates":[1,2,3]}}`, `{"geometry":null}`, `{"geometry":{"type":"LineString","coordinates":[[-4,5],[6,7]]}}`)
 	geo, _ := file.Lookup("geo")
-	coverage, _ := file.Lookup(coverageKey)
-	got := gjson.Get(geo, "columns.geometry.[geometry_types,bbox]").Raw + gjson.Get(coverage, "[status,missing.0.archive]").Raw
+	report, _ := file.Lookup(coverageKey)
+	got := gjson.Get(geo, "columns.geometry.[geometry_types,bbox]").Raw + gjson.Get(report, "[status,missing.0.archive]").Raw
 	if want := `[["LineString","Point Z"],[-4,2,6,7]]["partial","b"]`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}

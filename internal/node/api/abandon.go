@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/ask"
 )
 
 // resetPoll is how often a connection is looked at while its client may have left.
@@ -20,14 +20,14 @@ const resetPoll = 50 * time.Millisecond
 func whileWanted(r *http.Request, deadline time.Duration) (_ context.Context, done func()) {
 	ctx := context.WithoutCancel(r.Context())
 	c, ok := ctx.Value(clientKey{}).(*client)
-	if !ok || deadline <= planner.DefaultDeadline {
+	if !ok || deadline <= ask.DefaultDeadline {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(r.Context(), func() {
 		defer cancel()
 		if r.TLS != nil {
-			clock.Sleep(ctx, planner.DefaultDeadline)
+			clock.Sleep(ctx, ask.DefaultDeadline)
 			return
 		}
 		for listens := c.beginReply(ctx); listens; {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -94,7 +95,7 @@ func (p params) aggregation() (a *aggregation, page query.Page, err error) {
 // replyWithCounts sends an aggregation.
 func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) {
 	status, b := http.StatusOK, s.appendCounts(nil, result)
-	if result.Coverage.Status == planner.Refused {
+	if result.Coverage.Status == coverage.Refused {
 		status = http.StatusServiceUnavailable
 	}
 	write := func(w http.ResponseWriter, _ *http.Request) { send(w, status, jsonType, b) }
@@ -109,7 +110,7 @@ func (s *search) replyWithCounts(w http.ResponseWriter, result *planner.Result) 
 
 // appendCounts appends the whole of an aggregation's reply.
 func (s *search) appendCounts(b []byte, result *planner.Result) []byte {
-	refused := result.Coverage.Status == planner.Refused
+	refused := result.Coverage.Status == coverage.Refused
 	if b = append(b, `{"type":"AggregationCollection",`...); refused {
 		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
 	}

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"tidewater/internal/search/ask"
 
-	"tidewater/internal/search/planner"
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	// reservedDescriptors has room for those, as many again in service, a link to each of 1,000 members, and files.
 	reservedDescriptors = 16 << 10
 	// A connection that has lain for staleAfter is stale: an ordinary search on it has expired.
-	staleAfter = planner.DefaultDeadline
+	staleAfter = ask.DefaultDeadline
 	// releaseEvery is the pace at which stale connections are served. One takes a tenth of that or less,
 	// so several nodes that wake on one core leave time for the requests that can still be on time.
 	releaseEvery = 2 * time.Millisecond

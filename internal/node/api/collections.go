@@ -12,6 +12,8 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -29,7 +31,7 @@ func (s *server) isCollection(name string) bool {
 // provesUnknown reports whether a search of one name shows that no archive of that name holds a record. A newcomer
 // writes nothing while a member can be sure of an earlier roster, but one that is not ready may have forgotten a later.
 func (s *server) provesUnknown(result *planner.Result, name string) bool {
-	return result.Coverage.Status == planner.Complete && s.node.Ready() == nil && !s.isCollection(name)
+	return result.Coverage.Status == coverage.Complete && s.node.Ready() == nil && !s.isCollection(name)
 }
 
 func noCollection(name string) error {
@@ -66,7 +68,7 @@ func (s *server) collection(w http.ResponseWriter, r *http.Request) error {
 func (s *server) unlisted(r *http.Request, name string) error {
 	result := s.node.Search(context.WithoutCancel(r.Context()), planner.Request{
 		Query: query.All(), Archives: query.Archives{Only: []string{name}}, Page: query.Page{Limit: 1},
-		Deadline: planner.DefaultDeadline, MinCoverage: 1,
+		Deadline: ask.DefaultDeadline, MinCoverage: 1,
 	})
 	if s.provesUnknown(&result, name) {
 		return noCollection(name)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -15,7 +16,7 @@ const missingSize = 48
 // appendCoverage gives what json.Marshal would. An overloaded node mostly writes refusals, which are
 // little else than this. For 1,000 missing archives, BenchmarkCoverage takes 15 µs by hand,
 // and 94 µs and 41 KB of garbage with Marshal.
-func appendCoverage(b []byte, c *planner.Coverage) []byte {
+func appendCoverage(b []byte, c *coverage.Report) []byte {
 	if c.EligibleArchives != nil || c.Verdicts != nil {
 		explained, _ := json.Marshal(c) // it holds nothing that cannot be encoded
 		return append(b, explained...)
@@ -46,10 +47,10 @@ func appendCoverage(b []byte, c *planner.Coverage) []byte {
 }
 
 // nobodyAsked is the refusal of a search that was not planned, and so ruled nobody out.
-func nobodyAsked(known *roster.Roster, why planner.Reason, refusal string) *planner.Result {
-	c := planner.Coverage{Status: planner.Refused, Members: len(known.Members), Eligible: len(known.Members), AsOf: time.Now().UTC()}
+func nobodyAsked(known *roster.Roster, why coverage.Reason, refusal string) *planner.Result {
+	c := coverage.Report{Status: coverage.Refused, Members: len(known.Members), Eligible: len(known.Members), AsOf: time.Now().UTC()}
 	for _, m := range known.Members {
-		c.Missing = append(c.Missing, planner.Missing{Archive: m.Archive, Reason: why})
+		c.Missing = append(c.Missing, coverage.Missing{Archive: m.Archive, Reason: why})
 	}
 	return &planner.Result{Coverage: c, Refusal: refusal}
 }

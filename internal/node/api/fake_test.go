@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -48,10 +49,10 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	defer n.mu.Unlock()
 	n.last = req
 	if n.trouble != nil {
-		missing := []planner.Missing{{Archive: "a0000", Reason: planner.TimedOut}}
-		return planner.Result{Refusal: n.trouble.Error(), Coverage: planner.Coverage{Status: planner.Refused, Missing: missing}}
+		missing := []coverage.Missing{{Archive: "a0000", Reason: coverage.TimedOut}}
+		return planner.Result{Refusal: n.trouble.Error(), Coverage: coverage.Report{Status: coverage.Refused, Missing: missing}}
 	}
-	result := planner.Result{Coverage: planner.Coverage{Status: planner.Complete}, Weights: req.Page.Weights}
+	result := planner.Result{Coverage: coverage.Report{Status: coverage.Complete}, Weights: req.Page.Weights}
 	if req.Page.Order == query.Relevance && req.Page.After == nil {
 		result.Weights = query.Weights{IDF: slices.Repeat([]float32{2.5}, len(req.Query.ScoredWords())), MeanWords: 7}
 	}
@@ -71,7 +72,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 	}
 	for _, hit := range result.Hits {
 		if !req.Memory.Take(len(hit.Body)) {
-			return planner.Result{Refusal: "no room", Coverage: planner.Coverage{Status: planner.Refused}}
+			return planner.Result{Refusal: "no room", Coverage: coverage.Report{Status: coverage.Refused}}
 		}
 	}
 	return result

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -28,7 +29,7 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 	switch {
 	case len(result.Hits) > 0 && time.Now().After(s.expires): // a refusal tells more than hanging up would
 		return s.reply(w, result.Withheld(), buffer)
-	case result.Coverage.Status == planner.Refused:
+	case result.Coverage.Status == coverage.Refused:
 		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
 	case len(page) < largeReply:
 		s.sendUnlessExpired(w, result, func() { send(w, http.StatusOK, geoJSONType, page) })
@@ -68,7 +69,7 @@ func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []by
 func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 	b = append(b, `{"type":"FeatureCollection",`...)
 	switch {
-	case result.Coverage.Status == planner.Refused:
+	case result.Coverage.Status == coverage.Refused:
 		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
 	case s.Page.Count:
 		b = append(strconv.AppendInt(append(b, `"numberMatched":`...), result.Count, 10), ',')

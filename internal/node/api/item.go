@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -50,7 +51,7 @@ func (s *server) find(ctx context.Context, req planner.Request, archive, id stri
 	switch result := s.node.Search(ctx, req); {
 	case len(result.Hits) > 0:
 		return result.Hits[0], nil
-	case known && result.Coverage.Status == planner.Complete, s.provesUnknown(&result, archive):
+	case known && result.Coverage.Status == coverage.Complete, s.provesUnknown(&result, archive):
 		return planner.Hit{}, noRecord(archive, id)
 	case len(result.Coverage.Missing) > 0:
 		m := result.Coverage.Missing[0]

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -40,7 +41,7 @@ func (r requestLog) LogValue() slog.Value {
 	return slog.StringValue(text)
 }
 
-type missingLog []planner.Missing
+type missingLog []coverage.Missing
 
 func (missing missingLog) LogValue() slog.Value {
 	var names []string

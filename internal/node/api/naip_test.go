@@ -15,7 +15,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
@@ -84,11 +84,11 @@ func TestRealItemsAgreeWithAScanFromEveryNode(t *testing.T) {
 			}
 		}
 		for _, n := range c.Nodes {
-			got, coverage := searchAll(t, client.Client{URL: n.URL}, trial.search)
+			got, report := searchAll(t, client.Client{URL: n.URL}, trial.search)
 			if !slices.Equal(got, want) {
 				t.Fatalf("%s from %s: got %d items, want %d:\n%v\n%v", trial.name, n.Archive, len(got), len(want), got, want)
 			}
-			found, ruledOut = found+len(got), ruledOut+coverage.Members-coverage.Eligible
+			found, ruledOut = found+len(got), ruledOut+report.Members-report.Eligible
 		}
 	}
 	if t.Logf("%d items found, %d nodes ruled out", found, ruledOut); found == 0 || ruledOut == 0 {
@@ -127,12 +127,12 @@ func boxTrials(items []scanned) (trials []trial) {
 	return append(trials, trial{"everything", client.Search{}, func(scanned) bool { return true }})
 }
 
-func searchAll(t *testing.T, node client.Client, search client.Search) (ids []string, coverage planner.Coverage) {
+func searchAll(t *testing.T, node client.Client, search client.Search) (ids []string, report coverage.Report) {
 	t.Helper()
 	search.Limit, search.Count, search.DeadlineMS = 37, true, 10_000
 	for {
 		page := must(node.Search(t.Context(), search))
-		if page.Coverage.Status != planner.Complete {
+		if page.Coverage.Status != coverage.Complete {
 			t.Fatalf("coverage %+v", page.Coverage)
 		}
 		for _, feature := range page.Features {

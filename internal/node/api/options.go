@@ -16,7 +16,7 @@ const defaultLimit = 10
 
 // options reads how a search is to be run, whatever it looks for.
 func (p params) options() (req planner.Request, err error) {
-	deadline, errDeadline := p.integer("deadline_ms", int(planner.DefaultDeadline.Milliseconds()), 1)
+	deadline, errDeadline := p.integer("deadline_ms", int(ask.DefaultDeadline.Milliseconds()), 1)
 	fanout, errFanout := p.integer("max_fanout", -1, 0)
 	explain, errExplain := p.flag("explain")
 	if err := cmp.Or(errDeadline, errFanout, errExplain); err != nil {

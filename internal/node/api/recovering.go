@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/vfs"
 )
@@ -70,12 +71,12 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 
 // stillRecovering is the refusal of a node that has no links.
 func stillRecovering(known *roster.Roster, self string, explain bool) *planner.Result {
-	result := nobodyAsked(known, planner.Unreachable, "this node is recovering, and /readyz says why; ask another node")
+	result := nobodyAsked(known, coverage.Unreachable, "this node is recovering, and /readyz says why; ask another node")
 	c := &result.Coverage
 	c.RosterInDoubt = true
 	for i, m := range c.Missing {
 		if m.Archive == self {
-			c.Missing[i].Reason = planner.Recovering
+			c.Missing[i].Reason = coverage.Recovering
 		}
 	}
 	if explain {
@@ -85,7 +86,7 @@ func stillRecovering(known *roster.Roster, self string, explain bool) *planner.R
 }
 
 // listEligible explains a refusal in which every eligible archive is missing.
-func listEligible(c *planner.Coverage) {
+func listEligible(c *coverage.Report) {
 	for _, m := range c.Missing {
 		c.EligibleArchives = append(c.EligibleArchives, m.Archive)
 	}

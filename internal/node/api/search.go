@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -49,7 +50,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	switch err := receive(w, r, account, buffer, maxSearchSize); {
 	case errors.Is(err, errNoRoom):
 		account.Release()
-		refusal := nobodyAsked(chain.Current(), planner.OverBudget, err.Error()+"; try again shortly, or ask another node")
+		refusal := nobodyAsked(chain.Current(), coverage.OverBudget, err.Error()+"; try again shortly, or ask another node")
 		listEligible(&refusal.Coverage) // explain may be in the body, which is not parsed
 		s.logRefusal(r, refusal)
 		w.Header().Set("Connection", "close")
@@ -77,7 +78,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	} else {
 		result = asked.reply(w, result, buffer)
 	}
-	if result.Coverage.Status == planner.Refused {
+	if result.Coverage.Status == coverage.Refused {
 		s.logRefusal(r, result)
 	}
 	return nil

@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/tidwall/gjson"
+	"tidewater/internal/search/coverage"
 
-	"tidewater/internal/search/planner"
+	"github.com/tidwall/gjson"
 )
 
 // Search is the body of a search. Zero members take the node's defaults, except
@@ -44,8 +44,8 @@ type Search struct {
 type Page struct {
 	Features []json.RawMessage
 	Matched  *int64
-	Coverage planner.Coverage
-	// Refusal says why, if the coverage's status is planner.Refused.
+	Coverage coverage.Report
+	// Refusal says why, if the coverage's status is coverage.Refused.
 	Refusal string
 	// Next is the cursor of the next page, or empty on the last.
 	Next string

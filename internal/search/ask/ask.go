@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// DefaultDeadline is the time allowed for a search that names none.
+	DefaultDeadline = 750 * time.Millisecond
 	// MaxDeadline is the longest that any search may run.
 	MaxDeadline = 10 * time.Second
 	// Grace is how long after its deadline a planner may still return records.

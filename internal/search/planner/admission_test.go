@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -25,9 +26,9 @@ func (w *world) completes(from, to int) (n int) {
 		req.Archives.Only = append(req.Archives.Only, o.archive)
 	}
 	for range 200 {
-		if r, _ := w.search(req); r.Coverage.Status == Complete {
+		if r, _ := w.search(req); r.Coverage.Status == coverage.Complete {
 			n++
-		} else if c := r.Coverage; c.Asked > 0 || c.Missing[0].Reason != OverBudget {
+		} else if c := r.Coverage; c.Asked > 0 || c.Missing[0].Reason != coverage.OverBudget {
 			w.t.Fatalf("refused with %+v", c)
 		}
 	}
@@ -92,7 +93,7 @@ func TestASearchThatWillBeRefusedOpensNoManifests(t *testing.T) {
 	req.Explain = false
 	r, _ := w.search(req)
 	// Only the planner has been ruled out, by its own summary.
-	if c := r.Coverage; c.Status != Refused || c.Eligible != len(w.owners)-1 || c.Asked+w.probes > 0 || c.Missing[0].Reason != OverBudget {
+	if c := r.Coverage; c.Status != coverage.Refused || c.Eligible != len(w.owners)-1 || c.Asked+w.probes > 0 || c.Missing[0].Reason != coverage.OverBudget {
 		t.Errorf("%s with %d eligible, after %d asks and %d probes", c.Status, c.Eligible, c.Asked, w.probes)
 	}
 	if explained.Coverage.Eligible >= r.Coverage.Eligible {
@@ -108,9 +109,9 @@ func TestASearchThatTakesAPartialAnswerAsksFewerUnderAPrice(t *testing.T) {
 		w.planner.cfg.Admission.Heard(w.now.Mono, 1, 4)
 		w.planner.cfg.Admission.Heard(w.now.Mono, 2, 4)
 		switch r, _ := w.search(w.request("dune", 20)); {
-		case r.Coverage.Status == Refused || r.Coverage.Asked < 16:
+		case r.Coverage.Status == coverage.Refused || r.Coverage.Asked < 16:
 			t.Fatalf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)
-		case r.Coverage.Status == Partial && r.Coverage.Missing[0].Reason == OverBudget:
+		case r.Coverage.Status == coverage.Partial && r.Coverage.Missing[0].Reason == coverage.OverBudget:
 			partial++
 		}
 	}
@@ -120,7 +121,7 @@ func TestASearchThatTakesAPartialAnswerAsksFewerUnderAPrice(t *testing.T) {
 }
 
 func TestALongSearchThatIsGivenUpCancelsItsOpenAsks(t *testing.T) {
-	for deadline, want := range map[time.Duration]int{DefaultDeadline: 0, ask.MaxDeadline: 1} {
+	for deadline, want := range map[time.Duration]int{ask.DefaultDeadline: 0, ask.MaxDeadline: 1} {
 		w := crowd(t)
 		req := w.request("dune", 20)
 		req.Deadline, req.Archives.Only = deadline, []string{"a0001", "a0002"}

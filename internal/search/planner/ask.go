@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -197,14 +198,14 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 }
 
 // onFailure keeps any earlier reply, which may yet turn out to suffice.
-func (a *asker) onFailure(subject int, why Reason) {
+func (a *asker) onFailure(subject int, why coverage.Reason) {
 	e := a.exchanges[subject]
 	e.pending, e.reason = false, cmp.Or(e.reason, why)
-	a.oversize = a.oversize || why == OverBudget
+	a.oversize = a.oversize || why == coverage.OverBudget
 }
 
 // drop gives a target up for good. The page is then exact over the others.
-func (a *asker) drop(e *exchange, why Reason) {
+func (a *asker) drop(e *exchange, why coverage.Reason) {
 	a.stale = a.stale || e.answered
 	e.dropped, e.answered, e.pending, e.reason = true, false, false, cmp.Or(e.reason, why)
 	a.Memory.Give(e.bytes) // so that one member's replies do not crowd out the others'
@@ -213,8 +214,8 @@ func (a *asker) drop(e *exchange, why Reason) {
 
 // condemn drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.
 func (a *asker) condemn(e *exchange) {
-	e.reason, e.bound = Failed, unbounded
-	a.drop(e, Failed)
+	e.reason, e.bound = coverage.Failed, unbounded
+	a.drop(e, coverage.Failed)
 }
 
 // checkPage checks the records of a page that are here, until the work of the step comes
@@ -249,7 +250,7 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 		switch {
 		case e.pending:
 		case e.reason != "" || e.rounds >= maxRounds && !e.full:
-			a.drop(e, Failed)
+			a.drop(e, coverage.Failed)
 		case lacks && (e.full || e.got.bytes > 0):
 			large = append(large, e)
 		case e.rounds == 1 && lacks:
@@ -285,7 +286,7 @@ func (a *asker) insure(now time.Duration) bool {
 func (a *asker) conclude(o *outcome, tooLate bool) {
 	for _, e := range a.exchanges {
 		if tooLate {
-			a.drop(e, TimedOut)
+			a.drop(e, coverage.TimedOut)
 		}
 	}
 	for a.work = 0; a.stale || !a.dropFlaws(); {
@@ -307,7 +308,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 func (a *asker) dropFlaws() bool {
 	if a.checkPage(&a.page, lastBytes); !a.stale {
 		for _, e := range a.page.flaws(a.exchanges, answered) {
-			a.drop(e, TimedOut)
+			a.drop(e, coverage.TimedOut)
 		}
 	}
 	return !a.stale

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -63,7 +64,7 @@ func (g *rig) send(now time.Duration, to wire.NodeID, subject int, _ bool, req a
 }
 
 func pageOf(limit int) Request {
-	return Request{Query: &query.Query{Op: query.Word, Words: []string{"dune"}}, Page: query.Page{Limit: limit}, Deadline: DefaultDeadline, MaxFanout: -1, Explain: true}
+	return Request{Query: &query.Query{Op: query.Word, Words: []string{"dune"}}, Page: query.Page{Limit: limit}, Deadline: ask.DefaultDeadline, MaxFanout: -1, Explain: true}
 }
 
 func (g *rig) run(req Request) (r Result, took time.Duration) {
@@ -115,9 +116,9 @@ func (g *rig) answer(a *asker, open openAsk) {
 	switch {
 	case o.paused:
 	case reply.Status != ask.OK:
-		a.onFailure(open.subject, Busy)
+		a.onFailure(open.subject, coverage.Busy)
 	case a.onReply(open.subject, &reply) != nil:
-		a.onFailure(open.subject, Failed)
+		a.onFailure(open.subject, coverage.Failed)
 	}
 }
 
@@ -174,8 +175,8 @@ func TestOutrankedPagesEqualOneIndex(t *testing.T) {
 		g, req := randomRig(t, seed)
 		for range 5 {
 			r, took := g.run(req)
-			calm := req.MaxFanout < 0 && req.Deadline == DefaultDeadline
-			if err := judge(req, r, g.owners); err != nil || took > req.Deadline || seed%2 == 0 && calm && r.Coverage.Status != Complete {
+			calm := req.MaxFanout < 0 && req.Deadline == ask.DefaultDeadline
+			if err := judge(req, r, g.owners); err != nil || took > req.Deadline || seed%2 == 0 && calm && r.Coverage.Status != coverage.Complete {
 				t.Fatalf("seed %d, after %v: %v; %+v", seed, took, err, r.Coverage)
 			}
 			near := !slices.ContainsFunc(g.owners, func(o *owner) bool { return o.link.RTT > cheapTrip })
@@ -217,7 +218,7 @@ func TestAPageAsksOnlyThoseThatCanReachIt(t *testing.T) {
 			o.link.RTT = rtt
 		}
 		r, took := g.search(pageOf(10))
-		if c := r.Coverage; c.Status != Complete || c.Asked > most || c.Outranked < 100-most || c.Ratio != 1 || took != rtt {
+		if c := r.Coverage; c.Status != coverage.Complete || c.Asked > most || c.Outranked < 100-most || c.Ratio != 1 || took != rtt {
 			t.Errorf("at %v, after %v: %+v", rtt, took, c)
 		}
 	}
@@ -252,12 +253,12 @@ func TestAnOutrankedMemberIsNeverWaitedFor(t *testing.T) {
 	req := pageOf(9)
 	req.MinCoverage, req.Deadline = 1, ask.MaxDeadline
 	r, took := g.search(req)
-	if c := r.Coverage; c.Status != Complete || g.owners[3].asks > 1 || !slices.Contains(c.OutrankedArchives, "a0003") || took > time.Millisecond {
+	if c := r.Coverage; c.Status != coverage.Complete || g.owners[3].asks > 1 || !slices.Contains(c.OutrankedArchives, "a0003") || took > time.Millisecond {
 		t.Errorf("after %v: %+v", took, c)
 	}
 	req.Page.Limit = 10
 	r, _ = g.search(req)
-	wantMissing(t, r, Refused, "a0003 timeout")
+	wantMissing(t, r, coverage.Refused, "a0003 timeout")
 }
 
 func TestAPageFilledExactlyLinksOnOnlyIfSomebodyIsOutranked(t *testing.T) {
@@ -310,7 +311,7 @@ func TestTheFloorFallsWithTheArchiveThatSetIt(t *testing.T) {
 				return best
 			}
 			r, _ := g.search(pageOf(30))
-			if wantMissing(t, r, []Status{Complete, Partial}[len(c.want)], c.want...); o.asks != 2 || g.owners[0].asks != 2 || g.owners[1].asks != 1 {
+			if wantMissing(t, r, []coverage.Status{coverage.Complete, coverage.Partial}[len(c.want)], c.want...); o.asks != 2 || g.owners[0].asks != 2 || g.owners[1].asks != 1 {
 				t.Errorf("asked %d times, a member that was cut %d, and one that was outranked %d", o.asks, g.owners[0].asks, g.owners[1].asks)
 			}
 		})
@@ -320,15 +321,15 @@ func TestTheFloorFallsWithTheArchiveThatSetIt(t *testing.T) {
 func TestMaxFanoutLimitsTheAsksAndNotTheEligible(t *testing.T) {
 	g, req := ladder(t, 100), pageOf(10)
 	req.MinCoverage, req.MaxFanout = 1, 4
-	if r, _ := g.search(req); r.Coverage.Status != Complete || r.Coverage.Eligible != 100 {
+	if r, _ := g.search(req); r.Coverage.Status != coverage.Complete || r.Coverage.Eligible != 100 {
 		t.Errorf("%+v", r.Coverage)
 	}
 	req.MaxFanout = 3
-	if r, _ := g.search(req); r.Coverage.Status != Refused || r.Coverage.Missing[0].Reason != OverBudget || r.Coverage.Asked != 3 {
+	if r, _ := g.search(req); r.Coverage.Status != coverage.Refused || r.Coverage.Missing[0].Reason != coverage.OverBudget || r.Coverage.Asked != 3 {
 		t.Errorf("%s: %+v", r.Refusal, r.Coverage)
 	}
 	req.MaxFanout, req.Page.Count = 99, true
-	if r, _ := g.search(req); r.Coverage.Status != Refused || r.Coverage.Asked != 0 {
+	if r, _ := g.search(req); r.Coverage.Status != coverage.Refused || r.Coverage.Asked != 0 {
 		t.Errorf("with a count: %+v", r.Coverage)
 	}
 }

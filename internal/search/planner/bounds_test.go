@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 )
@@ -48,7 +49,7 @@ func TestOnlyAManifestThatCountsCanOutrankItsOwner(t *testing.T) {
 	w.search(req)
 	w.owners[1].paused = true
 	r, _ = w.search(req)
-	wantMissing(t, r, Partial, "a0001 timeout")
+	wantMissing(t, r, coverage.Partial, "a0001 timeout")
 }
 
 func TestThePlannersOwnNewestWriteIsNeverOutranked(t *testing.T) {

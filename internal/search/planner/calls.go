@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -33,8 +34,8 @@ type call struct {
 	spare   bool // the other has yet to be asked
 	silent  bool
 	hedgeAt time.Duration
-	twin    int    // the call to the other, or noTwin
-	why     Reason // it failed for
+	twin    int             // the call to the other, or noTwin
+	why     coverage.Reason // it failed for
 }
 
 const noTwin = -1
@@ -100,7 +101,7 @@ func (cs *calls) transmit(now time.Duration, c *call) bool {
 func (cs *calls) patience(now time.Duration, id wire.NodeID, r route, silent bool) time.Duration {
 	trips := 2*r.RTT + 6*cs.job.lag
 	switch {
-	case id == cs.cfg.Self, r.State != wire.Down && cs.job.Deadline > DefaultDeadline:
+	case id == cs.cfg.Self, r.State != wire.Down && cs.job.Deadline > ask.DefaultDeadline:
 		return never
 	case silent && r.down():
 		return now
@@ -119,7 +120,7 @@ func (cs *calls) deliver(now time.Duration, to stage) {
 		if e := &cs.spare[i]; e.linkDown {
 			cs.linkBroke(now, e.from)
 		} else if c := &cs.list[e.reply.ID&callMask]; c.open && e.noRoom {
-			cs.fail(c, OverBudget)
+			cs.fail(c, coverage.OverBudget)
 		} else if c.open {
 			cs.receive(c, &e.reply)
 		}
@@ -140,7 +141,7 @@ func (cs *calls) forget() {
 // cancel tells the members that have yet to reply that the search is over. That costs
 // a message each, so it is done only if they could work on for longer than an ordinary search.
 func (cs *calls) cancel(now time.Duration) {
-	if cs.job.deadline-now <= DefaultDeadline {
+	if cs.job.deadline-now <= ask.DefaultDeadline {
 		return
 	}
 	for i := range cs.list {
@@ -158,20 +159,20 @@ func (cs *calls) receive(c *call, reply *ask.Reply) {
 		case err == nil:
 			cs.settle(c)
 		case errors.Is(err, wire.ErrUnsupported):
-			cs.fail(c, Unsupported)
+			cs.fail(c, coverage.Unsupported)
 		default:
 			cs.blame(c.to, err)
 			cs.settle(c)
-			cs.stage.onFailure(c.subject, Failed)
+			cs.stage.onFailure(c.subject, coverage.Failed)
 		}
 	case ask.Busy:
-		cs.fail(c, Busy)
+		cs.fail(c, coverage.Busy)
 	case ask.Recovering:
-		cs.fail(c, Recovering)
+		cs.fail(c, coverage.Recovering)
 	case ask.Unsupported:
-		cs.fail(c, Unsupported)
+		cs.fail(c, coverage.Unsupported)
 	default:
-		cs.fail(c, Failed)
+		cs.fail(c, coverage.Failed)
 	}
 }
 
@@ -197,11 +198,11 @@ func (cs *calls) linkBroke(now time.Duration, peer wire.NodeID) {
 	}
 }
 
-func unreachable(link wire.Link) Reason {
+func unreachable(link wire.Link) coverage.Reason {
 	if link.Unsupported {
-		return Unsupported
+		return coverage.Unsupported
 	}
-	return Unreachable
+	return coverage.Unreachable
 }
 
 func (cs *calls) expire(now time.Duration) {
@@ -239,7 +240,7 @@ func (cs *calls) stopWaiting(now time.Duration, c *call) {
 	if !c.cold && now-c.sent >= min(stallAfter+2*c.rtt, c.expires-c.sent) {
 		cs.peers.stall(c.to, c.sent)
 	}
-	cs.fail(c, TimedOut)
+	cs.fail(c, coverage.TimedOut)
 }
 
 // settle closes a call, and its twin.
@@ -249,7 +250,7 @@ func (cs *calls) settle(c *call) {
 	}
 }
 
-func (cs *calls) fail(c *call, why Reason) {
+func (cs *calls) fail(c *call, why coverage.Reason) {
 	c.open = false
 	if why, goesOn := cs.failOver(int(c.request.ID&callMask), why); !goesOn {
 		cs.stage.onFailure(c.subject, why)

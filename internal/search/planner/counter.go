@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
 const (
@@ -137,7 +138,7 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 		}
 	}
 	if !c.Memory.Take(bytes) {
-		c.onFailure(subject, OverBudget)
+		c.onFailure(subject, coverage.OverBudget)
 		return nil
 	}
 	e.count, e.tables, e.bytes, e.sameRoster = count, tables, bytes, e.sameRoster || c.roster.Includes(reply.Roster)
@@ -147,9 +148,9 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 	return nil
 }
 
-func (c *counter) onFailure(subject int, why Reason) {
+func (c *counter) onFailure(subject int, why coverage.Reason) {
 	e := &c.members[subject]
-	e.reason, c.pending, c.oversize = cmp.Or(e.reason, why), c.pending-1, c.oversize || why == OverBudget
+	e.reason, c.pending, c.oversize = cmp.Or(e.reason, why), c.pending-1, c.oversize || why == coverage.OverBudget
 }
 
 // sum adds a reply's buckets to the sums, or takes them off.

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
 func countBy(q *query.Query, g *bucket.Grouping, owners ...*owner) *bucket.Counter {
@@ -46,7 +47,7 @@ func (w *world) aggregate(req Request) Result {
 	w.t.Helper()
 	r := w.run(req).Finish(w.now)
 	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
-		return slices.ContainsFunc(r.Coverage.Missing, func(m Missing) bool { return m.Archive == o.archive })
+		return slices.ContainsFunc(r.Coverage.Missing, func(m coverage.Missing) bool { return m.Archive == o.archive })
 	})
 	if want := len(scan(req.Query, query.Page{}, present...)); int(r.Count) != want || len(r.Counts.Archives) != len(present) {
 		w.t.Fatalf("%d matches in %d archives, want %d in %d", r.Count, len(r.Counts.Archives), want, len(present))
@@ -62,12 +63,12 @@ func (w *world) aggregate(req Request) Result {
 
 func TestBucketsAreExactThoughRepliesAreCut(t *testing.T) {
 	w, req := tagged(t)
-	wantMissing(t, w.aggregate(req), Complete)
+	wantMissing(t, w.aggregate(req), coverage.Complete)
 	if asks := []int{w.owners[2].asks, w.owners[3].asks}; !slices.Equal(asks, []int{1, 2}) {
 		t.Errorf("asks: %v", asks)
 	}
 	w.owners[4].delay, w.owners[5].delay = 600*time.Millisecond, 600*time.Millisecond // after the keys are fixed, and too late to ask again
-	wantMissing(t, w.aggregate(req), Partial, "a0004 timeout")
+	wantMissing(t, w.aggregate(req), coverage.Partial, "a0004 timeout")
 }
 
 func TestAFailureSpoilsOnlyItsOwnBuckets(t *testing.T) {
@@ -97,16 +98,16 @@ func TestAFailureSpoilsOnlyItsOwnBuckets(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, req := tagged(t)
 			w.owners[6].alter = c.alter
-			wantMissing(t, w.aggregate(req), Partial, "a0006 "+c.want)
+			wantMissing(t, w.aggregate(req), coverage.Partial, "a0006 "+c.want)
 		})
 	}
 	w, req := tagged(t)
 	w.owners[3].before = func(round int) { w.owners[3].paused = round == 2 }
-	wantMissing(t, w.aggregate(req), Partial, "a0003 timeout")
+	wantMissing(t, w.aggregate(req), coverage.Partial, "a0003 timeout")
 }
 
 func TestBucketsAreChargedToTheSearchsMemory(t *testing.T) {
 	w, req := tagged(t)
 	req.Memory = memory.NewBudget(60 << 10).Open()
-	wantMissing(t, w.aggregate(req), Partial, "a0003 budget", "a0004 budget")
+	wantMissing(t, w.aggregate(req), coverage.Partial, "a0003 budget", "a0004 budget")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 )
 
@@ -34,14 +35,14 @@ func ratio(covered, eligible int) float64 {
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
 	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage
-	*c = Coverage{
-		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []Missing{},
+	*c = coverage.Report{
+		Members: len(j.roster.Members) + len(p.strangers), Eligible: p.eligible(), Missing: []coverage.Missing{},
 		AsOf: time.UnixMicro(j.start.Add(-p.oldest).Wall).UTC(),
 	}
 	if len(r.Hits) > 0 { // only records can expire
-		r.covered = make([]Missing, 0, len(p.targets))
+		r.covered = make([]coverage.Missing, 0, len(p.targets))
 	} else if o.overloaded {
-		c.Missing = make([]Missing, 0, c.Eligible)
+		c.Missing = make([]coverage.Missing, 0, c.Eligible)
 	}
 	confirmed := p.confirmed
 	for i := range p.targets {
@@ -54,11 +55,11 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 				continue
 			}
 		}
-		t.reason = cmp.Or(t.reason, TimedOut)
-		*list = append(*list, Missing{Archive: t.archive, Reason: t.reason, Stale: t.silent && (t.manifest == nil || rulesOut(t.manifest))})
+		t.reason = cmp.Or(t.reason, coverage.TimedOut)
+		*list = append(*list, coverage.Missing{Archive: t.archive, Reason: t.reason, Stale: t.silent && (t.manifest == nil || rulesOut(t.manifest))})
 	}
 	for _, archive := range p.strangers {
-		c.Missing = append(c.Missing, Missing{Archive: archive, Reason: Unreachable})
+		c.Missing = append(c.Missing, coverage.Missing{Archive: archive, Reason: coverage.Unreachable})
 	}
 	c.Ratio = ratio(c.Answered+c.Outranked, c.Eligible)
 	c.RosterInDoubt = !p.closed && (p.disputed || confirmed < roster.Half(len(j.roster.Members)))
@@ -71,14 +72,14 @@ func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool
 	switch refusal := refusal(&j.Request, c, o); {
 	case refusal != "":
 		j.stats.Refused.Add(1)
-		c.Status = Refused
+		c.Status = coverage.Refused
 		return Result{Coverage: *c, Refusal: refusal}
 	case len(c.Missing) > 0 || c.RosterInDoubt:
 		j.stats.Partial.Add(1)
-		c.Status = Partial
+		c.Status = coverage.Partial
 	default:
 		j.stats.Complete.Add(1)
-		c.Status = Complete
+		c.Status = coverage.Complete
 	}
 	return r
 }
@@ -91,7 +92,7 @@ func one(counts bool) int {
 }
 
 // refusal returns why a search is refused, or "" if it is not.
-func refusal(req *Request, c *Coverage, o *outcome) string {
+func refusal(req *Request, c *coverage.Report, o *outcome) string {
 	switch short := c.Ratio < req.MinCoverage; {
 	case o.overloaded && (short || c.Asked == 0):
 		return fmt.Sprintf("the network is overloaded, and this search may need %d archives; try again shortly, or narrow it", c.Eligible)

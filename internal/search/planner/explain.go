@@ -5,13 +5,14 @@ import (
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
 // verdicts says why the members that are not eligible were ruled out.
 type verdicts struct {
-	counts RuledOut
+	counts coverage.RuledOut
 	// why has an entry for each member that the request asked about.
 	why map[wire.NodeID]string
 }
@@ -64,7 +65,7 @@ func (v *verdicts) byManifest(id wire.NodeID, cause manifest.Cause) {
 }
 
 // explain fills in what the request asked to have explained.
-func explain(c *Coverage, j *job, p *plan, probes int) {
+func explain(c *coverage.Report, j *job, p *plan, probes int) {
 	if j.Explain {
 		c.RuledOut, c.Probes = new(p.ruledOut.counts), probes
 		c.EligibleArchives = append([]string{}, p.strangers...)

@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/transport/wire"
 )
@@ -69,13 +70,13 @@ func TestABuggyMembersRecordsNeverReachAPage(t *testing.T) {
 			req := w.request("dune", 20)
 			req.Query, req.Page.Order = query.All(req.Query, c.also), c.order
 			if c.sound {
-				if r := w.run(req).Finish(w.now); r.Coverage.Status != Complete || r.Hits[0].ID != "x" || w.blamed != nil {
+				if r := w.run(req).Finish(w.now); r.Coverage.Status != coverage.Complete || r.Hits[0].ID != "x" || w.blamed != nil {
 					t.Errorf("blamed %v: %+v", w.blamed, r.Coverage)
 				}
 				return
 			}
 			r, _ := w.search(req)
-			if wantMissing(t, r, Partial, "a0007 error"); !slices.Equal(w.blamed, []string{"a0007"}) || w.planner.Stats.BadReplies.Load() != 1 {
+			if wantMissing(t, r, coverage.Partial, "a0007 error"); !slices.Equal(w.blamed, []string{"a0007"}) || w.planner.Stats.BadReplies.Load() != 1 {
 				t.Errorf("blamed %v", w.blamed)
 			}
 		})
@@ -93,7 +94,7 @@ func TestAnotherReleaseIsUnsupportedAndNotBlamed(t *testing.T) {
 			w := crowd(t)
 			spoil(w.owners[7])
 			r, _ := w.search(w.request("dune", 20))
-			if wantMissing(t, r, Partial, "a0007 unsupported"); w.blamed != nil {
+			if wantMissing(t, r, coverage.Partial, "a0007 unsupported"); w.blamed != nil {
 				t.Errorf("blamed %v", w.blamed)
 			}
 		})
@@ -119,7 +120,7 @@ func TestOneMembersStatisticsCannotRefuseOrSwayASearch(t *testing.T) {
 		req := w.request("dune OR tern", 5)
 		req.Page.Order, req.MinCoverage = query.Relevance, 1
 		r, _ := w.search(req)
-		if r.Coverage.Status != Complete || r.Hits[0].ID != "c" || slices.ContainsFunc(w.blamed, func(a string) bool { return a != w.owners[liar].archive }) {
+		if r.Coverage.Status != coverage.Complete || r.Hits[0].ID != "c" || slices.ContainsFunc(w.blamed, func(a string) bool { return a != w.owners[liar].archive }) {
 			t.Fatalf("%+v from member %d: blamed %v, %+v", stats, liar, w.blamed, r.Coverage)
 		}
 		return r.Weights
@@ -151,7 +152,7 @@ func TestAPausedBystanderHardlyDelaysASearchByRelevance(t *testing.T) {
 	w.owners[2].paused = true
 	req := w.request("dune", 5)
 	req.Page.Order, req.Deadline = query.Relevance, ask.MaxDeadline
-	if r, took := w.search(req); r.Coverage.Status != Complete || took > 2*statsWait {
+	if r, took := w.search(req); r.Coverage.Status != coverage.Complete || took > 2*statsWait {
 		t.Errorf("after %v: %+v", took, r.Coverage)
 	}
 }
@@ -161,13 +162,13 @@ func TestASearchThatRaisesItsDeadlineWaitsForAConnectedMember(t *testing.T) {
 	slow, req := w.owners[5], w.request("dune", 20)
 	slow.delay = 2 * time.Second
 	r, _ := w.search(req)
-	wantMissing(t, r, Partial, "a0005 timeout")
+	wantMissing(t, r, coverage.Partial, "a0005 timeout")
 	req.Deadline = 5 * time.Second
 	r, _ = w.search(req)
-	wantMissing(t, r, Complete)
+	wantMissing(t, r, coverage.Complete)
 	slow.paused, slow.link.State = true, wire.Down
 	r, took := w.search(req)
-	if wantMissing(t, r, Partial, "a0005 unreachable"); took > 100*time.Millisecond {
+	if wantMissing(t, r, coverage.Partial, "a0005 unreachable"); took > 100*time.Millisecond {
 		t.Errorf("waited %v for a member with no connection", took)
 	}
 }

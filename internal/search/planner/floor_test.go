@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
 // led is a crowd whose manifests show that member 7 is the largest. Member 9 has three of the newest twenty.
@@ -31,7 +32,7 @@ func TestLeadersSpareTheRestTheirKeysAndAllASecondAsk(t *testing.T) {
 	w, keys := led(t)
 	req := w.request("dune", 20)
 	r, _ := w.search(req)
-	if wantMissing(t, r, Complete); r.Coverage.Asked != len(w.owners) || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...)) {
+	if wantMissing(t, r, coverage.Complete); r.Coverage.Asked != len(w.owners) || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...)) {
 		t.Errorf("count %d, %+v", r.Count, r.Coverage)
 	}
 	if again := w.planner.Stats.Refetches.Load(); again > 0 || *keys > 20+6+3+3 {
@@ -43,7 +44,7 @@ func TestALeaderThatFailsLeavesNoFloor(t *testing.T) {
 	w, _ := led(t)
 	w.owners[7].paused = true
 	r, _ := w.search(w.request("dune", 20))
-	wantMissing(t, r, Partial, "a0007 timeout")
+	wantMissing(t, r, coverage.Partial, "a0007 timeout")
 
 	w, _ = led(t)
 	w.owners[7].alter = func(_ ask.Op, r *ask.Reply) {
@@ -53,7 +54,7 @@ func TestALeaderThatFailsLeavesNoFloor(t *testing.T) {
 		}
 	}
 	r, _ = w.search(w.request("dune", 20))
-	wantMissing(t, r, Partial, "a0007 error")
+	wantMissing(t, r, coverage.Partial, "a0007 error")
 }
 
 // Few distinct times make many records tie with the floor.

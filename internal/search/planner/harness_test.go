@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/manifest/manifesttest"
 	"tidewater/internal/summary/view"
@@ -262,14 +263,14 @@ func (w *world) search(req Request) (r Result, took time.Duration) {
 func judge(req Request, r Result, owners []*owner) error {
 	c := r.Coverage
 	if c.Answered > c.Asked || c.Asked > c.Eligible || len(c.Missing) != c.Eligible-c.Answered-c.Outranked ||
-		req.MaxFanout >= 0 && c.Asked > req.MaxFanout || c.Status == Complete && len(c.Missing) > 0 {
+		req.MaxFanout >= 0 && c.Asked > req.MaxFanout || c.Status == coverage.Complete && len(c.Missing) > 0 {
 		return fmt.Errorf("the coverage does not add up: %+v", c)
 	}
-	if c.Outranked > 0 && (req.Page.Count || c.Status != Refused && (len(r.Hits) < req.Page.Limit || !r.More)) {
+	if c.Outranked > 0 && (req.Page.Count || c.Status != coverage.Refused && (len(r.Hits) < req.Page.Limit || !r.More)) {
 		return fmt.Errorf("%d are outranked by a page of %d (more: %v, count: %v)", c.Outranked, len(r.Hits), r.More, req.Page.Count)
 	}
 	present := slices.DeleteFunc(slices.Clone(owners), func(o *owner) bool {
-		return c.Status == Refused || !req.Archives.Has(o.archive) || slices.ContainsFunc(c.Missing, func(m Missing) bool { return m.Archive == o.archive })
+		return c.Status == coverage.Refused || !req.Archives.Has(o.archive) || slices.ContainsFunc(c.Missing, func(m coverage.Missing) bool { return m.Archive == o.archive })
 	})
 	req.Page.Weights = r.Weights
 	want := scan(req.Query, req.Page, present...)
@@ -280,7 +281,7 @@ func judge(req Request, r Result, owners []*owner) error {
 	}) {
 		return fmt.Errorf("page of %d (more: %v) differs from a scan's %d matches; %+v", len(r.Hits), r.More, len(want), c)
 	}
-	if req.Page.Count && c.Status != Refused && int(r.Count) != len(scan(req.Query, query.Page{}, present...)) {
+	if req.Page.Count && c.Status != coverage.Refused && int(r.Count) != len(scan(req.Query, query.Page{}, present...)) {
 		return fmt.Errorf("the count of %d differs from a scan's", r.Count)
 	}
 	return nil
@@ -293,7 +294,7 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func wantMissing(t *testing.T, r Result, status Status, want ...string) {
+func wantMissing(t *testing.T, r Result, status coverage.Status, want ...string) {
 	t.Helper()
 	var got []string
 	for _, m := range r.Coverage.Missing {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -122,7 +123,7 @@ func (cs *calls) hedge(now time.Duration, index int) {
 
 // failOver handles the failure of a call. It reports true if the archive's other machine may yet answer,
 // and otherwise returns the reason for the archive, which is its node's.
-func (cs *calls) failOver(index int, why Reason) (Reason, bool) {
+func (cs *calls) failOver(index int, why coverage.Reason) (coverage.Reason, bool) {
 	c := &cs.list[index]
 	if c.why = why; c.spare {
 		cs.hedge(cs.now, index)

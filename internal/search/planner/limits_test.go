@@ -5,17 +5,18 @@ import (
 	"time"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/coverage"
 )
 
 func TestBudgetThatCannotReachCoverageAsksNobody(t *testing.T) {
 	w := crowd(t)
 	req := w.request("dune", 20)
 	req.MaxFanout, req.MinCoverage = 39, 0.5
-	if r, _ := w.search(req); r.Coverage.Status != Refused || r.Coverage.Asked != 0 || r.Coverage.Missing[0].Reason != OverBudget {
+	if r, _ := w.search(req); r.Coverage.Status != coverage.Refused || r.Coverage.Asked != 0 || r.Coverage.Missing[0].Reason != coverage.OverBudget {
 		t.Errorf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)
 	}
 	req.MaxFanout = 40
-	if r, _ := w.search(req); r.Coverage.Status != Partial || r.Coverage.Asked != 40 || r.Coverage.Ratio != 0.5 {
+	if r, _ := w.search(req); r.Coverage.Status != coverage.Partial || r.Coverage.Asked != 40 || r.Coverage.Ratio != 0.5 {
 		t.Errorf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)
 	}
 }
@@ -45,7 +46,7 @@ func TestASearchWithNoTimeLeftAsksNobody(t *testing.T) {
 	req := w.request("dune", 20)
 	req.Deadline, req.MinCoverage = 0, 0
 	r, took := w.search(req)
-	if c := r.Coverage; took != 0 || w.probes > 0 || c.Status != Partial || c.Asked != 0 || len(c.Missing) != c.Eligible || c.Missing[0].Reason != TimedOut {
+	if c := r.Coverage; took != 0 || w.probes > 0 || c.Status != coverage.Partial || c.Asked != 0 || len(c.Missing) != c.Eligible || c.Missing[0].Reason != coverage.TimedOut {
 		t.Errorf("after %v and %d probes: %+v", took, w.probes, c)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
 // addLarge adds a record that holds the word dune, and has about size bytes.
@@ -38,7 +39,7 @@ func TestAPageOfLargeRecordsComesInPieces(t *testing.T) {
 			req := w.request("dune", limit)
 			req.Page.Count = seed < 3
 			r, _ := w.search(req)
-			wantMissing(t, r, Complete)
+			wantMissing(t, r, coverage.Complete)
 		}
 		if most := []int{pieceBytes, ask.MaxBytes}[seed%2]; largest < pieceBytes || largest > most+2<<20 {
 			t.Errorf("seed %d: the largest reply had %d bytes", seed, largest)
@@ -64,7 +65,7 @@ func TestWritesBetweenPiecesNeitherRepeatARecordNorHoldThePageUp(t *testing.T) {
 	for i := range 24 {
 		want = append(want, fmt.Sprint("r", i))
 	}
-	if wantMissing(t, r, Complete); !r.More || !slices.EqualFunc(r.Hits, want, func(h Hit, id string) bool { return h.ID == id }) {
+	if wantMissing(t, r, coverage.Complete); !r.More || !slices.EqualFunc(r.Hits, want, func(h Hit, id string) bool { return h.ID == id }) {
 		t.Errorf("%d records (more: %v) are not those of the first reply", len(r.Hits), r.More)
 	}
 }
@@ -80,7 +81,7 @@ func TestAPageThatMemoryCannotHoldIsGivenUp(t *testing.T) {
 	for _, size := range []int64{10 << 20, 1 << 19} {
 		w.owners[1].asks, req.MinCoverage, req.Memory = 0, 0, memory.NewBudget(size).Open()
 		r, _ := w.search(req)
-		if wantMissing(t, r, Partial, "a0001 budget"); w.owners[1].asks > int(size>>21)+1 || len(w.blamed) > 0 {
+		if wantMissing(t, r, coverage.Partial, "a0001 budget"); w.owners[1].asks > int(size>>21)+1 || len(w.blamed) > 0 {
 			t.Errorf("asked %d times, and blamed %v", w.owners[1].asks, w.blamed)
 		}
 		req.MinCoverage, req.Memory = 1, memory.NewBudget(size).Open()
@@ -100,7 +101,7 @@ func TestAMemberThatFillsASearchsMemorySpoilsOnlyItsOwnPart(t *testing.T) {
 	req := w.request("dune", 100)
 	req.Memory = memory.NewBudget(10 << 20).Open()
 	r, _ := w.search(req)
-	wantMissing(t, r, Partial, "a0001 budget")
+	wantMissing(t, r, coverage.Partial, "a0001 budget")
 }
 
 func TestAReplyLargerThanAnyAskIsNotKept(t *testing.T) {
@@ -111,7 +112,7 @@ func TestAReplyLargerThanAnyAskIsNotKept(t *testing.T) {
 	req := w.request("dune", 10)
 	req.Memory = budget.Open()
 	r, _ := w.search(req)
-	if wantMissing(t, r, Partial, "a0001 error"); budget.Free() != 1<<30 {
+	if wantMissing(t, r, coverage.Partial, "a0001 error"); budget.Free() != 1<<30 {
 		t.Error("it was kept")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -71,6 +72,6 @@ type target struct {
 // fate is what became of a target. At the end it has answered, or is outranked, or is missing for a reason.
 type fate struct {
 	asked, answered, outranked bool
-	reason                     Reason
+	reason                     coverage.Reason
 	sameRoster                 bool // a reply showed that it has no roster newer than ours
 }

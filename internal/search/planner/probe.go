@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -235,7 +236,7 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 	return err
 }
 
-func (p *prober) onFailure(index int, _ Reason) {
+func (p *prober) onFailure(index int, _ coverage.Reason) {
 	q := &p.inquiries[index]
 	q.waiting, q.hedgeAt = q.waiting-1, 0
 }

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
 )
 
@@ -32,7 +33,7 @@ func TestKeepers(t *testing.T) {
 		t.Helper()
 		w.t = t
 		r, _ := w.search(w.request(text, 5))
-		if c := r.Coverage; c.Status != Complete || c.Asked > mostAsked || c.Probes > mostProbes {
+		if c := r.Coverage; c.Status != coverage.Complete || c.Asked > mostAsked || c.Probes > mostProbes {
 			t.Errorf("%s: asked %d after %d probes, want at most %d and %d", c.Status, c.Asked, c.Probes, mostAsked, mostProbes)
 		}
 	}
@@ -90,7 +91,7 @@ func TestAGroupThatRemovalsHaveEmptiedCostsOnlyAsks(t *testing.T) {
 	}
 	w.view.Write(func(s *view.State) { s.SetRoster(w.members.Roster) })
 	for _, word := range strings.Fields("petrel skua fulmar gannet tern auk") {
-		if r, _ := w.search(w.request(word, 5)); r.Coverage.Status != Complete {
+		if r, _ := w.search(w.request(word, 5)); r.Coverage.Status != coverage.Complete {
 			t.Errorf("%s: %+v", word, r.Coverage)
 		}
 	}

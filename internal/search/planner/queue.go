@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"tidewater/internal/search/coverage"
 )
 
 // unbounded is the bound of an archive that may have a match of any rank.
@@ -145,9 +147,9 @@ func (q *queue) take(floor int64, n int) (taken []prospect) {
 
 // settle gives each target that was never asked its fate, under the floor of the final page.
 func (q *queue) settle(floor int64) {
-	why := TimedOut
+	why := coverage.TimedOut
 	if q.left() == 0 {
-		why = OverBudget
+		why = coverage.OverBudget
 	}
 	for _, p := range q.waiting {
 		if p.outranked = p.bound < floor; !p.outranked {

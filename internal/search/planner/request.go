@@ -10,9 +10,6 @@ import (
 	"tidewater/internal/model/query"
 )
 
-// DefaultDeadline is that of a search that names none.
-const DefaultDeadline = 750 * time.Millisecond
-
 // Request is one search.
 type Request struct {
 	Query    *query.Query

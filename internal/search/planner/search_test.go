@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -41,7 +42,7 @@ func TestPagesEqualOneIndex(t *testing.T) {
 		req := w.request("dune", 1+random.IntN(30))
 		for more := true; more; {
 			r, _ := w.search(req)
-			if seed%3 != 0 && (r.Coverage.Status != Complete || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...))) {
+			if seed%3 != 0 && (r.Coverage.Status != coverage.Complete || int(r.Count) != len(scan(req.Query, query.Page{}, w.owners...))) {
 				t.Fatalf("seed %d: count %d, %+v", seed, r.Count, r.Coverage)
 			}
 			if more = r.More; more {
@@ -59,7 +60,7 @@ func TestWinnersDeletedBetweenRoundsAreRefilled(t *testing.T) {
 		}
 	}
 	r, _ := w.search(w.request("dune", 20))
-	wantMissing(t, r, Complete)
+	wantMissing(t, r, coverage.Complete)
 	if w.owners[7].asks != 2 || w.owners[3].asks != 1 {
 		t.Errorf("a winner was asked %d times and a loser %d", w.owners[7].asks, w.owners[3].asks)
 	}
@@ -82,7 +83,7 @@ func TestNodeThatStopsBetweenRoundsIsTheOnlyOneMissing(t *testing.T) {
 	w := crowd(t)
 	w.owners[7].before = func(round int) { w.owners[7].paused = round == 2 }
 	r, _ := w.search(w.request("dune", 20))
-	wantMissing(t, r, Partial, "a0007 timeout")
+	wantMissing(t, r, coverage.Partial, "a0007 timeout")
 }
 
 func TestStragglersDoNotSetOffWavesOfFetches(t *testing.T) {
@@ -105,15 +106,15 @@ func TestStoppedNodeCostsOneDeadline(t *testing.T) {
 	w.owners[5].paused = true
 	req := w.request("dune", 20)
 	r, _ := w.search(req)
-	wantMissing(t, r, Partial, "a0005 timeout")
+	wantMissing(t, r, coverage.Partial, "a0005 timeout")
 	req.MinCoverage = 1
 	r, took := w.search(req)
-	if wantMissing(t, r, Refused, "a0005 timeout"); took > 50*time.Millisecond {
+	if wantMissing(t, r, coverage.Refused, "a0005 timeout"); took > 50*time.Millisecond {
 		t.Errorf("waited %v for a node known to have stopped", took)
 	}
 	w.owners[5].paused = false
 	r, _ = w.search(req)
-	wantMissing(t, r, Complete)
+	wantMissing(t, r, coverage.Complete)
 }
 
 func TestSilentNodeThatIgnoredAnAskAddsNoWaitUntilItReplies(t *testing.T) {
@@ -125,13 +126,13 @@ func TestSilentNodeThatIgnoredAnAskAddsNoWaitUntilItReplies(t *testing.T) {
 	far.paused, far.link.RTT = true, 200*time.Millisecond
 	w.search(req)
 	r, took := w.search(req)
-	if wantMissing(t, r, Partial, "a0001 timeout"); took > 5*time.Millisecond {
+	if wantMissing(t, r, coverage.Partial, "a0001 timeout"); took > 5*time.Millisecond {
 		t.Errorf("waited %v", took)
 	}
 	must(t, w.planner.Receive(w.now, 1, (&ask.Reply{Status: ask.Busy}).Append(nil)))
 	far.paused = false
 	r, _ = w.search(req)
-	wantMissing(t, r, Complete)
+	wantMissing(t, r, coverage.Complete)
 }
 
 func TestPlannerThatWakesLateReturnsNoRecords(t *testing.T) {
@@ -139,7 +140,7 @@ func TestPlannerThatWakesLateReturnsNoRecords(t *testing.T) {
 	req := w.request("dune", 20)
 	began := w.now
 	r := w.run(req).Finish(began.Add(req.Deadline + ask.Grace + 1))
-	if len(r.Hits) > 0 || r.Coverage.Answered > 0 || r.Coverage.Status == Complete {
+	if len(r.Hits) > 0 || r.Coverage.Answered > 0 || r.Coverage.Status == coverage.Complete {
 		t.Errorf("%d records, %+v", len(r.Hits), r.Coverage.Status)
 	}
 }
@@ -155,22 +156,22 @@ func TestBadRepliesMakeOnlyTheirSenderMissing(t *testing.T) {
 	}
 	for name, c := range map[string]struct {
 		alter func(ask.Op, *ask.Reply)
-		why   Reason
+		why   coverage.Reason
 	}{
-		"busy":                 {func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy }, Busy},
-		"recovering":           {func(_ ask.Op, r *ask.Reply) { r.Status = ask.Recovering }, Recovering},
-		"cut short":            {func(_ ask.Op, r *ask.Reply) { r.Payload = r.Payload[:len(r.Payload)-1] }, Failed},
-		"answers for another":  {func(_ ask.Op, r *ask.Reply) { r.ID++ }, TimedOut},
-		"out of order":         {hits(false, "", 1, 2), Failed},
-		"short, yet more":      {hits(true, "", 1), Failed},
-		"never sends a record": {hits(false, "", 1), Failed},
-		"broken JSON":          {hits(false, `{"a":1},{"collection":"a0001"}`, 1), Failed},
+		"busy":                 {func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy }, coverage.Busy},
+		"recovering":           {func(_ ask.Op, r *ask.Reply) { r.Status = ask.Recovering }, coverage.Recovering},
+		"cut short":            {func(_ ask.Op, r *ask.Reply) { r.Payload = r.Payload[:len(r.Payload)-1] }, coverage.Failed},
+		"answers for another":  {func(_ ask.Op, r *ask.Reply) { r.ID++ }, coverage.TimedOut},
+		"out of order":         {hits(false, "", 1, 2), coverage.Failed},
+		"short, yet more":      {hits(true, "", 1), coverage.Failed},
+		"never sends a record": {hits(false, "", 1), coverage.Failed},
+		"broken JSON":          {hits(false, `{"a":1},{"collection":"a0001"}`, 1), coverage.Failed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := crowd(t)
 			w.owners[7].alter = c.alter
 			r, _ := w.search(w.request("dune", 20))
-			wantMissing(t, r, Partial, "a0007 "+string(c.why))
+			wantMissing(t, r, coverage.Partial, "a0007 "+string(c.why))
 		})
 	}
 }
@@ -182,13 +183,13 @@ func TestNewerRosterElsewhereForbidsComplete(t *testing.T) {
 	}
 	req := w.request("dune", 5)
 	r, _ := w.search(req)
-	wantMissing(t, r, Partial)
+	wantMissing(t, r, coverage.Partial)
 	req.MinCoverage = 1
 	r, _ = w.search(req)
-	wantMissing(t, r, Refused)
+	wantMissing(t, r, coverage.Refused)
 	req.Archives.Only = []string{"a0002"}
 	r, _ = w.search(req)
-	wantMissing(t, r, Complete)
+	wantMissing(t, r, coverage.Complete)
 }
 
 func TestSilentNodeIsEligibleAndMarked(t *testing.T) {
@@ -202,14 +203,14 @@ func TestSilentNodeIsEligibleAndMarked(t *testing.T) {
 	}
 	req.After = []Token{{"a0001", 1, 2}, {"newcomer", 1, 1}}
 	r, _ := w.search(req)
-	if wantMissing(t, r, Partial, "newcomer unreachable"); r.Coverage.Answered != 1 || r.Coverage.Members != len(w.owners)+1 {
+	if wantMissing(t, r, coverage.Partial, "newcomer unreachable"); r.Coverage.Answered != 1 || r.Coverage.Members != len(w.owners)+1 {
 		t.Errorf("with a write that the manifest lacks: %+v", r.Coverage)
 	}
 
 	req.After, w.now = nil, w.now.Add(30*time.Second)
 	w.owners[1].paused, w.owners[1].link.State = true, wire.Down
 	r, took := w.search(req)
-	if wantMissing(t, r, Partial, "a0001 unreachable"); !r.Coverage.Missing[0].Stale || took > time.Millisecond {
+	if wantMissing(t, r, coverage.Partial, "a0001 unreachable"); !r.Coverage.Missing[0].Stale || took > time.Millisecond {
 		t.Errorf("after %v: %+v", took, r.Coverage)
 	}
 }
@@ -244,7 +245,7 @@ func TestAHugeQueryIsSentInSteps(t *testing.T) {
 		t.Errorf("the first step sent %d asks, and says to wait %v", len(w.mail), wait)
 	}
 	s.Finish(w.now)
-	if r, _ := w.search(req); r.Coverage.Status != Complete || r.Coverage.Answered != len(w.owners) {
+	if r, _ := w.search(req); r.Coverage.Status != coverage.Complete || r.Coverage.Answered != len(w.owners) {
 		t.Errorf("%+v", r.Coverage)
 	}
 }
@@ -269,7 +270,7 @@ func TestExcludedArchivesAreNotEligible(t *testing.T) {
 	req.Archives.Except, req.MinCoverage = []string{"a0000", "a0007", "newcomer"}, 1
 	req.After = []Token{{"a0007", 1, 1}, {"newcomer", 1, 1}}
 	r, _ := w.search(req)
-	if wantMissing(t, r, Complete); r.Coverage.Eligible != len(w.owners)-2 || r.Coverage.RuledOut.Collections != 2 {
+	if wantMissing(t, r, coverage.Complete); r.Coverage.Eligible != len(w.owners)-2 || r.Coverage.RuledOut.Collections != 2 {
 		t.Errorf("%+v", r.Coverage)
 	}
 	req.Archives.Only = []string{"a0007", "a0008"}

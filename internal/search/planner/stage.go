@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
 )
 
@@ -21,7 +22,7 @@ type stage interface {
 	step(now time.Duration) (next time.Duration, done bool)
 	// onReply takes a reply with the status OK. If it returns an error, onFailure follows.
 	onReply(subject int, reply *ask.Reply) error
-	onFailure(subject int, why Reason)
+	onFailure(subject int, why coverage.Reason)
 }
 
 // job is what all stages know of their search. They do not change it.

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
@@ -102,7 +103,7 @@ func (w *weigher) onReply(member int, reply *ask.Reply) error {
 	return err
 }
 
-func (w *weigher) onFailure(int, Reason) { w.open-- }
+func (w *weigher) onFailure(int, coverage.Reason) { w.open-- }
 
 func (w *weigher) weights() query.Weights {
 	if w.words == 0 {

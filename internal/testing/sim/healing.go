@@ -8,7 +8,7 @@ import (
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
@@ -95,9 +95,9 @@ func (w *World) incomplete(n *Node) string {
 	all, none := n.Search(everything, nil), n.Search(sea, nil)
 	w.Await(time.Second, func() bool { return all.Done && none.Done })
 	switch {
-	case all.Coverage.Status != planner.Complete || all.Coverage.Members != len(w.members()):
+	case all.Coverage.Status != coverage.Complete || all.Coverage.Members != len(w.members()):
 		return n.Archive + " searched " + all.String()
-	case none.Coverage.Status != planner.Complete || none.Coverage.Eligible > 0:
+	case none.Coverage.Status != coverage.Complete || none.Coverage.Eligible > 0:
 		return n.Archive + " searched " + none.String()
 	}
 	return ""

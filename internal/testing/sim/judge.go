@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -37,16 +38,16 @@ func (s *Search) judge(p *process) {
 		fail("the coverage does not add up")
 	case s.asOf() < s.began-staleLimit:
 		fail("as_of is too old")
-	case c.Status == planner.Complete && !whole, c.Status != planner.Refused && c.Ratio < s.request.MinCoverage:
+	case c.Status == coverage.Complete && !whole, c.Status != coverage.Refused && c.Ratio < s.request.MinCoverage:
 		fail("the status overstates the coverage")
-	case c.Outranked > 0 && (s.request.Page.Count || c.Status != planner.Refused && (len(s.Hits) < s.request.Page.Limit || !s.More)):
+	case c.Outranked > 0 && (s.request.Page.Count || c.Status != coverage.Refused && (len(s.Hits) < s.request.Page.Limit || !s.More)):
 		fail("archives are outranked by a count, a short page or a last one")
-	case c.Status == planner.Refused && len(s.Hits) > 0:
+	case c.Status == coverage.Refused && len(s.Hits) > 0:
 		fail("a refusal has records")
 	case !slices.IsSortedFunc(s.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) }):
 		fail("the page is out of order")
 	}
-	if c.Status == planner.Refused || p.node.removed {
+	if c.Status == coverage.Refused || p.node.removed {
 		return
 	}
 	for _, n := range w.Nodes {
@@ -68,7 +69,7 @@ func (s *Search) strangers() (strangers []string) {
 }
 
 func (s *Search) lacks(archive string) bool {
-	return slices.ContainsFunc(s.Coverage.Missing, func(m planner.Missing) bool { return m.Archive == archive })
+	return slices.ContainsFunc(s.Coverage.Missing, func(m coverage.Missing) bool { return m.Archive == archive })
 }
 
 func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 )
 
 // The judge is given a page from which the archive with the newest record is left out as outranked.
@@ -30,7 +30,7 @@ func TestTheJudgeCatchesAWronglyOutrankedArchive(t *testing.T) {
 		}
 		req.Page.Limit, req.Archives.Except = 2, []string{newest.Archive}
 		s := w.Nodes[0].Search(req, nil)
-		if w.Await(time.Second, func() bool { return s.Done }); w.Err() != nil || s.Coverage.Status != planner.Complete {
+		if w.Await(time.Second, func() bool { return s.Done }); w.Err() != nil || s.Coverage.Status != coverage.Complete {
 			t.Fatal(s, w.Err())
 		}
 

@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/view"
@@ -227,7 +227,7 @@ func TestMeasureNodesDown(t *testing.T) {
 	for range 3 {
 		down := l.killSome()
 		for i, s := range l.ask() {
-			if s.Coverage.Status == planner.Complete {
+			if s.Coverage.Status == coverage.Complete {
 				complete++
 			}
 			if !slices.ContainsFunc(l.holders[i], func(a int) bool { return slices.Contains(down, a) }) {

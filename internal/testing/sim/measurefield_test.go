@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/record"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mixquery"
 )
@@ -30,13 +30,13 @@ type costs struct {
 }
 
 func (c *costs) add(s *Search) {
-	coverage := s.Coverage
+	report := s.Coverage
 	c.searches, c.took = c.searches+1, append(c.took, s.Took)
-	c.asked += coverage.Asked
-	c.probes += coverage.Probes
-	c.eligible += coverage.Eligible
-	c.outranked += coverage.Outranked
-	if coverage.Status == planner.Complete {
+	c.asked += report.Asked
+	c.probes += report.Probes
+	c.eligible += report.Eligible
+	c.outranked += report.Outranked
+	if report.Status == coverage.Complete {
 		c.complete++
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/coverage"
 )
 
 // strikeMirrors replaces the kinds of fault with some for an alliance with mirrors. One disk at a time may
@@ -145,7 +145,7 @@ func (w *World) checkMirrors() {
 		req := Ask("", nil, 0)
 		req.Archives.Only = []string{n.Archive}
 		s := pick(w, slices.DeleteFunc(w.members(), func(other *Node) bool { return other == n || !other.Running() })).Search(req, nil)
-		if w.Await(time.Second, func() bool { return s.Done }); s.Coverage.Status != planner.Complete {
+		if w.Await(time.Second, func() bool { return s.Done }); s.Coverage.Status != coverage.Complete {
 			w.violate("the mirror of %s does not answer for it: %v", n.Archive, s)
 		}
 	}

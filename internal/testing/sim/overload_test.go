@@ -12,7 +12,8 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/admission"
-	"tidewater/internal/search/planner"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
@@ -161,10 +162,10 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 }
 
 func good(s *Search) bool {
-	return s.Done && s.Coverage.Status == planner.Complete && s.Took <= planner.DefaultDeadline
+	return s.Done && s.Coverage.Status == coverage.Complete && s.Took <= ask.DefaultDeadline
 }
 
-func late(s *Search) bool { return !s.Done || s.Took > planner.DefaultDeadline+100*time.Millisecond }
+func late(s *Search) bool { return !s.Done || s.Took > ask.DefaultDeadline+100*time.Millisecond }
 
 // wasted reports whether a search failed after it had asked somebody.
 func wasted(s *Search) bool { return !good(s) && s.Coverage.Asked > 0 }

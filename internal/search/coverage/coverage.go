@@ -1,0 +1,72 @@
+// Package coverage defines how an answer accounts for every member of the roster. A planner fills it in, and clients read it.
+package coverage
+
+import "time"
+
+// Status says how far an answer can be relied on.
+type Status string
+
+// The statuses.
+const (
+	Complete Status = "complete" // every eligible archive answered or is outranked
+	Partial  Status = "partial"  // exact over the archives that are not missing
+	Refused  Status = "refused"
+)
+
+// Reason says why an eligible archive is missing.
+type Reason string
+
+// The reasons.
+const (
+	OverBudget  Reason = "budget"
+	TimedOut    Reason = "timeout"
+	Unreachable Reason = "unreachable"
+	Busy        Reason = "busy"
+	Recovering  Reason = "recovering"
+	Unsupported Reason = "unsupported" // its release cannot answer this search
+	Failed      Reason = "error"
+)
+
+// Report says how much of the roster an answer covers.
+type Report struct {
+	Status   Status  `json:"status"`
+	Ratio    float64 `json:"ratio"`
+	Members  int     `json:"members"`
+	Eligible int     `json:"eligible"`
+	Asked    int     `json:"asked"`
+	Answered int     `json:"answered"`
+	// Outranked counts the eligible archives that did not answer, and provably have nothing for this page.
+	Outranked int       `json:"outranked"`
+	Missing   []Missing `json:"missing"`
+	// AsOf: no write acknowledged before this moment is hidden by an elimination or by outranking.
+	AsOf time.Time `json:"as_of"`
+	// RosterInDoubt: too few members confirmed that nobody has joined unseen.
+	RosterInDoubt bool `json:"roster_in_doubt,omitzero"`
+
+	// The rest is filled only for a search with explain.
+	EligibleArchives  []string          `json:"eligible_archives,omitzero"`
+	OutrankedArchives []string          `json:"outranked_archives,omitzero"`
+	RuledOut          *RuledOut         `json:"ruled_out,omitzero"`
+	Probes            int               `json:"probes,omitzero"`
+	Verdicts          map[string]string `json:"verdicts,omitzero"`
+}
+
+// Missing is an eligible archive that neither answered nor is outranked.
+type Missing struct {
+	Archive string `json:"archive"`
+	Reason  Reason `json:"reason"`
+	// Stale marks an archive that is eligible only because its manifest is out of date.
+	Stale bool `json:"stale,omitzero"`
+}
+
+// RuledOut counts the members that are not eligible, by the first proof found.
+type RuledOut struct {
+	Collections int `json:"collections"`
+	Empty       int `json:"empty"`
+	Area        int `json:"area"`
+	Time        int `json:"time"`
+	Properties  int `json:"properties"`
+	Tags        int `json:"tags"`
+	Words       int `json:"words"`
+	Pledge      int `json:"pledge"`
+}
