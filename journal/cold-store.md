@@ -6,7 +6,7 @@ memory cgroup of 430 MiB, with `GOMAXPROCS=2`, starting from an empty page cache
 
 ## One ask at a time
 
-`go run ./experiments/engine -dir D -records 20000000 -seed 78 -tidy=false -kinds standard -queries 1200`, one run each, all with
+`go -C experiments run ./engine -dir D -records 20000000 -seed 78 -tidy=false -kinds standard -queries 1200`, one run each, all with
 [pages checked again](late-damage.md). Each cell is without a count, then with one.
 
 | | major faults | KiB read | mean ms | CPU ms | |

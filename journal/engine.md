@@ -23,7 +23,7 @@ checksums. Its corpus and machine were not those below, so its figures do not co
 
 ## Method
 
-`go run ./experiments/engine` loads the benchmark corpus into real stores, and times searches together with the reading of their
+`go -C experiments run ./engine` loads the benchmark corpus into real stores, and times searches together with the reading of their
 hits' bodies. `go test -bench . ./internal/storage/index` compares codecs. The machine was a virtual AMD EPYC with 32 cores, **shared and
 overloaded** (load average 20 to 500). Variants ran side by side, and repeats still differed by up to 40%, so smaller gaps mean
 nothing. Figures in the tables of results are thread CPU time; the comparisons of orders are wall time.
@@ -223,7 +223,7 @@ either way. The leader is the limit, with about a third of its time each in find
 
 ## The second round's result
 
-In process: `go run ./experiments/engine -dir D -records N -seed 78 -tidy=false -queries 3000 -kinds standard,...` on stores loaded
+In process: `go -C experiments run ./engine -dir D -records N -seed 78 -tidy=false -queries 3000 -kinds standard,...` on stores loaded
 through HTTP. CPU µs, p50 / p99; 300 asks for area, sea and everywhere, 100 for common phrases and paging, and 1,000 for the other
 kinds below them. The same asks are run three times. The first pass counts, and also maps and checks pages and fills the memos, so
 the later ones are **a best case for the memos**.
@@ -360,7 +360,7 @@ take 29 to 36, and of one 230 to 290. `tidewater search --json` paged a million 
 
 ## Where it stands
 
-In process: `go run ./experiments/engine -dir D -records N -seed 91 -tidy=false -kinds standard,absent -queries 8000`, on stores loaded through HTTP,
+In process: `go -C experiments run ./engine -dir D -records N -seed 91 -tidy=false -kinds standard,absent -queries 8000`, on stores loaded through HTTP,
 with the released code beside it on the same core. Through HTTP: `tidebench run --rate 2000 --writes 0.5`, with the node on two cores.
 **The machine was shared, those two cores included.**
 

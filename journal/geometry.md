@@ -10,7 +10,7 @@ Real input is awkward. Every outer ring of Natural Earth's 216 bays runs clockwi
 edges and the largest 3,118. A footprint may be cut from the same outline that it is later searched with, so points on a
 boundary are an ordinary case.
 
-Figures are from `go run ./experiments/geometry BAYS.geojson` (Natural Earth's 10 m marine polygons, public domain): the best of
+Figures are from `go -C experiments run ./geometry BAYS.geojson` (Natural Earth's 10 m marine polygons, public domain): the best of
 50 short runs over 1,000 random points in a bay's box, warm, on an AMD EPYC that was shared and heavily loaded.
 
 ## Finding the edges

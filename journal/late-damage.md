@@ -28,7 +28,7 @@ The stamp does not say which page was read, so any read of any disk makes the ne
 
 ## The cost
 
-`go run ./experiments/engine`, with 87f09f0 and the new code on one core at the same time, three runs. The machine was shared, with a load
+`go -C experiments run ./engine`, with 87f09f0 and the new code on one core at the same time, three runs. The machine was shared, with a load
 average of 300 to 1,500, which moved both together. Mean CPU µs of an ask, with its bodies:
 
 | | 87f09f0 | with stamps |

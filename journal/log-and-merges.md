@@ -9,7 +9,7 @@ counts are worth more than the rates. Its disk is virtio with ext4.
 ## Appending: write over zeros
 
 A sync of a file that has grown must also save the file's size. We compared three ways to append 600 bytes durably
-(`go run ./experiments/store/sync`; median and range of three interleaved runs):
+(`go -C experiments run ./store/sync`; median and range of three interleaved runs):
 
 | space for the append | 1 log: appends a second | CPU each | 200 logs at once: appends a second | CPU each |
 | --- | --- | --- | --- | --- |
@@ -100,7 +100,7 @@ maintainer free for flushes.
 
 ## One store, from 0.5 to 50 million records
 
-`GOMAXPROCS=4 go run ./experiments/store/grow -records 50000000`: three writers of 10,000-record batches, then 20,000 single
+`GOMAXPROCS=4 go -C experiments run ./store/grow -records 50000000`: three writers of 10,000-record batches, then 20,000 single
 replacements of random ids from eight writers. CPU includes making and parsing the records, and all merging.
 
 | records | 500,000 | 5 million | 50 million |

@@ -57,7 +57,7 @@ We did not measure the rate after each. With all three mended, failing trials us
 | A fold that writes have outrun rests for seven times its length, and looks each key up once | share of the CPU at 3,000 a second, in two runs that differ in other changes too | 17% | 8% |
 | Profile-guided optimisation: **dropped**, as it also makes the build far slower | µs a live record; an ask | 38.2; 343 | 37.7; 346 |
 
-The first four rows are `go run ./experiments/engine -records 1000000 -tidy=false -live 200000 -kinds field`, with seeds 101 and 107.
+The first four rows are `go -C experiments run ./engine -records 1000000 -tidy=false -live 200000 -kinds field`, with seeds 101 and 107.
 **The larger buffer may be no gain in CPU:** five records save 65 to 100 µs, and an ask loses 40 to 80. That loss is uncertain, since it depends on where the last
 merge fell, and the slower build had its core to itself by then. We kept it for its eighth of the flushes, each of which takes eight syncs.
 

@@ -12,7 +12,7 @@ Whatever replaces the check must hold against any relay, and against wrong clock
 
 Times are CPU for each version, in two runs on a shared machine whose speed varied by half. Before each turn the caches were emptied, as 999 other processes would do.
 
-    go test ./experiments/signatures -bench . -benchtime 200x -cpu 1
+    go -C experiments test ./signatures -bench . -benchtime 200x -cpu 1
 
 | option | µs | verdict |
 | --- | --- | --- |

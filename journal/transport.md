@@ -30,7 +30,7 @@ crypto/tls keeps its read buffer. A cold mesh under load failed for 50 s. Crosse
 `experiments/links` runs `internal/transport/peer` alone. Each `.patch` beside it undoes one choice.
 
 ```sh
-go build -o /tmp/links ./experiments/links && taskset -c 0-3 /tmp/links -for 6s    # add -reply 8192
+go -C experiments build -o /tmp/links ./links && taskset -c 0-3 /tmp/links -for 6s    # add -reply 8192
 ```
 
 That is 200 processes on 4 cores and 20,000 asks a second, which is the prototype's rate for each core and for each

@@ -2,7 +2,7 @@
 // Each search is sent twice: without a limit, for the true page and the eligible archives, and with one.
 // Asking the largest eligible archives instead is worked out from the first reply.
 //
-//	go run ./experiments/choice -dir net -mix wide -fanout 5
+//	go -C experiments run ./choice -dir ../net -mix wide -fanout 5
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Delay is a TCP proxy that stands for a long link, where the kernel has no netem. It does not model TCP's own window.
 //
-//	go run ./experiments/delay LISTEN TARGET ROUND_TRIP MB_PER_SECOND
+//	go -C experiments run ./delay LISTEN TARGET ROUND_TRIP MB_PER_SECOND
 package main
 
 import (

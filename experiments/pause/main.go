@@ -1,6 +1,6 @@
 // Command pause measures how late searches are around a pause of a tenth of a cluster's nodes.
 //
-//	go run ./experiments/pause -dir net -rate 300 -pause 20s
+//	go -C experiments run ./pause -dir ../net -rate 300 -pause 20s
 //
 // The cluster must be loaded and run on this machine. Searches are of the standard mix, with min_coverage 0.
 package main

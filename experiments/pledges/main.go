@@ -1,7 +1,7 @@
 // Command pledges builds every pledge of a corpus with no network, and so reaches a billion records in minutes.
 // A bay search is complete if none of the nodes that it needs is down, so its chance follows from their number.
 //
-//	go run ./experiments/pledges -records 1000000000 -seed 104
+//	go -C experiments run ./pledges -records 1000000000 -seed 104
 package main
 
 import (

@@ -2,7 +2,7 @@
 // For each it prints the words stored, the time taken, and how many of three kinds of phrase it
 // misses. The phrases are two words long and are cut from the text itself. See journal/tokenizer.md.
 //
-//	go run ./experiments/tokenizer FILE.csv...
+//	go -C experiments run ./tokenizer FILE.csv...
 package main
 
 import (
