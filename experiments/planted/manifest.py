@@ -7,12 +7,12 @@ ONLY=PATTERN picks faults by name.
 import json, os, re, subprocess, sys, tempfile
 
 FAULTS = [
-    ("Negation: NOT word needs the word", "summary/manifest/probe.go", "\tcase negated:\n", ""),
-    ("Negation: De Morgan forgotten", "summary/manifest/probe.go", "(q.Op == query.Or) != negated", "q.Op == query.Or"),
+    ("Negation: NOT word needs the word", "summary/manifest/pruner.go", "\tcase negated:\n", ""),
+    ("Negation: De Morgan forgotten", "summary/manifest/pruner.go", "(q.Op == query.Or) != negated", "q.Op == query.Or"),
     ("OR: a branch that needs nothing is dropped", "summary/manifest/need.go", "\t\t\treturn need{}\n", ""),
-    ("OR: a list too long for the probe is cut", "summary/manifest/probe.go", "len(p.keys)+len(list) <= maxKeys", "true"),
+    ("OR: a list too long for the probe is cut", "summary/manifest/pruner.go", "len(p.keys)+len(list) <= maxKeys", "true"),
     ("OR: the older word bounds both", "summary/manifest/need.go", "if n.any && !n.trivial() {\n\t\ttime = never\n\t}", "n = &need{keys: n.keys, kids: n.kids}"),
-    ("Pattern as literal: a prefix is looked up as a word", "summary/manifest/probe.go", "summary.PrefixKey(q.Words[0])", "summary.TermKey(q.Words[0])"),
+    ("Pattern as literal: a prefix is looked up as a word", "summary/manifest/pruner.go", "summary.PrefixKey(q.Words[0])", "summary.TermKey(q.Words[0])"),
     ("Pattern as literal: a long prefix is not cut", "summary/key.go", "start[:min(len(start), maxPrefix)]", "start"),
     ("Unknown as empty: words given up in a bulk load", "summary/manifest/judge.go", "case c.gaps&summary.AnyWord != 0:", "case false:"),
     ("Unknown as empty: too many keywords", "summary/manifest/judge.go", "c.gaps&summary.AnyKeyword == 0", "true"),

@@ -40,18 +40,20 @@ func (n *Node) registerMetrics() {
 		witnessSeconds: set.NewPrometheusHistogram("tidewater_witness_seconds"),
 	}
 	set.RegisterMetricsWriter(func(w io.Writer) {
-		n.writeSearchMetrics(sheet{w})
-		n.writeNetworkMetrics(sheet{w})
-		n.writeStoreMetrics(sheet{w})
+		n.writeSearchMetrics(exposition{w})
+		n.writeNetworkMetrics(exposition{w})
+		n.writeStoreMetrics(exposition{w})
 	})
 }
 
-type sheet struct{ io.Writer }
+type exposition struct{ io.Writer }
 
-func (s sheet) counter(name string, v uint64) { metrics.WriteCounterUint64(s, "tidewater_"+name, v) }
-func (s sheet) gauge(name string, v float64)  { metrics.WriteGaugeFloat64(s, "tidewater_"+name, v) }
+func (s exposition) counter(name string, v uint64) {
+	metrics.WriteCounterUint64(s, "tidewater_"+name, v)
+}
+func (s exposition) gauge(name string, v float64) { metrics.WriteGaugeFloat64(s, "tidewater_"+name, v) }
 
-func (s sheet) flag(name string, set bool) {
+func (s exposition) flag(name string, set bool) {
 	if set {
 		s.gauge(name, 1)
 	} else {
@@ -59,7 +61,7 @@ func (s sheet) flag(name string, set bool) {
 	}
 }
 
-func (n *Node) writeSearchMetrics(s sheet) {
+func (n *Node) writeSearchMetrics(s exposition) {
 	s.flag("ready", n.Ready() == nil)
 
 	plans := &n.member.Planner.Stats
@@ -79,7 +81,7 @@ func (n *Node) writeSearchMetrics(s sheet) {
 	s.answerer(n.member.Answerer)
 }
 
-func (s sheet) answerer(a *answer.Answerer) {
+func (s exposition) answerer(a *answer.Answerer) {
 	answers := &a.Stats
 	s.counter(`asks_received_total{outcome="answered"}`, answers.Answered.Load())
 	s.counter(`asks_received_total{outcome="shed"}`, answers.Shed.Load())
@@ -90,7 +92,7 @@ func (s sheet) answerer(a *answer.Answerer) {
 	s.gauge("ask_queue_seconds", a.Load().Seconds())
 }
 
-func (n *Node) writeNetworkMetrics(s sheet) {
+func (n *Node) writeNetworkMetrics(s exposition) {
 	members, fresh, forked, bytes := n.Members(), 0, 0, 0
 	for _, m := range members {
 		if bytes += m.ManifestBytes; m.Fresh {
@@ -149,7 +151,7 @@ func (n *Node) writeNetworkMetrics(s sheet) {
 	s.counter("witness_merges_total", w.Merges)
 }
 
-func (n *Node) writeStoreMetrics(s sheet) {
+func (n *Node) writeStoreMetrics(s exposition) {
 	s.store(n.member.Store)
 	if leader := n.member.Leader; leader != nil {
 		_, unshipped := n.member.Store.Unshipped()
@@ -158,7 +160,7 @@ func (n *Node) writeStoreMetrics(s sheet) {
 	}
 }
 
-func (s sheet) store(records *store.Store) {
+func (s exposition) store(records *store.Store) {
 	st := records.Stats()
 	s.gauge("records", float64(st.Records))
 	s.gauge("segments", float64(st.Segments))

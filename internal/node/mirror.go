@@ -176,7 +176,7 @@ func (m *Mirror) Ready() error {
 
 // WriteMetrics writes those of a node's metrics that a mirror has too.
 func (m *Mirror) WriteMetrics(w io.Writer) {
-	s := sheet{w}
+	s := exposition{w}
 	s.flag("ready", m.Ready() == nil)
 	s.flag("mirror_connected", m.core.Follower.InStep())
 	s.answerer(m.core.Answerer())

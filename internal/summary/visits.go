@@ -93,7 +93,7 @@ func (v visits) cut(depth int) (kept visits, weight int) {
 	return kept, weight
 }
 
-// floors has the time up to which each crowded place keys nothing.
+// floors has the time up to which each full place keys nothing.
 type floors map[cells.Place]record.Time
 
 func (v visits) floors() (f floors) {
@@ -109,6 +109,6 @@ func (v visits) floors() (f floors) {
 }
 
 func (f floors) keys(place cells.Place, time record.Time) bool {
-	floor, crowded := f[place]
-	return !crowded || time > floor
+	floor, full := f[place]
+	return !full || time > floor
 }

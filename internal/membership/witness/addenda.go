@@ -50,8 +50,8 @@ type custody struct {
 // hearAddendum holds an owner's manifest. It checks no signature: the link shows who sent
 // it, and a bad one can spoil only that archive. Whoever is handed it later does check.
 func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
-	answer := message{kind: receipt, nonce: w.keeper.nonce, asker: m.asker, sent: m.sent, round: m.round}
-	head, err := manifest.ReadSealed(m.head)
+	answer := message{kind: receipt, nonce: w.wardship.nonce, asker: m.asker, sent: m.sent, round: m.round}
+	head, err := manifest.ReadAuthenticated(m.head)
 	if err == nil && (head.Owner != d.Owner || head.Version.Incarnation() != m.stamps[claim].Major) {
 		err = manifest.ErrForged
 	}
@@ -68,10 +68,10 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 		if m.stamps[progress].outranks(d.Stamps[progress]) {
 			d.Stamps[progress] = m.stamps[progress]
 		}
-		w.confirm(d, false, m.nonce == w.keeper.nonce)
-		d.heardAt, w.keeper.unlogged, answer.confirmed = now, true, d.current
+		w.confirm(d, false, m.nonce == w.wardship.nonce)
+		d.heardAt, w.wardship.unlogged, answer.confirmed = now, true, d.current
 	}
-	w.keeper.replies = append(w.keeper.replies, reply{d.Owner, answer})
+	w.wardship.replies = append(w.wardship.replies, reply{d.Owner, answer})
 }
 
 // hold takes a manifest in place of an earlier one.
@@ -81,7 +81,7 @@ func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
 	}
 	m, err := manifest.Assemble(head, d.manifest, delta)
 	if err == nil {
-		d.manifest, w.keeper.unlogged = m, true
+		d.manifest, w.wardship.unlogged = m, true
 		w.unlist(d)
 	}
 	return err
@@ -97,8 +97,8 @@ func appendEntry(frame []byte, d *ward, base *manifest.Manifest) []byte {
 
 // saveAddenda syncs what the log lacks, in one frame.
 func (w *Witness) saveAddenda() error {
-	log := &w.keeper.log
-	if !w.keeper.unlogged {
+	log := &w.wardship.log
+	if !w.wardship.unlogged {
 		return nil
 	}
 	afresh := log.writer == nil || log.writer.Size() > log.limit
@@ -119,7 +119,7 @@ func (w *Witness) saveAddenda() error {
 	} else if len(frame) > empty {
 		err = log.writer.Append(frame)
 	} else {
-		w.keeper.unlogged = false
+		w.wardship.unlogged = false
 		return nil
 	}
 	if err != nil {
@@ -128,7 +128,7 @@ func (w *Witness) saveAddenda() error {
 	for _, d := range w.state.Wards {
 		d.logged, d.position = d.manifest, d.Stamps[progress]
 	}
-	log.generation, w.keeper.unlogged = log.generation+1, false
+	log.generation, w.wardship.unlogged = log.generation+1, false
 	w.counts.syncs.Add(1)
 	return w.mark.update(func(v *markValues) { v.logged = log.generation })
 }
@@ -213,7 +213,7 @@ func readEntry(entry []byte, held map[wire.NodeID]custody) error {
 	if err := f.Err(); err != nil {
 		return err
 	}
-	head, err := manifest.ReadSealed(signed)
+	head, err := manifest.ReadAuthenticated(signed)
 	if err == nil {
 		c.manifest, err = manifest.Assemble(head, held[owner].manifest, delta)
 	}
@@ -246,7 +246,7 @@ func (w *Witness) openAddenda() (whole bool, err error) {
 			}
 		}
 	}
-	w.keeper.log.generation = max(generation, w.mark.logged)
+	w.wardship.log.generation = max(generation, w.mark.logged)
 	return !damaged && generation >= w.mark.logged, nil
 }
 

@@ -62,7 +62,7 @@ func (net *testNet) done(ticket *Ticket) bool {
 
 // holders counts the witnesses whose disks, after a power loss, hold a write of the first node and a manifest that covers it.
 func (net *testNet) holders(id string, seq uint64) (count int) {
-	probe := manifest.NewProbe(query.AnyID(id), query.Page{})
+	probe := manifest.NewPruner(query.AnyID(id), query.Page{})
 	for _, n := range net.nodes[1:] {
 		held, _, _ := readAddenda(n.data.Clone().Crash(seq))
 		if c := held[0]; c.manifest != nil && c.position.Minor >= seq && !probe.Judge(c.manifest, net.nodes[0].publisher).RuledOut() {
@@ -146,7 +146,7 @@ func TestTheLogStaysShortAndItsLossIsNoticed(t *testing.T) {
 		}
 	}
 	w := net.nodes[1]
-	if size := w.keeper.log.writer.Size(); size > 2*addendaSlack || w.Stats().Syncs < writes || net.holders(fmt.Sprint(writes-1), writes) == 0 {
+	if size := w.wardship.log.writer.Size(); size > 2*addendaSlack || w.Stats().Syncs < writes || net.holders(fmt.Sprint(writes-1), writes) == 0 {
 		t.Fatalf("after %d syncs the log has %d bytes", w.Stats().Syncs, size)
 	}
 	if w.open(); w.ward(0).Doubt || w.ward(0).Stamps[progress].Minor != writes {

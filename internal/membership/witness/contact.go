@@ -110,7 +110,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 			continue
 		}
 		if now.Mono >= c.sentAt+c.wait {
-			m := message{kind: tell, asker: w.keeper.nonce, sent: now.Mono}
+			m := message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}
 			if w.mayClaim(c) {
 				m.stamps[claim] = w.claim
 			}

@@ -63,7 +63,7 @@ func smooth(usual, sample time.Duration) time.Duration {
 
 func (r *rounds) send(now clock.Instant, h *holder) {
 	now.Mono = max(now.Mono, h.sentAt) // writers read the clock before they take the lock
-	m := message{kind: addendum, nonce: h.nonce, asker: r.w.keeper.nonce, sent: now.Mono, round: r.round, head: r.manifest.Bytes()}
+	m := message{kind: addendum, nonce: h.nonce, asker: r.w.wardship.nonce, sent: now.Mono, round: r.round, head: r.manifest.Bytes()}
 	m.stamps[claim], m.stamps[progress] = r.claim, r.progress
 	m.delta = deltaFor(r.manifest, h.have, h.base)
 	r.w.cfg.Net.Send(h.id, wire.Witness, m.encode())

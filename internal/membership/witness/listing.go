@@ -30,7 +30,7 @@ func mayBeEmpty(m *roster.Member) bool { return m.WitnessReset == 0 && m.Earlier
 // unlist withdraws a ward's listing. It takes effect before any reply leaves.
 func (w *Witness) unlist(d *ward) {
 	if d.listed {
-		d.listed, w.keeper.change = false, true
+		d.listed, w.wardship.change = false, true
 	}
 }
 
@@ -52,7 +52,7 @@ func (w *Witness) held() []pledge.Held {
 
 // lookAtWards finds the owners that are silent. It lists those for which this node may vouch, and merges the others.
 func (w *Witness) lookAtWards(now clock.Instant) {
-	k := &w.keeper
+	k := &w.wardship
 	if now.Mono < k.nextLook || w.phase != checked {
 		return
 	}
@@ -110,16 +110,16 @@ func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
 	}
 	if d.calledAt <= d.heardAt {
 		d.calledAt = now.Mono
-		w.keeper.call(d.Owner)
+		w.wardship.call(d.Owner)
 	}
 	return now.Mono < d.calledAt+lookEvery
 }
 
 // list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
 func (w *Witness) list(d *ward, member *roster.Member) {
-	d.listed, w.keeper.change = true, w.keeper.change || !d.listed
+	d.listed, w.wardship.change = true, w.wardship.change || !d.listed
 	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member.Key, d.manifest) {
-		w.keeper.relays = append(w.keeper.relays, d.manifest)
+		w.wardship.relays = append(w.wardship.relays, d.manifest)
 	}
 }
 
@@ -131,7 +131,7 @@ func (w *Witness) findWards(now clock.Instant, v *view.State) {
 		var witnesses []wire.NodeID
 		switch {
 		case m.ID == w.cfg.Self:
-		case e.Manifest == nil && now.Mono >= w.keeper.openedAt+listAfter:
+		case e.Manifest == nil && now.Mono >= w.wardship.openedAt+listAfter:
 			witnesses = firstOf(v, m)
 		case e.Manifest != nil && now.Age(e.Vouched) >= listAfter && e.Manifest.Standing.Own != nil:
 			witnesses = e.Manifest.Standing.Own.Witnesses

@@ -58,7 +58,7 @@ func (d *ward) counts(witness wire.NodeID) bool {
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.
 func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
 	if d.wait == 0 || now.Mono >= d.askedAt+d.wait {
-		m := message{kind: inquiry, about: d.Owner, asker: w.keeper.nonce, have: manifest.AppendHave([]byte{}, d.manifest)}
+		m := message{kind: inquiry, about: d.Owner, asker: w.wardship.nonce, have: manifest.AppendHave([]byte{}, d.manifest)}
 		if m.stamps[header] = d.Stamps[header]; d.manifest != nil {
 			m.head = d.manifest.Bytes()
 		}
@@ -85,24 +85,24 @@ func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
 		// This node may have no other way to learn that it is a witness.
 		if w.wasSigned(h, header, owner.Key) {
 			w.ward(m.about).hint = h.Witnesses
-			i, w.keeper.nextLook = w.findWard(m.about), 0
+			i, w.wardship.nextLook = w.findWard(m.about), 0
 		}
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
 		answer.stamps, answer.doubt = d.Stamps, d.Doubt
-		if theirs, err := manifest.ReadSealed(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
+		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
 		}
 	}
-	w.keeper.replies = append(w.keeper.replies, reply{from, answer})
+	w.wardship.replies = append(w.wardship.replies, reply{from, answer})
 }
 
 // hearTestimony takes in whatever the owner has signed, and ends the merge if that was the last word that it needed.
 func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	i := w.findWard(m.about)
 	owner, member := w.roster.ByID(m.about)
-	if i < 0 || !member || m.asker != w.keeper.nonce {
+	if i < 0 || !member || m.asker != w.wardship.nonce {
 		return
 	}
 	d := w.state.Wards[i]
@@ -117,7 +117,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	}
 	for slot, s := range m.stamps {
 		if s.outranks(d.Stamps[slot]) {
-			d.Stamps[slot], w.dirty, w.keeper.change, w.keeper.nextLook = s, true, true, 0
+			d.Stamps[slot], w.dirty, w.wardship.change, w.wardship.nextLook = s, true, true, 0
 		}
 	}
 	if m.head != nil {
@@ -143,7 +143,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	}
 	if len(sets) > 0 && (d.Stamps[header].exists() || d.viewed == nil && d.hint == nil) {
 		w.confirm(d, true, true)
-		d.merge, w.keeper.nextLook = merge{}, 0
+		d.merge, w.wardship.nextLook = merge{}, 0
 		w.counts.merges.Add(1)
 	}
 }

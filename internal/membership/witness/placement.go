@@ -30,10 +30,10 @@ const (
 
 // placer is what a node remembers in order to place its witnesses.
 type placer struct {
-	site         pledge.Site
-	farWatches   int           // in a row
-	crowdedSince time.Duration // when the witnesses were last found to be spread as well as they could be
-	respreads    int
+	site       pledge.Site
+	farWatches int           // in a row
+	spreadAt   time.Duration // when the witnesses were last found to be spread as well as they could be
+	respreads  int
 }
 
 // findSite names the node's site after the first member that is near and up, which may be itself.
@@ -92,9 +92,9 @@ func centre(v *view.State) pledge.Site {
 	return 0
 }
 
-// crowding returns how much worse a set of witnesses is spread for having p too.
+// overlap returns how much worse a set of witnesses is spread for having p too.
 // A third on one machine or in one site counts most, and then a second on the owner's machine.
-func crowding(chosen []place, p place, home string) (cost int) {
+func overlap(chosen []place, p place, home string) (cost int) {
 	var onMachine, inSite int
 	for _, other := range chosen {
 		if other.machine == p.machine {
@@ -116,13 +116,13 @@ func crowding(chosen []place, p place, home string) (cost int) {
 	return cost
 }
 
-// spread chooses the witnesses that crowd each other least, and the earlier of equal candidates. It also returns their crowding.
+// spread chooses the witnesses that overlap least, and the earlier of equal candidates. It also returns their overlap.
 func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 	var chosen []place
 	for candidates = slices.Clone(candidates); len(chosen) < pledge.MaxWitnesses && len(candidates) > 0; {
-		best, least := 0, crowding(chosen, candidates[0], home)
+		best, least := 0, overlap(chosen, candidates[0], home)
 		for i, p := range candidates {
-			if c := crowding(chosen, p, home); c < least {
+			if c := overlap(chosen, p, home); c < least {
 				best, least = i, c
 			}
 		}
@@ -134,7 +134,7 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 }
 
 // chooseSuccessors gives the places that kept leaves free to members that are fresh, and replaces witnesses that
-// crowd each other. A silent witness stays if there is no other.
+// overlap. A silent witness stays if there is no other.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
 	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
@@ -151,12 +151,12 @@ func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire
 	if len(kept) == pledge.MaxWitnesses {
 		unplaced := slices.ContainsFunc(places[:len(kept)], func(p place) bool { return p.site == 0 })
 		if _, present := spread(places[:len(kept)], home); cost >= present || unplaced {
-			w.crowdedSince = now.Mono
+			w.spreadAt = now.Mono
 		}
-		if now.Mono < w.crowdedSince+respreadAfter<<w.respreads {
+		if now.Mono < w.spreadAt+respreadAfter<<w.respreads {
 			return
 		}
-		w.crowdedSince, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)
+		w.spreadAt, w.respreads = now.Mono, min(w.respreads+1, mostRespreads)
 	}
 	for _, c := range w.contacts {
 		if len(next) < pledge.MaxWitnesses && slices.Contains(own.Witnesses, c.id) && !slices.Contains(next, c.id) {

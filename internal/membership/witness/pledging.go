@@ -46,7 +46,7 @@ func (w *Witness) openPledger(now clock.Instant) {
 	snap := w.cfg.Store.Snapshot()
 	defer snap.Release()
 	w.removed, w.gate.whole = snap.Removed(), snap.Records() == 0
-	w.crowdedSince = now.Mono
+	w.spreadAt = now.Mono
 	w.restart(now)
 }
 

@@ -79,7 +79,7 @@ func (w *Witness) question(id wire.NodeID) {
 		c.poked = true
 		return
 	}
-	w.cfg.Net.Send(id, wire.Witness, (&message{kind: tell, asker: w.keeper.nonce}).encode())
+	w.cfg.Net.Send(id, wire.Witness, (&message{kind: tell, asker: w.wardship.nonce}).encode())
 }
 
 // stored reports whether so many members have moved on that no roster before n can be trusted: by a

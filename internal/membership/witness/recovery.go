@@ -162,7 +162,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
 	c := w.contact(from)
-	if m.asker == w.keeper.nonce {
+	if m.asker == w.wardship.nonce {
 		if c != nil && w.shows(from) == 0 {
 			c.wait = 0 // it may now be sent the claim
 		}
@@ -192,7 +192,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 			c.wait = 0
 		}
 		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
-		if m.asker == w.keeper.nonce {
+		if m.asker == w.wardship.nonce {
 			c.askedAt = min(m.sent, now.Mono)
 		}
 	}

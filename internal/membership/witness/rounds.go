@@ -151,7 +151,7 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	h := r.holder(from)
-	if h == nil || m.asker != r.w.keeper.nonce || m.round > r.round || m.sent > h.sentAt {
+	if h == nil || m.asker != r.w.wardship.nonce || m.round > r.round || m.sent > h.sentAt {
 		return
 	}
 	h.nonce, h.current = m.nonce, m.confirmed

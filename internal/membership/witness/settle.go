@@ -21,7 +21,7 @@ func (w *Witness) noteSettling(now clock.Instant) {
 	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
 	var doing string
 	switch own := w.state.Own.p; {
-	case now.Mono >= w.keeper.mergeFrom+patience:
+	case now.Mono >= w.wardship.mergeFrom+patience:
 	case w.state.Pending.p != nil || own.Kind == pledge.Manifest && w.rounds.unheld(own):
 		doing = storingPledge
 	case slices.ContainsFunc(w.state.Wards, unmerged):

@@ -110,8 +110,8 @@ func (w *Witness) witnessing() [][]wire.NodeID {
 
 func (w *Witness) showStanding() {
 	next := w.shown.standing
-	if w.keeper.change {
-		next.Held, w.keeper.change = w.held(), false
+	if w.wardship.change {
+		next.Held, w.wardship.change = w.held(), false
 	}
 	next.Own, next.Site = nil, w.site
 	if w.trusted() && w.settled(w.self().Admitted) {

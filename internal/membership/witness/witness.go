@@ -7,7 +7,7 @@
 // (recovery.go). It has a write quorum store each pledge before it relies on it (pledging.go),
 // and an addendum to its manifest before it replies to a write (rounds.go).
 //
-// As a witness, it stores the same for others (keeper.go, addenda.go). In its own manifest it vouches
+// As a witness, it stores the same for others (wardship.go, addenda.go). In its own manifest it vouches
 // for their pledge numbers, and for the highest manifest of one that is silent (listing.go). After a
 // start it abstains until the owner, or a read quorum of the other witnesses, has answered it (merge.go).
 //
@@ -92,11 +92,11 @@ type Witness struct {
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
-	mu     sync.Mutex
-	roster *roster.Roster
-	state  state
-	dirty  bool // state differs from its file
-	keeper keeper
+	mu       sync.Mutex
+	roster   *roster.Roster
+	state    state
+	dirty    bool // state differs from its file
+	wardship wardship
 	owner
 	shown shown
 }
@@ -115,7 +115,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 		return nil, err
 	}
 	w.takeSeat()
-	if err = errors.Join(w.openKeeper(now), w.openOwner(now)); err != nil {
+	if err = errors.Join(w.openWardship(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	w.show(now, nil)
@@ -151,14 +151,14 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	w.stepPledge(now)
 	w.stepDrop(now)
 	if w.lookAtWards(now); w.phase == checked {
-		w.dueBy(w.keeper.nextLook)
+		w.dueBy(w.wardship.nextLook)
 	}
 	w.noteSettling(now)
 
 	err := w.save()
 	w.show(now, err)
 	if err != nil {
-		w.keeper.replies, w.keeper.relays = nil, nil // they are asked for again
+		w.wardship.replies, w.wardship.relays = nil, nil // they are asked for again
 		return retryMost
 	}
 	w.sendReplies()
@@ -225,7 +225,7 @@ func (w *Witness) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
-	return errors.Join(w.mark.file.close(), w.keeper.heard.close(), w.keeper.log.close())
+	return errors.Join(w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
 }
 
 // Stats counts what a Witness has done since Open.

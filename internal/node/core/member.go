@@ -234,7 +234,7 @@ func (m *Member) holds(req *ask.Request) bool {
 	return m.Witness.Status().Answers
 }
 
-func (m *Member) judgeSelf(p *manifest.Probe) (manifest.Judgement, bool) {
+func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {
 	if !m.Witness.Status().Answers {
 		return manifest.Judgement{}, false
 	}

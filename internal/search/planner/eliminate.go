@@ -16,11 +16,11 @@ import (
 // seems alive, and keeps as a target every member that it cannot rule out.
 type eliminator struct {
 	*job
-	cfg   *Config
-	state *view.State
-	probe *manifest.Probe
-	sieve *sieve
-	plan  *plan
+	cfg    *Config
+	state  *view.State
+	pruner *manifest.Pruner
+	sieve  *sieve
+	plan   *plan
 	// judged is told of each other member's manifest that was opened.
 	judged func(j manifest.Judgement, records int64)
 
@@ -79,7 +79,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 // nearly all, and returns the rest with their manifests in the cache, if they may be judged.
 func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 	sv := el.sieve
-	sv.misses, sv.rest = el.probe.Sift(&el.state.Atlas, sv.misses), sv.rest[:0]
+	sv.misses, sv.rest = el.pruner.Sift(&el.state.Atlas, sv.misses), sv.rest[:0]
 	manifests := sv.manifests
 	for _, id := range ids {
 		e, cause, wanted := &el.state.Entries[id], sv.misses.Of(id), el.searched == nil || el.searched[id]
@@ -93,7 +93,7 @@ func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 		}
 	}
 	if el.plan.refused = !el.mayJudge(len(manifests)); !el.plan.refused {
-		el.probe.Warm(manifests, &sv.warmer)
+		el.pruner.Warm(manifests, &sv.warmer)
 	}
 	clear(manifests)
 	sv.manifests = manifests[:0]
@@ -128,7 +128,7 @@ func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 }
 
 func (el *eliminator) judgeSelf(t *target) {
-	j, current := el.cfg.JudgeSelf(el.probe)
+	j, current := el.cfg.JudgeSelf(el.pruner)
 	if t.silent = !current; current && !t.watched {
 		t.judgement = j
 	}
@@ -160,7 +160,7 @@ func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 			return true
 		}
 	}
-	t.judgement = el.probe.Judge(e.Manifest, el.cfg.Layers)
+	t.judgement = el.pruner.Judge(e.Manifest, el.cfg.Layers)
 	el.judged(t.judgement, t.records)
 	return true
 }

@@ -66,7 +66,7 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 		Lag:       func() time.Duration { return w.lag },
 		Admission: new(admission.Controller),
 		BadReply:  func(archive string, _ error) { w.blamed = append(w.blamed, archive) },
-		JudgeSelf: func(p *manifest.Probe) (manifest.Judgement, bool) {
+		JudgeSelf: func(p *manifest.Pruner) (manifest.Judgement, bool) {
 			if pub := w.owners[0].pub; pub != nil {
 				return pub.JudgeSelf(p), true
 			}

@@ -38,7 +38,7 @@ type Config struct {
 	Net wire.Net
 	// JudgeSelf judges this node by its live summary. It reports false while the
 	// node does not know that its disk is current.
-	JudgeSelf func(*manifest.Probe) (manifest.Judgement, bool)
+	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
 	// Admission is told how long searches wait and what prices members name.

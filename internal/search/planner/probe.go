@@ -43,7 +43,7 @@ type inquiry struct {
 // prober is the stage that asks keepers for proofs. Its only effect is on the judgements of the targets.
 type prober struct {
 	*job
-	probe   *manifest.Probe
+	pruner  *manifest.Pruner
 	groups  *groups
 	layers  manifest.Layers
 	targets []target
@@ -58,8 +58,8 @@ type prober struct {
 	sent int
 }
 
-func newProber(j *job, probe *manifest.Probe, g *groups, layers manifest.Layers) *prober {
-	return &prober{job: j, probe: probe, groups: g, layers: layers, odds: make(odds, len(probe.Lengths())), ends: j.start.Mono + j.Deadline*2/5}
+func newProber(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) *prober {
+	return &prober{job: j, pruner: pruner, groups: g, layers: layers, odds: make(odds, len(pruner.Lengths())), ends: j.start.Mono + j.Deadline*2/5}
 }
 
 // learn takes what the filters at hand showed of one archive, eligible or not.
@@ -110,7 +110,7 @@ func (p *prober) beginRound(now time.Duration, left int) bool {
 		for _, claim := range q.claims {
 			claim.Judgement.Open &^= 1 << claim.Key
 		}
-		q.payload = p.probe.AppendRequest(nil, q.claims)
+		q.payload = p.pruner.AppendRequest(nil, q.claims)
 	}
 	p.inquiries, p.open = append(p.inquiries, round...), len(round)
 	return true
@@ -129,23 +129,23 @@ func (p *prober) claims() []inquiry {
 		}
 		if byGroup == nil {
 			if p.own != nil {
-				p.odds.count(p.probe.Weigh(p.own, p.layers), p.own.Records)
+				p.odds.count(p.pruner.Weigh(p.own, p.layers), p.own.Records)
 			}
-			byGroup, order, p.own = make([]inquiry, len(p.groups.members)), p.odds.order(p.probe.Lengths()), nil
+			byGroup, order, p.own = make([]inquiry, len(p.groups.members)), p.odds.order(p.pruner.Lengths()), nil
 		}
 		if t.judgement.Evidence != last {
-			last, wanted = t.judgement.Evidence, p.probe.Wanted(t.judgement.Evidence, order)
+			last, wanted = t.judgement.Evidence, p.pruner.Wanted(t.judgement.Evidence, order)
 		}
 		lacking := p.odds.ofLacking(wanted, t.records)
 		for key := range wanted.All() {
 			saves := lacking
-			if p.probe.Timed(key) {
+			if p.pruner.Timed(key) {
 				saves = max(saves, timesSave)
 			}
 			if t.vouched {
 				saves = probePays * float64(bits.OnesCount64(uint64(wanted)))
 			}
-			group := p.probe.Keepers(t.manifest, key, len(byGroup))
+			group := p.pruner.Keepers(t.manifest, key, len(byGroup))
 			q := &byGroup[group]
 			if q.claims == nil {
 				room := min(len(p.targets), 8+len(p.targets)/manifest.GroupsOfKey(len(byGroup)))
@@ -229,7 +229,7 @@ func (p *prober) onReply(index int, reply *ask.Reply) error {
 	if q.settled {
 		return nil
 	}
-	err := p.probe.Check(q.claims, reply.Payload)
+	err := p.pruner.Check(q.claims, reply.Payload)
 	if err == nil {
 		p.settle(q)
 	}

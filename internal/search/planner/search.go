@@ -16,7 +16,7 @@ import (
 type Search struct {
 	planner *Planner
 	job     job
-	probe   *manifest.Probe
+	pruner  *manifest.Pruner
 	plan    plan
 	calls   calls
 	scratch *scratch
@@ -44,7 +44,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
-	s := &Search{planner: p, probe: manifest.NewProbe(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
+	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
 	s.job = job{
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, stats: &p.Stats, turns: &p.turns, wake: wake,
@@ -59,8 +59,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	var own *manifest.Manifest
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
-		e := eliminator{job: &s.job, cfg: &p.cfg, state: state, probe: s.probe, sieve: &s.scratch.sieve, plan: &s.plan}
-		s.prober = newProber(&s.job, s.probe, groups, p.cfg.Layers)
+		e := eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
+		s.prober = newProber(&s.job, s.pruner, groups, p.cfg.Layers)
 		e.judged = s.prober.learn
 		own = e.run(groups.ids)
 	})
@@ -131,7 +131,7 @@ func (s *Search) Finish(now clock.Instant) Result {
 	} else if s.job.Aggregate {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
 	}
-	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.probe.Judge(m, s.planner.cfg.Layers).RuledOut() })
+	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
 
 	clear(s.plan.targets)
 	clear(s.calls.list)

@@ -19,24 +19,24 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 		}
 	}
 	for range f.waiting {
-		f.start(probe{})
+		f.start(idSearch{})
 	}
 	return nil
 }
 
-// finder looks for ids in segments. Each probe waits for some later ones to start, while its memory is fetched.
+// finder looks for ids in segments. Each idSearch waits for some later ones to start, while its memory is fetched.
 type finder struct {
 	parts   []Part
 	ids     []Key
 	yield   func(id, part int, doc uint32)
 	reading *reading
 	reader  *reader // the last that was needed
-	waiting [32]probe
+	waiting [32]idSearch
 	started uint
 }
 
-// probe is the search for one id in one segment.
-type probe struct {
+// idSearch is the search for one id in one segment.
+type idSearch struct {
 	segment  *Segment
 	part, id int
 	block    uint64 // of the segment's id filter
@@ -47,7 +47,7 @@ func (f *finder) findIn(seg *Segment, part int) {
 	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
 	if len(ids) < ahead || len(filter) == 0 {
 		for i := range ids {
-			f.start(probe{segment: seg, part: part, id: i})
+			f.start(idSearch{segment: seg, part: part, id: i})
 		}
 		return
 	}
@@ -56,13 +56,13 @@ func (f *finder) findIn(seg *Segment, part int) {
 			cpu.PrefetchAt(&filter[filter.blockOf(ids[i+ahead])*cacheLine])
 		}
 		if seg.mayHaveID(id, filter.blockOf(id)) {
-			f.lookUp(probe{segment: seg, part: part, id: i})
+			f.lookUp(idSearch{segment: seg, part: part, id: i})
 		}
 	}
 }
 
-// start begins a probe, unless it is the zero one, and ends the one that has waited longest.
-func (f *finder) start(next probe) {
+// start begins an idSearch, unless it is the zero one, and ends the one that has waited longest.
+func (f *finder) start(next idSearch) {
 	if seg := next.segment; seg != nil && len(seg.idFilter) > 0 {
 		next.block = seg.idFilter.blockOf(f.ids[next.id])
 		cpu.Prefetch(seg.idFilter[next.block*cacheLine:][:1])
@@ -76,7 +76,7 @@ func (f *finder) start(next probe) {
 }
 
 // lookUp goes to the segment's id table.
-func (f *finder) lookUp(p probe) {
+func (f *finder) lookUp(p idSearch) {
 	if f.reader == nil || f.reader.Segment != p.segment {
 		f.reader = f.reading.of(p.segment)
 	}

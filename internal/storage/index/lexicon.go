@@ -23,8 +23,8 @@ func (l *lexicon) text(n uint32) []byte {
 	return l.arena[l.ends[n-1]:l.ends[n]]
 }
 
-// probe returns the slot that holds key, or the free one where it belongs.
-func (l *lexicon) probe(key Key) *uint64 {
+// slotFor returns the slot that holds key, or the free one where it belongs.
+func (l *lexicon) slotFor(key Key) *uint64 {
 	for i := uint64(key.hash); ; i++ {
 		slot := &l.slots[i&uint64(len(l.slots)-1)]
 		if *slot == 0 || uint32(*slot>>32) == key.hash && string(l.text(uint32(*slot)-1)) == key.text {
@@ -38,7 +38,7 @@ func (l *lexicon) intern(key Key) uint32 {
 	if 4*l.len() >= 3*len(l.slots) {
 		l.reserve(l.len() + 1)
 	}
-	slot := l.probe(key)
+	slot := l.slotFor(key)
 	if *slot == 0 {
 		if len(l.arena)+len(key.text) > cap(l.arena) {
 			l.arena = slices.Grow(l.arena, len(l.arena)+len(key.text))

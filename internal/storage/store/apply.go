@@ -146,16 +146,16 @@ func (s *Store) awaitQueued() {
 
 // lead commits the next group.
 func (s *Store) lead() {
-	var crowded error
+	var noRoom error
 	if !s.full.Load() || !s.onlyDeletesWait() {
-		crowded = s.makeRoom()
+		noRoom = s.makeRoom()
 	}
 	s.lock()
 	defer s.unlock()
 	group := s.takeGroup()
-	if crowded != nil {
+	if noRoom != nil {
 		group = slices.DeleteFunc(group, func(req *request) bool {
-			err := unlessFullFor(req.ops, crowded)
+			err := unlessFullFor(req.ops, noRoom)
 			if err != nil {
 				finish([]*request{req}, err)
 			}

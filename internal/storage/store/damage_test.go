@@ -86,7 +86,7 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 				}
 			}
 		}
-		for i := range 3 * crowd {
+		for i := range 3 * manySegments {
 			_, err := s.Apply(upserts(r, fmt.Sprint(i, "-"), 20))
 			must(t, err)
 			_, err = s.Apply([]Op{{Kind: Delete, ID: fmt.Sprint(i, "-0")}})
@@ -99,7 +99,7 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 		if len(reports) != 1 || !errors.Is(reports[0], vfs.ErrCorrupt) || !strings.Contains(reports[0].Error(), name) {
 			t.Fatalf("%s was reported as %v", name, reports)
 		}
-		if stats := s.Stats(); stats.Damaged != 1 || stats.Segments > 4 || stats.Records != 3000+3*crowd*19 {
+		if stats := s.Stats(); stats.Damaged != 1 || stats.Segments > 4 || stats.Records != 3000+3*manySegments*19 {
 			t.Fatalf("%+v", stats)
 		}
 	}

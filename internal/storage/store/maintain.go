@@ -108,7 +108,7 @@ func (s *Store) makeRoom() (err error) {
 }
 
 func (s *Store) thinOut() error {
-	if !s.crowded(s.current.Load()) {
+	if !s.fragmented(s.current.Load()) {
 		return nil
 	}
 	merged, err := s.merge(s.pickSmallest)

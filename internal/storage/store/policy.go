@@ -17,8 +17,8 @@ const (
 	tidyGrowth = 4.0 / 3
 	// A segment is rewritten alone once one in wasteShare of its records, or of their bytes, is deleted.
 	wasteShare = 3
-	// crowd is the number of segments waiting for a merge at which writers lend a hand.
-	crowd = 32
+	// manySegments is the number of segments waiting for a merge at which writers lend a hand.
+	manySegments = 32
 )
 
 // candidate is a segment that a merge may take.
@@ -115,12 +115,12 @@ func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candi
 // full reports whether a segment is too large to be merged with its like.
 func (l limits) full(records int) bool { return records > l.segment/2 }
 
-// crowded is a quick test, with no lock, of whether pickSmallest may find work.
-func (s *Store) crowded(snap *Snapshot) bool { return snap.shelf.small > crowd }
+// fragmented is a quick test, with no lock, of whether pickSmallest may find work.
+func (s *Store) fragmented(snap *Snapshot) bool { return snap.shelf.small > manySegments }
 
-// pickSmallest chooses the cheapest merge that thins out a crowd.
+// pickSmallest chooses the cheapest merge that reduces the number of small segments.
 func (s *Store) pickSmallest(idle []candidate) []candidate {
-	if len(idle) < crowd || s.limits.full(idle[crowd-1].size) {
+	if len(idle) < manySegments || s.limits.full(idle[manySegments-1].size) {
 		return nil
 	}
 	chosen := idle[:2*growth]

@@ -118,7 +118,7 @@ func TestBacklogIsBoundedWithoutMaintain(t *testing.T) {
 		_, err := s.Apply(upserts(r, fmt.Sprint(i, "-"), 1+r.IntN(20)))
 		must(t, err)
 		stats := s.Stats()
-		if full := int(stats.Records) / (smallLimits.segment / 2); stats.Segments > crowd+backlogFactor+1+full || stats.BufferBytes > 2*backlogFactor*smallLimits.buffer {
+		if full := int(stats.Records) / (smallLimits.segment / 2); stats.Segments > manySegments+backlogFactor+1+full || stats.BufferBytes > 2*backlogFactor*smallLimits.buffer {
 			t.Fatalf("after %d batches: %+v", i, stats)
 		}
 	}

@@ -20,15 +20,15 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func drawn(t *Table) *Sheet {
-	sheet := new(Sheet)
-	sheet.Draw(5, nil, t)
-	return sheet
+func drawn(t *Table) *Raster {
+	raster := new(Raster)
+	raster.Draw(5, nil, t)
+	return raster
 }
 
-func finds(t *Table, sheet *Sheet, west, south, side float64, span record.Span) bool {
+func finds(t *Table, raster *Raster, west, south, side float64, span record.Span) bool {
 	s := NewSearch(must(geo.NewRegion(must(geo.BoxShape(west, south, min(west+side, 180), min(south+side, 90))))), span)
-	return s.Find(t, Latest|Places).Then && sheet.Then(&s, sheet.There(&s)) != 0
+	return s.Find(t, Latest|Places).Then && raster.Then(&s, raster.There(&s)) != 0
 }
 
 // both returns a table built at once, and one widened a record at a time.
@@ -87,12 +87,12 @@ func TestScatteredRecordsAreAllFoundInABoundedTable(t *testing.T) {
 	}
 	instant := func(i int) record.Span { return record.Span{Start: record.Time(i) * 1e11, End: record.Time(i) * 1e11} }
 	for name, table := range both(shapes, instant) {
-		sheet := drawn(table)
+		raster := drawn(table)
 		if len(table.Base()) > MaxBase*Size || len(table.Log()) > MaxLog*Size {
 			t.Errorf("%s: %d bytes of base and %d of log", name, len(table.Base()), len(table.Log()))
 		}
 		for i, shape := range shapes {
-			if lon, lat, _ := shape.AsPoint(); !finds(table, sheet, lon, lat, 0, instant(i)) {
+			if lon, lat, _ := shape.AsPoint(); !finds(table, raster, lon, lat, 0, instant(i)) {
 				t.Fatalf("%s: lost the record at %v, %v", name, lon, lat)
 			}
 		}
@@ -108,7 +108,7 @@ func TestOddFootprintsCostOnlyTheirOwnPlaceAndTime(t *testing.T) {
 		shapes = append(shapes, geo.Point(-76+float64(i%30)/100, 37+float64(i/30)/100))
 	}
 	for name, table := range both(shapes, func(i int) record.Span { return []record.Span{old, recent}[min(i, 1)] }) {
-		sheet := drawn(table)
+		raster := drawn(table)
 		for _, c := range []struct {
 			where       string
 			west, south float64
@@ -124,7 +124,7 @@ func TestOddFootprintsCostOnlyTheirOwnPlaceAndTime(t *testing.T) {
 			{"the ocean in its year", -40, 40, old, true},
 			{"the ocean in other years", -40, 40, recent, false},
 		} {
-			if got := finds(table, sheet, c.west, c.south, 0.3, c.span); got != c.want {
+			if got := finds(table, raster, c.west, c.south, 0.3, c.span); got != c.want {
 				t.Errorf("%s, %s: found is %v", name, c.where, got)
 			}
 		}
@@ -147,9 +147,9 @@ func TestTheClockAloneSeldomWidens(t *testing.T) {
 	}
 }
 
-func TestASheetAgreesWithOneSpotAtATime(t *testing.T) {
+func TestARasterAgreesWithOneSpotAtATime(t *testing.T) {
 	rng := rand.New(rand.NewPCG(2, 2))
-	var got Sheet
+	var got Raster
 	var old *Table
 	for range 500 {
 		c := cell{x0: uint16(rng.IntN(40_000)), y0: uint16(rng.IntN(18_000))}
@@ -157,7 +157,7 @@ func TestASheetAgreesWithOneSpotAtATime(t *testing.T) {
 		table := NewTable(c.append(nil))
 		got.Draw(3, old, &table) // which must leave nothing of the table before
 		old = &table
-		want := Sheet{filled: 1 << 3}
+		want := Raster{filled: 1 << 3}
 		for x := c.x0 >> spotBits; x <= c.x1>>spotBits; x++ {
 			for y := c.y0 >> spotBits; y <= c.y1>>spotBits; y++ {
 				want.tiles[y/8*tileColumns+x/8] = 1 << 3

@@ -122,8 +122,8 @@ func (k *Keeper) create(entries ...entry) (*packWriter, error) {
 
 func (k *Keeper) discard(w *packWriter) { k.check(errors.Join(w.Close(), k.cfg.FS.Remove(w.name))) }
 
-// seal closes and maps a pack. The next tidying removes it unless a layer in it is held.
-func (k *Keeper) seal(w *packWriter) ([]slot, bool) {
+// closePack closes and maps a pack. The next tidying removes it unless a layer in it is held.
+func (k *Keeper) closePack(w *packWriter) ([]slot, bool) {
 	closed := k.check(w.Close())
 	if closed {
 		if p, slots, err := openPack(k.cfg.FS, w.name); k.check(err) {
@@ -159,7 +159,7 @@ func (k *Keeper) finish(f *fetch) (held bool, err error) {
 	if f.file == nil {
 		c.layer, err = manifest.OpenLayer(f.ref, f.heap, nil)
 	} else {
-		slots, ok := k.seal(f.file)
+		slots, ok := k.closePack(f.file)
 		if f.file = nil; !ok {
 			return false, nil
 		}
@@ -212,10 +212,10 @@ func (k *Keeper) drop(id wire.NodeID, unwanted func(copyOf) bool) bool {
 
 func (k *Keeper) worthMerging() (merged []*pack) {
 	packs := slices.SortedStableFunc(slices.Values(k.packs), func(a, b *pack) int { return cmp.Compare(a.live, b.live) })
-	crowded := len(packs) > maxSmallPacks && packs[maxSmallPacks].live < smallPack
+	fragmented := len(packs) > maxSmallPacks && packs[maxSmallPacks].live < smallPack
 	var total int64
 	for _, p := range packs {
-		if p.live > 0 && total < repackBytes && (p.live < p.size/2 || crowded && p.live < smallPack) {
+		if p.live > 0 && total < repackBytes && (p.live < p.size/2 || fragmented && p.live < smallPack) {
 			merged, total = append(merged, p), total+p.live
 		}
 	}
@@ -250,8 +250,8 @@ func (k *Keeper) repack(old []*pack) {
 			}
 		}
 	}
-	slots, sealed := k.seal(w)
-	if sealed {
+	slots, closed := k.closePack(w)
+	if closed {
 		k.nextPack = k.now + packEvery
 	}
 	for i, s := range slots {

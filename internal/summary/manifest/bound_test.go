@@ -60,7 +60,7 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 		{"the newer of two", textQuery("wreck OR seal"), now - 2*year, now - 3*year/2},
 		{"one of them negated", textQuery("wreck OR NOT seal"), now + 50*year, now + 51*year},
 	} {
-		p := probeOf(c.q)
+		p := prunerOf(c.q)
 		for judge, j := range map[string]manifest.Judgement{"a keeper": p.Judge(m, o), "a proof": proved(t, p, m, o)} {
 			if bound := record.Time(j.Bound()); j.RuledOut() || bound < c.least || bound > c.most {
 				t.Errorf("%s, by %s: %v, bound %v, want %v to %v", c.name, judge, j.Cause, bound, c.least, c.most)
@@ -72,12 +72,12 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 		"an old word since a later year":  query.All(wordQuery("wreck"), query.Overlapping(record.Span{Start: now - 10*year, End: record.MaxTime})),
 	} {
 		for _, page := range []query.Page{{}, {Count: true}, {Order: query.Oldest}, {Order: query.Relevance}} {
-			if !proved(t, manifest.NewProbe(q, page), m, o).RuledOut() {
+			if !proved(t, manifest.NewPruner(q, page), m, o).RuledOut() {
 				t.Errorf("%s is not ruled out for %+v", name, page)
 			}
 		}
 	}
-	oldest := manifest.NewProbe(away, query.Page{Order: query.Oldest}).Judge(m, o)
+	oldest := manifest.NewPruner(away, query.Page{Order: query.Oldest}).Judge(m, o)
 	if first := -record.Time(oldest.Bound()); first > now-10*year || first < now-10*year-day {
 		t.Errorf("the oldest stray is bounded by %v", first)
 	}
@@ -88,7 +88,7 @@ func TestAKeeperThatLacksAFreshTierStillProvesAWordAbsent(t *testing.T) {
 	keeper := kept{}.fetch(m, o)
 	o.write([]*record.Record{dated("fresh", "erosion", 10, now)})
 	m = o.settle()
-	if j := proved(t, probeOf(wordQuery("erosion")), m, keeper); !ruledOut(t, wordQuery("kelp"), m, keeper) || j.Bound() < int64(now) {
+	if j := proved(t, prunerOf(wordQuery("erosion")), m, keeper); !ruledOut(t, wordQuery("kelp"), m, keeper) || j.Bound() < int64(now) {
 		t.Errorf("the fresh word has the bound %d, or the absent one is not ruled out", j.Bound())
 	}
 }

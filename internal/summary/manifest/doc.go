@@ -10,7 +10,7 @@
 // Each gossiped version adds a small fresh tier, and now and then a fold replaces those with a folded one.
 // A [Beat] renews the owner's word that a version still covers everything.
 //
-// The owner's side is the [Publisher]. The planner's side is the [Probe].
+// The owner's side is the [Publisher]. The planner's side is the [Pruner].
 //
 // Three rules make elimination safe:
 //

@@ -104,7 +104,7 @@ func TestProofsBindToOneVersion(t *testing.T) {
 	o.write(notes("more", 3000))
 	after := o.settle()
 
-	p := probeOf(textQuery("flooding"))
+	p := prunerOf(textQuery("flooding"))
 	reply := answer(p, before, old)
 	if believes(p, before, reply) || believes(p, after, reply) {
 		t.Error("ruled out a word that the archive has")
@@ -114,19 +114,19 @@ func TestProofsBindToOneVersion(t *testing.T) {
 	}
 }
 
-func requestOf(p *manifest.Probe, m *manifest.Manifest) []byte {
+func requestOf(p *manifest.Pruner, m *manifest.Manifest) []byte {
 	_, claims := claimsOf(p, m)
 	return p.AppendRequest(nil, claims)
 }
 
-func answer(p *manifest.Probe, m *manifest.Manifest, keeper manifest.Layers) []byte {
+func answer(p *manifest.Pruner, m *manifest.Manifest, keeper manifest.Layers) []byte {
 	return must(manifest.Prove(nil, requestOf(p, m), keeper))
 }
 
 func TestAKeeperCannotHideAMatch(t *testing.T) {
 	o, m := harbour()
 	for _, c := range [][2]string{{"erosion", "kelp"}, {"kelp OR erosion", "kelp"}, {"kelp OR erosion", "kelp OR seal"}} {
-		asked, answered := probeOf(textQuery(c[0])), probeOf(textQuery(c[1]))
+		asked, answered := prunerOf(textQuery(c[0])), prunerOf(textQuery(c[1]))
 		lie := answer(answered, m, o)
 		for _, reply := range slices.AppendSeq([][]byte{lie}, spoiled(lie)) {
 			if believes(asked, m, reply) {
@@ -137,7 +137,7 @@ func TestAKeeperCannotHideAMatch(t *testing.T) {
 }
 
 // believes reports whether a keeper's reply rules m out or bounds it below its notes, even if the reply is then refused.
-func believes(p *manifest.Probe, m *manifest.Manifest, reply []byte) bool {
+func believes(p *manifest.Pruner, m *manifest.Manifest, reply []byte) bool {
 	j, claims := claimsOf(p, m)
 	_ = p.Check(claims, reply)
 	return j.RuledOut() || j.Bound() < 1e15
@@ -147,7 +147,7 @@ func believes(p *manifest.Probe, m *manifest.Manifest, reply []byte) bool {
 func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 	o := newOwner()
 	o.write(notes("w", 20_000))
-	m, p := o.settle(), probeOf(wordQuery("w77"))
+	m, p := o.settle(), prunerOf(wordQuery("w77"))
 	if len(folded(m)) != summary.Slices {
 		t.Fatalf("%d layers", len(folded(m)))
 	}
@@ -201,10 +201,10 @@ func FuzzDeltas(f *testing.F) {
 
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()
-	absent := probeOf(textQuery("kelp* OR (seal AND erosion)"))
+	absent := prunerOf(textQuery("kelp* OR (seal AND erosion)"))
 	f.Add(requestOf(absent, m))
 	f.Add(answer(absent, m, o))
-	present := probeOf(textQuery("kelp* OR (flooding AND erosion)"))
+	present := prunerOf(textQuery("kelp* OR (flooding AND erosion)"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reply, _ := manifest.Prove(nil, b, o)
 		for _, reply := range [][]byte{reply, b} {

@@ -51,6 +51,6 @@ func KeepsAny(group, groups int, owner wire.NodeID) bool {
 }
 
 // Keepers returns the group that can prove what m's layers have of one of p's keys.
-func (p *Probe) Keepers(m *Manifest, key, groups int) int {
+func (p *Pruner) Keepers(m *Manifest, key, groups int) int {
 	return SliceGroup(m.owner, p.keys[key].Slice(), groups)
 }

@@ -160,7 +160,7 @@ func Peek(signed []byte) (owner wire.NodeID, version Version, err error) {
 // Verify checks a head against the key of the owner that [Peek] names. A head that
 // the same key signed in another alliance does not pass. Verify copies signed.
 func Verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*Head, error) {
-	h, err := ReadSealed(signed)
+	h, err := ReadAuthenticated(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -173,8 +173,8 @@ func Verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*Head
 	return h, nil
 }
 
-// ReadSealed is [Verify] without the check, for bytes that the caller has proved to come from their owner.
-func ReadSealed(signed []byte) (*Head, error) {
+// ReadAuthenticated is [Verify] without the check, for bytes that the caller has proved to come from their owner.
+func ReadAuthenticated(signed []byte) (*Head, error) {
 	h, f := new(Head), fieldsOf(signed)
 	for f.Next() {
 		switch f.Tag {

@@ -28,7 +28,7 @@ func (c Cause) String() string {
 	return [...]string{"none", "empty", "area", "time", "properties", "tags", "words"}[c]
 }
 
-// timedKeys is how many of a probe's first keys can lower a bound. The others can only rule an archive out.
+// timedKeys is how many of a pruner's first keys can lower a bound. The others can only rule an archive out.
 const timedKeys = 8
 
 // Judgement is what one version of a manifest proves about a query. A keeper's
@@ -50,7 +50,7 @@ type Judgement struct {
 	times [timedKeys]record.Time
 }
 
-// Evidence is what is known of a probe's keys in one version. A key that is in none of the sets says nothing about it.
+// Evidence is what is known of a pruner's keys in one version. A key that is in none of the sets says nothing about it.
 type Evidence struct {
 	Lacks KeySet // no record in the search's area and time has them
 	Has   KeySet // the archive has them somewhere, or seems to
@@ -60,7 +60,7 @@ type Evidence struct {
 // RuledOut reports whether it is proved that no record matches.
 func (j Judgement) RuledOut() bool { return j.Cause != None }
 
-// Bound returns a rank that no match exceeds, in the probe's order.
+// Bound returns a rank that no match exceeds, in the pruner's order.
 func (j *Judgement) Bound() int64 {
 	if !j.bounded {
 		return math.MaxInt64
@@ -70,9 +70,9 @@ func (j *Judgement) Bound() int64 {
 
 // Judge returns what m proves, with the help of those of its layers that are at
 // hand. Whether m is fresh enough to be used is the caller's concern.
-func (p *Probe) Judge(m *Manifest, layers Layers) Judgement { return p.judge(&m.cover, layers) }
+func (p *Pruner) Judge(m *Manifest, layers Layers) Judgement { return p.judge(&m.cover, layers) }
 
-func (p *Probe) judge(c *cover, layers Layers) (j Judgement) {
+func (p *Pruner) judge(c *cover, layers Layers) (j Judgement) {
 	if c.gaps&summary.AnyPlace != 0 {
 		return j
 	}
@@ -103,7 +103,7 @@ func (p *Probe) judge(c *cover, layers Layers) (j Judgement) {
 	return j
 }
 
-func (p *Probe) judgeCells(c *cover, j *Judgement) Cause {
+func (p *Pruner) judgeCells(c *cover, j *Judgement) Cause {
 	if c.cells.Empty() {
 		return Empty
 	}
@@ -130,7 +130,7 @@ func (p *Probe) judgeCells(c *cover, j *Judgement) Cause {
 	return None
 }
 
-func (p *Probe) latestIn(list cells.List) record.Time {
+func (p *Pruner) latestIn(list cells.List) record.Time {
 	if last, ok := p.searches[0].LatestIn(list); ok {
 		return last
 	}
@@ -138,7 +138,7 @@ func (p *Probe) latestIn(list cells.List) record.Time {
 }
 
 // listed returns the keys that c's list of tags answers for.
-func (p *Probe) listed(c *cover) (keys KeySet) {
+func (p *Pruner) listed(c *cover) (keys KeySet) {
 	if c.gaps&summary.AnyInstrument == 0 {
 		keys |= p.instruments
 	}
@@ -149,7 +149,7 @@ func (p *Probe) listed(c *cover) (keys KeySet) {
 }
 
 // checkable returns the keys that c's tiers answer for.
-func (p *Probe) checkable(c *cover) KeySet {
+func (p *Pruner) checkable(c *cover) KeySet {
 	keys := KeySet(1)<<len(p.keys) - 1
 	switch {
 	case c.gaps&summary.AnyWord != 0:
@@ -161,7 +161,7 @@ func (p *Probe) checkable(c *cover) KeySet {
 }
 
 // conclude sets the cause and the bound by what is known of the keys.
-func (p *Probe) conclude(c *cover, j *Judgement) {
+func (p *Pruner) conclude(c *cover, j *Judgement) {
 	switch reason := p.need.refute(j.Lacks); {
 	case reason&^(p.instruments|p.keywords) != 0:
 		j.Cause = Words
@@ -174,7 +174,7 @@ func (p *Probe) conclude(c *cover, j *Judgement) {
 
 // Wanted returns open keys that together could rule a manifest out or lower its bound, if there
 // are any. It does without those that it can, in the order given.
-func (p *Probe) Wanted(e Evidence, order []int) KeySet {
+func (p *Pruner) Wanted(e Evidence, order []int) KeySet {
 	if p.need.refute(e.Lacks|e.Open) == 0 {
 		return 0
 	}

@@ -27,13 +27,13 @@ func harbour() (*owner, *manifest.Manifest) {
 
 func TestWhatRulesOut(t *testing.T) {
 	o, m := harbour()
-	var absent []string // more words than a probe has keys for
+	var absent []string // more words than a pruner has keys for
 	for i := range 70 {
 		absent = append(absent, fmt.Sprint("kelp", i))
 	}
 	check := func(name string, q *query.Query, want manifest.Cause) {
 		t.Helper()
-		p := probeOf(q)
+		p := prunerOf(q)
 		if got, own := p.Judge(m, o), o.JudgeSelf(p); got.Cause != want || own != got || got.RuledOut() != (want != manifest.None) {
 			t.Errorf("%s: %+v, by the owner %+v, want %v", name, got, own, want)
 		}
@@ -87,7 +87,7 @@ func TestManyKeywordsBecomeKeys(t *testing.T) {
 			t.Errorf("keyword %s: ruled out is %v", tag, got)
 		}
 	}
-	p := probeOf(query.AnyTag(record.InstrumentTerm("3")))
+	p := prunerOf(query.AnyTag(record.InstrumentTerm("3")))
 	if j := p.Judge(m, kept{}); j.Cause != manifest.Tags || m.Size() > 2000 {
 		t.Errorf("an absent instrument gives %+v, from a manifest of %d bytes", j, m.Size())
 	}
@@ -96,16 +96,16 @@ func TestManyKeywordsBecomeKeys(t *testing.T) {
 func TestMissingLayersProveNothing(t *testing.T) {
 	o, m := harbour()
 	q := textQuery("kelp")
-	if j := probeOf(q).Judge(m, kept{}); j.RuledOut() || j.Evidence != (manifest.Evidence{Open: 1}) {
+	if j := prunerOf(q).Judge(m, kept{}); j.RuledOut() || j.Evidence != (manifest.Evidence{Open: 1}) {
 		t.Errorf("without the layers: %+v", j)
 	}
 	if ruledOut(t, q, m, kept{}) {
 		t.Error("a keeper without the layers ruled it out")
 	}
-	if j := probeOf(textQuery("erosion")).Judge(m, o); j.RuledOut() || j.Evidence != (manifest.Evidence{Has: 1}) {
+	if j := prunerOf(textQuery("erosion")).Judge(m, o); j.RuledOut() || j.Evidence != (manifest.Evidence{Has: 1}) {
 		t.Errorf("with the layers: %+v", j)
 	}
-	if cause := probeOf(q).Sift(&manifest.Atlas{}, nil).Of(m.Owner); cause != manifest.None {
+	if cause := prunerOf(q).Sift(&manifest.Atlas{}, nil).Of(m.Owner); cause != manifest.None {
 		t.Errorf("the zero atlas misses by %v", cause)
 	}
 }
@@ -119,7 +119,7 @@ func TestFewAbsentWordsPassAllLayersTogether(t *testing.T) {
 	m, passed := o.settle(), 0
 	const tries = 50_000
 	for i := range tries {
-		if !probeOf(wordQuery(fmt.Sprint("absent", i))).Judge(m, o).RuledOut() {
+		if !prunerOf(wordQuery(fmt.Sprint("absent", i))).Judge(m, o).RuledOut() {
 			passed++
 		}
 	}
@@ -161,7 +161,7 @@ func TestArchivesWithTheSameWordsErrApart(t *testing.T) {
 		layers.fetch(ms[id], o)
 	}
 	for i := range tries {
-		p, passed := probeOf(wordQuery(fmt.Sprint("absent", i))), 0
+		p, passed := prunerOf(wordQuery(fmt.Sprint("absent", i))), 0
 		for _, m := range ms {
 			if !p.Judge(m, layers).RuledOut() {
 				passed++

@@ -63,12 +63,12 @@ func (c *cover) tier(i int) *tier {
 }
 
 // lowers reports whether it would help to learn that no record with some key is later than a time.
-func (p *Probe) lowers(j *Judgement, time record.Time) bool {
+func (p *Pruner) lowers(j *Judgement, time record.Time) bool {
 	return p.byAge && time < j.latest || time < p.span.Start
 }
 
 // plan sets u to what could tell more of a key.
-func (p *Probe) plan(u *lookUp, c *cover, j *Judgement, key int) {
+func (p *Pruner) plan(u *lookUp, c *cover, j *Judgement, key int) {
 	*u = lookUp{key: p.keys[key], folded: c.folded.len(), tiers: c.folded.len()}
 	if p.timed&(1<<key) == 0 {
 		return
@@ -97,7 +97,7 @@ func (p *Probe) plan(u *lookUp, c *cover, j *Judgement, key int) {
 type pageSource func(layer LayerRef, at int) (page []byte, ok bool)
 
 // learn carries out the look-up of a key to some depth, and adds the result to j. It reports whether it had every page.
-func (p *Probe) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, pages pageSource) bool {
+func (p *Pruner) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, pages pageSource) bool {
 	latest := [...]record.Time{summary.Term: never, summary.Placed: never, summary.Prefix: never, summary.ID: never}
 	var page []byte
 	lastTier, lastAt := -1, 0
@@ -140,7 +140,7 @@ func (p *Probe) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, pages
 var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // weigh learns what the layers at hand show of a key.
-func (p *Probe) weigh(c *cover, j *Judgement, key int, layers Layers) {
+func (p *Pruner) weigh(c *cover, j *Judgement, key int, layers Layers) {
 	var buf *[]byte
 	held := func(ref LayerRef, at int) (_ []byte, sound bool) {
 		l := layerOf(layers, c.owner, ref)
@@ -171,8 +171,8 @@ func layerOf(layers Layers, owner wire.NodeID, ref LayerRef) *Layer {
 	return nil
 }
 
-// Weigh returns which of a probe's keys m has at all, as far as the layers at hand show.
-func (p *Probe) Weigh(m *Manifest, layers Layers) Evidence {
+// Weigh returns which of a pruner's keys m has at all, as far as the layers at hand show.
+func (p *Pruner) Weigh(m *Manifest, layers Layers) Evidence {
 	j := Judgement{open: whenever, unkeyed: whenever}
 	for key := range p.checkable(&m.cover).All() {
 		p.weigh(&m.cover, &j, key, layers)

@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// cover is what a probe is judged by. It is immutable. Planners read it with
+// cover is what a pruner is judged by. It is immutable. Planners read it with
 // cold caches, so what every judgement needs comes first, and is not behind a pointer.
 type cover struct {
 	gaps  summary.Gaps

@@ -7,10 +7,10 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// maxKeys is the most keys of one probe. Conditions beyond them may hold.
+// maxKeys is the most keys of one pruner. Conditions beyond them may hold.
 const maxKeys = 64
 
-// KeySet has one bit for each key of a probe.
+// KeySet has one bit for each key of a pruner.
 type KeySet uint64
 
 // All yields the number of each key.

@@ -33,7 +33,7 @@ type noLayers struct{}
 
 func (noLayers) Layer(wire.NodeID, Digest) *Layer { return nil }
 
-var anyProbe = NewProbe(query.All(
+var anyProbe = NewPruner(query.All(
 	&query.Query{Op: query.Prefix, Words: []string{"erosion"}}, query.Overlapping(record.Span{Start: 1, End: 2}),
 	query.AnyTag(record.InstrumentTerm("lidar")), query.AnyID("r-1"),
 ), query.Page{})
@@ -83,7 +83,7 @@ func TestAnotherTokenizerIsRuledOutByTimeButNotByWords(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	later := NewProbe(query.Overlapping(record.Span{Start: 1e15, End: 1e15}), query.Page{})
+	later := NewPruner(query.Overlapping(record.Span{Start: 1e15, End: 1e15}), query.Page{})
 	if words, times := anyProbe.Judge(m, noLayers{}), later.Judge(m, noLayers{}); words.RuledOut() || times.Cause != Time {
 		t.Errorf("by words %+v, and by time %+v", words, times)
 	}
@@ -123,7 +123,7 @@ func FuzzSignedParts(f *testing.F) {
 		world, _ := geo.BoxShape(-180, -90, 180, 90)
 		region, _ := geo.NewRegion(world)
 		word := &query.Query{Op: query.Word, Words: []string{"kelp"}}
-		for _, p := range []*Probe{anyProbe, NewProbe(word, query.Page{}), NewProbe(query.All(word, query.Intersecting(region)), query.Page{})} {
+		for _, p := range []*Pruner{anyProbe, NewPruner(word, query.Page{}), NewPruner(query.All(word, query.Intersecting(region)), query.Page{})} {
 			var claims []Claim
 			j := p.Judge(m, noLayers{})
 			for key := range j.Open.All() {

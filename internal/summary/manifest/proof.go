@@ -23,7 +23,7 @@ const (
 	maxProofBytes = 1 << 20
 )
 
-// Claim asks what a manifest's layers have of one of a probe's keys, which must be Open in the judgement.
+// Claim asks what a manifest's layers have of one of a pruner's keys, which must be Open in the judgement.
 type Claim struct {
 	Manifest  *Manifest
 	Judgement *Judgement
@@ -41,7 +41,7 @@ const (
 )
 
 // AppendRequest asks a keeper for the pages that would settle some claims.
-func (p *Probe) AppendRequest(dst []byte, claims []Claim) []byte {
+func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
 	dst = wire.AppendNested(slices.Grow(dst, 80*len(claims)), tagKeys, func(dst []byte) []byte {
 		for _, k := range p.keys {
@@ -199,7 +199,7 @@ func (u *keptLookUp) appendProofs(dst []byte, d depth) []byte {
 
 // Check reads a keeper's reply to AppendRequest for the same claims, and adds what it proves to their
 // judgements. An error means a bad keeper, but takes nothing from the proofs that came before it.
-func (p *Probe) Check(claims []Claim, reply []byte) error {
+func (p *Pruner) Check(claims []Claim, reply []byte) error {
 	r := wire.NewReader(reply)
 	proved := func(ref LayerRef, at int) ([]byte, bool) { return ref.ReadProof(&r, at) }
 	var u lookUp

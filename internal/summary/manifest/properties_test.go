@@ -28,7 +28,7 @@ func TestPropertiesRuleAnArchiveOut(t *testing.T) {
 		"mag > 4 OR depth > 1": manifest.Properties, "mag > 4 OR title = 'x'": manifest.None, "mag > 1 AND depth > 1": manifest.Properties,
 		"datetime > DATE('2021-01-01')": manifest.Time,
 	} {
-		if got := probeOf(must(cql2.Text(filter))).Judge(m, kept{}).Cause; got != want {
+		if got := prunerOf(must(cql2.Text(filter))).Judge(m, kept{}).Cause; got != want {
 			t.Errorf("%s: %v, want %v", filter, got, want)
 		}
 	}

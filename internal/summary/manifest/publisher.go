@@ -60,18 +60,18 @@ type Publisher struct {
 	version atomic.Uint64
 
 	// mu is never held across the disk.
-	mu       sync.Mutex
-	outline  *outline
-	words    *vocabulary
-	writing  list.List // the records of each write that is unfinished
-	draft    *draft
-	backlog  *backlog    // set from just before a draft's snapshot until its adoption
-	wall     record.Time // when the last version was gossiped
-	standing pledge.Standing
-	roster   uint64
-	members  int
-	spread   time.Duration
-	crowded  bool
+	mu        sync.Mutex
+	outline   *outline
+	words     *vocabulary
+	writing   list.List // the records of each write that is unfinished
+	draft     *draft
+	backlog   *backlog    // set from just before a draft's snapshot until its adoption
+	wall      record.Time // when the last version was gossiped
+	standing  pledge.Standing
+	roster    uint64
+	members   int
+	spread    time.Duration
+	congested bool
 
 	signer
 	upkeep
@@ -218,11 +218,11 @@ func (p *Publisher) SetSpread(d time.Duration) {
 	p.spread = d
 }
 
-// SetCrowded tells the publisher whether members have many versions to take in already.
-func (p *Publisher) SetCrowded(crowded bool) {
+// SetCongested tells the publisher whether members have many versions to take in already.
+func (p *Publisher) SetCongested(congested bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.crowded = crowded
+	p.congested = congested
 }
 
 // change runs apply under the lock, and asks for a version as soon as it says.
@@ -236,7 +236,7 @@ func (p *Publisher) change(apply func() urgency) {
 }
 
 // JudgeSelf judges by the live summary, which covers every write at once.
-func (p *Publisher) JudgeSelf(probe *Probe) Judgement { return probe.judge(p.live.Load(), p) }
+func (p *Publisher) JudgeSelf(pruner *Pruner) Judgement { return pruner.judge(p.live.Load(), p) }
 
 // Version returns the newest version signed, or 0.
 func (p *Publisher) Version() Version { return Version(p.version.Load()) }

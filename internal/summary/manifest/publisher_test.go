@@ -101,14 +101,14 @@ func TestPaceOfVersions(t *testing.T) {
 	}
 }
 
-func TestACrowdedNetworkAllowsNoBurst(t *testing.T) {
+func TestACongestedNetworkAllowsNoBurst(t *testing.T) {
 	for _, c := range []struct {
-		crowded bool
-		spread  time.Duration
-		want    int
+		congested bool
+		spread    time.Duration
+		want      int
 	}{{false, 0, 9}, {true, 0, 7}, {true, 20 * time.Second, 11}} {
 		o := among(1000)
-		o.SetCrowded(c.crowded)
+		o.SetCongested(c.congested)
 		o.SetSpread(c.spread)
 		before := o.run(time.Minute).Manifest.Version
 		for i := range 590 {
@@ -121,9 +121,9 @@ func TestACrowdedNetworkAllowsNoBurst(t *testing.T) {
 	}
 }
 
-func TestAWitnessPublishesItsFirstWriteAtOnceInACrowd(t *testing.T) {
+func TestAWitnessPublishesItsFirstWriteAtOnceUnderCongestion(t *testing.T) {
 	o := among(1000)
-	o.SetCrowded(true)
+	o.SetCongested(true)
 	o.run(time.Minute)
 	o.SetStanding(pledge.Standing{Held: []pledge.Held{{Owner: 3, Number: 9}}})
 	witnessing := o.run(500 * time.Millisecond).Manifest
@@ -140,7 +140,7 @@ func TestNodesThatBecomeBusyTogetherPublishApart(t *testing.T) {
 		o.cfg.Self = id
 		o.open(2)
 		o.SetRoster(&roster.Roster{Number: 1, Members: make([]roster.Member, 1000)})
-		o.SetCrowded(true)
+		o.SetCongested(true)
 		first := o.run(0).Manifest
 		o.write(notes("w", 1))
 		for second := range inSecond {
@@ -350,7 +350,7 @@ func TestConcurrentWritesAndUpkeep(t *testing.T) {
 			for i := range 20 {
 				records := notes(fmt.Sprint("w", w, "x", i, "y"), 150)
 				o.write(records)
-				if o.JudgeSelf(probeOf(wordQuery(records[i].ID))).RuledOut() {
+				if o.JudgeSelf(prunerOf(wordQuery(records[i].ID))).RuledOut() {
 					t.Error("an applied word is ruled out")
 				}
 			}
@@ -362,7 +362,7 @@ func TestConcurrentWritesAndUpkeep(t *testing.T) {
 	writers.Wait()
 	m := o.settle()
 	for _, r := range o.store.Records() {
-		if probeOf(wordQuery(r.ID)).Judge(m, o).RuledOut() {
+		if prunerOf(wordQuery(r.ID)).Judge(m, o).RuledOut() {
 			t.Fatalf("%s is lost", r.ID)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// minGap is the least time between two versions, unless the second has a new pledge.
 	minGap = 500 * time.Millisecond
 	// burst is how many widenings a quiet node publishes before it counts as busy.
-	// In a crowded network it is one.
+	// In a congested network it is one.
 	burst = 3
 	// A busy node signs once in perMember times the roster's size, within these
 	// bounds, so that every member takes in about 25 versions a second, or as few
@@ -141,8 +141,8 @@ func (p *Publisher) publishLocked(now clock.Instant, store storeSize) (next time
 	case p.due == pledged:
 		wait = 0
 	case p.due == urgent:
-	case p.crowded && p.due == widened && now.Mono-p.changedAt >= pace: // being a witness does not make it busy
-	case p.crowded:
+	case p.congested && p.due == widened && now.Mono-p.changedAt >= pace: // being a witness does not make it busy
+	case p.congested:
 		wait = max(wait, min(pace-age, p.untilSlotLocked(now, pace)))
 	default:
 		wait = max(wait, min(p.paidUntil-now.Mono-(burst-1)*pace, pace-age))

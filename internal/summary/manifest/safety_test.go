@@ -188,7 +188,7 @@ func (h *history) writeLuckyWord() {
 		if long {
 			word += "abcdef"
 		}
-		if !h.JudgeSelf(probeOf(wordQuery(word))).RuledOut() {
+		if !h.JudgeSelf(prunerOf(wordQuery(word))).RuledOut() {
 			r := *pick(h.d, live...)
 			r.Text = word
 			h.begin([]*record.Record{&r})()
@@ -259,18 +259,18 @@ func (h *history) check() {
 		}
 		h.matched++
 		page := query.Page{Order: pick(h.d, query.Newest, query.Newest, query.Oldest), Count: h.d.IntN(6) == 0}
-		probe := manifest.NewProbe(q, page)
+		pruner := manifest.NewPruner(q, page)
 		verify := func(judge string, j manifest.Judgement) {
 			if j.RuledOut() || j.Bound() < page.Order.Rank(r.Sort) {
 				h.t.Fatalf("%s gives %v and the bound %d for %v, %+v, which %+v matches", judge, j.Cause, j.Bound(), q, page, r)
 			}
 		}
-		verify("the owner", h.JudgeSelf(probe))
+		verify("the owner", h.JudgeSelf(pruner))
 		for i, held := range h.copies {
 			if m := held.Manifest; m != nil && h.ackedAt[r] < held.Vouched.Mono {
-				verify("the atlas", manifest.Judgement{Cause: probe.Sift(&h.atlases[i], nil).Of(m.Owner)})
-				verify("a keeper", probe.Judge(m, h.keeper))
-				verify("a proof", proved(h.t, probe, m, h.keeper))
+				verify("the atlas", manifest.Judgement{Cause: pruner.Sift(&h.atlases[i], nil).Of(m.Owner)})
+				verify("a keeper", pruner.Judge(m, h.keeper))
+				verify("a proof", proved(h.t, pruner, m, h.keeper))
 			}
 		}
 	}

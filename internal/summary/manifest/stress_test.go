@@ -73,10 +73,10 @@ func TestFoldsRaceWrites(t *testing.T) {
 				if !q.Match(r) {
 					continue
 				}
-				probe := manifest.NewProbe(q, query.Page{})
-				judgements := []manifest.Judgement{p.JudgeSelf(probe)}
+				pruner := manifest.NewPruner(q, query.Page{})
+				judgements := []manifest.Judgement{p.JudgeSelf(pruner)}
 				if release := released.Load(); release != nil && release.Vouched.Mono > acknowledged.Mono {
-					judgements = append(judgements, proved(t, probe, release.Manifest, p))
+					judgements = append(judgements, proved(t, pruner, release.Manifest, p))
 					checked.Add(1)
 				}
 				for i, j := range judgements {

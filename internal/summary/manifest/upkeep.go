@@ -13,7 +13,7 @@ import (
 const (
 	// Writes of bulkRecords or more are a bulk load, which is summarised once it pauses for minCalm, or has gone
 	// on for loadCalms times that. Every member must fetch the result, so each time that the load
-	// turns out to go on, the pause that counts doubles, up to maxCalm. In a crowded network it is that from the start.
+	// turns out to go on, the pause that counts doubles, up to maxCalm. In a congested network it is that from the start.
 	bulkRecords = 64
 	minCalm     = 700 * time.Millisecond
 	maxCalm     = 16 * minCalm
@@ -84,12 +84,12 @@ type load struct {
 }
 
 // observe is called with the time before each use.
-func (l *load) observe(now time.Duration, crowded bool) {
+func (l *load) observe(now time.Duration, congested bool) {
 	if !l.ended && l.writes == 0 {
 		return
 	}
 	switch {
-	case crowded:
+	case congested:
 		l.calm = maxCalm
 	case l.calm == 0 || now-l.lastAt > 2*maxCalm:
 		l.calm = minCalm
@@ -118,7 +118,7 @@ type upkeep struct {
 
 // nextJobLocked returns the next job and how long until it is due.
 func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time.Duration) {
-	p.load.observe(now, p.crowded)
+	p.load.observe(now, p.congested)
 	v := p.words
 	if d := p.draft; d != nil {
 		if v.lost() { // the keepers have nothing to lose

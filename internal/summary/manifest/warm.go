@@ -5,12 +5,12 @@ import (
 	"tidewater/internal/summary/cells"
 )
 
-// Warmer is the memory that Probe.Warm reuses.
+// Warmer is the memory that Pruner.Warm reuses.
 type Warmer = cells.Warmer
 
 // Warm brings what Judge will read of some manifests into the cache, which takes
 // a fraction of the time that Judge would wait for them one by one.
-func (p *Probe) Warm(ms []*Manifest, w *Warmer) {
+func (p *Pruner) Warm(ms []*Manifest, w *Warmer) {
 	for _, m := range ms {
 		cpu.PrefetchAt(&m.cover)
 	}

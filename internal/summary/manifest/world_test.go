@@ -98,14 +98,14 @@ func pull(held, m *manifest.Manifest) *manifest.Manifest {
 	return must(manifest.Assemble(head, held, must(m.AppendDelta(nil, manifest.AppendHave(nil, held)))))
 }
 
-func probeOf(q *query.Query) *manifest.Probe { return manifest.NewProbe(q, query.Page{}) }
+func prunerOf(q *query.Query) *manifest.Pruner { return manifest.NewPruner(q, query.Page{}) }
 
 func folded(m *manifest.Manifest) []manifest.ListedLayer {
 	return slices.DeleteFunc(slices.Collect(m.Layers), func(l manifest.ListedLayer) bool { return l.Fresh })
 }
 
 // proved returns the judgement of a planner that holds no layers, with a keeper's help.
-func proved(t *testing.T, p *manifest.Probe, m *manifest.Manifest, keeper manifest.Layers) manifest.Judgement {
+func proved(t *testing.T, p *manifest.Pruner, m *manifest.Manifest, keeper manifest.Layers) manifest.Judgement {
 	t.Helper()
 	j, claims := claimsOf(p, m)
 	if err := p.Check(claims, must(manifest.Prove(nil, p.AppendRequest(nil, claims), keeper))); err != nil {
@@ -119,12 +119,12 @@ func ruledOut(t *testing.T, q *query.Query, m *manifest.Manifest, keeper manifes
 	t.Helper()
 	var atlas manifest.Atlas
 	atlas.Draw(nil, m)
-	p := probeOf(q)
+	p := prunerOf(q)
 	return p.Sift(&atlas, nil).Of(m.Owner) != manifest.None || proved(t, p, m, keeper).RuledOut()
 }
 
 // claimsOf returns all that a planner with no layers could ask a keeper to prove.
-func claimsOf(p *manifest.Probe, m *manifest.Manifest) (j *manifest.Judgement, claims []manifest.Claim) {
+func claimsOf(p *manifest.Pruner, m *manifest.Manifest) (j *manifest.Judgement, claims []manifest.Claim) {
 	j = new(p.Judge(m, kept{}))
 	for key := range j.Open.All() {
 		claims = append(claims, manifest.Claim{Manifest: m, Judgement: j, Key: key})

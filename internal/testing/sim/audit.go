@@ -138,7 +138,7 @@ func (n *Node) auditPledges() {
 
 // covers reports whether a manifest leaves its owner eligible for a search of a record's id and time.
 func (p *process) covers(m *manifest.Manifest, r *record.Record) bool {
-	probe := manifest.NewProbe(query.All(query.AnyID(r.ID), query.Overlapping(r.Span)), query.Page{})
+	probe := manifest.NewPruner(query.All(query.AnyID(r.ID), query.Overlapping(r.Span)), query.Page{})
 	return !probe.Judge(m, p.Gossip.Layers()).RuledOut()
 }
 

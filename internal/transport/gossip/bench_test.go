@@ -11,7 +11,7 @@ import (
 // BenchmarkColdFrame times a member of 1,000 taking a frame of 8 versions and 40
 // notices, with its caches emptied first as other processes would have.
 func BenchmarkColdFrame(b *testing.B) {
-	for name, sealed := range map[string]bool{"sealed": true, "signed": false} {
+	for name, authenticated := range map[string]bool{"authenticated": true, "signed": false} {
 		b.Run(name, func(b *testing.B) {
 			const versions, notices = 8, 5
 			n := newNetwork(b, 1000, 1)
@@ -29,8 +29,8 @@ func BenchmarkColdFrame(b *testing.B) {
 				release, _ := a.pub.Tick(a.clock())
 				m := release.Manifest
 				it := item{kind: itemVersion, origin: a.id, head: m.Bytes(), delta: m.AppendUpdate(nil), beat: m.FirstBeat()}
-				if sealed {
-					it.seals = sealFor(victim.id, victim.secret(a.id).seal(it.head))
+				if authenticated {
+					it.macs = macFor(victim.id, victim.secret(a.id).mac(it.head))
 				}
 				return it
 			}

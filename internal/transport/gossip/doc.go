@@ -16,7 +16,7 @@
 //
 // Safety rests on three rules, and on nothing about the overlay:
 //
-//   - Only what the owner signed, sealed for this node (seal.go), or released from
+//   - Only what the owner signed, authenticated for this node (mac.go), or released from
 //     its hash chain enters the view, and an origin's version and beat only move forward.
 //   - A version replaces the one before it only when it is whole.
 //   - The age of a beat is never underestimated by an honest relay (stamp.go),

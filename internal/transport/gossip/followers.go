@@ -9,7 +9,7 @@ import (
 
 // A subscription lists everyone who gets the origin's news through the
 // subscriber, so each node knows which neighbour leads to which member, and a
-// push carries only the seals of those below it: four or five on average.
+// push carries only the MACs of those below it: four or five on average.
 // The lists are unchecked. A wrong one costs bytes or a signature check.
 
 // followersPerMember bounds what one neighbour can make this node remember and
@@ -19,7 +19,7 @@ const followersPerMember = 16
 // follower is a member that gets an origin's news through this node.
 type follower struct {
 	member, via wire.NodeID
-	seal        seal // of the version held
+	mac         mac // of the version held
 }
 
 // members yields a list of rising members, each a varint less the one before.
@@ -36,13 +36,13 @@ func members(list []byte, end wire.NodeID) iter.Seq[wire.NodeID] {
 	}
 }
 
-// seals yields a list like that of members, with each member followed by its seal (8).
-func seals(list []byte) iter.Seq2[wire.NodeID, seal] {
-	return func(yield func(wire.NodeID, seal) bool) {
+// macs yields a list like that of members, with each member followed by its MAC (8).
+func macs(list []byte) iter.Seq2[wire.NodeID, mac] {
+	return func(yield func(wire.NodeID, mac) bool) {
 		r := wire.NewReader(list)
 		for id := wire.NodeID(0); r.Len() > 0; {
 			id += r.NodeID()
-			if s := seal(r.Uint64()); r.Err() != nil || !yield(id, s) {
+			if s := mac(r.Uint64()); r.Err() != nil || !yield(id, s) {
 				return
 			}
 		}
@@ -104,16 +104,16 @@ func (g *Gossip) appendFollowers(dst []byte, o *origin) []byte {
 	return dst
 }
 
-// keepSeals takes the followers' seals of a new version, and reports whether all had one.
-func (o *origin) keepSeals(list []byte) (all bool) {
+// keepMACs takes the followers' MACs of a new version, and reports whether all had one.
+func (o *origin) keepMACs(list []byte) (all bool) {
 	for i := range o.followers {
-		o.followers[i].seal = 0
+		o.followers[i].mac = 0
 	}
 	next, kept := 0, 0
-	for member, s := range seals(list) {
+	for member, s := range macs(list) {
 		for ; next < len(o.followers) && o.followers[next].member <= member; next++ {
 			if f := &o.followers[next]; f.member == member {
-				f.seal = s
+				f.mac = s
 				kept++
 			}
 		}
@@ -121,18 +121,18 @@ func (o *origin) keepSeals(list []byte) (all bool) {
 	return kept == len(o.followers)
 }
 
-// appendSeals appends the seals of the version held for the followers behind l.
-func (g *Gossip) appendSeals(dst []byte, l *link, id wire.NodeID) []byte {
+// appendMACs appends the MACs of the version held for the followers behind l.
+func (g *Gossip) appendMACs(dst []byte, l *link, id wire.NodeID) []byte {
 	o, previous := &g.origins[id], wire.NodeID(0)
 	for _, f := range o.followers {
 		if f.via != l.id {
 			continue
 		}
 		if id == g.cfg.Self {
-			f.seal = g.secret(f.member).seal(o.manifest.Bytes())
+			f.mac = g.secret(f.member).mac(o.manifest.Bytes())
 		}
-		if f.seal != 0 {
-			dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, uint64(f.member-previous)), uint64(f.seal))
+		if f.mac != 0 {
+			dst = binary.LittleEndian.AppendUint64(binary.AppendUvarint(dst, uint64(f.member-previous)), uint64(f.mac))
 			previous = f.member
 		}
 	}

@@ -106,21 +106,21 @@ const maxHops = 31
 //	beat notice: tag (2) | index
 //	notice:      version | index, whether pressing or not
 //	beat:        tag (4) | index | link (16) | age
-//	version:     head | delta | seals | index | link (16) | age
+//	version:     head | delta | MACs | index | link (16) | age
 //	later:       length | fields
 //
-// Followers, head, delta and seals follow their lengths. The age is in milliseconds,
+// Followers, head, delta and MACs follow their lengths. The age is in milliseconds,
 // rounded up, at the moment that the frame's echo stands for.
 type item struct {
-	kind             itemKind
-	hops             uint8 // from the origin to the sender
-	origin           wire.NodeID
-	tag              tag
-	version          manifest.Version
-	beat             manifest.Beat
-	age              time.Duration
-	head, delta      []byte
-	followers, seals []byte // lists, as in followers.go
+	kind            itemKind
+	hops            uint8 // from the origin to the sender
+	origin          wire.NodeID
+	tag             tag
+	version         manifest.Version
+	beat            manifest.Beat
+	age             time.Duration
+	head, delta     []byte
+	followers, macs []byte // lists, as in followers.go
 }
 
 // tag is the start of a version's anchor: a short name for its chain of beats.
@@ -142,7 +142,7 @@ func (it *item) append(dst []byte, previous wire.NodeID) []byte {
 	case itemBeat:
 		dst = append(dst, it.tag[:]...)
 	case itemVersion:
-		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), it.seals)
+		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), it.macs)
 	}
 	dst = binary.AppendUvarint(dst, uint64(it.beat.Index))
 	if it.kind < itemBeat {
@@ -169,7 +169,7 @@ func (it *item) read(r *wire.Reader) {
 	case itemBeat:
 		copy(it.tag[:], r.Take(len(it.tag)))
 	case itemVersion:
-		it.head, it.delta, it.seals = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta)), r.Bytes()
+		it.head, it.delta, it.macs = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta)), r.Bytes()
 	case itemLater:
 		r.Bytes()
 		return

@@ -23,7 +23,7 @@ type Publisher interface {
 	manifest.Layers
 	Tick(clock.Instant) (manifest.Release, time.Duration)
 	SetSpread(time.Duration)
-	SetCrowded(bool)
+	SetCongested(bool)
 	SetRoster(*roster.Roster)
 }
 
@@ -52,7 +52,7 @@ type Stats struct {
 	MessagesReceived         uint64
 	BytesSent, BytesReceived uint64
 	Versions                 uint64 // accepted from other members
-	Signatures               uint64 // checked, for want of a seal
+	Signatures               uint64 // checked, for want of a MAC
 	Pulls                    uint64 // origins asked for
 	Replayed                 uint64 // versions and beats that were not newer than what was held
 	Forged                   uint64 // heads, parts, beats and rosters that failed their check
@@ -66,7 +66,7 @@ type Stats struct {
 
 // The first byte of a message. Those from kept.FirstMessage up are the keeper's.
 const (
-	msgProbe = iota + 1
+	msgPing = iota + 1
 	msgPong
 	msgFrame
 	msgPull
@@ -164,7 +164,7 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	g.nextTick = now.Mono + min(wait, g.nextDue()-now.Mono)
 	wait = g.nextTick - now.Mono
 	var spread time.Duration
-	crowded := g.stats.Versions-g.versionsBefore > crowdedRound
+	congested := g.stats.Versions-g.versionsBefore > congestedRound
 	if newRound {
 		spread, g.versionsBefore = g.spread.estimate(), g.stats.Versions
 	}
@@ -172,7 +172,7 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 
 	if newRound {
 		g.cfg.Publisher.SetSpread(spread)
-		g.cfg.Publisher.SetCrowded(crowded)
+		g.cfg.Publisher.SetCongested(congested)
 		g.agreeSecrets()
 	}
 	return min(wait, g.keeper.Tick(now.Mono))
@@ -231,8 +231,8 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 		r.Fail()
 	}
 	switch r.Byte() { // a type that a later release has added is ignored
-	case msgProbe:
-		g.receiveProbe(from, &r)
+	case msgPing:
+		g.receivePing(from, &r)
 	case msgPong:
 		g.receivePong(from, &r)
 	case msgFrame:

@@ -256,7 +256,7 @@ func TestLayersThatRotWhileInUseHideNothingAndAreReplaced(t *testing.T) {
 		}
 	}
 	judge := func(word string) (byOwner, byKeeper bool) {
-		p := manifest.NewProbe(&query.Query{Op: query.Word, Words: []string{word}}, query.Page{})
+		p := manifest.NewPruner(&query.Query{Op: query.Word, Words: []string{word}}, query.Page{})
 		return owner.pub.JudgeSelf(p).RuledOut(), p.Judge(keeper.entry(owner.id).Manifest, keeper.Layers()).RuledOut()
 	}
 	findsAll := func() bool {

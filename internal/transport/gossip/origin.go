@@ -88,7 +88,7 @@ func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
 	defer g.mu.Unlock()
 	g.now = now
 	if g.member(m.Owner) && g.origins[m.Owner].position().before(position{m.Version, m.FirstBeat().Index}) {
-		g.origins[m.Owner].keepSeals(nil)
+		g.origins[m.Owner].keepMACs(nil)
 		g.advance(m.Owner, m, m.FirstBeat(), -maxTime, nil)
 		g.wakeBy(g.nextDue())
 	}
@@ -283,7 +283,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		if h.pull == 0 {
 			idleVersions.Spend(&g.idle, now, 1)
 		}
-		if all := o.keepSeals(it.seals); (!all || len(it.seals) == 0) && o.parent != nil {
+		if all := o.keepMACs(it.macs); (!all || len(it.macs) == 0) && o.parent != nil {
 			o.parent.owedChoice.add(id) // its list may have been lost
 		}
 	}

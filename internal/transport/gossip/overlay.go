@@ -25,15 +25,15 @@ const (
 	silence = 4 * time.Second
 	// linger is how long the link to a silent one is kept, as it may only be slow.
 	linger = manifest.Lease
-	// maxSearch is the most members that a ring with no live successor probes in a round.
+	// maxSearch is the most members that a ring with no live successor pings in a round.
 	maxSearch = 8
 )
 
 // ring is one order of the other members, starting after this node.
 type ring struct {
 	successors []wire.NodeID
-	cursor     int // the last of those passed over that was probed
-	search     int // how many to probe in the next round, if none is alive
+	cursor     int // the last of those passed over that was pinged
+	search     int // how many to ping in the next round, if none is alive
 }
 
 func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
@@ -64,8 +64,8 @@ func (g *Gossip) markAlive(id wire.NodeID, lag time.Duration) {
 }
 
 // choose links to a different live successor on each ring, and lets go of the
-// links that neither end wants. With probe, it also looks for nearer ones.
-func (g *Gossip) choose(probe bool) {
+// links that neither end wants. With ping, it also looks for nearer ones.
+func (g *Gossip) choose(ping bool) {
 	chosen := make([]wire.NodeID, 0, ringCount)
 	for i := range g.rings {
 		r := &g.rings[i]
@@ -73,8 +73,8 @@ func (g *Gossip) choose(probe bool) {
 		if at := slices.IndexFunc(passed, func(id wire.NodeID) bool { return g.alive(id) && !slices.Contains(chosen, id) }); at >= 0 {
 			chosen, passed = append(chosen, passed[at]), passed[:at]
 		}
-		if probe {
-			g.probe(r, passed)
+		if ping {
+			g.ping(r, passed)
 		}
 	}
 	for i := len(g.links) - 1; i >= 0; i-- {
@@ -99,17 +99,17 @@ func (g *Gossip) choose(probe bool) {
 	}
 }
 
-// probe tries the nearest of the members that a ring passed over, which joins
+// ping tries the nearest of the members that a ring passed over, which joins
 // the ring again when a partition heals, and the others in turn.
-// A probe is a header with a stamp, and a pong returns that stamp.
-func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
+// A ping is a header with a stamp, and a pong returns that stamp.
+func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 	others := 1
 	if len(passed) == len(r.successors) {
 		others, r.search = r.search, min(2*r.search+1, maxSearch)
 	} else {
 		r.search = 1
 	}
-	g.out = (&header{stamp: g.now.Mono}).append(g.out[:0], msgProbe)
+	g.out = (&header{stamp: g.now.Mono}).append(g.out[:0], msgPing)
 	for i := range min(1+others, len(passed)) {
 		id := passed[0]
 		if i > 0 {
@@ -122,7 +122,7 @@ func (g *Gossip) probe(r *ring, passed []wire.NodeID) {
 	}
 }
 
-func (g *Gossip) receiveProbe(from wire.NodeID, r *wire.Reader) {
+func (g *Gossip) receivePing(from wire.NodeID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
 		g.out = (&header{stamp: h.stamp}).append(g.out[:0], msgPong)
 		g.send(from, wire.Gossip)

@@ -241,8 +241,8 @@ func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
 	switch {
 	case o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()):
 		return o.awaited, nil
-	case g.sealed(it):
-		head, err = manifest.ReadSealed(it.head)
+	case g.authenticated(it):
+		head, err = manifest.ReadAuthenticated(it.head)
 	default:
 		member, _ := g.roster.ByID(it.origin)
 		g.stats.Signatures++

@@ -18,8 +18,8 @@ const (
 	never       = time.Duration(math.MaxInt64)
 	// sweepEvery is how long a link takes to repeat a notice of every origin.
 	sweepEvery = time.Minute
-	// crowdedRound is the versions in a slow round beyond which owners keep strictly to their pace.
-	crowdedRound = 50
+	// congestedRound is the versions in a slow round beyond which owners keep strictly to their pace.
+	congestedRound = 50
 )
 
 // haste says which allowance may send a frame before its round.

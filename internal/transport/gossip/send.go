@@ -53,8 +53,8 @@ func (f *frame) add(kind itemKind, id wire.NodeID, delta []byte) {
 		g.list = g.appendFollowers(g.list[:0], o)
 		it.followers = g.list
 	case itemVersion:
-		g.list = g.appendSeals(g.list[:0], f.to, id)
-		it.head, it.seals = o.manifest.Bytes(), g.list
+		g.list = g.appendMACs(g.list[:0], f.to, id)
+		it.head, it.macs = o.manifest.Bytes(), g.list
 	}
 	g.out, f.previous = it.append(g.out, f.previous), id
 }

@@ -23,8 +23,8 @@ import (
 //
 //	| sender u32 | number u40 | dialler (1 bit), reply (1 bit), index (6 bits) | letter's length u16 | piece | tag (16) |
 //
-// The first twelve bytes are the nonce under which AES-GCM seals the piece. The key is exported from
-// the pair's TLS connection and ends with it. dialler says which end sealed, so the ends share no nonce.
+// The first twelve bytes are the nonce under which AES-GCM encrypts the piece. The key is exported from
+// the pair's TLS connection and ends with it. dialler says which end encrypted, so the ends share no nonce.
 // A reply has the number of its request. The pieces are dealt in turn into groups of up to groupSize,
 // and may be followed by one more for each group: the exclusive or of its pieces, called its parity.
 const (
@@ -115,16 +115,16 @@ func datagramCipher(state tls.ConnectionState) (cipher.AEAD, error) {
 // packet is scratch space for one letter.
 type packet struct {
 	plain []byte
-	// sealed holds the datagrams end to end, each of the given size.
-	sealed []byte
-	size   int
+	// encrypted holds the datagrams end to end, each of the given size.
+	encrypted []byte
+	size      int
 }
 
 var packets = sync.Pool{New: func() any { return new(packet) }}
 
-// seal cuts a letter into datagrams of at most limit bytes, and reports false if it is too long.
+// encrypt cuts a letter into datagrams of at most limit bytes, and reports false if it is too long.
 // With parity, the receiver can do without any one of each group.
-func (p *packet) seal(aead cipher.AEAD, h header, l letter, limit int, parity bool) bool {
+func (p *packet) encrypt(aead cipher.AEAD, h header, l letter, limit int, parity bool) bool {
 	room := min(limit-overhead, maxPiece)
 	if h.length = letterHead + len(l.body); h.length > min(maxLetter, maxPieces*room) {
 		return false
@@ -141,10 +141,10 @@ func (p *packet) seal(aead cipher.AEAD, h header, l letter, limit int, parity bo
 			restore(p.plain, size, group(count, g), count+g)
 		}
 	}
-	p.sealed, p.size = p.sealed[:0], size+overhead
+	p.encrypted, p.size = p.encrypted[:0], size+overhead
 	for piece := range slices.Chunk(p.plain, size) {
-		p.sealed = h.append(p.sealed)
-		p.sealed = aead.Seal(p.sealed, p.sealed[len(p.sealed)-headerSize:], piece, nil)
+		p.encrypted = h.append(p.encrypted)
+		p.encrypted = aead.Seal(p.encrypted, p.encrypted[len(p.encrypted)-headerSize:], piece, nil)
 		h.index++
 	}
 	return true

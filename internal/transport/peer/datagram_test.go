@@ -28,12 +28,12 @@ func TestALetterSurvivesAnyOrderAndWithParityOneLossInEachGroup(t *testing.T) {
 		limit, parity := []int{536, 1448, 8948, 65483}[random.IntN(4)], random.IntN(2) == 0
 		var p packet
 		fits := letterHead+len(sent.body) <= min(maxLetter, maxPieces*(limit-overhead))
-		if p.seal(aead, header{label: label{number: 7}}, sent, limit, parity) != fits {
+		if p.encrypt(aead, header{label: label{number: 7}}, sent, limit, parity) != fits {
 			t.Fatalf("%d bytes fit datagrams of %d: %v", len(sent.body), limit, !fits)
 		} else if !fits {
 			continue
 		}
-		datagrams := slices.Collect(slices.Chunk(p.sealed, p.size))
+		datagrams := slices.Collect(slices.Chunk(p.encrypted, p.size))
 		if parity { // a run of losses, as long as there are groups
 			count := divideUp(letterHead+len(sent.body), p.size-overhead)
 			groups := len(datagrams) - count
@@ -95,7 +95,7 @@ func TestRepliesAreKeptForAWhileAndWithinALimit(t *testing.T) {
 	}
 }
 
-// FuzzPieces plays a member that seals whatever it likes.
+// FuzzPieces plays a member that encrypts whatever it likes.
 func FuzzPieces(f *testing.F) {
 	f.Add(append(header{length: 9, index: 2}.append(nil), make([]byte, 16+5)...), append(header{length: 9}.append(nil), make([]byte, 16+5)...))
 	f.Fuzz(func(t *testing.T, a, b []byte) {

@@ -187,11 +187,11 @@ func (c *conn) postLocked(name label, l letter) bool {
 	p := packets.Get().(*packet)
 	defer packets.Put(p)
 	far := time.Duration(c.link.rtt.Load()) >= farTrip
-	if !p.seal(x.aead, header{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
+	if !p.encrypt(x.aead, header{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
 		return false
 	}
 	whole := divideUp(letterHead+len(l.body), p.size-overhead)
-	if m.port.send(&x.route, p.sealed, p.size) < whole {
+	if m.port.send(&x.route, p.encrypted, p.size) < whole {
 		x.limit = 0 // the path may have narrowed
 		return false
 	}
@@ -260,8 +260,8 @@ func (l *link) open(h header, datagram []byte, arrived time.Duration) (got lette
 	if x == nil || !x.awaits(h.label) {
 		return got, false
 	}
-	sealed := datagram[headerSize:]
-	piece, err := x.aead.Open(sealed[:0], datagram[:headerSize], sealed, nil)
+	encrypted := datagram[headerSize:]
+	piece, err := x.aead.Open(encrypted[:0], datagram[:headerSize], encrypted, nil)
 	if err != nil {
 		return got, false
 	}

@@ -17,8 +17,8 @@ const (
 
 // burst is scratch space for one write.
 type burst struct {
-	frame  [1 + maxPayload]byte
-	sealed []byte // TLS records
+	frame     [1 + maxPayload]byte
+	encrypted []byte // TLS records
 }
 
 var bursts = sync.Pool{New: func() any { return new(burst) }}
@@ -75,23 +75,23 @@ func (l *link) queueLocked(kind wire.Kind, body []byte) {
 func (c *conn) writeNowLocked(kind wire.Kind, body []byte) error {
 	b := bursts.Get().(*burst)
 	defer bursts.Put(b)
-	b.sealed = b.sealed[:0]
-	for first := true; first || len(body) > 0 && len(b.sealed) < burstSize; first = false {
+	b.encrypted = b.encrypted[:0]
+	for first := true; first || len(body) > 0 && len(b.encrypted) < burstSize; first = false {
 		var frame []byte
 		frame, body = appendFrame(b.frame[:0], kind, body)
-		if err := c.sealLocked(b, frame); err != nil {
+		if err := c.encryptLocked(b, frame); err != nil {
 			return err
 		}
 	}
-	n, err := c.socket.tryWrite(b.sealed)
+	n, err := c.socket.tryWrite(b.encrypted)
 	if err != nil {
 		return err
 	}
 	if len(body) > 0 {
 		c.link.queueLocked(kind, body)
 	}
-	if n < len(b.sealed) || len(body) > 0 {
-		c.startFlushLocked(b.sealed[n:])
+	if n < len(b.encrypted) || len(body) > 0 {
+		c.startFlushLocked(b.encrypted[n:])
 	}
 	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && (c.exchanges == nil || !c.exchanges.proven) {
 		c.link.rtt.Store(int64(c.socket.roundTrip()))
@@ -99,10 +99,10 @@ func (c *conn) writeNowLocked(kind wire.Kind, body []byte) error {
 	return nil
 }
 
-func (c *conn) sealLocked(b *burst, frame []byte) error {
-	c.socket.sealed = &b.sealed
+func (c *conn) encryptLocked(b *burst, frame []byte) error {
+	c.socket.encrypted = &b.encrypted
 	_, err := c.tls.Write(frame)
-	c.socket.sealed = nil
+	c.socket.encrypted = nil
 	return err
 }
 
@@ -110,11 +110,11 @@ func (c *conn) sealLocked(b *burst, frame []byte) error {
 // backlog. It lives only until the link has caught up.
 func (c *conn) startFlushLocked(unsent []byte) {
 	b := bursts.Get().(*burst)
-	b.sealed = append(b.sealed[:0], unsent...)
+	b.encrypted = append(b.encrypted[:0], unsent...)
 	c.flushing = true
 	c.link.mesh.tasks.Go(func() {
 		defer bursts.Put(b)
-		for c.refill(b, c.socket.writeAll(b.sealed)) {
+		for c.refill(b, c.socket.writeAll(b.encrypted)) {
 		}
 	})
 }
@@ -124,18 +124,18 @@ func (c *conn) refill(b *burst, err error) bool {
 	l := c.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	b.sealed = b.sealed[:0]
-	for err == nil && l.conn == c && l.backlog != nil && len(b.sealed) < burstSize {
+	b.encrypted = b.encrypted[:0]
+	for err == nil && l.conn == c && l.backlog != nil && len(b.encrypted) < burstSize {
 		frame, freed := l.backlog.appendFrame(b.frame[:0])
 		l.mesh.queued.Add(-int64(freed))
 		if l.backlog.size() == 0 {
 			l.backlog = nil
 		}
-		err = c.sealLocked(b, frame)
+		err = c.encryptLocked(b, frame)
 	}
 	if err != nil {
 		l.breakLocked(c, err)
 	}
-	c.flushing = err == nil && len(b.sealed) > 0
+	c.flushing = err == nil && len(b.encrypted) > 0
 	return c.flushing
 }

@@ -30,9 +30,9 @@ type socket struct {
 	raw         syscall.RawConn
 	handshaking bool
 
-	unread []byte  // arrived, and not yet cut into records
-	record []byte  // what is left of the record being read
-	sealed *[]byte // where Write appends
+	unread    []byte  // arrived, and not yet cut into records
+	record    []byte  // what is left of the record being read
+	encrypted *[]byte // where Write appends
 
 	// The argument and results of write, which is made once to spare each Send an allocation.
 	write    func(fd uintptr) bool
@@ -112,8 +112,8 @@ func (s *socket) awaitRecord() error {
 
 func (s *socket) Write(p []byte) (int, error) {
 	switch {
-	case s.sealed != nil:
-		*s.sealed = append(*s.sealed, p...)
+	case s.encrypted != nil:
+		*s.encrypted = append(*s.encrypted, p...)
 		return len(p), nil
 	case s.handshaking:
 		return len(p), s.writeAll(p)

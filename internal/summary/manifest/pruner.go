@@ -9,9 +9,9 @@ import (
 	"tidewater/internal/summary/cells"
 )
 
-// Probe is a query prepared for judging many manifests: hashed and put on the
+// Pruner is a query prepared for judging many manifests: hashed and put on the
 // grid once. It is immutable.
-type Probe struct {
+type Pruner struct {
 	order query.Order
 	byAge bool // the age of a word can outrank an archive
 	span  record.Span
@@ -28,11 +28,11 @@ type Probe struct {
 	instruments, keywords, ids, timed KeySet
 }
 
-// NewProbe prepares the query for a page. Bounds are in the page's order, and relevance has none.
-func NewProbe(whole *query.Query, page query.Page) *Probe {
+// NewPruner prepares the query for a page. Bounds are in the page's order, and relevance has none.
+func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	q := whole.Split()
 	q.Span = spanOf(&q)
-	p := &Probe{
+	p := &Pruner{
 		order: page.Order, byAge: page.Order == query.Newest && !page.Count,
 		span: q.Span, placed: q.Intersects != nil || q.Within != nil, properties: propertyNeedOf(whole, false),
 	}
@@ -61,13 +61,13 @@ func NewProbe(whole *query.Query, page query.Page) *Probe {
 }
 
 // Lengths returns, for each key, the bytes of its word. The caller must not change it.
-func (p *Probe) Lengths() []int { return p.lengths }
+func (p *Pruner) Lengths() []int { return p.lengths }
 
 // Timed reports whether proofs about a key can tell when and where an archive has it, and that would help.
-func (p *Probe) Timed(key int) bool { return p.timed&(1<<key) != 0 && (p.placed || p.byAge) }
+func (p *Pruner) Timed(key int) bool { return p.timed&(1<<key) != 0 && (p.placed || p.byAge) }
 
-// addKey returns no key if the probe is full.
-func (p *Probe) addKey(k summary.Key, text string) KeySet {
+// addKey returns no key if the pruner is full.
+func (p *Pruner) addKey(k summary.Key, text string) KeySet {
 	if i := slices.Index(p.keys, k); i >= 0 {
 		return 1 << i
 	}
@@ -91,7 +91,7 @@ func (p *Probe) addKey(k summary.Key, text string) KeySet {
 }
 
 // addList adds a list of alternatives whole, or not at all.
-func (p *Probe) addList(list []string, key func(string) summary.Key) need {
+func (p *Pruner) addList(list []string, key func(string) summary.Key) need {
 	n := need{any: true}
 	if len(p.keys)+len(list) <= maxKeys {
 		for _, item := range list {
@@ -103,7 +103,7 @@ func (p *Probe) addList(list []string, key func(string) summary.Key) need {
 
 // needOf returns what a record needs to meet q, or if negated, to fail it.
 // Failing a condition needs nothing, and so does any condition that has no keys.
-func (p *Probe) needOf(q *query.Query, negated bool) (n need) {
+func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 	switch {
 	case q.Op == query.Not:
 		return p.needOf(q.Kids[0], !negated)

@@ -42,8 +42,8 @@ func (d *ward) unconfirmed(witness wire.NodeID) bool {
 	return (!d.confirmed || !d.current) && slices.Contains(d.Stamps[header].Witnesses, witness)
 }
 
-// keeper is the node's side as a witness of others.
-type keeper struct {
+// wardship is the node's side as a witness of others.
+type wardship struct {
 	nonce uint64
 	heard *slotFile
 	log   addendaLog
@@ -71,23 +71,23 @@ type request struct {
 }
 
 // owe notes that an owner's message is to be echoed, in place of any earlier one.
-func (k *keeper) owe(owner wire.NodeID, m *message) {
+func (k *wardship) owe(owner wire.NodeID, m *message) {
 	k.owed = append(slices.DeleteFunc(k.owed, func(r request) bool { return r.owner == owner }), request{owner, m.asker, m.sent})
 }
 
 // call sends an owner an echo that it did not ask for, unless one is due anyway. A checked owner answers with a tell.
-func (k *keeper) call(owner wire.NodeID) {
+func (k *wardship) call(owner wire.NodeID) {
 	if !slices.ContainsFunc(k.owed, func(r request) bool { return r.owner == owner }) {
 		k.owed = append(k.owed, request{owner: owner})
 	}
 }
 
-func (w *Witness) openKeeper(now clock.Instant) (err error) {
-	w.keeper.nonce = w.cfg.Rand.Uint64() | 1
-	w.keeper.openedAt, w.keeper.mergeFrom = now.Mono, now.Mono+mergeWait
+func (w *Witness) openWardship(now clock.Instant) (err error) {
+	w.wardship.nonce = w.cfg.Rand.Uint64() | 1
+	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+mergeWait
 	w.reseatWards()
 	var heard [][]byte
-	if w.keeper.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
+	if w.wardship.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
 		return err
 	}
 	for _, value := range heard {
@@ -103,7 +103,7 @@ func (w *Witness) openKeeper(now clock.Instant) (err error) {
 	old := !whole || w.state.Generation < w.mark.generation
 	if old {
 		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
-		w.dirty, w.keeper.unlogged = true, !whole
+		w.dirty, w.wardship.unlogged = true, !whole
 	}
 	for _, d := range w.state.Wards {
 		d.Doubt = d.Doubt || old
@@ -158,7 +158,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		return
 	}
 	if m.kind == tell {
-		w.keeper.owe(from, m)
+		w.wardship.owe(from, m)
 	}
 	if !m.stamps[claim].exists() {
 		return
@@ -172,7 +172,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	current := m.stamps[claim].same(d.Stamps[claim])
 	if !current {
-		w.keeper.owe(from, m)
+		w.wardship.owe(from, m)
 	}
 	if m.kind == addendum {
 		// A process that is old or fenced may run beside the one that vouches for this node.
@@ -184,15 +184,15 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	// Even a fenced process's progress is kept: it may have acknowledged those writes.
 	if s := m.stamps[progress]; s.outranks(d.Stamps[progress]) {
 		d.Stamps[progress] = s
-		if w.keeper.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
+		if w.wardship.heard.put(w.findWard(from), s.append(binary.AppendUvarint(nil, uint64(from)))) != nil {
 			w.dirty = true // the state file holds it too, and reports a failing disk
 		}
 	}
 	if current && m.stamps[header].outranks(d.Stamps[header]) {
-		d.Stamps[header], w.dirty, w.keeper.change = m.stamps[header], true, true
+		d.Stamps[header], w.dirty, w.wardship.change = m.stamps[header], true, true
 		w.unlist(d)
 	}
-	if current && m.stamps[header].exists() && m.nonce == w.keeper.nonce {
+	if current && m.stamps[header].exists() && m.nonce == w.wardship.nonce {
 		w.confirm(d, true, m.confirmed)
 		d.heardAt = now.Mono
 	}
@@ -200,7 +200,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 
 // confirm notes that a ward's header, its manifest or both are as high as any that this node may have forgotten.
 func (w *Witness) confirm(d *ward, header, manifest bool) {
-	w.keeper.change = w.keeper.change || header && !d.confirmed
+	w.wardship.change = w.wardship.change || header && !d.confirmed
 	d.confirmed, d.current = d.confirmed || header, d.current || manifest
 	if d.confirmed && d.current && d.Doubt {
 		d.Doubt, w.dirty = false, true
@@ -209,19 +209,19 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 
 // sendReplies must follow the save, and show: whatever is echoed is durable, and no later beat hides it.
 func (w *Witness) sendReplies() {
-	for _, due := range w.keeper.owed {
-		m := message{kind: echo, nonce: w.keeper.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
+	for _, due := range w.wardship.owed {
+		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
 		w.cfg.Net.Send(due.owner, wire.Witness, m.encode())
 	}
-	for _, r := range w.keeper.replies {
+	for _, r := range w.wardship.replies {
 		w.cfg.Net.Send(r.to, wire.Witness, r.encode())
 	}
-	for _, m := range w.keeper.relays {
+	for _, m := range w.wardship.relays {
 		w.cfg.Relay(m)
 	}
-	w.keeper.owed, w.keeper.replies, w.keeper.relays = w.keeper.owed[:0], nil, nil
+	w.wardship.owed, w.wardship.replies, w.wardship.relays = w.wardship.owed[:0], nil, nil
 }

@@ -16,27 +16,27 @@ import (
 )
 
 // Checking every version's signature would be half of all that gossip costs. So an
-// owner also seals a head for each member, with a MAC under a secret that only
-// the two have, and the seals go down its tree with the version (followers.go).
-// A relay can make no seal for another member. It can drop or spoil one, and
+// owner also makes a MAC of a head for each member, under a secret that only
+// the two have, and the MACs go down its tree with the version (followers.go).
+// A relay can make no MAC for another member. It can drop or spoil one, and
 // then that member checks the signature.
 
 // Secret is a key that only two members have. The zero Secret stands for none.
 type Secret [2]uint64
 
-// seal is the SipHash-2-4 of a signed head, which names its owner. Zero stands for none.
+// mac is the SipHash-2-4 of a signed head, which names its owner. Zero stands for none.
 // A guess can be tried only by sending it, and a wrong one on a forged head is fined.
-type seal uint64
+type mac uint64
 
-func (s Secret) seal(head []byte) seal {
+func (s Secret) mac(head []byte) mac {
 	if s == (Secret{}) {
 		return 0
 	}
-	return seal(siphash.Hash(s[0], s[1], head))
+	return mac(siphash.Hash(s[0], s[1], head))
 }
 
 // within derives the secret that two members use in one alliance, so that a head
-// that one of them sealed in another does not pass.
+// that one of them authenticated in another does not pass.
 func (s Secret) within(alliance roster.Digest) Secret {
 	if s != (Secret{}) {
 		s[0], s[1] = siphash.Hash128(s[0], s[1], alliance[:])
@@ -93,11 +93,11 @@ func (g *Gossip) secret(id wire.NodeID) Secret {
 	return g.secrets[id]
 }
 
-// sealed reports whether a version carries its owner's seal for this node.
-func (g *Gossip) sealed(it *item) bool {
-	for member, s := range seals(it.seals) {
+// authenticated reports whether a version carries its owner's MAC for this node.
+func (g *Gossip) authenticated(it *item) bool {
+	for member, s := range macs(it.macs) {
 		if member == g.cfg.Self {
-			return s != 0 && s == g.secret(it.origin).seal(it.head)
+			return s != 0 && s == g.secret(it.origin).mac(it.head)
 		}
 	}
 	return false

@@ -13,12 +13,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-func sealFor(member wire.NodeID, s seal) []byte {
+func macFor(member wire.NodeID, s mac) []byte {
 	return binary.LittleEndian.AppendUint64(binary.AppendUvarint(nil, uint64(member)), uint64(s))
 }
 
 // signatures has the running nodes publish in turn, so that no push is late enough
-// to be pulled without its seal, and returns how many signatures that took.
+// to be pulled without its MAC, and returns how many signatures that took.
 func (n *network) signatures() (checked uint64) {
 	for _, a := range n.running() {
 		checked -= a.stats.Signatures
@@ -34,36 +34,36 @@ func (n *network) signatures() (checked uint64) {
 	return checked
 }
 
-func TestOnlyTheOwnersSealStandsForItsSignature(t *testing.T) {
+func TestOnlyTheOwnersMACStandsForItsSignature(t *testing.T) {
 	n := settled(t, 3, 1)
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	genuine := whole(t, owner.signed())
 	forged := genuine
 	forged.head = flipped(genuine.head, len(genuine.head)-70)
 	before := victim.entry(owner.id)
-	for name, s := range map[string]seal{
+	for name, s := range map[string]mac{
 		"none":                     0,
-		"of the genuine head":      owner.secret(victim.id).seal(genuine.head),
-		"the relay's for us":       relay.secret(victim.id).seal(forged.head),
-		"the relay's of the owner": relay.secret(owner.id).seal(forged.head),
+		"of the genuine head":      owner.secret(victim.id).mac(genuine.head),
+		"the relay's for us":       relay.secret(victim.id).mac(forged.head),
+		"the relay's of the owner": relay.secret(owner.id).mac(forged.head),
 	} {
-		forged.seals = sealFor(victim.id, s)
+		forged.macs = macFor(victim.id, s)
 		if err := victim.deliver(relay, relay.frameTo(victim, forged)); !errors.Is(err, manifest.ErrForged) || victim.entry(owner.id) != before {
-			t.Errorf("a forged head with the seal %q: %v", name, err)
+			t.Errorf("a forged head with the MAC %q: %v", name, err)
 		}
 	}
 	secrets := victim.secrets
-	victim.secrets, forged.seals = nil, sealFor(victim.id, 0)
+	victim.secrets, forged.macs = nil, macFor(victim.id, 0)
 	if err := victim.deliver(relay, relay.frameTo(victim, forged)); !errors.Is(err, manifest.ErrForged) {
 		t.Errorf("a forged head before any secret is known: %v", err)
 	}
 	victim.secrets = secrets
 
 	checked := victim.stats.Signatures
-	genuine.seals = sealFor(victim.id, owner.secret(victim.id).seal(genuine.head))
+	genuine.macs = macFor(victim.id, owner.secret(victim.id).mac(genuine.head))
 	err := victim.deliver(relay, relay.frameTo(victim, genuine))
 	if err != nil || victim.stats.Signatures != checked || victim.entry(owner.id).Version != owner.pub.Version() {
-		t.Errorf("a sealed head took %d signatures: %v", victim.stats.Signatures-checked, err)
+		t.Errorf("a authenticated head took %d signatures: %v", victim.stats.Signatures-checked, err)
 	}
 }
 
@@ -74,7 +74,7 @@ func TestAKeyOfSmallOrderHasNoSecret(t *testing.T) {
 	}
 }
 
-func TestSealsFollowTheTreesAsTheyChange(t *testing.T) {
+func TestMACsFollowTheTreesAsTheyChange(t *testing.T) {
 	n := settled(t, 40, 1)
 	atMost(t, "signatures", float64(n.signatures()), 0)
 
@@ -87,13 +87,13 @@ func TestSealsFollowTheTreesAsTheyChange(t *testing.T) {
 	atMost(t, "signatures after deaths and a restart", float64(n.signatures()), 0)
 
 	n.rewrite(n.nodes[9], func(it *item) bool {
-		if len(it.seals) > 1 {
-			it.seals = flipped(it.seals, len(it.seals)-1)
+		if len(it.macs) > 1 {
+			it.macs = flipped(it.macs, len(it.macs)-1)
 		}
 		return true
 	})
 	if n.signatures() == 0 {
-		t.Error("spoilt seals were not made up for by signatures")
+		t.Error("spoilt MACs were not made up for by signatures")
 	}
 }
 
@@ -125,9 +125,9 @@ func TestANeighbourCanListOnlySoManyFollowers(t *testing.T) {
 	}
 }
 
-// The owner sends as many large versions as it may, all badly signed, and spoils the seals of every other
+// The owner sends as many large versions as it may, all badly signed, and spoils the MACs of every other
 // member. Those then take honest relays for forgers, but must never stop hearing them.
-func TestAnOwnerThatSealsBadHeadsSilencesOnlyItself(t *testing.T) {
+func TestAnOwnerThatAuthenticatesBadHeadsSilencesOnlyItself(t *testing.T) {
 	n := settled(t, 30, 1)
 	n.expectErrors = true
 	liar, honest := n.nodes[0], n.nodes[1:]
@@ -166,7 +166,7 @@ func (b badSigner) Tick(now clock.Instant) (manifest.Release, time.Duration) {
 	release, wait := b.Publisher.Tick(now)
 	if m := release.Manifest; b.spoilt[m] == nil {
 		b.spoilt[m] = new(*m)
-		b.spoilt[m].Head, _ = manifest.ReadSealed(flipped(m.Bytes(), len(m.Bytes())-1))
+		b.spoilt[m].Head, _ = manifest.ReadAuthenticated(flipped(m.Bytes(), len(m.Bytes())-1))
 	}
 	release.Manifest = b.spoilt[release.Manifest]
 	return release, wait

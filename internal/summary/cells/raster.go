@@ -43,20 +43,20 @@ func (s *sketch) add(c cell) {
 
 func (s *sketch) meets(o *sketch) bool { return s[0]&o[0]|s[1]&o[1]|s[2]&o[2]|s[3]&o[3] != 0 }
 
-// SheetSize is how many tables share a Sheet.
-const SheetSize = 64
+// RasterSize is how many tables share a Raster.
+const RasterSize = 64
 
-// Sheet is a rough map of several tables, with one bit for each in every word. A
+// Raster is a rough map of several tables, with one bit for each in every word. A
 // search for a bay reads a few words of it, and so passes over most tables unseen.
-type Sheet struct {
+type Raster struct {
 	filled uint64
-	t0, t1 [SheetSize]int32
+	t0, t1 [RasterSize]int32
 	tiles  [allTiles]uint64
 	spots  [spotSets][64]uint64
 }
 
-// Draw makes table number i of the sheet cover t. What it covered so far is old, or nil if that is not known.
-func (s *Sheet) Draw(i int, old, t *Table) {
+// Draw makes table number i of the raster cover t. What it covered so far is old, or nil if that is not known.
+func (s *Raster) Draw(i int, old, t *Table) {
 	bit := uint64(1) << i
 	if old != nil && bytes.Equal(old.Base(), t.Base()) && bytes.HasPrefix(t.log, old.log) {
 		if len(t.log) == len(old.log) {
@@ -73,7 +73,7 @@ func (s *Sheet) Draw(i int, old, t *Table) {
 	}
 }
 
-func (s *Sheet) erase(bit uint64) {
+func (s *Raster) erase(bit uint64) {
 	if s.filled&bit == 0 {
 		return
 	}
@@ -88,7 +88,7 @@ func (s *Sheet) erase(bit uint64) {
 	}
 }
 
-func (s *Sheet) mark(bit uint64, encoded []byte) {
+func (s *Raster) mark(bit uint64, encoded []byte) {
 	var touched [spotSets]uint64 // gathered first, so that a thousand oceans do not each cost all their spots
 	for ; len(encoded) >= Size; encoded = encoded[Size:] {
 		if c := readCell(encoded); c.placed() {
@@ -106,10 +106,10 @@ func (s *Sheet) mark(bit uint64, encoded []byte) {
 }
 
 // Filled returns the tables that cover any record.
-func (s *Sheet) Filled() uint64 { return s.filled }
+func (s *Raster) Filled() uint64 { return s.filled }
 
 // There returns the tables that may have a record in the search's region.
-func (s *Sheet) There(search *Search) (tables uint64) {
+func (s *Raster) There(search *Search) (tables uint64) {
 	if search.region == nil {
 		return s.filled
 	}
@@ -130,7 +130,7 @@ func (s *Sheet) There(search *Search) (tables uint64) {
 }
 
 // Then returns those of some filled tables that may have a record in the search's span.
-func (s *Sheet) Then(search *Search, tables uint64) uint64 {
+func (s *Raster) Then(search *Search, tables uint64) uint64 {
 	for rest := tables; rest != 0; rest &= rest - 1 {
 		if i := bits.TrailingZeros64(rest); s.t1[i] < search.t0 || search.t1 < s.t0[i] {
 			tables &^= 1 << i
