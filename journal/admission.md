@@ -34,12 +34,12 @@ four times that, and goes back to 0.8 times. Seed 1, `field` mix. Goodput is of 
 | 65 apart, a storm on one coast | 731 | 787 | 1,128 | 1,833 | 0 | 0 | 100% |
 | 16 apart in three sites, one of them slow | 456 | 499 | 867 | 1,493 | 0 | 0 | 100% |
 | 192 on 16 machines in three sites, two of them slow | 1,026 | 1,148 | 1,851 | 3,114 | 0 | 0 | 100% |
-| 1,000 on 30 cores, by the price alone | 4,165 | 4,427 | 5,578 | 8,168 | 502 | 9 | 100% |
+| 1,000 on 30 cores, with `-passing` as found by the price alone | 4,165 | not sought | 6,315 | 9,888 | 18 | 0 | 100% |
 
 No lease lapsed. Goodput passes its peak because what gets through is cheap: at 4× the broadest kinds get from under 1% to 10%, and writes 8 to 66%.
 
-**The test failed on 1,000 members**, by the price alone. In the first 3 s goodput is 83% of its peak at 2× and 72% at 4×, while a quarter of the searches are let in and time out.
-That run takes 12 minutes. We did not run the storm or the slow machines at that size.
+**The test fails on 1,000 members**, by 18 late replies of about 50,000 in the first 3 s at 4×. The slowest took 1,167 ms, and 14 were at one member. At 2× none is late.
+By the price alone 511 were late, and goodput in the first 3 s was 72% of its peak of 4,427. It is now 6,060. That run takes 8 minutes. We did not run the storm or the slow machines at that size.
 
 The test checks that broad searches get through only at 2×.
 
@@ -55,7 +55,7 @@ Later, a node's held writes came due together, and a price that was stale let th
 
 | rules, each row adding to the last | late | seeds |
 | --- | --- | --- |
-| The price alone | 65, 40, 39, 48 | 1 to 4 |
+| The price alone | 65, 40, 41, 48 | 1 to 4 |
 | A backlog holds writes | 40 | 1 |
 | It refuses searches | 28, 2, 6, 6 | 1 to 4 |
 | A waiting search reckons its margin again, up to half of its deadline; writes are held from 80 ms, not 40 | 1, 0, 2, 0 | 1 to 4 |
