@@ -12,28 +12,30 @@ import (
 )
 
 const (
-	// maxRounds bounds the asks to one member, whose winners may keep changing.
+	// maxRounds bounds the asks to one member. Each new reply can change which of its hits are on the page, and so call
+	// for another.
 	maxRounds = 4
-	// spareBodies is how many records past its winners a member is asked for again.
+	// spareBodies is how many records a repeated ask requests beyond the member's hits that are on the page.
 	spareBodies = 2
-	// One step sends and checks at most stepBytes, and sends at most stepAsks, so that neither
-	// a huge search nor a lack of CPU can keep it from looking at the clock.
+	// One step stops once it has sent and checked stepBytes, or sent stepAsks asks, so that the deadline is tested
+	// often even in a huge search or on a busy CPU.
 	stepBytes, stepAsks = 1 << 20, 32
-	// lastBytes is what may still be checked once the time is up.
+	// lastBytes is how many bytes of records may still be checked once the time is up.
 	lastBytes = 4 * stepBytes
-	// looked is how many of the best targets are taken to show the round trips of the rest.
+	// looked is how many of the best targets are sampled for the first estimate of the slowest round trip.
 	looked = 16
 )
 
-// asker is the stage that gets the page. It asks the best of the queue first, and each full page of
-// replies gives a floor for the next wave. It is done as soon as the page is proved, which is when
+// asker is the stage that gets the page. It takes targets from the queue in waves, the best bounds first, and merges
+// their replies. Once the page is full, its floor decides which targets the next wave can skip. The stage is done when
+// its time is up, or as soon as the page is proved, which is when
 //
 //   - every target has answered, has failed, may not be asked, or has a bound below the page's floor;
-//   - no reply was cut at a higher floor than that; and
-//   - every record on the page is here, and has passed its check.
+//   - no reply left out hits because its ask named a higher floor than that; and
+//   - every record on the page has arrived, and has passed its check.
 //
-// Nothing is decided for good before then. If an archive drops out and the floor falls, those that it
-// had outranked are asked after all.
+// No target's fate is final before then. If an archive drops out and the floor falls, the targets that the old floor
+// outranked are asked after all.
 type asker struct {
 	*job
 	queue   *queue
@@ -43,19 +45,20 @@ type asker struct {
 
 	exchanges []*exchange // in the order of their first asks
 	outbox    []letter
-	// wave is the members that the next wave waits for, until waveEnds.
+	// wave is the members of the latest wave that are expected to reply. The next wave waits for them until waveEnds.
 	wave     []*exchange
 	waveEnds time.Duration
 
 	page page // over the exchanges that have answered, unless it is stale
 	// stale says that a reply has been dropped or replaced since the page was merged.
 	stale bool
-	// No exchange before this one is awaited. That holds while the floor only rises.
+	// firstAwaited is where awaitsAny resumes: awaits is false for every exchange before this index. That holds while
+	// the floor only rises, so it is reset when the page is merged anew.
 	firstAwaited int
 
-	work     int // bytes sent and checked in this step
-	insured  bool
-	oversize bool
+	work     int  // bytes sent and checked in this step
+	insured  bool // insure has sent its asks
+	oversize bool // a reply was discarded for lack of memory
 }
 
 // letter is an ask that is yet to be sent.
@@ -103,6 +106,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 	return now, false
 }
 
+// nextAlarm returns when to step again if no reply arrives.
 func (a *asker) nextAlarm() time.Duration {
 	if a.insured {
 		return a.times.ends
@@ -110,7 +114,7 @@ func (a *asker) nextAlarm() time.Duration {
 	return a.times.insureAt()
 }
 
-// floor returns the floor of the page over all replies.
+// floor returns the floor of the page over all replies, after merging them anew if the page is stale.
 func (a *asker) floor() int64 {
 	if a.stale {
 		a.page, a.stale, a.firstAwaited = mergeReplies(a.Page.Limit, a.exchanges, answered), false, 0
@@ -151,7 +155,7 @@ func (a *asker) beginWave(now time.Duration, p *page, n int) {
 	}
 }
 
-// post puts an ask in the outbox.
+// post puts an ask in the outbox. Consecutive asks with the same terms share one encoded payload.
 func (a *asker) post(e *exchange, t terms) {
 	e.sent, e.pending = t, true
 	l := letter{to: e}
@@ -204,11 +208,12 @@ func (a *asker) onFailure(subject int, why coverage.Reason) {
 	a.oversize = a.oversize || why == coverage.OverBudget
 }
 
-// drop gives a target up for good. The page is then exact over the others.
+// drop discards a target's replies, and ignores any that come later. The page is then merged from the other targets
+// alone.
 func (a *asker) drop(e *exchange, why coverage.Reason) {
 	a.stale = a.stale || e.answered
 	e.dropped, e.answered, e.pending, e.reason = true, false, false, cmp.Or(e.reason, why)
-	a.Memory.Give(e.bytes) // so that one member's replies do not crowd out the others'
+	a.Memory.Give(e.bytes) // frees the memory for the other members' replies
 	e.hits, e.bytes = ask.Hits{}, 0
 }
 
@@ -218,8 +223,8 @@ func (a *asker) condemn(e *exchange) {
 	a.drop(e, coverage.Failed)
 }
 
-// checkPage checks the records of a page that are here, until the work of the step comes
-// to some bytes. It reports whether it got through them all, and dropped nobody.
+// checkPage checks the records on a page that have arrived and are not yet checked, and stops once the step's work
+// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is condemned.
 func (a *asker) checkPage(p *page, bytes int) bool {
 	for _, w := range p.winners {
 		e, hit := w.from, w.hit()
@@ -242,8 +247,8 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 	return true
 }
 
-// repair asks again each member whose reply does not suffice, or drops it if that cannot help.
-// It returns those that must send pieces instead.
+// repair takes the exchanges that flaws returned, and asks each member again, or drops it if it has failed or used up
+// its rounds. It returns the exchanges whose records are too large for one reply, and must come in pieces.
 func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 	for _, e := range flaws {
 		lacks := e.wins > 0 && len(e.hits.List[e.wins-1].Body) == 0
@@ -264,7 +269,9 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 	return large
 }
 
-// insure asks, once and when it is time, for all that the page would need if every open ask failed. It reports whether it did.
+// insure prepares for the case that every open ask fails. Once, at insureAt, it merges a page from the settled replies
+// alone, and asks for the records and the targets that this page needs, while there is still time for them to come. It
+// reports false if that is not yet due or is already done.
 func (a *asker) insure(now time.Duration) bool {
 	if a.insured || now < a.times.insureAt() {
 		return false
@@ -281,8 +288,8 @@ func (a *asker) insure(now time.Duration) bool {
 	return true
 }
 
-// conclude makes the best page of what is here, and gives every target its fate.
-// If it is too late to return records, no reply counts.
+// conclude makes the final page from the replies that have arrived, and gives every target its fate. If it is too late
+// to return records, no reply counts.
 func (a *asker) conclude(o *outcome, tooLate bool) {
 	for _, e := range a.exchanges {
 		if tooLate {

@@ -20,28 +20,31 @@ const (
 // call is one request that was sent.
 type call struct {
 	to      wire.NodeID
-	subject int
+	subject int  // the stage's number for it
 	open    bool // its stage still waits for it
 	cold    bool // it had to wait for a connection
-	resent  bool
+	resent  bool // it was sent again after its link broke, which is done only once
 	lost    bool // the network would not take it
 	sent    time.Duration
 	rtt     time.Duration
-	expires time.Duration // never, unless the member is believed to be down
+	expires time.Duration // when to stop waiting; never, unless it is lost or the member is silent or believed to be down
 	request ask.Request
 
-	// The rest is for an archive with two machines.
-	spare   bool // the other has yet to be asked
-	silent  bool
-	hedgeAt time.Duration
-	twin    int             // the call to the other, or noTwin
-	why     coverage.Reason // it failed for
+	// The rest is for an archive with two machines, its node and its mirror.
+	spare   bool            // the other machine has yet to be asked
+	silent  bool            // as passed to send
+	hedgeAt time.Duration   // when to ask the other machine too, or never
+	twin    int             // the index of the call to the other machine, or noTwin
+	why     coverage.Reason // why this call failed, if it did
 }
 
 const noTwin = -1
 
-// calls is a search's ledger of requests, and the network of its stages. It decides
-// how long each member is waited for, and turns whatever goes wrong into a Reason.
+// calls records every request of one search, and implements network for its stages. It decides how long each member is
+// waited for, and turns whatever goes wrong into a coverage.Reason.
+//
+// A call is open from when it is sent until it is answered, fails, or its stage ends. It is never reopened or removed
+// from the list, so its index can be part of the request's ID.
 type calls struct {
 	job    *job
 	cfg    *Config
@@ -54,12 +57,12 @@ type calls struct {
 	list       []call
 	stage      stage         // that the open calls belong to
 	now        time.Duration // of the last delivery
-	nextExpiry time.Duration
-	frame      []byte
-	spare      []event
+	nextExpiry time.Duration // no open call expires or is due a hedge before this
+	frame      []byte        // buffer for encoding a request
+	spare      []event       // buffer that is swapped with the inbox's
 }
 
-// route gives the way to the better of a member's machines.
+// route returns the route to a member's node, or to its mirror if this search may ask that and it should reply sooner.
 func (cs *calls) route(to wire.NodeID) route {
 	if p, silent := cs.mirrorOf(to); p != nil {
 		to = cs.choose(cs.now, to, silent, 0)
@@ -77,7 +80,7 @@ func (cs *calls) send(now time.Duration, to wire.NodeID, subject int, silent boo
 	}
 }
 
-// call sends a request to one machine. The result is valid until the next.
+// call sends a request to one machine. The pointer that it returns is valid until another call is added.
 func (cs *calls) call(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) *call {
 	r := route{cs.cfg.Net.Link(to), cs.peers.asking(to, now)}
 	req.ID = cs.serial<<callBits | uint64(len(cs.list))
@@ -182,8 +185,8 @@ func (cs *calls) blame(from wire.NodeID, fault error) {
 	cs.cfg.BadReply(member.Archive, fault)
 }
 
-// linkBroke sends a peer's open calls once more if it is already back, as after
-// a restart or a crossed dial, and otherwise gives them up.
+// linkBroke sends a peer's open calls once more unless the link is still down, and otherwise fails them. A link can be
+// back at once after a restart, or after both ends dialled at the same time.
 func (cs *calls) linkBroke(now time.Duration, peer wire.NodeID) {
 	for i := range cs.list {
 		c := &cs.list[i]
@@ -205,6 +208,7 @@ func unreachable(link wire.Link) coverage.Reason {
 	return coverage.Unreachable
 }
 
+// expire hedges the open calls that are overdue, fails those whose time is up, and sets nextExpiry.
 func (cs *calls) expire(now time.Duration) {
 	cs.nextExpiry = never
 	for i := range cs.list {
@@ -216,7 +220,7 @@ func (cs *calls) expire(now time.Duration) {
 		case now < c.expires:
 			cs.nextExpiry = min(cs.nextExpiry, c.expires, c.hedgeAt)
 		case c.cold && !c.lost && cs.cfg.Net.Link(c.to).State == wire.Up:
-			c.expires, cs.nextExpiry = never, min(cs.nextExpiry, c.hedgeAt) // it has just come back
+			c.expires, cs.nextExpiry = never, min(cs.nextExpiry, c.hedgeAt) // the member has just connected
 		default:
 			cs.stopWaiting(now, c)
 		}
@@ -232,6 +236,8 @@ func (cs *calls) giveUp(now time.Duration) {
 	}
 }
 
+// stopWaiting fails a call as unreachable or timed out. After a long wait on a working link, it also marks the peer as
+// stalled.
 func (cs *calls) stopWaiting(now time.Duration, c *call) {
 	if link := cs.cfg.Net.Link(c.to); c.lost || link.State == wire.Down {
 		cs.fail(c, unreachable(link))
@@ -243,13 +249,14 @@ func (cs *calls) stopWaiting(now time.Duration, c *call) {
 	cs.fail(c, coverage.TimedOut)
 }
 
-// settle closes a call, and its twin.
+// settle closes a call that was answered, and the call to the archive's other machine if there is one.
 func (cs *calls) settle(c *call) {
 	if c.open = false; c.twin != noTwin {
 		cs.list[c.twin].open = false
 	}
 }
 
+// fail closes a call, and tells the stage unless the archive's other machine may yet answer.
 func (cs *calls) fail(c *call, why coverage.Reason) {
 	c.open = false
 	if why, goesOn := cs.failOver(int(c.request.ID&callMask), why); !goesOn {

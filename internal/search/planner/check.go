@@ -10,13 +10,14 @@ import (
 	"tidewater/internal/search/ask"
 )
 
-// maxEdges bounds the geometry that one search spends on checking its records, at some tens of milliseconds.
-// Comparing two shapes can take quadratic time. Past the bound, footprints are checked only by their boxes.
+// maxEdges bounds the polygon edges that one search compares while it checks records, which comes to some tens of
+// milliseconds. Comparing two shapes can take quadratic time. Past the bound, footprints are checked only by their
+// bounding boxes.
 const maxEdges = 1 << 22
 
-// checker holds a member's records against the search that they were sent for.
+// checker verifies that the records which members send match the search, and have the ranks claimed for them.
 type checker struct {
-	query  *query.Query // whose regions count their work in edges
+	query  *query.Query // a copy whose regions add their work to edges
 	page   *query.Page
 	scored []string
 	edges  int

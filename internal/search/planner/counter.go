@@ -13,15 +13,17 @@ import (
 )
 
 const (
-	// firstBuckets is how many buckets of one grouping the first replies have together, unless each has leastBuckets.
+	// firstBuckets is how many buckets of one grouping the first asks request from all targets together. Each target is
+	// allowed at least leastBuckets, however many there are.
 	firstBuckets, leastBuckets = 1 << 18, 256
 	// bucketBytes is the memory that a bucket of a reply takes once it is parsed, and sumBytes that of its sum.
 	bucketBytes, sumBytes = 32, 80
 )
 
-// counter is the stage that gets an aggregation, in place of the asker. It asks every target for its count and its
-// largest buckets. If some had to leave buckets out, it fixes the keys that will be shown, which are the largest by what
-// has come, and asks those members again for exactly these. A reply counts only if it is exact for every key that is shown.
+// counter is the stage that gets an aggregation, in place of the asker. It first asks every target for its count and
+// its largest buckets. A reply that had to leave buckets out is cut. If any is, the counter fixes the keys that will be
+// shown, as those with the largest sums so far, and asks each member with a cut reply again for exactly those keys. The
+// keys are fixed at most once, and a reply counts only if it is exact for every key that is shown.
 type counter struct {
 	*job
 	queue *queue
@@ -29,10 +31,10 @@ type counter struct {
 
 	members []countExchange
 	outbox  []int // the members whose asks are yet to be sent
-	pending int
+	pending int   // asks that have had neither a reply nor a failure
 	first   question
 	fixed   *question // nil until the keys are fixed
-	// sums has the buckets of the replies that are held, for each grouping.
+	// sums has, for each grouping, the total of each bucket over the replies that are held.
 	sums     []map[bucket.Key]int64
 	oversize bool
 }

@@ -30,8 +30,8 @@ func ratio(covered, eligible int) float64 {
 	return float64(covered) / float64(eligible)
 }
 
-// account adds the coverage to an outcome, and withholds a page that falls short.
-// rulesOut reports whether a manifest would rule its owner out, if it counted.
+// account builds the Result: the outcome and its coverage report, or a refusal if the coverage is less than the request
+// allows. rulesOut reports whether a manifest would rule its owner out, if somebody vouched for it.
 func account(j *job, p *plan, o *outcome, rulesOut func(*manifest.Manifest) bool) Result {
 	r := Result{Hits: o.hits, More: o.more, Count: o.count, Counts: o.counts, Weights: j.Page.Weights, takesNothing: j.MinCoverage == 0}
 	c := &r.Coverage

@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// eliminator is the local pass. It goes through the roster, never through who
-// seems alive, and keeps as a target every member that it cannot rule out.
+// eliminator rules members out by what this node already holds, and sends nothing. It goes through the whole roster,
+// whether or not a member seems alive, and keeps as a target every member that it cannot rule out.
 type eliminator struct {
 	*job
 	cfg    *Config
@@ -21,12 +21,12 @@ type eliminator struct {
 	pruner *manifest.Pruner
 	sieve  *sieve
 	plan   *plan
-	// judged is told of each other member's manifest that was opened.
+	// judged is called with the judgement of each other member's manifest that was opened.
 	judged func(j manifest.Judgement, records int64)
 
-	searched []bool // by id; nil if all are
-	writes   map[wire.NodeID][]ask.Write
-	pledges  *witness.Pledges // read only once a member is found silent
+	searched []bool                      // by id: whether the search covers the member; nil if it covers all
+	writes   map[wire.NodeID][]ask.Write // the writes that each member's reply must reflect
+	pledges  *witness.Pledges            // read only once a member is found silent
 }
 
 // sieve is the lists that sift reuses from one search to the next.
@@ -37,8 +37,8 @@ type sieve struct {
 	warmer    manifest.Warmer
 }
 
-// run fills in the plan from the members with the given ids, which are all of the roster.
-// It returns this node's own manifest if that was among those that the search covers.
+// run fills in the plan. ids must be every member of the roster. It returns this node's own manifest, or nil if the
+// search leaves this node's archive out.
 func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 	p := el.plan
 	p.disputed = el.state.Disputed(el.start)
@@ -75,8 +75,9 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 	return own
 }
 
-// sift rules out the fresh members that the atlas can, which in most searches is
-// nearly all, and returns the rest with their manifests in the cache, if they may be judged.
+// sift is a quick first pass over the atlas, a coarse copy of all manifests. It rules out the members with a live beat
+// that the atlas shows cannot match, which in most searches is nearly all, and returns the rest. Unless admission
+// refuses the search, it also loads their manifests into the CPU's cache.
 func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 	sv := el.sieve
 	sv.misses, sv.rest = el.pruner.Sift(&el.state.Atlas, sv.misses), sv.rest[:0]
@@ -100,8 +101,8 @@ func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 	return sv.rest
 }
 
-// mayJudge reports whether admission allows so many manifests to be opened. If not, the
-// search is refused, and they stay eligible. One that asks for the plan itself always gets it.
+// mayJudge reports whether admission allows so many manifests to be opened. If not, the search is refused, and their
+// owners stay eligible. A search that wants the plan itself, by Explain, Why or a MaxFanout of 0, is always allowed.
 func (el *eliminator) mayJudge(manifests int) bool {
 	if manifests <= judgedFreely || el.Explain || len(el.Why) > 0 || el.MaxFanout == 0 {
 		return true
@@ -112,8 +113,9 @@ func (el *eliminator) mayJudge(manifests int) bool {
 	})
 }
 
-// confirm counts a member whose live beat shows that it has stored no newer roster, nor one across a fork.
-// This node has no beat, but while it recovers it may have forgotten a roster, and is silent.
+// confirm adds a member to plan.confirmed, and reports true, if its live beat shows that it has stored no newer roster,
+// nor one across a fork. This node needs no beat. It counts unless it is recovering, when it may have forgotten a
+// roster.
 func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 	if silent {
 		return false
@@ -134,7 +136,8 @@ func (el *eliminator) judgeSelf(t *target) {
 	}
 }
 
-// judge gives a member the judgement of its manifest, if that counts. It reports false if a pledge rules the member out.
+// judge sets t.judgement from a member's manifest, if the member or its witnesses vouch for that and it covers the
+// writes that the search must see. It reports false if a pledge rules the member out.
 func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
 	// A manifest covers the writes of its own incarnation, up to its own sequence.
 	if t.watched && (len(t.after) != 1 || t.after[0].Incarnation != e.Version.Incarnation() || t.after[0].Seq > e.Seq) {

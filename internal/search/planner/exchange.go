@@ -8,37 +8,38 @@ import (
 	"tidewater/internal/search/ask"
 )
 
-// terms are what one ask wants beside the page: the records of the first few hits, and no hit below a floor.
+// terms are the parameters that differ between the asks of one search.
 type terms struct {
-	bodies int
-	floor  int64
-	bytes  int // of a piece, and otherwise 0
-	kept   int // hits of the last reply that this one goes on from
+	bodies int   // how many of the first hits should come with their records
+	floor  int64 // hits that rank lower are left out; noFloor for none
+	bytes  int   // the size of the piece wanted, or 0 if the ask is not for a piece
+	kept   int   // for a piece: how many hits of the last reply are kept; the piece starts after them
 }
 
-// exchange is the asks to one target, and its latest reply.
+// exchange is the state of the asks to one target, with its latest reply. At most one ask is pending at a time.
 //
-// A reply carries a page of sort keys, and the records of as many as are likely to win. A member that wins more
-// is asked again, and so is one whose floor turns out too high. The new reply replaces the old one, count and
-// all, so a record written or deleted meanwhile needs no special case: the page is merged anew.
+// A reply carries a page of hits, with records for only as many as are likely to be on the merged page. A member that
+// has more hits on that page is asked again, and so is one that was sent too high a floor. Unless it is a piece, the
+// new reply replaces the old one, count and all, so a record written or deleted meanwhile needs no special case: the
+// page is merged anew.
 type exchange struct {
 	prospect
-	subject int
+	subject int   // its index in asker.exchanges
 	rounds  int   // asks so far
-	pending bool  // the last of them is on its way
-	sent    terms // of the last of them
-	bytes   int   // of all its replies that were kept
-	dropped bool  // no reply counts any more
+	pending bool  // the last ask has had neither a reply nor a failure
+	sent    terms // of the last ask
+	bytes   int   // of memory charged for its replies
+	dropped bool  // its replies, past and future, are ignored
 
 	// The rest is valid while the target has answered.
 	hits  ask.Hits
-	got   terms
-	full  bool // the reply was cut short by its bytes
-	sound int  // how many of the first hits have passed their check
-	wins  int  // as last counted by flaws
+	got   terms // of the ask that hits answers
+	full  bool  // the reply reached its size limit, and lacks records that were asked for
+	sound int   // how many of the first hits have passed their check
+	wins  int   // how many of its hits are on the page, as last counted by flaws
 }
 
-// take makes a reply the latest.
+// take parses a reply and makes it the latest. A piece is joined to the hits that were kept.
 func (e *exchange) take(payload []byte, page *query.Page) error {
 	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{floor: noFloor, kept: e.sent.kept})))
 	if err != nil {
@@ -56,13 +57,13 @@ func (e *exchange) take(payload []byte, page *query.Page) error {
 	return nil
 }
 
-// cut reports whether the reply may have left out matches for being below a floor that is higher than the given one.
+// cut reports whether the reply may lack matches that rank at floor or above, because its ask named a higher floor.
 func (e *exchange) cut(limit int, floor int64) bool {
 	return e.got.floor > floor && len(e.hits.List) < limit
 }
 
 // flaws returns the exchanges whose replies do not suffice for a page: they are cut above its floor, or have a winner
-// whose record is not here and checked. The page is over the exchanges that pass.
+// whose record has not arrived and passed its check. pass must be the filter with which the page was merged.
 func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed []*exchange) {
 	for _, e := range exchanges {
 		e.wins = 0
@@ -80,5 +81,5 @@ func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed [
 
 func answered(e *exchange) bool { return e.answered }
 
-// settled passes the replies that no open ask can replace.
+// settled reports whether an exchange has a reply, and no pending ask that could replace it.
 func settled(e *exchange) bool { return e.answered && !e.pending }

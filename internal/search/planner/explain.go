@@ -17,7 +17,7 @@ type verdicts struct {
 	why map[wire.NodeID]string
 }
 
-// explain asks for the verdicts on some archives to be kept in words.
+// explain names the archives for which the reason is to be kept as a sentence, as well as counted.
 func (v *verdicts) explain(r *roster.Roster, archives []string) {
 	if len(archives) == 0 {
 		return

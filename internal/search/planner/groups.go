@@ -13,6 +13,7 @@ type groups struct {
 	members [][]wire.NodeID // by group
 }
 
+// groupsOf returns the groups of a roster. The result for the latest roster is cached.
 func (p *Planner) groupsOf(r *roster.Roster) *groups {
 	if g := p.groups.Load(); g != nil && g.roster == r {
 		return g

@@ -15,8 +15,9 @@ import (
 const (
 	// hedgeSlack is how long past its round trip and its queue a machine may take before it is overdue.
 	hedgeSlack = 40 * time.Millisecond
-	// Hedging an overdue request takes the credit of asksPerHedge requests, and up to hedgeBurst hedges can be saved up.
-	// Without credit a request is hedged only after a third of the deadline, so slowness everywhere cannot double the load.
+	// Each request to such an archive earns one credit, and hedging an overdue one spends asksPerHedge. Credit for up
+	// to hedgeBurst hedges can be saved. Without credit a request is hedged only after a third of the deadline, so
+	// slowness everywhere cannot double the load.
 	asksPerHedge, hedgeBurst = 32, 64
 	// Machines whose costs differ by less than about evenCost share the requests.
 	evenCost = 2 * time.Millisecond
@@ -24,7 +25,7 @@ const (
 	owedMemory, refusedMemory = 30 * time.Second, 2 * time.Second
 )
 
-// hedgeCredit limits hedges to a share of all requests. Its zero value is full.
+// hedgeCredit limits hedges to a share of the requests to archives with mirrors. Its zero value has the most credit.
 type hedgeCredit struct{ debt atomic.Int64 }
 
 func (h *hedgeCredit) earn() {
@@ -54,7 +55,8 @@ func (r route) overdueAfter(now time.Duration) time.Duration {
 	return r.RTT + r.RTT/4 + 2*r.loadAt(now) + hedgeSlack
 }
 
-// cost estimates how long a reply would take. A machine that may give none costs more than any that should.
+// cost estimates how long a reply would take. A machine that may not reply gets a penalty longer than any deadline, so
+// that one which is expected to reply is always preferred.
 func (r route) cost(now time.Duration, silent bool) time.Duration {
 	const unlikely = ask.MaxDeadline
 	cost := r.RTT + r.loadAt(now)
@@ -81,7 +83,8 @@ func (cs *calls) mirrorOf(id wire.NodeID) (p *pledge.Pledge, silent bool) {
 	return cs.plan.targets[i].mirror, cs.plan.targets[i].silent
 }
 
-// choose returns the machine to ask first. Bias is added to the mirror's cost, and ranges over ±1 of the costs that count as even.
+// choose returns the machine to ask first: the member's node or its mirror, whichever costs less. Bias, from -1 to 1,
+// shifts the mirror's cost by up to the difference that counts as even, so a random bias spreads requests over both.
 func (cs *calls) choose(now time.Duration, id wire.NodeID, silent bool, bias float64) wire.NodeID {
 	node, mirror := cs.routeTo(id).cost(now, silent), cs.routeTo(id.Mirror()).cost(now, false)
 	even := evenCost + min(node, mirror, time.Second)/8
@@ -104,7 +107,8 @@ func (cs *calls) sendMirrored(now time.Duration, id wire.NodeID, p *pledge.Pledg
 	cs.nextExpiry = min(cs.nextExpiry, c.hedgeAt)
 }
 
-// hedgeOverdue sends a call's request to the other machine too, or puts that off.
+// hedgeOverdue sends an overdue call's request to the other machine too. Without credit, it puts that off until a third
+// of the deadline has passed.
 func (cs *calls) hedgeOverdue(now time.Duration, index int) {
 	c := &cs.list[index]
 	if latest := c.sent + cs.job.Deadline/3; now < latest && !cs.credit.spend() {
@@ -121,8 +125,9 @@ func (cs *calls) hedge(now time.Duration, index int) {
 	cs.call(now, otherOf(c.to), c.subject, c.silent, c.request).twin = index
 }
 
-// failOver handles the failure of a call. It reports true if the archive's other machine may yet answer,
-// and otherwise returns the reason for the archive, which is its node's.
+// failOver handles the failure of a call, and asks the archive's other machine if that has not been done. It reports
+// true if that machine may yet answer, and otherwise returns the reason to report. If both failed, that is the node's
+// reason.
 func (cs *calls) failOver(index int, why coverage.Reason) (coverage.Reason, bool) {
 	c := &cs.list[index]
 	if c.why = why; c.spare {

@@ -17,7 +17,7 @@ const (
 	callMask = 1<<callBits - 1
 )
 
-// replied stands in inbox.awaited for a member whose reply has come.
+// replied replaces the member's id in inbox.awaited once its reply has come.
 const replied wire.NodeID = math.MaxUint32
 
 // event is a reply, or the news that a link broke.
@@ -25,7 +25,7 @@ type event struct {
 	from     wire.NodeID
 	reply    ask.Reply
 	linkDown bool
-	noRoom   bool // the reply's payload was not kept
+	noRoom   bool // the reply's payload was discarded for lack of memory
 }
 
 // inbox holds what arrives for a search between its steps. It takes one reply to each request, from the
@@ -96,7 +96,7 @@ func (in *inbox) postLocked(e event) {
 	}
 }
 
-// take returns the events so far, and keeps the next ones in spare.
+// take returns the events so far. The inbox reuses spare's memory for the next ones.
 func (in *inbox) take(spare []event) (events []event) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

@@ -7,11 +7,11 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// odds is what the filters at hand show of each of a search's keys. That predicts
-// the other filters, and only decides what to probe.
+// odds counts, for each of a search's keys, the archives that have it and that lack it, by the filters that this node
+// holds. The counts predict what the other filters would show. They decide only what to probe for.
 type odds []struct {
 	has, lacks int     // archives
-	without    float64 // the records of those that lack it
+	without    float64 // the total records of the archives that lack it
 }
 
 func (o odds) count(e manifest.Evidence, records int64) {
@@ -24,15 +24,15 @@ func (o odds) count(e manifest.Evidence, records int64) {
 	}
 }
 
-// ofLacking returns the chance that an archive of so many records lacks all of some keys.
-// The filters at hand are mostly small ones, so their share that lacks a word says
-// little of a large archive. What carries over is the records that it takes to meet the word once.
+// ofLacking estimates the chance that an archive of so many records lacks all of some keys. The filters that this node
+// holds are mostly of small archives, so the share of them that lacks a word says little of a large one. The estimate
+// rests instead on how many records there are for each find of the word.
 func (o odds) ofLacking(keys manifest.KeySet, records int64) float64 {
 	chance := 1.0
 	for key := range keys.All() {
 		has := float64(o[key].has)
 		once := o[key].without / (has + 0.5)
-		// A few finds may be luck, or the planner's own word.
+		// The chance has a lower limit, since a few finds may be luck, or be in this node's own archive.
 		chance *= max(once/(once+float64(max(records, 1))), 1/((has+2)*(has+2)))
 	}
 	return chance

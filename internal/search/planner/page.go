@@ -10,12 +10,12 @@ import (
 // noFloor is the floor of a page that is not full. No bound is below it.
 const noFloor = math.MinInt64
 
-// page is the best hits of some replies.
+// page is the merge of some replies: their best hits, at most limit of them, in order of rank and then of archive.
 type page struct {
 	limit   int
 	winners []winner
-	more    bool // the replies show a match after the last winner
-	spare   []winner
+	more    bool     // the replies show a match after the last winner
+	spare   []winner // buffer for the next merge
 }
 
 // winner is one hit on a page. A reply's winners are always its first hits.
@@ -58,7 +58,7 @@ func (p *page) add(e *exchange) {
 	p.winners, p.spare = merged, p.winners
 }
 
-// mergeReplies returns the page over the exchanges that pass.
+// mergeReplies returns the page over the exchanges for which pass is true.
 func mergeReplies(limit int, exchanges []*exchange, pass func(*exchange) bool) page {
 	p := page{limit: limit}
 	for _, e := range exchanges {

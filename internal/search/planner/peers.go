@@ -16,16 +16,17 @@ const (
 	heardMemory = 30 * time.Second
 )
 
-// peer is what past requests have shown of one member.
+// peer is what past requests have shown of one machine: a member's node or its mirror. Each reply from it resets every
+// field.
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
-	load    time.Duration // as it last reported
+	load    time.Duration // the wait in its queue, as it last reported
 	// owedSince is when the first request since its last reply was sent; zero for none.
 	owedSince time.Duration
 	// stalled says that a search has given it up after a long wait, and nothing has come since.
 	stalled bool
 	askedAt time.Duration // of the last request
-	refused bool          // the last reply was no answer
+	refused bool          // the status of the last reply was not OK
 }
 
 func (p peer) loadAt(now time.Duration) time.Duration {
@@ -39,6 +40,7 @@ func (p peer) heardLately(now time.Duration) bool {
 	return p.heardAt > 0 && now-p.heardAt < heardMemory
 }
 
+// peers holds the peer of each machine, for all searches. It is safe for concurrent use.
 type peers struct {
 	mu   sync.Mutex
 	byID []peer // by NodeID.Place
@@ -75,14 +77,14 @@ func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
 	return before
 }
 
-// linkBroke forgives a peer the requests that may never have reached it.
+// linkBroke stops counting a peer's requests as unanswered, since they may never have reached it.
 func (ps *peers) linkBroke(id wire.NodeID) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.at(id).owedSince = 0
 }
 
-// stall marks a peer that has sent nothing since a request was sent to it.
+// stall marks a peer as stalled, unless it has replied to anything since the time sent.
 func (ps *peers) stall(id wire.NodeID, sent time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()

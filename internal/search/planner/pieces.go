@@ -10,17 +10,18 @@ import (
 	"tidewater/internal/search/ask"
 )
 
-// A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is
-// the member's next page after the records that are here, so no reply holds up a worker or a link for long.
+// A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is the member's
+// next page after the last record that has arrived, so no reply holds up a worker or a link for long.
 
-// pieceBytes is the size of a piece from a member that is near. It is more than a page's ids can take.
+// pieceBytes is the size of a piece from a member with a short round trip. It is more than a page's ids can take, so
+// every piece has room for a record.
 const pieceBytes = 1 << 20
 
 // pieces is the part of an asker that fetches pieces.
 type pieces struct {
 	turn     turn
-	inLine   bool
-	turnEnds time.Duration
+	inLine   bool          // turn is in the line of Planner.turns
+	turnEnds time.Duration // when the latest turn lapses
 	turnAt   time.Duration // when to try for a turn again, or never
 }
 
@@ -77,7 +78,7 @@ func (e *exchange) records() int {
 	return len(e.hits.List)
 }
 
-// owed estimates the bytes of the winners whose records are yet to come, from those that are here.
+// owed estimates the bytes of the winners' records that are yet to come, from the mean size of those that have arrived.
 func (e *exchange) owed() int {
 	here, bytes := e.records(), 0
 	for _, hit := range e.hits.List[:here] {
@@ -86,7 +87,8 @@ func (e *exchange) owed() int {
 	return cmp.Or(bytes/max(here, 1), record.MaxSize) * max(e.wins-here, 0)
 }
 
-// pageOf returns the page that an ask on some terms is for.
+// pageOf returns the search's page as an ask with terms t requests it: with the floor and, for a piece, the hit to
+// start after.
 func (e *exchange) pageOf(page query.Page, t terms) query.Page {
 	if t.floor != noFloor {
 		page.Floor = &t.floor

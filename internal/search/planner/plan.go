@@ -11,7 +11,8 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// plan is what has been found out about the members for one search.
+// plan says, for one search, which members are eligible and why the others are not. The eliminator fills it in. After
+// that targets are only removed, by dropRuledOut once the prober is done, and later stages record each one's fate.
 type plan struct {
 	// targets are the eligible members, in order of id.
 	targets []target
@@ -39,7 +40,7 @@ func (p *plan) has(id wire.NodeID) bool {
 	return found
 }
 
-// dropRuledOut removes the targets that proofs have ruled out since the local pass.
+// dropRuledOut removes the targets that keepers' proofs have ruled out.
 func (p *plan) dropRuledOut() {
 	p.targets = slices.DeleteFunc(p.targets, func(t target) bool {
 		if t.judgement.RuledOut() {
@@ -55,13 +56,13 @@ type target struct {
 	archive string
 	// manifest is the one version by which the member is judged throughout; it may be nil.
 	manifest *manifest.Manifest
-	records  int64 // by that version
+	records  int64 // how many it holds, by that version
 	// judgement is what that version proves. It is zero unless somebody vouches for the
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
-	after     []ask.Write
+	after     []ask.Write    // the writes that its reply must reflect
 	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
-	watched   bool           // the request has a token for it
+	watched   bool           // Request.After has a token for it
 	silent    bool           // it has no live beat
 	vouched   bool           // it is silent, but its witnesses vouch for its manifest
 	confirms  bool           // it is counted in plan.confirmed
@@ -73,5 +74,5 @@ type target struct {
 type fate struct {
 	asked, answered, outranked bool
 	reason                     coverage.Reason
-	sameRoster                 bool // a reply showed that it has no roster newer than ours
+	sameRoster                 bool // a reply showed that the target has no roster newer than ours
 }

@@ -1,14 +1,31 @@
 // Package planner runs a search across the alliance, and accounts for every member of the roster.
 //
-// A search passes through stages, each with state of its own:
+// A search passes through these stages in order, each with state of its own:
 //
-//	eliminator  rules members out by the manifests at hand, and leaves a plan
+//	eliminator  rules members out by the manifests that this node holds, and writes a plan
 //	prober      asks keepers for proofs that rule more of them out
-//	weigher     fixes the weights of words, for a search by relevance
-//	asker       asks in waves from a queue, until the page is proved
+//	weigher     estimates the weights of the words, for a search by relevance
+//	asker       asks the members that are left, in waves, until no other reply could change the page
+//	counter     replaces the asker in an aggregation, and adds up the members' counts
 //
-// The package does no I/O of its own. A caller starts a Search, and steps it whenever
-// it is woken or the time that it named has passed.
+// The comments use these terms:
+//
+//	target     a member that is eligible: nothing has proved that it holds no match
+//	silent     said of a member with no beat younger than the lease
+//	ask        a request for a member's matches
+//	probe      a request to a keeper, which holds other members' filters, for proofs
+//	hit        a match's id and rank; its body is the record, which a reply may leave out
+//	wave       the first asks that are sent together
+//	bound      the best rank that any match of a target could have
+//	floor      the rank of the last hit of a full page
+//	outranked  said of a target whose bound is below the floor, so that its reply is not needed
+//	hedge      a copy of a request, sent to another machine because the first is slow or has failed
+//
+// Three things always hold. A member is skipped only by proof; estimates decide only whom to ask first and how long to
+// wait. Every target ends as answered, outranked, or missing with a reason. A bad reply makes only its sender missing.
+//
+// The package does no I/O of its own. A caller starts a Search, and steps it whenever it is woken or the time that it
+// named has passed. A point in time is a time.Duration on the monotonic clock.
 package planner
 
 import (
@@ -29,7 +46,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Config is what a Planner works with.
+// Config is what a Planner needs from its node.
 type Config struct {
 	Self   wire.NodeID
 	View   *view.Table
@@ -46,7 +63,7 @@ type Config struct {
 	// BadReply is told of each reply that no sound member would have sent.
 	BadReply func(archive string, fault error)
 	Rand     *rand.Rand
-	// Workers is how many cores the node has. Searches for large pages get about half of them.
+	// Workers is how many cores the node has. Half as many searches at a time may fetch pieces of large pages.
 	Workers int
 }
 
@@ -60,7 +77,9 @@ type Stats struct {
 	BadReplies                 atomic.Uint64
 }
 
-// Planner plans searches. It is safe for concurrent use.
+// Planner starts this node's searches, and passes each reply to the search that waits for it. Between searches it keeps
+// only how promptly each peer replies, and the limits that searches share: turns to fetch pieces, and credit for
+// hedges. It is safe for concurrent use.
 type Planner struct {
 	Stats Stats
 
@@ -74,7 +93,7 @@ type Planner struct {
 	// serial numbers the searches. It starts at random, so that a reply meant
 	// for an earlier process does not fit a search of this one.
 	serial  uint64
-	inboxes map[uint64]*inbox // of the searches in progress
+	inboxes map[uint64]*inbox // by serial number; added by Start and removed by Finish
 }
 
 // New returns a Planner.
@@ -84,7 +103,8 @@ func New(cfg Config) *Planner {
 	return p
 }
 
-// Receive takes a reply to an ask. One that no search is waiting for shows only that its sender is running.
+// Receive passes a reply to the search that waits for it. If none does, the reply only updates what is known of its
+// sender.
 func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
 	reply, err := ask.ParseReply(body)
 	if errors.Is(err, wire.ErrUnsupported) {
@@ -97,12 +117,12 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
-		p.cfg.Admission.Heard(now.Mono, from.Member(), admission.FromSteps(reply.Price)) // an archive has one voice
+		p.cfg.Admission.Heard(now.Mono, from.Member(), admission.FromSteps(reply.Price)) // a node and its mirror share one price
 	}
 	return nil
 }
 
-// LinkDown says that asks sent to a peer may have been lost.
+// LinkDown tells the searches in progress that the link to a peer broke, so their requests to it may have been lost.
 func (p *Planner) LinkDown(peer wire.NodeID) {
 	p.peers.linkBroke(peer)
 	p.mu.Lock()
@@ -118,7 +138,7 @@ func (p *Planner) Load(now time.Duration, id wire.NodeID) time.Duration {
 	return p.peers.get(id).loadAt(now)
 }
 
-// register gives a new search its serial number and its source of chance.
+// register records a new search's inbox, and returns the search's serial number and random source.
 func (p *Planner) register(in *inbox) (serial uint64, random *rand.Rand) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -12,27 +12,29 @@ import (
 )
 
 const (
-	// probePays is how many asks a probe must be expected to save. It costs about
-	// one, and a round trip.
+	// probePays is how many asks a probe must be expected to save to be worth sending. A probe costs about as much as
+	// one ask, and delays the search by a round trip.
 	probePays = 2.5
 	// timesSave is the least share of an ask that is saved by learning when, or where, an archive last had a word.
 	timesSave = 0.3
-	// probeFrom is the fewest targets, for each group that a word is with, whose odds are worth working out.
+	// probeFrom is the fewest targets, for each group that keeps a word's filters, at which probing is considered.
 	probeFrom = 4
 	// hedgeAfter is how long past its round trip a keeper may take before another is asked.
 	hedgeAfter = 60 * time.Millisecond
-	maxKeepers = 3
+	maxKeepers = 3 // asked for one inquiry
 	// maxProbings bounds the rounds of probes. Each tries the keys most likely to be lacking.
 	maxProbings = 2
-	// near is a round trip so short that looking for a nearer keeper cannot pay.
+	// near is a round trip so short that no nearer keeper is looked for. It is also the least gain for which one is
+	// preferred.
 	near = 5 * time.Millisecond
 )
 
-// inquiry is one round's question to one group's keepers.
+// inquiry is what one round wants proved by one group of keepers. It is sent as a probe to one keeper, and to another
+// if that one is late or fails. It is settled by the first valid reply, or when no keeper is left to wait for.
 type inquiry struct {
 	group   int
 	claims  []manifest.Claim
-	saves   float64 // asks, as expected
+	saves   float64 // how many asks it is expected to save
 	payload []byte
 	keepers []wire.NodeID // asked so far
 	waiting int           // of those, how many may still reply
@@ -40,7 +42,9 @@ type inquiry struct {
 	settled bool
 }
 
-// prober is the stage that asks keepers for proofs. Its only effect is on the judgements of the targets.
+// prober is the stage that asks keepers for proofs that targets lack the search's keys. It works in up to maxProbings
+// rounds, each with at most one inquiry for a group, and ends within two fifths of the deadline. Its only effect is to
+// add checked proofs to the targets' judgements, so a keeper that fails or lies can cost asks but cannot hide a match.
 type prober struct {
 	*job
 	pruner  *manifest.Pruner
@@ -52,20 +56,20 @@ type prober struct {
 
 	inquiries []inquiry // of every round
 	rounds    int
-	open      int
+	open      int // inquiries that are not settled
 	ends      time.Duration
 
-	sent int
+	sent int // probes, hedges included
 }
 
 func newProber(j *job, pruner *manifest.Pruner, g *groups, layers manifest.Layers) *prober {
 	return &prober{job: j, pruner: pruner, groups: g, layers: layers, odds: make(odds, len(pruner.Lengths())), ends: j.start.Mono + j.Deadline*2/5}
 }
 
-// learn takes what the filters at hand showed of one archive, eligible or not.
+// learn adds to the odds what this node's filters showed of one archive, eligible or not.
 func (p *prober) learn(j manifest.Judgement, records int64) { p.odds.count(j.Evidence, records) }
 
-// begin takes the plan that the local pass left, and this node's own manifest, which may be nil.
+// begin takes the plan that the eliminator wrote, and this node's own manifest, which may be nil.
 func (p *prober) begin(plan *plan, own *manifest.Manifest) {
 	if !plan.refused {
 		p.targets, p.own = plan.targets, own
@@ -91,12 +95,15 @@ func (p *prober) left() (n int) {
 	return n
 }
 
-// mayBeSpared reports whether a proof could save a search from needing a member that is down. That always pays.
+// mayBeSpared reports whether a proof could rule out a silent target. Such a target is likely to be missing if it is
+// asked, so a probe for it is always worth sending.
 func mayBeSpared(t target) bool { return t.vouched && t.judgement.Open != 0 && !t.judgement.RuledOut() }
 
-// beginRound prepares an inquiry for each group in which that is likely to pay, and reports whether there is any.
+// beginRound prepares an inquiry for each group in which a probe is likely to save more than it costs, and reports
+// whether there is any.
 func (p *prober) beginRound(now time.Duration, left int) bool {
-	// Every member that a proof removes may be the one that lets the search fit its limit.
+	// With more targets than MaxFanout, any proof may bring the search within that limit, so every probe is worth
+	// sending.
 	cramped := p.MaxFanout >= 0 && left > p.MaxFanout
 	if p.rounds++; !cramped && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) && !slices.ContainsFunc(p.targets, mayBeSpared) {
 		return false

@@ -19,27 +19,29 @@ func manifestBound(t *target) int64 { return t.judgement.Bound() }
 type prospect struct {
 	*target
 	bound int64
-	// Under a limit on the asks, members that are down go last. promise orders equal bounds.
-	last    bool
+	// last sorts the target after all others. It is set for a member that is down, when not all targets can be asked.
+	last bool
+	// promise orders targets with equal bounds, the highest first. It starts as the number of records.
 	promise float64
 }
 
-// queue holds the targets that have not been asked, the best first, and knows how many more may be.
+// queue holds the targets that have not been asked, the best bound first, and limits how many may be. admit sets the
+// limit and the order, take removes targets for each wave, and settle records the fate of those that are left.
 type queue struct {
 	*job
 	waiting []prospect
 	best    int64 // the highest bound among them
 	slack   int   // how many targets may be missing at the coverage wanted; negative if it cannot be reached
 
-	taken int
-	most  int // what may ever be taken
+	taken int // how many targets take has returned
+	most  int // the limit on taken
 
 	overloaded bool // admission has refused some asks
 	rationed   bool // admission has lowered most
 	cramped    bool // max_fanout has refused some asks
 }
 
-// newQueue orders a plan's targets by their bounds, in room's memory.
+// newQueue returns a queue of a plan's targets with their bounds, not yet sorted. It reuses room's memory.
 func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queue {
 	q := &queue{job: j, waiting: room[:0], most: len(p.targets), overloaded: p.refused}
 	if j.MaxFanout >= 0 {
@@ -55,8 +57,8 @@ func newQueue(j *job, p *plan, room []prospect, bound func(*target) int64) *queu
 	return q
 }
 
-// admit decides whether the search may begin to ask. If the coverage wanted is
-// out of reach even with every archive outranked that can be, it may ask nobody.
+// admit sets how many targets may be asked, from MaxFanout and the admission budget, and sorts the queue. The limit is
+// zero if MinCoverage could not be met even with every target outranked that can be.
 func (q *queue) admit(now time.Duration) {
 	certain := len(q.waiting)
 	if !q.Page.Count && q.Page.Limit > 0 {
@@ -75,7 +77,7 @@ func (q *queue) admit(now time.Duration) {
 	if q.most > 0 {
 		q.sort(now)
 	}
-	if certain == len(q.waiting) { // the bounds have served to order the asks, and can do no more
+	if certain == len(q.waiting) { // no target may be outranked, so the bounds were needed only for the sort
 		for i := range q.waiting {
 			q.waiting[i].bound = unbounded
 		}
@@ -129,7 +131,7 @@ func (q *queue) contenders(floor int64) (n int) {
 	return n
 }
 
-// take removes and returns the best n contenders, or as many as the limits allow.
+// take removes and returns the first n targets that a floor does not outrank, or as many as the limit allows.
 func (q *queue) take(floor int64, n int) (taken []prospect) {
 	n = min(n, q.contenders(floor), q.left())
 	taken = make([]prospect, 0, n)

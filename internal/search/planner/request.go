@@ -22,17 +22,18 @@ type Request struct {
 	// Deadline is the time left for the search, at most ask.MaxDeadline. If it is over
 	// DefaultDeadline, a member that is connected is waited for even if it has lately failed to answer.
 	Deadline time.Duration
-	// Waited is how long the search lay in its socket.
+	// Waited is how long ago the request arrived at this node.
 	Waited time.Duration
-	// MaxFanout limits the nodes asked; negative means only the planner's own budget.
-	MaxFanout   int
+	// MaxFanout limits how many members are asked. If it is negative, only admission limits them.
+	MaxFanout int
+	// MinCoverage is the share of eligible archives that must answer or be outranked, or the search is refused.
 	MinCoverage float64
 	// After lists writes that the search must see.
 	After   []Token
 	Explain bool
-	// Why names archives whose fate Coverage.Verdicts should explain.
+	// Why names the archives for which Coverage.Verdicts should say what happened to them, and why.
 	Why []string
-	// Memory is charged for members' replies. One that finds no room makes its sender missing.
+	// Memory is charged for members' replies. A reply that does not fit is discarded, and its request fails.
 	Memory *memory.Account
 }
 

@@ -17,13 +17,14 @@ type Result struct {
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was
 
-	// For Withheld: how the covered archives would be listed if none had answered, and whether no answer at all will do.
+	// The rest is for Withheld. covered lists the archives that answered or were outranked, as entries for Missing.
+	// takesNothing says that MinCoverage is zero, so that a result with no answers is not refused.
 	covered      []coverage.Missing
 	takesNothing bool
 }
 
-// Withheld is what to send in place of a page whose records have expired.
-// As for a planner that wakes late, every answer then counts as too late.
+// Withheld returns the result to send in place of r once it is too late to send r's records, which may have been
+// deleted by then. It has no hits, and lists every eligible archive as missing.
 func (r *Result) Withheld() *Result {
 	c := r.Coverage
 	c.Status, c.Answered, c.Outranked, c.Ratio = coverage.Partial, 0, 0, 0

@@ -12,7 +12,9 @@ import (
 	"tidewater/internal/summary/view"
 )
 
-// Search is one search in progress. One goroutine at a time may use it.
+// Search is one search in progress. Planner.Start eliminates members and sets up the prober. Step runs the current
+// stage, and begins the next when that is done; no stage runs twice. Finish must be called exactly once, at any point,
+// and the Search must not be used afterwards. One goroutine at a time may use it.
 type Search struct {
 	planner *Planner
 	job     job
@@ -23,13 +25,14 @@ type Search struct {
 
 	stage   stage // nil once the search is done
 	prober  *prober
-	queue   *queue // this and the rest are nil until the search has come so far
+	queue   *queue // this field and those below are nil until the search reaches their stage
 	weigher *weigher
 	asker   *asker
-	counter *counter // in place of the asker
+	counter *counter // replaces the asker in an aggregation
 }
 
-// scratch is the lists that a broad search would otherwise have to grow to a thousand items.
+// scratch holds the lists that have an item for each member. They are pooled, so that a broad search need not allocate
+// them.
 type scratch struct {
 	targets   []target
 	calls     []call
@@ -70,8 +73,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	return s
 }
 
-// Step moves the search on. It returns how long the caller may wait, if it is
-// not woken, before the next step.
+// Step hands new replies to the current stage, and does the work that is due. It returns how long the caller may wait,
+// if it is not woken, before the next step.
 func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	if s.overdue(now) || s.stage == nil {
 		return 0, true

@@ -25,30 +25,32 @@ type stage interface {
 	onFailure(subject int, why coverage.Reason)
 }
 
-// job is what all stages know of their search. They do not change it.
+// job is what all stages of one search share: the request, its times, and the means to reach other members. After
+// Planner.Start only Page.Weights changes, when the weigher is done.
 type job struct {
 	Request
 	encoded  []byte // the query
 	start    clock.Instant
 	deadline time.Duration
-	lag      time.Duration // how long messages wait to be read, as of the start
+	lag      time.Duration // how long messages waited to be read at the start; admit may raise it
 	self     wire.NodeID
 	roster   *roster.Roster
 
 	net    network
 	ticket ticket
-	ownLag func() time.Duration
+	ownLag func() time.Duration // how long messages wait to be read now
 	rand   *rand.Rand
 	stats  *Stats
 	turns  *turns
-	wake   func() // has the search stepped
+	wake   func() // asks the caller to call Step
 }
 
 // network is how a stage reaches other members.
 type network interface {
-	// send sends a request. Subject is the stage's own name for it. Silent says that
-	// the member's beats have stopped, so that it is not waited for as long.
+	// send sends a request. Subject is a number of the stage's choice, which comes back in onReply or onFailure. Silent
+	// says that the member's beats have stopped, which shortens the wait for it.
 	send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request)
+	// route returns what is known of the machine that a request to a member would go to.
 	route(to wire.NodeID) route
 	// blame counts and reports a reply that no sound member would have sent.
 	blame(from wire.NodeID, fault error)
@@ -56,8 +58,8 @@ type network interface {
 	giveUp(now time.Duration)
 }
 
-// route is what is known of a member and of the way to it. It only shapes
-// waiting and choosing; no elimination rests on it.
+// route is the state of the link to a machine, and how that machine has answered lately. It decides only whom to ask
+// and how long to wait, and never rules a member out.
 type route struct {
 	wire.Link
 	peer

@@ -7,16 +7,17 @@ import (
 	"time"
 )
 
-// A turn lasts until its pieces have come and are checked. But a search costs this node nothing while it waits for a
-// member that is distant or paused, so such a turn lapses after distantTurn, and any after longestTurn.
+// distantTurn and longestTurn limit a turn, which otherwise lasts until its pieces have come and are checked. A search
+// costs this node nothing while it waits for a member that is distant or paused, so a turn that asks a distant member
+// lapses after distantTurn, and any other after longestTurn.
 const distantTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond
 
-// turns lets a few searches at a time fetch a round of pieces, so that however many want large pages, other
-// searches wait behind little of their work. The search with the least left to fetch goes first: a page of
-// a few pieces passes those of fifty, and those end one by one instead of all missing their deadlines.
-// It is safe for concurrent use.
+// turns limits how many searches fetch pieces at once, so that large pages cannot take all the CPU from other searches.
+// A turn is the right to ask for one round of pieces. The search with the fewest bytes left to fetch goes first, so a
+// small page overtakes large ones, and large ones finish one by one instead of all missing their deadlines. It is safe
+// for concurrent use.
 type turns struct {
-	places int
+	places int // how many turns may run at once; 0 means 1
 
 	mu   sync.Mutex
 	line []*turn // in order of first request
@@ -26,13 +27,14 @@ type turns struct {
 type turn struct {
 	wake func()
 	// turns.mu guards the rest.
-	owed    int // bytes
+	owed    int // bytes that the search has yet to fetch
 	waiting bool
-	ends    time.Duration // when it no longer holds a place
+	ends    time.Duration // when its turn lapses; zero while it waits
 }
 
-// take ends any turn that t holds, and reports whether it has the next. If not, it is woken
-// when that may have changed, unless by the lapse of another's turn.
+// take ends any turn that t holds, and reports whether t may begin another now. If not, t waits in the line, and is
+// woken when it may be next. Nothing wakes it when another's turn lapses, so the caller must also try again after a
+// while.
 func (ts *turns) take(now time.Duration, t *turn, owed int, lasts time.Duration) bool {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()

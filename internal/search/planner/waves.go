@@ -14,25 +14,29 @@ const (
 	leaders, usualLimit = 4, 10
 	// wordlessWave is the first wave of a search with no word or tag, whose bounds are close to the truth.
 	wordlessWave = 12
-	// floorFrom is the fewest targets for which a floor is worth a round trip if it can outrank none of them.
+	// floorFrom is the fewest targets for which a small first wave is sent even though none can be outranked. Its floor
+	// shortens the replies of the others.
 	floorFrom = 20
 
 	// Round trips of up to cheapTrip are cheap enough for waves that double, for up to doublingTime.
 	cheapTrip, doublingTime = 10 * time.Millisecond, 100 * time.Millisecond
-	// While the page is not full, each such wave is hungryGrowth times all before it. Most of those searches never fill it.
+	// hungryGrowth replaces doubling while the page is not full: a wave is then this many times as large as all before
+	// it together. Most such searches never fill their page, and must ask every target anyway.
 	hungryGrowth = 3
 	// waveWait is the time, beyond its round trip and the lag, that the next wave waits for a member.
 	waveWait = 20 * time.Millisecond
-	// distant is a round trip that an analyst would notice.
+	// distant is a round trip long enough that a user would notice one more.
 	distant = 120 * time.Millisecond
 	// turnaround is the time allowed for a member's work and queue in one round.
 	turnaround = 100 * time.Millisecond
 
 	// narrow is the largest wave whose members all send some records.
 	narrow = 64
-	// laterBodies bounds the records that a later wave is asked for together, since its floor may be low.
+	// laterBodies bounds the records requested from all members of a later wave together. Its floor may be too low to
+	// keep the replies small.
 	laterBodies = 1024
-	// hastyBodies is the most records that a wave is asked for only to spare the search a round trip.
+	// hastyBodies is the most records requested from a whole wave when each member is asked for a full page to save a
+	// round trip.
 	hastyBodies = 4096
 )
 
@@ -48,7 +52,7 @@ func firstWave(j *job, n int) int {
 	return min(int(math.Ceil(size*pageFactor(j))), n)
 }
 
-// schedule is the times of the asking stage.
+// schedule holds the time limits of the asker or the counter, and sizes the waves to fit them.
 type schedule struct {
 	*job
 	began time.Duration
@@ -60,7 +64,8 @@ type schedule struct {
 	far int
 }
 
-// hasten leaves a little of the deadline for writing the reply, and more if this process has to wait for a CPU.
+// hasten moves ends earlier, to leave a little of the deadline for writing the reply, and more if this process has to
+// wait for a CPU.
 func (s *schedule) hasten() {
 	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.mostMargin()))
 }
@@ -68,8 +73,8 @@ func (s *schedule) hasten() {
 // round is the time allowed for one ask and its reply.
 func (s *schedule) round() time.Duration { return s.slowest + turnaround + 2*s.lag }
 
-// fetchAt is when to fetch winners without waiting for stragglers. It and insureAt
-// are as late as can be, since most of what they fetch is wasted.
+// fetchAt is when to stop waiting for slow first replies before asking for what the page still lacks. It and insureAt
+// are as late as the deadline allows, since a slow reply may yet make those asks needless.
 func (s *schedule) fetchAt() time.Duration {
 	return min(max(s.ends-2*s.round(), min(s.began+s.round(), s.ends-s.round()), s.began+s.slowest), s.ends)
 }
@@ -82,9 +87,10 @@ func (s *schedule) insureAt() time.Duration {
 // patience is how long the next wave waits for a member at a given round trip.
 func (s *schedule) patience(rtt time.Duration) time.Duration { return rtt + rtt/8 + waveWait + 3*s.lag }
 
-// size returns how many of the queue's contenders under a floor the next wave asks.
+// size returns how many targets the next wave asks, out of those that floor does not outrank.
 func (s *schedule) size(now time.Duration, q *queue, floor int64) int {
-	// Those with no bound will be asked in any case. They go at once, and take no place in a wave, since many are down.
+	// Targets with no bound must be asked in any case. They are added on top of the wave's size, since many of them are
+	// down.
 	n, certain := q.contenders(floor), q.contenders(unbounded)
 	first, doubling := q.taken == 0, s.slowest+s.lag <= cheapTrip && now < s.began+doublingTime
 	var size int
@@ -117,7 +123,8 @@ func (s *schedule) size(now time.Duration, q *queue, floor int64) int {
 	return size
 }
 
-// nearFirst splits a first wave whose members are not all near. The near ones cost it little time, and give the others a floor.
+// nearFirst moves the near members of a first wave to the front of the queue, and returns how many to ask now. They
+// reply quickly, and give a floor for the others, which form the next wave. If none is near, the wave stays whole.
 func (s *schedule) nearFirst(q *queue, size int) (near int) {
 	wave := q.waiting[:size]
 	for i, p := range wave {
@@ -133,8 +140,8 @@ func (s *schedule) nearFirst(q *queue, size int) (near int) {
 	return near
 }
 
-// bodies returns how many records the member at some place in a wave of n sends with its sort keys.
-// A record costs its owner about a tenth of what a second ask would.
+// bodies returns how many records the member at some place in a wave of n should send with its hits. A record costs its
+// owner about a tenth of what a second ask would.
 func (s *schedule) bodies(now time.Duration, first bool, place, n int) int {
 	limit, spare := s.Page.Limit, s.ends-now-2*s.slowest
 	switch {

@@ -13,23 +13,25 @@ import (
 )
 
 const (
-	// sampleSize is how many members of each stratum tell their word statistics. In an
+	// sampleSize is how many eligible members, and how many bystanders, are asked for their word statistics. In an
 	// alliance of no more than this, nothing is estimated.
 	sampleSize = 32
-	// statsWait is how long past its round trip a member may take to tell them. The search can do without any one.
+	// statsWait is how long past its round trip a member may take to reply. It is short, since the search can do
+	// without any one.
 	statsWait = 100 * time.Millisecond
 )
 
-// weigher is the stage that fixes the weights of a first page by relevance. The cursor
-// carries them from then on, so scores from different nodes and pages compare.
+// weigher is the stage that estimates the weights of the words, for the first page of a search by relevance. The cursor
+// carries them to later pages, so that scores from different nodes and pages are comparable.
 //
-// It samples two strata. The eligible members are one, since a rare word's holders
-// are all among them, and the bystanders are the other.
+// It samples two sets of members separately: the eligible ones, which include all that hold a rare word of the search,
+// and the bystanders, which are the other members with records. It is done when all have replied or failed, or at ends,
+// which is at most half of the time left.
 type weigher struct {
 	*job
 	words   int
 	members []weighed
-	open    int
+	open    int // requests that have had neither a reply nor a failure
 	ends    time.Duration
 }
 

@@ -9,9 +9,11 @@ import (
 )
 
 const (
-	// sizeSlack is how many times the records of its manifest an archive's statistics may count, since they include deleted ones.
+	// sizeSlack caps the records that an eligible archive's statistics count for, as a multiple of those in its
+	// manifest. It is over 1 because statistics include deleted records.
 	sizeSlack = 2
-	// lengthSlack is how many times as long as the others' records those of one eligible archive may count.
+	// lengthSlack caps the mean length of an eligible archive's records, as a multiple of the mean over the other
+	// archives.
 	lengthSlack = 8
 )
 
@@ -20,18 +22,20 @@ type weighed struct {
 	id       wire.NodeID
 	eligible bool
 	size     int64      // its records, by its manifest
-	stats    *ask.Stats // nil unless it has told them
+	stats    *ask.Stats // nil unless it has replied
 }
 
-// figures are sums over records: of the records, of their words, and from holding on, of those that hold each scored word.
+// figures are word statistics. The elements at the indexes records and words count all records and all their words.
+// From the index holding on, there is one for each scored word: the records that hold it.
 type figures []float64
 
 const records, words, holding = 0, 1, 2
 
 // estimateWeights returns BM25's weights for the whole alliance.
 //
-// No member can sway them at will. A bystander counts in each figure for no more than all the others together.
-// An eligible member's own records are among those ranked, so it may also count for what its signed manifest says.
+// Each report is capped, so that one member's false statistics cannot set the weights. A bystander counts in each
+// figure for no more than all the others together. An eligible member's own records are among those ranked, so it may
+// instead count for up to sizeSlack times the records in its signed manifest.
 func estimateWeights(members []weighed, scored int) query.Weights {
 	scales := sampleScales(members)
 	reports, total := make([]figures, len(members)), make(figures, holding+scored)
@@ -60,7 +64,8 @@ func estimateWeights(members []weighed, scored int) query.Weights {
 	return w
 }
 
-// limit cuts one member's report down to what it may count for beside the rest of the total.
+// limit applies those caps to one member's report. total is the sum of all reports, this one included, and signed is
+// the cap on records that follows from the member's manifest.
 func (f figures) limit(total figures, eligible bool, signed float64) {
 	otherRecords, otherWords := total[records]-f[records], total[words]-f[words]
 	if otherRecords <= 0 || f[records] == 0 {
@@ -80,8 +85,8 @@ func (f figures) limit(total figures, eligible bool, signed float64) {
 	f[words] = min(f[words], mostWords)
 }
 
-// sampleScales returns what the statistics of the bystanders, and of the eligible, are multiplied by to
-// stand for their whole stratum. The largest member is taken to be no larger than the others together.
+// sampleScales returns the factors that scale the sampled statistics up to all bystanders (index 0) and to all eligible
+// members (index 1). The largest member is taken to be no larger than the others together.
 func sampleScales(members []weighed) (scales [2]float64) {
 	var all, largest float64
 	for _, m := range members {
