@@ -7,23 +7,22 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A subscription lists everyone who gets the origin's news through the
-// subscriber, so each node knows which neighbour leads to which member, and a
-// push carries only the MACs of those below it: four or five on average.
-// The lists are unchecked. A wrong one costs bytes or a signature check.
+// A subscription lists every member that gets the origin's news through the subscriber. So each node knows which
+// neighbour leads to which member, and a push carries only the MACs of the members that it will reach: four or five on
+// average. The lists are not verified. A wrong one costs only bytes or a signature check.
 
-// followersPerMember bounds what one neighbour can make this node remember and
-// carry. A sound one lists, over all origins, about as many as the alliance has members.
+// followersPerMember, times the number of members, is the most followers that are kept for one neighbour over all
+// origins. An honest neighbour lists about as many as the alliance has members.
 const followersPerMember = 16
 
 // follower is a member that gets an origin's news through this node.
 type follower struct {
-	member, via wire.NodeID
-	mac         mac // of the version held
+	member, via wire.NodeID // via is the neighbour that listed it
+	mac         mac         // the owner's MAC of the version held, for that member; zero for none
 }
 
-// members yields a list of rising members, each a varint less the one before.
-// It stops at the first that cannot be read, does not rise, or is not below end.
+// members decodes a list of ids in rising order, each a varint of its difference from the one before. It stops at the
+// first that cannot be read, does not rise, or is not below end.
 func members(list []byte, end wire.NodeID) iter.Seq[wire.NodeID] {
 	return func(yield func(wire.NodeID) bool) {
 		r := wire.NewReader(list)
@@ -36,7 +35,7 @@ func members(list []byte, end wire.NodeID) iter.Seq[wire.NodeID] {
 	}
 }
 
-// macs yields a list like that of members, with each member followed by its MAC (8).
+// macs decodes a list like that of members, in which each id is followed by a MAC of 8 bytes.
 func macs(list []byte) iter.Seq2[wire.NodeID, mac] {
 	return func(yield func(wire.NodeID, mac) bool) {
 		r := wire.NewReader(list)
@@ -49,7 +48,8 @@ func macs(list []byte) iter.Seq2[wire.NodeID, mac] {
 	}
 }
 
-// follow replaces an origin's followers behind l, and tells the parent of any change.
+// follow replaces the followers of an origin that l had listed with those in list. If that changes anything, the
+// origin's parent is owed a new subscription.
 func (g *Gossip) follow(l *link, id wire.NodeID, list []byte) {
 	o := &g.origins[id]
 	merged, rest, changed := g.merged[:0], o.followers, false
@@ -104,7 +104,7 @@ func (g *Gossip) appendFollowers(dst []byte, o *origin) []byte {
 	return dst
 }
 
-// keepMACs takes the followers' MACs of a new version, and reports whether all had one.
+// keepMACs stores the followers' MACs that came with a new version, and reports whether every follower had one.
 func (o *origin) keepMACs(list []byte) (all bool) {
 	for i := range o.followers {
 		o.followers[i].mac = 0
@@ -121,7 +121,8 @@ func (o *origin) keepMACs(list []byte) (all bool) {
 	return kept == len(o.followers)
 }
 
-// appendMACs appends the MACs of the version held for the followers behind l.
+// appendMACs appends the MACs of the version held for the followers that l listed. The owner computes them, and a relay
+// passes on those that it stored.
 func (g *Gossip) appendMACs(dst []byte, l *link, id wire.NodeID) []byte {
 	o, previous := &g.origins[id], wire.NodeID(0)
 	for _, f := range o.followers {

@@ -14,19 +14,19 @@ import (
 //	type (1) | length | the fields below, of which each type uses some | a list, in a frame or a pull
 type header struct {
 	flags         byte
-	roster        uint64
-	session       uint64
-	stamp         time.Duration
-	echoedSession uint64 // zero until the sender has heard from the receiver
-	echo          time.Duration
-	pull          uint64 // the number of the pull that this answers, or zero
+	roster        uint64        // the version of the sender's roster
+	session       uint64        // the sender's session on this link
+	stamp         time.Duration // the sender's clock; in a pong, the stamp of the ping
+	echoedSession uint64        // the receiver's session; zero until the sender has heard from the receiver
+	echo          time.Duration // a time that the receiver's clock has surely reached (stamp.go)
+	pull          uint64        // the number of this pull, or of the pull that this frame answers; otherwise zero
 }
 
 const (
 	flagChosen      = 1 << iota // the sender chooses the receiver as a neighbour
-	flagWantListing             // it has not had the receiver's listing
-	flagListing                 // the items are its listing
-	flagUnheard                 // the receiver has been silent to it, so the way there may be cut
+	flagWantListing             // the sender has not had the receiver's listing
+	flagListing                 // the items are the sender's listing
+	flagUnheard                 // the sender has not heard from the receiver lately, so that direction may be cut
 )
 
 const (
@@ -90,13 +90,13 @@ const (
 	itemUnsubscribe
 	itemBeatNotice
 	itemNotice
-	itemPressingNotice // of a version that is being hurried
+	itemPressingNotice // a notice of a version that is urgent (origin.pressing)
 	itemBeat
 	itemVersion
 	itemLater // left for later releases, and skipped
 )
 
-// maxHops is the most hops that an item can tell of.
+// maxHops is the largest hop count that fits in an item. Longer paths are reported as this.
 const maxHops = 31
 
 // item is what a frame says about one origin. Items come in order of origin.
@@ -123,9 +123,10 @@ type item struct {
 	followers, macs []byte // lists, as in followers.go
 }
 
-// tag is the start of a version's anchor: a short name for its chain of beats.
+// tag is a short name for a version's chain of beats: the first bytes of the chain's anchor, which is in the head.
 type tag [4]byte
 
+// shortTag is how many bytes of a tag a beat notice carries.
 const shortTag = 2
 
 func (it *item) append(dst []byte, previous wire.NodeID) []byte {
@@ -152,7 +153,8 @@ func (it *item) append(dst []byte, previous wire.NodeID) []byte {
 	return binary.AppendUvarint(append(dst, it.beat.Link[:]...), uint64(millis))
 }
 
-// read decodes the item that follows it. Its slices alias the input.
+// read decodes the next item into the receiver, which must hold the previous item or be zero, since origins are encoded
+// as differences. The item's slices alias the input.
 func (it *item) read(r *wire.Reader) {
 	first := r.Byte()
 	*it = item{kind: itemKind(first & 7), hops: first >> 3, origin: it.origin + r.NodeID()}

@@ -43,7 +43,8 @@ type Config struct {
 	Wake func()
 	// RosterChanged is told of each newly stored roster, in order.
 	RosterChanged func(*roster.Roster)
-	// Restarts, if set, reports whether the node restarts to take up a roster that it has stored. Gossip then keeps to the old one.
+	// Restarts, if set, reports whether the node must restart to use a roster that it has stored. If so, gossip goes on
+	// with the old roster.
 	Restarts func(old, next *roster.Roster) bool
 }
 
@@ -52,7 +53,7 @@ type Stats struct {
 	MessagesReceived         uint64
 	BytesSent, BytesReceived uint64
 	Versions                 uint64 // accepted from other members
-	Signatures               uint64 // checked, for want of a MAC
+	Signatures               uint64 // checked because a head had no valid MAC for this node
 	Pulls                    uint64 // origins asked for
 	Replayed                 uint64 // versions and beats that were not newer than what was held
 	Forged                   uint64 // heads, parts, beats and rosters that failed their check
@@ -64,7 +65,7 @@ type Stats struct {
 	Kept                     keeper.Stats
 }
 
-// The first byte of a message. Those from kept.FirstMessage up are the keeper's.
+// The type of a message is its first byte. Types from keeper.FirstMessage up are handled by package keeper.
 const (
 	msgPing = iota + 1
 	msgPong
@@ -73,24 +74,28 @@ const (
 	msgRosters
 )
 
-// A peer's budget is counted in bytes: those it sends, those it makes us send, one for each
-// follower that it makes us go through, and a fine for each check that it makes us do in vain.
+// peerBudget limits the work that one peer can cause, counted in bytes. A peer is charged for the bytes that it sends
+// and is sent, one for each follower that its subscriptions make us go through, and the costs below. While it is over
+// budget, its messages are dropped.
 var peerBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 32 << 20}
 
 const (
-	messageCost = 2 << 10
-	wasteCost   = 64 << 10
-	maxMessage  = 1 << 20
+	messageCost = 2 << 10  // for each message, on top of its length
+	wasteCost   = 64 << 10 // for each item or batch of rosters that fails its check
+	maxMessage  = 1 << 20  // a longer message is malformed
 )
 
 // peer is what is remembered of every member as a sender, neighbour or not.
 type peer struct {
-	aliveUntil time.Duration // it answered lately enough to be chosen until then
+	aliveUntil time.Duration // until then its last answer is recent enough for it to be chosen as a neighbour
 	budget     ratelimit.Bucket
 }
 
-// Gossip is one node's part in the protocol. It is safe for concurrent use,
-// but only one Tick may run at a time.
+// Gossip is one node's part in the protocol. Its state is an origin for each member, which holds that member's newest
+// news, and a link for each neighbour. Receive applies a message, Tick publishes this node's own news, and both then
+// send whatever is due. Submit changes the roster. Every manifest and beat is accepted in Gossip.advance.
+//
+// It is safe for concurrent use, but only one Tick may run at a time.
 type Gossip struct {
 	cfg    Config
 	keeper *keeper.Keeper
@@ -99,25 +104,25 @@ type Gossip struct {
 	adopting sync.Mutex
 	checker  checker
 
-	mu      sync.Mutex
+	mu      sync.Mutex    // guards the rest
 	now     clock.Instant // of the call in progress
 	roster  *roster.Roster
 	origins []origin      // by NodeID
-	based   set           // those that have a base
-	renewed []wire.NodeID // those whose new beat is not yet in the view; empty between calls
+	based   set           // the origins that may have a base, for releaseBases
+	renewed []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
 	peers   []peer        // by NodeID
-	secrets []Secret      // by NodeID, as far as they have been worked out
+	secrets []Secret      // by NodeID; agreeSecrets adds a few each slow round
 	rings   [ringCount]ring
 	links   []*link
 	schedule
 	spread     spread
 	out        []byte     // the message being made
-	part, list []byte     // fields of it whose length comes first
-	merged     []follower // for follow to work in
+	part, list []byte     // buffers for those of its fields that are written after their length
+	merged     []follower // buffer for follow
 	stats      Stats
 }
 
-// New returns a core that knows only the roster.
+// New returns a Gossip that has the current roster, and as yet no manifests or neighbours.
 func New(cfg Config) (*Gossip, error) {
 	r := cfg.Chain.Current()
 	keeper, err := keeper.Open(keeper.Config{
@@ -137,8 +142,8 @@ func New(cfg Config) (*Gossip, error) {
 // Layers returns the filter layers that this node holds, its own included.
 func (g *Gossip) Layers() manifest.Layers { return g.keeper }
 
-// Heard reports whether this node is alone in its roster, or has at some time
-// held every manifest that one of its neighbours held when they met.
+// Heard reports whether this node has caught up since it started: it is alone in its roster, or has at some time held
+// every version in one neighbour's listing. Once true, it stays true.
 func (g *Gossip) Heard() bool { return g.heard.Load() }
 
 // Stats returns the counters.
@@ -212,7 +217,8 @@ func (g *Gossip) Receive(now clock.Instant, from wire.NodeID, body []byte) error
 	return nil
 }
 
-// receive returns any roster entries, which must be stored without the lock.
+// receive handles a message under the lock. It returns any roster entries in it, since those must be stored without the
+// lock.
 func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rosters [][]byte, err error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -257,14 +263,14 @@ func (g *Gossip) member(id wire.NodeID) bool {
 	return ok
 }
 
-// charge takes from a peer's budget, and reports whether any is left.
+// charge takes cost from a peer's budget, and reports whether enough is left for another message.
 func (g *Gossip) charge(id wire.NodeID, cost int) bool {
 	budget := &g.peers[id].budget
 	peerBudget.Spend(budget, g.now.Mono, int64(cost))
 	return peerBudget.Has(*budget, g.now.Mono, messageCost)
 }
 
-// send sends g.out. Repair covers a message that is dropped, here or later.
+// send sends g.out. A message that is dropped is not sent again: later notices and pulls make up for it.
 func (g *Gossip) send(to wire.NodeID, kind wire.Kind) {
 	const retained = 32 << 10
 	g.stats.BytesSent += uint64(len(g.out))

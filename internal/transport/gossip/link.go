@@ -7,18 +7,22 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// link is the conversation with one neighbour. Its size is fixed by the roster.
+// link is the state of the exchange with one neighbour; in the comments on its fields, "they" are that neighbour. It is
+// opened when either end chooses the other, and dropped when neither does, or after linger without a frame. If the
+// neighbour's session changes, restart clears what it had told us. The size of the sets is fixed by the roster, however
+// much news there is.
 type link struct {
 	id wire.NodeID
-	// session is random, and names our end. A stamp means something only within
-	// its session, so none outlives the process whose clock made it.
+	// session is a random number for our end of this link, and theirSession is theirs, or zero before their first
+	// frame. An echo counts only if it names our session, so a stamp from an earlier process is never read on this
+	// one's clock.
 	session, theirSession uint64
 	echo                  echo
 
 	chosen  bool          // by us, as a successor on a ring
-	invited bool          // by them
-	heardAt time.Duration // their last frame that echoed our session
-	lag     time.Duration // how old its echo was: about a round trip
+	invited bool          // they have chosen us
+	heardAt time.Duration // when their last frame that echoed our session arrived
+	lag     time.Duration // how old that frame's echo was: about a round trip
 	roster  uint64        // the version that they last named
 	// rivalAfter is when they may next be sent every roster entry, if theirs are across a fork.
 	rivalAfter time.Duration
@@ -28,17 +32,18 @@ type link struct {
 	haste  haste         // whether it may leave sooner
 	sweep  wire.NodeID   // the next origin to repeat a notice of
 
-	// A listing is a notice of everything that a node holds.
+	// A listing is a notice of every origin that a node holds.
 	listed      bool          // we have theirs
 	listingOwed bool          // they want ours
-	listAfter   time.Duration // before this, a wish for ours may have crossed it
+	listAfter   time.Duration // until then a request for ours is ignored, since ours may be on its way
 
 	subscribed set // origins whose news they want pushed
-	followers  int // how many it has listed, over all origins
-	// What the next frame owes them.
+	followers  int // how many they have listed, over all origins
+	// The origins for which the next frame must carry a new version, a new beat, a notice, or our choice of whether to
+	// subscribe. A version or beat that is not pushed is sent as a notice.
 	owedVersion, owedBeat, owedNotice, owedChoice set
 
-	claims  set // origins of which they hold something newer than we do
+	claims  set // origins of which they say that they hold something newer than we do
 	lacking set // origins whose version in their listing we still lack
 
 	requests []request // origins that they have been asked for
@@ -56,7 +61,7 @@ func (l *link) grow(slots int) {
 	}
 }
 
-// late reports whether the neighbour has missed a round.
+// late reports whether the neighbour's next frame is overdue: one is sent at least every slow round and a half.
 func (l *link) late(now time.Duration) bool { return now-l.heardAt > slowRound+middleRound }
 
 func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silence }
@@ -97,7 +102,8 @@ func (g *Gossip) drop(l *link) {
 	g.links = slices.DeleteFunc(g.links, func(other *link) bool { return other == l })
 }
 
-// restart forgets all that the neighbour told us, since it has forgotten us.
+// restart clears a link's subscriptions, claims, requests and owed items, and unsets it as a parent. It is called when
+// the neighbour begins a new session, and so has lost its side of that state, and when the link is dropped.
 func (g *Gossip) restart(l *link) {
 	g.endRequests(l, func(request) bool { return true })
 	for _, s := range l.sets() {

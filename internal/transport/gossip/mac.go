@@ -15,17 +15,16 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Checking every version's signature would be half of all that gossip costs. So an
-// owner also makes a MAC of a head for each member, under a secret that only
-// the two have, and the MACs go down its tree with the version (followers.go).
-// A relay can make no MAC for another member. It can drop or spoil one, and
-// then that member checks the signature.
+// An owner makes a MAC of each head for each member, under a secret that only those two have, and the MACs travel down
+// its tree with the version (followers.go). A member that gets a valid MAC skips the signature check, which would
+// otherwise be half of all that gossip costs. A relay cannot make a MAC for another member. It can drop or corrupt one,
+// and then that member checks the signature.
 
 // Secret is a key that only two members have. The zero Secret stands for none.
 type Secret [2]uint64
 
-// mac is the SipHash-2-4 of a signed head, which names its owner. Zero stands for none.
-// A guess can be tried only by sending it, and a wrong one on a forged head is fined.
+// mac is the SipHash-2-4 of a signed head, which names its owner. Zero stands for none. 64 bits are enough because a
+// guess can be tested only by sending it, and each wrong guess on a forged head costs its sender wasteCost.
 type mac uint64
 
 func (s Secret) mac(head []byte) mac {
@@ -63,7 +62,8 @@ func agree(own ed25519.PrivateKey, other ed25519.PublicKey) Secret {
 	return Secret{binary.LittleEndian.Uint64(key), binary.LittleEndian.Uint64(key[8:])}
 }
 
-// secretsPerRound spreads the first agreements, of about 50 µs each, over a node's first rounds.
+// secretsPerRound is how many secrets are computed in one slow round. Each takes about 50 µs, so a node spreads them
+// over its first rounds, and checks signatures meanwhile.
 const secretsPerRound = 64
 
 // agreeSecrets works out a few more of the members' secrets, without holding the lock meanwhile.

@@ -12,13 +12,13 @@ import (
 )
 
 const (
-	// quietAfter is how long an origin must have changed nothing but pledges for its next change to hurry.
+	// quietAfter is how long an origin must have changed nothing but pledges for its next change to be pressing.
 	quietAfter = 20 * time.Second
-	// settleFor is how long a parent that stood in for a late one is kept, whatever
-	// hops others tell of. It bounds what a neighbour gains by lying about them.
+	// settleFor is how long a parent that replaced a late one is kept, even if others report fewer hops. That bounds
+	// what a neighbour gains by lying about its hops. It is also how long a neighbour stays doubted.
 	settleFor = 30 * time.Second
-	// suspectAge is how far a hop sum may exceed twice the age by the owner's clock.
-	// An honest one counts at most the way back as well.
+	// suspectAge is how far a beat's age as summed by the relays may exceed twice its age by the owner's clock, before
+	// the sender is doubted. The factor is two because an honest hop adds at most a round trip (stamp.go).
 	suspectAge = 10 * time.Second
 )
 
@@ -34,33 +34,38 @@ func (p position) before(q position) bool {
 
 func (p position) addendum() bool { return p.index > manifest.MaxBeat }
 
-// origin is what this node holds of one member, and how it gets more.
+// origin is the newest news that this node holds of one member, and the state for getting more. Its position only moves
+// forward: Gossip.advance sets it, from news that has been checked. Notices are not checked, so they can change the
+// parent and the want, but never the news.
 type origin struct {
-	// Caches are cold, so what a notice or a beat needs comes first, and is not behind a pointer.
+	// The fields that a notice or a beat needs come first, and are copied out of the manifest, to save cache misses.
 	manifest *manifest.Manifest // the newest that is whole, or nil
 	version  manifest.Version
 	vouched  time.Duration // the beat was released no earlier than this, on our clock
 	parent   *link         // the neighbour that is asked to push
 	beat     manifest.Beat
 	tag      tag
-	hops     uint8
-	lapsed   bool  // the last news had to be pulled from another than the parent
-	signed   int64 // when the version was, by its owner's clock
+	hops     uint8 // from the origin to this node, through the parent
+	lapsed   bool  // the last news had to be pulled from a neighbour other than the parent
+	signed   int64 // when the version was signed, by its owner's clock
 	want
-	changed  int64 // when the last version was signed that changed more than pledges
-	pressing bool  // this one does, and the origin was quiet
+	changed int64 // when the last version was signed that changed more than pledges
+	// pressing says that the version is urgent, and is sent in the fast round. It is the first change after quietAfter,
+	// an addendum, or a version that a witness relays.
+	pressing bool
 
-	// base is the manifest that neighbours who are owed a version were last told of.
+	// base is the manifest that the neighbours who are owed a version were last told of. Deltas start from it.
 	base      *manifest.Manifest
 	followers []follower // in order of member
 
 	settled time.Duration // until then, hops do not change the parent
-	// doubted made a beat much older than its owner's clock does, and is avoided until doubtEnds.
+	// doubted is a neighbour that reported a beat as much older than its owner's clock makes it. Until doubtEnds its
+	// notices do not make it the parent, and other neighbours are pulled from first.
 	doubted   wire.NodeID
 	doubtEnds time.Duration
 
-	awaited *manifest.Head // checked, but not yet whole
-	budget  ratelimit.Bucket
+	awaited *manifest.Head   // a head that has been checked, but whose parts have not all arrived
+	budget  ratelimit.Bucket // under originBudget
 }
 
 func (o *origin) position() position { return position{o.version, o.beat.Index} }
@@ -69,8 +74,8 @@ func (o *origin) doubts(l *link, now time.Duration) bool {
 	return o.doubted == l.id && now < o.doubtEnds
 }
 
-// publish takes this node's own news. What the network holds from a later
-// incarnation stays: versions only move forward, even one's own.
+// publish takes this node's own news, unless gossip already holds a later position for this node, as it can from a
+// later incarnation. Versions only move forward, even this node's own.
 func (g *Gossip) publish(r manifest.Release) {
 	if r.Manifest == nil || !g.member(g.cfg.Self) {
 		return
@@ -81,8 +86,9 @@ func (g *Gossip) publish(r manifest.Release) {
 	}
 }
 
-// Relay spreads a manifest that this node holds as its silent owner's witness, unless a later one
-// is held. The caller has checked the signature. Nobody knows how old it is, so it gets no beat of its own.
+// Relay spreads a manifest that this node holds as a witness of its silent owner, unless a later one is held. The
+// caller has checked the signature. The manifest's age is unknown, so it is given the greatest age, and does not make
+// its owner fresh.
 func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -94,8 +100,8 @@ func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
 	}
 }
 
-// advance moves an origin to a later position, which has been checked, and owes
-// the news to every neighbour but the one it came from.
+// advance moves an origin to a later position, which has been checked. It marks the news as owed to every neighbour,
+// except the one that it came from and those known to hold it. from is nil for news from publish or Relay.
 func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Beat, vouched time.Duration, from *link) {
 	o := &g.origins[id]
 	vouched = max(vouched, -maxTime)
@@ -141,7 +147,7 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 	g.progressed(id)
 }
 
-// showBeats puts the beats that one call has taken in the view together.
+// showBeats copies the beats accepted during this call to the view, in one write.
 func (g *Gossip) showBeats() {
 	if len(g.renewed) == 0 {
 		return
@@ -159,7 +165,7 @@ func (g *Gossip) owesVersion(id wire.NodeID) bool {
 	return slices.ContainsFunc(g.links, func(l *link) bool { return l.owedVersion.has(id) })
 }
 
-// releaseBases lets go of the replaced manifests that no delta will start from.
+// releaseBases frees the base of each origin whose version no neighbour is owed any more.
 func (g *Gossip) releaseBases() {
 	for id := range union(g.based) {
 		if !g.owesVersion(id) {
@@ -205,7 +211,8 @@ func (g *Gossip) await(head *manifest.Head) {
 	})
 }
 
-// noticed takes a neighbour's word that it has reached p.
+// noticed handles a notice that l holds an origin at position p. If l lacks our version, it is owed a notice. If it is
+// not behind, it needs no push, and may become the parent if it offers fewer hops. If it is ahead, a pull is scheduled.
 func (g *Gossip) noticed(l *link, it *item, p position) {
 	id := it.origin
 	o := &g.origins[id]
@@ -222,7 +229,7 @@ func (g *Gossip) noticed(l *link, it *item, p position) {
 	case o.parent == l:
 		o.hops = min(it.hops+1, maxHops)
 		if newer {
-			l.owedChoice.add(id) // it would have pushed, had it known
+			l.owedChoice.add(id) // a parent that sends only a notice may have lost our subscription
 		}
 	case o.parent == nil || it.hops+1 < o.hops && g.now.Mono >= o.settled:
 		if o.manifest != nil && !o.doubts(l, g.now.Mono) {
@@ -234,12 +241,12 @@ func (g *Gossip) noticed(l *link, it *item, p position) {
 	}
 }
 
-// take accepts checked news that l brought. If we had to ask for it, l takes the parent's place,
-// unless the parent is alive and pushed the news before: then the delay was most likely further up.
+// take accepts checked news from l, and updates the origin's parent. If the news had to be pulled, l becomes the
+// parent, unless the parent is alive and did push the previous news: then the delay was most likely nearer the origin.
 //
-// A relay that overstates ages could keep origins silent to all below it, since
-// an age never falls. So news that is far older by the hop sum than by its owner's
-// clock is taken only when asked for, and other neighbours are asked first.
+// A relay that overstates ages could make an origin seem silent to all its followers, since a beat's age is never
+// lowered once it is accepted. So news that is far older by the relays' sum than by its owner's clock is accepted only
+// in answer to a pull, and other neighbours are pulled from first.
 func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	id, now := it.origin, g.now.Mono
 	o := &g.origins[id]
@@ -284,13 +291,14 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 			idleVersions.Spend(&g.idle, now, 1)
 		}
 		if all := o.keepMACs(it.macs); (!all || len(it.macs) == 0) && o.parent != nil {
-			o.parent.owedChoice.add(id) // its list may have been lost
+			o.parent.owedChoice.add(id) // MACs are missing, so the parent may lack our list of followers
 		}
 	}
 	g.advance(id, m, it.beat, vouched, l)
 }
 
-// replayed counts a payload that brought nothing, and tells a neighbour that is not the parent to stop.
+// replayed counts a version or beat that was not newer than what is held. A sender that is not the parent is told to
+// stop pushing.
 func (g *Gossip) replayed(l *link, id wire.NodeID) {
 	g.stats.Replayed++
 	if g.origins[id].parent != l {
@@ -298,6 +306,8 @@ func (g *Gossip) replayed(l *link, id wire.NodeID) {
 	}
 }
 
+// setParent makes l the parent for an item's origin. The next frames unsubscribe from the old parent and subscribe to
+// l.
 func (g *Gossip) setParent(l *link, it *item) {
 	id := it.origin
 	if id == g.cfg.Self {
@@ -310,6 +320,6 @@ func (g *Gossip) setParent(l *link, it *item) {
 	o.parent, o.hops, o.lapsed = l, min(it.hops+1, maxHops), false
 	l.owedChoice.add(id)
 	if o.manifest == nil {
-		g.hurry(l, ifIdle) // a node that has just started soon has more to say
+		g.hurry(l, ifIdle) // subscribe early: an origin that has just started soon publishes again
 	}
 }

@@ -12,13 +12,13 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// The members stand on a few rings, each in another order given by a hash of
-// their keys. A node chooses its nearest live successor on each ring, and
-// accepts whoever chooses it. Any one ring joins all live members, and together
-// they are a random graph in which 1,000 nodes are about four hops apart.
+// This file chooses the neighbours. The members are arranged in ringCount rings, each ordered by a different hash of
+// their keys. A node chooses its nearest live successor on each ring, and accepts whoever chooses it. Any one ring
+// connects all live members, and together they form a random graph in which 1,000 nodes are about four hops apart.
 const (
 	ringCount = 3
-	// maxLinks bounds the links. Those chosen by others may not use up the last few.
+	// maxLinks bounds a node's links. It accepts a link that another member chose only while it has fewer than
+	// maxGuests, which leaves room for its own choices.
 	maxLinks  = 24
 	maxGuests = maxLinks - 2*ringCount
 	// silence is how long a neighbour may say nothing before another is chosen.
@@ -32,7 +32,7 @@ const (
 // ring is one order of the other members, starting after this node.
 type ring struct {
 	successors []wire.NodeID
-	cursor     int // the last of those passed over that was pinged
+	cursor     int // where ping has got to among the successors that were passed over
 	search     int // how many to ping in the next round, if none is alive
 }
 
@@ -63,8 +63,8 @@ func (g *Gossip) markAlive(id wire.NodeID, lag time.Duration) {
 	g.peers[id].aliveUntil = g.now.Mono + silence + min(lag, linger)
 }
 
-// choose links to a different live successor on each ring, and lets go of the
-// links that neither end wants. With ping, it also looks for nearer ones.
+// choose links to a different live successor on each ring, and drops the links that neither end has chosen or that have
+// been silent for linger. With ping, it also pings the nearer successors that it passed over.
 func (g *Gossip) choose(ping bool) {
 	chosen := make([]wire.NodeID, 0, ringCount)
 	for i := range g.rings {
@@ -86,7 +86,7 @@ func (g *Gossip) choose(ping bool) {
 		case g.now.Mono-l.heardAt > linger:
 			g.drop(l)
 		case !l.chosen && !l.invited:
-			g.flush(l) // so that it lets go too
+			g.flush(l) // a last frame, so that the neighbour drops the link too
 			g.drop(l)
 		}
 	}
@@ -99,9 +99,8 @@ func (g *Gossip) choose(ping bool) {
 	}
 }
 
-// ping tries the nearest of the members that a ring passed over, which joins
-// the ring again when a partition heals, and the others in turn.
-// A ping is a header with a stamp, and a pong returns that stamp.
+// ping tests whether the members that a ring passed over are alive. It pings the nearest every time, which rejoins the
+// ring when a partition heals, and the others in turn. A ping is a header with a stamp, and a pong returns that stamp.
 func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 	others := 1
 	if len(passed) == len(r.successors) {

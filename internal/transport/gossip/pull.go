@@ -10,25 +10,26 @@ import (
 )
 
 const (
-	pullOrigins = 64        // asked of one neighbour at a time
-	answerBytes = 512 << 10 // past which an answer only gives notices
-	maxHave     = 1 << 10
-	// One neighbour can hold up a repair for pullTimeout, a few round trips, and
-	// originTimeout for each origin, so that a busy machine is not sent all twice.
+	pullOrigins = 64        // the most origins asked of one neighbour at a time
+	answerBytes = 512 << 10 // once an answer is this large, its other versions are sent as notices
+	maxHave     = 1 << 10   // the most bytes in a pull's list of the parts held of one manifest
+	// A pull is given up after pullTimeout, plus a few round trips, plus originTimeout for each origin requested. The
+	// last term keeps a busy node from pulling everything a second time while the first answer is on its way.
 	pullTimeout   = 500 * time.Millisecond
 	originTimeout = 50 * time.Millisecond
 )
 
-// want is news that neighbours claim to hold and we do not. Claims are
-// unchecked, so they decide only whom to ask and when.
+// want is the news of one origin that neighbours claim to hold and we do not. claim sets it, pull asks for it once it
+// is due, and progressed clears it when the origin reaches the highest claim. Claims are not verified, so they decide
+// only whom to ask and when.
 type want struct {
 	next, highest position      // the claim that due is for, and the highest made
 	due           time.Duration // when to stop waiting for the parent to push
-	wanted, asked bool
+	wanted, asked bool          // a claim is outstanding; a pull for it is unanswered
 }
 
-// patience returns how long to wait for the parent to push what l claims to hold.
-// The parent's path is the shortest, but rounds fall unevenly along it.
+// patience returns the time until which to wait for the parent to push what l claims to hold. The parent's path has the
+// fewest hops, but each hop waits for its node's round, so a notice can come sooner by another path.
 func (g *Gossip) patience(o *origin, l *link, p position, pressing bool) time.Duration {
 	now := g.now.Mono
 	switch {
@@ -58,7 +59,7 @@ func (g *Gossip) claim(l *link, id wire.NodeID, p position, due time.Duration) {
 	g.nextPull = min(g.nextPull, w.due)
 }
 
-// progressed lets go of the claims that an origin's new position has met.
+// progressed clears the claims that an origin's new position has reached, and schedules a pull if a higher one is left.
 func (g *Gossip) progressed(id wire.NodeID) {
 	o := &g.origins[id]
 	switch {
@@ -78,8 +79,8 @@ func (g *Gossip) forgetClaims(id wire.NodeID) {
 	}
 }
 
-// lapsing reports whether an origin's lease is running out, so that every neighbour with news of it
-// is asked at once. One at a time, a few lost pulls would outlast the lease.
+// lapsing reports whether an origin's beat is over half a lease old but has not expired. Every neighbour that claims
+// news of it is then asked at once, because a few lost pulls in a row would outlast the lease.
 func (o *origin) lapsing(now time.Duration) bool {
 	age := now - o.vouched
 	return o.manifest != nil && manifest.Lease/2 < age && age < manifest.Lease
@@ -92,9 +93,9 @@ type request struct {
 	until  time.Duration
 }
 
-// pullOverdue asks for what has not come in time, each origin from one neighbour.
-// Those that answered their last pull go first, starting with a random one, so
-// that none can have every first turn.
+// pullOverdue ends the requests that have timed out, and pulls what has not come in time, each origin from one
+// neighbour unless it is lapsing. Neighbours that answered their last pull are tried first, starting with a random one,
+// so that no single neighbour is always asked first.
 func (g *Gossip) pullOverdue() {
 	for _, l := range g.links {
 		expired := g.endRequests(l, func(q request) bool { return q.until <= g.now.Mono })
@@ -159,8 +160,8 @@ func (g *Gossip) pull(l *link) {
 	g.send(l.id, wire.Gossip)
 }
 
-// endRequests ends some of l's requests, so that others can be asked for whatever they did not
-// bring. It reports whether there were any.
+// endRequests removes those of l's requests for which over is true, so that their origins can be pulled from other
+// neighbours. It reports whether there were any.
 func (g *Gossip) endRequests(l *link, over func(request) bool) (ended bool) {
 	l.requests = slices.DeleteFunc(l.requests, func(q request) bool {
 		if !over(q) {
@@ -198,6 +199,8 @@ func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
 	g.send(from, lane)
 }
 
+// addAnswer adds what a neighbour at position held lacks of an origin. have lists the parts of the manifest that it
+// holds.
 func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error) {
 	g := f.g
 	o := &g.origins[id]
@@ -215,7 +218,7 @@ func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error
 		}
 		f.add(itemVersion, id, g.part)
 	}
-	// It will most likely subscribe, and must not miss what comes before it has.
+	// The neighbour will most likely subscribe. Pushing starts now, so that it misses no news in between.
 	f.to.subscribed.add(id)
 	return nil
 }

@@ -24,16 +24,17 @@ const versionCost = 16 << 10
 
 func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
 
-// checker turns a peer's bytes into a manifest. A test of 1,000 nodes in one
-// process shares the results, which are immutable, between them.
+// checker holds the costly functions that verify a head, assemble a manifest and compute a secret. They are fields so
+// that a test of 1,000 nodes in one process can share their results, which are immutable.
 type checker struct {
 	verify   func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
 	agree    func(ed25519.PrivateKey, ed25519.PublicKey) Secret
 }
 
-// SetCurves replaces the two costly calls, before any other call: a simulation
-// checks each head once for all its nodes, and need keep no secret from them.
+// SetCurves replaces the two functions that use elliptic curves: the signature check and the key agreement. It must be
+// called before any other method. A simulation uses it to check each head once for all its nodes, and to make the
+// secrets cheaply.
 func (g *Gossip) SetCurves(
 	verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error), agree func(ed25519.PrivateKey, ed25519.PublicKey) Secret,
 ) {
@@ -89,8 +90,8 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 	return bad
 }
 
-// greet takes a frame's header. It returns the link only if the items can be
-// used: they were meant for this session, so their ages can be placed on our clock.
+// greet updates or opens the sender's link from a frame's header. It returns the link only if the frame's items can be
+// used: the frame echoes our session, so their ages can be placed on our clock.
 func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 	now := g.now.Mono
 	invited := h.flags&flagChosen != 0
@@ -101,7 +102,7 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 	if l == nil {
 		return nil
 	}
-	if h.pull == 0 { // answers take another lane, and may be overtaken
+	if h.pull == 0 { // an answer to a pull may take the bulk lane, and arrive after later frames
 		l.invited, l.roster = invited, h.roster
 	}
 	if !l.invited && !l.chosen {
@@ -159,7 +160,7 @@ func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
 		if o.manifest != nil && [shortTag]byte(it.tag[:]) == [shortTag]byte(o.tag[:]) {
 			g.noticed(l, it, position{o.version, it.beat.Index})
 		} else {
-			l.owedNotice.add(it.origin) // whichever of us is behind will find out
+			l.owedNotice.add(it.origin) // the versions differ; a full notice shows which of us is behind
 		}
 	case itemBeat:
 		if o.manifest != nil && it.tag == o.tag {
@@ -176,7 +177,7 @@ func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
 func (g *Gossip) receiveBeat(l *link, h *header, it *item) error {
 	o := &g.origins[it.origin]
 	if it.beat.Index <= o.beat.Index {
-		// Whatever age comes with it, a beat that is held gets no younger.
+		// The age that comes with a repeated beat is ignored, so that a replay cannot extend the lease.
 		g.replayed(l, it.origin)
 		return nil
 	}
@@ -204,7 +205,7 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	}
 	need := it.cost()
 	if h.pull != 0 && l.asked(id) {
-		need = 0 // its bytes have come, so it is taken on credit, and the next pull waits
+		need = 0 // we pulled it, so it is accepted even over budget; the debt delays the next pull
 	}
 	if !originBudget.Has(o.budget, g.now.Mono, need) {
 		g.stats.Limited++
@@ -235,7 +236,8 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	return nil
 }
 
-// verify checks a head that is not the one held, nor older.
+// verify checks a head that is neither the one held nor older, by its MAC if that is valid and otherwise by its
+// signature.
 func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
 	o := &g.origins[it.origin]
 	switch {

@@ -12,11 +12,12 @@ import (
 // rostersPerMessage keeps a message well under maxMessage.
 const rostersPerMessage = 256
 
-// Submit stores stewards' signed entries, and spreads them. Nobody hears of their roster until this node acts on it:
+// Submit stores stewards' signed roster entries, and spreads them. A new roster takes effect in this order, so that no
+// other member hears of it from this node before this node acts on it:
 //
-//  1. The view has it, so the planner counts against it.
-//  2. The publisher has it, so no beat vouches for a version that names an older one.
-//  3. It is the chain's current roster, which echoes and replies name. A newcomer may then write.
+//  1. The view gets it, so the planner counts coverage against it.
+//  2. The publisher gets it, so no beat vouches for a version that names an older one.
+//  3. It becomes the chain's current roster, which this node names to others. A newcomer may then write.
 func (g *Gossip) Submit(entries ...[]byte) error {
 	g.adopting.Lock()
 	defer g.adopting.Unlock()
@@ -72,8 +73,8 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	}
 }
 
-// owesRosters reports whether l's last frame named a roster that lacks some of our entries. Across a fork it takes
-// them all, since nobody knows where the two part, so that is done only once a slow round.
+// owesRosters reports whether l's last frame named a roster that lacks some of our entries. If that roster is across a
+// fork, the point of the fork is unknown and every entry must be sent, so that is done at most once a slow round.
 func (g *Gossip) owesRosters(l *link) bool {
 	if g.roster.Rivals(l.roster) {
 		return g.now.Mono >= l.rivalAfter
@@ -96,7 +97,7 @@ func (g *Gossip) sendRosters(l *link) {
 		g.charge(l.id, len(g.out))
 		g.send(l.id, wire.Gossip)
 	}
-	l.roster = g.roster.Version() // its next frame says so if they were lost
+	l.roster = g.roster.Version() // if the entries are lost, the neighbour's next frame resets this
 }
 
 func readRosters(r *wire.Reader) (entries [][]byte) {

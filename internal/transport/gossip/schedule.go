@@ -8,9 +8,9 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// All of a node's timers fall on the ticks of the fast round, so that one wake-up
-// serves every link. Pulls and a quiet origin's pushes wait for that round at
-// most, other news of versions for the middle one, and beats for the slow one.
+// Frames and pulls are sent at the ticks of three rounds. Each round is a multiple of the fast one, so that one wake-up
+// serves every link. Pulls and pushes of pressing versions wait at most for the fast round, other pushes of versions
+// and pressing notices for the middle one, and everything else for the slow one.
 const (
 	fastRound   = 350 * time.Millisecond
 	middleRound = 2 * fastRound
@@ -18,24 +18,25 @@ const (
 	never       = time.Duration(math.MaxInt64)
 	// sweepEvery is how long a link takes to repeat a notice of every origin.
 	sweepEvery = time.Minute
-	// congestedRound is the versions in a slow round beyond which owners keep strictly to their pace.
+	// congestedRound is how many versions this node may accept in a slow round before it tells its publisher that the
+	// network is congested.
 	congestedRound = 50
 )
 
-// haste says which allowance may send a frame before its round.
+// haste says under which condition a frame may be sent before its round.
 type haste uint8
 
 const (
 	noHaste haste = iota
-	ifIdle        // a version, while there are so few that each can have a frame
-	ifAtAll       // the version of a quiet origin, which an analyst may be waiting for
+	ifIdle        // it has a version: send it now if the network is idle
+	ifAtAll       // it has a pressing version: send it now if the network is idle or hastyFrames allows
 )
 
 var (
-	// idleVersions is drawn on by every version that is pushed to this node. The
-	// network is idle while it is half full, which a busy one never lets it be.
+	// idleVersions measures how busy the network is. Each version that is pushed to this node takes one token, and the
+	// network counts as idle while the bucket is at least half full.
 	idleVersions = ratelimit.Limit{PerSecond: 8, Burst: 60}
-	// hastyFrames is drawn on by the frames that leave early in a busy network.
+	// hastyFrames limits the frames with pressing versions that are sent early while the network is busy.
 	hastyFrames = ratelimit.Limit{PerSecond: 8, Burst: 40}
 )
 
@@ -44,9 +45,9 @@ type schedule struct {
 	phase       time.Duration // of this node's rounds, so that nodes do not wake together
 	nextRound   time.Duration // the next slow one
 	nextPull    time.Duration
-	nextTick    time.Duration // as last promised to the caller
-	idle, hasty ratelimit.Bucket
-	// versionsBefore is how many had been accepted when this slow round began.
+	nextTick    time.Duration    // when the caller was last told to call Tick; zero once it has been woken
+	idle, hasty ratelimit.Bucket // under idleVersions and hastyFrames
+	// versionsBefore is Stats.Versions as it was when this slow round began.
 	versionsBefore uint64
 }
 
@@ -70,7 +71,7 @@ func (g *Gossip) startRound() bool {
 	if now < g.nextRound {
 		return false
 	}
-	// If this node has been held up, its neighbours' silence proves nothing yet.
+	// If this node was paused, it could not hear its neighbours, so that time does not count as their silence.
 	if g.nextRound > 0 && now-g.nextRound > slowRound {
 		for _, l := range g.links {
 			g.peers[l.id].aliveUntil += now - g.nextRound

@@ -6,10 +6,11 @@ import (
 )
 
 const (
-	// maxPush is the largest delta that is pushed. A larger one is noticed, and
-	// then pulled on the bulk lane, where it cannot hold up beats.
+	// maxPush is the largest delta that is pushed. For a larger one a notice is sent, and the neighbour pulls it on the
+	// bulk lane, where it cannot hold up beats.
 	maxPush = 8 << 10
-	// maxOwnPush is the same for the owner, which may not live to be pulled from.
+	// maxOwnPush is that limit for this node's own versions. It is higher because the node may stop before anybody can
+	// pull from it.
 	maxOwnPush = 64 << 10
 	// pushBytes is the size of a frame past which its versions become notices.
 	pushBytes = 64 << 10
@@ -85,6 +86,7 @@ func (g *Gossip) flush(l *link) {
 	g.send(l.id, wire.Gossip)
 }
 
+// addOwed adds what the link is owed of one origin: our choice of subscription, and then at most one push or notice.
 func (f *frame) addOwed(id wire.NodeID) {
 	g, l := f.g, f.to
 	o := &g.origins[id]
@@ -113,9 +115,9 @@ func (f *frame) addOwed(id wire.NodeID) {
 	}
 }
 
-// makeDelta puts in g.part what leads from o's base to its manifest, and reports
-// whether that is small enough to push. Versions may have been skipped, here or
-// upstream, and without this every node below would have to pull in its turn.
+// makeDelta puts in g.part the delta from o's base to its manifest, and reports whether that is small enough to push.
+// It spans any versions that were skipped, here or nearer the origin. A delta from the previous version alone would
+// then not apply, and every follower in turn would have to pull.
 func (g *Gossip) makeDelta(o *origin) bool {
 	m, most := o.manifest, maxPush
 	if m.Owner == g.cfg.Self {

@@ -5,18 +5,16 @@ import (
 	"time"
 )
 
-// The hop sum of a beat's age must include its time in flight, or a frame that
-// sat for a minute in a paused node's socket would read as young. So every
-// frame carries a stamp from the sender's monotonic clock, and echoes the
-// receiver's last stamp. The receiver takes the echo, on its own clock, as the
-// moment at which the frame's ages were true, and so adds all time since.
+// A beat's age is summed hop by hop. The sum must include the time in flight, or a frame that sat for a minute in a
+// paused node's socket would seem recent. So every frame carries a stamp from the sender's monotonic clock, and echoes
+// the receiver's last stamp. The receiver takes the echo, on its own clock, as the moment at which the frame's ages
+// were true, and adds all the time since.
 //
-// The sender moves the echo on by the time for which it held the stamp, which
-// has surely passed for the receiver too. A hop thus adds at most the way back
-// to the true age, however seldom the receiver speaks.
+// The sender adds to the echo the time for which it held the stamp, since that time has passed for the receiver too. So
+// a hop overstates an age by at most the stamp's own time in flight, however seldom the receiver sends.
 
-// drift is the share of a held time that is left out, as one clock may run
-// faster than another: by this much if NTP slews both its hardest, in opposite directions.
+// drift allows for clocks that run at different rates: one part in drift of the time held is not added to an echo. Two
+// clocks differ by that much if NTP slews both at its limit, in opposite directions.
 const drift = 1000
 
 // echo is a lower bound on a neighbour's monotonic clock.
