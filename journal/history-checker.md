@@ -396,7 +396,7 @@ Another 36 replies looked late in the first seconds, by one round trip that the 
 
 ### Promised, and not judged
 
-Besides what the [manual lists](../docs/promises.md#what-it-does-not-check), these are new since 87f09f0:
+Besides what the [manual lists](../docs/history-checker.md#what-it-does-not-check), these are new since 87f09f0:
 
 - **A write whose client hung up is dropped.** The recorder waits 75 s, longer than any pause, and the judge lets an abandoned write happen at any time.
 - **A waking planner serves the live searches first.** Its stalls excuse them, as they did all ten above. Nor is an expired search checked for asking nobody.
