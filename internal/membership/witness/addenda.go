@@ -32,23 +32,24 @@ const (
 	entryDelta    = 4*wire.Field | wire.Blob | wire.Required
 )
 
-// addendaLog is the open log. All owners share each frame, and so each sync.
+// addendaLog is the open addendaFile. One frame holds the changes of all wards, so that they share one sync.
 type addendaLog struct {
 	writer     *commitlog.Writer // nil if the next save must write the log afresh
-	limit      int64
-	generation uint64
+	limit      int64             // the size past which the log is written afresh
+	generation uint64            // of the last frame synced
 }
 
-// custody is what a witness holds of one owner in the log.
+// custody is the part of a ward that is stored in the addenda log.
 type custody struct {
 	manifest *manifest.Manifest // the highest edition, or nil
-	// logged is the manifest and the position as last synced.
+	// logged and position are the manifest and the progress stamp as last synced.
 	logged   *manifest.Manifest
 	position stamp
 }
 
-// hearAddendum holds an owner's manifest. It checks no signature: the link shows who sent
-// it, and a bad one can spoil only that archive. Whoever is handed it later does check.
+// hearAddendum keeps an owner's manifest and progress stamp, and queues the receipt. It checks neither signature: the
+// link has authenticated the sender, and a bad manifest can spoil only the sender's archive. Any member to which they
+// are passed on does check.
 func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 	answer := message{kind: receipt, nonce: w.wardship.nonce, asker: m.asker, sent: m.sent, round: m.round}
 	head, err := manifest.ReadAuthenticated(m.head)
@@ -74,7 +75,8 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 	w.wardship.replies = append(w.wardship.replies, reply{d.Owner, answer})
 }
 
-// hold takes a manifest in place of an earlier one.
+// hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later
+// one.
 func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
 	if d.manifest != nil && !d.manifest.Edition().Before(head.Edition()) {
 		return nil
@@ -223,8 +225,8 @@ func readEntry(entry []byte, held map[wire.NodeID]custody) error {
 	return err
 }
 
-// openAddenda gives the wards what the log holds of them, and reports whether it has all that was ever synced.
-// The first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
+// openAddenda loads the log into the wards, and reports whether it still has every frame that the mark knows of. The
+// first save writes the log afresh, so nothing rests on bytes that a failed sync left in the page cache.
 func (w *Witness) openAddenda() (whole bool, err error) {
 	held, generation, err := readAddenda(w.cfg.Data)
 	damaged := errors.Is(err, vfs.ErrCorrupt)

@@ -14,18 +14,20 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A rolled-back machine has an old roster, which may name witnesses that were since removed or reset. So a node that
-// starts needs half of the members to show no later one. In a large alliance that many links take long to make, and
-// most of a sample stands for them: if more than half have a later roster, it passes less than once in three billion.
+// A rolled-back machine has an old roster, which may name witnesses that were since removed or reset. So a starting
+// node needs half of the members to confirm its roster, by showing no later one. In a large alliance that many links
+// take long to make, so sampleNeeds of a sample of sampleSize members are enough. If more than half of all members have
+// a later roster, the sample confirms the old one less than once in three billion times.
 const (
 	sampleSize  = 64
 	sampleNeeds = 56
-	// sampleWait is how long the sample is asked alone.
+	// sampleWait is how long only the sample is asked, before other members are too.
 	sampleWait = 2 * time.Second
 )
 
-// drawSample returns the members that may stand for half of r, or none if half is no more. Both members
-// of a pair give it the same rank, so in a mass start most links serve twice.
+// drawSample returns the members whose answers may replace those of half of r, or none if half is no more than a
+// sample. Members are ranked by a hash of the unordered pair of IDs, so two nodes tend to choose each other, and when
+// many start together most links serve both ends.
 func drawSample(r *roster.Roster, self wire.NodeID) (sample []wire.NodeID) {
 	if roster.Half(len(r.Members)) <= sampleSize {
 		return nil
@@ -72,7 +74,8 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 	return need, oldest
 }
 
-// seekConfirmers polls for the members that unconfirmed lacks. Beside a sample it dials nobody, which would hold that up.
+// seekConfirmers polls members that have yet to confirm the roster. If there is a sample, it dials only the sample's
+// members, since other handshakes would delay theirs.
 func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 	if w.sample == nil || w.canvassing() {
 		w.poll(now, oldest, max(need, pollDials), pollDials)
@@ -99,6 +102,7 @@ func (w *Witness) canvassing() bool {
 	})
 }
 
+// remaining counts the witnesses that are still members.
 func (w *Witness) remaining(witnesses []wire.NodeID) int {
 	_, members := w.tally(witnesses, func(*contact) bool { return true })
 	return members

@@ -18,19 +18,20 @@ const (
 // contact is what this process knows of one of its witnesses.
 type contact struct {
 	id wire.NodeID
-	// claimed is set once it has echoed this process's claim. Until then it is told
-	// nothing else, which would overwrite what it has to say about the disk.
+	// claimed is set once the witness has echoed this process's claim. Until then it is sent no progress or header,
+	// since they would overwrite the stamps by which the disk is checked.
 	claimed bool
-	last    message // its latest echo with that claim
-	heardAt time.Duration
-	askedAt time.Duration // when the tell was sent that last has answered
+	last    message       // its latest echo with that claim
+	heardAt time.Duration // when last arrived
+	askedAt time.Duration // when the tell that last answers was sent
 
-	poked       bool // an echo is wanted even if it seems to know everything
+	poked       bool // send a tell even if the witness seems up to date
 	sentAt      time.Duration
 	wait        time.Duration // from sentAt to the next tell; zero sends at once
 	silentSince time.Duration // when its manifest was last fresh
 }
 
+// poke has a tell sent at once, for the sake of a new echo.
 func (c *contact) poke() { c.poked, c.wait = true, 0 }
 
 // lately reports whether the witness's last echo may still count toward a quorum.
@@ -43,7 +44,8 @@ func (w *Witness) contact(id wire.NodeID) *contact {
 	return nil
 }
 
-// meet keeps a contact for each member that is a witness of the committed or the pending pledge.
+// meet rebuilds w.contacts, with one for each member that is a witness of the committed or the pending pledge. Any tell
+// that they need is then due at once.
 func (w *Witness) meet(now clock.Instant) {
 	ids := w.state.Own.p.Witnesses
 	if pending := w.state.Pending.p; pending != nil {
@@ -77,8 +79,8 @@ func (w *Witness) tally(witnesses []wire.NodeID, agrees func(*contact) bool) (ag
 	return agreed, members
 }
 
-// quorum reports whether a quorum of the given kind agree. If so many witnesses were
-// removed that none could, all that remain will do; but see released and canvassing.
+// quorum reports whether size(len(witnesses)) of the witnesses agree. If so many were removed from the roster that this
+// is impossible, all that remain are enough; released and canvassing add the conditions that make this safe.
 func (w *Witness) quorum(size func(int) int, witnesses []wire.NodeID, agrees func(*contact) bool) bool {
 	agreed, members := w.tally(witnesses, agrees)
 	return agreed >= size(len(witnesses)) || agreed == members

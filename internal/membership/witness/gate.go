@@ -24,31 +24,34 @@ var (
 	ErrNotAdmitted = errors.New("not enough members have stored the roster that admits this node")
 )
 
-// gate is what writes pass through. Its lock is never held over I/O.
+// gate decides whether a write may begin. A write passes only if refusal is nil and both the committed and the pending
+// pledge allow its records. Under the setting area, the gate also tracks where the records lie, from which the next
+// pledge's cells are taken. Writers call Admit, and Tick installs the pledges. Its lock is never held over I/O.
 type gate struct {
 	mu           sync.Mutex
-	refusal      error
-	own, pending *pledge.Pledge
-	outgrown     bool // a write was refused for lying outside own
-	debt         time.Duration
-	bulk         bool // the last write that broke new ground was
-	// roaming counts the watches for which the last outgrown pledge is recent. Outgrowing
-	// another in that time makes room ahead; doing so every time would widen every pledge.
+	refusal      error          // why no write may begin, or nil
+	own, pending *pledge.Pledge // committed, and proposed or nil
+	outgrown     bool           // a write was refused for lying outside own
+	debt         time.Duration  // run up since the last Tick; see growthDebt
+	bulk         bool           // the last write that enlarged the area had bulkRecords or more
+	// roaming is above 0 for two watches after a pledge was outgrown. An archive that outgrows another in that time is
+	// taken to be moving, and the sketch is extended ahead of it. Doing that every time would widen every pledge.
 	roaming int
 
 	// sketch covers every write admitted by this process and, if whole, every record.
 	sketch pledge.Sketch
 	whole  bool
 	shrunk bool // a scan found much less than is pledged
-	// sinceScan covers the writes admitted since a scan was called for. The scan waits
-	// for the earlier ones, which are counted in the other half of inFlight.
+	// sinceScan covers the writes admitted since a scan was requested, and is nil if none is.
 	sinceScan *pledge.Sketch
-	inFlight  [2]int
-	half      int
+	// inFlight[half] counts the running writes admitted since the last request for a scan. The other element counts the
+	// earlier ones, which must end before that scan starts.
+	inFlight [2]int
+	half     int
 }
 
-// Admit lets records be written, or with none a delete. The caller must call
-// release once the write has ended, whatever the result.
+// Admit returns an error unless these records may be written now. With no records it asks about a delete. After a nil
+// error the caller must call release once the write has ended, whatever its result.
 func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 	if len(records) > 0 && w.cfg.Setting == pledge.Sealed {
 		return nil, ErrSealed
@@ -96,10 +99,10 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 	}, nil
 }
 
-// InTouch reports whether a write quorum of the witnesses are connected and have lately vouched for
-// their manifests. That needs no disk, so it tells witnesses that are slow from ones that are gone.
+// InTouch reports whether a write quorum of the witnesses are connected and have a recent beat. A beat needs no disk,
+// so this tells witnesses whose disks are slow from ones that are gone.
 func (w *Witness) InTouch(now clock.Instant) bool {
-	const lately = 15 * time.Second // a busy member's pace, and the time to spread
+	const lately = 15 * time.Second // a busy member's interval between versions, plus the time for gossip
 	w.gate.mu.Lock()
 	witnesses := w.gate.own.Witnesses
 	w.gate.mu.Unlock()
@@ -114,11 +117,12 @@ func (w *Witness) InTouch(now clock.Instant) bool {
 	return heard >= pledge.WriteQuorum(len(witnesses))
 }
 
+// note adds a record's shape to the sketches, and reports whether it enlarges the area.
 func (g *gate) note(s geo.Shape, allowed, bulk bool) (grew bool) {
 	if g.sinceScan != nil {
 		g.sinceScan.Add(s)
 	}
-	// A load is not on the move, and room around all its records would stay in the pledge.
+	// A bulk load is not a moving archive, and room added ahead of each of its records would stay in the pledge.
 	if !allowed && !bulk && g.roaming > 0 {
 		g.sketch.Advance(g.own.Cells, s)
 	}
@@ -142,7 +146,8 @@ func (g *gate) set(own, pending *pledge.Pledge, refusal error) {
 	g.own, g.pending, g.refusal = own, pending, refusal
 }
 
-// propose gives next its cells and has it bind, in one step, so that no write slips between.
+// propose fills in next's cells and makes it the pending pledge. Both happen under the lock, so no write outside those
+// cells is admitted in between.
 func (g *gate) propose(next *pledge.Pledge) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -155,6 +160,7 @@ func (g *gate) propose(next *pledge.Pledge) {
 	g.pending, g.outgrown, g.shrunk = next, false, false
 }
 
+// settle counts roaming down, once for each watch.
 func (g *gate) settle() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -168,7 +174,7 @@ func (g *gate) takeDebt() (debt time.Duration) {
 	return debt
 }
 
-// assume takes a trusted pledge's word for where the records are, which saves a scan at each start.
+// assume takes the cells of a trusted pledge as covering every record, which saves a scan at each start.
 func (g *gate) assume(cells pledge.Cells) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -17,15 +17,17 @@ const (
 	refreshAfter = time.Minute
 )
 
-// holder is what rounds know of one witness.
+// holder is the owner's record of the addenda that it has sent to one witness, and of the receipts. rounds.mu guards
+// it.
 type holder struct {
 	id       wire.NodeID
-	nonce    uint64        // names its process
+	nonce    uint64        // names the witness's process
 	echoedAt time.Duration // when its last echo came
-	// current is set once it has stored a request that repeats its nonce, and so may list this node.
+	// current is set once the witness has stored an addendum that repeats its nonce, and so may list this node.
 	current bool
 
-	// The next delta starts from have, which it sent on finding that one did not fit, or else from base.
+	// The next delta starts from have if that is set, and otherwise from base, the last manifest sent. have lists the
+	// parts that the witness holds; it sent them at repairedAt, because it could not apply a delta.
 	base       *manifest.Manifest
 	have       []byte
 	repairedAt time.Duration
@@ -33,27 +35,30 @@ type holder struct {
 	sent      uint64 // the last round sent
 	pledgedIn uint64 // the first round sent with the pledge that base has
 	sentAt    time.Duration
-	owes      bool // a request is unanswered, and one has been since owedSince
+	owes      bool // a receipt is outstanding; the wait for it began at owedSince
 	owedSince time.Duration
 	retry     time.Duration // from sentAt until tend asks again
 	usual     time.Duration // how long it takes to answer, smoothed
 
 	stored  uint64        // the latest round that it has stored
-	askedAt clock.Instant // when the request was sent by which it last said so
+	askedAt clock.Instant // when the addendum was sent whose receipt last confirmed stored
 }
 
 func (h *holder) overdueAt() time.Duration { return h.owedSince + 2*h.usual + overdueSlack }
 
+// holds reports whether the witness has stored this round or a later one, recently enough to count toward a quorum.
 func (h *holder) holds(now clock.Instant, round uint64) bool {
 	return h.stored >= round && now.Age(h.askedAt) < quorumTime
 }
 
-// outdated reports whether the last manifest sent lacks the committed pledge, if there is one to show.
+// outdated reports whether the witness has been sent no manifest, or one that lacks the committed pledge own. own may
+// be nil.
 func (h *holder) outdated(own *pledge.Pledge) bool {
 	return h.base == nil || own != nil && (h.base.Standing.Own == nil || h.base.Standing.Own.Number != own.Number)
 }
 
-// smooth moves a usual wait toward a sample. One pause must not make a witness seem slow for long.
+// smooth moves an average wait a quarter of the way to a sample. The sample is capped, so that one pause does not make
+// a witness seem slow for long.
 func smooth(usual, sample time.Duration) time.Duration {
 	if sample = min(sample, retryMost); usual == 0 {
 		return sample
@@ -77,7 +82,7 @@ func (r *rounds) send(now clock.Instant, h *holder) {
 	h.base, h.have, h.sent, h.sentAt = r.manifest, nil, r.round, now.Mono
 }
 
-// deltaFor returns what leads to m from the parts that have describes or, failing that, from base.
+// deltaFor returns the delta that builds m from the parts listed in have or, failing that, from base.
 func deltaFor(m *manifest.Manifest, have []byte, base *manifest.Manifest) []byte {
 	if have != nil {
 		if delta, err := m.AppendDelta(nil, have); err == nil {
@@ -94,8 +99,9 @@ func (r *rounds) holder(id wire.NodeID) *holder {
 	return nil
 }
 
-// tend brings witnesses up to date though no write waits for them: at once one that may not list this
-// node yet, or lacks its pledge or the last request, and at a watch one whose manifest is old. It returns when to call it again.
+// tend sends the addenda that no write is waiting for, and returns when to call it again. A witness gets one at once,
+// with backoff, if it is not current, lacks the committed pledge or has left an addendum unanswered. During a watch it
+// also gets one if its manifest has other folds, or differs and was sent over refreshAfter ago.
 func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -128,7 +134,8 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 	return due
 }
 
-// unheld reports whether no read quorum is yet able to list this node, with a manifest that has the pledge.
+// unheld reports whether fewer than a read quorum of the witnesses could list this node with a manifest that has the
+// pledge own.
 func (r *rounds) unheld(own *pledge.Pledge) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -5,10 +5,11 @@ import (
 	"slices"
 )
 
-// position names a write. Sequence numbers alone do not: a disk that goes on from an old copy uses them again.
+// position names a write. A sequence number alone does not, since a node restored from an old copy uses the same
+// numbers again.
 type position struct {
-	incarnation uint64
-	nonce       uint64 // tells apart processes that took one incarnation, unable to ask their witnesses
+	incarnation uint64 // of the process that made the write; each start takes a higher one
+	nonce       uint64 // tells apart processes that took the same incarnation while out of reach of their witnesses
 	seq         uint64
 }
 
@@ -26,7 +27,9 @@ type era struct {
 	Loss bool
 }
 
-// lineage lists the eras that made a disk what it is, oldest first. An era is saved before its first write.
+// lineage is a disk's history: the eras in which it was written, oldest first. An era is saved before its first write,
+// and ends at the Start of the next. A write is on the disk if its era is listed and its sequence is not past that
+// era's end.
 type lineage []era
 
 // find returns an incarnation's era and its last sequence, on a disk that has reached seq.
@@ -49,8 +52,8 @@ func (l lineage) explains(p position, seq uint64) bool {
 	return slices.ContainsFunc(l, func(e era) bool { return e.Loss && e.Incarnation > p.incarnation })
 }
 
-// position returns how far a disk that has reached seq has come. Eras without writes
-// do not count, so a copy taken before an idle restart is still current.
+// position returns the position of the last write on a disk that has reached seq. Eras without writes are skipped
+// unless they accepted a loss, so a copy taken before an idle restart is still current.
 func (l lineage) position(seq uint64) position {
 	for _, e := range slices.Backward(l) {
 		if e.Start < seq || e.Loss {

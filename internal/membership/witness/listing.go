@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// listAfter is the age of an owner's last beat at which its witnesses list it.
-	// The rest of the lease is for the listings to spread.
+	// listAfter is the age of an owner's last beat at which its witnesses list it: each publishes, in its own manifest,
+	// the edition of the owner's manifest that it holds. The rest of the lease is for the listings to spread.
 	listAfter = 15 * time.Second
 	// lookEvery is how often a witness looks at an owner that is silent. It lists none that it has heard from in that time.
 	lookEvery = 3 * time.Second
@@ -34,7 +34,8 @@ func (w *Witness) unlist(d *ward) {
 	}
 }
 
-// held returns what to vouch for. A replaced witness abstains, which hides no newer pledge.
+// held returns what this node's manifest says about its wards. It leaves out a ward that is not listed, if the ward is
+// unconfirmed or has replaced this witness. An omission counts toward no quorum, so it cannot hide a newer pledge.
 func (w *Witness) held() []pledge.Held {
 	var held []pledge.Held
 	for _, d := range w.state.Wards {
@@ -50,7 +51,8 @@ func (w *Witness) held() []pledge.Held {
 	return held
 }
 
-// lookAtWards finds the owners that are silent. It lists those for which this node may vouch, and merges the others.
+// lookAtWards finds the wards that are silent. It lists those about which this node is up to date, and starts or
+// continues a merge for the others.
 func (w *Witness) lookAtWards(now clock.Instant) {
 	k := &w.wardship
 	if now.Mono < k.nextLook || w.phase != checked {
@@ -102,8 +104,8 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 	}
 }
 
-// mayBeRunning calls on a ward that has no recent beat, and reports whether it may still answer. If gossip is only
-// slow, listings would slow it further, and planners can ask the owner.
+// mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward
+// should not be listed: planners can ask it directly, and if gossip is merely slow, listings would slow it further.
 func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
 	if w.cfg.Net.Link(d.Owner).State == wire.Down {
 		return false

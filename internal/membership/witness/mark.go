@@ -16,8 +16,10 @@ const (
 	acceptFile = "accept-loss"
 )
 
-// mark lies beside the key, outside the data folder, and says what that folder must hold.
-// It is written after what it names is durable, so it is never ahead of a sound disk.
+// mark is a small file that records how far the data folder has come: the last acknowledged write, and the generations
+// of the state file and the addenda log. It lies beside the key, outside that folder, so a data folder that is behind
+// the mark is an old copy. Those values are written only once what they name is durable, so the mark is never ahead of
+// a sound disk.
 type mark struct {
 	saved atomic.Pointer[position] // the written position that the file last took
 	file  *slotFile
@@ -28,6 +30,7 @@ type mark struct {
 	reserved reservation // as last synced; only Tick uses it
 }
 
+// markValues is the content of the mark.
 type markValues struct {
 	reservation
 	generation uint64   // of the state file
@@ -39,7 +42,7 @@ type markValues struct {
 
 // reservation is the part of the mark that is synced before it is relied on.
 type reservation struct {
-	incarnation uint64
+	incarnation uint64   // the highest that this key is known to have used
 	missing     position // a write that the disk was found to lack, at this start or an earlier one
 	unbound     uint64   // 1 once the witnesses have stored that the pledge is anything for good
 }
@@ -81,6 +84,7 @@ func (m *mark) update(change func(*markValues)) error {
 	return nil
 }
 
+// reserve writes and syncs a reservation, unless the mark has it already.
 func (m *mark) reserve(want reservation) error {
 	if m.reserved == want {
 		return nil
@@ -99,7 +103,8 @@ func (m *mark) noteGeneration(generation uint64) error {
 	return m.update(func(v *markValues) { v.generation = generation })
 }
 
-// noteWrite need not wait for the file if it holds p already, as it often does when writes have shared a commit.
+// noteWrite records p as acknowledged, without a sync. It skips the lock and the file if the mark holds p already, as
+// it often does when writes have shared a commit.
 func (m *mark) noteWrite(p position) error {
 	if saved := m.saved.Load(); saved != nil && *saved == p {
 		return nil

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// watchEvery is the only timer of an idle node.
+	// watchEvery is the interval between watches (see watch), and the only timer of an idle node.
 	watchEvery = 10 * time.Second
 	// replaceAfter is how long a witness may stay silent, on top of the lease.
 	replaceAfter = 30 * time.Second
@@ -57,8 +57,9 @@ func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
 	return ids
 }
 
-// restart begins a new chain of pledges if there is none, or the roster has reset the witnesses.
-// The first pledge allows anything and follows from the roster, so an empty disk knows it.
+// restart brings the owner's state in line with w.roster. If the node has no pledge, or the roster has reset its
+// witnesses, it begins a new chain of pledges. The first of a chain allows anything and is computed from the roster
+// alone, so a node with an empty disk knows it.
 func (w *Witness) restart(now clock.Instant) {
 	s, first := &w.state, pledge.First(w.self().WitnessReset)
 	if s.Own.p == nil || s.Own.p.Number < first {
@@ -80,9 +81,10 @@ func (w *Witness) followRoster(now clock.Instant) {
 	}
 }
 
-// admitted reports whether no planner can still be sure of a roster from before the node's origin.
+// admitted reports whether the roster that admitted the node, or last reset its witnesses, is settled.
 func (w *Witness) admitted() bool { return w.settled(w.origin()) }
 
+// settled reports whether so many members store roster n that no planner can still take an earlier one for current.
 func (w *Witness) settled(n uint64) bool { return n == 1 || n > 1 && w.state.Settled >= n }
 
 func (w *Witness) settle(n uint64) {
@@ -91,7 +93,8 @@ func (w *Witness) settle(n uint64) {
 	}
 }
 
-// watch looks after what can wait: lazy syncs, witnesses that are behind, and ones that should be replaced.
+// watch does the periodic work that is not urgent: it syncs the mark and the heard file, pokes witnesses that are
+// behind, chooses replacements for silent or badly placed ones, and may request a scan.
 func (w *Witness) watch(now clock.Instant) {
 	w.nextWatch = now.Mono + watchEvery
 	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
@@ -125,7 +128,8 @@ func (w *Witness) watch(now clock.Instant) {
 	w.considerScan()
 }
 
-// outversioned acts on a version of this node's that another process signed, and that hides this one's.
+// outversioned reports whether gossip has brought a manifest under this node's key that is newer than this process's
+// own, so that members would ignore the latter. If so, it fences this process or takes a higher incarnation.
 func (w *Witness) outversioned(now clock.Instant) bool {
 	var newest manifest.Version
 	w.cfg.View.Read(func(v *view.State) { newest = entry(v, w.cfg.Self).Newest })

@@ -11,10 +11,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// No disk can show that its whole machine was not rolled back, so after every start a witness abstains.
-// If an owner is not there to answer it, the witness merges what a read quorum of the others hold.
+// A witness cannot tell from its own disk whether its whole machine was rolled back, so after every start it abstains.
+// Normally each ward then brings it up to date. If a ward is silent, the witness merges instead: it sends an inquiry to
+// the ward's other witnesses, and keeps the highest stamps and manifest in the testimonies of a read quorum.
 
-// mergeWait is how long a witness waits first. By then every quorum that counted its last process is complete or void.
+// mergeWait is how long after its start a witness waits before it merges. By then every quorum that counted a reply of
+// its previous process has either completed or expired.
 const mergeWait = quorumTime + time.Second
 
 // merge is a witness's progress in merging one ward.
@@ -25,6 +27,7 @@ type merge struct {
 	hint      []wire.NodeID // the witnesses that an inquiry named, while this one knows of no pledge
 }
 
+// testified records that a witness has answered an inquiry.
 type testified struct {
 	witness wire.NodeID
 	blank   bool // it knows of no pledge
@@ -48,8 +51,8 @@ func (w *Witness) mergeSets(d *ward, member *roster.Member) [][]wire.NodeID {
 	return [][]wire.NodeID{First(w.roster.At(max(member.Admitted, member.WitnessReset)), d.Owner)}
 }
 
-// counts reports whether a witness has testified. One that knows of no pledge, though one was
-// made, has lost its disk or has been away all along, and must merge first.
+// counts reports whether a witness has given a testimony that counts toward the merge. A blank one does not if the ward
+// is known to have pledged: that witness has lost its disk or has been away all along, and must itself merge first.
 func (d *ward) counts(witness wire.NodeID) bool {
 	pledged := d.Stamps[header].exists()
 	return slices.ContainsFunc(d.testified, func(t testified) bool { return t.witness == witness && (!t.blank || !pledged) })
@@ -73,7 +76,8 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 	return d.askedAt + d.wait
 }
 
-// hearInquiry answers from the disk, even while this node abstains: otherwise a common restart would never end.
+// hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
+// witnesses that restarted together would wait for each other for ever.
 func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
 	owner, member := w.roster.ByID(m.about)
 	if !member || m.about == w.cfg.Self {
@@ -98,7 +102,8 @@ func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
 	w.wardship.replies = append(w.wardship.replies, reply{from, answer})
 }
 
-// hearTestimony takes in whatever the owner has signed, and ends the merge if that was the last word that it needed.
+// hearTestimony keeps any higher stamps and manifest that the owner has signed, and ends the merge once enough
+// witnesses have testified.
 func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	i := w.findWard(m.about)
 	owner, member := w.roster.ByID(m.about)
@@ -126,7 +131,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 			return // the next inquiry says again what is held
 		}
 	}
-	// A witness with another roster may know of a reset, after which its word no longer counts.
+	// A witness with another roster may know of a reset that has replaced it, so its testimony does not count.
 	if m.doubt || !w.roster.Includes(m.roster) {
 		return
 	}

@@ -109,22 +109,23 @@ func readStamp(r *wire.Reader) stamp {
 type messageKind uint8
 
 const (
-	tell      messageKind = iota // owner to witness: store these, and echo. With no stamps it polls any member.
-	report                       // a tell that is echoed only to fence its sender
-	echo                         // witness to owner: what it holds
+	tell      messageKind = iota // owner to witness: store these stamps, and echo. With no stamps it polls any member.
+	report                       // a tell that is echoed only if its claim is not the one stored, so that the sender stops
+	echo                         // witness to owner: the stamps that it holds
 	addendum                     // owner to witness: sync this manifest and this progress
-	receipt                      // witness to owner: it has, or the delta did not fit
+	receipt                      // witness to owner: the addendum is synced, or its delta could not be applied
 	inquiry                      // witness to witness: what do you hold of this owner?
-	testimony                    // the answer
+	testimony                    // the answer to an inquiry
 )
 
+// message is any message of this package. Each kind uses only some of the fields.
 type message struct {
 	kind   messageKind
 	stamps [slots]stamp
 	// nonce names the witness's process. A tell that repeats it was made after that
 	// process started, so its header is at least as high as any that the witness forgot.
 	nonce uint64
-	// asker names the owner's process. An echo that repeats it was made after that process started.
+	// asker names the process that made a request. A reply that repeats it was made after that process started.
 	asker uint64
 
 	// sent is when the owner made a request, by its own clock, and round numbers an addendum. The reply repeats both.

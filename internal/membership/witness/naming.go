@@ -13,8 +13,8 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A pledge may name the archive's mirror. Planners ask a mirror only while beats vouch for a pledge that names it, so
-// every write must reach the named mirror until a later pledge has dropped it, and dropWait has passed.
+// A pledge may name the archive's mirror. Planners ask a mirror only while a pledge that names it is vouched for. So
+// every write must reach the named mirror until a later pledge has dropped the name, and dropWait has passed.
 const (
 	// dropWait outlasts a planner's lease on the earlier pledge, and then the longest search.
 	dropWait = manifest.Lease + ask.MaxDeadline + time.Second
@@ -63,7 +63,8 @@ func (w *Witness) drop(name pledge.MirrorName) {
 	s.Dropped, w.dirty, w.dropEnds = name, true, 0
 }
 
-// stepDrop waits out a drop. The wait begins once the committed pledge has been shown, and again after each start.
+// stepDrop clears state.Dropped once dropWait has passed. The wait begins when the committed pledge is in the node's
+// manifest, and begins again after each start.
 func (w *Witness) stepDrop(now clock.Instant) {
 	switch s := &w.state; {
 	case s.Dropped == 0:
@@ -81,7 +82,8 @@ func (w *Witness) stepDrop(now clock.Instant) {
 	}
 }
 
-// judgeMirror adds to a status what follows from the mirrors in use, and returns the error for a write.
+// judgeMirror fills in the mirror's fields of a status, and returns the error for a write: refusal, or else ErrDropping
+// while planners may be asking a mirror other than the one in the settings.
 func (w *Witness) judgeMirror(s *Status, refusal error) error {
 	own := pledge.NameOf(w.cfg.Mirror)
 	s.MirrorDue = w.mayName() && w.state.Own.p.Mirror != own

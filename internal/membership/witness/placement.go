@@ -11,14 +11,15 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A node's witnesses bear two being off. So no machine and no site should have more than two
-// of them: otherwise its loss leaves the node unable to write, or spoiling every search.
+// Quorums can still be reached with two of a node's witnesses off. So no machine and no site should have more than two
+// of them: otherwise its loss leaves the node unable to write, or makes every search need the node while it is silent.
 // A site with most of the members is exempt, since no search is complete without it anyway.
 
 const (
 	// near is the round trip below which two members are in one site.
 	near = 15 * time.Millisecond
-	// A node chooses among so many members, which bounds how many can choose one that has a site to itself.
+	// shortlist is how many members a node considers as new witnesses. Without a bound, every node would choose a
+	// member that is alone in its site.
 	shortlist = 48
 	// respreadAfter is how long a better choice must last before the node makes it, since members learn their
 	// sites at different times. Load blurs round trips, so the wait doubles with each such change, up to mostRespreads times.
@@ -31,13 +32,13 @@ const (
 // placer is what a node remembers in order to place its witnesses.
 type placer struct {
 	site       pledge.Site
-	farWatches int           // in a row
+	farWatches int           // watches in a row that found the node far from its site
 	spreadAt   time.Duration // when the witnesses were last found to be spread as well as they could be
-	respreads  int
+	respreads  int           // changes made for a better spread, up to mostRespreads
 }
 
-// findSite names the node's site after the first member that is near and up, which may be itself.
-// It keeps the name that it has while it has yet to measure an earlier member.
+// findSite names the node's site after the first member in the roster that is near and up, which may be the node
+// itself. The name stays as it is while the round trip to an earlier member is still unmeasured.
 func (w *Witness) findSite() {
 	for i := range w.roster.Members {
 		id := w.roster.Members[i].ID
@@ -92,8 +93,8 @@ func centre(v *view.State) pledge.Site {
 	return 0
 }
 
-// overlap returns how much worse a set of witnesses is spread for having p too.
-// A third on one machine or in one site counts most, and then a second on the owner's machine.
+// overlap returns the cost of adding p to the witnesses chosen so far. A third witness on one machine or in one site
+// costs most, as does an unknown site. A second on home, the owner's machine, costs a little.
 func overlap(chosen []place, p place, home string) (cost int) {
 	var onMachine, inSite int
 	for _, other := range chosen {
@@ -133,8 +134,9 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 	return ids, cost
 }
 
-// chooseSuccessors gives the places that kept leaves free to members that are fresh, and replaces witnesses that
-// overlap. A silent witness stays if there is no other.
+// chooseSuccessors sets w.successors if the witnesses should change. kept holds the present ones that have not been
+// silent for too long. Fresh members fill the other places, and replace kept witnesses where that spreads them better.
+// A silent witness stays if no other member is available.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
 	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {

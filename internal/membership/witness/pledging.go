@@ -12,32 +12,38 @@ import (
 )
 
 const (
-	// Each write that enlarges the area runs up a debt of time. A node that owes more than
-	// mostDebt is being loaded.
+	// The debt measures how fast the area is growing. Each write that enlarges the area adds growthDebt, plus
+	// recordDebt for each record, and the debt falls as time passes. Above mostDebt the node is taken to be under a
+	// bulk load.
 	growthDebt = 400 * time.Millisecond
 	recordDebt = 5 * time.Millisecond
 	mostDebt   = 3 * time.Second
-	// A load goes on widening the area while that is cheap. Each pledge draws on an allowance of
-	// time: growthDebt for a bulk write, smallCost for another, and at least waitCost times as long as
-	// it took. With none left the node pledges anything, and narrows once the debt has run out.
-	// So beyond a burst it makes 1/growthDebt pledges a second, and a load waits for a small part of its time.
+	// The allowance is a budget of time, refilled as time passes, for pledges that writes wait for. Each costs
+	// growthDebt after a write of bulkRecords or more and smallCost after another, but at least waitCost times as long
+	// as it took. If a load uses it up, the node pledges anything, and narrows again once the debt is zero. So beyond a
+	// burst a load causes at most one pledge per growthDebt, and spends only a small part of its time waiting.
 	allowance   = 12 * time.Second
 	smallCost   = 3 * growthDebt
 	waitCost    = 8
 	bulkRecords = 64
 )
 
-// pledger decides on the node's next pledge.
+// pledger is the state from which the node's next pledge is decided.
+//
+// A pledge changes in two steps. propose makes it pending: it is saved and its header is sent, and writes must then fit
+// both it and the committed pledge. commit makes it the committed one, once a write quorum of the old witnesses and one
+// of the new have stored that header. At most one pledge is pending.
 type pledger struct {
 	successors *[]wire.NodeID // the witnesses to name next, if they are to change
-	calmAt     time.Duration  // when the debt runs out
-	loading    bool
-	paidUntil  time.Duration // when the allowance is whole again
-	proposedAt time.Duration // of a pending pledge that a write waits for, or else 0
-	// forGood keeps the pledge at anything. A folder that may write unchecked could come back at
-	// any time, cut off, and nothing would tell it of a narrower pledge.
+	calmAt     time.Duration  // when the debt reaches zero
+	loading    bool           // the last write that enlarged the area took the debt above mostDebt
+	paidUntil  time.Duration  // when the allowance is full again
+	proposedAt time.Duration  // of a pending pledge that a write waits for, or else 0
+	// forGood keeps the pledge at anything for the life of the key. Under that setting a node writes without waiting
+	// for its check. An old copy of its folder could do so at any time, out of reach, and would never hear of a
+	// narrower pledge.
 	forGood  bool
-	wishedAt time.Duration // when the node first wished for a pledge that no write is waiting for
+	wishedAt time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
 	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
 	removed  uint64        // the store's count of removals at the last scan
 }
@@ -65,6 +71,7 @@ func (w *Witness) tag(p *pledge.Pledge) uint64 {
 	return tag
 }
 
+// forGood reports whether a header says that its owner pledges anything for good; see tag.
 func (s stamp) forGood() bool { return s.Tag != 0 && s.Tag&1 == 0 }
 
 func (w *Witness) newestPledge() *pledge.Pledge {
@@ -74,6 +81,7 @@ func (w *Witness) newestPledge() *pledge.Pledge {
 	return w.state.Own.p
 }
 
+// trusted reports whether the committed pledge's content is known and covers the records; see state.TrustedFrom.
 func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.TrustedFrom }
 
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
@@ -118,8 +126,9 @@ func (w *Witness) pay(now clock.Instant) {
 	w.paidUntil, w.proposedAt = min(max(w.paidUntil, now.Mono)+cost, now.Mono+allowance+mostDebt), 0
 }
 
-// released reports whether nobody can go on judging by the committed pledge. If most of its witnesses were
-// removed, they may still be vouching for it, to a planner that has not heard or to an old copy of this node.
+// released reports whether the committed pledge may be replaced: half of its witnesses have stored the new header, or
+// enough members store the current roster. The second case is for when most of them were removed. They may still be
+// vouching for the old pledge, to a planner or an old copy of this node that has an earlier roster.
 func (w *Witness) released(now clock.Instant, stored func(*contact) bool) bool {
 	witnesses := w.state.Own.p.Witnesses
 	agreed, _ := w.tally(witnesses, stored)
@@ -208,8 +217,8 @@ func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) p
 	return pledge.Area
 }
 
-// reachable reports whether a write quorum has echoed since the wish for a new pledge arose.
-// A pending pledge binds at once, so a node that is cut off must not narrow.
+// reachable reports whether a write quorum has echoed since wishedAt. The first call sets that time and pokes the
+// witnesses. A pending pledge restricts writes at once, so a node that is cut off must not propose a narrower one.
 func (w *Witness) reachable(now clock.Instant) bool {
 	if w.wishedAt == 0 {
 		w.wishedAt = now.Mono + 1

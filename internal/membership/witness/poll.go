@@ -13,7 +13,7 @@ import (
 
 const (
 	pollEvery = 500 * time.Millisecond
-	// pollDials is how many members a round asks whatever their link, since each may cost a handshake.
+	// pollDials is the most members without a link that one poll asks, since each may cost a handshake.
 	pollDials = 8
 	// announceWait outlasts every beat by which a planner can have confirmed an earlier roster.
 	announceWait = manifest.Lease + time.Second
@@ -36,10 +36,12 @@ func (p *poller) shows(id wire.NodeID) uint64 {
 	return p.rosters[id]
 }
 
-// showed returns the number of that roster, or 0 if it is later than this node's or across a fork.
+// showed returns the number of the latest roster that a member has echoed, or 0 if that is later than this node's or
+// across a fork.
 func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id)) }
 
-// noteRoster keeps the later of two rosters. One across a fork gives way to any, since new stewards can drop it.
+// noteRoster records the roster that a member has echoed, if it is later than the one recorded. A recorded roster that
+// is across a fork is always replaced, since new stewards can drop it.
 func (w *Witness) noteRoster(id wire.NodeID, version uint64) {
 	w.rosters = append(w.rosters, make([]uint64, max(int(id)+1-len(w.rosters), 0))...)
 	if version > w.rosters[id] || w.roster.Rivals(w.rosters[id]) {
@@ -73,7 +75,7 @@ func (w *Witness) poll(now clock.Instant, oldest uint64, count, dials int) {
 	w.dueBy(w.nextPoll)
 }
 
-// question asks a member for an echo. A witness gets it with its next tell.
+// question asks a member for an echo. If the member is one of this node's witnesses, the next tell does the asking.
 func (w *Witness) question(id wire.NodeID) {
 	if c := w.contact(id); c != nil {
 		c.poked = true
@@ -82,11 +84,11 @@ func (w *Witness) question(id wire.NodeID) {
 	w.cfg.Net.Send(id, wire.Witness, (&message{kind: tell, asker: w.wardship.nonce}).encode())
 }
 
-// stored reports whether so many members have moved on that no roster before n can be trusted: by a
-// planner, or by an old copy of this node's folder. Until then it polls the members.
+// stored reports whether so many members store roster n or a later one that no earlier roster can pass for current, to
+// a planner or to an old copy of this node's folder. Until then it polls the members.
 //
-// A member that publishes a pledge has seen to the planners of the rosters before its own
-// admission, so those of long ago, whose members may be mostly gone, are not counted again.
+// A member publishes a pledge only after it has established the same for the roster that admitted it. So rosters before
+// that one, whose members may be mostly gone, are not counted again.
 func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 	first := w.state.Settled
 	w.cfg.View.Read(func(v *view.State) {
@@ -112,8 +114,9 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.showed(m.ID), m.Admitted)
 }
 
-// announced reports, once the node's admission is stored, whether every member either has it or doubts its own
-// roster. Only then may the node write: a member that is sure of an earlier roster calls its records absent.
+// announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
+// first call, after which the others doubt their own. Only then may the node write: a member that takes an earlier
+// roster for current would call a search complete without this node's records.
 func (w *Witness) announced(now clock.Instant) bool {
 	admitted, lagging := w.self().Admitted, false
 	if w.announcedAt == 0 {

@@ -26,33 +26,36 @@ const (
 	askOthersAfter = 10 * time.Second
 )
 
+// phase is how far the owner has come with its check, which finds out whether its disk holds every acknowledged write
+// and its newest pledge. A process starts in checking, and goes to checked when enough members and witnesses have
+// answered. recheck takes it back. Either can lead to lost or fenced, which last until the process ends.
 type phase uint8
 
 const (
-	checking phase = iota // whether the disk is current
+	checking phase = iota // not yet known whether the disk is current
 	checked
 	lost   // the disk lacks acknowledged writes
 	fenced // a newer process has this key
 )
 
-// owner is the node's side as the subject of its witnesses.
+// owner is the node's state as an owner, which lasts for one process. Witness.mu guards it.
 type owner struct {
 	phase phase
 	reservation
 	accepting      bool // the operator has accepted a loss
-	gaps           bool // of more than the latest writes
+	gaps           bool // that loss includes earlier writes, and not only the latest
 	loss           Loss
-	ranBefore      bool // set only by Open
-	vetted         bool // this process has passed a check, and so knows what its key has pledged
-	vettedByOthers bool // it was not the only member then, so meeting new members casts no doubt on that
-	trustsUnbound  bool // see vet
-	claim          stamp
+	ranBefore      bool  // set only by Open
+	vetted         bool  // this process has passed a check, and so knows what its key has pledged
+	vettedByOthers bool  // it passed one while there were other members, so Doubt does not clear vetted
+	trustsUnbound  bool  // see vet
+	claim          stamp // this process's
 	header         stamp // of the newest pledge, once this process may tell it
 	newest         stamp // the highest header signed by any process, as far as is known
 	contacts       []*contact
 
 	checkingSince time.Duration
-	vouched       bool          // the operator has given their word for this check
+	vouched       bool          // the operator has waived this check; see Vouch
 	nextVouch     time.Duration // when to look for the operator's word again
 	stragglersBy  time.Duration // zero until a quorum has answered
 
@@ -100,6 +103,7 @@ func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.recheck(now)
 }
 
+// recheck starts the check again, unless the phase is lost or fenced.
 func (w *Witness) recheck(now clock.Instant) {
 	if w.phase <= checked {
 		w.phase, w.header, w.checkingSince, w.stragglersBy, w.vouched = checking, stamp{}, now.Mono, 0, false
@@ -109,7 +113,8 @@ func (w *Witness) recheck(now clock.Instant) {
 	}
 }
 
-// expect stops the node unless its disk holds the write at p.
+// expect sets the phase to lost if the disk lacks the write at p. If the operator has accepted a loss, it only records
+// the write as lost.
 func (w *Witness) expect(p position) {
 	switch {
 	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
@@ -136,8 +141,8 @@ func (w *Witness) isNews(slot int, s stamp) bool {
 	return s.outranks(w.newest) || s.forGood() && !w.forGood
 }
 
-// vet reports whether this node signed whatever is news in an echo. A stamp that names no alliance may be from
-// another, so it is taken out, unless the disk too is from before stamps named one.
+// vet reports whether this node signed every stamp in an echo that is news. A stamp that names no alliance may be from
+// another alliance, so it is removed from m, unless the disk too is from before stamps named one.
 func (w *Witness) vet(m *message) bool {
 	for slot, s := range m.stamps {
 		switch {
@@ -151,7 +156,8 @@ func (w *Witness) vet(m *message) bool {
 	return true
 }
 
-// hearEcho learns from a witness. What is news is acted on in any phase, since a slow witness may know most.
+// hearEcho compares the stamps that a member holds with the node's own state. It acts on them even after the check has
+// passed, since a slow witness may be the only one that knows of a write.
 func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if w.phase > checked {
 		return
@@ -170,7 +176,8 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	w.forGood = w.forGood || h.forGood()
 	if w.isNews(claim, rival) {
-		// A claim that came after ours is a live rival's. Any other may be a dead process's.
+		// If this witness had stored our claim, a higher one is from a process that started after ours. Any other may
+		// be from a process that has ended, so we outrank it.
 		if c != nil && c.claimed && rival.Major > w.incarnation {
 			w.fence(rival.Major)
 			return
@@ -183,10 +190,10 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if h.outranks(w.newest) {
 		w.adopt(now, h)
 	}
-	if c == nil && m.asker == 0 && w.header.exists() { // it has missed that it was replaced
+	if c == nil && m.asker == 0 && w.header.exists() { // a former witness that does not know that it was replaced
 		w.cfg.Net.Send(from, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
-	// A witness with another roster may know of a reset, after which its word no longer counts.
+	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
 		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {
 			c.wait = 0
@@ -198,8 +205,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 }
 
-// adopt takes up a pledge that the disk has forgotten. It may have been committed, so
-// it is finished unchanged; as its content is unknown, another then replaces it.
+// adopt takes a header that outranks every one that this process knows. If the disk lacks its pledge, that becomes the
+// pending one, under the same number and witnesses, since an earlier process may have committed it. A header does not
+// hold a pledge's content, so this pledge is not trusted, and another then replaces it.
 func (w *Witness) adopt(now clock.Instant, h stamp) {
 	s := &w.state
 	if h.Major >= pledge.First(w.self().WitnessReset+1) {
@@ -219,14 +227,15 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	w.recheck(now)
 }
 
-// answered reports whether enough witnesses have spoken: a read quorum that trust their own memory, or else all.
+// answered reports whether enough witnesses have lately echoed the claim: a read quorum that are sure, or else all that
+// are still members.
 func (w *Witness) answered(now clock.Instant, witnesses []wire.NodeID) bool {
 	heard, members := w.tally(witnesses, func(c *contact) bool { return c.lately(now) })
 	return heard == members || w.quorum(pledge.ReadQuorum, witnesses, func(c *contact) bool { return c.lately(now) && w.sure(c) })
 }
 
-// sure reports whether a witness that has spoken has no reason to doubt its memory. One
-// that knows of no pledge, though one was made, has lost its disk or has been away all along.
+// sure reports whether a witness's last echo gives no sign that it has forgotten something. The signs are its doubt
+// flag, and holding no header though the node has made a pledge: it has then lost its disk or has been away all along.
 func (w *Witness) sure(c *contact) bool {
 	blank := !c.last.stamps[header].exists() && w.state.Own.p.Number > pledge.First(w.self().WitnessReset)
 	return !c.last.doubt && !blank
@@ -257,7 +266,8 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	switch own := w.state.Own.p; {
 	case w.vouched:
-		// Witnesses that have no claim may list the node as one that never started, so no word makes up for them at first.
+		// Witnesses that hold no claim may list the node as never started. So under its first pledge a write quorum
+		// must store the claim, even if the operator has vouched.
 		started := own.Number > 0 || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
@@ -292,6 +302,8 @@ func (w *Witness) orphaned() bool {
 	return !w.jointly(func(ids []wire.NodeID) bool { return 2*w.remaining(ids) >= len(ids) })
 }
 
+// awaitStragglers reports whether to keep waiting for witnesses that may be up and have not echoed the claim; see
+// stragglerWait.
 func (w *Witness) awaitStragglers(now clock.Instant) bool {
 	if w.stragglersBy == 0 {
 		w.stragglersBy = now.Mono + stragglerWait
@@ -316,7 +328,8 @@ func (w *Witness) begun() bool {
 	return len(l) > 0 && l[len(l)-1].Incarnation == w.incarnation
 }
 
-// begin adds that era, once the writes of the one before have ended.
+// begin adds this incarnation's era to the lineage. It first closes the gate, and does nothing more until the admitted
+// writes have ended.
 func (w *Witness) begin(now clock.Instant) {
 	if !w.gate.refuse(ErrRecovering) {
 		w.dueBy(now.Mono + 10*time.Millisecond)

@@ -14,7 +14,8 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// MirrorTime is how soon after its mirror a write quorum of witnesses must store a write. Otherwise the mirror is asked again.
+// MirrorTime is the longest allowed from the mirror's storing a write to a write quorum of witnesses' storing it. After
+// that the mirror is asked again.
 const MirrorTime = quorumTime
 
 // Replica is what a mirror knows from its copy of the node's state file.
@@ -33,15 +34,19 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 	return r, err
 }
 
-// Holds reports whether a mirror whose store has reached some batch holds the write that was acknowledged with this incarnation and sequence.
+// Holds reports whether a mirror whose store is at sequence reached holds the write that was acknowledged with this
+// incarnation and seq.
 func (r *Replica) Holds(incarnation, seq, reached uint64) bool {
 	_, end, ok := r.lineage.find(incarnation, reached)
 	return ok && seq <= end
 }
 
-// Inquirer checks a mirror's disk while its node is away. Under the pledge manifest, a write quorum of witnesses stored each
-// acknowledged write within MirrorTime of the mirror. So after mergeWait, a read quorum of them know of every one that
-// an earlier process of the mirror had. It is safe for concurrent use.
+// Inquirer checks that a mirror's disk is current while its node is away, by asking the node's witnesses for its last
+// write.
+//
+// Under the pledge manifest, a write quorum of witnesses stored each acknowledged write within MirrorTime of the
+// mirror. So mergeWait after the mirror starts, any read quorum knows of every such write that an earlier process of
+// the mirror had. An Inquirer is safe for concurrent use.
 type Inquirer struct {
 	net      wire.Net
 	name     pledge.MirrorName
@@ -56,7 +61,7 @@ type Inquirer struct {
 	owner   wire.NodeID
 	replica *Replica
 	reached uint64
-	heard   []wire.NodeID
+	heard   []wire.NodeID // the witnesses that have answered the latest inquiry
 	// agreed counts those of them that know of nothing that the disk lacks, and ahead those that know of a later write.
 	agreed, ahead int
 }
@@ -73,10 +78,11 @@ func (q *Inquirer) Passed() *pledge.Pledge { return q.passed.Load() }
 // current learns so that it has been dropped, or that a copy of its folder has taken its place.
 func (q *Inquirer) Outdated() bool { return q.outdated.Load() }
 
-// InStep says that the node vouches for the disk.
+// InStep clears Outdated. It is called when the node itself has confirmed that the mirror's disk is current.
 func (q *Inquirer) InStep() { q.outdated.Store(false) }
 
-// Tick asks the witnesses if that is due, and returns the time until it is again. The store has reached some batch.
+// Tick asks the witnesses if that is due, and returns the time until it is due again. reached is the sequence of the
+// mirror's store.
 func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, reached uint64) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()

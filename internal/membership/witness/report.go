@@ -13,7 +13,7 @@ type reporter struct {
 	mu      sync.Mutex
 	era     era
 	written position
-	signed  stamp // of written, or none if that has moved
+	signed  stamp // the progress stamp of written, or none until it is next needed
 
 	claim stamp
 	to    []wire.NodeID
@@ -80,7 +80,8 @@ func (r *reporter) begin(e era, written position) {
 	r.era, r.written, r.signed, r.to = e, written, stamp{}, r.to[:0]
 }
 
-// address sends reports to those of the contacts that have had their say about the disk.
+// address sets where reports go: to the contacts that have echoed the claim. A report to another would overwrite the
+// progress stamp by which the disk is checked.
 func (r *reporter) address(claim stamp, contacts []*contact, members int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -20,10 +20,12 @@ const (
 	minRoundGap = 5 * time.Millisecond
 )
 
-// rounds has witnesses store addenda, so that writes can be acknowledged. A round is one signed
-// addendum, and covers every write that was durable when it began. It goes to the quickest write
-// quorum, and to the other witnesses if one of those is overdue. The writes that wait drive it
-// through their tickets, so it needs no timer of its own. Its lock is never held over the disk.
+// rounds has witnesses store addenda, so that writes can be acknowledged. A round is one signed addendum, and covers
+// every write that was durable when it began. It goes to the quickest write quorum, and to other witnesses if one of
+// those is overdue. It is complete once a write quorum of each set has stored it or a later round, within quorumTime.
+//
+// A write takes a ticket for the next round (join). The waiting writers begin and send rounds (Ticket.Step), so rounds
+// needs no timer. Receipts complete rounds and end their tickets (hear). Its lock is never held over disk I/O.
 type rounds struct {
 	w *Witness
 
@@ -33,7 +35,7 @@ type rounds struct {
 	holders []*holder
 	claim   stamp // none while the node may not write
 
-	round    uint64 // the number of the latest, whose content follows
+	round    uint64 // the number of the latest round, which the next three fields describe
 	manifest *manifest.Manifest
 	progress stamp
 	beganAt  time.Duration
@@ -112,8 +114,8 @@ func (r *rounds) begin(now clock.Instant) error {
 	return nil
 }
 
-// press sends the latest round to so many of a set that a write quorum can be expected
-// to store it, and returns when one of them will be overdue.
+// press sends the latest round to enough witnesses of a set that a write quorum can be expected to store it, quickest
+// first. It returns when to call it again, at the latest when one of them will be overdue.
 func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration) {
 	var buf [pledge.MaxWitnesses]*holder
 	due, short, spare := now.Mono+retryFirst, pledge.WriteQuorum(len(set)), buf[:0]
@@ -175,7 +177,7 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	r.settle(now, m.round)
 }
 
-// prompt has press or tend look at the holders again.
+// prompt wakes the oldest ticket and asks for a Tick, so that press or tend sends whatever is now due.
 func (r *rounds) prompt() {
 	if len(r.tickets) > 0 {
 		r.tickets[0].wake()
@@ -224,7 +226,8 @@ func (r *rounds) finish(last uint64, err error) {
 	})
 }
 
-// address says whose word a write needs, and which of them have stored the claim. With no claim, no write gets it.
+// address sets the claim and the sets of witnesses that writes need, and keeps a holder for each contact that has
+// echoed the claim. If the claim has changed, waiting writes fail. If there are no sets any more, they succeed.
 func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, contacts []*contact) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

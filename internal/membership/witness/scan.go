@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// considerScan calls for a scan of all footprints if the area is unknown, or if so
-// many records were removed that it may have shrunk.
+// considerScan requests a scan of all footprints, which Maintain runs, if the area is unknown or so many records were
+// removed that it may have shrunk.
 func (w *Witness) considerScan() {
 	if w.cfg.Setting != pledge.Area {
 		return
@@ -48,7 +48,8 @@ func (w *Witness) Maintain() error {
 	if err != nil {
 		return fmt.Errorf("scan footprints for the pledge: %w", err)
 	}
-	// A small gain is not worth a pledge, nor the padding that roaming has earned.
+	// Keep the old sketch unless it is much too large: a new one costs a pledge, and loses the room added for a moving
+	// archive.
 	if !g.whole || g.sketch.Overstates(&found) {
 		g.sketch, g.shrunk, g.whole = found, g.whole, true
 		w.cfg.Wake()

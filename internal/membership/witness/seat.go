@@ -13,7 +13,8 @@ import (
 
 func (w *Witness) publicKey() ed25519.PublicKey { return w.cfg.Key.Public().(ed25519.PublicKey) }
 
-// takeSeat forgets the pledges and wards of a state that was saved under another key or charter. The lineage stays.
+// takeSeat sets state.Seat, the digest of the alliance and the node's key. If the state was saved under another, it
+// forgets the pledges and wards. The lineage stays.
 func (w *Witness) takeSeat() {
 	s, alliance := &w.state, w.roster.Alliance()
 	seat := sha256.Sum256(slices.Concat(alliance[:], w.publicKey()))

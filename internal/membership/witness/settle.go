@@ -8,9 +8,10 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-// Settling says what a node that has just started is still doing so that no silent member, itself
-// included, spoils more searches than it must, or returns "". Nothing that is promised rests
-// on it, so it ends after a few seconds in any case. Until then an operator should stop no other node.
+// Settling describes what a node that has just started is still doing, or returns "" once it is done: having its
+// witnesses store its pledge, or merging its silent wards. Until then, stopping another node could leave more searches
+// incomplete than necessary, so an operator should wait. Correctness does not depend on it, so once the check has
+// passed it lasts a few seconds at most.
 func (w *Witness) Settling() string { return *w.settling.Load() }
 
 func (w *Witness) noteSettling(now clock.Instant) {

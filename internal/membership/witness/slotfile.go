@@ -19,8 +19,8 @@ const (
 	slotSum    = slotSize - 8
 )
 
-// slotFile holds small values that change too often to sync. A value outlives
-// its process as soon as it is put, and a power loss after the next sync.
+// slotFile holds small values that change too often to sync each time, in fixed slots with a checksum each. A value
+// survives the end of its process as soon as it is put, and survives a power loss once sync has run.
 type slotFile struct {
 	file     vfs.File
 	unsynced atomic.Bool

@@ -21,7 +21,7 @@ func entry(v *view.State, id wire.NodeID) *view.Entry {
 	return &v.Entries[id]
 }
 
-// Pledges says by which pledges one view may judge silent nodes at one moment.
+// Pledges tells a planner by which pledge it may judge each silent node, given one view at one moment.
 type Pledges struct {
 	view *view.State
 	now  clock.Instant
@@ -30,8 +30,8 @@ type Pledges struct {
 	currentAt clock.Instant
 }
 
-// ReadPledges passes over the view once, and is valid while that is held. A view whose roster may
-// be old gives no pledge: a later roster may have reset or removed the witnesses that it counts on.
+// ReadPledges checks whether the view's roster is current. The result is valid only while the caller holds the view. If
+// the roster may be old it gives no pledge, since a later roster may have reset or removed the witnesses.
 func ReadPledges(v *view.State, now clock.Instant) Pledges {
 	ps := Pledges{view: v, now: now, currentAt: now}
 	need := roster.Half(len(v.Roster.Members))
@@ -80,7 +80,8 @@ func (ps Pledges) NeverStarted(id wire.NodeID) (asOf clock.Instant, ok bool) {
 	return ps.vouched(member, firstOf(ps.view, member), func(h pledge.Held) bool { return h.Listed && h.Edition.Version == 0 })
 }
 
-// vouched reports whether a read quorum of fresh witnesses agree about a member, and since when they all have.
+// vouched reports whether a read quorum of fresh witnesses publish something about a member that satisfies agrees. asOf
+// is the oldest of the beats on which that rests.
 func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
 	v, now := ps.view, ps.now
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)

@@ -22,7 +22,8 @@ type Status struct {
 	// Notice says where the node does not follow its settings.
 	Notice string
 	Loss   Loss
-	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it once it is level.
+	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it
+	// once it has every write.
 	MirrorNamed, MirrorDue bool
 }
 
@@ -108,6 +109,8 @@ func (w *Witness) witnessing() [][]wire.NodeID {
 	return sets
 }
 
+// showStanding gives the publisher this package's part of the manifest, if that has changed: the node's pledge, its
+// site, and what it vouches for as a witness.
 func (w *Witness) showStanding() {
 	next := w.shown.standing
 	if w.wardship.change {
@@ -119,7 +122,8 @@ func (w *Witness) showStanding() {
 	}
 	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
 		w.cfg.Publisher.SetStanding(next)
-		// The witnesses no longer vouch for the pledge before, so this one leaves before the gate lets a write rely on it.
+		// The witnesses no longer vouch for the previous pledge, so the new one is gossiped before the gate lets a
+		// write rely on it.
 		if before := w.shown.standing.Own; before != nil && before != next.Own {
 			w.cfg.Announce()
 		}

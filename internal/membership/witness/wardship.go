@@ -14,8 +14,14 @@ import (
 // heardFile has a slot for each ward, with its ID and progress stamp: these come too often for the state file.
 const heardFile = "witness-heard"
 
-// ward is an owner for which this node is, or once was, a witness. It is kept for
-// good, because an owner with an empty disk follows its headers from its first witnesses.
+// ward is what this node holds about one owner whose witness it is, or once was. The exported fields are saved in the
+// state file, and custody in the addenda log. A stamp or a manifest is replaced only by a higher one.
+//
+// After a start the witness abstains. It vouches for the owner's pledge number once confirmed is set. It may list the
+// owner once current is set too and the owner is silent, and withdraws the listing when it stores a newer header or manifest.
+//
+// A ward is kept after the owner has replaced this witness. An owner with an empty disk knows only its first witnesses,
+// and finds the later ones through the headers that they hold.
 type ward struct {
 	_      struct{} `cbor:",toarray"`
 	Owner  wire.NodeID
@@ -25,11 +31,12 @@ type ward struct {
 
 	custody
 
-	// confirmed is set once the owner has told this process its header, and current once
-	// it has sent it a manifest or said that none is due. A merge sets both. Until then the witness abstains.
+	// confirmed is set once the owner has sent this process its header, and current once the owner has sent it a
+	// manifest or said that its writes need no addenda. A merge sets both.
 	confirmed, current bool
 	merge
-	// heardAt is when the checked owner last spoke, and calledAt when this witness last asked it to.
+	// heardAt is when the owner last sent this process a header or an addendum, and calledAt when mayBeRunning last
+	// asked it to.
 	heardAt, calledAt time.Duration
 	listed            bool
 	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
@@ -42,14 +49,15 @@ func (d *ward) unconfirmed(witness wire.NodeID) bool {
 	return (!d.confirmed || !d.current) && slices.Contains(d.Stamps[header].Witnesses, witness)
 }
 
-// wardship is the node's side as a witness of others.
+// wardship is the node's state as a witness of others, apart from the wards, which are in state.Wards. Witness.mu
+// guards it.
 type wardship struct {
-	nonce uint64
-	heard *slotFile
+	nonce uint64    // names this process in messages; random, and never 0
+	heard *slotFile // the open heardFile
 	log   addendaLog
 	// unlogged says that the log may lack something, and change that what the node vouches for may have changed.
 	unlogged, change bool
-	// These leave once the state and the log are saved.
+	// These are sent by sendReplies, once the state and the log are saved.
 	owed    []request
 	replies []reply
 	relays  []*manifest.Manifest
@@ -138,7 +146,8 @@ func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 	return true
 }
 
-// hearTell stores what an owner says.
+// hearTell handles a tell, a report or an addendum from an owner. It keeps each stamp that outranks the one held, but
+// takes a header or an addendum only from the process with the highest claim.
 func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	owner, member := w.roster.ByID(from)
 	if !member {
@@ -175,7 +184,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		w.wardship.owe(from, m)
 	}
 	if m.kind == addendum {
-		// A process that is old or fenced may run beside the one that vouches for this node.
+		// If this process is lost or fenced, another with its key may be the real witness, so it sends no receipt.
 		if current && w.phase <= checked {
 			w.hearAddendum(now.Mono, d, m)
 		}
@@ -207,7 +216,8 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 	}
 }
 
-// sendReplies must follow the save, and show: whatever is echoed is durable, and no later beat hides it.
+// sendReplies sends the queued echoes, receipts, testimonies and relays. It must be called after save and show, so that
+// whatever a reply confirms is durable, and no later beat of this node vouches for something older.
 func (w *Witness) sendReplies() {
 	for _, due := range w.wardship.owed {
 		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}

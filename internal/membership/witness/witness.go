@@ -1,19 +1,26 @@
-// Package witness keeps a node's promises while it is silent, and across the loss of its disk.
+// Package witness lets other members vouch for what a node may hold while it is silent, and lets a node find out that
+// its disk is an old copy. docs/pledges.md gives the rules as an operator sees them.
 //
-// Each node has up to six witnesses. They store what it signs: which process speaks for it,
-// how far it has written, its newest pledge and, under the pledge manifest, its newest manifest.
+// Every node has two roles. As an owner it has up to six witnesses, which are other members. As a witness it stores
+// signed statements of other owners, which are its wards. Three statements are stamps (message.go): the claim names the
+// one process that may use the owner's key, the progress names its last write, and the header names its newest pledge.
+// Under the pledge manifest a witness also stores the latest addendum, which is the owner's manifest as of its last
+// write.
 //
-// As an owner, a node asks a read quorum of them at every start whether its disk is current
-// (recovery.go). It has a write quorum store each pledge before it relies on it (pledging.go),
-// and an addendum to its manifest before it replies to a write (rounds.go).
+// Every read quorum of an owner's witnesses overlaps every write quorum. The protocol rests on that:
+//   - At each start an owner asks a read quorum whether its disk lacks a write or a pledge. This is the check
+//     (recovery.go).
+//   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
+//     manifest, an addendum before it acknowledges a write (rounds.go).
+//   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
+//     each ward's pledge number and, for a silent ward, the edition of the highest manifest that it holds. The second
+//     is called listing the ward (listing.go).
+//   - A witness that has just started may have an old disk too. So it abstains, which means that it publishes nothing
+//     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
+//   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
+//     (standing.go).
 //
-// As a witness, it stores the same for others (wardship.go, addenda.go). In its own manifest it vouches
-// for their pledge numbers, and for the highest manifest of one that is silent (listing.go). After a
-// start it abstains until the owner, or a read quorum of the other witnesses, has answered it (merge.go).
-//
-// A planner judges a silent node by what a read quorum of its witnesses vouch for (standing.go).
-//
-// The package is a core: it starts no goroutine and reads no clock.
+// The package starts no goroutine and reads no clock: the caller passes in the time and the messages, and calls Tick.
 package witness
 
 import (
@@ -54,10 +61,11 @@ type Config struct {
 	Dialable bool
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
-	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether it has every write, and the next will wait for it.
+	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
+	// so far, and later writes will wait for it.
 	Mirror      ed25519.PublicKey
 	MirrorLevel func() bool
-	// Data lies in the data folder, and Home is the node's folder, which outlives it.
+	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
 	Publisher  Publisher
@@ -67,13 +75,17 @@ type Config struct {
 	// Wake asks for an early Tick, and WakeMaintain for a call of Maintain. Changed
 	// says that the status or the pledge has moved. None of them may block.
 	Wake, WakeMaintain, Changed func()
-	// Announce sends the publisher's newest version on its way.
+	// Announce starts gossiping the publisher's newest version at once.
 	Announce func()
 	// Relay gossips another member's manifest, whose signature has been checked.
 	Relay func(*manifest.Manifest)
 }
 
 // Witness is one node's part in the protocol, as owner and as witness of others.
+//
+// Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
+// only then sends. Writes do not wait for a Tick: they call Admit, then Committed, then Ticket.Step.
+//
 // It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync.
 type Witness struct {
 	cfg      Config
@@ -86,9 +98,9 @@ type Witness struct {
 	rounds   rounds
 	mark     *mark
 	counts   counters
-	doubted  atomic.Bool
-	claimed  atomic.Bool
-	settling atomic.Pointer[string]
+	doubted  atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed  atomic.Bool            // see Claimed
+	settling atomic.Pointer[string] // see Settling
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -173,12 +185,12 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 // dueBy asks for the next Tick no later than at.
 func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
-// save makes durable whatever the next outputs rest on.
+// save writes the mark, the addenda log and the state file, as far as they have changed.
 func (w *Witness) save() error {
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
-	if err := w.saveAddenda(); err != nil { // first, since the state may say that a ward is in doubt no more
+	if err := w.saveAddenda(); err != nil { // first, since the state may clear a ward's Doubt on the strength of the log
 		return err
 	}
 	return w.saveState()
@@ -214,13 +226,13 @@ func (w *Witness) RosterChanged() { w.cfg.Wake() }
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.
 func (w *Witness) Claimed() bool { return w.claimed.Load() }
 
-// Doubt has the next Tick check the disk afresh.
+// Doubt has the next Tick start the check of the disk again.
 func (w *Witness) Doubt() {
 	w.doubted.Store(true)
 	w.cfg.Wake()
 }
 
-// Close syncs what is otherwise synced lazily.
+// Close refuses further writes, syncs the mark and the heard file, and closes the files.
 func (w *Witness) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -231,14 +243,14 @@ func (w *Witness) Close() error {
 // Stats counts what a Witness has done since Open.
 type Stats struct {
 	Pledges  uint64 // committed as owner
-	Replaced uint64 // witnesses dropped for silence or removal
-	Reports  uint64 // rounds that told witnesses the write sequence
+	Replaced uint64 // witnesses replaced, for silence, removal or a better spread
+	Reports  uint64 // reports of the write position, each sent to all witnesses
 	Saves    uint64 // of the state file
 	Forged   uint64 // messages that held a stamp which its owner never signed
 	Rounds   uint64 // addenda that a write quorum has stored
 	Addenda  uint64 // sent, to one witness each
 	Syncs    uint64 // of the log of other members' addenda
-	Merges   uint64 // owners vouched for again on the word of their other witnesses
+	Merges   uint64 // wards brought up to date from their other witnesses
 }
 
 type counters struct{ pledges, replaced, reports, saves, forged, rounds, addenda, syncs, merges atomic.Uint64 }
