@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// asideDocs is the fewest docs whose derived sections Write makes on other cores. One core
-// flushes about 50,000 records a second, which would be the most that a node could take.
+// asideDocs is the fewest docs for which Write builds the derived sections on other goroutines. With one goroutine it
+// writes about 50,000 records a second, which would limit how fast a node can be loaded.
 const asideDocs = 2048
 
 // aside is a derived section that a goroutine of its own is making.
@@ -19,7 +19,7 @@ type aside struct {
 	err     error
 }
 
-// setAside starts a section of records, which become docs in that order.
+// setAside starts building a section on a new goroutine. records[order[doc]] is the record of each doc.
 func setAside(w SectionWriter, records []*record.Record, order []int32) *aside {
 	a := &aside{SectionWriter: w, done: make(chan struct{})}
 	go func() {

@@ -11,16 +11,17 @@ const bitmapPageLeaves = 64
 
 type bitmapPage [bitmapPageLeaves]uint64
 
-// Bitmap is an immutable set of docs; the zero value is empty. Versions share
-// the pages in which they agree, so each snapshot can have its own.
+// Bitmap is an immutable set of docs; the zero value is empty. With makes a new version, which shares the unchanged
+// pages, so each snapshot can have its own. A version also remembers the docs added last, so that a cached count can be
+// corrected for the docs deleted since it was made (see since).
 type Bitmap struct{ *bitmap }
 
 type bitmap struct {
 	pages []*bitmapPage // nil where empty
 	docs  int
 	last  []uint32 // the docs that were added last, in that order
-	// line is shared by versions that each extend the one before, and so share
-	// the array of last. It is the size of the newest.
+	// line identifies a chain of versions, each made by With from the one before, which share the array behind last. It
+	// holds the size of the newest. With on any other version starts a new chain.
 	line *atomic.Int64
 }
 
@@ -41,7 +42,7 @@ func BitmapOf(masks []uint64) Bitmap {
 	return Bitmap{b}
 }
 
-// version names a Bitmap without keeping its pages.
+// version identifies a version of a Bitmap, by its chain and its size, without keeping its pages alive.
 type version struct {
 	line *atomic.Int64
 	docs int

@@ -2,17 +2,16 @@ package index
 
 import "slices"
 
-// Each body is compressed on its own against a phrase book of common words and
-// runs of JSON structure. Reading a winner then costs a few dozen short copies,
-// not a block of its neighbours, and a merge copies bodies as they are.
-// Where records are made by a machine from one pattern, the book also has some
-// whole bodies as passages to copy from.
+// A body is a record's stored JSON. Each is compressed on its own against the segment's phrase book, a dictionary of
+// common words and runs of JSON structure. So reading a hit takes a few dozen short copies and decodes no other body,
+// and a merge copies bodies as they are if it keeps the book. Where records were generated from one template, the book
+// also has some whole bodies, called passages, from which a body can copy long runs.
 //
 //	book:  | slot × phrases | text of the long phrases | passages |
 //	slot:  | text, up to 15 bytes | length u8 |   or   | offset u32 | 0 × 11 | length u8 |
 //
-// Since version 3, a new book starts with blank slots, whose codes stand for facts (facts.go).
-// A coded body is a run of these codes:
+// A book trained for format 3 or later starts with blank slots, whose codes stand for facts (facts.go). A coded body is
+// a run of these codes:
 const (
 	codePair    = 0   // +0..99: two digits
 	codeDigit   = 100 // +0..9: one digit
@@ -32,9 +31,10 @@ const (
 	maxCopied = 1 << 24
 )
 
+// book is a phrase book, in the layout above.
 type book []byte
 
-// factual is for a book that has slots.
+// factual reports whether the book's first codes stand for facts. The book must have at least one slot.
 func (b book) factual() bool { return b[slotBytes-1] == 0 }
 
 func (b book) phrase(i int) []byte {
@@ -91,7 +91,7 @@ func (b book) decode(dst, coded []byte, f *facts) []byte {
 	return dst
 }
 
-// appendCopy continues the body that began at dst[start].
+// appendCopy decodes the operands of a codeCopy and appends the bytes that they name. The body began at dst[start].
 func (b book) appendCopy(dst []byte, start int, coded []byte) (_, rest []byte) {
 	n, coded := uvarint(coded)
 	distance, coded := uvarint(coded)

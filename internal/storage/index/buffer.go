@@ -8,8 +8,8 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Buffer indexes the newest records in memory, until there are enough for a
-// segment. It takes one writer at a time; readers use a View.
+// Buffer indexes the newest records in memory, until there are enough for a segment. Docs are only ever appended, by
+// one writer at a time. Readers use a View, which needs no lock and does not see later docs.
 type Buffer struct {
 	docs View // everything added; only the writer touches it
 
@@ -67,7 +67,7 @@ func comesFirst(order query.Order, a, b *record.Record) bool {
 	return order.Rank(a.Sort) > order.Rank(b.Sort) || a.Sort == b.Sort && a.ID < b.ID
 }
 
-// roomy doubles the room in a full slice. Append's own steps of a quarter would copy each element four times.
+// roomy doubles the capacity of a full slice. Growing by a quarter, as append does, would copy each element four times.
 func roomy[T any](s []T) []T {
 	if len(s) < cap(s) {
 		return s

@@ -30,8 +30,8 @@ type builder struct {
 	derived []SectionWriter // in the order of the list of that name
 }
 
-// newBuilder starts a segment of exactly those records. It borrows the phrase book
-// of like if that will do, and otherwise trains a new one.
+// newBuilder starts a segment, to which exactly these records must then be added. It reuses the phrase book of like if
+// that compresses them well enough, and otherwise trains a new one.
 func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	docs := records.docs
 	if docs > MaxDocs {
@@ -89,7 +89,7 @@ func (b *builder) closeLeaf() {
 	b.ticks, b.spans = appendTicks(b.ticks, b.spans, b.leaves[len(b.ticks)/tickBytes].spans), b.spans[:0]
 }
 
-// startTerms follows the last row.
+// startTerms completes the records section and writes the id filter. It must be called after the last addRow.
 func (b *builder) startTerms() {
 	b.layout.UsualSort = usualSort(b.leaves)
 	b.layout.Groups = b.rows.finish()
@@ -117,7 +117,7 @@ func usualSort(leaves []envelope) record.Time {
 	return ends[len(ends)/2]
 }
 
-// endSection lists what was written since the last section.
+// endSection enters what was written since the last section in the directory, under this name.
 func (b *builder) endSection(name string, version uint64) {
 	e := sectionEntry{name: name, version: version, required: name == recordsSection}
 	if n := len(b.layout.sections); n > 0 {
@@ -127,7 +127,8 @@ func (b *builder) endSection(name string, version uint64) {
 	b.layout.sections = append(b.layout.sections, e)
 }
 
-// finish follows the last term.
+// finish completes the terms section, and writes the derived sections and the footer. It must be called after the last
+// term.
 func (b *builder) finish() error {
 	b.terms.finish(&b.layout.termsHead)
 	b.endSection(termsSection, words.Version)

@@ -53,7 +53,7 @@ func (c *coder) slot(text []byte, n int) *uint16 {
 	}
 }
 
-// mixer spreads the bits of what it multiplies towards the top.
+// mixer is an odd multiplier for hashing: the top bits of a product depend on all bits of the other factor.
 const mixer = 0x9e3779b97f4a7c15
 
 func (c *coder) encode(dst, body []byte, f *facts) []byte {

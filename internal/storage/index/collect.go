@@ -25,7 +25,8 @@ type kept struct {
 	id string
 }
 
-// collector keeps the best matches: a page, and one more to show that more exist.
+// collector keeps the best matches so far: a page of them, and one more to show that more exist. Higher ranks come
+// first, and then lower ids. Once it is full, floor is the rank of its worst match, and only rises.
 type collector struct {
 	parts   []contents
 	archive string
@@ -56,7 +57,7 @@ func (c *collector) id(m *kept) string {
 	return m.id
 }
 
-// tie returns the id of the last match that is kept, if no more can be and it has that rank.
+// tie returns the id of the worst match kept, if the collector is full and that match has this rank.
 func (c *collector) tie(rank int64) (id string, ok bool) {
 	if len(c.best) < c.size || rank != c.best[0].rank {
 		return "", false
@@ -121,7 +122,8 @@ func (c *collector) page(r *Result, f Fetch) {
 	}
 	slices.SortFunc(c.best, func(a, b kept) int { return c.compare(&a, &b) })
 	for _, m := range c.best[:min(len(c.best), c.size-1)] {
-		// The id must outlive the mapping. Should r.text move, the earlier ones keep the old array.
+		// The id is copied, since it must outlive the mapping. If r.text is reallocated, earlier ids keep the old
+		// array.
 		start := len(r.text)
 		r.text = append(r.text, m.id...)
 		r.Hits = append(r.Hits, Hit{Rank: m.rank, ID: wire.Lent(r.text[start:]), Part: int(m.part), Doc: m.doc})

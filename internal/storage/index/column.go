@@ -7,9 +7,10 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// The columns section finds docs by the values of their properties, other than those that record.IsCore names.
-// It is empty if there are none. Otherwise it has a block for each 16,384 docs, so a search reads only
-// the blocks that its other conditions leave open, and a merge holds only a few.
+// The columns section finds docs by the values of their properties, other than those that record.IsCore names. It is
+// empty if there are none. Otherwise it has a block for each 16,384 docs, so a search reads only the blocks that its
+// other conditions leave open, and a merge holds only a few. A block has a column for each property, and a column has
+// an entry for each distinct value.
 //
 //	section: | block ... | end u64 of each block |              a block may be empty
 //	block:   | count u32 | (name's end u32, column's end u64) ... | name ... | column ... |
@@ -17,8 +18,9 @@ import (
 //	restart: | entries' bytes u32 | docs u32 | bitmaps u32 |    what comes before every 16th entry, and the totals
 //	entry:   | shared u8 | length u8 | rest of the value | docs uvarint |
 //
-// Names and entries are in order, and a value shares its first bytes with the one before, but for at a restart.
-// An entry has that many docs, or if 0, a bitmap. So the docs of a range of values lie together.
+// Names and entries are sorted. An entry leaves out the bytes that its value shares with the one before, except at a
+// restart. Its last field says how many of the column's docs are its own; 0 means that it has the next bitmap instead.
+// Docs and bitmaps are in the order of the entries, so those of a range of values lie together.
 const (
 	columnsName, columnsVersion = "columns", property.Version<<8 | 1
 
@@ -129,7 +131,7 @@ type column struct {
 	restarts, entries, docs, bitmaps stretch
 }
 
-// columnSpot is how much of each part of a column comes before some entry.
+// columnSpot is a position in a column: the bytes of entries, the docs and the bitmaps that come before some entry.
 type columnSpot struct{ entry, doc, bitmap uint64 }
 
 func (c *column) restart(group int) columnSpot {
@@ -146,8 +148,8 @@ func (c *column) groupOf(v property.Value) int {
 	})
 }
 
-// each passes on the entries from a group on, with the spots at their two ends, until yield returns false.
-// It returns the spot at which it stopped. A value is valid only during the call.
+// each yields the entries from a group on, with the spots before and after each, until yield returns false. It returns
+// the spot at which it stopped. A value is valid only during the call.
 func (c *column) each(group int, yield func(v property.Value, from, to columnSpot) bool) columnSpot {
 	var value [cutValue]byte
 	at := c.restart(group)
@@ -202,7 +204,7 @@ func (c *column) pick(t *property.Test, sure, unsure *blockMasks) (work int) {
 		return work
 	}
 	for low, high := range t.Ranges() {
-		if t.Like == nil && max(len(low), len(high)) <= cutValue { // such edges fall the same way for a value and its cut
+		if t.Like == nil && max(len(low), len(high)) <= cutValue { // a value and its first cutValue bytes compare alike with such bounds
 			from, to := c.seek(low), c.seek(high)
 			c.gather(from, to, sure)
 			work += 2*restartEvery + int(to.doc-from.doc)/16

@@ -25,9 +25,9 @@ type columnsWriter struct {
 	reader property.Reader
 	adding *blockBuilder // of the block of the last record that had any value
 	last   uint32        // that block
-	added  [][]byte      // by block: what the records gave
+	added  [][]byte      // by block: the encoded values of the records given to Add
 	inputs []inputBlock
-	open   []*blockBuilder // by block: what the inputs have given so far
+	open   []*blockBuilder // by block: the values taken from the merge's inputs so far
 }
 
 // inputBlock is a block of a merge's input.

@@ -8,11 +8,11 @@ import (
 	"tidewater/internal/model/query"
 )
 
-// costlySteps is the work, about a millisecond's, after which a search shares out the parts that it has left.
+// costlySteps is the work, about a millisecond's, after which a search offers its remaining parts to helpers.
 var costlySteps = 32 << 10
 
-// Helper searches one part for a costly search, and reports whether there are more.
-// Any goroutine may call it at any time, or none: the search does what is left.
+// Helper searches one of the remaining parts of a costly search, and reports whether there are more. Any goroutine may
+// call it at any time. None has to: the search itself does the parts that no helper has taken.
 type Helper func() (more bool)
 
 // request is all that defines a search.
@@ -24,7 +24,8 @@ type request struct {
 	stop    func() bool
 }
 
-// crew shares the parts of one search between the searcher that began it and its helpers.
+// crew divides the parts of one search between the searcher that began it and its helpers. Each takes one part at a
+// time from left. A helper adds its results here, and the searcher collects them in gatherHelp.
 type crew struct {
 	request
 	busy sync.WaitGroup // helpers that have a part
@@ -39,7 +40,8 @@ type crew struct {
 	err      error
 }
 
-// shareOut is called, at most once, in the middle of a part.
+// shareOut moves the parts not yet begun to a new crew, and offers its Helper to Result.Share. The poller calls it at
+// most once, in the middle of a part.
 func (s *searcher) shareOut() {
 	if len(s.left) > 0 {
 		s.crew = &crew{request: s.request, left: s.left, floor: s.top.floor, counters: countersOf(s.request.page.Groupings)}
@@ -102,7 +104,8 @@ func (s *searcher) searchOne(req request, part int32, floor int64) (err error) {
 	return s.searchPart(part)
 }
 
-// dismiss waits for the helpers, and lets no more begin. They use the caller's snapshot, so it comes before any return.
+// dismiss lets no more helpers begin, and waits for the running ones. They read the caller's parts, so Search must not
+// return before this.
 func (s *searcher) dismiss() {
 	if c := s.crew; c != nil {
 		c.mu.Lock()

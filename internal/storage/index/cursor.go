@@ -148,7 +148,8 @@ func (c *cursor) decodeBlock(block []byte, floor uint32) {
 	c.n, c.positions = n, block[2+size:]
 }
 
-// unpackGaps is apart so that its variables stay in registers. One load serves four narrow gaps.
+// unpackGaps fills docs from gaps of width bits each, counting on from doc. It is not inlined, so that its variables
+// stay in registers. One load serves four narrow gaps.
 //
 //go:noinline
 func unpackGaps(docs []uint32, packed []byte, width uint, doc uint32) {
@@ -218,10 +219,10 @@ func positionsLen(b []byte) (n int) {
 	return n
 }
 
-// use is the most times that a doc has any of some words, and the last position of any.
+// use sums up how a doc has the scored words: the highest count of any one of them, and the last position of any.
 type use struct{ times, last uint32 }
 
-// noteUses adds the word to the uses of a leaf's docs. It may be called once for each leaf.
+// noteUses updates uses with the cursor's word, for each doc of a leaf. It may be called once for each leaf.
 func (c *cursor) noteUses(leaf uint32, uses *[leafDocs]use) {
 	if c.seek(leaf<<leafBits)>>leafBits != leaf {
 		return

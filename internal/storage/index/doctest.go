@@ -20,19 +20,22 @@ type docTest struct {
 	poll   *poller
 	reader property.Reader
 
-	// Of a test of datetime that holds only times: a span around those, and whether it has no others.
+	// byTime is set for a test of datetime that only times can pass. times then spans those, and oneSpan says that
+	// every time within it passes.
 	byTime, oneSpan bool
 	times           record.Span
 
-	// What the columns say of the leaves in [first, end). If whole, they say the same of each.
+	// sure and unsure are what the columns say of the leaves in [first, end): the docs that pass, and those whose
+	// records must be read. If whole is set, element 0 stands for every one of those leaves.
 	first, end   uint32
 	whole        bool
 	sure, unsure blockMasks
 }
 
-// testable is a source's part in a docTest.
+// testable is what a docTest needs from a source.
 type testable interface {
-	// columnsAt returns the columns of the leaves in [first, end), which has leaf. It reports false if those have none.
+	// columnsAt returns the block of columns that includes leaf, and the leaves [first, end) that it covers. It reports
+	// false if no columns were built for those leaves.
 	columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool)
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
@@ -42,7 +45,8 @@ type testable interface {
 	meets(t *docTest, doc uint32, s *searcher) bool
 }
 
-// compileTest returns the condition of a docTest, behind any terms that its matches must have.
+// compileTest returns a condition that applies a docTest for q. If every match must have certain words, the condition
+// requires those too, so that postings rule out most docs first.
 func (p *plan) compileTest(q *query.Query) *condition {
 	c := p.new(opTest)
 	c.test = newDocTest(q)
@@ -55,8 +59,8 @@ func (p *plan) compileTest(q *query.Query) *condition {
 	return all
 }
 
-// wordsNeeded returns a few words that a title or description has if it passes q: the
-// ASCII letters and digits that stand between two spaces, where every tokenizer parts words.
+// wordsNeeded returns a few words that a title or description must have to pass q. It takes only runs of ASCII letters
+// and digits between two spaces, since every version of the tokenizer makes those one word.
 func wordsNeeded(q *query.Query) (terms []string) {
 	const most = 4
 	if q.Op != query.Property || q.Test.Name != "title" && q.Test.Name != "description" {
@@ -118,7 +122,7 @@ func (t *docTest) load(leaf uint32) uint32 {
 	return leaf - t.first
 }
 
-// seek is as for a condition. It reads no further than the block of leaf.
+// seek is condition.seek for a docTest. It reads no further than the block of leaf.
 func (t *docTest) seek(leaf uint32, docs uint32) uint32 {
 	if leaf >= leaves(docs) {
 		return exhausted
@@ -135,7 +139,7 @@ func (t *docTest) seek(leaf uint32, docs uint32) uint32 {
 	return leaf
 }
 
-// sort parts the docs of want that surely meet t from those that must be read.
+// sort returns the docs of want that surely meet t, and those whose records must be read. The rest fail.
 func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
 	switch op := t.query.Op; {
 	case t.inColumns():
@@ -153,7 +157,7 @@ func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
 	return 0, want
 }
 
-// mask is as for a condition.
+// mask is condition.mask for a docTest.
 func (t *docTest) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 	sure, unsure := t.sort(leaf, want)
 	if exact == nil {
@@ -211,7 +215,8 @@ func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
 	return t.query.Match(&r)
 }
 
-// bufferLeaves is the size of a buffer's blocks of columns. The docs after its last whole block are read.
+// bufferLeaves is the number of leaves in each of a buffer's blocks of columns. The docs after the last whole block are
+// tested by reading their records.
 const bufferLeaves = 8
 
 // bufferColumns is the columns of a Buffer. The first search that needs a block builds it.

@@ -10,9 +10,9 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A body spells out the time and the footprint that its row also has as numbers. Where it
-// spells them just as below, one byte stands for the text. So no spelling may ever change.
-// A first minus sign is left out, since it is cut off with the punctuation before it.
+// A fact is text in a body that can be rebuilt from the doc's row, which has the time and the footprint as numbers.
+// Where a body spells one exactly as below, a one-byte code replaces the text. Stored bodies depend on these spellings,
+// so none may ever change. A fact has no leading minus sign, since nextPiece takes that with the punctuation before it.
 const (
 	factTime       = iota // 2024-09-18T03:31:26
 	factDate              // 2024-09-18
@@ -34,7 +34,7 @@ func (f *facts) of(id []byte, sort record.Time, shape geo.Shape) *facts {
 	return f
 }
 
-// spell appends a fact, when next coordinates have been spelled before it.
+// spell appends the text of a fact. For factCoordinate, next is the index of the coordinate.
 func (f *facts) spell(dst []byte, fact, next int) []byte {
 	switch fact {
 	case factTime, factDate:
@@ -76,7 +76,7 @@ func appendDegrees(dst []byte, units int32, later bool) []byte {
 // spellings finds facts in a body, from its start to its end.
 type spellings struct {
 	facts *facts
-	next  int // coordinate
+	next  int // the index of the next coordinate to look for
 	text  [factKinds][4 * len(",-179.9999999")]byte
 	size  [factKinds]int // 0 for a fact that is not sought
 }
@@ -95,7 +95,8 @@ func (s *spellings) prepare(fact int, exists bool) {
 	}
 }
 
-// take passes the fact that b starts with. Its length n is 0 if there is none.
+// take returns the fact that b starts with and its length n, or 0 for n if there is none. After a coordinate it looks
+// for the next one.
 func (s *spellings) take(b []byte) (fact, n int) {
 	for fact := range factKinds {
 		if n := s.size[fact]; n > 0 && b[0] == s.text[fact][0] && bytes.HasPrefix(b, s.text[fact][:n]) {

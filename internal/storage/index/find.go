@@ -24,7 +24,8 @@ func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err
 	return nil
 }
 
-// finder looks for ids in segments. Each idSearch waits for some later ones to start, while its memory is fetched.
+// finder looks for ids in segments. It prefetches the filter block of each idSearch, and reads that only after
+// len(waiting) later ones have started, so that their cache misses overlap.
 type finder struct {
 	parts   []Part
 	ids     []Key
@@ -42,7 +43,8 @@ type idSearch struct {
 	block    uint64 // of the segment's id filter
 }
 
-// findIn seeks all the ids in one segment. Many overlap with one another, and a few with those of the next segments.
+// findIn seeks all the ids in one segment. With many ids it prefetches ahead within the segment. A few go through
+// waiting, so that their cache misses overlap with those in the next segments.
 func (f *finder) findIn(seg *Segment, part int) {
 	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
 	if len(ids) < ahead || len(filter) == 0 {
@@ -75,7 +77,7 @@ func (f *finder) start(next idSearch) {
 	}
 }
 
-// lookUp goes to the segment's id table.
+// lookUp seeks an id that the filter has not ruled out in the segment's id table.
 func (f *finder) lookUp(p idSearch) {
 	if f.reader == nil || f.reader.Segment != p.segment {
 		f.reader = f.reading.of(p.segment)

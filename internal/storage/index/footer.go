@@ -78,7 +78,7 @@ const (
 type layout struct {
 	Body, Parity uint64 // lengths in bytes
 	copied       bool   // the footer is there twice
-	oneCopy      bool   // and only one of the two is sound
+	oneCopy      bool   // only one of those two copies is sound
 	ParitySum    uint32
 	recordsHead
 	termsHead
@@ -173,7 +173,8 @@ func readFooter(data []byte) (l layout, rest []byte, err error) {
 	return l, nil, err
 }
 
-// readLastFooter is readFooter for the footer that data ends with. So many copies precede it, if it has any.
+// readLastFooter is readFooter for the footer that data ends with. copies, 0 or 1, is how many copies of it precede it
+// in data if it says that it is stored twice.
 func readLastFooter(data []byte, copies int) (l layout, rest []byte, err error) {
 	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
 		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)

@@ -11,26 +11,30 @@ import (
 )
 
 const (
-	// maxNotes bounds the notes that one search takes of one segment.
+	// maxNotes is how many notes one search keeps for one segment. Further ones go straight to the counters.
 	maxNotes = 1 << 16
-	// A segment keeps notes of up to a byte for each doc, and keptNoteBytes more.
+	// A segment's cached notes may take a byte for each doc, plus keptNoteBytes. Each counts as noteBytes, plus its
+	// text.
 	keptNoteBytes, noteBytes = 16 << 10, 48
 )
 
-// grouper sorts a search's matches into buckets. It gathers those of one part, and then goes through them for each grouping.
+// grouper counts a search's matches by bucket, such as a month or a tile, for each of the page's groupings. It gathers
+// the matches of one part, and then goes through them once for each grouping. A part's counts are first kept as notes,
+// so that a segment can cache them, and then added to the counters.
 type grouper struct {
 	counters []bucket.Counter // empty unless the search has groupings
 	matches  setBuilder
-	// notes has all that was counted of this segment, unless it is longer than maxNotes.
+	// notes holds the counts for the current part. They are complete only if there are no more than maxNotes.
 	notes []note
-	sign  int64 // -1 while docs that were deleted are taken off
+	sign  int64 // 1, or -1 while newly deleted docs are subtracted from cached notes
 	slots slots
 	// Scratch space for one grouping.
 	unsettled set
 	byLeaf    []taggedLeaf
 }
 
-// note is a count that a segment adds to one grouping.
+// note is an amount to add to one bucket of one grouping or, if keyless, to its count of the docs that are in no
+// bucket.
 type note struct {
 	grouping int
 	keyless  bool
@@ -109,7 +113,7 @@ func (g *grouper) compact() {
 	g.notes = slices.DeleteFunc(sums, func(n note) bool { return n.Count == 0 })
 }
 
-// groupPart is search for a request with groupings.
+// groupPart searches one part for a request with groupings, and adds its counts to the counters.
 func (s *searcher) groupPart(part contents) {
 	g := &s.groups
 	g.notes, g.sign = g.notes[:0], 1
@@ -126,7 +130,8 @@ func (s *searcher) groupPart(part contents) {
 	}
 }
 
-// searchGrouped leaves a segment's counts in the notes. As with a tally, a later search need only take off the docs deleted since.
+// searchGrouped searches a segment, and leaves its counts in the notes. It caches those of a costly search, so that a
+// repeat need only subtract the docs deleted since, as with a tally.
 func (seg *reader) searchGrouped(s *searcher) {
 	d, ok := s.screen(&seg.root, s.allDoubts())
 	if !ok {
@@ -160,7 +165,7 @@ type groupTally struct {
 	bytes int
 }
 
-// groupTallies is those of one segment, by the hash of the query and the groupings.
+// groupTallies is one segment's cache of grouped counts, by the hash of the query and the groupings.
 type groupTallies struct {
 	mu    sync.Mutex
 	all   map[[sha256.Size]byte]groupTally
@@ -174,7 +179,7 @@ func (ts *groupTallies) get(key *[sha256.Size]byte) (groupTally, bool) {
 	return t, ok
 }
 
-// put forgets others, at random, until all fit in so many bytes.
+// put stores t, and evicts others at random until all fit in most bytes.
 func (ts *groupTallies) put(key *[sha256.Size]byte, t groupTally, most int) {
 	t.bytes = noteBytes * (len(t.notes) + 3)
 	for _, n := range t.notes {

@@ -8,7 +8,9 @@ import (
 	"tidewater/internal/model/geo"
 )
 
-// slots counts periods or tiles without a map. Docs are in order of era and place, so few numbers are in use at a time.
+// slots is a direct-mapped table of counts by the number of a period or a tile, which is quicker than a map. On a
+// collision the old count is spilled to the grouper as a note. Docs are in order of era and place, so few numbers are
+// in use at a time.
 type slots struct {
 	grouper  *grouper
 	grouping int
@@ -41,7 +43,7 @@ func (sl *slots) spill(at uint16) {
 	sl.grouper.take(note{grouping: sl.grouping, Bucket: bucket.Bucket{Key: bucket.Key{Number: slot.number}, Count: slot.count}})
 }
 
-// begin empties the slots, which damage may have left in use.
+// begin empties the slots for a new grouping. It does so here, since a panic on damage can skip end.
 func (sl *slots) begin(g *grouper, grouping int) {
 	for _, at := range sl.used {
 		sl.all[at].count = 0
@@ -75,7 +77,7 @@ func (v *View) group(s *searcher, matches set) {
 	}
 }
 
-// eachDoc calls do for the docs of a set, at some steps each, until the search is stopped.
+// eachDoc calls do for the docs of a set, until the search is stopped. It charges the poller steps for each doc.
 func eachDoc(s *searcher, docs set, steps int, do func(doc uint32)) {
 	for _, m := range docs {
 		if s.poll.spend(steps * bits.OnesCount64(m.mask)) {
@@ -150,7 +152,7 @@ func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 	}
 }
 
-// groupByTicks counts the docs whose spans lie clear of the ends of a period, and returns the others.
+// groupByTicks counts the docs whose ticks show that their spans lie within one period, and returns the others.
 func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafMask) (unsettled uint64) {
 	const mostDays = 1000 // a leaf that spans more holds several eras, and its ticks are coarse
 	var sum envelope

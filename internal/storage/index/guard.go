@@ -6,7 +6,7 @@ import (
 	"runtime/debug"
 )
 
-// These two unwind from an inner loop to the nearest guard.
+// An inner loop panics with one of these two, and the nearest guard turns it into an error.
 type (
 	// damage is a page that fails its checksum.
 	damage string

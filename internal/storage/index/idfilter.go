@@ -2,9 +2,9 @@ package index
 
 import "math/bits"
 
-// idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and
-// the filter rules out all but one in 200 from one cache line. It is a third of the size of the
-// id table. Each block has a checksum of its own, so reading it needs no page check and no stamp.
+// idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and the filter rules out
+// all but one absent id in 200 by reading one cache line. It is a third of the size of the id table. Each block has a
+// checksum of its own, verified at every read, so the page checks of reader.go are not needed.
 //
 //	block: | 7 words, u64, in each of which an id sets one bit | checksum u64 |
 //
@@ -32,7 +32,7 @@ func (f idFilter) blockOf(id Key) uint64 { return uint64(id.high) * uint64(len(f
 
 func (f idFilter) block(n uint64) *idBlock { return (*idBlock)(f[n*cacheLine:]) }
 
-// picks has six bits for each word of an id's block, from the top down.
+// picks returns which bit the id sets in each word of its block: six bits for each word, from the top down.
 func (id Key) picks() uint64 { return (uint64(id.high)<<32 | uint64(id.hash)) * mixer }
 
 func (f idFilter) add(id Key) {

@@ -1,9 +1,24 @@
-// Package index is the search engine under the store. The newest records sit in
-// a Buffer and the rest in immutable, memory-mapped Segments; Search answers a
-// query over any number of both, exactly as query.Query.Match would.
+// Package index is the search engine under the store. The newest records are in a Buffer, and the rest in immutable,
+// memory-mapped Segments, which Write and Merge make. Result.Search answers a query over any number of both. It must
+// find exactly the records that query.Query.Match accepts: every structure here only saves time.
 //
-// Within a source, records are docs: numbers from 0, taken 64 at a time as a
-// leaf. Every condition is evaluated on a whole leaf at once, as a 64-bit mask.
+// The terms used throughout:
+//   - A source is a Segment, or a View of a Buffer. It never changes. A Part is a source with a Bitmap of its deleted
+//     docs; the others are live.
+//   - A doc is a record's number within its source, from 0. A leaf is 64 docs in a row, and a mask is a uint64 with a
+//     bit for each of them. Conditions are evaluated on a whole leaf at once.
+//   - A term is a word of the text, or a tag such as an instrument. Its postings list the docs that have it
+//     (postings.go).
+//   - A doc's footprint is its geometry, its span is its range of time, and its sort time is the instant by which it is
+//     ordered. A segment stores a short entry and a longer row for each doc (rows.go).
+//   - An envelope bounds the footprints and times of a run of docs. Envelopes form a tree over the leaves (tree.go).
+//   - To warm memory is to prefetch it.
+//
+// A search of a segment descends the tree in step with the postings (walk.go), tests the docs that are left, cheapest
+// test first (leaves.go), and keeps the best matches (collect.go). footer.go has the layout of the file.
+//
+// Each page of a segment has a checksum. Inner loops report damage by a panic, which the exported functions turn into
+// an error (guard.go). reader.go says when pages are checked.
 package index
 
 import (
@@ -74,7 +89,7 @@ type Source interface {
 	open(*reading) contents
 }
 
-// contents is a source during one reading.
+// contents is a source opened for one search: a *View, or a segment's *reader.
 type contents interface {
 	// id may alias the source's memory.
 	id(doc uint32) string

@@ -8,20 +8,22 @@ import (
 	"tidewater/internal/model/query"
 )
 
-// Records that have the same sort time are ordered by id. Where they have dates and no times, or
-// thousands arrive in a second, the end of a page ties with a great many. So an envelope names its
-// leaders, and one id then shows that none of its docs can make the page.
+// Records that have the same sort time are ordered by id. Where records have dates and no times, or thousands arrive in
+// a second, very many tie with the last match of a page. So each envelope names its leaders: the doc under it that
+// comes first in each order by time. If the leader comes after that match, so do all the others, and one comparison of
+// ids rules out the whole envelope.
 
 // leaders names the docs that come first of a run of docs.
 type leaders struct {
 	docs [len(leaderOrders)]uint32 // one more than the doc for each order, or 0 if it is unknown
-	hint idHint                    // of the first
+	hint idHint                    // of the id of docs[0]
 }
 
 var leaderOrders = [...]query.Order{query.Newest, query.Oldest}
 
-// idHint is the start of an id, which spares two cache misses. It is one more than the number of bytes that
-// the id shares with that of its segment's first doc, or 0 if unknown, and then its next bytes, padded with zeros.
+// idHint is a few bytes of an id, with which most comparisons avoid the two cache misses of reading the id. Byte 0 is
+// one more than the length of the prefix that the id shares with the id of the segment's first doc, or 0 if there is no
+// hint. The others are the bytes after that prefix, padded with zeros.
 type idHint [7]byte
 
 func hintOf(id, first []byte) (h idHint) {
@@ -78,7 +80,8 @@ func (f *leaderFinder) add(doc uint32, r *row) {
 	}
 }
 
-// outdone reports whether the best rank in an envelope is that of the end of a full page, and loses the tie.
+// outdone reports whether the page is full and the envelope's leader ties in rank with its last match, but has a
+// greater id. No doc under the envelope can then make the page.
 func (s *searcher) outdone(sum *envelope) bool {
 	for i, order := range leaderOrders {
 		leader := sum.leaders.docs[i]

@@ -74,7 +74,7 @@ func (l *leafRows) head(doc uint32) (id, packedShape, rest []byte) {
 	return id, packedShape, rest
 }
 
-// footprint reuses buf.
+// footprint returns a doc's footprint, reusing buf.
 func (l *leafRows) footprint(buf geo.Shape, doc uint32) geo.Shape {
 	if where, exact := l.locator(doc); exact {
 		lon, lat := where.point()
@@ -84,7 +84,7 @@ func (l *leafRows) footprint(buf geo.Shape, doc uint32) geo.Shape {
 	return geo.AppendUnpacked(buf[:0], packed)
 }
 
-// row leaves out the shape.
+// row returns a doc's row without its shape.
 func (l *leafRows) row(doc uint32) row {
 	r := row{sort: l.sort(doc), words: uint32(l.length(doc))}
 	r.id, _, r.body = l.head(doc)
@@ -104,7 +104,7 @@ func (l *leafRows) row(doc uint32) row {
 // sortedIn returns the docs of mask whose sort time is in span.
 func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
 	for ; mask != 0; mask &= mask - 1 {
-		// One comparison, and no branch on it: it goes either way.
+		// One unsigned comparison tests both ends. A branch on it would often be mispredicted.
 		_, outside := bits.Sub64(uint64(span.End-span.Start), uint64(l.sort(firstDoc(0, mask))-span.Start), 0)
 		in |= mask & -mask & (outside - 1)
 	}
@@ -142,7 +142,7 @@ func (l *leafRows) overlaps(doc uint32, span record.Span) bool {
 	return l.row(doc).span.Overlaps(span)
 }
 
-// row reuses buf for the shape.
+// row returns a doc's whole row, reusing buf for the shape.
 func (s *reader) row(buf geo.Shape, doc uint32) row {
 	rows := s.rowsOf(doc >> leafBits)
 	r := rows.row(doc)

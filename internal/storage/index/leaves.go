@@ -9,23 +9,24 @@ import (
 )
 
 const (
-	// batchDocs is how many candidates wait before they are looked at, until the page is full.
+	// Until the page is full, a batch is flushed once it has batchDocs candidates, so that a floor is found early.
 	batchDocs = 64
-	// batchLeaves is the most leaves that they may be in.
+	// batchLeaves is the most leaves in a batch.
 	batchLeaves = 24
-	// lensDocs is the fewest candidates for which it pays to look at their leaf's box.
+	// lensDocs is the fewest candidates in a leaf for which it pays to compare the leaf's box with the region.
 	lensDocs = 4
-	// tickDocs is the same for its ticks, and for its leaders.
+	// tickDocs is the fewest for which it pays to read the leaf's ticks or leaders.
 	tickDocs = 3
 )
 
-// batch is leaves with docs that have the right terms. They go through the other
-// tests in stages, so that each stage's memory can be fetched for all at once.
+// batch is a queue of leaves whose candidates have the right terms, and await the other tests. flush takes them all
+// through three stages: screenLeaf, narrow and settle. Each stage prefetches for all leaves what the next will read.
 type batch struct {
 	n, docs int
 	leaves  [batchLeaves]pendingLeaf
 }
 
+// pendingLeaf is a leaf in a batch. Its mask is the candidates that are neither ruled out nor counted yet.
 type pendingLeaf struct {
 	leafMask
 	doubts doubts
@@ -73,8 +74,8 @@ func (s *searcher) flush() {
 	}
 }
 
-// screenLeaf goes by a leaf's envelope and ticks. It counts the matches that they
-// settle, leaves in the mask the docs whose entries are needed, and reports whether any are.
+// screenLeaf tests a leaf by its envelope and ticks. It counts the matches that these settle, leaves in the mask the
+// docs whose entries must be read, and reports whether there are any.
 func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	s.segment.envelope(0, p.leaf, &p.sum)
 	var ok bool
@@ -134,7 +135,8 @@ func (s *searcher) countLive(leaf uint32, mask uint64) {
 	s.matched(leaf, mask&^s.deleted.mask(leaf))
 }
 
-// narrow applies every test that seldom reads a row.
+// narrow removes the candidates that are deleted, or fail by their entries or by the exact conditions. It seldom reads
+// a row.
 func (s *searcher) narrow(p *pendingLeaf) {
 	if !s.counting && s.order != query.Relevance {
 		p.mask = p.rows.sortedIn(p.mask, s.wantedSorts())
@@ -178,7 +180,8 @@ func (s *searcher) tied(p *pendingLeaf) uint64 {
 	})
 }
 
-// narrowByArea goes by the docs' locators, and notes those that settle nothing.
+// narrowByArea tests the candidates' locators against a region. It removes those that lie outside, and adds to p.unsure
+// those whose footprints must be read.
 func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
 	var area interface {
 		HasPoint(lon, lat float64) bool

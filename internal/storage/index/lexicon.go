@@ -5,9 +5,8 @@ import (
 	"slices"
 )
 
-// lexicon numbers distinct strings from 0. Unlike a map it holds no pointers,
-// so the collector never scans it, and it takes a hash that is already known.
-// The zero value is empty.
+// lexicon numbers distinct strings from 0. Unlike a map it holds no pointers, so the garbage collector never scans it,
+// and it takes a hash that is already known. The zero value is empty.
 type lexicon struct {
 	slots []uint64 // hash<<32 | number+1, or 0 if free; at most 3/4 full
 	ends  []uint32 // of each string in arena

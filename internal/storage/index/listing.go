@@ -8,7 +8,7 @@ import (
 // In a segment of huddleDocs or more, a leaf that is at most huddleDegrees across is listed as one footprint.
 const huddleDocs, huddleDegrees = 1 << 16, 0.1
 
-// Footprints implements Source. Of a point at an instant it reads only the entry.
+// Footprints implements Source. For a doc that is an exact point at one instant, it reads only the entry.
 func (s *Segment) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) (err error) {
 	defer guard(&err, trapFaults())
 	var shape geo.Shape
@@ -30,7 +30,7 @@ func (s *Segment) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span))
 	return nil
 }
 
-// huddle returns a box and a span around the docs of a leaf, if those may stand for them.
+// huddle returns a box and a span around the docs of a leaf, if Footprints may yield those in their place.
 func (s *reader) huddle(leaf uint32) (_ geo.Shape, _ record.Span, ok bool) {
 	if s.layout.Docs < huddleDocs {
 		return nil, record.Span{}, false

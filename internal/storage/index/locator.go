@@ -21,7 +21,7 @@ const (
 	nowhere  = locator(math.MaxUint64)
 )
 
-// locate reports whether the locator is the whole footprint.
+// locate returns the locator of a footprint, and whether that is an exact point, which needs nothing else stored.
 func locate(shape geo.Shape) (_ locator, exact bool) {
 	if len(shape) == 0 {
 		return nowhere, false

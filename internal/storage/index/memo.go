@@ -13,27 +13,29 @@ import (
 )
 
 const (
-	// A search looks for memos once it has found recallDocs candidates near its
-	// outline, and makes one for a segment that has noteDocs of them.
+	// Of the candidates that need a test of area, a search looks for memos once it has had recallDocs in all, and makes
+	// one for a segment in which it has had noteDocs.
 	recallDocs, noteDocs = 128, 1024
 	memoPageLeaves       = 32
-	// Before it gets another, a segment's memos are cut to a byte a doc and this many more.
+	// When a segment gets a new memo, old ones are evicted until all take at most a byte a doc, plus memoSpareBytes.
 	memoSpareBytes = 16 << 10
 )
 
-// memo holds which docs of a segment searches have found in or out of one region.
-// Records crowd along the very shores that bays are cut from, so a count may test
-// millions of them; but the same bays are asked for all day, and a segment never changes.
+// memo caches, for one segment and one region, which docs searches have tested against the region and which passed. A
+// region's outline often follows a coast, where the records lie too, so a count may need millions of exact tests. But
+// the same regions are searched again and again, and a segment never changes. Bits are only ever set, so searches share
+// a memo without a lock.
 type memo struct {
 	pages []atomic.Pointer[memoPage]
 	bytes atomic.Int64
-	used  uint64 // when, by the clock of its memos
+	used  uint64 // the value of memos.clock at its last use
 }
 
 // memoPage has, for each leaf, the docs that were tested and those that passed.
 type memoPage [memoPageLeaves]struct{ known, inside atomic.Uint64 }
 
-// recall returns nothing that is not so, whatever note does meanwhile.
+// recall returns the docs of a leaf that have been tested, and those of them that passed. It is safe beside note, which
+// sets inside before known, while recall reads known first.
 func (m *memo) recall(leaf uint32) (known, inside uint64) {
 	page := m.pages[leaf/memoPageLeaves].Load()
 	if page == nil {
@@ -60,7 +62,7 @@ func (m *memo) note(leaf uint32, known, inside uint64) {
 	l.known.Or(known)
 }
 
-// memos is those of one segment.
+// memos is one segment's cache of memos. The least recently used is evicted first.
 type memos struct {
 	mu    sync.Mutex
 	all   [2]map[string]*memo // by shape: for intersects, and for within

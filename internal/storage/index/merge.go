@@ -12,9 +12,9 @@ import (
 // input is one segment on its way through a merge.
 type input struct {
 	*reader
-	moved []uint32 // Dropped, or the new doc once it is known; nil in a run, whose docs are the new ones
+	moved []uint32 // by old doc: Dropped, or the new doc once it is known; nil for a rederiver's run, which has new docs
 
-	sections []*io.SectionReader // those of the derived sections that are built on, or nil
+	sections []*io.SectionReader // by index in derived: the input's own section if the merge can reuse it, or else nil
 	newTerms bool                // its terms are derived from its records
 	reparse  bool                // something must be derived from its records
 
@@ -97,8 +97,8 @@ func mergeSections(b *builder, inputs []*input) error {
 	return nil
 }
 
-// bodiesOf stands for the docs that a merge keeps. As it serves only for samples, it may give dropped ones,
-// unless keptOnly says that those may be unreadable.
+// bodiesOf returns the inputs' bodies, from which a phrase book is chosen or trained. They are only sampled, so dropped
+// docs may be among them, unless keptOnly is set because those may be unreadable.
 func bodiesOf(inputs []*input, docs int, keptOnly bool) bodies {
 	var body []byte
 	all := 0
@@ -118,8 +118,8 @@ func bodiesOf(inputs []*input, docs int, keptOnly bool) bodies {
 	}}
 }
 
-// mergeRows interleaves the inputs' docs. Each input keeps its own order, which
-// is what lets postings be merged as streams. It returns the runs that stand in for stale terms.
+// mergeRows interleaves the inputs' docs by place. Each input's docs stay in their order, so that postings can be
+// merged as streams. It returns the rederiver's runs, which hold the terms of the inputs that have newTerms.
 func mergeRows(b *builder, inputs []*input, poll *poller) (runs []*input) {
 	anew := rederiver{builder: b}
 	for _, in := range inputs {
@@ -213,7 +213,8 @@ func leastTerm(holders, inputs []*input) []*input {
 }
 
 func mergePostings(w *listWriter, holders []*input, heads []uint64) {
-	// A head is an input's next new doc, above its index: the least is found without branches.
+	// A head has an input's next new doc in its high half and the input's index in its low half, so the least is found
+	// without branches.
 	for i, in := range holders {
 		in.postings.reset(in.reader, in.terms.list)
 		heads = append(heads, uint64(in.nextPosting())<<32|uint64(i))

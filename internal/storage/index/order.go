@@ -12,7 +12,8 @@ const (
 	eraBits = 45
 	// gridBits sets the cells of the curve: 2^16 a side, about 600 m by 300 m at the equator.
 	gridBits = 16
-	// Within a district of 2^7 cells a side, footprints over speckDegrees across come after the others.
+	// A district is a square of 2^7 cells a side. Within one, footprints over speckDegrees across come after the
+	// others.
 	districtBits, speckDegrees = 7, 0.003
 )
 
@@ -24,12 +25,13 @@ const (
 	absent
 )
 
-// place is a doc's position in a segment: by era, newest first, then by size of
-// footprint, then along a Hilbert curve, then newest first again. A page of the
-// newest seldom needs the older eras, a bay is a few runs of docs in each, and
-// one ocean-sized footprint does not widen the box of 63 points. Where a
-// district has many docs, smaller footprints do not either; where it has few, one
-// leaf spans it whatever their order.
+// place is the key by which a segment's docs are sorted: by era, newest first, then by size of footprint, then along a
+// Hilbert curve, then newest first again. So a page of the newest records seldom needs the older eras, and a small
+// region is a few runs of docs in each era.
+//
+// Sorting by size keeps one ocean-sized footprint from widening the box of a leaf of 63 points. Footprints too small
+// for a size of their own are set apart within their district. That helps where the district has many docs, and costs
+// nothing where one leaf spans it anyway.
 //
 // Only speed depends on this order; no answer does.
 type place struct {

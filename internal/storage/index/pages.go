@@ -36,8 +36,8 @@ func checksum(b []byte) uint32 { return crc32.Checksum(b, crc32.MakeTable(crc32.
 // extent is a run of bytes in a segment file.
 type extent struct{ At, Len uint64 }
 
-// pageWriter writes a segment's body and keeps a checksum of each page.
-// The first error sticks.
+// pageWriter writes a segment's body, and keeps its parity and a checksum of each page. After the first error it writes
+// nothing more, and finish returns that error.
 type pageWriter struct {
 	w       io.Writer
 	buf     []byte // not yet written; callers append to it, then call spill
@@ -114,8 +114,9 @@ type body struct {
 	bytes  []byte
 	sums   []byte
 	parity []byte // empty in formats 2 and 3
-	// checked has a word for every 32 pages: the low half of a stamp, above a bit for each page
-	// that passed its check under that stamp. So a new stamp voids all the checks at no cost.
+	// checked has a word for every 32 pages. Its high half is the low 32 bits of a stamp of the mapping (see
+	// reader.go), and its low half has a bit for each page that passed its check under that stamp. So a change of the
+	// stamp voids all the checks without a write.
 	checked []atomic.Uint64
 	alarm   func() // if not nil, called when a page fails
 }
@@ -145,7 +146,7 @@ func (b *body) sound(page uint32) (ok bool) {
 	return checksum(b.page(page)) == b.sum(page)
 }
 
-// check reports whether a page is sound.
+// check reports whether a page is sound. If not, it stops trusting the page and raises the alarm.
 func (b *body) check(page uint32) bool {
 	if b.sound(page) {
 		return true
@@ -155,7 +156,7 @@ func (b *body) check(page uint32) bool {
 	return false
 }
 
-// trust notes that a page has passed its check since the mapping had a stamp.
+// trust records that a page has passed its check under this stamp of the mapping.
 func (b *body) trust(page uint32, stamp uint64) {
 	word := &b.checked[page/32]
 	for old := word.Load(); ; old = word.Load() {
@@ -200,17 +201,18 @@ func (b *body) distrust(i, n uint64) {
 	}
 }
 
-// pages is one reader's way into a body. A page is checked before its first use, so opening costs nothing.
+// pages gives one reader checked access to a body. A page is checked when it is first used, so opening a segment need
+// not read it all. A page that fails is restored from the parity if possible, and otherwise read panics.
 type pages struct {
 	body
-	wary   bool       // it relies on no other reader's checks
-	since  uint64     // otherwise, the stamp under which it does
-	begun  bool       // it has read a page
-	relied []uint32   // the pages that it read on the strength of those, with repeats
-	recent [32]uint32 // one more than some of them
+	wary   bool       // check each page, even if another reader has
+	since  uint64     // unless wary, checks made under this stamp are relied on
+	begun  bool       // some page has been read
+	relied []uint32   // the pages read without a check of its own, with repeats
+	recent [32]uint32 // a cache of the pages already used: page+1, at index page%32
 
 	strict  bool              // a damaged page is an error, even if it could be restored
-	patches map[uint32][]byte // the pages that it has restored
+	patches map[uint32][]byte // the pages restored from the parity
 
 	disk  vfs.Mapping // set if pages are likely to be out of memory
 	asked uint64      // one more than the page last fetched from it
@@ -253,7 +255,8 @@ func (p *pages) warm(at, n uint64) {
 	cpu.Prefetch(p.bytes[at : at+n])
 }
 
-// fetch lets the disk work on a batch's pages together, where faults would take them one at a time.
+// fetch asks the disk for pages without waiting, so that it reads those of a batch together. Page faults would read
+// them one at a time.
 func (p *pages) fetch(at, n uint64) {
 	for page, end := at/pageBytes, pageCount(at+n); page < end; page++ {
 		if page+1 != p.asked && !p.isRecent(page) {

@@ -22,7 +22,7 @@ func parityLen(body uint64) uint64 {
 	return body/blockBytes*stripBytes + min(body%blockBytes, stripBytes)
 }
 
-// addParity takes the page that starts at an offset into the parity of the pages before it.
+// addParity adds the page at body offset at to the parity of the pages before it.
 func addParity(parity []byte, at uint64, page []byte) []byte {
 	if at%blockBytes < stripBytes {
 		return append(parity, page...)

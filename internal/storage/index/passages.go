@@ -11,11 +11,11 @@ const (
 	copyTries = 16
 )
 
-// passages finds where a book's passages go on as a body does.
+// passages is an index of a book's passages, for finding the longest run of them that matches part of a body.
 type passages struct {
 	text   []byte
-	last   [1 << 14]uint16 // by the hash of minCopy bytes: where they last start, plus 1
-	before []uint16        // by place: the same, for the time before
+	last   [1 << 14]uint16 // by the hash of minCopy bytes: the last offset in text with that hash, plus 1
+	before []uint16        // by offset: the previous offset with the same hash, plus 1
 }
 
 // recent is, by the same hash, where a piece of the body itself last started, plus 1.
@@ -35,7 +35,8 @@ func indexPassages(text []byte) *passages {
 	return p
 }
 
-// longestCopy looks for what follows body[at] earlier in the body, and in the passages.
+// longestCopy returns the longest match that it finds for the start of body[at:], earlier in the body or in the
+// passages.
 func (p *passages) longestCopy(body []byte, at int, seen *recent) (n, distance int) {
 	rest := body[at:]
 	if len(rest) < minCopy {

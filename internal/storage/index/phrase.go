@@ -38,12 +38,13 @@ func (seg *reader) withPhrase(c *condition, leaf uint32, mask uint64, s *searche
 	return mask&^unsure | keep(leaf, unsure, func(doc uint32) bool { return seg.holdsPhrase(c, doc, s) })
 }
 
-// spot fills in a leaf, at whose first doc the cursor must be. The positions may be read again.
+// spot records where the word is in each doc of a leaf. The cursor must be at its first doc in that leaf. Unlike
+// rawPositions, it leaves the positions to be read again.
 func (c *cursor) spot(leaf uint32, into *spots) {
 	b := c.skipPositions()
 	c.positions, c.passed = b, c.i
 	var position uint64
-	// It goes by numbers, not docs, so that no branch depends on how many each has.
+	// The loop is over positions, not docs, so that no branch depends on how many positions a doc has.
 	for docs := c.docs[c.i:c.n]; len(docs) > 0 && docs[0]>>leafBits == leaf; {
 		v := uint64(b[0])
 		if v < 0x80 {
@@ -58,8 +59,9 @@ func (c *cursor) spot(leaf uint32, into *spots) {
 	}
 }
 
-// holdsPhrase goes by positions. Those do not give the order of the parts of a word with
-// apostrophes, so where the phrase needs two of them, the record itself decides.
+// holdsPhrase reports whether a doc has a phrase, by the positions of its words. The parts of a word with apostrophes
+// share one position, which does not give their order. So where the phrase needs two of them, the record is parsed and
+// matched.
 func (seg *reader) holdsPhrase(c *condition, doc uint32, s *searcher) bool {
 	ends := phraseEnds(c, doc, s)
 	if sure := slices.ContainsFunc(ends, func(end uint32) bool { return end&sharing == 0 }); sure || len(ends) == 0 {
@@ -103,7 +105,8 @@ func phraseEnds(c *condition, doc uint32, s *searcher) []uint32 {
 	return ends
 }
 
-// appendPositions appends to an empty list where a doc has c, which is a term or a choice of terms, in ascending order.
+// appendPositions appends the positions of c in a doc, in ascending order. c is a term or an OR of terms, and dst must
+// be empty.
 func (c *condition) appendPositions(dst []uint32, doc uint32) []uint32 {
 	if c.op == opTerm {
 		return c.cursor.appendPositions(dst, doc)

@@ -24,7 +24,8 @@ type piece struct {
 	fact     int
 }
 
-// pieces cuts up a body. Without passages it looks for no copies, and unless factual for no fact but the id.
+// pieces cuts a body into the pieces that the coder encodes one by one. It looks for copies only if from is not nil,
+// and for facts other than the id only if factual is set.
 func pieces(body []byte, f *facts, factual bool, from *passages) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		var seen *recent

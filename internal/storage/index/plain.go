@@ -6,9 +6,9 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// plainDocs is the docs of a segment whose stale terms are still right, since record.SameTerms holds
-// for their bodies. Finding them takes a small part of the time of a rebuild. Searches do that as they
-// need it, and one that runs out of time leaves its work to the next.
+// plainDocs is the docs of a segment with stale terms for which the old tokenizer gives the same terms as this one
+// (record.SameTerms), so that their postings are still right. Finding them takes much less time than a rebuild.
+// Searches do it leaf by leaf when they need it, and one that runs out of time leaves its progress to the next.
 type plainDocs struct {
 	mu     sync.Mutex
 	leaves uint32 // that have been looked through

@@ -23,17 +23,18 @@ const (
 	opNot
 )
 
-// mostTagCursors is the longest list of tags that is read in step. A longer one is gathered into a set.
+// mostTagCursors is the most tags of one condition that get a cursor each. The docs of more are gathered into one set.
 const mostTagCursors = 8
 
-// condition is a node of the part of a query that the walk of the tree leaves. It is
-// compiled once for a search, and bound to each source in turn.
+// condition is a node in the compiled form of query.Parts.Rest, which is all of a query but the span and regions that
+// the walk of the tree tests. It is compiled once for a search, and bound to each source in turn. Once bound, it is
+// read through seek and mask, in ascending order of leaf. Going back needs a new bind.
 type condition struct {
 	op        op
 	none      bool   // no doc of the bound source meets it, and its kids may be unbound
-	hasPhrase bool   // its mask is costly to make exact
+	hasPhrase bool   // it is or contains a phrase or a docTest, so its exact mask is costly
 	listed    bool   // its docs are in cursor, not in set
-	most      uint32 // no more docs of the bound source meet it
+	most      uint32 // an upper bound on the docs of the bound source that meet it
 	kids      []*condition
 	byRarity  []*condition // the kids of a bound AND or phrase
 	key       Key          // of a term or prefix
@@ -233,8 +234,8 @@ func (c *condition) seek(leaf uint32) uint32 {
 	}
 }
 
-// mask returns those docs of want that meet c. With a nil searcher it checks no
-// phrase and reads no record, and may return more. The exact call must be the last one for its leaf.
+// mask returns those docs of want that meet c. If exact is nil it checks no phrase and reads no record, and so may
+// return docs that do not. A call with exact set must be the last one for its leaf.
 func (c *condition) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 	if c.none || want == 0 {
 		return 0

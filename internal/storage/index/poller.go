@@ -3,13 +3,14 @@ package index
 // pollEvery is how many docs, terms or leaves are handled between calls of a stop function.
 const pollEvery = 1024
 
-// poller rations the calls of a stop function, which may be nil.
+// poller counts the work of a search or a merge in steps, and calls its stop function, which may be nil, once in
+// pollEvery steps. Once err is set, every loop that asks is told to give up.
 type poller struct {
 	stop  func() bool
 	total int   // steps so far
 	last  int   // the total at the last poll
 	err   error // why to give up
-	// costly, if not nil, shares out its work once the steps come to costlySteps.
+	// costly, if not nil, is the searcher whose shareOut is called when total reaches costlySteps.
 	costly *searcher
 }
 

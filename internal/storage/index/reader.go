@@ -9,10 +9,13 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// A page that has passed its check can still go bad: someone writes the file, or the kernel
-// drops the page and reads it anew from a disk that has rotted. A scan, which uses a page
-// once, checks every one. A search cannot afford to. It relies on earlier checks, notes the
-// pages for which it does, and checks those at its end if the mapping's stamp has changed.
+// A page that has passed its check can still go bad: someone writes the file, or the kernel drops the page and reads it
+// again from a failing disk. The mapping's stamp is a number that changes when that may have happened;
+// vfs.Mapping.Stamp says which cases it misses.
+//
+// A scan uses each page once, and checks every one. That would be too slow for a search. So a search relies on checks
+// made under the last known stamp, and notes the pages for which it does. If the stamp has changed by its end, it
+// checks those pages before it returns a result.
 
 // reader reads a segment for one goroutine, which runs under guard.
 type reader struct {
@@ -40,13 +43,15 @@ func (s *Segment) scanner() *reader {
 
 func (s *Segment) open(r *reading) contents { return r.of(s) }
 
-// confirm checks the pages that were relied on, if they may have changed since their last check, or are suspect.
+// confirm checks the pages that the reader relied on, if the stamp has changed or suspect is set. It also updates
+// Segment.cold. readers is how many readers the search has.
 func (s *reader) confirm(now *vfs.Moment, readers int, suspect bool) (err error) {
 	if !s.pages.begun {
 		return nil
 	}
 	stamp := s.mapping.Stamp(now)
-	// Fetching ahead costs a system call in each segment, which one stray page does not repay in hundreds.
+	// Fetching ahead costs a system call in each segment. So it is turned on only if the stamp has moved by more than
+	// half the number of segments, and not for one page read among hundreds of them.
 	if cold := stamp-s.pages.since > uint64(readers/2); cold != s.cold.Load() {
 		s.cold.Store(cold)
 	}
@@ -74,7 +79,7 @@ type reading struct {
 
 var readings = sync.Pool{New: func() any { return new(reading) }}
 
-// beginReading must be followed by a deferred end, and then by the guard.
+// beginReading starts a reading. The caller must defer its end and then defer guard, so that end sees guard's error.
 func beginReading() *reading { return readings.Get().(*reading) }
 
 func (r *reading) of(s *Segment) *reader {
@@ -103,7 +108,7 @@ func (r *reading) end(err *error) {
 	readings.Put(r)
 }
 
-// forget drops what searches have worked out, since one of them has used a damaged page.
+// forget drops the segment's caches and page checks. A search has used a damaged page, so they may be wrong.
 func (s *Segment) forget() {
 	s.Distrust(0, 1)
 	s.allSieves.Store(nil)

@@ -17,8 +17,9 @@ type Spiller interface {
 	Spill(data []byte) ([]byte, error)
 }
 
-// rederiver derives, during a merge, what the inputs cannot hand on. It inverts their records
-// into runs: dictionaries with postings, which are then merged like those of any input.
+// rederiver derives from the records, during a merge, the terms and sections that an input lacks or has in an outdated
+// form. It gathers terms into runs. A run is a terms section for a range of the new docs, and is merged like that of
+// any input.
 type rederiver struct {
 	builder *builder
 	open    inverter
@@ -52,7 +53,7 @@ func (d *rederiver) add(in *input, r *record.Record) {
 	}
 }
 
-// closeRun encodes the terms that have been gathered.
+// closeRun encodes the terms gathered so far as a run.
 func (d *rederiver) closeRun() {
 	if len(d.open.occurrences) == 0 {
 		return

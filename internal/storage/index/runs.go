@@ -7,11 +7,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// postings maps the terms of a buffer to docs, without a pointer for the collector to follow.
+// postings maps the terms of a buffer to docs. Its arrays hold no pointers, so the garbage collector does not scan
+// them.
 //
-// One goroutine adds while any number read, with no lock: under one, each commit would wait for
-// readers to be scheduled. Its arrays never move. Whatever is new is filled in first, and
-// then linked to by an atomic store. When an array is full, add goes on in a larger copy of the whole.
+// One goroutine adds while any number read, with no lock: with one, each commit would wait for readers to be scheduled.
+// This is safe because the arrays are never reallocated, and whatever is new is filled in before an atomic store links
+// to it. When an array is full, add makes a larger copy of the whole postings, and readers of the old one keep that.
 type postings struct {
 	slots []atomic.Uint64 // an open hash table, at most half full: hash<<32 | term+1, or 0 if free
 	terms []bufferTerm

@@ -12,7 +12,7 @@ type ranking struct {
 	weights query.Weights
 	scored  []string
 	scorers []cursor
-	ahead   []cursor // like scorers, but past the batch
+	ahead   []cursor // a second cursor for each word, which hopeful moves past the leaves still in the batch
 	tf      []uint32
 
 	// A doc that has no scored word more than n times, and one at or after
@@ -43,8 +43,9 @@ func (s *searcher) score(doc, words uint32) int64 {
 	return s.weights.Rank(s.tf, words)
 }
 
-// hopeful returns the docs of mask that may reach a rank, going by postings alone. A rank falls with
-// the doc's length, which is in its entry. But each word skips at most one position, so those bound it.
+// hopeful returns the docs of mask that may reach a rank, by their postings alone. A rank falls with the doc's length,
+// which is stored in its entry. To avoid reading that, the last position of a scored word gives a lower bound on the
+// length: positions rise by at most two from one word to the next.
 func (r *ranking) hopeful(leaf uint32, mask uint64, rank int64) uint64 {
 	if rank != r.tooLateFor {
 		r.aimAt(rank)
@@ -61,6 +62,7 @@ func (r *ranking) hopeful(leaf uint32, mask uint64, rank int64) uint64 {
 	return mask
 }
 
+// aimAt computes tooLate for a rank.
 func (r *ranking) aimAt(rank int64) {
 	const longest = 256
 	for n := 1; n < len(r.tooLate)-1; n++ {

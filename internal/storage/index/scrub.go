@@ -10,7 +10,7 @@ import (
 // ScrubBytes is the size of a piece of a segment's file, as Scrub takes them.
 const ScrubBytes = 1 << 20
 
-// Pieces is how many there are.
+// Pieces returns the number of pieces in the segment's file.
 func (s *Segment) Pieces() int { return int((s.Size() + ScrubBytes - 1) / ScrubBytes) }
 
 // Scrub reads one piece from the disk itself, whatever memory holds of it, and returns it if it is sound.

@@ -38,7 +38,9 @@ type Result struct {
 	text []byte // holds the ids and bodies of Hits
 }
 
-// searcher is the state of one search. It is pooled, so a miss allocates nothing.
+// searcher is the state of one search, or of one helper's share of it, and belongs to one goroutine. begin sets it up
+// for a request. It is then bound to one part after another, while top, count and groups accumulate the result.
+// Searchers are pooled, so a search that finds nothing allocates nothing.
 type searcher struct {
 	request  request
 	query    query.Parts // of the request's
@@ -52,7 +54,7 @@ type searcher struct {
 	// The query's regions, metered by poll.
 	intersects, within geo.Region
 	meter              geo.Meter
-	// bounds has the innermost of their four sides, which may cross.
+	// bounds is the intersection of the regions' bounding boxes. If those are disjoint, its sides cross.
 	bounds geo.Box
 	reach  roughBox // of bounds
 
@@ -67,9 +69,9 @@ type searcher struct {
 	lens    geo.Lens
 	memo    *memo // nil if there is none, or it was not yet sought
 	sought  bool
-	// Candidates near the outline so far, in this segment and in all.
+	// Candidates so far that needed a test of area and had no memo, in this segment and in all.
 	near, nearInAll int
-	spacing         uint32 // at least how many docs there are for each with the right terms
+	spacing         uint32 // the segment's docs, divided by the most that can have the right terms
 
 	// For tallies: the query's bytes, once they are needed, and their hash.
 	encoded []byte
@@ -165,6 +167,8 @@ func (s *searcher) searchPart(part int32) error {
 	return s.poll.err
 }
 
+// confine narrows the search's bounds to a region, if there is one, and sets metered to a copy whose tests count as
+// steps.
 func (s *searcher) confine(metered, region *geo.Region) {
 	if region != nil {
 		*metered = region.Metered(s.meter)
@@ -174,7 +178,8 @@ func (s *searcher) confine(metered, region *geo.Region) {
 	}
 }
 
-// warmTerms takes each step of finding the terms in all segments together, so that none waits for memory alone.
+// warmTerms prefetches what finding the query's terms will read. It takes each step in all segments before the next, so
+// that their cache misses overlap.
 func (s *searcher) warmTerms() {
 	const mostConditions = 4
 	for step := range termSteps {
@@ -215,7 +220,9 @@ func (s *searcher) ranks(sorts record.Span) (low, high int64) {
 	return min(a, b), max(a, b)
 }
 
-// doubts are what is still to be found out about some docs.
+// doubts is the set of tests still to be made on some docs. A search starts with allDoubts, and clears one for all the
+// docs under an envelope that settles it. Docs with no doubts left need only the plan's conditions, and are counted
+// without being ranked.
 type doubts uint8
 
 const (

@@ -61,8 +61,8 @@ func (s *Segment) Section(name string, version uint64) *io.SectionReader {
 // checkedBody reads a segment's body, within its bounds.
 type checkedBody struct{ segment *Segment }
 
-// ReadAt asks the disk for little more than p. A scan's read-ahead would cost
-// megabytes for each segment to a start, which reads only the two ends of a section.
+// ReadAt asks the disk for little more than p. A starting node reads only the two ends of a section, and the read-ahead
+// used for scans would cost it megabytes for each segment.
 func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
 	const ahead = 128 << 10
 	defer guard(&err, trapFaults())

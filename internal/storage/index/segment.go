@@ -9,12 +9,16 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Segment is an immutable index over mapped bytes. Its heap is two bits for each 4 KiB of the file
-// and, once it is searched, a byte for every seven docs, its phrase book, its memos and its tallies.
+// Segment is an index of up to MaxDocs records in one mapped file; footer.go has the layout. Its content never changes:
+// deleted docs are listed outside it, in a Part, until a merge leaves them out. It is safe for concurrent use.
+//
+// What does change is the record of which pages have been checked, and caches that searches fill, on which only speed
+// depends. On the heap it takes two bits for each 4 KiB of the file and, once it is searched, a byte for every seven
+// docs, its phrase book, its memos and its tallies.
 type Segment struct {
 	root         envelope
 	mapping      vfs.Mapping
-	cold         atomic.Bool // the disk was read during the last reading, or since the one before
+	cold         atomic.Bool // recent searches had to read the disk, so the next fetches its pages ahead
 	body         body
 	stamp        atomic.Uint64 // of the mapping, at the end of the last reading
 	layout       layout
@@ -75,7 +79,7 @@ func (s *Segment) Size() int64 { return int64(len(s.mapping.Bytes())) }
 // Fullness is the share that s takes of what one segment may hold, in bytes of postings or in
 // distinct terms. A merge of segments whose shares come to no more than 1 is within both limits.
 func (s *Segment) Fullness() float64 {
-	// The half to spare is for gaps, which widen as a merge spreads a list's docs out.
+	// The size is doubled to allow for gaps, which widen as a merge spreads a list's docs out.
 	postings := 2 * float64(s.layout.section(termsSection).Len) / float64(maxListBytes)
 	return max(postings, float64(s.layout.TermKeys.Len/8)/maxTermBlocks)
 }

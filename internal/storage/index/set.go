@@ -49,7 +49,7 @@ type setBuilder struct {
 
 // start readies b for a source, and invalidates the sets of the last one.
 func (b *setBuilder) start(docs uint32) {
-	b.finish() // damage may have cut the last set short
+	b.finish() // a panic on damage may have left a set half built
 	b.built = b.built[:0]
 	if n := int(leaves(docs)); cap(b.masks) < n {
 		b.masks = make([]uint64, n)

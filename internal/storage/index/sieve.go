@@ -6,13 +6,14 @@ import (
 	"tidewater/internal/model/geo"
 )
 
-// A search looks at the children of hundreds of nodes, and most lie far from its area. Their
-// envelopes take eight cache lines. A sieve has their rough boxes in one, and is made on first use.
+// sieve holds the rough boxes of the eight children of one node of the tree, in one cache line. A search looks at the
+// children of hundreds of nodes, and most lie far from its area. The sieve rules those out without reading their
+// envelopes, which take eight cache lines. It is on the heap, and is filled on first use.
 type sieve [1 << fanBits]atomic.Uint64
 
-// roughBox is four numbers of 15 bits, none of them 0, each in 16: how far west,
-// south, east and north a box reaches, in steps of about a kilometre. Less is further.
-// So 0, which is what a sieve holds until it is made, reaches everywhere.
+// roughBox is a box in steps of about a kilometre. Its west, south, east and north sides are each a number of 15 bits,
+// never 0, in a field of 16. On every side a smaller number lies further out, so one subtraction compares all four. The
+// zero value, which a sieve holds until it is filled, therefore meets every box.
 type roughBox uint64
 
 const roughTops = 0x8000_8000_8000_8000
@@ -22,12 +23,13 @@ func roughen(west, south, east, north float64) roughBox {
 	return step(west) | step(2*south)<<16 | step(-east)<<32 | step(-2*north)<<48
 }
 
-// reachOf returns how far a box must reach, on every side, to meet b.
+// reachOf returns the reach of b: on each side, the largest number that a roughBox can have and still meet b.
 func reachOf(b geo.Box) roughBox { return roughen(b.East, b.North, b.West, b.South) }
 
+// has reports whether b extends as far as reach on all four sides, and so may meet the box that reach was made from.
 func (b roughBox) has(reach roughBox) bool { return ((reach|roughTops)-b)&roughTops == roughTops }
 
-// sieveOf returns the sieve of the eight envelopes of a level among which is the i'th.
+// sieveOf returns the sieve that includes the i'th envelope of a level.
 func (s *reader) sieveOf(level int, i uint32) *sieve {
 	if s.sieves == nil {
 		s.sieves = s.sharedSieves()
@@ -45,8 +47,8 @@ func (s *Segment) sharedSieves() []sieve {
 	}
 }
 
-// sift has a bit for each of the n envelopes from first that may have that reach.
-// They must be all the children of one node.
+// sift returns a bit for each of the n envelopes from first, set if its box may have that reach. They must be all the
+// children of one node.
 func (s *reader) sift(level int, first, n uint32, reach roughBox) (near uint) {
 	boxes := s.sieveOf(level, first)
 	if boxes[0].Load() == 0 {
@@ -63,7 +65,7 @@ func (s *reader) sift(level int, first, n uint32, reach roughBox) (near uint) {
 	return near & (1<<n - 1)
 }
 
-// bit compiles to no branch.
+// bit returns 1 for true and 0 for false. It compiles to no branch.
 func bit(b bool) uint {
 	if b {
 		return 1

@@ -8,9 +8,10 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A segment's terms are stale if another tokenizer derived them. Until a merge has rebuilt
-// them, whatever needs terms reads the records instead, but for the plain docs of plain.go. The statistics
-// for relevance also still come from the stale terms: they weigh matches, and never choose them.
+// A segment's terms are stale if another version of the tokenizer derived them. Until a merge has rebuilt them, a
+// search that needs terms parses the records instead, except for the docs whose terms are the same under both
+// (plain.go). The statistics for relevance still come from the stale terms: they affect the order of matches, but never
+// what matches.
 
 const (
 	// parseSteps is the work of parsing one record, in a poller's steps.

@@ -24,7 +24,7 @@ func (w *summaryWriter) Merge(section *io.SectionReader, _ []uint32) error {
 
 func (w *summaryWriter) Finish(out io.Writer) error { return ours(w.Summary().Write(out)) }
 
-// ours marks a summary that passes its checksums and still cannot be read as a bug.
+// ours turns wire.ErrMalformed into ErrInternal: a summary that passes its checksums and still cannot be read is a bug.
 func ours(err error) error {
 	if errors.Is(err, wire.ErrMalformed) {
 		return fmt.Errorf("%w: %w", ErrInternal, err)

@@ -2,8 +2,8 @@ package index
 
 import "iter"
 
-// table is an open hash table, three quarters full, that leads from an id to its
-// doc or from a term to its block. It holds no keys: the caller checks each lead.
+// table is an open-addressing hash table, three quarters full, from an id to its doc or from a term to its block. It
+// stores a fingerprint in place of each key, so the caller must check each value that leads yields.
 //
 //	slot: | fingerprint: 10 bits, never 0 | value: 22 bits |   u32, 0 if free
 //

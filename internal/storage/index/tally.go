@@ -8,22 +8,23 @@ import (
 )
 
 const (
-	// A count is looked up only if tallyDocs of a segment may have its terms,
-	// and is kept only if it took tallySteps.
+	// A tally is looked up only if at least tallyDocs of a segment's docs may have the query's terms, and is stored
+	// only if counting took at least tallySteps.
 	tallyDocs, tallySteps = 4096, 256
 	// A segment keeps one tally for every docsPerTally docs.
 	docsPerTally = 512
 )
 
-// tally is how many docs of a segment matched a query. A count of a common word in a sea, or
-// of an instrument in a bay, visits much of a large archive, and few such queries exist. Only
-// deletions change the result, so the next count need search only the docs deleted since.
+// tally is a cached count: how many live docs of a segment matched a query, under one version of its deleted docs.
+// Counting a common word in a large region visits much of an archive, and few such queries exist. Only deletions change
+// the result, so a repeat need search only the docs deleted since, and subtract those that match.
 type tally struct {
 	count   int64
 	deleted version
 }
 
-// tallies is those of one segment, by a hash of the query that nobody can make collide.
+// tallies is one segment's cache of counts, by the SHA-256 of the query, so that no client can make two queries
+// collide.
 type tallies struct {
 	mu  sync.Mutex
 	all map[[sha256.Size]byte]tally
@@ -64,13 +65,13 @@ func (s *searcher) tallyKey() *[sha256.Size]byte {
 	return &s.key
 }
 
-// searchTallied is walkAll for a search that counts.
+// searchTallied is walkAll for a search that counts, and uses and updates the segment's tally.
 func (s *searcher) searchTallied(d doubts) {
 	seg, before, steps := s.segment, s.count, s.poll.total
 	t, known := seg.tallies.get(s.tallyKey())
 	gone, related := s.deleted.since(t.deleted)
 	known = known && related
-	page := d&doubtPage != 0 && (known || s.order == query.Relevance) // is quicker to find apart
+	page := d&doubtPage != 0 && (known || s.order == query.Relevance) // find the page in a second walk, which can skip more
 	switch {
 	case known && len(gone) > 0:
 		s.count = before + t.count - s.countAmong(gone, d)
@@ -103,7 +104,7 @@ func (s *searcher) countAmong(docs []uint32, d doubts) int64 {
 	return s.count
 }
 
-// walkAmong is walkAll for some docs alone.
+// walkAmong is walkAll, restricted to a set of docs.
 func (s *searcher) walkAmong(docs set, d doubts) {
 	plan := &s.plan
 	root, used := plan.root, plan.used

@@ -27,7 +27,8 @@ func sortKey[T string | []byte](term T) uint64 {
 	return binary.BigEndian.Uint64(key[:])
 }
 
-// dictionary writes the terms section: each term's postings to lists, and then endTerm.
+// dictionary writes the terms section. For each term in ascending order, the caller adds its postings to lists and then
+// calls endTerm.
 type dictionary struct {
 	lists listWriter
 	termWriter
@@ -135,10 +136,10 @@ func (s *reader) findTerm(term Key) list {
 	return list{}
 }
 
-// termSteps is how many reads of findTerm each depend on the one before.
+// termSteps is the length of findTerm's chain of dependent reads: the table, the index and the block.
 const termSteps = 3
 
-// warmTerm prefetches what one of them needs.
+// warmTerm prefetches what findTerm reads in one of those steps.
 func (s *reader) warmTerm(term Key, step int) {
 	if step == 0 {
 		s.pages.warmSlot(s.layout.TermTable, term.hash)

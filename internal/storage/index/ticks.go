@@ -6,14 +6,14 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// A leaf's docs are spread over a whole era, so a bound of time within that era
-// cuts through every leaf. Ticks say roughly when each doc is, in two cache lines
-// where the entries take 22:
+// Ticks are coarse times of a leaf's docs. Those docs are spread over a whole era, so a limit of time within that era
+// cuts through every leaf, and envelopes cannot settle it. Ticks settle most docs from two cache lines, where the
+// entries take 22:
 //
 //	| start u8 × 64 | end u8 × 64 |   of each doc's span, in 256 equal steps that cover the leaf's
 const tickBytes = 2 * leafDocs
 
-// tick places a moment that lies within a leaf's span.
+// tick returns the step, from 0 to 255, of a time that lies within a leaf's span.
 func tick(t record.Time, leaf record.Span) uint64 {
 	return uint64(t-leaf.Start) >> max(bits.Len64(uint64(leaf.End-leaf.Start))-8, 0)
 }
@@ -26,7 +26,7 @@ func appendTicks(dst []byte, docs []record.Span, leaf record.Span) []byte {
 	return append(dst, t[:]...)
 }
 
-// ticks is those of one leaf.
+// ticks is the ticks of one leaf, with the span that they divide.
 type ticks struct {
 	steps *[tickBytes]byte
 	leaf  record.Span

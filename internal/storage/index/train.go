@@ -12,11 +12,11 @@ const (
 	// A book is trained on a sample of at most this many records and bytes.
 	sampleDocs  = 16 << 10
 	sampleBytes = 8 << 20
-	// A book from fewer than youngDocs records is handed on only until a segment is retrainGrowth times larger.
+	// A book trained for fewer than youngDocs records is not reused for a segment of retrainGrowth times as many.
 	youngDocs, retrainGrowth = sampleDocs / 2, 4
 	// trialDocs is how many records show how well a book suits a segment.
 	trialDocs = 31
-	// passageDocs is the most bodies that become passages, and one in passageShare the most of a segment's.
+	// At most passageDocs bodies become passages, and at most about one in passageShare of a segment's.
 	passageDocs, passageShare = 64, 128
 )
 
@@ -25,11 +25,11 @@ type bookInfo struct {
 	Phrases  uint32
 	Passages uint32 // bytes
 	Docs     uint32 // in the segment for which it was trained
-	Cost     uint32 // of a sample of that segment
+	Cost     uint32 // coder.cost for that segment
 	Hash     uint64
 }
 
-// bodies is the records of a segment to be.
+// bodies gives access to the bodies of a segment that is about to be written.
 type bodies struct {
 	docs int
 	// at returns the i'th, which is valid until the next call.
@@ -50,7 +50,7 @@ func (b bodies) sample(n int) iter.Seq2[[]byte, *facts] {
 	}
 }
 
-// cost is how many bytes the coder makes of 1,024 of the bodies'.
+// cost returns how many bytes the coder writes for each 1,024 bytes of a sample of b.
 func (c *coder) cost(b bodies) uint32 {
 	var coded []byte
 	plain := 1
@@ -60,8 +60,8 @@ func (c *coder) cost(b bodies) uint32 {
 	return uint32(len(coded) * 1024 / plain)
 }
 
-// lend returns the coder of s if its book will do for b. Damage to an old
-// segment must not stop new writes, so it only means that the book will not.
+// lend returns the coder of s if its book suits b, and otherwise nil. A damaged book also gives nil and no error, since
+// damage to an old segment must not stop new writes.
 func (s *Segment) lend(b bodies) *coder {
 	info := s.layout.BookInfo
 	if info.Docs < youngDocs && b.docs >= retrainGrowth*int(info.Docs) {
@@ -73,7 +73,7 @@ func (s *Segment) lend(b bodies) *coder {
 	return nil
 }
 
-// coder returns nil if the book is damaged.
+// coder returns the coder for the segment's book, or nil if the book is damaged.
 func (s *Segment) coder() *coder {
 	var err error
 	defer guard(&err, trapFaults())

@@ -30,7 +30,7 @@ type envelope struct {
 	box     geo.Box // of the footprints, if hasShape
 	sorts   record.Span
 	spans   record.Span
-	leaders leaders // add leaves them alone
+	leaders leaders // not updated by add
 	traits  byte    // 0 only for an envelope of no docs
 }
 
@@ -97,7 +97,7 @@ func levelsOver(docs uint32) (l levels) {
 	return l
 }
 
-// writeTree writes all levels, and uses up level, the envelopes of the leaves.
+// writeTree writes all levels of the tree. level holds the envelopes of the leaves, and is overwritten.
 func writeTree(out *pageWriter, level []envelope, leaders [][]leaders) extent {
 	out.align()
 	start := out.offset()

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// View is the first docs of a Buffer. Later additions do not show in it.
+// View is a snapshot of a Buffer: the docs that it had when View was called. Later additions do not show in it.
 type View struct {
 	root       envelope
 	buffer     *Buffer
@@ -37,7 +37,7 @@ func (v *View) size() uint32 { return uint32(len(v.records)) }
 // Words implements Source.
 func (v *View) Words() int64 { return v.words }
 
-// usualSort puts a buffer among the newest parts, as it most likely is.
+// usualSort returns the latest sort time, so that a search for the newest records tries a buffer early.
 func (v *View) usualSort() record.Time { return v.root.sorts.End }
 
 // DocFreq implements Source.
@@ -124,7 +124,8 @@ func (v *View) envelope(leaf uint32) *envelope {
 	return &v.last
 }
 
-// searchLeaf takes some docs that have the right terms.
+// searchLeaf applies the remaining tests to some live docs that meet the plan's conditions, and counts and ranks the
+// matches.
 func (v *View) searchLeaf(s *searcher, m leafMask, above doubts) {
 	sum := v.envelope(m.leaf)
 	d, ok := s.screen(sum, above)
@@ -153,7 +154,7 @@ func reaching(boxes []roughBox, mask uint64, reach roughBox) (near uint64) {
 	return near
 }
 
-// searchDoc takes a doc that has the right terms.
+// searchDoc is searchLeaf for one doc.
 func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
 	b := &v.docs[doc]
 	rank := s.order.Rank(b.sort)
@@ -170,7 +171,7 @@ func (v *View) searchDoc(s *searcher, doc uint32, d doubts) {
 	}
 }
 
-// footprint spares a point the reading of its record.
+// footprint returns a doc's footprint. It rebuilds a point from its box, which saves reading the record.
 func (v *View) footprint(s *searcher, doc uint32) geo.Shape {
 	if b := &v.docs[doc].box; b.West == b.East && b.South == b.North {
 		s.shape = geo.AppendPoint(s.shape[:0], b.West, b.South)

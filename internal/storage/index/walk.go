@@ -8,12 +8,12 @@ import (
 	"tidewater/internal/model/query"
 )
 
-// seekDocs is the most docs with the right terms that a run may be expected to
-// have, if it is to be worth asking the postings whether it has any.
+// The walk seeks in the postings before it descends into a node only if the node is expected to have at most seekDocs
+// docs with the right terms. With more, the seek would seldom rule it out.
 const seekDocs = 4
 
-// search walks the tree in doc order, in step with the postings: each skips
-// ahead over what the other has ruled out. Tests go from cheap to dear.
+// search walks the tree in doc order, in step with the postings: each skips ahead over what the other has ruled out.
+// The cheapest tests come first.
 func (seg *reader) search(s *searcher) {
 	d, ok := s.screen(&seg.root, s.allDoubts())
 	if ok && seg.staleTerms && s.plan.needsTerms() {
@@ -48,10 +48,12 @@ func (s *searcher) walkAll(d doubts) {
 	s.flush()
 }
 
-// walk searches the leaves in [leaf, end), which ends a node, by way of its children's
-// envelopes on one level. It returns a leaf, at or after end, before which nothing more matches.
+// walk searches the leaves in [leaf, end), where end is the end of one node of the tree. It goes through that node's
+// children, whose envelopes are on the given level. above is the doubts that the node has left. It returns a leaf, at
+// or after end, before which nothing more matches.
 func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
-	// The envelopes of leaves rule out more than postings only where most have the terms, and only the page is wanted.
+	// On the lowest level, postings go before envelopes, unless most leaves have the terms and only a page by time is
+	// wanted.
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
 	if level < 0 || above == 0 || byPostings && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
@@ -167,7 +169,8 @@ func (s *searcher) recall(leaf uint32, mask uint64, d doubts) (uint64, doubts) {
 	return mask & (inside | ^known), d
 }
 
-// remember is for later searches. A search that was stopped may have cut tests short.
+// remember records in the memo which docs of a leaf were tested against the area, and which passed. It records nothing
+// once the search is stopped, since a test may have been cut short.
 func (s *searcher) remember(leaf uint32, tested, inside uint64) {
 	if s.memo != nil && tested != 0 && s.poll.err == nil {
 		s.memo.note(leaf, tested, inside)

@@ -80,7 +80,7 @@ func byPlace(records []*record.Record) []int32 {
 	return order
 }
 
-// inverter turns docs of terms into terms of docs.
+// inverter builds postings: it takes each doc's terms in turn, and then writes each term's docs.
 type inverter struct {
 	terms       lexicon
 	occurrences []occurrence // in order of doc and position
