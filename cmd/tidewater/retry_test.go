@@ -34,6 +34,8 @@ func TestARetryIsNotToldDoneByAnUnacknowledgedDelete(t *testing.T) {
 	mirror, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	check(t, err)
 	check(t, syscall.Kill(mirror, syscall.SIGSTOP))
+	_, err = syscall.Wait4(mirror, nil, syscall.WUNTRACED, nil) // its threads run on until the signal is delivered
+	check(t, err)
 	_, err = o.node.Delete(t.Context(), o.archive, []sources.Version{listed.Records[0].Version, listed.Records[1].Version})
 	check(t, syscall.Kill(mirror, syscall.SIGKILL))
 	if err == nil || l.item(http.MethodGet, "3") != http.StatusNotFound {

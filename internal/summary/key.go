@@ -37,7 +37,7 @@ const (
 	// Slices is the number of slices.
 	Slices = 1 << SliceBits
 
-	// The starts of a word are keys at each length in bytes from MinPrefix to maxPrefix.
+	// MinPrefix and maxPrefix bound the lengths, in bytes, at which the start of a word is a key.
 	MinPrefix = 4
 	maxPrefix = 8
 	// The start of stemBytes gives the first stemBits of the position of all longer ones.

@@ -25,7 +25,7 @@ func stepOf(r *record.Record) record.Span {
 }
 
 // With returns steps that cover both s and o.
-func (s Steps) With(o Steps) Steps { return Steps(slices.Concat(s, o)).settle() }
+func (s Steps) With(o Steps) Steps { return slices.Concat(s, o).settle() }
 
 // settle sorts any spans in place, and closes the shortest gaps until few enough are left.
 func (s Steps) settle() Steps {

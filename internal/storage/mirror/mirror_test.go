@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tidewater/internal/storage/datadir"
@@ -122,7 +123,10 @@ func TestWritesWaitForTheMirrorAndThenResume(t *testing.T) {
 		for _, outage := range []func(){
 			func() { p.stopMirror() },
 			func() { p.stopMirror(); mirrored = vfs.NewMem() },
-			func() { mirrored.SetCapacity(mirrored.Used() + 100) },
+			func() {
+				synctest.Wait() // for a flush that would free room afterwards
+				mirrored.SetCapacity(mirrored.Used() + 100)
+			},
 		} {
 			outage()
 			if err := n.put("bulk", "refused"); !errors.Is(err, ErrAway) {

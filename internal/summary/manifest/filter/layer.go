@@ -21,8 +21,9 @@ const (
 	// pageKeys is how many keys a page has on average, in about 100 bytes. A proof carries one page,
 	// and each page costs 13 bytes besides its keys.
 	pageKeys = 56
-	// MaxPages and MaxBytes bound a layer.
+	// MaxPages is the most pages in a layer.
 	MaxPages = 1 << 22
+	// MaxBytes is the largest size of a layer.
 	MaxBytes = 1 << 30
 
 	offsetSize = 4
