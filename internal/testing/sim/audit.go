@@ -46,6 +46,12 @@ func (n *Node) auditSaved() {
 	}
 }
 
+// lostWitnesses reports whether the node's witnesses were reset, or so many members removed as could be most of them.
+func (n *Node) lostWitnesses() bool {
+	w := n.world
+	return n.unheard || 2*(len(w.Nodes)-len(w.members())) > min(w.founders-1, pledge.MaxWitnesses)
+}
+
 // auditCurrent checks a node that has just begun to answer. If it lacks acknowledged
 // writes with good reason, the model goes on from its disk, as from a new write.
 func (n *Node) auditCurrent(incarnation uint64) {
@@ -63,7 +69,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
 	}
 	n.disk.accepting, n.incarnation = false, incarnation
-	n.orphaned = n.unheard || 2*(len(w.Nodes)-len(w.members())) > min(w.founders-1, pledge.MaxWitnesses)
+	n.orphaned, n.process.beganAlone = n.lostWitnesses(), alone
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
 		if write.acked != never && held != slices.Contains(n.disk.writes, write) && !n.amnesic() {

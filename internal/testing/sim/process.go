@@ -67,11 +67,12 @@ type process struct {
 	resumedAt time.Duration
 	backlog   []func()
 
-	due      [core.Tasks]time.Duration // of each task's next run
-	blocked  []func()                  // writes that wait for a pledge
-	diskHurt bool                      // its disk has failed it, so errors are expected
-	answered bool                      // its disk has been audited as current
-	versions []manifest.Version        // the highest that its view has shown, by ID
+	due        [core.Tasks]time.Duration // of each task's next run
+	blocked    []func()                  // writes that wait for a pledge
+	diskHurt   bool                      // its disk has failed it, so errors are expected
+	answered   bool                      // its disk has been audited as current
+	beganAlone bool                      // it was the only member then
+	versions   []manifest.Version        // the highest that its view has shown, by ID
 }
 
 // taskDelay is the most that a woken task waits for its goroutine.
@@ -221,6 +222,9 @@ func (p *process) changed() {
 	if status.Answers && !p.answered {
 		p.answered = true
 		p.node.auditCurrent(status.Incarnation)
+	}
+	if p.beganAlone && !status.Answers { // this is its first check by others, as at a start
+		p.node.orphaned = p.node.orphaned || p.node.lostWitnesses()
 	}
 	if status.Answers && len(p.node.secluded) > 0 && len(p.chain.Current().Members) > 1 {
 		w.after(manifest.Lease, p, func() { p.node.secluded = nil })
