@@ -37,6 +37,8 @@ func (g *Gossip) patience(o *origin, l *link, p position, pressing bool) time.Du
 		return now
 	case p.version == o.version && !p.addendum():
 		return g.onRound(now+3*slowRound+o.parent.lag, slowRound)
+	case p.addendum(): // its origin is silent and may be the parent, and the lease is running out
+		return g.onRound(now+min(o.parent.lag/2, middleRound), fastRound)
 	case pressing:
 		return g.onRound(now+o.parent.lag/2, fastRound)
 	}
