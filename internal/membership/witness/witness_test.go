@@ -30,6 +30,7 @@ type testNet struct {
 	t        *testing.T
 	alliance *rostertest.Alliance
 	nodes    []*testNode
+	mu       sync.Mutex // held by run to change now, and by writers to read it
 	now      clock.Instant
 	rng      *rand.Rand
 	// A test with goroutines sets these.
@@ -63,7 +64,7 @@ func (n *testNode) SetStanding(s pledge.Standing) {
 
 func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if n.net.clock == nil {
-		return n.net.nodes[to].Receive(n.net.now, n.id, body) == nil
+		return n.net.nodes[to].Receive(n.net.advance(0), n.id, body) == nil
 	}
 	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id, body) == nil
 }
@@ -103,8 +104,17 @@ func (n *testNode) open() {
 	must(net.t, err)
 }
 
+func (net *testNet) advance(d time.Duration) clock.Instant {
+	net.mu.Lock()
+	defer net.mu.Unlock()
+	if d > 0 {
+		net.now = net.now.Add(d)
+	}
+	return net.now
+}
+
 func (net *testNet) run(d time.Duration) {
-	for end := net.now.Mono + d; net.now.Mono < end; net.now = net.now.Add(10 * time.Millisecond) {
+	for end := net.now.Mono + d; net.now.Mono < end; net.advance(10 * time.Millisecond) {
 		for _, n := range net.nodes {
 			n.Tick(net.now)
 			must(net.t, n.Maintain())

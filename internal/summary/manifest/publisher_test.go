@@ -3,6 +3,7 @@ package manifest_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -179,6 +180,9 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 	update := m.AppendUpdate(nil)
 	if size := len(m.Bytes()) + len(update); size > 800 || m.UpdateSize() > len(update) {
 		t.Errorf("thirty new words take %d bytes", size)
+	}
+	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return // the detector adds allocations of its own
 	}
 	if allocs := testing.AllocsPerRun(10, func() { must(manifest.Assemble(m.Head, held, update)) }); allocs > 6 {
 		t.Errorf("%v allocations", allocs)
