@@ -30,6 +30,11 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [sections](sections.md) | A segment of tagged sections |
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [overload](overload.md) | Shedding by how long messages wait |
+| [admission](admission.md) | One price in its place, set by queue delay |
+| [datagrams](datagrams.md) | Datagrams for asks, replies and addenda |
+| [filters](filters.md) | Property filters |
+| [aggregation](aggregation.md) | Counts by group |
+| [stems](stems.md) | Other forms of a word |
 | [transport](transport.md) | Links between nodes |
 | [engine](engine.md) | A segment format of our own |
 | [one-node](one-node.md) | What limits one node, and what each change gained |
@@ -57,6 +62,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [recovery](recovery.md) | Knowing that a disk is current |
 | [waking](waking.md) | A planner that wakes from a pause |
 | [mirror](mirror.md) | The mirror, and backups |
+| [answering-mirrors](answering-mirrors.md) | Mirrors that answer searches |
 
 ## For users
 
@@ -64,6 +70,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | --- | --- |
 | [importing](importing.md) | Importing files that people made |
 | [columns](columns.md) | One reading for each column |
+| [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
 | [sources](sources.md) | Imports that cannot lose records |
 | [odd-records](odd-records.md) | Records that break a client |
 | [map](map.md) | The map page |
@@ -83,3 +90,4 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
+| [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,6 +72,13 @@ func runPurge(ctx context.Context, dir string, out io.Writer) error {
 			return err
 		}
 	}
-	_, err := fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
+	former, err := fs.Glob(os.DirFS(dir), config.DataDir+formerMark+"*")
+	if err != nil {
+		return err
+	}
+	if len(former) > 0 {
+		return fmt.Errorf("the records in use are purged, but a restore left %s in %s, which may hold deleted ones: remove that, and run this again", strings.Join(former, ", "), dir)
+	}
+	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err
 }

@@ -61,6 +61,8 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 	if names := filesWith(t, c.Dir, "zqwitness"); names != nil {
 		t.Errorf("traces are left in %v", names)
 	}
+	check(t, os.Mkdir(filepath.Join(c.Folder(0), "data"+formerMark+"20270101"), 0o700))
+	wantFailure(t, exitFailure, "a restore left data-until-20270101", "purge", "--dir", c.Folder(0))
 	c.Stop(0)
 	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", c.Folder(0))
 }

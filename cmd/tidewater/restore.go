@@ -17,6 +17,9 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
+// formerMark is in the name of each data folder that a restore has set aside.
+const formerMark = "-until-"
+
 func newRestoreCommand() *cobra.Command {
 	var dir, from string
 	cmd := &cobra.Command{
@@ -51,7 +54,7 @@ func runRestore(dir, from string, out io.Writer) error {
 		return errors.Join(fmt.Errorf("nothing was changed, since %s cannot be restored: %w", from, err), os.RemoveAll(incoming))
 	}
 
-	home, former := vfs.OS(dir), config.DataDir+time.Now().UTC().Format("-until-20060102T150405.000Z")
+	home, former := vfs.OS(dir), config.DataDir+formerMark+time.Now().UTC().Format("20060102T150405.000Z")
 	// The loss that was accepted is that of the former data, and the backup may lack more.
 	if withdrawn, err := witness.WithdrawAcceptance(home); err != nil {
 		return errors.Join(err, os.RemoveAll(incoming))
