@@ -52,8 +52,8 @@ func (b batch) write(t *testing.T, c *clustertest.Cluster) {
 			continue
 		}
 		lines = fmt.Appendf(lines, `{"type":"Feature","id":"r%d","geometry":{"type":"Point","coordinates":[%d,37]},`+
-			`"properties":{"datetime":"%d-04-02T09:30:00Z","title":%q,"description":"plot%d","keywords":["survey"]}}`+"\n",
-			i, -76+i/5000, 2000+i/4000, b.title, i/16)
+			`"properties":{"datetime":"%d-04-02T09:30:00Z","title":%q,"description":"plot%d sample%d","keywords":["survey"]}}`+"\n",
+			i, -76+i/5000, 2000+i/4000, b.title, i/16, i)
 	}
 	if lines != nil {
 		clustertest.Eventually(t, "a write is acknowledged", func() bool {
@@ -78,7 +78,7 @@ func addRelease(t *testing.T, path string) {
 	}
 	clustertest.Eventually(t, "each kind of file is there", func() bool {
 		for _, pattern := range []string{
-			"a0000/data/store/*.del", "a0000/data/summary/*.layer", "a0000/data/summary/checkpoint", "a0001/data/kept/*.layers",
+			"a0000/data/store/*.del", "a0000/data/summary/*.tier", "a0000/data/summary/checkpoint", "a0001/data/kept/*.layers",
 		} {
 			if names, _ := filepath.Glob(filepath.Join(c.Dir, pattern)); len(names) == 0 {
 				return false
