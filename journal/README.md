@@ -87,6 +87,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [baseline](baseline.md) | The baseline, and the gain on it |
+| [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
