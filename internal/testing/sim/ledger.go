@@ -18,10 +18,6 @@ type ledger struct {
 	values map[string][]value
 	writes []*Write // all that reached a store
 
-	// secluded are the writes that it took after its whole machine was rolled back to when it was the only
-	// member, and before it rejoined. Nothing on its disk could tell it that there were others to inform.
-	secluded []*Write
-
 	restored       bool   // its data folder was replaced at some time
 	rolledBack     bool   // so was its whole machine
 	roamed         bool   // it has run with the setting anything
@@ -55,10 +51,6 @@ type Write struct {
 	settled      bool          // every witness has had time to store it
 	forgiven     bool          // it is lost, and that broke no promise
 	forgivenAt   time.Duration
-}
-
-func (l *ledger) wroteSecluded(id string) bool {
-	return len(l.secluded) > 0 && slices.ContainsFunc(l.values[id], func(v value) bool { return slices.Contains(l.secluded, v.write) })
 }
 
 type idValue struct {

@@ -226,9 +226,6 @@ func (p *process) changed() {
 	if p.beganAlone && !status.Answers { // this is its first check by others, as at a start
 		p.node.orphaned = p.node.orphaned || p.node.lostWitnesses()
 	}
-	if status.Answers && len(p.node.secluded) > 0 && len(p.chain.Current().Members) > 1 {
-		w.after(manifest.Lease, p, func() { p.node.secluded = nil })
-	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)
 	}

@@ -91,9 +91,6 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	n.add(write)
 	n.writes, n.disk.writes = append(n.writes, write), append(n.disk.writes, write)
 	n.wroteUnchecked = n.wroteUnchecked || !checked
-	if n.rolledBack && len(p.chain.Current().Members) == 1 {
-		n.secluded = append(n.secluded, write)
-	}
 	if err != nil {
 		p.failed(err)
 		write.Done = true
