@@ -86,6 +86,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [chance](chance.md) | Tests that failed by chance |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |
+| [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
 | [baseline](baseline.md) | The baseline, and the gain on it |
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |

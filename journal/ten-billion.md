@@ -53,13 +53,13 @@ In the runs without faults, the slowest reply took 0.7 to 2.1 s, and three searc
 
 | Requests a search | 100 million | A billion (run 78) | Ten billion (run 85) |
 | --- | --: | --: | --: |
-| All | 55 | 74 | 108 |
-| With no count | 49 | 63 | 91 |
-| Eligible archives | | 170 | 266 |
-| Archives with a match | 51 | 99 | 147 |
-| Asks for a subject in a bay, with no count | 16 | 25 | 49 |
+| All | 53 | 74 | 108 |
+| With no count | 46 | 63 | 91 |
+| Eligible archives | 115 | 170 | 266 |
+| Archives with a match | 58 | 99 | 147 |
+| Asks for a subject in a bay, with no count | 17 | 25 | 49 |
 
-The first column is of [another run](words-by-place.md), with no delay between sites and with probes estimated.
+The first column is of [one machine](rate.md), with no delay between nodes.
 
 ## What we learned
 

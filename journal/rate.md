@@ -1,0 +1,129 @@
+# The rate of 1,000 nodes on `field`
+
+The aim was 2,000 searches a second at 100 million records, and then three times a09e045. We reached 1,600, and 1.8 times at 50 million.
+Requests fell to a third, but writes now take 10.5 of the 30 cores. At 6002a7b and 1,500 a second, the CPU went, in thousandths: answering 259, planning 180, reading links 164 (gossip 71),
+sending 147, collecting garbage 68, folds 64, the scheduler 52, write requests 50, flushes and merges 30.
+
+**Past capacity, the [admission controller](admission.md) does worse here than the rules that it replaced**, which kept their goodput at 1,000 nodes on the standard mix. It was tuned in the simulation and on up to 300 real nodes,
+and first met 1,000 in these runs. The simulation had warned us, with 72% of the peak in a surge's first seconds.
+
+Both benchmarks ran on one quiet 32-core AMD EPYC, 1,000 nodes, `field` with its writes, corpus seed 7731, a new search seed for each trial
+(7731 + 100 x turn + n). Nodes on cores 0-29. The driver was not pinned: it sends on 3 threads with two cores left free, and checks on all.
+
+    taskset -c 0-29 tidewater cluster up --dir net --nodes 1000
+    tidebench load --dir net --records N --seed 7731
+    tidebench run --dir net --rate R --warmup 0s --duration 8s --sample 0       # warm-up, once links are up and the machine is quiet
+    tidebench run --dir net --rate R --warmup 2s --duration 10s --sample 600    # a trial
+
+## 1. Old against new, in turns: 50 million records
+
+a09e045 against 60eceb3, both driven by 60eceb3's tidebench.
+Turn 1 follows the load; turns 2 and 3 follow a restart. Steps of about a tenth, from that side's last best. Rows are in the order run.
+
+**Highest passing rate: old 900, 1,200, 1,100; new 2,000, 2,000, 1,800. Medians 1,100 and 2,000: 1.8 times** (2.2, 1.7, 1.6 by turn).
+The host was noisy in old's first turn (225 s of vCPU wait; under 7 s in the others), so the 2.2 flatters us. 0 wrong of 10,364 checked.
+
+| side, turn | rate | | good % | p50 / p99 / max ms | writes % | cores | MiB mean/max | asks+probes | no count |
+|---|--:|---|--:|---|--:|--:|---|---|--:|
+| old 1 | 1000 | fail | 98.86 | 28/232/528 | 100 | 26.3 | 55/70 | 126.5+0.9 | 127.9 |
+| | 800 | pass | 99.57 | 14/114/194 | 100 | 22.5 | 56/71 | 129.4+0.9 | 130.8 |
+| | 900 | pass | 99.35 | 29/202/474 | 100 | 25.2 | 57/72 | 128.8+0.9 | 130.5 |
+| new 1 | 1800 | pass | 99.99 | 18/260/579 | 99.9 | 27.1 | 60/72 | 43.9+2.2 | 40.6 |
+| | 2200 | fail | 82.26 | 36/716/1094 | 93.98 | 27.6 | 63/74 | 37.4+1.9 | 34.3 |
+| | 2000 | pass | 99.99 | 22/242/585 | 99.86 | 27.9 | 66/77 | 45.4+2.3 | 41.6 |
+| old 2 | 900 | pass | 99.75 | 10/93/232 | 100 | 24.3 | 48/68 | 132.6+1.0 | 132.7 |
+| | 1000 | pass | 99.61 | 12/111/189 | 100 | 24.9 | 50/70 | 127.2+1.0 | 127.0 |
+| | 1100 | pass | 99.42 | 15/117/198 | 100 | 26.5 | 52/71 | 129.3+0.8 | 129.8 |
+| | 1200 | pass | 99.25 | 19/142/225 | 100 | 27.5 | 54/72 | 129.6+1.0 | 130.4 |
+| | 1350 | fail | 98.85 | 32/205/442 | 100 | 28.8 | 55/70 | 125.4+0.9 | 125.9 |
+| new 2 | 2000 | pass | 99.22 | 40/576/745 | 99.54 | 29.5 | 65/79 | 47.7+2.2 | 43.3 |
+| | 2200 | fail | 88.34 | 24/602/740 | 96.51 | 27.1 | 67/96 | 38.0+1.8 | 35.7 |
+| old 3 | 1200 | fail | 98.25 | 40/344/625 | 100 | 28.8 | 51/70 | 126.6+0.9 | 127.1 |
+| | 1100 | pass | 99.47 | 19/156/289 | 100 | 27.1 | 53/70 | 128.3+0.9 | 129.8 |
+| new 3 | 2000 | fail | 89.86 | 26/498/749 | 99.15 | 27.8 | 64/84 | 40.7+2.1 | 37.7 |
+| | 1800 | pass | 100 | 12/126/298 | 100 | 27.2 | 67/80 | 45.2+2.2 | 41.5 |
+
+- Requests a search in passing trials: old 128-134; new 46-50, and 41-43 with no count. Failing trials show fewer because broad searches are refused.
+- Old fails narrowly (98.85% good, 1,355 good a second at 1,350); new falls off a cliff. Best goodput: 1,355 against 1,998, 1.5 times.
+- Load: old 183 s (10,541 records a CPU second, noisy host), new 162 s (11,411). Restart: old 22 and 25 s, new 49 and 37 s.
+
+## 2. New only: 100 million records, 700f4ae. One run each.
+
+Load 329 s, 11,442 records a CPU second. **There is no old run at 100M here**; earlier runs gave a09e045 about 900.
+
+### Rate (straight after the load). Target, 2,000 for ten minutes: missed
+
+| rate | | good % | p50 / p99 / max ms | writes % | cores | MiB mean/max | wrong |
+|---|---|--:|---|--:|--:|---|---|
+| 1,400, 10 s | pass | 100 | 10/103/191 | 100 | 24.8 | 63/76 | not checked |
+| 1,600, 10 s | pass | 100 | 22/215/463 | 99.9 | 27.2 | 65/83 | not checked |
+| 1,800, 10 s | fail | 73.05 | 29/710/925 | 93.77 | 26.2 | 66/84 | not checked |
+| **1,600, five minutes** | pass | 99.80 | 17/225/748 | 99.94 | 27.3 | 70/103 | 0 of 3,963 |
+
+Soak (`--duration 300s --sample 4000`): refusals were budget 406, busy 232, timeout 336. Writes p50 13.5, p99 301 ms. The seconds' median p99, by sixth: 186, 144, 157, 153, 155, 157.
+Memory is anonymous, read at the end. Writes alone (`--rate 10 --writes 1000`, 10 s, straight after the soak): 9,906 a second, all acknowledged, **10.5 cores (target 9: missed)**, p50 3.9, p99 16 ms.
+
+### Requests by kind (the soak). 53.3 a search, 46.2 with no count. Targets 45 and 36: missed
+
+| kind | no count: asks+probes | eligible | count: asks+probes | holders | p99 ms | target, asks |
+|---|---|--:|---|--:|--:|---|
+| all | 43.8+2.4 | 115 | 115.2+2.4 | 58.4 | 225 | |
+| subject | 17.1+2.2 | 36 | 35.5+2.2 | 12.3 | 178 | 20: met |
+| pan | 9.0+0 | 160 | 164.9+0 | 162.8 | 140 | |
+| area | 10.1+0.4 | 25 | 25.3+0.9 | 20.3 | 121 | |
+| rare | 2.5+3.9 | 4 | 2.2+3.9 | 1.8 | 106 | |
+| place | 197.9+7.9 | 504 | 497.5+7.4 | 54.5 | 379 | 100: missed |
+| known | 553.0+3.9 | 564 | 563.1+4.0 | 48.8 | 438 | |
+| latest | 15.9+0 | 949 | 945.3+0 | 948.7 | 184 | 50: met |
+| prefix | 45.1+4.0 | 62 | 52.9+3.7 | 50.2 | 226 | |
+| sea | 29.0+3.9 | 417 | 413.5+3.9 | 409.6 | 291 | |
+| pair | 414.5+7.5 | 446 | 439.9+6.0 | 3.9 | 439 | |
+| quote | 432.9+7.5 | 547 | 528.8+8.0 | 17.4 | 423 | |
+
+64.2 of 115.4 eligible are outranked. `known`, `pair`, `quote` and `place` are 9% of the searches and about 29 of the 44 asks with no count.
+After the soak and a restart, 8 s at 250 a second (2,038 searches) took 56.2 requests, and 49.2 with no count; p50 4, p99 36 ms.
+
+### 2% down past the lease (after a restart, 45 s). Targets met, on 5 draws
+
+`run --rate 250 --seed 16731 --duration 8s --sample 2000 --faults --warmup 36s --baseline LOG --down LIST`; 20 nodes stop 2 s into it. Every draw sends the same searches.
+
+| draw | complete % | ideal % | ratio | of the ideal's own % | rare % | p99 ms | writes % | write p50 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| kill | 75.9 | 56.4 | 1.35 | 99.91 | 94.2 | 34 | 99.81 | 4.1 |
+| pause | 65.2 | 47.1 | 1.38 | 100 | 92.6 | 262 | 100 | 4.3 |
+| kill | 75.7 | 51.9 | 1.46 | 100 | 95.9 | 39 | 100 | 4.1 |
+| pause | 74.0 | 50.8 | 1.45 | 99.90 | 93.4 | 269 | 100 | 4.3 |
+| kill | 56.9 | 29.9 | 1.90 | 99.83 | 91.7 | 43 | 100 | 4.5 |
+| mean | **69.5** (target 60) | 47.2 | 1.47 (0.95) | 99.9 | 93.6 (85) | | 99.96 (99.9; one draw is below) | 3.7 with none down |
+
+0 wrong of 10,060, and 0 of 2,038 in the baseline. a09e045 had 12.5% ([another seed, kills only](field.md)).
+
+### Overload (after the draws). missed
+
+`run --rate 3200,1600 --keep-going --warmup 0s --duration 10s --sample 0`
+
+| | good a second | good % | p50 / p99 / max ms | writes % | good in each second |
+|---|--:|--:|---|--:|---|
+| 2x, 3,200 | **559**, 35% of 1,592 (target 90%) | 17.4 | 66/1624/**3617** | 53.4 | 356 36 86 322 683 816 1210 701 494 882 |
+| 1,600 straight after | 1,040 | **64.1** | 14/697/1040 | 91.7 | 1078 922 832 845 1312 1179 1083 929 882 1340 |
+
+- Replies were late, and it had not recovered after 10 s (target 5). The driver itself sent 60 ms late at p99 at 2x. Afterwards, 100 sampled nodes saw no silent member.
+- We did not confirm that 1,600 passed after this restart, so a colder page cache may be part of both rows.
+- **4x (6,400): no result.** tidebench ended with "corpus.json: too many open files; run `tidebench load` first", at the hard descriptor limit (20,000 on our machine). Its hint is wrong for that error.
+- Failing trials use only 25-28 of 30 cores, and goodput drops below the peak even at 1,800 (1,304). That suggests that the price overshoots and oscillates; We did not diagnose it.
+
+### `TIDEWATER_TUNING=off` (after another restart, 85 s)
+
+| rate, in the order run | | good % | p50 / p99 / max ms | writes % | cores |
+|---|---|--:|---|--:|--:|
+| 1,600 | fail | 57.5 | 17/659/977 | 88.2 | 26.5 |
+| 1,360 | fail | 64.3 | 17/696/1075 | 91.9 | 25.3 |
+| 1,120 | fail | 97.4 | 39/494/736 | 99.4 | 26.2 |
+| 880 | pass | 100 | 7/100/346 | 100 | 21.5 |
+
+Only the first was checked (0 wrong of 316). 880 is a lower bound: each trial followed an overloaded one, and there is no tuned control after a restart at 100M.
+
+### `tidebench fresh --words 20 --gap 250ms` (400 waits each; every word was found)
+
+- `--busy 15s`: p50 3.2 s, p99 9.1 s (target 12: met).
+- Without `--busy`: p50 5.2 s, p99 10.5 s (target 2). **Our ordering spoiled this:** it ran straight after the 4x attempt, so the nodes were not quiet. The quiet target is not shown to be met.
