@@ -1,29 +1,41 @@
 package client
 
 import (
+	_ "embed"
 	"fmt"
 	"regexp"
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
 )
 
-// The map page has twins of these patterns and of PlainWords, in query.ts.
+// syntaxJSON has the patterns of PlainWords. The map page is built with the same file,
+// so they use only what Go and JavaScript read alike.
+//
+//go:embed syntax.json
+var syntaxJSON string
+
 var (
 	// typedTerm is a quoted phrase, or all up to a space, a parenthesis or a comma that is not within a number.
-	typedTerm = regexp.MustCompile(`"[^"]*"?|(?:\d{4,}(?:,\d{1,3}\b)?|\d{1,3}(?:,\d+)+|[^\s\pZ(),"])+`)
+	typedTerm = pattern("term")
 	// foreignSyntax is a term that other search engines, or SQL, would not take as plain words.
-	foreignSyntax = regexp.MustCompile(strings.Join([]string{
-		`[<>=≤≥≠~^?|\[\]{}]|&&|^-?!.|\d\.\.\d`, // comparisons, near matches, boosts, ranges and operators
-		`^(?:NEAR|ADJ|XOR|LIKE|BETWEEN)(?:/?\d+)?$`,
-		`^-?/.+/$|^-?%\pL|\pL%$`,    // patterns
-		`^[-+]?[\pL_][\pL\d_.-]*:.`, // fields
-		`^[-+]?(?:title|description|text|keywords?|instruments?|id|date|datetime|collection|archive):$`,
-	}, "|"))
-	address = regexp.MustCompile(`^-?[a-z]+://`)
+	foreignSyntax = pattern("foreign")
+	// address is a URL, which is plain words whatever it holds.
+	address = pattern("address")
 )
+
+// pattern matches any of the alternatives that syntaxJSON lists under a name.
+func pattern(name string) *regexp.Regexp {
+	var alternatives []string
+	for _, alternative := range gjson.Get(syntaxJSON, name).ForEach {
+		alternatives = append(alternatives, alternative.Str)
+	}
+	return regexp.MustCompile(strings.Join(alternatives, "|"))
+}
 
 // PlainWords turns what a person types, where words side by side must all occur, into a q,
 // where they would be a phrase. It quotes each plain word. It refuses syntax that q

@@ -1,22 +1,18 @@
 // Turns the fields of the form, which are also those of a link, into a search.
 import type { Geometry } from "geojson";
+import syntax from "../../../client/syntax.json";
 import { FieldError } from "./faults";
 
-// These patterns and plainWords are twins of those in client/plain.go, which explains them.
-const typedTerm = /"[^"]*"?|(?:\d{4,}(?:,\d{1,3}\b)?|\d{1,3}(?:,\d+)+|[^\s(),"])+/g;
-const foreignSyntax = [
-  /[<>=≤≥≠~^?|[\]{}]|&&|^-?!.|\d\.\.\d/,
-  /^(?:NEAR|ADJ|XOR|LIKE|BETWEEN)(?:\/?\d+)?$/,
-  /^-?\/.+\/$|^-?%\p{L}|\p{L}%$/u,
-  /^[-+]?[\p{L}_][\p{L}\d_.-]*:./u,
-  /^[-+]?(?:title|description|text|keywords?|instruments?|id|date|datetime|collection|archive):$/,
-];
-const address = /^-?[a-z]+:\/\//;
+// client/plain.go explains these patterns, and uses them as plainWords does.
+const anyOf = (alternatives: Record<string, string>): string => Object.values(alternatives).join("|");
+const typedTerm = new RegExp(anyOf(syntax.term), "gu");
+const foreignSyntax = new RegExp(anyOf(syntax.foreign), "u");
+const address = new RegExp(anyOf(syntax.address), "u");
 
 /** Quotes each plain word, since words side by side are a phrase to the API, and refuses syntax that the API lacks. */
 function plainWords(text: string): string {
   return text.replace(/[“”„]/g, '"').replace(typedTerm, (term) => {
-    if (!term.startsWith('"') && foreignSyntax.some((pattern) => pattern.test(term)) && !address.test(term)) {
+    if (!term.startsWith('"') && foreignSyntax.test(term) && !address.test(term)) {
       throw new FieldError(
         "q",
         `“${term}” is not syntax that a search of words has: there are AND, OR, NOT, -, parentheses, "phrases" and prefix*. ` +
