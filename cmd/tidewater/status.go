@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewater/internal/node/client"
+	"tidewater/internal/node/schema"
 )
 
 type statusOptions struct {
@@ -43,7 +44,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	}
 	if !o.json {
 		printNetwork(out, network)
-	} else if err := json.NewEncoder(out).Encode(network); err != nil {
+	} else if err := json.NewEncoder(out).Encode(statusJSON(network)); err != nil {
 		return err
 	}
 	if err := o.node.Ready(ctx); err != nil {
@@ -55,7 +56,7 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	return nil
 }
 
-func printNetwork(out io.Writer, network client.Network) {
+func printNetwork(out io.Writer, network schema.Network) {
 	table := newTable(out)
 	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
@@ -98,7 +99,7 @@ func printNetwork(out io.Writer, network client.Network) {
 	}
 }
 
-func describeMirror(m *client.Mirror) string {
+func describeMirror(m *schema.Mirror) string {
 	switch {
 	case m == nil:
 		return "none"
@@ -108,4 +109,37 @@ func describeMirror(m *client.Mirror) string {
 		return "not in use"
 	}
 	return "answers"
+}
+
+// statusJSON returns what --json prints. Scripts read it, so it keeps its own names, which are not all those of /network.
+func statusJSON(network schema.Network) any {
+	type mirror struct {
+		Named bool   `json:"named"`
+		Link  string `json:"link"`
+	}
+	type member struct {
+		Archive               string
+		Fresh, Synced         bool
+		Roster                uint64
+		RosterVersion         uint64 `json:"roster_version,string"`
+		Forked                bool   `json:"forked,omitzero"`
+		Records               int64
+		AgeMS                 *int64 `json:"age_ms"`
+		Pledge, Link, Version string
+		Unsupported           bool
+		Unreachable           bool    `json:"unreachable,omitzero"`
+		Mirror                *mirror `json:"mirror,omitzero"`
+	}
+	members := make([]member, len(network.Members))
+	for i, m := range network.Members {
+		members[i] = member{m.Archive, m.Fresh, m.Synced, m.Roster, m.RosterVersion, m.Forked, m.Records, m.AgeMS, m.Pledge, m.Link, m.Version, m.Unsupported, m.Unreachable, nil}
+		if m.Mirror != nil {
+			members[i].Mirror = &mirror{m.Mirror.Named, m.Mirror.Link}
+		}
+	}
+	return struct {
+		Archive     string
+		ForksMerged int `json:"forks_merged,omitzero"`
+		Members     []member
+	}{network.Archive, network.ForksMerged, members}
 }

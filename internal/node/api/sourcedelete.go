@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/schema"
 	"tidewater/internal/storage/store"
 )
 
@@ -23,14 +24,7 @@ const (
 	listedTitle = 70
 )
 
-// selection is client.Selection as the node reads it.
-type selection struct {
-	Source  string          `json:"source"`
-	Search  json.RawMessage `json:"search"`
-	All     bool            `json:"all"`
-	IDsOnly bool            `json:"ids_only"`
-	Cursor  string          `json:"token"`
-}
+type selection = schema.Selection[json.RawMessage]
 
 // readStrictly refuses a member that into lacks, since a condition that is ignored would select too much.
 func readStrictly(w http.ResponseWriter, r *http.Request, limit int64, into any) error {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/model/about"
+	"tidewater/internal/node/schema"
 	"tidewater/internal/transport/wire"
 )
 
@@ -20,61 +20,21 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 	return sendJSON(w, http.StatusOK, map[string]any{"ready": true, "archive": s.cfg.Archive})
 }
 
-// networkReply is the reply to GET /network.
-type networkReply struct {
-	Archive     string        `json:"archive"` // of the node that replied
-	ForksMerged int           `json:"forks_merged,omitzero"`
-	Members     []memberReply `json:"members"`
-}
-
-// memberReply is one member as a node sees it. What only a manifest can tell is
-// left out until the node holds one.
-type memberReply struct {
-	Archive         string    `json:"archive"`
-	ManifestVersion uint64    `json:"manifest_version"`
-	Fresh           bool      `json:"fresh"`
-	Synced          bool      `json:"synced"`
-	Roster          uint64    `json:"roster"`
-	RosterVersion   uint64    `json:"roster_version,string"`
-	Forked          bool      `json:"forked,omitzero"`
-	Records         int64     `json:"records"`
-	BBox            []float64 `json:"bbox,omitzero"`
-	Interval        []string  `json:"interval,omitzero"`
-	AgeMS           *int64    `json:"age_ms,omitzero"`
-	Pledge          string    `json:"pledge,omitzero"`
-	Version         string    `json:"version,omitzero"` // of its program
-	Link            string    `json:"link"`
-	// Unsupported says that the link is down because the two programs share no version of it.
-	Unsupported bool    `json:"unsupported,omitzero"`
-	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
-	LoadMS      float64 `json:"load_ms"`
-	// Unreachable says that the member is running, since its beats arrive, and that it and this node cannot reach each other.
-	Unreachable bool         `json:"unreachable,omitzero"`
-	Mirror      *mirrorReply `json:"mirror,omitzero"`
-	About       about.About  `json:"about,omitzero"`
-}
-
-// mirrorReply is a member's mirror as a node sees it.
-type mirrorReply struct {
-	Named       bool    `json:"named"`
-	Link        string  `json:"link"`
-	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
-	LoadMS      float64 `json:"load_ms"`
-}
-
 var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
-	reply := networkReply{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
+	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
 	for _, m := range s.node.Members() {
-		out := memberReply{
+		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked,
 			Link: linkNames[m.Link.State], Unreachable: m.Unreachable, About: m.About,
 			Version: m.Release, Unsupported: m.Link.Unsupported, RoundTripMS: milliseconds(m.Link.RTT), LoadMS: milliseconds(m.Load),
 		}
 		if m.Mirror != nil {
-			out.Mirror = &mirrorReply{m.Mirror.Named, linkNames[m.Mirror.Link.State], milliseconds(m.Mirror.Link.RTT), milliseconds(m.Mirror.Load)}
+			out.Mirror = &schema.Mirror{
+				Named: m.Mirror.Named, Link: linkNames[m.Mirror.Link.State], RoundTripMS: milliseconds(m.Mirror.Link.RTT), LoadMS: milliseconds(m.Mirror.Load),
+			}
 		}
 		if out.BBox, out.Interval = extentOf(m); m.Known {
 			out.AgeMS, out.Pledge = new(m.Age.Milliseconds()), m.Pledge.String()

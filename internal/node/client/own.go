@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"tidewater/internal/model/sources"
+	"tidewater/internal/node/schema"
 )
 
 // Import writes one Feature a line, each of which names its source. With replace, there are
@@ -23,16 +24,8 @@ func (c Client) Import(ctx context.Context, archive string, lines []byte, replac
 	return result, err
 }
 
-// Selection picks records of a node's own archive. One without conditions is refused, unless All is set.
-type Selection struct {
-	Source string `json:"source,omitzero"`
-	Search Search `json:"search"`
-	All    bool   `json:"all,omitzero"`
-	// IDsOnly spares the node reading the records.
-	IDsOnly bool `json:"ids_only,omitzero"`
-	// Cursor is the Next of the Listing before.
-	Cursor string `json:"token,omitzero"`
-}
+// Selection picks records of a node's own archive.
+type Selection = schema.Selection[Search]
 
 // List returns one page. It needs no other member.
 func (c Client) List(ctx context.Context, archive string, s Selection) (page sources.Listing, err error) {

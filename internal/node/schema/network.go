@@ -1,0 +1,56 @@
+// Package schema defines the JSON bodies that both a node's HTTP API and its client use.
+// Those of a search's coverage and of imports are in packages coverage and sources.
+package schema
+
+import (
+	"slices"
+
+	"tidewater/internal/model/about"
+)
+
+// Network is the reply to GET /network.
+type Network struct {
+	Archive     string   `json:"archive"` // of the node that replied
+	ForksMerged int      `json:"forks_merged,omitzero"`
+	Members     []Member `json:"members"`
+}
+
+// Has reports whether an archive is a member.
+func (n Network) Has(archive string) bool {
+	return slices.ContainsFunc(n.Members, func(m Member) bool { return m.Archive == archive })
+}
+
+// Member is one member as a node sees it. What only a manifest can tell is
+// left out until the node holds one.
+type Member struct {
+	Archive         string    `json:"archive"`
+	ManifestVersion uint64    `json:"manifest_version"`
+	Fresh           bool      `json:"fresh"`
+	Synced          bool      `json:"synced"`
+	Roster          uint64    `json:"roster"`
+	RosterVersion   uint64    `json:"roster_version,string"`
+	Forked          bool      `json:"forked,omitzero"`
+	Records         int64     `json:"records"`
+	BBox            []float64 `json:"bbox,omitzero"`
+	Interval        []string  `json:"interval,omitzero"`
+	AgeMS           *int64    `json:"age_ms,omitzero"`
+	Pledge          string    `json:"pledge,omitzero"`
+	Version         string    `json:"version,omitzero"` // of its program
+	Link            string    `json:"link"`
+	// Unsupported says that the link is down because the two programs share no version of it.
+	Unsupported bool    `json:"unsupported,omitzero"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
+	// Unreachable says that the member is running, since its beats arrive, and that it and this node cannot reach each other.
+	Unreachable bool        `json:"unreachable,omitzero"`
+	Mirror      *Mirror     `json:"mirror,omitzero"`
+	About       about.About `json:"about,omitzero"`
+}
+
+// Mirror is a member's mirror as a node sees it.
+type Mirror struct {
+	Named       bool    `json:"named"` // by the member's pledge, so that searches may ask it
+	Link        string  `json:"link"`
+	RoundTripMS float64 `json:"round_trip_ms,omitzero"`
+	LoadMS      float64 `json:"load_ms"`
+}
