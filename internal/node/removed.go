@@ -45,19 +45,9 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 
 // noneReached is the coverage of a removed node's refusal. It has ruled nobody out, so every archive is missing, its own too.
 func noneReached(known *roster.Roster, self string, explain bool) coverage.Report {
-	archives := []string{self}
-	for _, m := range known.Members {
-		if m.Archive != self {
-			archives = append(archives, m.Archive)
-		}
-	}
-	c := coverage.Report{Status: coverage.Refused, RosterInDoubt: true, Members: len(archives), Eligible: len(archives), AsOf: time.Now().UTC()}
-	for _, archive := range archives {
-		c.Missing = append(c.Missing, coverage.Missing{Archive: archive, Reason: coverage.Unreachable})
-	}
-	if explain {
-		c.EligibleArchives = archives
-	}
+	others := slices.DeleteFunc(known.Archives(), func(archive string) bool { return archive == self })
+	c := coverage.NoneAsked(append([]string{self}, others...), coverage.Unreachable, explain)
+	c.RosterInDoubt = true
 	return c
 }
 

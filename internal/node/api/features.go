@@ -24,7 +24,7 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 		size += len(hit.Body) + itemOverhead
 	}
 	buffer.Reset()
-	buffer.Grow(min(size, maxGathered) + len(result.Coverage.Missing)*missingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
+	buffer.Grow(min(size, maxGathered) + len(result.Coverage.Missing)*coverage.MissingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
 	page, rest := s.appendHits(s.appendHead(buffer.AvailableBuffer(), result), result, result.Hits)
 	switch {
 	case len(result.Hits) > 0 && time.Now().After(s.expires): // a refusal tells more than hanging up would
@@ -75,7 +75,7 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 		b = append(strconv.AppendInt(append(b, `"numberMatched":`...), result.Count, 10), ',')
 	}
 	b = strconv.AppendInt(append(b, `"numberReturned":`...), int64(len(result.Hits)), 10)
-	b = appendCoverage(append(b, `,"coverage":`...), &result.Coverage)
+	b = result.Coverage.AppendJSON(append(b, `,"coverage":`...))
 	return append(b, `,"features":[`...)
 }
 

@@ -71,23 +71,12 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 
 // stillRecovering is the refusal of a node that has no links.
 func stillRecovering(known *roster.Roster, self string, explain bool) *planner.Result {
-	result := nobodyAsked(known, coverage.Unreachable, "this node is recovering, and /readyz says why; ask another node")
-	c := &result.Coverage
+	c := coverage.NoneAsked(known.Archives(), coverage.Unreachable, explain)
 	c.RosterInDoubt = true
 	for i, m := range c.Missing {
 		if m.Archive == self {
 			c.Missing[i].Reason = coverage.Recovering
 		}
 	}
-	if explain {
-		listEligible(c)
-	}
-	return result
-}
-
-// listEligible explains a refusal in which every eligible archive is missing.
-func listEligible(c *coverage.Report) {
-	for _, m := range c.Missing {
-		c.EligibleArchives = append(c.EligibleArchives, m.Archive)
-	}
+	return &planner.Result{Coverage: c, Refusal: "this node is recovering, and /readyz says why; ask another node"}
 }

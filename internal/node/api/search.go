@@ -50,8 +50,10 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	switch err := receive(w, r, account, buffer, maxSearchSize); {
 	case errors.Is(err, errNoRoom):
 		account.Release()
-		refusal := nobodyAsked(chain.Current(), coverage.OverBudget, err.Error()+"; try again shortly, or ask another node")
-		listEligible(&refusal.Coverage) // explain may be in the body, which is not parsed
+		refusal := &planner.Result{
+			Coverage: coverage.NoneAsked(chain.Current().Archives(), coverage.OverBudget, true), // explain may be in the body, which is not parsed
+			Refusal:  err.Error() + "; try again shortly, or ask another node",
+		}
 		s.logRefusal(r, refusal)
 		w.Header().Set("Connection", "close")
 		if unread := (&search{http: r}); isAggregation(r) {

@@ -51,6 +51,19 @@ type Report struct {
 	Verdicts          map[string]string `json:"verdicts,omitzero"`
 }
 
+// NoneAsked returns the report of a search that was refused before it was planned. Nobody was
+// ruled out, so all the archives are eligible, and missing for one reason.
+func NoneAsked(archives []string, why Reason, explain bool) Report {
+	r := Report{Status: Refused, Members: len(archives), Eligible: len(archives), Missing: make([]Missing, len(archives)), AsOf: time.Now().UTC()}
+	for i, archive := range archives {
+		r.Missing[i] = Missing{Archive: archive, Reason: why}
+	}
+	if explain {
+		r.EligibleArchives = archives
+	}
+	return r
+}
+
 // Missing is an eligible archive that neither answered nor is outranked.
 type Missing struct {
 	Archive string `json:"archive"`
