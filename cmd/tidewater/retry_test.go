@@ -4,9 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 
 	"tidewater/internal/model/sources"
@@ -29,15 +27,9 @@ func TestARetryIsNotToldDoneByAnUnacknowledgedDelete(t *testing.T) {
 	listed, err := o.node.List(t.Context(), o.archive, client.Selection{Search: client.Search{IDs: []string{"2", "3"}}})
 	check(t, err)
 
-	text, err := os.ReadFile(filepath.Join(c.NodeDir(c.Mirrors("")[0]), "pid"))
-	check(t, err)
-	mirror, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	check(t, err)
-	check(t, syscall.Kill(mirror, syscall.SIGSTOP))
-	_, err = syscall.Wait4(mirror, nil, syscall.WUNTRACED, nil) // its threads run on until the signal is delivered
-	check(t, err)
+	c.Pause(c.MirrorOf(0))
 	_, err = o.node.Delete(t.Context(), o.archive, []sources.Version{listed.Records[0].Version, listed.Records[1].Version})
-	check(t, syscall.Kill(mirror, syscall.SIGKILL))
+	c.Kill(c.MirrorOf(0))
 	if err == nil || l.item(http.MethodGet, "3") != http.StatusNotFound {
 		t.Fatalf("the delete should be applied and not acknowledged: %v", err)
 	}

@@ -12,7 +12,7 @@ import (
 const (
 	grid geo.Grid = 4
 
-	perDegree = 8
+	perDegree = geo.SquaresPerDegree >> grid
 	columns   = 360 * perDegree
 	rows      = 180 * perDegree
 	// maxRuns bounds a pledge at 32 KiB in memory and about 14 KiB encoded.

@@ -9,13 +9,8 @@ import "math"
 // the closed box of its square, and boxes that touch have blocks that overlap.
 type Grid uint
 
-const unitsPerDegree = 128
-
-// Columns is the number of squares from west to east.
-func (g Grid) Columns() int { return 360 * unitsPerDegree >> g }
-
-// Rows is the number of squares from south to north.
-func (g Grid) Rows() int { return 180 * unitsPerDegree >> g }
+// SquaresPerDegree is how many squares of level 0 lie along one degree. Level g has SquaresPerDegree >> g.
+const SquaresPerDegree = 128
 
 // Block is a rectangle of squares, ends included, counted from the south-west corner of the map.
 type Block struct{ West, South, East, North int }
@@ -23,13 +18,13 @@ type Block struct{ West, South, East, North int }
 // Block returns the squares that hold b.
 func (g Grid) Block(b Box) Block {
 	index := func(degrees float64, half int) int {
-		return min(max(int(math.Floor(degrees*unitsPerDegree))+half*unitsPerDegree, 0), 2*half*unitsPerDegree-1) >> g
+		return min(max(int(math.Floor(degrees*SquaresPerDegree))+half*SquaresPerDegree, 0), 2*half*SquaresPerDegree-1) >> g
 	}
 	return Block{index(b.West, 180), index(b.South, 90), index(b.East, 180), index(b.North, 90)}
 }
 
 // Box returns the box that b fills.
 func (g Grid) Box(b Block) Box {
-	degrees := func(index int, half float64) float64 { return min(float64(index<<g)/unitsPerDegree-half, half) }
+	degrees := func(index int, half float64) float64 { return min(float64(index<<g)/SquaresPerDegree-half, half) }
 	return Box{West: degrees(b.West, 180), South: degrees(b.South, 90), East: degrees(b.East+1, 180), North: degrees(b.North+1, 90)}
 }

@@ -88,7 +88,8 @@ func MustRun(t testing.TB, args ...string) string {
 	return r.Stdout
 }
 
-// Cluster is a cluster that ends with its test. Its methods name nodes by their index in Nodes.
+// Cluster is a cluster that ends with its test. Its methods name nodes by their index in Nodes,
+// and mirrors by the number that MirrorOf gives.
 type Cluster struct {
 	*cluster.Temporary
 	t testing.TB
@@ -123,8 +124,18 @@ func adopt(t testing.TB, temporary *cluster.Temporary) *Cluster {
 	return c
 }
 
+// MirrorOf returns the number of node i's mirror, in a cluster whose nodes all have one.
+func (c *Cluster) MirrorOf(i int) int { return len(c.Nodes) + i }
+
+func (c *Cluster) process(i int) cluster.Node {
+	if i < len(c.Nodes) {
+		return c.Nodes[i]
+	}
+	return c.Mirrors("")[i-len(c.Nodes)]
+}
+
 // Folder returns the path of node i's folder.
-func (c *Cluster) Folder(i int) string { return c.NodeDir(c.Nodes[i]) }
+func (c *Cluster) Folder(i int) string { return c.NodeDir(c.process(i)) }
 
 // Up starts every node that is not running, and waits until all are ready.
 func (c *Cluster) Up() {
@@ -143,7 +154,7 @@ func (c *Cluster) Launch(i int) {
 // Stop shuts node i down cleanly.
 func (c *Cluster) Stop(i int) {
 	c.t.Helper()
-	_, err := c.Down(c.Nodes[i : i+1])
+	_, err := c.Down([]cluster.Node{c.process(i)})
 	c.check(err)
 }
 
@@ -170,7 +181,7 @@ func (c *Cluster) Resume(i int) {
 func (c *Cluster) signal(i int, signal syscall.Signal) (pid int) {
 	c.t.Helper()
 	if pid = c.pid(i); pid == 0 {
-		c.t.Fatalf("%s is not running", c.Nodes[i].Archive)
+		c.t.Fatalf("%s is not running", c.process(i).Archive)
 	}
 	c.check(syscall.Kill(pid, signal))
 	return pid

@@ -5,6 +5,7 @@ import (
 	"io"
 	"time"
 
+	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/engine"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
@@ -18,11 +19,7 @@ type evidence struct {
 	unreadable []error
 }
 
-func readEvidence(cluster *testbed.Cluster, samples []Sample, slack time.Duration) (*evidence, error) {
-	c, loaded, err := cluster.Corpus()
-	if err != nil {
-		return nil, err
-	}
+func readEvidence(cluster *testbed.Cluster, c *corpus.Corpus, loaded time.Time, samples []Sample, slack time.Duration) (*evidence, error) {
 	api, err := engine.For(cluster, c, "")
 	if err != nil {
 		return nil, err
@@ -42,7 +39,11 @@ func readEvidence(cluster *testbed.Cluster, samples []Sample, slack time.Duratio
 
 // ScanShare does the part of a run's check that concerns some archives, and writes the result for Standard.Shares.
 func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Duration, archives []int) error {
-	e, err := readEvidence(cluster, log.Samples, slack)
+	c, loaded, err := cluster.Corpus()
+	if err != nil {
+		return err
+	}
+	e, err := readEvidence(cluster, c, loaded, log.Samples, slack)
 	if err != nil {
 		return err
 	}
@@ -52,14 +53,14 @@ func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Durat
 // judge returns the verdicts by kind of query. It lists the first wrong answers in r.
 func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, standard Standard) (map[string][]judged, error) {
 	const listed = 20
-	c, _, err := cluster.Corpus()
+	c, loaded, err := cluster.Corpus()
 	if err != nil {
 		return nil, err
 	}
 	if r.Corpus, r.Records = c.Name, c.Records; len(samples) == 0 {
 		return nil, nil
 	}
-	e, err := readEvidence(cluster, samples, standard.ClockSlack)
+	e, err := readEvidence(cluster, c, loaded, samples, standard.ClockSlack)
 	if err != nil {
 		return nil, err
 	}

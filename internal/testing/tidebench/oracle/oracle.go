@@ -20,8 +20,7 @@ type Search struct {
 	Began, Ended int64
 	Answer
 
-	missing []bool               // by archive
-	visit   func(*corpus.Record) // if not nil, it takes the sure matches in place of the tally
+	missing []bool // by archive
 }
 
 // Answer is a reply to a search.
@@ -92,16 +91,6 @@ func (o *Oracle) verdicts(searches []Search, tallies []tally) []Verdict {
 		verdicts[i] = Verdict{count(found.holders), o.judge(&searches[i], &found)}
 	}
 	return verdicts
-}
-
-// Matches calls visit, from many goroutines, with each record that matches a query once all changes are made.
-func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.Record)) {
-	searches, nobody := make([]Search, len(queries)), make([]bool, len(o.names))
-	for i, q := range queries {
-		searches[i] = Search{Query: q, Began: Never - 1, Ended: Never - 1, Answer: Answer{AsOf: Never}, missing: nobody}
-		searches[i].visit = func(r *corpus.Record) { visit(i, r) }
-	}
-	o.scan(searches, maps.Values(o.numbers))
 }
 
 func count(flags []bool) (n int) {

@@ -153,8 +153,6 @@ func (s *scanner) try(version *life) {
 		case found == no || search.missing[r.Archive]:
 		case found == unsure:
 			t.unsure++
-		case search.visit != nil:
-			search.visit(r)
 		default:
 			t.sure++
 			if len(t.first) < t.limit || r.Start >= t.first[t.limit-1].time {

@@ -81,8 +81,10 @@ type contents struct {
 // Corpus returns the corpus that SetCorpus named, and when its loading ended.
 func (c *Cluster) Corpus() (_ *corpus.Corpus, loaded time.Time, err error) {
 	var spec contents
-	if err := readJSON(c.Path(corpusFile), &spec); err != nil {
+	if err := readJSON(c.Path(corpusFile), &spec); errors.Is(err, fs.ErrNotExist) {
 		return nil, loaded, fmt.Errorf("%w; run `tidebench load` first", err)
+	} else if err != nil {
+		return nil, loaded, err
 	}
 	if spec.Archives != len(c.Nodes) {
 		return nil, loaded, fmt.Errorf("%s is for %d nodes, but the cluster has %d", c.Path(corpusFile), spec.Archives, len(c.Nodes))
