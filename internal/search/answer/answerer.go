@@ -62,7 +62,6 @@ type Answerer struct {
 	handouts handouts
 	cache    cache
 	scratch  sync.Pool
-	trust    trust
 	help     help
 	queue    *admission.Queue[ask.Request]
 }

@@ -55,7 +55,6 @@ func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err 
 	}
 	snap := a.cfg.Store.Snapshot()
 	defer snap.Release()
-	a.trust.expire(now, snap)
 	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: req.Room()}
 	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.stops(j, now) }); err != nil {
 		return 0, err

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/vfs"
 )
 
 // maker makes random records and queries that often meet: few words, few
@@ -301,16 +300,12 @@ func (a *archive) check(t *testing.T, q *query.Query, p query.Page, got Result) 
 	}
 }
 
-// medium is a mapping whose stamp the test sets.
-type medium struct {
-	bytes []byte
-	stamp uint64
-}
+// medium is a mapping whose bytes the test can change.
+type medium struct{ bytes []byte }
 
 func (m *medium) Bytes() []byte              { return m.bytes }
 func (m *medium) Scattered() ([]byte, error) { return m.bytes, nil }
 func (m *medium) Fetch(from, to uint64)      { _ = m.bytes[from:to] }
-func (m *medium) Stamp(*vfs.Moment) uint64   { return m.stamp }
 func (m *medium) ReadDisk(at, n uint64) ([]byte, error) {
 	return m.bytes[at:min(at+n, uint64(len(m.bytes)))], nil
 }

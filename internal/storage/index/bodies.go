@@ -1,11 +1,9 @@
 package index
 
-// Bodies yields the stored JSON of each of docs, with its index among them. A body is valid only
-// during the call, and counts only if Bodies returns no error. Unlike AppendBody, it checks
-// once for all the docs whether the file has changed, which takes system calls.
+// Bodies yields the stored JSON of each of docs, with its index among them. A body is valid only during the call.
 func (s *Segment) Bodies(docs []uint32, yield func(i int, body []byte)) (err error) {
 	r := beginReading()
-	defer r.end(&err)
+	defer r.end()
 	defer guard(&err, trapFaults())
 	reader := r.of(s)
 	var body []byte

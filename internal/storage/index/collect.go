@@ -22,7 +22,7 @@ type candidate struct {
 // kept is a candidate that the collector holds. Its id is empty until it has been read.
 type kept struct {
 	candidate
-	id string
+	id []byte
 }
 
 // collector keeps the best matches so far: a page of them, and one more to show that more exist. Higher ranks come
@@ -35,10 +35,12 @@ type collector struct {
 	// No match ranked outside [floor, ceiling] can make the page.
 	floor, ceiling int64
 	best           []kept // once full, a heap with the worst at its root
+	// The memory of ids is reused: that of spare, and that of the elements of best beyond its length.
+	spare []byte
 }
 
 func (c *collector) reset(parts []contents, archive string, p query.Page) {
-	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, noRank, math.MaxInt64, c.best[:0]}
+	*c = collector{parts, archive, p.After, max(p.Limit, 0) + 1, noRank, math.MaxInt64, c.best[:0], c.spare}
 	if p.After != nil {
 		c.ceiling = p.After.Rank
 	}
@@ -50,11 +52,12 @@ func (c *collector) reset(parts []contents, archive string, p query.Page) {
 // wants reports whether a match ranked from low to high may make the page.
 func (c *collector) wants(low, high int64) bool { return high >= c.floor && low <= c.ceiling }
 
+// id returns a match's id, which is valid until the next offer.
 func (c *collector) id(m *kept) string {
-	if m.id == "" {
-		m.id = c.parts[m.part].id(m.doc)
+	if len(m.id) == 0 {
+		m.id = append(m.id, c.parts[m.part].id(m.doc)...)
 	}
-	return m.id
+	return wire.Lent(m.id)
 }
 
 // tie returns the id of the worst match kept, if the collector is full and that match has this rank.
@@ -80,20 +83,24 @@ func (c *collector) offer(offered candidate) {
 	if !c.wants(offered.rank, offered.rank) {
 		return
 	}
-	m := kept{candidate: offered}
-	if c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0 {
+	m := kept{offered, c.spare[:0]}
+	switch {
+	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0,
+		len(c.best) == c.size && c.compare(&m, &c.best[0]) >= 0:
+		c.spare = m.id
 		return
-	}
-	if len(c.best) < c.size {
-		if c.best = append(c.best, m); len(c.best) < c.size {
+	case len(c.best) == c.size:
+		c.spare, c.best[0] = c.best[0].id, m
+		c.sink(0)
+	default:
+		last := len(c.best)
+		c.best = slices.Grow(c.best, 1)[:last+1]
+		if c.spare, c.best[last] = c.best[last].id, m; len(c.best) < c.size {
 			return
 		}
 		for i := c.size/2 - 1; i >= 0; i-- {
 			c.sink(i)
 		}
-	} else if c.compare(&m, &c.best[0]) < 0 {
-		c.best[0] = m
-		c.sink(0)
 	}
 	c.floor = c.best[0].rank
 }
@@ -122,7 +129,7 @@ func (c *collector) page(r *Result, f Fetch) {
 	}
 	slices.SortFunc(c.best, func(a, b kept) int { return c.compare(&a, &b) })
 	for _, m := range c.best[:min(len(c.best), c.size-1)] {
-		// The id is copied, since it must outlive the mapping. If r.text is reallocated, earlier ids keep the old
+		// The id is copied, since it must outlive the search. If r.text is reallocated, earlier ids keep the old
 		// array.
 		start := len(r.text)
 		r.text = append(r.text, m.id...)

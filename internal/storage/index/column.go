@@ -48,8 +48,9 @@ type blockMasks [columnLeaves]uint64
 
 // stretch is a run of bytes in a segment or on the heap.
 type stretch struct {
-	pages *pages // nil on the heap
-	heap  []byte
+	pages  *pages // nil on the heap
+	window *window
+	heap   []byte
 	extent
 }
 
@@ -63,18 +64,18 @@ func (s stretch) part(from, to uint64) stretch {
 	return s
 }
 
+// read returns bytes that are valid until the next read of any stretch with the same window.
 func (s stretch) read(from, to uint64) []byte {
 	if s = s.part(from, to); s.pages == nil || s.Len == 0 {
 		return s.heap[min(s.At, uint64(len(s.heap))):][:s.Len]
 	}
-	return s.pages.read(s.At, s.Len)
+	return s.pages.read(s.window, s.At, s.Len)
 }
 
 // columnBlock is the columns of one block.
 type columnBlock struct {
-	count          int
-	slots          []byte
-	names, columns stretch
+	count                 int
+	slots, names, columns stretch
 }
 
 func readColumnBlock(s stretch) (b columnBlock) {
@@ -83,7 +84,7 @@ func readColumnBlock(s stretch) (b columnBlock) {
 	}
 	b.count = int(le.Uint32(s.read(0, 4)))
 	names := 4 + uint64(b.count)*nameSlotBytes
-	b.slots = s.read(4, names)
+	b.slots = s.part(4, names)
 	nameBytes, _ := b.ends(b.count - 1)
 	b.names, b.columns = s.part(names, names+nameBytes), s.part(names+nameBytes, s.Len)
 	return b
@@ -93,7 +94,7 @@ func (b *columnBlock) ends(i int) (name, column uint64) {
 	if i < 0 {
 		return 0, 0
 	}
-	slot := b.slots[i*nameSlotBytes:]
+	slot := b.slots.read(uint64(i)*nameSlotBytes, uint64(i+1)*nameSlotBytes)
 	return uint64(le.Uint32(slot)), le.Uint64(slot[4:])
 }
 
@@ -114,6 +115,9 @@ func (b *columnBlock) column(i int) column {
 	docs := at + end.entry
 	bitmaps := docs + 2*end.doc
 	c.entries, c.docs, c.bitmaps = s.part(at, docs), s.part(docs, bitmaps), s.part(bitmaps, s.Len)
+	if s.pages != nil {
+		c.entries.window = &s.pages.values // each holds its bytes while the other parts are read
+	}
 	return c
 }
 
@@ -245,7 +249,7 @@ func (seg *reader) columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok 
 	if e.Len == 0 || e.version != columnsVersion {
 		return b, 0, exhausted, e.version == columnsVersion
 	}
-	section, block := stretch{pages: &seg.pages, extent: e.extent}, leaf/columnLeaves
+	section, block := stretch{pages: &seg.pages, window: &seg.pages.brief, extent: e.extent}, leaf/columnLeaves
 	ends := section.read(e.Len-8*uint64(columnBlocks(seg.layout.Docs)), e.Len)
 	return readColumnBlock(section.part(blockExtent(ends, block))), block * columnLeaves, (block + 1) * columnLeaves, true
 }

@@ -97,7 +97,7 @@ func (c *crew) help() (more bool) {
 
 func (s *searcher) searchOne(req request, part int32, floor int64) (err error) {
 	read := beginReading()
-	defer read.end(&err)
+	defer read.end()
 	defer guard(&err, trapFaults())
 	s.begin(req, read)
 	s.top.floor = floor

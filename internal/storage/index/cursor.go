@@ -3,7 +3,6 @@ package index
 import (
 	"math/bits"
 	"slices"
-	"sort"
 )
 
 // cursor reads a postings list, forwards only. It touches nothing until the
@@ -11,8 +10,12 @@ import (
 type cursor struct {
 	pages *pages
 	list  list
-	skips []byte
-	next  int // the first block not yet passed; negative when there is none
+	// skips is the offset of the list's skips, and blocks their number. They are 0 until the first seek.
+	skips  uint64
+	blocks int
+	next   int // the first block not yet passed; negative when there is none
+
+	skipWindow, blockWindow window
 
 	i, n      int    // the cursor is at docs[i] of docs[:n]
 	positions []byte // of docs[passed:n]
@@ -21,7 +24,7 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.pages, c.list, c.skips, c.next, c.i, c.n = &s.pages, l, nil, 0, 0, 0
+	c.pages, c.list, c.blocks, c.next, c.i, c.n = &s.pages, l, 0, 0, 0, 0
 }
 
 // warm prefetches what the first seek reads: the docs of a short list, or the skips of a longer one.
@@ -29,7 +32,7 @@ func (c *cursor) warm() {
 	if l := c.list; l.docs <= shortList {
 		c.pages.warm(l.At, min(l.Len, 2*uint64(l.docs)))
 	} else {
-		n := min(uint64(l.docs)/shortList*skipBytes+4, 2*warmBytes, l.Len)
+		n := min(uint64(l.docs)/shortList*skipBytes+4, chunkBytes, l.Len)
 		c.pages.warm(l.At+l.Len-n, n)
 	}
 }
@@ -71,12 +74,12 @@ func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
 		}
 		n += int64(len(docs) - deleted.countOf(docs))
 		// A whole block from which nothing is deleted need not be decoded.
-		for from = c.docs[c.n-1] + 1; c.next > 0 && c.next < len(c.skips)/skipBytes; c.next++ {
+		for from = c.docs[c.n-1] + 1; c.next > 0 && c.next < c.blocks; c.next++ {
 			last := c.lastDoc(c.next)
 			if last >= to || deleted.anyNear(from, last) {
 				break
 			}
-			n, from = n+int64(c.pages.read(c.list.At+uint64(c.end(c.next-1)), 1)[0]), last+1
+			n, from = n+int64(c.pages.read(&c.pages.brief, c.list.At+uint64(c.end(c.next-1)), 1)[0]), last+1
 		}
 	}
 	return n
@@ -92,13 +95,13 @@ func (c *cursor) load(doc uint32) bool {
 		c.decodeShort()
 		c.next = -1
 		return c.docs[c.n-1] >= doc
-	case c.skips == nil:
+	case c.blocks == 0:
 		end := c.list.At + c.list.Len - 4
-		size := uint64(c.pages.uint32(end)) * skipBytes
-		c.skips = c.pages.read(end-size, size)
+		c.blocks = int(le.Uint32(c.pages.read(&c.skipWindow, end, 4)))
+		c.skips = end - uint64(c.blocks)*skipBytes
 	}
 	block := c.findBlock(doc)
-	if block == len(c.skips)/skipBytes {
+	if block == c.blocks {
 		c.next = -1
 		return false
 	}
@@ -106,25 +109,37 @@ func (c *cursor) load(doc uint32) bool {
 	if block > 0 {
 		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
 	}
-	c.pages.warm(c.list.At+uint64(start), min(c.list.Len-uint64(start), 2*cacheLine))
-	c.decodeBlock(c.pages.read(c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
+	c.decodeBlock(c.pages.read(&c.blockWindow, c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
 	c.next = block + 1
 	return true
 }
 
-func (c *cursor) lastDoc(block int) uint32 { return le.Uint32(c.skips[block*skipBytes:]) }
-func (c *cursor) end(block int) uint32     { return le.Uint32(c.skips[block*skipBytes+4:]) }
+func (c *cursor) skip(block int) []byte {
+	return c.pages.read(&c.skipWindow, c.skips+uint64(block)*skipBytes, skipBytes)
+}
 
+func (c *cursor) lastDoc(block int) uint32 { return le.Uint32(c.skip(block)) }
+func (c *cursor) end(block int) uint32     { return le.Uint32(c.skip(block)[4:]) }
+
+// findBlock returns the first block from c.next on whose last doc is at or after doc, or c.blocks. It gallops, since
+// most seeks are short and each chunk of skips must be checked.
 func (c *cursor) findBlock(doc uint32) int {
-	left := len(c.skips)/skipBytes - c.next
-	if left == 0 || c.lastDoc(c.next) >= doc {
-		return c.next
+	low, high := c.next, c.next
+	for step := 1; high < c.blocks && c.lastDoc(high) < doc; step *= 4 {
+		low, high = high+1, min(high+step, c.blocks)
 	}
-	return c.next + sort.Search(left, func(i int) bool { return c.lastDoc(c.next+i) >= doc })
+	for low < high {
+		if middle := (low + high) / 2; c.lastDoc(middle) < doc {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
 }
 
 func (c *cursor) decodeShort() {
-	b := c.pages.read(c.list.At, c.list.Len)
+	b := c.pages.read(&c.blockWindow, c.list.At, c.list.Len)
 	var gap, floor uint64
 	for i := range c.list.docs {
 		gap, b = uvarint(b)

@@ -58,21 +58,23 @@ func TestDamageIsNeverAWrongAnswer(t *testing.T) {
 	}
 }
 
-// The same holds for a page that has passed its check, and the damage leaves no trace once it is undone.
+// The same holds for a page that has passed its check and cannot be restored, and the damage leaves no trace once it is undone.
 func TestLateDamageIsNeverAWrongAnswer(t *testing.T) {
 	m, a := newMaker(10), new(archive)
 	file := &medium{bytes: a.write(m.records(2000), nil)}
 	body, errs := int(a.parts[0].Source.(*Segment).layout.Body), 0
 	for at := 0; at < body; at += pageBytes {
 		s := must(Open(file))
-		new(reading).of(s).pages.read(0, uint64(body)) // so that later searches rely on these checks
+		new(reading).of(s).pages.read(new(window), 0, uint64(body)) // so that the checksums of its chunks are cached
 		for _, damaged := range []bool{true, false} {
+			for i := range s.body.parity {
+				s.body.parity[i] ^= 1
+			}
 			for i := at; i < min(at+pageBytes, body); i++ {
 				file.bytes[i] ^= 0x10
 			}
 			asker := newMaker(uint64(at))
 			for range 4 {
-				file.stamp++
 				q, p := asker.query(a.records[0])
 				err := searchAndRead(t, a, s, q, p)
 				if err != nil && (!damaged || !errors.Is(err, ErrCorrupt)) {
@@ -103,31 +105,26 @@ func searchAndRead(t *testing.T, a *archive, s *Segment, q *query.Query, p query
 	return nil
 }
 
-// A look-up relies on the stamp, and a scan on nothing.
+// No read relies on an earlier check, and nothing needs to announce the damage.
 func TestEveryReadFindsLateDamage(t *testing.T) {
 	a := new(archive)
 	sound := a.write(newMaker(11).records(700), nil)
 	id := NewKey(a.records[0][0].ID)
-	for name, c := range map[string]struct {
-		stamp uint64
-		read  func(s *Segment) error
-	}{
-		"DocFreq":    {1, func(s *Segment) (err error) { _, err = s.DocFreq("absent"); return }},
-		"FindIDs":    {1, func(s *Segment) error { return FindIDs([]Part{{Source: s}}, []Key{id}, func(int, int, uint32) {}) }},
-		"AppendBody": {1, func(s *Segment) (err error) { _, err = s.AppendBody(nil, 0); return }},
-		"Terms":      {0, func(s *Segment) error { return s.Terms(Bitmap{}, func([]byte) {}) }},
-		"Footprints": {0, func(s *Segment) error { return s.Footprints(Bitmap{}, func(geo.Shape, record.Span) {}) }},
-		"IDs":        {0, func(s *Segment) error { return s.IDs(Bitmap{}, func([]byte) {}) }},
-		"Verify":     {0, (*Segment).Verify},
+	for name, read := range map[string]func(s *Segment) error{
+		"DocFreq":    func(s *Segment) (err error) { _, err = s.DocFreq("absent"); return },
+		"FindIDs":    func(s *Segment) error { return FindIDs([]Part{{Source: s}}, []Key{id}, func(int, int, uint32) {}) },
+		"AppendBody": func(s *Segment) (err error) { _, err = s.AppendBody(nil, 0); return },
+		"Terms":      func(s *Segment) error { return s.Terms(Bitmap{}, func([]byte) {}) },
+		"Footprints": func(s *Segment) error { return s.Footprints(Bitmap{}, func(geo.Shape, record.Span) {}) },
+		"IDs":        func(s *Segment) error { return s.IDs(Bitmap{}, func([]byte) {}) },
+		"Verify":     (*Segment).Verify,
 	} {
-		file := &medium{bytes: slices.Clone(sound)}
-		s := must(Open(file))
-		before := errors.Join(s.Verify(), c.read(s))
-		for i := range s.body.sums { // so that only a check can tell
-			s.body.sums[i]++
+		s := must(openBytes(slices.Clone(sound)))
+		before := errors.Join(s.Verify(), read(s))
+		for at := 0; at < len(s.body.bytes); at += chunkBytes { // a bit in each, which the read may not even use
+			s.body.bytes[at] ^= 1
 		}
-		file.stamp += c.stamp
-		if after := c.read(s); before != nil || !errors.Is(after, ErrCorrupt) {
+		if after := read(s); before != nil || !errors.Is(after, ErrCorrupt) {
 			t.Errorf("%s: before the damage %v, and after it %v", name, before, after)
 		}
 	}

@@ -5,7 +5,7 @@ import "tidewater/internal/base/cpu"
 // FindIDs yields each live doc of parts that has one of ids. What it yields counts only if it returns no error.
 func FindIDs(parts []Part, ids []Key, yield func(id, part int, doc uint32)) (err error) {
 	f := finder{parts: parts, ids: ids, yield: yield, reading: beginReading()}
-	defer f.reading.end(&err)
+	defer f.reading.end()
 	defer guard(&err, trapFaults())
 	for p, part := range parts {
 		switch source := part.Source.(type) {

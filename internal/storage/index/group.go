@@ -204,9 +204,3 @@ func (ts *groupTallies) put(key *[sha256.Size]byte, t groupTally, most int) {
 	}
 	ts.all[*key] = t
 }
-
-func (ts *groupTallies) forget() {
-	ts.mu.Lock()
-	defer ts.mu.Unlock()
-	ts.all, ts.bytes = nil, 0
-}

@@ -86,7 +86,7 @@ func TestKeptBucketsFollowDeletions(t *testing.T) {
 	for range 60 {
 		q, _ := m.query(a.records[0])
 		p := countsPage(m.groupings()...)
-		segment.groupTallies.forget()
+		segment.groupTallies = groupTallies{}
 		for range 4 {
 			used += len(segment.groupTallies.all)
 			a.checkTables(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))

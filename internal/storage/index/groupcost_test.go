@@ -40,7 +40,7 @@ func BenchmarkBay(b *testing.B) {
 			start := cpuTime()
 			for b.Loop() {
 				segment.tallies.all = nil
-				segment.groupTallies.forget()
+				segment.groupTallies = groupTallies{}
 				matches = must(Search([]Part{{Source: segment}}, ownArchive, bay, page, nil)).Count
 			}
 			b.ReportMetric(float64(cpuTime()-start)/float64(b.N)/float64(matches), "cpu-ns/match")

@@ -40,4 +40,13 @@ func guard(err *error, trapped bool) {
 	}
 }
 
+// ignoreFault, when deferred, has a function that meets unreadable memory return zero results. It needs guard too.
+func ignoreFault() {
+	if cause := recover(); cause != nil {
+		if _, unreadable := cause.(fault); !unreadable {
+			panic(cause)
+		}
+	}
+}
+
 func trapFaults() bool { return debug.SetPanicOnFault(true) }

@@ -4,7 +4,7 @@ import "math/bits"
 
 // idFilter is a Bloom filter of a segment's ids. Every new record is sought in every segment, and the filter rules out
 // all but one absent id in 200 by reading one cache line. It is a third of the size of the id table. Each block has a
-// checksum of its own, verified at every read, so the page checks of reader.go are not needed.
+// checksum of its own, verified at every read, so it is read in place and not through a window.
 //
 //	block: | 7 words, u64, in each of which an id sets one bit | checksum u64 |
 //

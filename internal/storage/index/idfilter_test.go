@@ -26,7 +26,7 @@ func TestIDFilterPassesFewAbsentIDs(t *testing.T) {
 	}
 }
 
-// No stamp changes here, and the filter's pages are never checked.
+// The filter's pages are never checked.
 func TestADamagedIDFilterHidesNoRecord(t *testing.T) {
 	a := new(archive)
 	file := &medium{bytes: a.write(newMaker(12).records(700), nil)}
@@ -38,7 +38,7 @@ func TestADamagedIDFilterHidesNoRecord(t *testing.T) {
 		"shifted": func(f idFilter) { copy(f, f[cacheLine:]) },
 		"one bit": func(f idFilter) { le.PutUint64(f, le.Uint64(f)&(le.Uint64(f)-1)) },
 	} {
-		new(reading).of(s).pages.read(0, s.layout.Body)
+		new(reading).of(s).pages.read(new(window), 0, s.layout.Body)
 		spoil(s.idFilter)
 		alarms = 0
 		for want, r := range a.records[0] {

@@ -18,7 +18,7 @@
 // test first (leaves.go), and keeps the best matches (collect.go). footer.go has the layout of the file.
 //
 // Each page of a segment has a checksum. Inner loops report damage by a panic, which the exported functions turn into
-// an error (guard.go). reader.go says when pages are checked.
+// an error (guard.go). window.go says how bytes are checked.
 package index
 
 import (
@@ -91,7 +91,7 @@ type Source interface {
 
 // contents is a source opened for one search: a *View, or a segment's *reader.
 type contents interface {
-	// id may alias the source's memory.
+	// The result of id is valid until the next read of any source.
 	id(doc uint32) string
 	warmRow(doc uint32)
 	appendBody(dst []byte, doc uint32) []byte

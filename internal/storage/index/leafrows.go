@@ -3,7 +3,6 @@ package index
 import (
 	"math/bits"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
@@ -12,36 +11,37 @@ import (
 // leafRows reads the entries and rows of one leaf, by the segment's doc numbers.
 type leafRows struct {
 	pages   *pages
+	window  *window // for the entries
 	group   uint64
-	entries []byte
-}
-
-// entriesOf returns the offset of a leaf's group, and the place of its entries.
-func (s *reader) entriesOf(leaf uint32) (group uint64, entries extent) {
-	doc := leaf << leafBits
-	group = s.pages.uint64(s.layout.Groups.At + 8*uint64(doc/groupDocs))
-	return group, extent{group + uint64(doc%groupDocs)*entryBytes, uint64(min(s.layout.Docs-doc, leafDocs))*entryBytes + 4}
+	entries uint64 // the offset of the leaf's first
 }
 
 func (s *reader) rowsOf(leaf uint32) leafRows {
-	group, e := s.entriesOf(leaf)
-	return leafRows{&s.pages, group, s.pages.read(e.At, e.Len)}
+	doc := leaf << leafBits
+	group := le.Uint64(s.pages.read(&s.pages.groups, s.layout.Groups.At+8*uint64(doc/groupDocs), 8))
+	return leafRows{&s.pages, &s.pages.entries, group, group + uint64(doc%groupDocs)*entryBytes}
+}
+
+// entriesOf returns the place of the entries from the first doc of a mask, which must not be empty, to its last.
+func (l *leafRows) entriesOf(mask uint64) (at, n uint64) {
+	first, end := uint64(bits.TrailingZeros64(mask)), uint64(bits.Len64(mask))
+	return l.entries + first*entryBytes, (end-first)*entryBytes + 4
+}
+
+// load reads the entries of some docs together, which is quicker than one at a time.
+func (l *leafRows) load(mask uint64) {
+	at, n := l.entriesOf(mask)
+	l.pages.read(l.window, at, n)
 }
 
 func (s *reader) warmEntries(leaf uint32, mask uint64) {
-	_, e := s.entriesOf(leaf)
-	if s.pages.disk != nil || uint64(bits.OnesCount64(mask)) > e.Len/cacheLine/2 {
-		s.pages.warm(e.At, e.Len)
-		return
-	}
-	for ; mask != 0; mask &= mask - 1 {
-		cpu.Prefetch(s.pages.bytes[e.At+uint64(firstDoc(0, mask))*entryBytes:][:entryBytes+4])
-	}
+	rows := s.rowsOf(leaf)
+	s.pages.warm(rows.entriesOf(mask))
 }
 
-// entry includes the `back` of the next doc, which is where this one's row ends.
+// entry includes the `back` of the next doc, which is where this one's row ends. It is valid until the next call.
 func (l *leafRows) entry(doc uint32) *[entryBytes + 4]byte {
-	return (*[entryBytes + 4]byte)(l.entries[doc%leafDocs*entryBytes:])
+	return (*[entryBytes + 4]byte)(l.pages.read(l.window, l.entries+uint64(doc%leafDocs)*entryBytes, entryBytes+4))
 }
 
 func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l.entry(doc)[4:])) }
@@ -66,10 +66,10 @@ func (l *leafRows) words(doc uint32) uint32 {
 	return l.row(doc).words
 }
 
-// head reads the start of a row.
+// head reads a row, and splits off its start. The results are valid until another row is read.
 func (l *leafRows) head(doc uint32) (id, packedShape, rest []byte) {
 	e := l.extent(doc)
-	id, rest = field(l.pages.read(e.At, e.Len))
+	id, rest = field(l.pages.read(&l.pages.row, e.At, e.Len))
 	packedShape, rest = field(rest)
 	return id, packedShape, rest
 }

@@ -34,6 +34,7 @@ type pendingLeaf struct {
 	unsure uint64 // the docs of mask whose footprints must be read
 	sum    envelope
 	rows   leafRows
+	window window // for rows
 }
 
 func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
@@ -64,6 +65,8 @@ func (s *searcher) flush() {
 			continue
 		}
 		p.rows = s.segment.rowsOf(p.leaf)
+		p.rows.window = &p.window
+		p.rows.load(p.mask)
 		s.narrow(p)
 		for m := p.mask&p.unsure | s.tied(p); m != 0; m &= m - 1 {
 			s.segment.pages.warm(p.rows.extent(firstDoc(p.leaf, m)).At, 1)

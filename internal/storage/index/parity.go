@@ -38,14 +38,15 @@ func (b *body) restore(damaged uint32) []byte {
 		return nil
 	}
 	at := uint64(damaged) * pageBytes
-	page := slices.Clone(b.parity[parityAt(at):][:len(b.page(damaged))])
+	page, buf := slices.Clone(b.parity[parityAt(at):][:len(b.page(damaged))]), make([]byte, pageBytes)
 	block := at / blockBytes * blockBytes
 	for other := block + at%stripBytes; other < min(block+blockBytes, uint64(len(b.bytes))); other += stripBytes {
 		if n := uint32(other / pageBytes); n != damaged {
-			if !b.sound(n) {
+			sound := buf[:len(b.page(n))]
+			if !b.copyPage(sound, b.page(n), n) {
 				return nil
 			}
-			subtle.XORBytes(page, page, b.page(n))
+			subtle.XORBytes(page, page, sound)
 		}
 	}
 	// If the parity gives the page as it is, the damage is to its checksum.
@@ -55,39 +56,18 @@ func (b *body) restore(damaged uint32) []byte {
 	return page
 }
 
-// patch has a damaged page read from its restored copy from now on, and reports whether it could.
-func (p *pages) patch(damaged uint32) bool {
-	if p.strict {
-		return false
+// patch raises the alarm for a damaged page, and returns a restored copy, which p uses from then on. It panics if there
+// is none.
+func (p *pages) patch(damaged uint32) (page []byte) {
+	if p.raiseAlarm(); !p.strict {
+		page = p.restore(damaged)
 	}
-	page := p.restore(damaged)
 	if page == nil {
-		return false
+		panic(badPage(damaged))
 	}
 	if p.patches == nil {
 		p.patches = map[uint32][]byte{}
 	}
 	p.patches[damaged] = page
-	return true
-}
-
-// patched returns n bytes of the body. They are a copy if they include a restored page.
-func (p *pages) patched(at, n uint64) []byte {
-	first, end := uint32(at/pageBytes), uint32(pageCount(at+n))
-	touched := false
-	for page := range p.patches {
-		touched = touched || first <= page && page < end
-	}
-	if !touched {
-		return p.bytes[at : at+n : at+n]
-	}
-	whole := make([]byte, 0, (end-first)*pageBytes)
-	for page := first; page < end; page++ {
-		restored, ok := p.patches[page]
-		if !ok {
-			restored = p.page(page)
-		}
-		whole = append(whole, restored...)
-	}
-	return whole[at%pageBytes:][:n:n]
+	return page
 }

@@ -15,12 +15,6 @@ type plainDocs struct {
 	docs   set    // only grows, so searches may share it
 }
 
-func (p *plainDocs) forget() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.leaves, p.docs = 0, nil
-}
-
 // plainDocs returns the segment's plain docs, or some of them if poll stops the search.
 func (seg *reader) plainDocs(poll *poller) set {
 	scan := seg.scanner()

@@ -134,7 +134,6 @@ func BenchmarkTerms(b *testing.B) {
 		b.Run("table/"+name, func(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				r.findTerm(keyOf(keys[i%len(keys)]))
-				r.pages.relied = r.pages.relied[:0]
 			}
 			b.ReportMetric(float64(own)/float64(len(terms)), "bytes/term")
 		})

@@ -100,7 +100,7 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 	s := searchers.Get().(*searcher)
 	defer s.release()
 	read := beginReading()
-	defer read.end(&err)
+	defer read.end()
 	defer guard(&err, trapFaults())
 	s.begin(request{parts, archive, q.In(archive), p, stop}, read)
 	if s.share = r.Share; s.share != nil {
@@ -197,7 +197,6 @@ func (s *searcher) warmTerms() {
 func (s *searcher) release() {
 	s.dismiss()
 	clear(s.parts)
-	clear(s.top.best) // their ids lie in mappings
 	s.request, s.query, s.share, s.crew = request{}, query.Parts{}, nil, nil
 	s.poll.stop, s.binder, s.segment, s.memo, s.parts = nil, nil, nil, nil, s.parts[:0]
 	s.groups.counters = nil

@@ -72,7 +72,14 @@ func (b checkedBody) ReadAt(p []byte, at int64) (n int, err error) {
 	} else if len(p) > pageBytes {
 		b.segment.mapping.Fetch(from, to)
 	}
-	return copy(p, b.segment.wary().pages.read(from, to-from)), nil
+	read := beginReading()
+	defer read.end()
+	pages := &read.of(b.segment).pages
+	pages.chunks = nil
+	for part := range slices.Chunk(p, ahead) {
+		n += copy(part, pages.read(&pages.brief, from+uint64(n), uint64(len(part))))
+	}
+	return n, nil
 }
 
 // Records yields each live doc with its record, parsed from the stored body. That takes

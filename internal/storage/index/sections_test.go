@@ -215,12 +215,17 @@ func TestBugsAreNotDamage(t *testing.T) {
 	}
 }
 
-// Damage that the stamp does not announce is still damage, if a reading trips over it.
+// Damage to an offset that was sound at its last use is damage, and no index out of range.
 func TestUnannouncedDamageIsNotABug(t *testing.T) {
 	file := new(archive).write(newMaker(26).records(700), nil)
-	s := must(openBytes(file))
-	must(s.AppendBody(nil, 0))
+	s, alarms := must(openBytes(file)), 0
+	s.OnDamage(func() { alarms++ })
+	want := must(s.AppendBody(nil, 0))
 	file[s.layout.Groups.At+7] = 0x7f
+	if got, err := s.AppendBody(nil, 0); err != nil || !bytes.Equal(got, want) || alarms == 0 {
+		t.Errorf("with sound parity: %q, %v, %d alarms", got, err, alarms)
+	}
+	clear(s.body.parity)
 	if _, err := s.AppendBody(nil, 0); !errors.Is(err, ErrCorrupt) {
 		t.Error(err)
 	}

@@ -12,15 +12,12 @@ import (
 // Segment is an index of up to MaxDocs records in one mapped file; footer.go has the layout. Its content never changes:
 // deleted docs are listed outside it, in a Part, until a merge leaves them out. It is safe for concurrent use.
 //
-// What does change is the record of which pages have been checked, and caches that searches fill, on which only speed
-// depends. On the heap it takes two bits for each 4 KiB of the file and, once it is searched, a byte for every seven
-// docs, its phrase book, its memos and its tallies.
+// What does change is caches that searches fill, on which only speed depends. Once it is searched, it takes on the heap
+// a byte for every seven docs, its phrase book, its memos and its tallies.
 type Segment struct {
 	root         envelope
 	mapping      vfs.Mapping
-	cold         atomic.Bool // recent searches had to read the disk, so the next fetches its pages ahead
 	body         body
-	stamp        atomic.Uint64 // of the mapping, at the end of the last reading
 	layout       layout
 	staleTerms   bool // see stale.go
 	plain        plainDocs
@@ -48,7 +45,6 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 		return nil, err
 	}
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
-	s.stamp.Store(m.Stamp(new(vfs.Moment)))
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
 	if e := l.section(idFilterSection); e.version == idFilterVersion {
@@ -57,6 +53,7 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	if l.Docs > 0 {
 		s.wary().envelope(s.levels.top, 0, &s.root)
 	}
+	makeRoomFor(s)
 	return s, nil
 }
 
@@ -65,7 +62,9 @@ func (s *Segment) Verify() (err error) {
 	defer guard(&err, trapFaults())
 	r := s.scanner()
 	r.pages.strict = true
-	r.pages.read(0, s.layout.Body)
+	for page := range uint32(pageCount(s.layout.Body)) {
+		r.pages.checkedPage(page)
+	}
 	if checksum(s.body.parity) != s.layout.ParitySum || s.layout.oneCopy {
 		s.body.raiseAlarm()
 		panic(damage("its parity or one copy of its footer fails its checksum"))
@@ -95,7 +94,7 @@ func (s *Segment) usualSort() record.Time { return s.layout.UsualSort }
 // DocFreq implements Source.
 func (s *Segment) DocFreq(word string) (_ int64, err error) {
 	r := beginReading()
-	defer r.end(&err)
+	defer r.end()
 	defer guard(&err, trapFaults())
 	return int64(r.of(s).findTerm(NewKey(word)).docs), nil
 }
@@ -103,7 +102,7 @@ func (s *Segment) DocFreq(word string) (_ int64, err error) {
 // AppendBody implements Source.
 func (s *Segment) AppendBody(dst []byte, doc uint32) (_ []byte, err error) {
 	r := beginReading()
-	defer r.end(&err)
+	defer r.end()
 	defer guard(&err, trapFaults())
 	return r.of(s).appendBody(dst, doc), nil
 }
@@ -114,25 +113,20 @@ func (s *reader) appendBody(dst []byte, doc uint32) []byte {
 	return s.book().decode(dst, r.body, s.facts.of(r.id, r.sort, r.shape))
 }
 
-// book returns the phrase book. Searches use a copy on the heap, since its many pages would
-// all need checking for the sake of one body whenever the stamp changed.
+// book returns the phrase book. It is a copy on the heap, since one body uses bytes from all over it.
 func (s *reader) book() book {
-	e := s.layout.Book
-	switch {
-	case s.phrases != nil:
-	case s.pages.wary:
-		s.phrases = s.pages.read(e.At, e.Len)
-	default:
-		held := s.heldBook.Load()
-		if held == nil {
-			s.mapping.Fetch(e.At, e.At+e.Len)
-			held = new(unique.Make(wire.Lent(s.wary().book())))
-			s.heldBook.Store(held)
-		}
-		s.phrases = wire.Borrowed(held.Value())
+	if s.phrases == nil {
+		s.phrases = s.sharedBook()
 	}
 	return s.phrases
 }
 
-// Distrust has the pages of the i'th of n shares checked again at their next use.
-func (s *Segment) Distrust(i, n uint64) { s.body.distrust(i, n) }
+func (s *Segment) sharedBook() book {
+	held := s.heldBook.Load()
+	if e := s.layout.Book; held == nil {
+		s.mapping.Fetch(e.At, e.At+e.Len)
+		held = new(unique.Make(wire.Lent(s.wary().pages.read(new(window), e.At, e.Len))))
+		s.heldBook.Store(held)
+	}
+	return wire.Borrowed(held.Value())
+}

@@ -40,7 +40,7 @@ func (p *pages) leads(t extent, hash uint32) iter.Seq[uint32] {
 		// Slots are read a cache line's worth at a time, since a miss passes about eight.
 		at, want := home(hash, t.Len), fingerprint(hash)
 		for seen := uint64(0); seen < t.Len; {
-			slots := p.read(t.At+at, min(cacheLine, t.Len-at))
+			slots := p.read(&p.table, t.At+at, min(cacheLine-(t.At+at)%cacheLine&^3, t.Len-at))
 			seen, at = seen+uint64(len(slots)), at+uint64(len(slots))
 			for ; len(slots) >= 4; slots = slots[4:] {
 				if slot := le.Uint32(slots); slot == 0 || slot&^valueMask == want && !yield(slot&valueMask) {

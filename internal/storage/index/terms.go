@@ -95,10 +95,10 @@ func (w *termWriter) finish(l *termsHead) {
 
 func (s *reader) termBlocks() int { return int(s.layout.TermKeys.Len / 8) }
 
-// termBlock returns a block's entries, and an empty list just before its first.
-func (s *reader) termBlock(i int) (entries []byte, before list) {
-	b := s.pages.read(s.layout.TermIndex.At+uint64(i)*blockIndexBytes, blockIndexBytes)
-	before.At, entries = uvarint(s.pages.read(le.Uint64(b), uint64(le.Uint32(b[8:]))))
+// termBlock reads a block's entries into w, and returns them with an empty list just before the first.
+func (s *reader) termBlock(w *window, i int) (entries []byte, before list) {
+	b := s.pages.read(&s.pages.brief, s.layout.TermIndex.At+uint64(i)*blockIndexBytes, blockIndexBytes)
+	before.At, entries = uvarint(s.pages.read(w, le.Uint64(b), uint64(le.Uint32(b[8:]))))
 	return entries, before
 }
 
@@ -119,7 +119,7 @@ func (s *reader) blockOf(term string) int {
 		if key := s.pages.uint64(s.layout.TermKeys.At + 8*uint64(i)); key != want {
 			return key > want
 		}
-		entries, l := s.termBlock(i)
+		entries, l := s.termBlock(&s.pages.brief, i)
 		_, first, _ := readEntry(entries, &l)
 		return string(first) > term
 	})
@@ -156,7 +156,7 @@ func (s *reader) warmTerm(term Key, step int) {
 }
 
 func (s *reader) findInBlock(block int, term string) list {
-	entries, l := s.termBlock(block)
+	entries, l := s.termBlock(&s.pages.brief, block)
 	matched := uint64(0) // how much of the wanted term the last entry starts with
 	for len(entries) > 0 {
 		shared, suffix, rest := readEntry(entries, &l)
@@ -178,7 +178,7 @@ func (s *reader) findInBlock(block int, term string) list {
 	return list{}
 }
 
-// termReader walks the dictionary in order.
+// termReader walks the dictionary in order. A goroutine may have one at a time for each reading.
 type termReader struct {
 	segment *reader
 	block   int // the next one
@@ -197,7 +197,7 @@ func (r *termReader) next() bool {
 		if r.block >= r.segment.termBlocks() {
 			return false
 		}
-		r.entries, r.list = r.segment.termBlock(r.block)
+		r.entries, r.list = r.segment.termBlock(&r.segment.pages.terms, r.block)
 		r.block++
 	}
 	shared, suffix, rest := readEntry(r.entries, &r.list)

@@ -35,7 +35,7 @@ type ticks struct {
 func (s *Segment) ticksAt(leaf uint32) uint64 { return s.layout.Ticks.At + uint64(leaf)*tickBytes }
 
 func (s *reader) ticks(leaf uint32, sum *envelope) ticks {
-	return ticks{(*[tickBytes]byte)(s.pages.read(s.ticksAt(leaf), tickBytes)), sum.spans}
+	return ticks{(*[tickBytes]byte)(s.pages.read(&s.pages.ticks, s.ticksAt(leaf), tickBytes)), sum.spans}
 }
 
 // overlap returns the docs that may overlap span, and those that surely do.

@@ -77,10 +77,8 @@ func (s *Segment) lend(b bodies) *coder {
 func (s *Segment) coder() *coder {
 	var err error
 	defer guard(&err, trapFaults())
-	r := s.wary()
-	r.pages.strict = true // a coder that was made earlier uses the file's own pages
-	if b := r.book(); s.lent.Load() == nil {
-		s.lent.Store(newCoder(b, s.layout.BookInfo))
+	if s.lent.Load() == nil {
+		s.lent.Store(newCoder(s.sharedBook(), s.layout.BookInfo))
 	}
 	return s.lent.Load()
 }

@@ -124,7 +124,7 @@ func (s *Segment) envelopeAt(level int, i uint32) uint64 {
 
 // envelope reads the i'th envelope of a level.
 func (s *reader) envelope(level int, i uint32, into *envelope) {
-	b := (*[envelopeBytes]byte)(s.pages.read(s.envelopeAt(level, i), envelopeBytes))
+	b := (*[envelopeBytes]byte)(s.pages.read(&s.pages.tree[level], s.envelopeAt(level, i), envelopeBytes))
 	edge := func(at int) float64 { return float64(math.Float32frombits(le.Uint32(b[at:]))) }
 	time := func(at int) record.Time { return record.Time(le.Uint64(b[at:])) }
 	into.box = geo.Box{West: edge(0), South: edge(4), East: edge(8), North: edge(12)}

@@ -65,11 +65,6 @@ func (snap *Snapshot) Release() {
 	}
 }
 
-// Distrust has the i'th of n shares of each segment checked again at its next use.
-func (snap *Snapshot) Distrust(i, n uint64) {
-	snap.eachSegment(func(seg *segment) { seg.Distrust(i, n) })
-}
-
 func (snap *Snapshot) eachSegment(do func(*segment)) {
 	for _, o := range snap.origins {
 		if o.segment != nil {

@@ -33,7 +33,6 @@ func (l *life) read(r *rand.Rand) {
 	defer snap.Release()
 	if r.IntN(8) == 0 { // grow old
 		time.Sleep(rand.N(20 * time.Millisecond))
-		snap.Distrust(0, 1)
 	}
 	var found Result
 	q, id, polls := someQuery(r), fmt.Sprint("r", r.IntN(l.ids)), r.IntN(20)

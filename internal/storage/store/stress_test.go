@@ -107,7 +107,7 @@ func pause() {
 	}
 }
 
-// strictFS wipes a mapping when it is closed, as munmap would, and changes its stamp now and then.
+// strictFS wipes a mapping when it is closed, as munmap would.
 type strictFS struct {
 	vfs.FS
 	mapped *atomic.Int64
@@ -131,7 +131,6 @@ func (d strictFS) Map(name string) (vfs.Mapping, error) {
 
 func (m strictMapping) Bytes() []byte              { return m.data }
 func (m strictMapping) Scattered() ([]byte, error) { return m.data, nil }
-func (m strictMapping) Stamp(*vfs.Moment) uint64   { return uint64(time.Now().UnixMilli() / 20) }
 func (m strictMapping) Close() error               { clear(m.data); m.mapped.Add(-1); return nil }
 
 // live opens the store, lets the workers race for a moment, and closes it.

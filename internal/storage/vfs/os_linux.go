@@ -3,7 +3,6 @@ package vfs
 import (
 	"errors"
 	"io/fs"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,14 +24,6 @@ func uninterrupted(call func(fd int) error, fd int) error {
 			return err
 		}
 	}
-}
-
-// changeTime returns when a file was last changed, or 0 if that is unknown. The call is
-// a raw one, since an ordinary one wakes the runtime's monitor thread in an idle process.
-func changeTime(fd int) int64 {
-	var stat unix.Stat_t
-	_, _, _ = unix.RawSyscall(unix.SYS_FSTAT, uintptr(fd), uintptr(unsafe.Pointer(&stat)), 0) //nolint:gosec // as unix.Fstat does
-	return stat.Ctim.Nano()
 }
 
 // bypassCache sends a descriptor's reads to the disk. A filesystem that refuses goes on using its cache.

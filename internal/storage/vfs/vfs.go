@@ -57,11 +57,6 @@ type Mapping interface {
 	// ReadDisk returns up to n bytes from the disk, and neither uses nor fills the memory that caches
 	// the file, if the filesystem allows that. Both numbers must be multiples of 4,096.
 	ReadDisk(at, n uint64) ([]byte, error)
-	// Stamp returns a number that changes before the bytes can: when anyone writes the file,
-	// and when this process reads any disk, which may have rotted since it last gave a page.
-	// It misses a page that left memory and was read again by another process. Among
-	// many stamps of one Moment, it may miss a write for a tenth of a second. A read adds about one for each 512 bytes.
-	Stamp(*Moment) uint64
 	Close() error
 }
 

@@ -117,24 +117,3 @@ func TestCreateOnceMakesFoldersAndNeverOverwrites(t *testing.T) {
 		t.Fatalf("got %v, then %v, and %q, %v", first, second, got, err)
 	}
 }
-
-func TestStampChangesWhenTheFileIsWritten(t *testing.T) {
-	fs := OS(t.TempDir())
-	if err := WriteFile(fs, "a", []byte("sound")); err != nil {
-		t.Fatal(err)
-	}
-	m, err := fs.Map("a")
-	f, openErr := fs.Open("a")
-	if err != nil || openErr != nil {
-		t.Fatal(err, openErr)
-	}
-	defer m.Close()
-	defer f.Close()
-	var now Moment // shared, so that reads of the disk change nothing
-	// Some filesystems keep times to the tick, or the second.
-	for before, writes := m.Stamp(&now), 0; m.Stamp(&now) == before; writes++ {
-		if _, err := f.WriteAt([]byte("r"), 0); err != nil || writes > 20_000_000 {
-			t.Fatalf("no change after %d writes: %v", writes, err)
-		}
-	}
-}

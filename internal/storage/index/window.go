@@ -1,0 +1,175 @@
+package index
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/storage/vfs"
+)
+
+// Mapped bytes can change at any moment: someone writes the file, or the kernel drops a page and reads it again from a
+// failing disk. So nothing here uses them in place. A read copies them into a window and checks the copy, every time.
+//
+// A scan checks whole pages against the checksums in the file. A search uses a few bytes of each page, so it checks
+// only the chunks that it needs, against checksums that were worked out when their page last passed (chunksums.go).
+
+// body is the part of a segment that has checksums.
+type body struct {
+	bytes  []byte
+	sums   []byte
+	parity []byte // empty in formats 2 and 3
+	// origin is the address of the first byte. Addresses number the bytes of all bodies that the process has opened.
+	origin uint64
+	alarm  func() // if not nil, called when a page fails
+}
+
+func newBody(bytes, sums []byte) body {
+	return body{bytes: bytes, sums: sums, origin: newOrigin(uint64(len(bytes)))}
+}
+
+func pageCount(bytes uint64) uint64 { return (bytes + pageBytes - 1) / pageBytes }
+
+func (b *body) page(n uint32) []byte {
+	rest := b.bytes[uint64(n)*pageBytes:]
+	return rest[:min(len(rest), pageBytes)]
+}
+
+func (b *body) sum(page uint32) uint32 { return le.Uint32(b.sums[uint64(page)*4:]) }
+
+// copyPage copies a page, or the start of mapped if that is where it lies, and reports whether the copy has its checksum.
+func (b *body) copyPage(dst, mapped []byte, page uint32) (sound bool) {
+	defer ignoreFault()
+	copy(dst, mapped)
+	return checksum(dst) == b.sum(page)
+}
+
+func (b *body) raiseAlarm() {
+	if b.alarm != nil {
+		b.alarm()
+	}
+}
+
+func badPage(page uint32) damage { return damage(fmt.Sprintf("page %d fails its checksum", page)) }
+
+// OnDamage has alarm called, by whichever goroutine is reading, each time that a page
+// fails its checksum. It must be called before s is shared, and alarm must not block.
+func (s *Segment) OnDamage(alarm func()) {
+	if s.body.alarm = alarm; s.layout.oneCopy {
+		alarm()
+	}
+}
+
+// window is a checked copy of a run of bytes of some body. The zero value is empty.
+type window struct {
+	address uint64
+	bytes   []byte
+}
+
+// windows has a window for each thing that one goroutine may be reading at a time, in any segment.
+type windows struct {
+	tree                        [maxLevels]window
+	ticks, groups, entries, row window
+	table, terms, values        window
+	brief                       window // for bytes that are used up before the next read
+	page                        [pageBytes]byte
+}
+
+// empty has the next reading use the segments again, and so notice any damage to them.
+func (ws *windows) empty() {
+	for i := range ws.tree {
+		ws.tree[i].bytes = ws.tree[i].bytes[:0]
+	}
+	for _, w := range [...]*window{&ws.ticks, &ws.groups, &ws.entries, &ws.row, &ws.table, &ws.terms, &ws.values, &ws.brief} {
+		w.bytes = w.bytes[:0]
+	}
+}
+
+// pages gives one goroutine checked access to a body. A page that fails is restored from the parity if possible, and
+// otherwise read panics.
+type pages struct {
+	*body
+	*windows
+	mapped []byte     // the body, in the mapping that suits this reader
+	chunks *chunkSums // nil in a scan
+
+	strict  bool              // a damaged page is an error, even if it could be restored
+	patches map[uint32][]byte // the pages restored from the parity
+
+	disk vfs.Mapping // set if pages are likely to be out of memory
+}
+
+// read returns n checked bytes, which are valid until the next read into w. It must run under guard.
+func (p *pages) read(w *window, at, n uint64) []byte {
+	from, size := p.origin+at-w.address, uint64(len(w.bytes))
+	if from > size || n > size-from {
+		p.load(w, at, n)
+		from = p.origin + at - w.address
+	}
+	return w.bytes[from : from+n : from+n]
+}
+
+// load moves a window to the chunks or pages that hold n bytes. It keeps those of them that the window has already.
+func (p *pages) load(w *window, at, n uint64) {
+	_ = p.mapped[at : at+n]
+	unit := uint64(chunkBytes)
+	if p.chunks == nil {
+		unit = pageBytes
+	}
+	from, to := at&-unit, min((at+n+unit-1)&-unit, uint64(len(p.mapped)))
+	kept := w.bytes[min(p.origin+from-w.address, uint64(len(w.bytes))):]
+	w.address, w.bytes = p.origin+from, slices.Grow(append(w.bytes[:0], kept...), int(to-from)-len(kept))
+	for next := from + uint64(len(kept)); next < to; {
+		end := min(next|(pageBytes-1)+1, to)
+		dst := w.bytes[next-from : end-from]
+		if p.chunks == nil || !p.chunks.copy(dst, p.mapped[next:end], p.origin+next) {
+			copy(dst, p.checkedPage(uint32(next / pageBytes))[next%pageBytes:])
+		}
+		w.bytes, next = w.bytes[:end-from], end
+	}
+}
+
+// checkedPage returns a sound copy of a page, which is valid until the next call.
+func (p *pages) checkedPage(n uint32) []byte {
+	if restored := p.patches[n]; restored != nil {
+		return restored
+	}
+	at := uint64(n) * pageBytes
+	page := p.windows.page[:len(p.body.page(n))]
+	if !p.copyPage(page, p.mapped[at:], n) {
+		return p.patch(n)
+	}
+	if p.chunks != nil {
+		p.chunks.learn(page, p.origin+at)
+	}
+	return page
+}
+
+// warm prefetches what read will need.
+func (p *pages) warm(at, n uint64) {
+	if p.chunks == nil {
+		return
+	}
+	if p.disk != nil {
+		p.fetch(at, n)
+	}
+	p.chunks.warm(p.origin + at)
+	cpu.Prefetch(p.mapped[at&^(chunkBytes-1) : min((at+n+chunkBytes-1)&^(chunkBytes-1), uint64(len(p.mapped)))])
+}
+
+// fetch asks the disk for pages without waiting, so that it reads those of a batch together. Page faults would read
+// them one at a time. Asking takes a system call, so it leaves out the pages that were used lately.
+func (p *pages) fetch(at, n uint64) {
+	first, end := at+n, at
+	for page := at &^ (pageBytes - 1); page < at+n; page += pageBytes {
+		if !p.chunks.markUsed(p.origin + page) {
+			first, end = min(first, page), page+1
+		}
+	}
+	if first < end {
+		p.disk.Fetch(first, end)
+	}
+}
+
+func (p *pages) uint32(at uint64) uint32 { return le.Uint32(p.read(&p.brief, at, 4)) }
+func (p *pages) uint64(at uint64) uint64 { return le.Uint64(p.read(&p.brief, at, 8)) }
