@@ -57,6 +57,9 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
 	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
+	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it deletes (default ~/.local/state/tidewater, for 30 days)")
+	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it deletes")
+	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
 	f.BoolVar(&o.load.DryRun, "dry-run", false, "change nothing; check every row and, with a token, say what would change")
 }
 
@@ -81,6 +84,7 @@ func (o *loadFlags) run(ctx context.Context, im *importer.Import, output importe
 	}
 	r, err := im.Load(ctx, &o.node.Uploader, l)
 	if err != nil && !l.DryRun {
+		o.printUndo(out, &r)
 		err = fmt.Errorf("stopped with %s acknowledged and %d deleted; it is safe to run the import again: %w", counted(r.Saved(), "record"), r.Deleted, err)
 	}
 	return r, err
@@ -104,6 +108,7 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		{r.Foreign, "unchanged, and left with another source; --replace gives them this one"},
 		{r.Changed, "not deleted, since they were written again meanwhile"},
 	})
+	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
 	if r.Conflicts > 0 {
 		errs = append(errs, fmt.Errorf("left out %s that would change records of another source or of none. To keep both, "+
@@ -113,6 +118,12 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))
 	}
 	return errors.Join(errs...)
+}
+
+func (o *loadFlags) printUndo(out io.Writer, r *importer.Report) {
+	if r.Backup != "" {
+		fmt.Fprintln(out, printable(fmt.Sprintf("  To bring the deleted records back, import with --source %q: %s", o.load.Source, r.Backup)))
+	}
 }
 
 // note is a line under a summary, which is left out if its count is 0.

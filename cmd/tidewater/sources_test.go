@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -155,6 +156,56 @@ func TestSyncOfAFileThatWasCutInALastCell(t *testing.T) {
 		o.expect(0, "3 unchanged", "import", "--source", "s", o.file("whole", cut+rest))
 		o.expect(0, "1 replaced, 1 unchanged, 1 deleted", "import", "--source", "s", "--sync", o.file("edited", cut+"\n"))
 	}
+}
+
+func TestASyncOfACutFileCanBeUndone(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	const kept = "Date,Lat,Lon,Vessel,Name,Notes,Depth,Tags\n03/14/2020,41.5,-70.6,Ada,Ramp,fine,1,a|b\n"
+	whole := o.file("whole", kept+"04/01/2020 09:30,,,<Bo>,=Dune,NA,007,\n05/02/2020,1,2,,,\"two\nlines\",2.50,c\n")
+	o.expect(0, "3 added", "import", "--source", "s", whole)
+	before := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson")
+
+	o.expect(exitFailure, "could not be saved", "import", "--source", "s", "--sync", "--backup-dir", whole, o.file("cut", kept))
+	said := strings.Fields(o.expect(0, "2 deleted", "import", "--source", "s", "--sync", o.file("cut", kept)))
+	o.expect(0, "2 added", "import", "--source", "s", said[len(said)-1])
+	if after := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson"); after != before {
+		t.Errorf("the records were\n%s\nand are now\n%s", before, after)
+	}
+	if out := o.expect(0, "2 deleted", "import", "--source", "s", "--sync", "--no-backup", o.file("cut", kept)); strings.Contains(out, "bring") {
+		t.Error(out)
+	}
+}
+
+func TestSyncOfAFileThatItsWriterHasNotFinished(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	const start, rest = "id,date,title\na,2020-01-01,A\n", "b,2020-01-02,B\n"
+	o.expect(0, "2 added", "import", "--source", "s", o.file("log", start+rest))
+	o.expect(exitFailure, "disk blocks", "import", "--source", "s", "--sync", o.file("log", (start + "c,2020-01-03," + strings.Repeat("x", 4096))[:4096]))
+	o.holds("id", "a,b,c")
+	if runtime.GOOS != "linux" {
+		return
+	}
+
+	log, err := os.OpenFile(o.file("log", start+"d,2020-01-04,D\n"), os.O_WRONLY|os.O_APPEND, 0)
+	check(t, err)
+	defer log.Close()
+	done := make(chan clustertest.Result, 1)
+	go func() { done <- o.run("import", "--source", "s", "--sync", log.Name()) }()
+	for len(done) == 0 { // until the sync has read the file
+		if stored, _ := o.node.Get(t.Context(), o.archive, "d"); stored != nil {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	time.Sleep(1500 * time.Millisecond) // longer than a closed file is waited for
+	_, err = log.WriteString(rest)
+	check(t, err)
+	if r := <-done; r.Code != exitFailure || !strings.Contains(r.Stderr, "still being written") {
+		t.Errorf("%+v", r)
+	}
+	o.holds("id", "a,b,c,d")
 }
 
 func TestRecordsWithoutASource(t *testing.T) {

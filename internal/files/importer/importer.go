@@ -31,6 +31,8 @@ type Import struct {
 	encoding encoding.Encoding
 	format   format
 	layout   layout
+	// copied is set if file is a scratch file, which holds all of a pipe or of something that was unpacked.
+	copied bool
 	// worksheet is set if the text is a sheet of a workbook.
 	worksheet *spreadsheet.Worksheet
 	// survey reads the whole file once, the first time that a value has two readings.
@@ -47,7 +49,7 @@ func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 			return nil, fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)
 		}
 	}
-	if im.file, im.size, err = openSeekable(path); err != nil {
+	if err = im.openSeekable(path); err != nil {
 		return nil, err
 	}
 	if err := im.prepare(ctx); err != nil {
@@ -63,22 +65,22 @@ func (im *Import) Size() int64 { return im.size }
 func (im *Import) Close() error { return im.file.Close() }
 
 // openSeekable copies a pipe to disk, since the file is read more than once.
-func openSeekable(path string) (*os.File, int64, error) {
+func (im *Import) openSeekable(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		return f, info.Size(), nil
+		im.file, im.size = f, info.Size()
+		return nil
 	}
 	defer f.Close()
-	copied, err := vfs.ScratchFile()
-	if err != nil {
-		return nil, 0, err
+	if im.file, err = vfs.ScratchFile(); err != nil {
+		return err
 	}
-	size, err := io.Copy(copied, struct{ io.Reader }{f}) // so that a failure to read names the file
-	if err != nil {
-		return nil, 0, errors.Join(err, copied.Close())
+	im.copied = true
+	if im.size, err = io.Copy(im.file, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
+		return errors.Join(err, im.Close())
 	}
-	return copied, size, nil
+	return nil
 }

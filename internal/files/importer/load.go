@@ -27,6 +27,9 @@ type Load struct {
 	Replace bool
 	// Sync deletes the source's records that the file lacks.
 	Sync bool
+	// Sync first saves those records in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
+	BackupDir string
+	NoBackup  bool
 	// DryRun changes nothing, and reports what would change.
 	DryRun bool
 
@@ -51,6 +54,8 @@ type Report struct {
 	// why the file may have rows that were not seen.
 	Spared int
 	Doubt  error
+	// Backup is the path of the file that holds the deleted records, if there is one.
+	Backup string
 }
 
 // Saved counts the rows that the archive holds.
@@ -123,7 +128,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		return nil
 	})
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
-		err = l.sync(ctx, to, &c.ids, im.doubt(c, before), &report)
+		err = l.sync(ctx, to, &c.ids, func() error { return im.doubt(ctx, c, before) }, &report)
 	}
 	return report, err
 }

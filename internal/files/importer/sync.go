@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -121,36 +120,8 @@ func (c *collector) noteBad(r *row, f *feature) error {
 	return nil
 }
 
-// doubt says why a file that has been read to its end may have rows that were not seen.
-// Before is the file's state from before that reading.
-func (im *Import) doubt(c *collector, before fs.FileInfo) error {
-	info, err := im.file.Stat()
-	switch {
-	case err != nil:
-		return err
-	case info.Size() != im.size || !info.ModTime().Equal(before.ModTime()):
-		return errors.New("the file changed while it was read")
-	case c.roll.doubt != nil:
-		return c.roll.doubt
-	case c.summary.Records+c.summary.Bad == 0:
-		return errors.New("the file has no rows; 'tidewater delete' empties a source")
-	case c.roll.lastInDoubt && !im.endsInLineBreak():
-		return errors.New("the file seems cut short, since its last row is incomplete and has no line break")
-	}
-	return nil
-}
-
-func (im *Import) endsInLineBreak() bool {
-	var tail [2]byte // a line break of UTF-16LE ends in a zero
-	_, err := im.file.ReadAt(tail[:], im.size-int64(len(tail)))
-	if tail[1] == 0 {
-		tail[1] = tail[0]
-	}
-	return err == nil && (tail[1] == '\n' || tail[1] == '\r')
-}
-
-// sync deletes the records of the source that no row of the file stands for.
-func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, report *Report) error {
+// sync deletes the records of the source that no row of the file stands for, unless doubt returns an error.
+func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt func() error, report *Report) error {
 	var lacking []string
 	err := to.List(ctx, client.Selection{Source: l.Source, IDsOnly: true}, func(held sources.Listed) {
 		if !ids.has(held.ID) && !ids.has(unreadKey(held.ID)) {
@@ -160,19 +131,13 @@ func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, r
 	if err != nil {
 		return err
 	}
-	if doubt != nil {
-		report.Spared, report.Doubt = len(lacking), doubt
-		return nil
-	}
 	var leaving []sources.Version
-	for part := range slices.Chunk(lacking, idsPerSearch) {
-		err := to.List(ctx, client.Selection{Source: l.Source, Search: client.Search{IDs: part}}, func(held sources.Listed) {
-			if slices.Contains(part, held.ID) { // a search takes a blank id for no condition
-				l.Leaving(held)
-				leaving = append(leaving, held.Version)
-			}
-		})
-		if err != nil {
+	if len(lacking) > 0 {
+		if report.Doubt = doubt(); report.Doubt != nil {
+			report.Spared = len(lacking)
+			return ctx.Err()
+		}
+		if leaving, report.Backup, err = l.prepareDelete(ctx, to, lacking); err != nil {
 			return err
 		}
 	}
@@ -182,4 +147,39 @@ func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt error, r
 	}
 	report.Deletion, err = to.Delete(ctx, leaving)
 	return err
+}
+
+// prepareDelete returns the current versions of some of the source's records, and the path of their backup if one is wanted.
+func (l *Load) prepareDelete(ctx context.Context, to *Uploader, ids []string) (versions []sources.Version, path string, err error) {
+	var saved *backup
+	if !l.DryRun && !l.NoBackup {
+		if saved, err = newBackup(l.BackupDir, to.Archive); err != nil {
+			return nil, "", notSaved(err)
+		}
+		defer saved.file.Close()
+	}
+	for part := range slices.Chunk(ids, idsPerSearch) {
+		err := to.List(ctx, client.Selection{Source: l.Source, Search: client.Search{IDs: part}, Whole: saved != nil}, func(held sources.Listed) {
+			if slices.Contains(part, held.ID) { // a search takes a blank id for no condition
+				l.Leaving(held)
+				if versions = append(versions, held.Version); saved != nil {
+					saved.add(held.Record)
+				}
+			}
+		})
+		if err != nil {
+			return nil, "", err
+		}
+	}
+	if saved == nil {
+		return versions, "", nil
+	}
+	if err := saved.finish(); err != nil {
+		return nil, "", notSaved(err)
+	}
+	return versions, saved.file.Name(), nil
+}
+
+func notSaved(cause error) error {
+	return fmt.Errorf("the records to be deleted could not be saved first (see --backup-dir and --no-backup): %w", cause)
 }

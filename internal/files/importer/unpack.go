@@ -74,7 +74,7 @@ func (im *Import) replace(ctx context.Context, convert func(io.Writer, *io.Secti
 	}
 	packed := im.file
 	defer packed.Close()
-	im.file = scratch
+	im.file, im.copied = scratch, true
 	// Closing the file ends a conversion that was interrupted.
 	defer context.AfterFunc(ctx, func() { _ = packed.Close() })()
 	out := bufio.NewWriterSize(scratch, 1<<18)

@@ -2,6 +2,8 @@
 // import may change, and the replies of the requests that import, list and delete by source.
 package sources
 
+import "encoding/json"
+
 // Imported says what became of the records of an import.
 type Imported struct {
 	Added     int `json:"added"`
@@ -36,6 +38,8 @@ type Listed struct {
 	Version
 	Datetime string `json:"datetime,omitzero"`
 	Title    string `json:"title,omitzero"`
+	// Record is the whole Feature, if that was asked for.
+	Record json.RawMessage `json:"record,omitzero"`
 }
 
 // Deletion says what became of the records that were to be deleted.

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 
@@ -56,9 +57,11 @@ func (s *server) sendDocument(w http.ResponseWriter, r *http.Request, contentTyp
 
 // sendLargeJSON is sendDocument for a value.
 func (s *server) sendLargeJSON(w http.ResponseWriter, r *http.Request, v any) error {
-	body, err := json.Marshal(v)
-	if err != nil {
+	var body bytes.Buffer
+	encoder := json.NewEncoder(&body)
+	encoder.SetEscapeHTML(false) // a record in v keeps its spelling
+	if err := encoder.Encode(v); err != nil {
 		return err
 	}
-	return s.sendDocument(w, r, jsonType, body)
+	return s.sendDocument(w, r, jsonType, body.Bytes())
 }

@@ -72,7 +72,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
-	return s.sendLargeJSON(w, r, s.listing(&found, asked.IDsOnly))
+	return s.sendLargeJSON(w, r, s.listing(&found, &asked))
 }
 
 func (s *server) selected(asked *selection) (*query.Query, error) {
@@ -103,14 +103,14 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 	return q, nil
 }
 
-func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
+func (s *server) listing(found *store.Result, asked *selection) sources.Listing {
 	hits, more := found.Hits, found.More
-	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 && !idsOnly {
+	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 && !asked.IDsOnly {
 		hits, more = hits[:unread], true
 	}
 	page := sources.Listing{Records: make([]sources.Listed, len(hits))}
 	for i, hit := range hits {
-		if idsOnly {
+		if asked.IDsOnly {
 			page.Records[i].ID = hit.ID
 			continue
 		}
@@ -118,6 +118,9 @@ func (s *server) listing(found *store.Result, idsOnly bool) sources.Listing {
 		page.Records[i] = sources.Listed{
 			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body)},
 			Datetime: record.Time(hit.Rank).String(), Title: string(title[:min(len(title), listedTitle)]),
+		}
+		if asked.Whole {
+			page.Records[i].Record = hit.Body
 		}
 	}
 	if more {

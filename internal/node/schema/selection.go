@@ -8,6 +8,8 @@ type Selection[S any] struct {
 	All    bool   `json:"all,omitzero"`
 	// IDsOnly spares the node reading the records.
 	IDsOnly bool `json:"ids_only,omitzero"`
+	// Whole adds each record itself to the listing.
+	Whole bool `json:"whole,omitzero"`
 	// Cursor is the Next of the listing before.
 	Cursor string `json:"token,omitzero"`
 }

@@ -72,6 +72,7 @@ func Run(t testing.TB, args ...string) Result {
 	var stdout, stderr strings.Builder
 	cmd := exec.Command(Binary(t), args...)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
+	cmd.Env = append(cmd.Environ(), "XDG_STATE_HOME="+t.TempDir()) // where a sync saves what it deletes
 	if err := cmd.Run(); cmd.ProcessState == nil {
 		t.Fatal(err)
 	}

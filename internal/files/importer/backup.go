@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tidewater/internal/storage/vfs"
+)
+
+const (
+	backupPrefix = "tidewater-deleted-"
+	// backupLife is how long a backup is kept in the default folder.
+	backupLife = 30 * 24 * time.Hour
+)
+
+// backup is a file of the records that one sync deletes, one a line. Importing it brings them back.
+type backup struct {
+	file  *os.File
+	lines *bufio.Writer
+}
+
+// newBackup makes a backup that only this user can read. If dir is empty, it goes in the user's folder for
+// the state of programs, or for a user with no home in the temporary folder, and older ones there expire.
+func newBackup(dir, archive string) (*backup, error) {
+	if dir == "" {
+		if dir = stateDir(); os.MkdirAll(dir, 0o700) != nil {
+			dir = os.TempDir()
+		}
+		expireBackups(dir)
+	} else if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.CreateTemp(dir, fmt.Sprintf("%s%s-%s-*.ndjson", backupPrefix, archive, time.Now().Format("20060102-150405")))
+	return &backup{file, bufio.NewWriterSize(file, 1<<16)}, err
+}
+
+// stateDir follows the XDG Base Directory Specification. It is empty for a user with no home.
+func stateDir() string {
+	if state := os.Getenv("XDG_STATE_HOME"); state != "" {
+		return filepath.Join(state, "tidewater")
+	}
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(home, ".local", "state", "tidewater")
+}
+
+func expireBackups(dir string) {
+	paths, _ := filepath.Glob(filepath.Join(dir, backupPrefix+"*.ndjson")) // one that stays does no harm
+	for _, path := range paths {
+		if info, err := os.Lstat(path); err == nil && time.Since(info.ModTime()) > backupLife {
+			_ = os.Remove(path)
+		}
+	}
+}
+
+func (b *backup) add(record []byte) {
+	_, _ = b.lines.Write(append(record, '\n')) // finish has the error
+}
+
+// finish returns once the backup would survive a crash.
+func (b *backup) finish() error {
+	return errors.Join(b.lines.Flush(), b.file.Sync(), vfs.OS(filepath.Dir(b.file.Name())).SyncDir("."))
+}
