@@ -3,6 +3,7 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"iter"
@@ -72,6 +73,7 @@ func (p *pass) rows(f format) iter.Seq[row] {
 		for r := range f.rows(p.text) {
 			if p.worksheet != nil { // its rows are known by their numbers
 				r.line, r.lastLine = p.worksheet.Row(r.line), p.worksheet.Row(r.lastLine)
+				r.err = cmp.Or(r.err, p.worksheet.Fault(r.line))
 			}
 			if p.err != nil || !yield(r) {
 				return

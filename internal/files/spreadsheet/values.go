@@ -1,21 +1,16 @@
 package spreadsheet
 
 import (
-	"encoding/xml"
+	"bytes"
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/xuri/excelize/v2"
+	"unicode/utf8"
 )
-
-// A workbook stores a date as a number of days, and only the cell's number format tells it from any other number.
-// The library gives a cell as it is shown, which rounds numbers and hides centuries and the order of day and month.
-// So each format is replaced, in memory, by one that gives the stored number: after a mark and its kind, if it is a date.
-const mark = "\ue000"
 
 // kind is what a number format shows.
 type kind byte
@@ -30,58 +25,59 @@ const (
 	duration kind = 'e' // hours that may pass 24
 )
 
-// Ids of number formats. The library leaves a number alone if it does not know the format.
-const (
-	unknownFormat = 163
-	firstFormat   = 1000
-)
-
-// values gives the cells of a workbook as text.
-type values struct {
-	from1904 bool // the workbook counts days from 1904, not from 1900
-	// literals matches the parts of a number format that show no part of a date.
-	literals *regexp.Regexp
+// format is what matters of a number format. A workbook stores a date as a number of days, and only this tells it from
+// any other number. Nothing else of a format is applied, since it could hide decimals, centuries and the order of day and month.
+type format struct {
+	kind kind
+	// padding is the zeros and hyphens of a format such as 00000, which marks a code.
+	padding string
 }
 
-// newValues replaces the number formats of a workbook. One that only pads with zeros is kept, since 007 is a code.
-func newValues(book *excelize.File) (values, error) {
-	properties, err := book.GetWorkbookProps()
-	v := values{
-		from1904: properties.Date1904 != nil && *properties.Date1904,
-		literals: regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]]*]|general|am/pm|a/p|;.*`),
+// values gives the numbers of a workbook as text.
+type values struct {
+	from1904 bool     // the workbook counts days from 1904, not from 1900
+	formats  []format // by style
+}
+
+func (b *book) readFormats() (*values, error) {
+	type numberFormat struct {
+		ID   int    `xml:"numFmtId,attr"`
+		Code string `xml:"formatCode,attr"`
 	}
-	styles := book.Styles
-	if err != nil || styles.CellXfs == nil {
-		return v, err
+	var styles struct {
+		Custom []numberFormat `xml:"numFmts>numFmt"`
+		Cells  []numberFormat `xml:"cellXfs>xf"`
+	}
+	if part := b.ofType("styles"); part != nil {
+		if err := decodePart(part, &styles); err != nil {
+			return nil, err
+		}
 	}
 	codes := map[int]string{}
-	if styles.NumFmts != nil {
-		for _, f := range styles.NumFmts.NumFmt {
-			codes[f.NumFmtID] = f.FormatCode
-		}
+	for _, f := range styles.Custom {
+		codes[f.ID] = f.Code
 	}
-	ids, list := map[string]int{"": unknownFormat}, "<numFmts>"
-	for i, style := range styles.CellXfs.Xf {
-		if style.NumFmtID == nil {
-			continue
-		}
-		code, ok := codes[*style.NumFmtID]
+	literals := regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]]*]|general|am/pm|a/p|;.*`) // these show no part of a date
+	v := &values{from1904: b.main.Properties.From1904}
+	for _, style := range styles.Cells {
+		code, ok := codes[style.ID]
 		if !ok {
-			code = builtIn(*style.NumFmtID)
+			code = builtIn(style.ID)
 		}
-		if k := v.kindOf(code); k != number {
-			code = fmt.Sprintf(`"%s%c"0.0000000000`, mark, k)
-		} else if !strings.HasPrefix(code, "00") || strings.Trim(code, `0\-`) != "" {
-			code = ""
+		f := format{kind: kindOf(code, literals)}
+		if strings.HasPrefix(code, "00") && strings.Trim(code, `0\-`) == "" {
+			f.padding = strings.ReplaceAll(code, `\`, "")
 		}
-		if ids[code] == 0 {
-			ids[code] = firstFormat + len(ids)
-			list += fmt.Sprintf(`<numFmt numFmtId="%d" formatCode='%s'/>`, ids[code], code)
-		}
-		styles.CellXfs.Xf[i].NumFmtID = new(ids[code])
+		v.formats = append(v.formats, f)
 	}
-	styles.NumFmts = nil // its type is private to the library, so only decoding can make one
-	return v, xml.Unmarshal([]byte(list+"</numFmts>"), &styles.NumFmts)
+	return v, nil
+}
+
+func (v *values) format(style int) format {
+	if style < 0 || style >= len(v.formats) {
+		return format{kind: number}
+	}
+	return v.formats[style]
 }
 
 // builtIn returns a format of the same kind as one that ECMA-376 defines by id.
@@ -101,9 +97,9 @@ func builtIn(id int) string {
 	return ""
 }
 
-func (v values) kindOf(code string) kind {
+func kindOf(code string, literals *regexp.Regexp) kind {
 	code = strings.ToLower(code)
-	shown := v.literals.ReplaceAllString(code, "")
+	shown := literals.ReplaceAllString(code, "")
 	switch hasTime := strings.ContainsAny(shown, "hs"); {
 	case strings.Contains(code, "[h]") || strings.Contains(code, "[hh]") || strings.Contains(code, "[mm]"):
 		return duration
@@ -121,35 +117,62 @@ func (v values) kindOf(code string) kind {
 	return number
 }
 
-// text turns a marked number into a date or a time, and returns other cells as they are.
-func (v values) text(cell string) string {
-	sign, marked, ok := strings.Cut(cell, mark)
-	if !ok || marked == "" || sign != "" && sign != "-" {
-		return withoutExponent(cell)
-	}
-	days, err := strconv.ParseFloat(sign+marked[1:], 64)
+// appendNumber appends a stored number as the date, time or code that its style makes it, or else to Excel's 15 digits.
+func (v *values) appendNumber(dst, stored []byte, style int) []byte {
+	x, err := strconv.ParseFloat(string(stored), 64)
 	if err != nil {
-		return cell
+		return append(dst, stored...)
 	}
 	const lastDay = 2958465 // 9999-12-31
-	k := kind(marked[0])
-	switch {
-	case math.Abs(days) >= lastDay+1:
-		// A number such as 20230402 in a column of dates.
-	case k == duration:
-		ms := int64(math.Round(math.Abs(days) * msPerDay))
-		return fmt.Sprintf("%s%02d:%s", sign, ms/3_600_000, time.UnixMilli(ms).UTC().Format("04:05.999"))
-	case k == clock && days >= 0 && days < 1:
-		return v.time(days).Format("15:04:05.999")
-	case days != 0 || v.from1904:
-		return formatDate(v.time(days), k)
+	switch f := v.format(style); {
+	case f.padding != "" && x >= 0 && x < 1e15 && x == math.Trunc(x):
+		return appendPadded(dst, strconv.FormatFloat(x, 'f', 0, 64), f.padding)
+	case f.kind == number, math.Abs(x) >= lastDay+1: // such as 20230402 in a column of dates
+	case f.kind == duration:
+		if x < 0 {
+			dst = append(dst, '-')
+		}
+		ms := int64(math.Round(math.Abs(x) * msPerDay))
+		return fmt.Appendf(dst, "%02d:%s", ms/3_600_000, time.UnixMilli(ms).UTC().Format("04:05.999"))
+	case f.kind == clock && x >= 0 && x < 1:
+		return v.time(x).AppendFormat(dst, "15:04:05.999")
+	case x != 0 || v.from1904:
+		return append(dst, formatDate(v.time(x), f.kind)...)
 	}
-	return strconv.FormatFloat(days, 'f', -1, 64)
+	const digits = 15
+	switch {
+	case len(stored) > digits && !bytes.ContainsAny(stored, ".Ee"): // a long whole number, which some program has stored exactly
+		return append(dst, stored...)
+	case math.Abs(x) >= 1e15:
+		return strconv.AppendFloat(dst, x, 'G', digits, 64)
+	case len(stored) > digits:
+		x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'e', digits-1, 64), 64)
+	}
+	return strconv.AppendFloat(dst, x, 'f', -1, 64)
+}
+
+// appendPadded puts digits in the places of a format's zeros, from the right.
+func appendPadded(dst []byte, digits, padding string) []byte {
+	code := []byte(padding)
+	for i, c := range slices.Backward(code) {
+		if c == '0' && digits != "" {
+			code[i], digits = digits[len(digits)-1], digits[:len(digits)-1]
+		}
+	}
+	return append(append(dst, digits...), code...)
+}
+
+// appendISODate appends a date that is stored as text, as a strict workbook has it.
+func (v *values) appendISODate(dst, stored []byte, style int) []byte {
+	if t, err := time.Parse("2006-01-02T15:04:05", string(bytes.TrimSuffix(stored, []byte("Z")))); err == nil && v.format(style).kind != number {
+		return append(dst, formatDate(t, v.format(style).kind)...)
+	}
+	return append(dst, stored...)
 }
 
 const msPerDay = 86_400_000
 
-func (v values) time(days float64) time.Time {
+func (v *values) time(days float64) time.Time {
 	epoch := time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
 	if v.from1904 {
 		epoch = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -172,13 +195,18 @@ func formatDate(t time.Time, k kind) string {
 	return t.Format(time.DateOnly)
 }
 
-// withoutExponent rewrites a small number as the library spells it, 1.2E-05, which an import would keep as text.
-// One without a point is left, since 1E-05 may be the text of a cell.
-func withoutExponent(cell string) string {
-	if strings.Contains(cell, "E-") && strings.Contains(cell, ".") {
-		if x, err := strconv.ParseFloat(cell, 64); err == nil && strconv.FormatFloat(x, 'G', 15, 64) == cell {
-			return strconv.FormatFloat(x, 'f', -1, 64)
+// appendText appends stored text, in which a character that XML cannot hold is spelt like _x000D_.
+func appendText(dst, stored []byte) []byte {
+	for {
+		before, rest, found := bytes.Cut(stored, []byte("_x"))
+		if dst = append(dst, before...); !found {
+			return dst
+		}
+		code, err := strconv.ParseUint(string(rest[:min(len(rest), 4)]), 16, 16)
+		if err != nil || len(rest) < 5 || rest[4] != '_' {
+			dst, stored = append(dst, "_x"...), rest
+		} else {
+			dst, stored = utf8.AppendRune(dst, rune(code)), rest[5:]
 		}
 	}
-	return cell
 }
