@@ -57,6 +57,7 @@ type asker struct {
 	firstAwaited int
 
 	work     int  // bytes sent and checked in this step
+	edges    int  // of polygons, that this step may yet compare
 	insured  bool // insure has sent its asks
 	oversize bool // a reply was discarded for lack of memory
 }
@@ -81,6 +82,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		a.net.giveUp(now)
 		return now, true
 	}
+	a.edges = lastEdges + int((a.times.ends-now)/edgeTime)
 	for a.work = 0; a.flush(now); {
 		early := now < a.times.fetchAt()
 		switch floor := a.floor(); {
@@ -224,7 +226,8 @@ func (a *asker) condemn(e *exchange) {
 }
 
 // checkPage checks the records on a page that have arrived and are not yet checked, and stops once the step's work
-// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is condemned.
+// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is condemned, and
+// the sender of one whose footprint would take too long is dropped.
 func (a *asker) checkPage(p *page, bytes int) bool {
 	for _, w := range p.winners {
 		e, hit := w.from, w.hit()
@@ -235,9 +238,15 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 			return false
 		}
 		if a.work += len(hit.Body); a.checker == nil {
-			a.checker = newChecker(a.Query, &a.Page)
+			a.checker = newChecker(a.Query, &a.Page, &a.edges)
 		}
-		if err := a.checker.check(hit, e.archive); err != nil {
+		edges := a.edges
+		err := a.checker.check(hit, e.archive)
+		switch a.work += (edges - a.edges) / edgesPerByte; {
+		case errors.Is(err, errUnchecked):
+			a.drop(e, coverage.TimedOut)
+			return false
+		case err != nil:
 			a.net.blame(e.id, err)
 			a.condemn(e)
 			return false
@@ -296,7 +305,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 			a.drop(e, coverage.TimedOut)
 		}
 	}
-	for a.work = 0; a.stale || !a.dropFlaws(); {
+	for a.work, a.edges = 0, lastEdges; a.stale || !a.dropFlaws(); {
 		a.floor()
 	}
 	floor := a.page.floor()

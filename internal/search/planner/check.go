@@ -3,31 +3,40 @@ package planner
 import (
 	"errors"
 	"fmt"
-	"slices"
+	"time"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
 )
 
-// maxEdges bounds the polygon edges that one search compares while it checks records, which comes to some tens of
-// milliseconds. Comparing two shapes can take quadratic time. Past the bound, footprints are checked only by their
-// bounding boxes.
-const maxEdges = 1 << 22
+// Comparing two shapes can take quadratic time, and a step cannot look at the clock. So the polygon edges that it
+// compares are counted against the time that the search has left.
+const (
+	// edgeTime is about four times what one edge takes.
+	edgeTime = 40 * time.Nanosecond
+	// lastEdges is how many may still be compared once the time is up.
+	lastEdges = 1 << 21
+	// edgesPerByte is how many take as long as checking one byte of a record.
+	edgesPerByte = 2
+)
+
+var errUnchecked = errors.New("there was no time to check its footprint")
 
 // checker verifies that the records which members send match the search, and have the ranks claimed for them.
 type checker struct {
-	query  *query.Query // a copy whose regions add their work to edges
+	query  *query.Query // a copy whose regions take their work from edges
 	page   *query.Page
 	scored []string
-	edges  int
+	edges  *int
 }
 
-func newChecker(q *query.Query, page *query.Page) *checker {
-	c := &checker{page: page}
-	c.query = q.Metered(func(edges int) bool {
-		c.edges += edges
-		return c.edges > maxEdges
+// newChecker takes the count of the edges that may yet be compared.
+func newChecker(q *query.Query, page *query.Page, edges *int) *checker {
+	c := &checker{page: page, edges: edges}
+	c.query = q.Metered(func(compared int) bool {
+		*edges -= compared
+		return *edges < 0
 	})
 	if page.Order == query.Relevance {
 		c.scored = q.ScoredWords()
@@ -52,19 +61,13 @@ func (c *checker) fault(hit *ask.Hit, q *query.Query) error {
 		return fmt.Errorf("its own id is %.80q", r.ID)
 	case c.page.Rank(r, c.scored) != hit.Rank:
 		return errors.New("it does not have the rank that was claimed for it")
-	case !q.Match(r) && (c.edges <= maxEdges || !mayMatch(q, r)):
+	}
+	before := *c.edges
+	switch matches := q.Match(r); {
+	case *c.edges < min(before, 0): // the comparison was cut short, and its result means nothing
+		return errUnchecked
+	case !matches:
 		return errors.New("it does not match the search")
 	}
 	return nil
-}
-
-// mayMatch is false only if r fails q for a reason that needs no comparison of outlines.
-func mayMatch(q *query.Query, r *record.Record) bool {
-	switch {
-	case q.Op == query.And:
-		return !slices.ContainsFunc(q.Kids, func(kid *query.Query) bool { return !mayMatch(kid, r) })
-	case q.Region != nil:
-		return len(r.Shape) > 0 && q.Region.Bounds().Intersects(r.Shape.Bounds())
-	}
-	return q.Has(query.Intersects, query.Within) || q.Match(r)
 }

@@ -2,37 +2,43 @@ package planner
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
-func TestRecordsAreStillCheckedOnceTheGeometryIsSpent(t *testing.T) {
-	box, err := geo.BoxShape(0, 0, 10, 10)
+// zigzag is a line of n long edges, each of which lies in the boxes of all the others, and of those of the next zigzag.
+func zigzag(n int, offset float64) string {
+	points := make([]string, n)
+	for i := range points {
+		points[i] = fmt.Sprintf("[%.6f,%d]", offset+float64(i)/1e5+float64(i%2*50), i%2*50)
+	}
+	return `{"type":"LineString","coordinates":[` + strings.Join(points, ",") + `]}`
+}
+
+func TestAFootprintThatIsCostlyToCheckNeverPassesUnchecked(t *testing.T) {
+	area, err := record.Parse([]byte(feature("a", zigzag(3000, 0), `"title":""`)))
 	if err != nil {
 		t.Fatal(err)
 	}
-	region, err := geo.NewRegion(box)
+	region, err := geo.NewRegion(area.Shape)
 	if err != nil {
 		t.Fatal(err)
 	}
-	word, _ := query.ParseText("tide")
-	c := newChecker(query.All(word, query.Intersecting(region)), &query.Page{})
-	c.edges = maxEdges + 1
-	for _, r := range []struct {
-		title, point string
-		passes       bool
-	}{{"tide", "5,5", true}, {"tide", "10,0", true}, {"pool", "5,5", false}, {"tide", "50,5", false}} {
-		body := fmt.Appendf(nil, `{"type":"Feature","id":"r","geometry":{"type":"Point","coordinates":[%s]},"properties":{"datetime":"2020-01-01T00:00:00Z","title":%q}}`, r.point, r.title)
-		stored, err := record.Parse(body)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := c.check(&ask.Hit{Rank: c.page.Rank(stored, nil), ID: []byte("r"), Body: stored.JSON}, "a"); (err == nil) != r.passes {
-			t.Errorf("%+v: %v", r, err)
-		}
+	for edges, want := range map[int]string{1000: "a0007 error", 20_000: "a0007 timeout"} {
+		w := crowd(t)
+		beside, _ := record.Parse([]byte(feature("x", zigzag(edges, 1), `"title":"dune"`)))
+		w.add(7, "x", 0, "dune")
+		w.owners[7].alter = sends(new(query.Page).Rank(beside, nil), "x", string(beside.JSON))
+		req := w.request("dune", 20)
+		req.Query, req.Deadline = query.All(req.Query, query.Intersecting(region)), ask.DefaultDeadline
+		req.After = []Token{{Archive: "a0007"}}
+		r, _ := w.search(req)
+		wantMissing(t, r, coverage.Partial, want)
 	}
 }

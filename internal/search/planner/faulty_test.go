@@ -192,9 +192,8 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.SetBytes(int64(size / len(hits)))
 	b.ReportAllocs()
-	checker := newChecker(q, page)
+	checker := newChecker(q, page, new(math.MaxInt))
 	for i := 0; b.Loop(); i++ {
-		checker.edges = 0
 		if err := checker.check(&hits[i%len(hits)], "a"); err != nil {
 			b.Fatal(err)
 		}
