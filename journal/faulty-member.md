@@ -27,7 +27,8 @@ Only winners are checked, each once, and only when the planner is about to act o
 A page of ten costs about 50 µs, a quarter of what one ask costs its two ends. The old test of form took 1.4 µs, and ran again at every merge.
 
 Two things are bounded so that the check cannot make a search late. A step checks 1 MiB and then looks at the clock. And comparing two shapes can take
-quadratic time, so after 4 million edges a search checks the rest of its footprints only by their boxes. Blaming an archive for the planner's lack of time would be worse.
+quadratic time. At first a search checked only boxes after 4 million edges, which let a wrong record pass. Now each edge counts as 40 ns of the time that the search has left,
+and a record that would take longer makes its sender missing as `timeout`, without blame. Its owner did the same work, so a longer deadline cures both.
 
 ## Statistics
 
@@ -41,7 +42,25 @@ Exact weights and safe ones conflict: an archive that holds 99% of the records s
 | **Cap a bystander at the rest together in each figure; let an eligible member also count for twice its manifest's size** | Chosen |
 
 A bystander can then move a word's weight by at most ln 2, and the mean length by a factor of two. These options were reasoned through and not measured.
-What remains: an eligible member whose manifest and statistics tell the same lie weighs in as if it were that large.
+
+That left an eligible member whose manifest tells the same lie. It could make a word of weight 6.2 weigh nothing. No size can be verified, so `sway.go` bounds the effect instead.
+
+| Option | Why not |
+| --- | --- |
+| Cap its share of the records at a half | It can still claim that half of all records hold a rare word: 6.2 becomes 0.7 |
+| Stay within a factor of 2 of the weight without each member | Without the largest honest archive, a tiny liar is all that is left, so the liar sets the bound |
+| **Stay within a factor of 2 of the range of weights without that member and any one other** | Chosen. A liar has no part in its own range, and only widens the others |
+
+The price is that an honest archive which alone doubles or halves a weight is held back too. We made archives of six real files (6,700 records), and ran 1,000 searches of two words
+drawn from one record, against one index of them all. One archive for each file is the worst case, since they hardly share a subject.
+
+| Archives | Searches with a changed weight | Same first ten, in order | Records shared, of ten |
+| --- | --: | --: | --: |
+| 6 | 391 | 983 | 9.95 |
+| 24 | 0 | 1,000 | 10 |
+
+Two side doors showed in the tests. The cap on a report's mean length was a multiple of the others' mean, which a huge liar with empty records pulled to 1. It now follows the longest of them.
+And a huge manifest of a member that did not reply scaled up the sample that stood for it. The largest member of a set now stands only for itself.
 
 The planner also waited half its deadline for a paused bystander's statistics. It now waits 100 ms past the round trip.
 

@@ -20,19 +20,19 @@ Unpacking on each pass would save the disk space, and was not built: gzip's chec
 
 ## Workbooks
 
-Two libraries were read. xlsxreader is small, but knows only the 1900 date system, and takes broken XML for the end of a sheet. excelize is
-kept up, and was chosen, but its streaming reader needed two things around it.
+The first reader (1a33730) used excelize; xlsxreader knows only the 1900 date system. excelize gives a cell as shown, or raw with no style, so we replaced
+the number formats in memory by ones that marked dates. It takes broken XML for the end of a sheet, so we read the XML a second time. And it allocated 1.3 MB as any process started, nodes included.
+By then the code around it was as long as a reader. `encoding/xml` alone took 6.8 s for one pass over the sheet below, so the reader is built on gosax, a tokenizer that allocates nothing.
 
-- **It gives a cell as shown, or raw with no style.** Shown, a latitude is rounded and `02/04/23` is a question. Raw, a date is any number.
-  So the number formats are replaced in memory by ones that mark dates and leave numbers alone (`values.go`).
-- **It too drops XML errors,** and takes a missing shared text for a blank. With `--sync`, a short sheet would delete records.
-  `verify.go` reads the XML again, on another core.
+| 300,000 rows of 7 columns, `import --print`, one run each | CPU, s | peak memory, MB |
+| --- | --: | --: |
+| CSV | 2.9 and 3.4 | 141 and 125 |
+| workbook, excelize | 32.8 | 185 |
+| workbook, now | 5.7 | 153 |
 
-A workbook is 11 times slower than its CSV. Of 28 s of CPU to convert 2.1 million cells, the check takes 6.8, shared texts read back from
-the library's temporary file 5.1, and formatting 2.5. A reader of our own would make one pass in place of two; it was not built.
-
-The two new libraries grow the program from 27.6 to 35.1 MB. excelize allocates 1.3 MB as any process starts, in 2.4 ms,
-and an idle node's private memory went from 10.0 to 10.7 MB (the mean of eight).
+Both readers gave the same bytes there, and on a workbook of GDAL's. On 4,000 random pairs of value and format from XlsxWriter and openpyxl, the differences that we sampled were numbers that the old one rounded
+(a fraction under `00000`, a whole number of over 15 digits), and formulas with no result. Those were blank, and are now bad rows. XlsxWriter stores a 0 for them, and asks for a recalculation, which gives it away.
+excelize still writes the tests' workbooks.
 
 ## GeoParquet
 

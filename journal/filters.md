@@ -67,6 +67,10 @@ That mends dates, and `-where "mag > 4"` over 400,000 records takes 0.2 s. It al
 - `id = 'a' OR id = 'b'` fetches only `b`.
 - `NOT (a AND b)` is sent as `NOT a` if it cannot send `b`: 461 rows of 745.
 
+The node now refuses GDAL's `NOT`, except in `IS NOT NULL`, with a message that gives a form which GDAL tests itself. That fails some conditions that were whole, such as `NOT LIKE`:
+the two requests are the same bytes, and GDAL tests rows again only if it left something out, so no one reply is right for both. Its third language, `json-filter-expr`, has both faults too.
+The request for one record is the one that the API must answer, so the first fault stays.
+
 Listing no names would nearly end the second, and make every `-where` a download of the whole alliance. Declaring dates as strings was not tried: by GDAL's source it would respell them.
 
 Two guesses were wrong. GDAL refuses queryables served as `application/schema+json`, since it asks for JSON, and then filters by itself with right results, so only a test of

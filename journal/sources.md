@@ -57,7 +57,23 @@ The rule is that every row must be accounted for by an id. Keeping only the ids 
 - A stray comma before the id column shifts the id, so there every cell of the bad row counts as an id.
 
 In the first three cases nothing is deleted. The cost is that a file with one such row for good can never be synced. A limit on the share deleted
-was rejected: it would refuse honest large changes, and pass a file cut near its end. A file cut between two rows cannot be told from a shorter one.
+was rejected: it would refuse honest large changes, and pass a file cut near its end.
+
+## A file cut between rows
+
+It is a valid shorter file, and a sync followed it. Syncs of files that really lost rows, even nearly all, must work without a flag. So we looked for evidence, and made the rest undoable.
+
+| Idea | Verdict |
+| --- | --- |
+| No final line break | Not alone: editors and `"\n".join` make such files. With a size that is a multiple of 4,096 it is a full disk or a dead writer, and wrong once in 4,096. Kept so |
+| The file is a prefix of the one last synced | So is a file whose last rows were removed on purpose |
+| Refuse while a program has it open for writing | A logger or a spreadsheet holds it open for days. Kept only as a reason to wait 10 s instead of 1 |
+| Wait until the file has come to rest | Kept. A nightly export that overlaps the sync is the usual cause. It costs up to 1 s, and only if something is to be deleted |
+| Keep what was deleted on the node | It would outlive `purge`, and need its own mirroring and expiry |
+| Keep it in a file of the user's, like `rsync --backup` | Kept, by default. Beside the imported file would be easier to find, but that folder may be read-only or published |
+
+The saved records come from the same listing as the ETags that the delete is conditional on, so what is deleted is exactly what was saved.
+The first version came back with `<` respelt as `\u003c`, by Go's JSON encoder; the round-trip test showed it.
 
 ## Deleting
 
