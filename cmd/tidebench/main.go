@@ -1,5 +1,5 @@
 // Command tidebench loads a cluster with a generated corpus, measures it under load, and checks its answers.
-// It uses only cluster.json and the public API.
+// It uses only cluster.json and the public API, but for `requests`, which needs no cluster.
 package main
 
 import (
@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRecordCommand(), newNemesisCommand(), newNoteCommand(), newJudgeCommand())
-	root.AddCommand(newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), &cobra.Command{
+	root.AddCommand(newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), newRequestsCommand(), &cobra.Command{
 		Use:   "places",
 		Short: "Print the corpus's named bays and seas as GeoJSON",
 		Args:  cobra.NoArgs,

@@ -20,7 +20,8 @@ type Search struct {
 	Began, Ended int64
 	Answer
 
-	missing []bool // by archive
+	missing []bool               // by archive
+	visit   func(*corpus.Record) // if not nil, it takes the sure matches in place of the tally
 }
 
 // Answer is a reply to a search.
@@ -52,6 +53,7 @@ type Oracle struct {
 	loaded  int64
 	history history
 	changes int
+	skipped float64 // the share of each archive's loaded records, from the first, that a scan leaves out
 }
 
 // New returns the oracle of a loaded corpus, given the name of each archive, the moment at which the load
@@ -91,6 +93,23 @@ func (o *Oracle) verdicts(searches []Search, tallies []tally) []Verdict {
 		verdicts[i] = Verdict{count(found.holders), o.judge(&searches[i], &found)}
 	}
 	return verdicts
+}
+
+// Last returns an oracle that scans only the last share of each archive's loaded records, which are mostly its newest.
+func (o *Oracle) Last(share float64) *Oracle {
+	last := *o
+	last.skipped = 1 - share
+	return &last
+}
+
+// Matches calls visit, from many goroutines, with each record that matches a query once all changes are made.
+func (o *Oracle) Matches(queries []*mix.Query, visit func(query int, r *corpus.Record)) {
+	searches, nobody := make([]Search, len(queries)), make([]bool, len(o.names))
+	for i, q := range queries {
+		searches[i] = Search{Query: q, Began: Never - 1, Ended: Never - 1, Answer: Answer{AsOf: Never}, missing: nobody}
+		searches[i].visit = func(r *corpus.Record) { visit(i, r) }
+	}
+	o.scan(searches, maps.Values(o.numbers))
 }
 
 func count(flags []bool) (n int) {

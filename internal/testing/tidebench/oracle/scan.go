@@ -94,8 +94,8 @@ func (o *Oracle) scan(searches []Search, archives iter.Seq[int]) []tally {
 	for archive := range archives {
 		size := uint64(o.corpus.Members[archive].Size)
 		stretches <- stretch{archive, size, math.MaxUint64}
-		for ; size > 0; size -= min(size, stretchSize) {
-			stretches <- stretch{archive, size - min(size, stretchSize), size}
+		for first := uint64(o.skipped * float64(size)); size > first; size -= min(size, stretchSize) {
+			stretches <- stretch{archive, max(size-min(size, stretchSize), first), size}
 		}
 	}
 	close(stretches)
@@ -153,6 +153,8 @@ func (s *scanner) try(version *life) {
 		case found == no || search.missing[r.Archive]:
 		case found == unsure:
 			t.unsure++
+		case search.visit != nil:
+			search.visit(r)
 		default:
 			t.sure++
 			if len(t.first) < t.limit || r.Start >= t.first[t.limit-1].time {

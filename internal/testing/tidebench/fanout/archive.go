@@ -1,0 +1,196 @@
+package fanout
+
+import (
+	"bytes"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/summary"
+	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/tidebench/corpus"
+	"tidewater/internal/transport/wire"
+)
+
+const (
+	// Loaded records are summarised in segments of segmentRecords, and written ones once there are bufferRecords.
+	segmentRecords, bufferRecords = 1 << 20, 1 << 13
+	// The publisher has this long to fold the loaded records before the writes begin.
+	settling = time.Minute
+)
+
+// archive is one member's writes, and what it had published by their end.
+type archive struct {
+	writes   [][]corpus.Version
+	manifest *manifest.Manifest // nil if it is not in the sample
+	layers   []*manifest.Layer
+	stored   int // the bytes of its segments' summaries
+	sent     int // the bytes of the layers that it listed during the writes
+}
+
+// publish takes an archive through its load and its writes. It holds a place in summarising for each segment that it makes.
+func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) error {
+	st, err := load(a.corpus, number, summarising)
+	if err != nil {
+		return err
+	}
+	ar.stored = st.bytes
+	o := &owner{archive: ar, now: start.Add(-settling)}
+	o.Publisher = manifest.OpenPublisher(manifest.Config{
+		FS: vfs.NewMem(), Key: a.members.Keys[number], Self: wire.NodeID(number), Snapshot: func() manifest.Snapshot { return *st },
+		Entropy: rand.NewChaCha8([32]byte{}), Wake: func() { o.due = 0 }, WakeMaintain: func() {},
+	}, o.now)
+	o.SetRoster(a.members.Roster)
+	o.SetCongested(a.Rate > 0)
+	o.Start(1)
+	if err := o.runUntil(start); err != nil {
+		return err
+	}
+	ar.sent = 0
+	for _, versions := range ar.writes {
+		records := make([]*record.Record, len(versions))
+		for i, v := range versions {
+			if records[i], err = parse(a.corpus, new(corpus.Record), v); err != nil {
+				return err
+			}
+		}
+		if err := o.runUntil(start.Add(time.Duration(versions[0].Stamp-start.Wall) * time.Microsecond)); err != nil {
+			return err
+		}
+		o.Widen(records)()
+		if err := st.add(records); err != nil {
+			return err
+		}
+	}
+	if err := o.runUntil(a.now); err != nil {
+		return err
+	}
+	for l := range ar.manifest.Layers {
+		ar.layers = append(ar.layers, o.Layer(ar.manifest.Owner, l.Root))
+	}
+	return nil
+}
+
+func parse(c *corpus.Corpus, r *corpus.Record, v corpus.Version) (*record.Record, error) {
+	c.Fill(r, v)
+	return record.Parse(c.AppendJSON(make([]byte, 0, 1<<10), r))
+}
+
+// owner is a publisher with its clock.
+type owner struct {
+	*manifest.Publisher
+	*archive
+	now clock.Instant
+	due time.Duration // when it wants its next Tick
+}
+
+func (o *owner) runUntil(end clock.Instant) (err error) {
+	for o.due <= end.Mono {
+		o.now = o.now.Add(max(o.due-o.now.Mono, 0))
+		for more := true; more; {
+			if more, err = o.Maintain(o.now); err != nil {
+				return err
+			}
+		}
+		release, next := o.Tick(o.now)
+		if o.due = o.now.Mono + next; release.Manifest != o.manifest {
+			o.list(release.Manifest)
+		}
+	}
+	o.now = end
+	return nil
+}
+
+// list takes a new version, and counts the layers that its keepers must be sent.
+func (ar *archive) list(m *manifest.Manifest) {
+	var known []manifest.ListedLayer
+	if ar.manifest != nil {
+		known = slices.Collect(ar.manifest.Layers)
+	}
+	for l := range m.Layers {
+		if !slices.Contains(known, l) {
+			ar.sent += l.Size()
+		}
+	}
+	ar.manifest = m
+}
+
+// store keeps the summaries of an archive's segments, and no records but its buffer's. A copy is a snapshot.
+// It never merges or deletes, which would narrow a summary little.
+type store struct {
+	segments []summary.Source
+	buffer   []*record.Record
+	records  int64
+	bytes    int
+}
+
+func load(c *corpus.Corpus, number int, summarising chan struct{}) (*store, error) {
+	size := c.Members[number].Size
+	stored := make([][]byte, (size+segmentRecords-1)/segmentRecords)
+	var group errgroup.Group
+	for i := range stored {
+		summarising <- struct{}{}
+		group.Go(func() (err error) {
+			defer func() { <-summarising }()
+			var b summary.Builder
+			var made corpus.Record
+			for index := int64(i) * segmentRecords; index < min(int64(i+1)*segmentRecords, size); index++ {
+				r, err := parse(c, &made, corpus.Version{Key: corpus.Key{Archive: number, Index: uint64(index)}})
+				if err != nil {
+					return err
+				}
+				b.Add(0, r)
+			}
+			stored[i], err = write(b.Summary())
+			return err
+		})
+	}
+	st, err := &store{records: size}, group.Wait()
+	for i := 0; i < len(stored) && err == nil; i++ {
+		err = st.addSegment(stored[i])
+	}
+	return st, err
+}
+
+func write(s *summary.Summary) ([]byte, error) {
+	var stored bytes.Buffer
+	err := s.Write(&stored)
+	return bytes.Clone(stored.Bytes()), err
+}
+
+func (st *store) addSegment(stored []byte) error {
+	r := io.NewSectionReader(bytes.NewReader(stored), 0, int64(len(stored)))
+	name, err := summary.NameOf(r)
+	st.segments, st.bytes = append(st.segments, summary.Source{
+		Name:        name,
+		Load:        func() (*summary.Summary, error) { return summary.Read(r) },
+		LoadOutline: func() (*summary.Summary, error) { return summary.ReadOutline(r) },
+	}), st.bytes+len(stored)
+	return err
+}
+
+func (st *store) add(records []*record.Record) error {
+	if st.buffer, st.records = append(st.buffer, records...), st.records+int64(len(records)); len(st.buffer) < bufferRecords {
+		return nil
+	}
+	stored, err := write(summary.Of(st.buffer))
+	if st.buffer = nil; err != nil {
+		return err
+	}
+	return st.addSegment(stored)
+}
+
+func (st store) Seq() uint64    { return uint64(st.records) }
+func (st store) Records() int64 { return st.records }
+func (st store) Purged() uint64 { return 0 }
+func (st store) Release()       {}
+
+func (st store) Summaries() []summary.Source {
+	return append(slices.Clip(st.segments), summary.Source{Load: func() (*summary.Summary, error) { return summary.Of(st.buffer), nil }})
+}
