@@ -16,10 +16,6 @@ const (
 	searchTimeout = 5 * time.Second
 	// writeTimeout allows for a delete that waits out the longest deadline of a search.
 	writeTimeout = 15 * time.Second
-	// maxConnections to one node. Requests past it fail at once, which bounds the driver's own backlog.
-	maxConnections = 4096
-	// sharedConnections keeps a backlog at every node of a small cluster within the limit on open files.
-	sharedConnections = 15_000
 )
 
 // A client keeps connections to one node.
@@ -28,13 +24,13 @@ type client struct {
 	authorization string
 }
 
-func newClient(node testbed.Node, nodes int) (*client, error) {
+func newClient(node testbed.Node, p *pool) (*client, error) {
 	address, err := url.Parse(node.URL)
 	if err != nil || address.Scheme != "http" {
 		return nil, fmt.Errorf("the url of %s is %q, and must start with http://", node.Archive, node.URL)
 	}
 	return &client{fasthttp.HostClient{
-		Addr: address.Host, MaxConns: min(maxConnections, max(sharedConnections/nodes, 256)), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
+		Addr: address.Host, DialTimeout: p.dial, MaxConns: int(p.most), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
 		MaxIdemponentCallAttempts: 1, // a repeated write would escape the ledger
 	}, "Bearer " + node.Token}, nil
 }

@@ -25,20 +25,27 @@ type Driver struct {
 	loaded  time.Time
 	engine  engine.Engine
 	ledger  *testbed.Ledger
-	clients []*client
-	usable  []int // the nodes that get requests, in order
-	asked   []int // those of them that get searches
+	// Searches and writes have connections of their own, so that slow writes cannot fail a search.
+	searches, writes *pool
+
+	usable []int // the nodes that get requests, in order
+	asked  []int // those of them that get searches
 }
 
 // Open prepares to drive a cluster. Options are as for engine.For, and archives to avoid get no requests.
 func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, error) {
 	d := &Driver{cluster: cluster}
+	connections, err := connectionsFor(2)
+	if err != nil {
+		return nil, err
+	}
+	if d.searches, err = newPool(cluster.Nodes, connections); err != nil {
+		return nil, err
+	}
+	if d.writes, err = newPool(cluster.Nodes, connections); err != nil {
+		return nil, err
+	}
 	for number, node := range cluster.Nodes {
-		c, err := newClient(node, len(cluster.Nodes))
-		if err != nil {
-			return nil, err
-		}
-		d.clients = append(d.clients, c)
 		if !slices.Contains(avoid, node.Archive) {
 			d.usable = append(d.usable, number)
 		}
@@ -47,8 +54,7 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 		return nil, fmt.Errorf("the archives to avoid must be distinct members, and not all of them: %v", avoid)
 	}
 	d.asked = d.usable
-	err := cluster.RequireRunning(d.usable)
-	if err != nil {
+	if err := cluster.RequireRunning(d.usable); err != nil {
 		return nil, err
 	}
 	if d.corpus, d.loaded, err = cluster.Corpus(); err != nil {
@@ -94,9 +100,8 @@ func (d *Driver) Settle(ctx context.Context, since time.Duration) error {
 
 // Close ends the driver's connections and its ledger.
 func (d *Driver) Close() error {
-	for _, c := range d.clients {
-		c.http.CloseIdleConnections()
-	}
+	d.searches.closeIdle()
+	d.writes.closeIdle()
 	return d.ledger.Close()
 }
 
@@ -115,7 +120,7 @@ func (d *Driver) write(w mix.Write) (receipt, error) {
 	if err := d.ledger.Sending(w, time.Now().UnixMicro()); err != nil {
 		return receipt{}, err
 	}
-	if err := d.clients[w.Versions[0].Archive].do(x, request, writeTimeout); err != nil {
+	if err := d.writes.clients[w.Versions[0].Archive].do(x, request, writeTimeout); err != nil {
 		return receipt{trouble: cause(err)}, nil
 	}
 	if status, reply := x.response.StatusCode(), x.response.Body(); !d.engine.Acknowledged(w, status, reply) {
@@ -130,7 +135,7 @@ func (d *Driver) search(x *exchange, q *mix.Query, dice corpus.Dice) engine.Glan
 	const tries = 3
 	request := d.engine.Search(x.body, q)
 	for try := 1; ; try++ {
-		err := d.clients[d.asked[dice.Below(len(d.asked))]].do(x, request, searchTimeout)
+		err := d.searches.clients[d.asked[dice.Below(len(d.asked))]].do(x, request, searchTimeout)
 		if err == nil {
 			break
 		}

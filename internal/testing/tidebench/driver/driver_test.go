@@ -16,7 +16,7 @@ func TestOnlyTimelyAndWholeAnswersAreGood(t *testing.T) {
 		{Status: failed, Latency: 4 * time.Millisecond},
 	}
 	standard := Standard{Limit: 750 * time.Millisecond}
-	want := Searches{Sent: 5, Good: 0.2, Complete: 0.4, Partial: 0.2, Refused: 0.2, Failed: 0.2, Latency: Spread{3, 1000, 1000}, Asked: 3}
+	want := Searches{Sent: 5, Good: 0.2, Late: 1, Complete: 0.4, Partial: 0.2, Refused: 0.2, Failed: 0.2, Latency: Spread{3, 1000, 1000}, Asked: 3}
 	if got := standard.sum(outcomes, nil); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

@@ -155,7 +155,7 @@ func (r *freshRun) poll(ctx context.Context, api engine.Engine, planner int, q *
 	var x exchange
 	for try := 0; ; try++ {
 		began, found := time.Now(), false
-		if r.clients[planner].do(&x, api.Search(x.body, q), searchTimeout) == nil {
+		if r.searches.clients[planner].do(&x, api.Search(x.body, q), searchTimeout) == nil {
 			answer, err := api.Read(x.response.Body(), began.UnixMicro())
 			found = err == nil && len(answer.Items) > 0
 		}

@@ -29,6 +29,9 @@ type Standard struct {
 // passShare of the searches must be good, and of the writes acknowledged, for a run to pass.
 const passShare = 0.99
 
+// lateBy is how long past its deadline a reply may come.
+const lateBy = 100 * time.Millisecond
+
 // allKinds stands for every kind of search together.
 const allKinds = "all"
 
@@ -66,12 +69,14 @@ type Report struct {
 
 // Searches describes the searches of one kind, or of all.
 type Searches struct {
-	Sent      int     `json:"sent"`
-	Good      float64 `json:"good"`
-	Complete  float64 `json:"complete"`
-	Partial   float64 `json:"partial"`
-	Refused   float64 `json:"refused"`
-	Failed    float64 `json:"failed"`
+	Sent     int     `json:"sent"`
+	Good     float64 `json:"good"`
+	Complete float64 `json:"complete"`
+	Partial  float64 `json:"partial"`
+	Refused  float64 `json:"refused"`
+	Failed   float64 `json:"failed"`
+	// Late counts the searches that took over lateBy more than the limit, whatever their outcome.
+	Late      int     `json:"late"`
 	Latency   Spread  `json:"latency"`
 	Eligible  float64 `json:"mean_eligible"`
 	Asked     float64 `json:"mean_asked"`
@@ -202,7 +207,7 @@ func (s Standard) split(outcomes []Outcome, sample []judged) (uncounted, counted
 
 func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
 	var statuses [refused + 1]int
-	var good, eligible, asked, outranked, probes, explained int
+	var good, late, eligible, asked, outranked, probes, explained int
 	n, latencies := len(outcomes), make([]time.Duration, len(outcomes))
 	for i, o := range outcomes {
 		statuses[o.Status]++
@@ -213,9 +218,12 @@ func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
 		if o.Latency <= s.Limit && (o.Status == complete || o.Status == partial && s.Partial) {
 			good++
 		}
+		if o.Latency > s.Limit+lateBy {
+			late++
+		}
 	}
 	sum := Searches{
-		Sent: n, Good: ratio(good, n), Latency: spread(latencies), Checked: len(sample),
+		Sent: n, Good: ratio(good, n), Late: late, Latency: spread(latencies), Checked: len(sample),
 		Complete: ratio(statuses[complete], n), Partial: ratio(statuses[partial], n),
 		Refused: ratio(statuses[refused], n), Failed: ratio(statuses[failed], n),
 		Eligible: ratio(eligible, n-statuses[failed]), Asked: ratio(asked, n-statuses[failed]),

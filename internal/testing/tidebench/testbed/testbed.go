@@ -38,8 +38,10 @@ type Cluster struct {
 // Open reads the cluster.json of a folder.
 func Open(dir string) (*Cluster, error) {
 	c := &Cluster{dir: dir}
-	if err := readJSON(filepath.Join(dir, "cluster.json"), c); err != nil {
+	if err := readJSON(filepath.Join(dir, "cluster.json"), c); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w; `tidewater cluster up --dir %s` makes a cluster", err, dir)
+	} else if err != nil {
+		return nil, err
 	}
 	if len(c.Nodes) == 0 {
 		return nil, fmt.Errorf("the cluster.json in %s lists no nodes", dir)
