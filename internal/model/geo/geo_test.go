@@ -1,6 +1,7 @@
 package geo
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -115,6 +116,10 @@ func FuzzParseGeoJSON(f *testing.F) {
 		}
 		if string(AppendUnpacked(nil, s.AppendPacked(nil))) != string(s) {
 			t.Fatalf("packing changed %s", data)
+		}
+		// A space keeps it from being read as a plain geometry.
+		if spaced, failed := ParseGeoJSON(bytes.Replace(data, []byte("{"), []byte("{ "), 1)); string(spaced) != string(s) || (failed == nil) != (err == nil) {
+			t.Fatalf("a space changed %s: %v, and then %v", data, err, failed)
 		}
 	})
 }

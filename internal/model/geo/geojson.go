@@ -63,6 +63,9 @@ func (b *builder) geometry(g gjson.Result, depth int) error {
 	if !g.IsObject() {
 		return errors.New("a geometry must be a JSON object")
 	}
+	if kind, list, ok := plainGeometry(g.Raw); ok {
+		return b.coordinates(kind, gjson.Result{Type: gjson.JSON, Raw: list})
+	}
 	var kind, coordinates, geometries, bbox gjson.Result
 	for key, value := range g.ForEach {
 		var member *gjson.Result
@@ -94,6 +97,19 @@ func (b *builder) geometry(g gjson.Result, depth int) error {
 		return err
 	}
 	return b.shape[start:].CheckBBox(bbox)
+}
+
+// plainGeometry takes apart a valid object that is exactly {"type":"KIND","coordinates":[LIST]}, as nearly all are.
+func plainGeometry(object string) (kind, list string, ok bool) {
+	rest, typed := strings.CutPrefix(object, `{"type":"`)
+	kind, rest, _ = strings.Cut(rest, `"`)
+	list, listed := strings.CutPrefix(rest, `,"coordinates":`)
+	// Any further member would have a quote.
+	if !typed || !listed || !strings.HasSuffix(list, "]}") || list[0] != '[' || strings.Contains(list, `"`) ||
+		strings.Contains(kind, `\`) || kind == "GeometryCollection" {
+		return "", "", false
+	}
+	return kind, list[:len(list)-1], true
 }
 
 func (b *builder) collection(geometries gjson.Result, depth int) error {

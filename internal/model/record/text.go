@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -92,6 +93,9 @@ func appendStrings(dst []string, list gjson.Result) ([]string, bool) {
 	if list.Type == gjson.Null {
 		return dst, true
 	}
+	if plain, ok := appendPlainStrings(dst, list.Raw); ok {
+		return plain, true
+	}
 	for _, v := range list.ForEach {
 		if v.Type != gjson.String {
 			return nil, false
@@ -99,4 +103,17 @@ func appendStrings(dst []string, list gjson.Result) ([]string, bool) {
 		dst = append(dst, v.Str)
 	}
 	return dst, !list.IsObject()
+}
+
+// appendPlainStrings takes a valid list of strings that has no escapes, and no space between them.
+func appendPlainStrings(dst []string, list string) (_ []string, ok bool) {
+	if strings.IndexByte(list, '\\') >= 0 {
+		return nil, false
+	}
+	for before := `["`; strings.HasPrefix(list, before); before = `,"` {
+		var text string
+		text, list, _ = strings.Cut(list[len(before):], `"`)
+		dst = append(dst, text)
+	}
+	return dst, list == "]"
 }
