@@ -11,7 +11,8 @@ import (
 // Buffer indexes the newest records in memory, until there are enough for a segment. Docs are only ever appended, by
 // one writer at a time. Readers use a View, which needs no lock and does not see later docs.
 type Buffer struct {
-	docs View // everything added; only the writer touches it
+	docs View  // everything added; only the writer touches it
+	keys []Key // of the last record
 
 	columns bufferColumns
 }
@@ -34,14 +35,14 @@ func NewBuffer() *Buffer {
 func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	v := &b.docs
 	doc = uint32(len(v.records))
-	v.ids = v.ids.add(r.ID, doc)
-	for _, tag := range r.Tags {
-		v.terms = v.terms.add(tag, doc)
+	b.keys = appendTermKeys(append(b.keys[:0], NewKey(r.ID)), r)
+	id, terms := b.keys[:1], b.keys[1:]
+	v.ids.warmSlots(id)
+	v.terms.warm(terms)
+	for _, term := range terms {
+		v.terms = v.terms.add(term, doc)
 	}
-	for word := range r.Words() {
-		v.terms = v.terms.add(word, doc)
-		v.words++
-	}
+	v.ids, v.words = v.ids.add(id[0], doc), v.words+int64(len(terms)-len(r.Tags))
 
 	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
 	v.root.add(&sum)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
 )
@@ -22,6 +23,7 @@ type builder struct {
 	leaves   []envelope
 	leaders  *leaderFinder
 	spans    []record.Span // of the open leaf
+	leafIDs  []Key         // likewise, without their text; ids and idFilter take them once their lines have been fetched
 	ticks    []byte
 	ids      table
 	idFilter idFilter
@@ -55,7 +57,7 @@ func newBuilder(w io.Writer, records bodies, like *Segment) (*builder, error) {
 	if b.coder == nil {
 		b.coder, b.layout.BookInfo = train(records)
 	}
-	const docBytes = 300 // a little more than most take
+	const docBytes = 640 // a little more than most take in a small segment
 	b.out.buf = make([]byte, 0, min(len(b.coder.book)+docs*docBytes, writeBytes+spareBytes))
 	b.layout.Book = b.out.write(b.coder.book)
 	return b, nil
@@ -75,8 +77,9 @@ func (b *builder) addRow(r *row) uint32 {
 	b.rows.add(r)
 	b.leaders.add(doc, r)
 	id := keyOf(r.id)
-	b.ids.add(id.hash, doc)
-	b.idFilter.add(id)
+	b.leafIDs = append(b.leafIDs, Key{hash: id.hash, high: id.high})
+	cpu.PrefetchAt(&b.ids[home(id.hash, uint64(len(b.ids)))])
+	cpu.PrefetchAt(b.idFilter.block(b.idFilter.blockOf(id)))
 	s := envelopeOf(r)
 	b.leaves[doc>>leafBits].add(&s)
 	if b.spans = append(b.spans, r.span); len(b.spans) == leafDocs {
@@ -86,6 +89,11 @@ func (b *builder) addRow(r *row) uint32 {
 }
 
 func (b *builder) closeLeaf() {
+	for i, id := range b.leafIDs {
+		b.ids.add(id.hash, b.layout.Docs-uint32(len(b.leafIDs)-i))
+		b.idFilter.add(id)
+	}
+	b.leafIDs = b.leafIDs[:0]
 	b.ticks, b.spans = appendTicks(b.ticks, b.spans, b.leaves[len(b.ticks)/tickBytes].spans), b.spans[:0]
 }
 

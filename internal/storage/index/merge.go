@@ -171,7 +171,7 @@ func mergeTerms(b *builder, inputs []*input, poll *poller) {
 	for _, in := range inputs {
 		in.terms = in.termsFrom(0, nil)
 	}
-	heads := make([]uint64, 0, len(inputs))
+	heads := make([]uint64, 2*len(inputs))
 	holders := slices.Clone(inputs) // of the term just written
 	for b.out.err == nil && !poll.step() {
 		for _, in := range holders {
@@ -212,16 +212,21 @@ func leastTerm(holders, inputs []*input) []*input {
 	return holders
 }
 
+// mergePostings needs room for two heads for each holder.
 func mergePostings(w *listWriter, holders []*input, heads []uint64) {
-	// A head has an input's next new doc in its high half and the input's index in its low half, so the least is found
-	// without branches.
+	// A head has an input's next new doc in its high half and the input's index in its low half. They are the leaves of a
+	// tournament, in which node i is the lesser of nodes 2i and 2i+1, so the least is found without branches.
+	n := len(holders)
 	for i, in := range holders {
 		in.postings.reset(in.reader, in.terms.list)
-		heads = append(heads, uint64(in.nextPosting())<<32|uint64(i))
+		heads[n+i] = uint64(in.nextPosting())<<32 | uint64(i)
+	}
+	for i := n - 1; i > 0; i-- {
+		heads[i] = min(heads[2*i], heads[2*i+1])
 	}
 	word := !isTag(holders[0].terms.term)
-	for head := slices.Min(heads); head>>32 != exhausted; head = slices.Min(heads) {
-		i := uint32(head)
+	for head := heads[1]; head>>32 != exhausted; {
+		i := int(uint32(head))
 		in := holders[i]
 		var positions []byte
 		if word {
@@ -229,7 +234,11 @@ func mergePostings(w *listWriter, holders []*input, heads []uint64) {
 		}
 		w.add(uint32(head>>32), positions)
 		in.postings.i++
-		heads[i] = uint64(in.nextPosting())<<32 | uint64(i)
+		head = uint64(in.nextPosting())<<32 | uint64(i)
+		for node := n + i; node > 1; node >>= 1 {
+			heads[node] = head
+			head = min(head, heads[node^1])
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/transport/wire"
 )
 
@@ -64,12 +65,34 @@ func (p *postings) find(key Key) (*bufferTerm, *atomic.Uint64) {
 	}
 }
 
+func (p *postings) home(key Key) *atomic.Uint64 { return &p.slots[int(key.hash)&(len(p.slots)-1)] }
+
+func (p *postings) warmSlots(keys []Key) {
+	for _, key := range keys {
+		cpu.PrefetchAt(p.home(key))
+	}
+}
+
+// warm prefetches what adding keys will read, a step at a time for all of them. Each add would
+// otherwise wait for three cache misses in turn, and its atomic stores keep the next add from starting.
+func (p *postings) warm(keys []Key) {
+	p.warmSlots(keys)
+	for _, key := range keys {
+		cpu.PrefetchAt(&p.terms[max(uint32(p.home(key).Load()), 1)-1])
+	}
+	for _, key := range keys {
+		t := &p.terms[max(uint32(p.home(key).Load()), 1)-1]
+		cpu.Prefetch(p.text[t.start:t.end])
+		cpu.PrefetchAt(&p.runs[t.latest.Load()])
+	}
+}
+
 // add notes that doc, the last so far, has a term. It returns the postings to use from now on.
-func (p *postings) add(term string, doc uint32) *postings {
+func (p *postings) add(key Key, doc uint32) *postings {
+	term, leaf := key.text, doc>>leafBits
 	if int(p.usedTerms) == len(p.terms) || int(p.usedRuns) == len(p.runs) || int(p.usedText)+len(term) > len(p.text) {
 		p = p.grown(len(term))
 	}
-	key, leaf := NewKey(term), doc>>leafBits
 	t, slot := p.find(key)
 	if t == nil {
 		chain := &p.firstKin[kinChain(term)]

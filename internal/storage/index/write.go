@@ -1,13 +1,14 @@
 package index
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
 	"io"
 	"runtime"
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/radix"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
 )
@@ -76,7 +77,7 @@ func byPlace(records []*record.Record) []int32 {
 	for i, r := range records {
 		places[i], order[i] = placeOf(r.Shape, r.Sort), int32(i)
 	}
-	slices.SortFunc(order, func(i, j int32) int { return places[i].compare(places[j]) })
+	radix.Sort(order, func(i int32) uint64 { return places[i].cell }, func(i, j int32) int { return places[i].compare(places[j]) })
 	return order
 }
 
@@ -84,6 +85,7 @@ func byPlace(records []*record.Record) []int32 {
 type inverter struct {
 	terms       lexicon
 	occurrences []occurrence // in order of doc and position
+	keys        []Key        // of one doc
 }
 
 type occurrence struct{ term, doc, position uint32 }
@@ -101,15 +103,17 @@ func newInverter(records []*record.Record) *inverter {
 
 // add takes the next doc and returns its length in words.
 func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
-	note := func(term string, position uint32) {
-		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(NewKey(term)), doc, position})
+	v.keys = appendTermKeys(v.keys[:0], r)
+	v.terms.warm(v.keys)
+	note := func(term Key, position uint32) {
+		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(term), doc, position})
 	}
-	for _, tag := range r.Tags {
+	for _, tag := range v.keys[:len(r.Tags)] {
 		note(tag, 0)
 	}
 	var position uint32
 	end := -1
-	for word := range r.Words() {
+	for _, word := range v.keys[len(r.Tags):] {
 		switch {
 		case end < 0 || words.Shares(r.Text[end]):
 		case r.Text[end] == '\n':
@@ -118,9 +122,20 @@ func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 			position++
 		}
 		note(word, position)
-		length, end = length+1, end+1+len(word)
+		length, end = length+1, end+1+len(word.text)
 	}
 	return length
+}
+
+// appendTermKeys appends a record's tags, and then its words.
+func appendTermKeys(keys []Key, r *record.Record) []Key {
+	for _, tag := range r.Tags {
+		keys = append(keys, NewKey(tag))
+	}
+	for word := range r.Words() {
+		keys = append(keys, NewKey(word))
+	}
+	return keys
 }
 
 func (v *inverter) write(b *dictionary) {
@@ -142,7 +157,7 @@ func (v *inverter) write(b *dictionary) {
 	var positions []uint32
 	var coded []byte
 	for _, t := range v.termOrder() {
-		term, run := v.terms.text(t.term), sorted[starts[t.term]:starts[t.term+1]]
+		term, run := v.terms.text(t), sorted[starts[t]:starts[t+1]]
 		for i, o := range run {
 			if !isTag(term) {
 				positions = append(positions, o.position)
@@ -156,21 +171,13 @@ func (v *inverter) write(b *dictionary) {
 	}
 }
 
-type keyedTerm struct {
-	key  uint64
-	term uint32
-}
-
-func (v *inverter) termOrder() []keyedTerm {
-	order := make([]keyedTerm, v.terms.len())
-	for t := range uint32(len(order)) {
-		order[t] = keyedTerm{sortKey(v.terms.text(t)), t}
+func (v *inverter) termOrder() []uint32 {
+	order := make([]uint32, v.terms.len())
+	for t := range order {
+		order[t] = uint32(t)
 	}
-	slices.SortFunc(order, func(a, b keyedTerm) int {
-		if a.key != b.key {
-			return cmp.Compare(a.key, b.key)
-		}
-		return slices.Compare(v.terms.text(a.term), v.terms.text(b.term))
-	})
+	radix.Sort(order,
+		func(t uint32) uint64 { return sortKey(v.terms.text(t)) },
+		func(a, b uint32) int { return bytes.Compare(v.terms.text(a), v.terms.text(b)) })
 	return order
 }
