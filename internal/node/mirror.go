@@ -34,8 +34,7 @@ type Mirror struct {
 	socket *peer.Shared
 	mesh   atomic.Pointer[peer.Mesh] // nil unless the roster has this mirror
 
-	wake          [core.Tasks]chan struct{}
-	runners       [core.Tasks]int
+	tasks         tasks
 	threads       threads
 	rosterChanged chan struct{}
 }
@@ -44,15 +43,11 @@ type Mirror struct {
 // Mend repairs what damage it can without the node, and reports whether it did.
 func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
-	m.runners[core.Mirroring], m.runners[core.Witnessing], m.runners[core.Compacting] = 1, 1, 2
-	m.runners[core.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
-	for task := range m.wake {
-		m.wake[task] = make(chan struct{}, m.runners[task])
-	}
+	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
-		Wake: func(task core.Task) { notify(m.wake[task]) }, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
+		Wake: m.tasks.wake, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend)
 	if err != nil {
 		return nil, err
@@ -86,11 +81,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func()) error {
 		}
 	})
 	running.Go(func() { m.keepMesh(ctx) })
-	for task, runners := range m.runners {
-		for range runners {
-			running.Go(func() { runTask(ctx, m.wake[task], func() time.Duration { return m.step(core.Task(task)) }) })
-		}
-	}
+	m.tasks.run(ctx, m.step)
 	running.Wait()
 	return m.core.Close()
 }
@@ -135,7 +126,7 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	m.log.Info("the roster has this mirror, so members may search it", "roster", known.Number)
 	m.mesh.Store(mesh)
 	defer m.mesh.Store(nil)
-	notify(m.wake[core.Witnessing])
+	m.tasks.wake(core.Witnessing)
 	var running sync.WaitGroup
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)

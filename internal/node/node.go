@@ -31,7 +31,7 @@ import (
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
 	member *core.Member
-	mesh   *peer.Mesh
+	mesh   mesh
 	chain  *roster.Chain
 	cfg    *config.Config
 	clock  clock.Clock
@@ -41,8 +41,7 @@ type Node struct {
 	metrics *metrics.Set
 	meters  meters
 
-	wake    [core.Tasks]chan struct{}
-	runners [core.Tasks]int
+	tasks   tasks
 	threads threads
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
@@ -54,36 +53,54 @@ type Node struct {
 	stopping    chan error // why Run must end
 }
 
+// mesh is a node's links to the other members: a *peer.Mesh, which tests replace.
+type mesh interface {
+	wire.Net
+	Run(context.Context) error
+	Abandon() error
+	SetRoster(*roster.Roster)
+	Introduced() bool
+	DownFor(wire.NodeID) time.Duration
+	Lag() time.Duration
+	Stats() peer.Stats
+}
+
 // ErrRestart ends Run when the node must be closed and opened again.
 var ErrRestart = errors.New("restarting")
 
 // Open reads the node in dir. It serves no peer until Run is called.
 // If the node has a mirror, a Restorer must have finished first.
 func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
+	return open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), listen, cfg, log)
+}
+
+// listen opens the node's peer port, unless another process is running with its key.
+func listen(cfg peer.Config) (mesh, error) {
+	if err := peer.CheckAlone(context.Background(), cfg.Key, cfg.Chain); err != nil {
+		return nil, err
+	}
+	return peer.New(cfg)
+}
+
+// open is Open on any disk and network.
+func open(home, data vfs.FS, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
 	n.stopping = make(chan error, 1)
 	n.noisy = logs.Bounded(log)
-	for task := range n.wake {
-		n.runners[task] = 1
-	}
-	n.runners[core.Answering] = admission.Workers(runtime.GOMAXPROCS(0))
-	n.runners[core.Compacting] = min(max(runtime.GOMAXPROCS(0)/2, 2), 4) // a flush, a long merge and short ones
-	n.longWrites = make(chan struct{}, runtime.GOMAXPROCS(0)+1)
-	for task := range n.wake {
-		n.wake[task] = make(chan struct{}, n.runners[task])
-	}
+	cores := runtime.GOMAXPROCS(0)
+	n.tasks = newTasks(map[core.Task]int{
+		core.Answering:  admission.Workers(cores),
+		core.Compacting: min(max(cores/2, 2), 4), // a flush, a long merge and short ones
+	})
+	n.longWrites = make(chan struct{}, cores+1)
 
-	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
 	reserve := vfs.NewReserve(data, datadir.ReserveFile)
 	home, data = datadir.Backed(home, data, reserve)
 	var err error
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
-	if err := peer.CheckAlone(context.Background(), cfg.Key, n.chain); err != nil {
-		return nil, err
-	}
-	n.mesh, err = peer.New(peer.Config{
+	n.mesh, err = connect(peer.Config{
 		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
@@ -93,8 +110,8 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	}
 	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: runtime.GOMAXPROCS(0),
-		Wake: n.wakeTask, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
+		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores,
+		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 	})
 	if err != nil {
@@ -130,14 +147,10 @@ func (n *Node) Run(ctx context.Context) error {
 			return nil
 		})
 	}
-	for task, runners := range n.runners {
-		for range runners {
-			group.Go(func() error {
-				runTask(ctx, n.wake[task], func() time.Duration { return n.step(core.Task(task)) })
-				return nil
-			})
-		}
-	}
+	group.Go(func() error {
+		n.tasks.run(ctx, n.step)
+		return nil
+	})
 	if err := group.Wait(); !errors.Is(err, context.Canceled) {
 		return err
 	}

@@ -20,10 +20,10 @@ func (n *Node) Ready() error {
 // logStatus tells the operator of each problem that lasts, and of its end. Those
 // that pass in a moment, as at every start, are not worth a line.
 func (n *Node) logStatus(ctx context.Context) {
-	const settle = 500 * time.Millisecond
+	const patience = 500 * time.Millisecond
 	logged, noticed, lossLogged := "starting", "", false
 	for ctx.Err() == nil {
-		wait(ctx, nil, settle)
+		wait(ctx, nil, patience)
 		status := n.member.Witness.Status()
 		if status.Notice != noticed {
 			noticed = status.Notice
