@@ -1,0 +1,64 @@
+package node
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/internal/base/tuning"
+)
+
+// onOneThread runs a test in a process that is tuned or not. want checks how many threads it has borrowed.
+func onOneThread(t *testing.T, tuned bool, test func(threads *threads, want func(borrowed int))) {
+	name, on, _ := strings.Cut(tuning.Setting, "=")
+	t.Setenv(name, map[bool]string{true: on}[tuned])
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		test(new(threads), func(borrowed int) {
+			t.Helper()
+			synctest.Wait()
+			if got, want := runtime.GOMAXPROCS(0), min(1+borrowed, runtime.NumCPU()); got != want {
+				t.Errorf("%d threads, want %d", got, want)
+			}
+		})
+	})
+}
+
+func TestOnlyALongStepBorrowsAThreadAndItGivesItBack(t *testing.T) {
+	onOneThread(t, true, func(threads *threads, want func(int)) {
+		ended := threads.lendIfLong()
+		time.Sleep(longStep - 1)
+		want(0)
+		ended()
+		time.Sleep(time.Second)
+		want(0)
+
+		ended = threads.lendIfLong()
+		time.Sleep(longStep)
+		want(1)
+		ended()
+		want(0)
+	})
+}
+
+func TestALoanThatIsRunningIsNotMadeTwice(t *testing.T) {
+	onOneThread(t, true, func(threads *threads, want func(int)) {
+		for range 2 {
+			threads.lendForLastingAsks()
+			threads.lendForLastingAsks()
+			want(2)
+			time.Sleep(time.Second)
+			want(0)
+		}
+	})
+}
+
+func TestANodeThatIsNotTunedBorrowsNothing(t *testing.T) {
+	onOneThread(t, false, func(threads *threads, want func(int)) {
+		threads.lendForLastingAsks()
+		want(0)
+		time.Sleep(time.Second)
+	})
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/wire"
+)
+
+func TestAWriteTakesOneRoundTripAndItsTokenShowsItEverywhere(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		a.machines[0].mustWrite(put("bluff", "first"))
+		began := time.Now()
+		token := a.machines[0].mustWrite(put("dune", "r"))
+		if took := time.Since(began); took != 2*oneWay {
+			t.Errorf("the write took %v, and a round trip is %v", took, 2*oneWay)
+		}
+		for _, m := range a.machines {
+			if r := m.node().Search(t.Context(), searchFor("dune", token)); r.Coverage.Status != coverage.Complete || !slices.Equal(idsOf(r), []string{"r"}) {
+				t.Errorf("%d found %v, with %+v", m.id, idsOf(r), r.Coverage)
+			}
+		}
+	})
+}
+
+func TestAWriteThatNoWitnessHearsOfIsRefusedInTime(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		a.isolate(0)
+		n := a.machines[0].node()
+		for _, records := range []int{1, longWrite} {
+			began := time.Now()
+			_, err := write(t.Context(), n, put("dune", numbered("r", records)...))
+			if took := time.Since(began); !errors.Is(err, witness.ErrUnwitnessed) && !errors.Is(err, witness.ErrCutOff) || took < witnessWait || took > longWitnessWait/2 {
+				t.Errorf("a write of %d gave %v after %v", records, err, took)
+			}
+		}
+		if refused, written := n.meters.writesRefused.Get(), n.meters.written.Get(); refused != 2 || written != 0 {
+			t.Errorf("the metrics count %d refusals and %d records", refused, written)
+		}
+	})
+}
+
+func TestAWriteOutlastsAShortCut(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		a.isolate(0)
+		time.AfterFunc(time.Second, a.heal)
+		began := time.Now()
+		if a.machines[0].mustWrite(put("dune", "r")); time.Since(began) < time.Second {
+			t.Error("it was acknowledged during the cut")
+		}
+	})
+}
+
+func TestOnlyALongWriteWaitsOnForWitnessesWhoseDisksStall(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		const stall = 4 * witnessWait
+		a.lose(func(_, _ wire.NodeID, kind wire.Kind, body []byte) bool {
+			return kind == wire.Witness && witness.IsAddendum(body)
+		})
+		time.AfterFunc(stall, a.heal)
+		began := time.Now()
+		if _, err := write(t.Context(), a.machines[0].node(), put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) > witnessWait+time.Second {
+			t.Errorf("a short write gave %v after %v", err, time.Since(began))
+		}
+		if a.machines[0].mustWrite(put("dune", numbered("r", longWrite)...)); time.Since(began) < stall {
+			t.Error("the long write was acknowledged during the stall")
+		}
+	})
+}
+
+func TestAWriteStopsWaitingWhenItsClientLeaves(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		const patience = 300 * time.Millisecond
+		a.isolate(0)
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		began := time.Now()
+		if _, err := write(ctx, a.machines[0].node(), put("dune", "r")); err == nil || time.Since(began) != patience {
+			t.Errorf("the write gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// "No such record" tells a client that its first attempt is safe, so it needs the witnesses as much as that did.
+func TestARetriedDeleteIsNotToldDoneWithoutTheWitnesses(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		a.machines[0].mustWrite(put("dune", "r"))
+		remove := func() error {
+			_, err := write(t.Context(), a.machines[0].node(), []store.Op{{Kind: store.Delete, ID: "r"}})
+			return err
+		}
+		a.isolate(0)
+		for attempt := range 2 {
+			if err := remove(); err == nil || store.Refused(err) {
+				t.Errorf("attempt %d gave %v", attempt, err)
+			}
+		}
+		a.heal()
+		a.eventually("the record is known to be gone", func() bool { return errors.Is(remove(), store.ErrNotFound) })
+	})
+}
