@@ -101,7 +101,7 @@ class TestFilters(unittest.TestCase):
         for where, keep, by_the_node in [
             ("mag > 4.5 AND kind <> 'spill'", lambda i, p: p.get("mag", 0) > 4.5 and i % 3 != 1, True),
             ("mag IS NOT NULL", lambda i, p: "mag" in p, True),
-            ("(NOT (mag > 4 AND kind IN ('spill'))) OR 0 = 1", lambda i, p: i % 3 != 1 or p.get("mag", 9) <= 4, False),
+            ("(NOT (surveyed >= '2019-12-01' AND kind IN ('spill'))) OR 0 = 1", lambda i, p: i % 3 != 1 or i > 31, False),
             ("kind ILIKE 'o''%'", lambda i, p: i % 3 == 2, True),
             ("surveyed >= '2019-12-25'", lambda i, p: i <= 7, True),
             ("surveyed = '2019-12-25'", lambda i, p: i == 7, True),
