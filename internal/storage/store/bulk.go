@@ -1,10 +1,10 @@
 package store
 
 import (
-	"io"
+	"slices"
 
+	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
-	"tidewater/internal/storage/index"
 )
 
 // applyBulk writes a large batch straight into a segment, and logs only its name.
@@ -18,10 +18,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		records[i] = op.Record
 	}
 	snap := s.Snapshot()
-	seg, err := s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
-		_, err := index.Write(w, records, like)
-		return err
-	})
+	seg, err := s.writeRecords(snap, records)
 	snap.Release()
 	if err != nil {
 		return 0, err
@@ -67,7 +64,15 @@ func (s *Store) attachLocked(seg *segment, replaced map[int][]uint32) {
 	s.publish(next)
 }
 
+// lastOfEachID returns ops itself if no id repeats, which sorted hashes show in far less memory than a map.
 func lastOfEachID(ops []Op) []Op {
+	hashes := make([]uint64, len(ops))
+	for i, op := range ops {
+		hashes[i] = idset.Hash(op.Record.ID)
+	}
+	if len(slices.Compact(idset.Of(hashes))) == len(ops) {
+		return ops
+	}
 	last := make([]Op, 0, len(ops))
 	at := make(map[string]int, len(ops))
 	for _, op := range ops {

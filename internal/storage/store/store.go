@@ -49,6 +49,7 @@ type limits struct {
 	perRecord int   // the buffer is this many bytes for each record of the archive, if that is more
 	backlog   int   // like buffer, at which writers wait, and it grows as much; a flush takes eight syncs whatever its size
 	bulk      int   // bytes of JSON from which a batch becomes a segment at once
+	run       int   // words of a large batch that are indexed at a time
 	spill     int   // deletions from a segment that the catalogue carries itself
 	segment   int   // most records in a segment
 	bytes     int64 // most bytes in the inputs of a merge
@@ -56,7 +57,7 @@ type limits struct {
 	tail      int64 // most bytes kept for a mirror that writes do not wait for
 }
 
-var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
+var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, run: 1 << 20, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
 
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, patrol, bulking, leading, flushing, saving, turn, queueMu.

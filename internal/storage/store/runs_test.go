@@ -1,0 +1,44 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater/internal/storage/vfs"
+)
+
+func TestABulkThatIsIndexedInRunsIsAllOrNothingAndLeavesOneSegment(t *testing.T) {
+	r, small := rand.New(rand.NewPCG(1, 0)), smallLimits
+	small.run = 70
+	ops := append(upserts(r, "r", 120), upserts(r, "r", 5)...)
+	whole, _ := model{}.after(ops)
+	for failAt := 1; ; failAt++ {
+		disk, steps := vfs.NewMem(), 0
+		s, err := open(Config{FS: disk, Archive: "a"}, small)
+		must(t, err)
+		disk.SetHook(func(vfs.Op, string) error {
+			if steps++; steps != failAt {
+				return nil
+			}
+			wantState(t, mustOpen(t, disk.Crash(r.Uint64())), model{}, whole)
+			return syscall.EIO
+		})
+		_, err = s.Apply(slices.Clone(ops))
+		if disk.SetHook(nil); errors.Is(err, syscall.EIO) {
+			wantState(t, s, model{})
+			continue
+		}
+		must(t, err)
+		if wantState(t, s, whole); steps < failAt {
+			segments := slices.DeleteFunc(disk.Names(), func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
+			if len(segments) != 1 || s.lastFile.Load() <= leastRuns {
+				t.Errorf("of %d files, it left %s", s.lastFile.Load(), segments)
+			}
+			return
+		}
+	}
+}
