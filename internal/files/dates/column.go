@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,6 +32,8 @@ type Column struct {
 	Survey func() *Evidence
 	// Head is the evidence of the first values, or nil. A number that is like them needs no survey.
 	Head *Evidence
+	// Starts is set if the column says when records start. An end may be 9999-12-31, for never.
+	Starts bool
 }
 
 func (c Column) evidence(text string) *Evidence {
@@ -50,6 +53,9 @@ func (c Column) Read(text, clock string) (record.Span, error) {
 		return record.Span{}, err
 	}
 	span, err := readEnds(plain, clock, c.readOne)
+	if err == nil && c.Starts && isDefaultDay(text) && c.evidence(text).isFarFrom(yearIn(text)) {
+		return record.Span{}, fmt.Errorf("%.60q %w", text, ErrPlaceholder)
+	}
 	if err == nil || clock != "" || errors.Is(err, ErrPlaceholder) {
 		return span, err
 	}
@@ -136,6 +142,9 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 			return record.Span{Start: t, End: t}, nil
 		}
 	}
+	if len(text) >= len(time.DateOnly) && text[4] == ':' && text[7] == ':' && leadingDigits(text) == 4 { // as a camera writes it
+		return c.readOne(strings.Replace(text, ":", "-", 2), clock)
+	}
 	dateText, ownClock := cutClock(text)
 	if len(dateText) > 4 && strings.ContainsAny(dateText[len(dateText)-2:], "Xx?") && dateText[4] == '-' {
 		dateText = strings.NewReplacer("-XX", "-00", "-xx", "-00", "-??", "-00").Replace(dateText)
@@ -150,6 +159,7 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 // isPlaceholderDate holds for the zero of a database and of a spreadsheet, and for 99/99/9999.
 func isPlaceholderDate(text string) bool {
 	return strings.HasPrefix(text, "0000-00") || strings.HasPrefix(text, "1900-01-00") ||
+		slices.Contains([]string{"1/0/1900", "01/00/1900", "0/1/1900", "00/01/1900", "00.01.1900"}, text) ||
 		len(text) >= len("99/99/99") && (strings.Trim(text, "9-/.") == "" || strings.Trim(text, "0-/.") == "")
 }
 

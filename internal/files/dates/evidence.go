@@ -3,6 +3,8 @@ package dates
 import (
 	"math"
 	"strings"
+
+	"tidewater/internal/model/record"
 )
 
 // Evidence is what the values of a column show about how it is written.
@@ -13,6 +15,7 @@ type Evidence struct {
 	texts     int // values that are not numbers
 	fractions int // numbers that are not whole
 	numbers   extent
+	years     extent // of the values that are not numbers, nor stand for an unknown time
 	// counts holds the numbers that are large and no dates, by their place in unitsBySize.
 	counts [len(unitsBySize)]extent
 	// dates counts the numbers that fit any format, by that format's width, and fits those of each format.
@@ -48,12 +51,55 @@ func (e *Evidence) Add(text string) {
 		return
 	}
 	e.texts++
+	if year := yearIn(text); year > 0 && !isDefaultDay(text) && !isPlaceholderDate(text) {
+		e.years.add(float64(year))
+	}
 	e.Order |= orderOf(text)
 	if first, _, last, ok := shortParts(text); ok {
 		e.yearFirst, e.yearLast = e.yearFirst || number(first) > 31, e.yearLast || number(last) > 31 || len(first) == 1
 	} else if year, short, ok := yearAndTwoDigits(text); ok && short != 0 {
 		e.months, e.seasons = e.months || short <= 12 && short != (year+1)%100, e.seasons || short > 12 && short == (year+1)%100
 	}
+}
+
+// yearIn returns the first run of just four digits in text, or 0.
+func yearIn(text string) int {
+	for text != "" {
+		n := leadingDigits(text)
+		if n == 4 {
+			return number(text[:n])
+		}
+		text = text[max(n, 1):]
+	}
+	return 0
+}
+
+// isDefaultDay holds for a day that programs write where they have none: the day 0 of spreadsheets, the least date of
+// SQL Server, and the ends of the calendar. In RFC 3339, with a zone, it is taken as meant.
+func isDefaultDay(text string) bool {
+	var day [2]int
+	switch yearIn(text) {
+	case 1, 1753:
+		day = [2]int{1, 1}
+	case 1899:
+		day = [2]int{12, 30}
+	case 9999:
+		day = [2]int{12, 31}
+	default:
+		return false
+	}
+	if _, err := record.ParseTime(text); err == nil {
+		return false
+	}
+	text, _ = cutClock(text)
+	_, month, dayOfMonth, _ := dateParts(text)
+	return day == [2]int{number(month), number(dayOfMonth)} || day == [2]int{number(dayOfMonth), number(month)}
+}
+
+// isFarFrom reports whether the column has other dates, and none within a lifetime of a year.
+func (e *Evidence) isFarFrom(year int) bool {
+	const lifetime = 70
+	return e.years.n > 0 && (float64(year) < e.years.least-lifetime || float64(year) > e.years.most+lifetime)
 }
 
 func (e *Evidence) addNumber(text string, count float64) {

@@ -66,6 +66,14 @@ func showTime(r gjson.Result) string {
 func TestTimesAreReadByTheirColumn(t *testing.T) {
 	dayFirst, from1950 := Options{Order: dates.DayFirst}, Options{FirstYear: 1950}
 	checkReadings(t, showTime, []reading{
+		// What stands above the header, and a header that is none.
+		{"time is in seconds since 1985-01-01; depth in m\nid,time\n1,1000000000\n", Options{}, "2016-09-09T01:46:40Z", ""},
+		{"Tide times for 30 days from 2021-03-01\nid,date\n1,20210304\n", Options{}, "2021-03-04", ""},
+		{"1,2021-03-14,Ramp\n2,2021-03-15,Dune\n", Options{}, "", "no header"},
+		// The days that programs write for none.
+		{"date\n3/14/2021\n12/30/1899\n1/0/1900\n9999-12-31 23:59:59\n0001-01-01\n", Options{Undated: "2000-01-01"}, "2021-03-14" + strings.Repeat("|2000-01-01", 4), ""},
+		{"date,end_date\n1899-12-30,\n1911-02-01,9999-12-31\n", Options{}, "1899-12-30|1911-02-01..9999-12-31", ""},
+		{"DateTimeOriginal,n\n2021:03:14 10:20:00,1\n0000:00:00 00:00:00,2\n", Options{}, "2021-03-14T10:20", "unknown time"},
 		// Digits alone.
 		{"digit-dates.csv", dayFirst, "2019-11-25|1957-06-01..1957-06-30|2021-03-04T15:30|1957-06-12", ""},
 		{"date\n3042021\n25112019\n", Options{}, "2021-04-03|2019-11-25", ""},
@@ -307,5 +315,17 @@ func TestIDsOutliveABetterReading(t *testing.T) {
 		{"\"Date Time, GMT-08:00\",lat,lon (W)\n2020-01-15 20:30,1,2\n", Options{}, "d9c7e8043ac367532b89986a", ""},
 		{"date\n45018\n", Options{Epoch: "excel"}, "2be88fe1a9b6777b75732f89", ""},
 		{"year,month,day\n03,3,29\n", Options{FirstYear: 1950}, "17f3386d7036664d6154fc36", ""},
+	})
+}
+
+func TestPositionsAreReadByTheLinesAboveTheHeader(t *testing.T) {
+	const table = "\ndate,lat,lon\n2021,33.5,71.5\n"
+	checkReadings(t, func(r gjson.Result) string { return r.Get("geometry.coordinates").Raw }, []reading{
+		{"# Longitudes are in degrees west" + table, Options{}, "[-71.5,33.5]", ""},
+		{"Latitude (°S) and longitude (positive west)" + table, Options{}, "[-71.5,-33.5]", ""},
+		{"Longitude is positive east; latitude in degrees north" + table, Options{}, "[71.5,33.5]", ""},
+		{"Longitudes of the west coast\nBase at latitude 12 degrees south" + table, Options{}, "[71.5,33.5]", ""},
+		{"Horizontal datum: NAD27" + table, Options{}, "", "--assume-wgs84"},
+		{"Coordinates converted from NAD27 to WGS 84" + table, Options{}, "[71.5,33.5]", ""},
 	})
 }

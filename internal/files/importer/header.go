@@ -4,10 +4,8 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 )
 
 const (
@@ -15,10 +13,6 @@ const (
 	headerRows = 200
 	delimiters = ",;\t|"
 )
-
-var zoneNoteForm = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
-})
 
 // detectTable chooses the delimiter and the row that give the most known
 // column names. Failing those, the first row that is as wide as most wins.
@@ -54,10 +48,7 @@ func detectTable(head string, o *Options) *table {
 	best.looseQuotes = o.LooseQuotes
 	text, header := bufio.NewReader(strings.NewReader(head)), ""
 	for range best.headerLine {
-		if zoneNoteForm().MatchString(header) {
-			best.zoneNote = strings.TrimSpace(header[zoneNoteForm().FindStringIndex(header)[0]:])
-		}
-		header = readLine(text)
+		best.notes, header = append(best.notes, header), readLine(text)
 	}
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
 	best.findUnits(head)
@@ -93,4 +84,14 @@ func newTable(delimiter byte, header row, below []row, usual int) *table {
 		t.names, taken[name] = append(t.names, name), true
 	}
 	return t
+}
+
+// checkHeader refuses a table whose header is a row of data, which would be lost: it has a date above a column of dates.
+func (t *table) checkHeader(s *sample) error {
+	for i, cell := range t.header {
+		if isDate(cell) && s.share(t.names[i], isDate) > 0.5 {
+			return fmt.Errorf("the table seems to have no header, since line %d has the date %.60q; add a first line that names the columns", t.headerLine, cell)
+		}
+	}
+	return nil
 }

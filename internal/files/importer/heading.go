@@ -174,8 +174,12 @@ func (k axisKind) isReversed(s *sample, name string) (reversed, signed bool) {
 		}
 		return signs
 	}
-	own, named := k.heading(name), hemispheres(s.header(name))
-	if sign := signForm().FindStringSubmatch(s.header(name)); sign != nil && len(named) > 0 { // the first sign goes with the first hemisphere
+	said := s.header(name)
+	if len(hemispheres(said)) == 0 {
+		said = s.notes.hemisphere(k)
+	}
+	own, named := k.heading(name), hemispheres(said)
+	if sign := signForm().FindStringSubmatch(said); sign != nil && len(named) > 0 { // the first sign goes with the first hemisphere
 		return (sign[1]+sign[2] != "") == (named[0] < 0), true
 	}
 	return len(named) > 0 && !slices.Contains(named, 1) && !slices.ContainsFunc(s.names, func(other string) bool {

@@ -32,6 +32,11 @@ type layout struct {
 func (im *Import) chooseLayout(s *sample) error {
 	o, l := &im.options, &im.layout
 	t, isTable := im.format.(*table)
+	if isTable {
+		if err := t.checkHeader(s); err != nil {
+			return err
+		}
+	}
 	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
 	l.id = cmp.Or(o.ID, s.find(idNames, func(name string) bool {
 		values := s.values(name)

@@ -15,7 +15,7 @@ const (
 		"observationid sampleid incidentid reportid"
 	timeNames = "startdatetime begindatetime datetime eventdate startdate begindate datestart datebegin date timestamp " +
 		"starttime begintime start begin time eventtime observedat observedon observed observationdate " +
-		"sampledate surveydate opendate epoch"
+		"sampledate surveydate opendate epoch datetimeoriginal"
 	yearNames      = "year yr yy yyyy"
 	monthNames     = "month mon mo"
 	dayNames       = "day dy dd dayofmonth date"

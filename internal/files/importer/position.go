@@ -65,6 +65,9 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 			return otherSystem("a header", header)
 		}
 	}
+	if said := s.notes.otherSystem(); said != "" && lon != "" {
+		return otherSystem("a line above the header", said)
+	}
 	// Beside latitude and longitude, a column such as epsg is likely about an easting and a northing.
 	if p.system = s.find("geodeticdatum horizontaldatum", nil); isX || lon == "" {
 		p.system = cmp.Or(s.find("crs srs srid epsg coordinatesystem", nil), p.system)

@@ -20,8 +20,7 @@ type sample struct {
 	lines   []int             // where each starts
 	isTable bool
 	cut     bool // the file has more rows
-	// zoneNote is a line above a table's header that gives the zone of its times.
-	zoneNote string
+	notes   notes
 }
 
 // readSample reads on past the limits while a property that a flag names is unseen.
@@ -29,7 +28,7 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
-		s.names, s.units, s.zoneNote = t.names, t.units, t.zoneNote
+		s.names, s.units, s.notes = t.names, t.units, t.notes
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {

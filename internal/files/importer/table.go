@@ -22,9 +22,9 @@ type table struct {
 	header      []string
 	names       []string          // distinct and not empty
 	units       map[string]string // by name
-	zoneNote    string            // the line above the header that speaks of a time zone
 	unitRows    [][]string        // the rows under the header that give them
-	least, most int               // cells in a row; most is 0 while the header is sought
+	notes       notes
+	least, most int // cells in a row; most is 0 while the header is sought
 	looseQuotes bool
 	// mayNotQuote is set for tabs and bars under a header with no quotes. Many programs write those with no quoting at all.
 	mayNotQuote bool

@@ -93,9 +93,12 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	t.forIDs = dates.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
 	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.startClock)
 	if t.starts.zoneName == "" && t.starts.Unzoned == nil && (t.zone == "" || t.zoneUnseen) {
-		t.starts = t.starts.zonedBy(s.zoneNote)
+		t.starts = t.starts.zonedBy(s.notes.zone())
 	}
-	t.ends = t.starts
+	if t.starts.Uncounted == nil && t.starts.Format == "" && !t.inParts {
+		t.starts.Epoch = t.starts.WithHeader(s.notes.epoch()).Epoch
+	}
+	t.ends, t.starts.Starts = t.starts, true
 	if _, ownEpoch := dates.ParseEpoch(s.header(t.end)); ownEpoch || dates.ParseFormat(s.header(t.end)) != "" {
 		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
 	}

@@ -1,0 +1,69 @@
+package importer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"tidewater/internal/files/dates"
+)
+
+// notes are the lines above a table's header. They may say how its columns are written.
+type notes []string
+
+var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system *regexp.Regexp }) {
+	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
+	forms.breaks = regexp.MustCompile(`[;,\t|]|\. | and `)
+	forms.epoch = regexp.MustCompile(`(?i)(?:time|date|epoch|unit)[^\d]* (?:since|from|after) `)
+	forms.hemisphere = regexp.MustCompile(`(?i)^\D*(?:(?:deg(?:rees?)?[ _.]+|°)(?:west|south|w|s)\b|positive)\D*$`)
+	forms.system = regexp.MustCompile(`(?i)datum|coordinate|projection|\bcrs\b|epsg`)
+	return forms
+})
+
+// zone returns the last that speaks of a time zone, from those words on.
+func (n notes) zone() string {
+	for _, line := range slices.Backward(n) {
+		if at := noteForms().zone.FindStringIndex(line); at != nil {
+			return strings.TrimSpace(line[at[0]:])
+		}
+	}
+	return ""
+}
+
+// clause returns the first part of a line that suits, or "".
+func (n notes) clause(suits func(string) bool) string {
+	for _, line := range n {
+		for _, part := range noteForms().breaks.Split(line, -1) {
+			if part = strings.Trim(part, "#\" .\r\n"); suits(part) {
+				return part
+			}
+		}
+	}
+	return ""
+}
+
+// epoch finds words such as "time is in seconds since 1985-01-01".
+func (n notes) epoch() string {
+	return n.clause(func(text string) bool {
+		_, ok := dates.ParseEpoch(text)
+		return ok && noteForms().epoch.MatchString(text)
+	})
+}
+
+// hemisphere finds words such as "longitudes are in degrees west".
+func (n notes) hemisphere(k axisKind) string {
+	return n.clause(func(text string) bool {
+		return noteForms().hemisphere.MatchString(text) && slices.ContainsFunc(wordsOf(text), func(word string) bool {
+			return isOneOf(strings.TrimSuffix(word, "s"), k.words)
+		})
+	})
+}
+
+// otherSystem finds words such as "Datum: NAD27", unless some line also names a system like WGS 84.
+func (n notes) otherSystem() string {
+	if slices.ContainsFunc(n, systemForms().like.MatchString) {
+		return ""
+	}
+	return n.clause(func(text string) bool { return noteForms().system.MatchString(text) && isOtherSystem(text) })
+}
