@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
@@ -31,6 +32,7 @@ import (
 // Node is one running archive. It is safe for concurrent use.
 type Node struct {
 	member *core.Member
+	unlock func() // see findPlace
 	mesh   mesh
 	chain  *roster.Chain
 	cfg    *config.Config
@@ -71,7 +73,14 @@ var ErrRestart = errors.New("restarting")
 // Open reads the node in dir. It serves no peer until Run is called.
 // If the node has a mirror, a Restorer must have finished first.
 func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
-	return open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), listen, cfg, log)
+	place, unlock := findPlace(dir, cfg.Key)
+	n, err := open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), place, listen, cfg, log)
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	n.unlock = unlock
+	return n, nil
 }
 
 // listen opens the node's peer port, unless another process is running with its key.
@@ -83,8 +92,8 @@ func listen(cfg peer.Config) (mesh, error) {
 }
 
 // open is Open on any disk and network.
-func open(home, data vfs.FS, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1)}
+func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
+	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping = make(chan error, 1)
 	n.noisy = logs.Bounded(log)
 	cores := runtime.GOMAXPROCS(0)
@@ -109,7 +118,7 @@ func open(home, data vfs.FS, connect func(peer.Config) (mesh, error), cfg *confi
 		return nil, err
 	}
 	n.member, err = core.Open(core.Config{
-		Key: cfg.Key, Chain: n.chain, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
+		Key: cfg.Key, Chain: n.chain, Place: place, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores,
 		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
@@ -158,7 +167,10 @@ func (n *Node) Run(ctx context.Context) error {
 }
 
 // Close releases the disk, after Run has returned.
-func (n *Node) Close() error { return n.member.Close() }
+func (n *Node) Close() error {
+	defer n.unlock()
+	return n.member.Close()
+}
 
 func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
 	if err := n.member.Receive(from, kind, body); err != nil {

@@ -21,6 +21,7 @@ type contact struct {
 	// claimed is set once the witness has echoed this process's claim. Until then it is sent no progress or header,
 	// since they would overwrite the stamps by which the disk is checked.
 	claimed bool
+	shown   uint64        // names the claim in its latest echo
 	last    message       // its latest echo with that claim
 	heardAt time.Duration // when last arrived
 	askedAt time.Duration // when the tell that last answers was sent
@@ -92,8 +93,8 @@ func (w *Witness) jointly(test func(witnesses []wire.NodeID) bool) bool {
 }
 
 // mayClaim reports whether a witness may be sent the claim, which stops any other process with this key. Until the members
-// have confirmed the roster and this witness has said what it holds, this process may be an old copy that was left behind.
-func (w *Witness) mayClaim(c *contact) bool { return w.claimed.Load() && w.shows(c.id) != 0 }
+// have confirmed the roster, and a read quorum and this witness have said what they hold, this process may be a copy.
+func (w *Witness) mayClaim(c *contact) bool { return w.claimed.Load() && c.shown != 0 && !w.rivalled() }
 
 // sendTells writes to each witness that is behind, or has yet to be heard.
 func (w *Witness) sendTells(now clock.Instant) {
@@ -114,7 +115,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 		if now.Mono >= c.sentAt+c.wait {
 			m := message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}
 			if w.mayClaim(c) {
-				m.stamps[claim] = w.claim
+				m.stamps[claim], m.over = w.claim, c.shown
 			}
 			if c.claimed && w.phase == checked && w.begun() {
 				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce

@@ -45,6 +45,8 @@ type reservation struct {
 	incarnation uint64   // the highest that this key is known to have used
 	missing     position // a write that the disk was found to lack, at this start or an earlier one
 	unbound     uint64   // 1 once the witnesses have stored that the pledge is anything for good
+	passed      uint64   // the last incarnation that passed its check
+	place       uint64   // the Place of the last process that could write, or 0 once it has stopped cleanly
 }
 
 // openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.
@@ -59,12 +61,12 @@ func openMark(home vfs.FS) (*mark, error) {
 }
 
 // fields gives the layout of the mark's one slot, each a little-endian u64.
-func (v *markValues) fields() [11]*uint64 {
+func (v *markValues) fields() [13]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
 		&v.written.incarnation, &v.written.nonce, &v.written.seq,
 		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
-		&v.unbound, &v.keyed, &v.logged,
+		&v.unbound, &v.keyed, &v.logged, &v.passed, &v.place,
 	}
 }
 

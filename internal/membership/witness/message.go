@@ -18,7 +18,7 @@ import (
 // A witness keeps one stamp in each of three slots for an owner: the highest that it was told.
 //
 //	slot      Major          Minor        Tag
-//	claim     incarnation    0            the process's nonce
+//	claim     incarnation    its Place    the process's nonce
 //	progress  incarnation    sequence     the nonce of the process that wrote it
 //	header    pledge number  incarnation  the pledge's digest; see tag
 const (
@@ -47,6 +47,9 @@ func (s stamp) outranks(o stamp) bool {
 func (s stamp) same(o stamp) bool {
 	return s.exists() == o.exists() && s.Major == o.Major && s.Minor == o.Minor && s.Tag == o.Tag
 }
+
+// name stands for a claim, or for the lack of one. It is never 0.
+func (s stamp) name() uint64 { return s.Tag | 1 }
 
 func (s stamp) appendFields(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, s.Major), s.Minor)
@@ -127,6 +130,8 @@ type message struct {
 	nonce uint64
 	// asker names the process that made a request. A reply that repeats it was made after that process started.
 	asker uint64
+	// over, unless it is 0, names the claim that a tell's claim may replace; see stamp.name.
+	over uint64
 
 	// sent is when the owner made a request, by its own clock, and round numbers an addendum. The reply repeats both.
 	sent  time.Duration
@@ -162,6 +167,7 @@ const (
 	tagHead      = 13*wire.Field | wire.Blob
 	tagDelta     = 14*wire.Field | wire.Blob
 	tagHave      = 15*wire.Field | wire.Blob
+	tagOver      = 16*wire.Field | wire.Number
 )
 
 var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
@@ -175,6 +181,7 @@ func (m *message) encode() []byte {
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
+	dst = wire.AppendUint(dst, tagOver, m.over)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -213,6 +220,8 @@ func decode(body []byte) (m message, err error) {
 			m.round = f.Uint()
 		case tagAbout:
 			m.about = wire.NodeID(f.Bounded(math.MaxInt32))
+		case tagOver:
+			m.over = f.Uint()
 		case tagHead:
 			m.head = copyBlob(&f, manifest.MaxHead)
 		case tagDelta:

@@ -48,6 +48,7 @@ type owner struct {
 	ranBefore      bool  // set only by Open
 	vetted         bool  // this process has passed a check, and so knows what its key has pledged
 	vettedByOthers bool  // it passed one while there were other members, so Doubt does not clear vetted
+	rival          bool  // another process with this key may be running; see rivalled
 	trustsUnbound  bool  // see vet
 	claim          stamp // this process's
 	header         stamp // of the newest pledge, once this process may tell it
@@ -79,7 +80,8 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.ranBefore = used > 0 || w.accepting
 	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
 	w.claimIncarnation(now, max(used+1, uint64(byClock)))
-	w.missing, w.unbound = w.mark.missing, w.mark.unbound
+	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
+	w.rival = !w.cfg.Place.outlives(Place(w.place))
 	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
 	w.expect(w.mark.missing)
 	w.expect(w.mark.written)
@@ -96,9 +98,9 @@ func (w *Witness) RanBefore() bool { return w.ranBefore }
 // claimIncarnation starts the check afresh under a new incarnation.
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
-	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Tag: w.cfg.Rand.Uint64()})
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: w.cfg.Rand.Uint64()})
 	for _, c := range w.contacts {
-		*c = contact{id: c.id, silentSince: c.silentSince}
+		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
 	}
 	w.recheck(now)
 }
@@ -130,11 +132,14 @@ func (w *Witness) fence(rival uint64) { w.phase, w.incarnation = fenced, rival }
 
 func (s stamp) position() position { return position{s.Major, s.Tag, s.Minor} }
 
+// outclaims reports whether another process has claimed this one's incarnation, or a higher one.
+func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !s.same(w.claim) }
+
 // isNews reports whether an echoed stamp would change what the node does.
 func (w *Witness) isNews(slot int, s stamp) bool {
 	switch slot {
 	case claim:
-		return !w.claim.outranks(s) && !w.claim.same(s)
+		return w.outclaims(s) || w.mayStillRun(s)
 	case progress:
 		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
 	}
@@ -169,13 +174,14 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
 	c := w.contact(from)
 	if m.asker == w.wardship.nonce {
-		if c != nil && w.shows(from) == 0 {
-			c.wait = 0 // it may now be sent the claim
+		if c != nil && c.shown != rival.name() {
+			c.shown, c.wait = rival.name(), 0 // it may now be sent the claim
 		}
 		w.noteRoster(from, m.roster)
 	}
 	w.forGood = w.forGood || h.forGood()
-	if w.isNews(claim, rival) {
+	w.rival = w.rival || c != nil && w.mayStillRun(rival)
+	if w.outclaims(rival) {
 		// If this witness had stored our claim, a higher one is from a process that started after ours. Any other may
 		// be from a process that has ended, so we outrank it.
 		if c != nil && c.claimed && rival.Major > w.incarnation {
@@ -261,7 +267,10 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	w.dueBy(w.nextVouch)
 	short, oldest := w.unconfirmed()
-	if (short == 0 || w.vouched) && !w.claimed.Swap(true) {
+	shown := w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })
+	})
+	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
 		w.meet(now)
 	}
 	switch own := w.state.Own.p; {
@@ -272,6 +281,7 @@ func (w *Witness) check(now clock.Instant) {
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
 		}
+	case w.rivalled():
 	case short > 0:
 		w.seekConfirmers(now, short, oldest)
 	case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
@@ -290,6 +300,7 @@ func (w *Witness) check(now clock.Instant) {
 func (w *Witness) pass(now clock.Instant) {
 	w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
 	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
+	w.passed, w.place, w.rival = w.incarnation, uint64(w.cfg.Place), false
 }
 
 // orphaned reports whether the witnesses that knew the node's past were reset or mostly
@@ -319,7 +330,7 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 // writesUnchecked reports whether the node may take writes although no quorum has answered yet.
 // The setting alone is not enough: an old or empty disk does not know what was pledged under another.
 func (w *Witness) writesUnchecked() bool {
-	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && w.trusted()
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && !w.rival && w.trusted()
 }
 
 // begun reports whether the lineage has an era for this incarnation.
@@ -335,6 +346,7 @@ func (w *Witness) begin(now clock.Instant) {
 		w.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
+	w.place = uint64(w.cfg.Place)
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
 	if e.Loss {

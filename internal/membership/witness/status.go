@@ -145,6 +145,9 @@ func (w *Witness) judge() (Status, error) {
 		s.Problem = w.describeLoss()
 	case w.phase == fenced:
 		s.Problem = "a newer process is running with this node's key, so this one has stopped answering. Keep one of the two, and restart it"
+	case w.phase == checking && w.rivalled():
+		s.Problem = "recovering: another process with this node's key may still be running, since this one cannot see that it has ended: " +
+			"this folder is a copy, or was moved without a clean stop. Make sure that the other has ended for good, then run `tidewater vouch --dir NODE_DIR`"
 	case w.phase == checking || !w.begun() || !w.trusted():
 		s.Problem = w.describeWait()
 		if s.Writes = w.writesUnchecked() && w.begun() && w.admitted(); s.Writes {
@@ -189,7 +192,7 @@ func (w *Witness) describeWait() string {
 	}
 	var silent []string
 	short, _ := w.unconfirmed()
-	reached := func(c *contact) bool { return c.claimed || !w.Claimed() && w.shows(c.id) != 0 }
+	reached := func(c *contact) bool { return c.claimed || !w.Claimed() && c.shown != 0 }
 	switch checks := w.phase == checking; {
 	case checks && len(w.roster.Members) == 1:
 		return "starting: waiting a moment for members that this node's folder may not know of"

@@ -173,7 +173,8 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		return
 	}
 	d := w.ward(from)
-	if m.stamps[claim].outranks(d.Stamps[claim]) {
+	// A claim replaces only one that its process has seen, or two that start together could both pass their checks.
+	if m.stamps[claim].outranks(d.Stamps[claim]) && (m.over == 0 || m.over == d.Stamps[claim].name()) {
 		d.Stamps[claim], w.dirty = m.stamps[claim], true
 		if d.manifest == nil {
 			w.unlist(d) // it was listed as one that never started
@@ -184,8 +185,8 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		w.wardship.owe(from, m)
 	}
 	if m.kind == addendum {
-		// If this process is lost or fenced, another with its key may be the real witness, so it sends no receipt.
-		if current && w.phase <= checked {
+		// If another process with this key may be the real witness, this one sends no receipt.
+		if current && w.phase <= checked && !w.rivalled() {
 			w.hearAddendum(now.Mono, d, m)
 		}
 		return

@@ -9,7 +9,7 @@
 //
 // Every read quorum of an owner's witnesses overlaps every write quorum. The protocol rests on that:
 //   - At each start an owner asks a read quorum whether its disk lacks a write or a pledge. This is the check
-//     (recovery.go).
+//     (recovery.go). It also learns whether an earlier process may still be running (takeover.go).
 //   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
 //     manifest, an addendum before it acknowledges a write (rounds.go).
 //   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
@@ -57,6 +57,7 @@ type Config struct {
 	Self  wire.NodeID
 	Key   ed25519.PrivateKey
 	Chain *roster.Chain
+	Place Place
 	// Dialable says that other machines can reach the node at its address in the roster.
 	Dialable bool
 	// Setting is the kind of pledge that the operator asks for.
@@ -232,12 +233,13 @@ func (w *Witness) Doubt() {
 	w.cfg.Wake()
 }
 
-// Close refuses further writes, syncs the mark and the heard file, and closes the files.
+// Close refuses further writes, notes the stop in the mark, syncs that and the heard file, and closes the files.
+// The process must answer no more searches.
 func (w *Witness) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
-	return errors.Join(w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
+	return errors.Join(w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
 }
 
 // Stats counts what a Witness has done since Open.

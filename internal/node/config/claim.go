@@ -48,6 +48,16 @@ func Claim(dir string) (release func(), err error) {
 	}, nil
 }
 
+// LockName tells the lock of a claimed folder from that of any other folder on this machine, such as a copy.
+// It is "" if the folder has none.
+func LockName(dir string) string {
+	var stat unix.Stat_t
+	if unix.Stat(filepath.Join(dir, lockFile), &stat) != nil {
+		return ""
+	}
+	return fmt.Sprint(stat.Dev, stat.Ino)
+}
+
 // Running returns the process that has claimed a node's folder, or 0.
 // The claimant itself must not call it: closing the file would drop its lock.
 func Running(dir string) (pid int, err error) {

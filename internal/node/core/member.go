@@ -41,6 +41,7 @@ type Config struct {
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS
+	Place      witness.Place
 	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
 	Reserve *vfs.Reserve
 	Net     wire.Net
@@ -136,7 +137,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
 	}
 	m.Witness, err = witness.Open(witness.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Dialable: !config.IsLoopback(self.Addr), Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Dialable: !config.IsLoopback(self.Addr), Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
 		Mirror: cfg.Mirror, MirrorLevel: func() bool { return m.Leader.Status().Level },

@@ -27,6 +27,7 @@ func (n *Node) Crash() {
 	w := n.world
 	n.Kill()
 	w.logf("%s loses power", n.Archive)
+	n.boots++
 	n.disk.home, n.disk.data = n.disk.home.Crash(w.rng.Uint64()), n.disk.data.Crash(w.rng.Uint64())
 	for _, write := range n.writes {
 		write.marked = false

@@ -38,6 +38,8 @@ type Node struct {
 	of        *Node    // whose mirror this is, if it is one; key is then its own
 	key       ed25519.PrivateKey
 	stoppedAt time.Duration
+	host      int // counts its moves to another machine
+	boots     int // counts its losses of power
 	removed   bool
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
@@ -100,7 +102,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
 	return core.Config{
-		Key: key, Chain: p.chain, Home: n.disk.home, Data: n.disk.data,
+		Key: key, Chain: p.chain, Place: n.place(), Home: n.disk.home, Data: n.disk.data,
 		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
@@ -156,6 +158,14 @@ func (n *Node) Kill() {
 			})
 		}
 	}
+}
+
+// Stop ends the process cleanly.
+func (n *Node) Stop() {
+	if err := n.process.Close(); err != nil {
+		n.process.failed(err)
+	}
+	n.Kill()
 }
 
 // Pause freezes the process. Its clocks run on, and messages pile up for it.

@@ -210,11 +210,12 @@ func (s *story) found(c command) {
 
 func (s *story) doAt(n *Node, c command) {
 	simple := map[string]func(){
-		"start": n.Start, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
+		"start": n.Start, "stop": n.Stop, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
 		"copy":         func() { s.copies[n] = n.Copy() },
 		"rollback":     func() { n.Restore(s.copies[n], c.has("machine")) },
 		"wipe":         func() { n.Restore(EmptyDisk(), c.has("machine")) },
-		"twin":         func() { n.Twin(s.copies[n]) },
+		"move":         func() { n.host++ },
+		"twin":         func() { n.Twin(s.copies[n], c.has("image")) },
 		"lie":          func() { n.Lie(c.second[0]) },
 		"vouch":        func() { must(0, witness.Vouch(n.disk.home)) },
 		"ready":        func() { s.Await(time.Minute, n.Ready) },

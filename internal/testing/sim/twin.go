@@ -1,23 +1,33 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
+	"tidewater/internal/membership/witness"
 	"tidewater/internal/transport/wire"
 )
 
-// Twin starts a second process with the node's key, on a copy of a folder. It takes
-// part in the witness protocol alone, and each message for the node reaches both.
-func (n *Node) Twin(d Disk) *Node {
-	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n}
+// Twin starts a second process with the node's key, on a copy of a folder. It runs on another machine, or with image on
+// a clone of the node's own, which looks like a reboot. It takes part in the witness protocol alone, and each message
+// for the node reaches both.
+func (n *Node) Twin(d Disk, image bool) *Node {
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: -1}
+	if !image {
+		n.twin.host = -1
+	}
 	n.twin.disk = Disk{home: d.home.Clone(), data: d.data.Clone()}
 	n.twin.Start()
 	return n.twin
 }
 
+func (n *Node) place() witness.Place {
+	return witness.NewPlace(fmt.Sprint(n.host), fmt.Sprint(n.host, n.boots), "key", "")
+}
+
 // Lie makes the node a witness that confirms all that owner sends it, and goes on
 // vouching for what it held before. A twin that talks only to the owner does the confirming.
-func (n *Node) Lie(owner *Node) { n.Twin(n.Copy()).deceived = owner }
+func (n *Node) Lie(owner *Node) { n.Twin(n.Copy(), true).deceived = owner }
 
 // hidden reports whether a twin keeps a message from leaving.
 func (n *Node) hidden(to *Node, kind wire.Kind) bool {

@@ -1,0 +1,60 @@
+package witness
+
+import "github.com/zeebo/xxh3"
+
+// A process that is paused or cut off cannot be told that another has taken over its key. It would go on answering
+// from its disk and, unless its writes are witnessed, acknowledging. Its witnesses cannot tell it from one that has
+// ended. So a process takes over only from those that it knows to have ended, or on the operator's word. It knows that
+// if the mark records a clean stop, or by their Place, which each claim carries.
+
+// Place says where a process runs, as four hashes of 16 bits. Zero stands for a process that is no obstacle: one that has
+// stopped cleanly, or is of a build that names no place.
+type Place uint64
+
+// The parts of a Place.
+const (
+	placeMachine Place = 0xffff << (16 * iota)
+	placeBoot
+	placeKeyLock
+	placeFolderLock
+)
+
+// NewPlace takes a name of the machine that outlasts its reboots, a name of this boot, and names of two locks that the
+// process holds until it ends: one on its key, or "" if it has none, and one on its folder.
+func NewPlace(machine, boot, keyLock, folderLock string) (p Place) {
+	for i, name := range []string{machine, boot, keyLock, folderLock} {
+		if name != "" {
+			p |= Place(xxh3.HashString(name)%0xffff+1) << (16 * i)
+		}
+	}
+	return p
+}
+
+// outlives reports whether a process at p proves that an earlier one has ended: it holds a lock that the other held,
+// or their machine has been rebooted.
+func (p Place) outlives(earlier Place) bool {
+	same := func(part Place) bool { return p&part != 0 && p&part == earlier&part }
+	if same(placeBoot) {
+		return same(placeFolderLock) || same(placeMachine) && same(placeKeyLock)
+	}
+	return earlier == 0 || same(placeMachine)
+}
+
+// mayStillRun reports whether a claim is that of another process which is not known to have ended. Those before the
+// last that passed its check in this folder have, since that one made sure of it.
+func (w *Witness) mayStillRun(s stamp) bool {
+	return s.Major > w.passed && !s.same(w.claim) && !w.cfg.Place.outlives(Place(s.Minor))
+}
+
+// rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the
+// operator's word too.
+func (w *Witness) rivalled() bool { return w.rival && !w.vouched && !w.accepting }
+
+// noteStop records in the mark that no process runs from this folder, so that a copy of it may start anywhere.
+func (w *Witness) noteStop() error {
+	if w.place == 0 || !w.cfg.Place.outlives(Place(w.place)) {
+		return nil
+	}
+	w.place = 0
+	return w.mark.reserve(w.reservation)
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
+)
+
+// findPlace says where this process runs, so that a later one can tell whether it has ended. The caller has claimed
+// dir, and calls unlock once the node has stopped.
+//
+// The lock on the key is an abstract socket, which nothing reads. Only Linux has those, and they are of one network
+// namespace. Elsewhere, and if another process has that lock, the lock on the folder is the only proof.
+func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func()) {
+	folderLock, unlock := config.LockName(dir), func() {}
+	if runtime.GOOS != "linux" {
+		return witness.NewPlace("", runtime.GOOS, "", folderLock), unlock
+	}
+	// A name that cannot be read proves less, which can only make a start wait for its operator.
+	host, _ := os.Hostname()
+	machine, _ := os.ReadFile("/etc/machine-id")
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	var namespace string
+	if lock, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: fmt.Sprintf("@tidewater/%x", key.Public())}); err == nil {
+		unlock = func() { _ = lock.Close() }
+		namespace, _ = os.Readlink("/proc/self/ns/net")
+	}
+	return witness.NewPlace(host+" "+string(machine), "boot "+string(boot), namespace, folderLock), unlock
+}
