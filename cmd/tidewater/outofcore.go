@@ -5,8 +5,7 @@ import (
 	"path/filepath"
 	"runtime"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
+	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/datadir"
 )
@@ -17,18 +16,14 @@ const threadsPerCore = 3
 
 // addThreadsForDisk raises GOMAXPROCS if the store in a node's or mirror's folder cannot stay in memory.
 func addThreadsForDisk(dir string) {
-	memory, err := memlimit.FromSystem()
-	if limit, unlimited := memlimit.FromCgroup(); unlimited == nil {
-		memory = min(memory, limit)
-	}
 	files, _ := os.ReadDir(filepath.Join(dir, config.DataDir, datadir.StoreDir)) // opening the store reports any error
-	var size uint64
+	var size int64
 	for _, file := range files {
 		if info, err := file.Info(); err == nil {
-			size += uint64(info.Size())
+			size += info.Size()
 		}
 	}
-	if err == nil && size > memory {
+	if size > memory.Physical() {
 		runtime.GOMAXPROCS(threadsPerCore * runtime.GOMAXPROCS(0))
 	}
 }

@@ -32,6 +32,7 @@ var (
 	seed    = flag.Uint64("seed", 1, "of the searches")
 	warm    = flag.Int("warm", 5000, "searches before those that are timed")
 	queries = flag.Int("queries", 5000, "searches that are timed")
+	cores   = flag.Int("settle", 0, "first do the merges and cuts that are due, on so many cores")
 	profile = flag.String("profile", "", "write a CPU profile, labelled by kind, to this file")
 )
 
@@ -57,11 +58,14 @@ func run() error {
 	if err != nil {
 		return err
 	}
-	s, err := store.Open(store.Config{FS: vfs.OS(*dir), Archive: "a"})
+	s, err := store.Open(store.Config{FS: vfs.OS(*dir), Archive: "a", Spare: store.Spare{Merges: max(*cores-1, 0)}})
 	if err != nil {
 		return err
 	}
 	defer s.Close()
+	if *cores > 0 {
+		settle(s, *cores)
+	}
 	snap := s.Snapshot()
 	defer snap.Release()
 	if _, _, err := search(snap, m, 0, *warm); err != nil {

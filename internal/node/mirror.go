@@ -43,10 +43,11 @@ type Mirror struct {
 // Mend repairs what damage it can without the node, and reports whether it did.
 func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logger) (_ *Mirror, err error) {
 	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
-	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
+	spare := spareMerges()
+	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
 	m.core, err = core.OpenMirror(core.Config{
 		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
-		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
+		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: m.tasks.wake, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend)
 	if err != nil {

@@ -96,10 +96,10 @@ func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mes
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping = make(chan error, 1)
 	n.noisy = logs.Bounded(log)
-	cores := runtime.GOMAXPROCS(0)
+	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{
 		core.Answering:  admission.Workers(cores),
-		core.Compacting: min(max(cores/2, 2), 4), // a flush, a long merge and short ones
+		core.Compacting: min(max(cores/2, 2), 4) + spare.Merges, // a flush, long merges and short ones
 	})
 	n.longWrites = make(chan struct{}, cores+1)
 
@@ -119,7 +119,7 @@ func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mes
 	}
 	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Place: place, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores,
+		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Spare: spare,
 		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 	})

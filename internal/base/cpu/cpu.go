@@ -1,4 +1,4 @@
-// Package cpu gives the processor hints that Go has no words for.
+// Package cpu gives the processor hints that Go has no words for, and lets work wait for an idle core.
 package cpu
 
 import "unsafe"

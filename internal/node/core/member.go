@@ -61,6 +61,8 @@ type Config struct {
 	About about.About
 	// Cores is how many goroutines can run at once.
 	Cores int
+	// Spare is how the store may use idle cores. Each of its Merges needs one more runner of Compacting.
+	Spare store.Spare
 
 	// Wake says that a task is due. It must not block.
 	Wake func(Task)
@@ -113,7 +115,9 @@ func Open(cfg Config) (_ *Member, err error) {
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
 	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
-	m.Store, err = store.Open(store.Config{FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil})
+	m.Store, err = store.Open(store.Config{
+		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the store: %w", err)
 	}

@@ -55,7 +55,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
 	}
 	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Archive: archive, Host: host{m}, Mend: mend, Log: cfg.Log,
+		Data: cfg.Data, Archive: archive, Host: host{m}, Mend: mend, Log: cfg.Log, Spare: cfg.Spare,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	host{m}.Opened(nil)

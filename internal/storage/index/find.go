@@ -47,6 +47,7 @@ type idSearch struct {
 // waiting, so that their cache misses overlap with those in the next segments.
 func (f *finder) findIn(seg *Segment, part int) {
 	ids, filter, ahead := f.ids, seg.idFilter, len(f.waiting)
+	seg.expectIDs(len(ids))
 	if len(ids) < ahead || len(filter) == 0 {
 		for i := range ids {
 			f.start(idSearch{segment: seg, part: part, id: i})

@@ -13,6 +13,8 @@ import (
 type input struct {
 	*reader
 	moved []uint32 // by old doc: Dropped, or the new doc once it is known; nil for a rederiver's run, which has new docs
+	// The kept docs lie in [first, end).
+	first, end uint32
 
 	sections []*io.SectionReader // by index in derived: the input's own section if the merge can reuse it, or else nil
 	newTerms bool                // its terms are derived from its records
@@ -62,6 +64,11 @@ func merge(w io.Writer, parts []Part, like *Segment, stop func() bool, recordsOn
 		in.reparse = in.newTerms || slices.Contains(in.sections, nil)
 		moved = append(moved, in.moved)
 		if kept := s.Len() - p.Deleted.Len(); kept > 0 {
+			for in.end = s.layout.Docs; in.moved[in.end-1] == Dropped; in.end-- {
+			}
+			for in.moved[in.first] == Dropped {
+				in.first++
+			}
 			inputs, docs = append(inputs, in), docs+kept
 		}
 	}
@@ -246,7 +253,7 @@ func mergePostings(w *listWriter, holders []*input, heads []uint64) {
 func (in *input) nextPosting() uint32 {
 	for c := &in.postings; ; c.i++ {
 		if c.i == c.n {
-			if !c.load(0) {
+			if !c.load(in.first) || c.docs[0] >= in.end {
 				return exhausted
 			}
 			in.renumber(c.docs[:c.n])

@@ -74,6 +74,6 @@ func (d *rederiver) closeRun() {
 		}
 	}
 	run.body = newBody(data, out.sums)
-	d.runs = append(d.runs, &input{reader: run.wary()})
+	d.runs = append(d.runs, &input{reader: run.wary(), end: exhausted})
 	d.open = inverter{occurrences: d.open.occurrences[:0]}
 }

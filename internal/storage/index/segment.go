@@ -23,9 +23,11 @@ type Segment struct {
 	plain        plainDocs
 	levels       levels
 	idFilter     idFilter
+	idsSought    atomic.Int64 // see expectIDs
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	lent         atomic.Pointer[coder]                 // once a new segment has borrowed the book
+	marks        atomic.Pointer[[]uint64]
 	memos        memos
 	tallies      tallies
 	groupTallies groupTallies

@@ -39,6 +39,7 @@ type FollowerConfig struct {
 	Mend func() bool
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
 	Wake, WakeStore func()
+	Spare           store.Spare
 	Log             *slog.Logger
 }
 
@@ -148,7 +149,7 @@ func (f *Follower) openStore(now clock.Instant) error {
 	if f.store != nil {
 		return nil
 	}
-	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore})
+	s, err := store.Open(store.Config{FS: vfs.Sub(f.cfg.Data, datadir.StoreDir), Archive: f.cfg.Archive, Wake: f.cfg.WakeStore, Spare: f.cfg.Spare})
 	if err != nil {
 		return err
 	}

@@ -120,14 +120,19 @@ func (p *pinned) verify() error {
 	return nil
 }
 
-// copyTo writes the very bytes that it has checked. It reads each once, and past the page cache, which the node needs.
+// copyTo writes the very bytes that it has checked. It reads each once. The node needs the page cache and the disk, so
+// it reads past the cache, and leaves only a few pieces there at a time.
 func (seg *segment) copyTo(dst vfs.File) error {
+	const cachedPieces = 4
 	for piece := range seg.Pieces() {
 		sound, err := seg.Scrub(piece)
 		if err != nil {
 			return fmt.Errorf("segment %s: %w", fileName(seg.file, segmentSuffix), err)
 		}
-		if _, err := dst.Write(sound); err != nil {
+		if _, err = dst.Write(sound); err == nil && (piece+1)%cachedPieces == 0 {
+			err = vfs.Evict(dst)
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -25,10 +25,9 @@ func (s *Store) watch(seg *segment) {
 
 // findDamage reports whether any input of a failed merge is suspect. It reads
 // them whole, since a page that the disk cannot read fails no checksum.
-func (snap *Snapshot) findDamage(inputs []candidate) (found bool) {
-	for _, c := range inputs {
-		seg := snap.origins[c.part].segment
-		if c.live > 0 && (seg.suspect.Load() || errors.Is(seg.verify(), vfs.ErrCorrupt)) {
+func findDamage(inputs []*segment) (found bool) {
+	for _, seg := range inputs {
+		if seg.suspect.Load() || errors.Is(seg.verify(), vfs.ErrCorrupt) {
 			seg.suspect.Store(true)
 			found = true
 		}
@@ -43,7 +42,7 @@ func (s *Store) mend() error {
 	defer snap.Release()
 	chosen := s.candidatesLocked(snap, func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
 	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
-	s.claimLocked(snap, chosen, true)
+	claim := s.claimLocked(snap, chosen)
 	s.unlock()
 	if len(chosen) == 0 {
 		return nil
@@ -51,7 +50,7 @@ func (s *Store) mend() error {
 	seg := snap.origins[chosen[0].part].segment
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
-	err := s.rewrite(snap, chosen, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
+	err := s.rewrite(claim, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
 		moved, err := index.Mend(w, parts, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too

@@ -1,6 +1,9 @@
 package store
 
-import "errors"
+import (
+	"errors"
+	"syscall"
+)
 
 const (
 	// A writer that finds this many times the usual backlog works it off itself.
@@ -11,7 +14,7 @@ const (
 	largestBuffer = 8
 )
 
-// Maintain does one flush, merge, or step of a purge or a rebuild, if any is due, and reports whether to call it
+// Maintain does one flush, merge, or step of a purge, a rebuild or a cut, if any is due, and reports whether to call it
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
@@ -26,6 +29,11 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		return false, nil
 	}
 	defer s.working.RUnlock()
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) {
+			s.abandonCut()
+		}
+	}()
 	if s.flushDue() && !s.awaitsMirror() && s.flushing.TryLock() {
 		defer s.flushing.Unlock()
 		if err = s.freeze(); err == nil && !s.awaitsMirror() {
@@ -46,6 +54,9 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 	}
 	if !more && err == nil {
 		more, err = s.rebuild()
+	}
+	if !more && err == nil {
+		more, err = s.cut()
 	}
 	if errors.Is(err, ErrStopped) {
 		return false, nil

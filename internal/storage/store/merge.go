@@ -17,13 +17,13 @@ func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	snap := s.Snapshot()
 	defer snap.Release()
 	chosen := pick(s.candidatesLocked(snap, func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 }))
-	s.claimLocked(snap, chosen, true)
+	claim := s.claimLocked(snap, chosen)
 	s.unlock()
 	if len(chosen) == 0 {
 		return false, nil
 	}
-	err := s.rewrite(snap, chosen, snap.mergerFor(chosen))
-	if errors.Is(err, vfs.ErrCorrupt) && snap.findDamage(chosen) {
+	err := s.rewrite(claim, snap.mergerFor(chosen))
+	if errors.Is(err, vfs.ErrCorrupt) && findDamage(claim.withRecords()) {
 		s.wake()
 		err = nil
 	}
@@ -45,18 +45,47 @@ func (s *Store) mergeOne(wanted func(snap *Snapshot, part int) bool) (bool, erro
 // merger writes the live records of parts as one segment.
 type merger func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) (moved [][]uint32, err error)
 
-// claimLocked keeps the chosen segments from other merges, or gives them back.
-func (s *Store) claimLocked(snap *Snapshot, chosen []candidate, claimed bool) {
-	for _, c := range chosen {
-		snap.origins[c.part].segment.merging = claimed
+// claim is the inputs of one merge, which no other merge may take until it ends.
+type claim struct {
+	snap   *Snapshot
+	chosen []candidate
+	stop   func() bool // for the merge to poll
+	done   func()      // if not nil, ends its count as a long merge
+}
+
+func (s *Store) claimLocked(snap *Snapshot, chosen []candidate) *claim {
+	c := &claim{snap: snap, chosen: chosen, stop: s.closed.Load}
+	for _, input := range chosen {
+		snap.origins[input.part].segment.merging = true
 	}
 	if totalSize(chosen) > s.longMerge() {
-		s.long = claimed
+		c.stop, c.done = s.beginLongLocked()
+	}
+	return c
+}
+
+func (c *claim) endLocked() {
+	for _, input := range c.chosen {
+		c.snap.origins[input.part].segment.merging = false
+	}
+	if c.done != nil {
+		c.done()
 	}
 }
 
+// withRecords returns the inputs that have live records.
+func (c *claim) withRecords() (segments []*segment) {
+	for _, input := range c.chosen {
+		if input.live > 0 {
+			segments = append(segments, c.snap.origins[input.part].segment)
+		}
+	}
+	return segments
+}
+
 // rewrite replaces claimed segments with one, and ends the claim. Only the final swap holds the turn.
-func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger) error {
+func (s *Store) rewrite(claim *claim, write merger) error {
+	snap, chosen := claim.snap, claim.chosen
 	inputs := make([]index.Part, len(chosen))
 	for i, c := range chosen {
 		inputs[i] = snap.parts[c.part]
@@ -66,7 +95,7 @@ func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger) error 
 	var err error
 	if total(chosen) > 0 {
 		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) (err error) {
-			moved, err = write(w, inputs, like, s.closed.Load)
+			moved, err = write(w, inputs, like, claim.stop)
 			return err
 		})
 	}
@@ -75,7 +104,7 @@ func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger) error 
 	}
 
 	s.lock()
-	s.claimLocked(snap, chosen, false)
+	claim.endLocked()
 	if err == nil {
 		err = s.swapLocked(s.draft(), inputs, moved, seg)
 	}
@@ -88,19 +117,19 @@ func (s *Store) rewrite(snap *Snapshot, chosen []candidate, write merger) error 
 	return s.save()
 }
 
-// swapLocked publishes the draft with seg, or nothing if it is nil, in place of
-// inputs. What was deleted from them since seg was begun is deleted from seg.
-// It changes nothing unless seg then has as many records as they do.
-func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, seg *segment) error {
+// swapLocked publishes the draft with outputs, of which any may be nil, in place of inputs. moved is as in index.Cut.
+// What was deleted from the inputs since the outputs were begun is deleted from those.
+// It changes nothing unless they then have as many records as the inputs do.
+func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32, outputs ...*segment) error {
 	var replaced []string
 	var newest uint64
-	var late []uint32
+	late := make([][]uint32, len(outputs))
 	for i, input := range inputs {
 		at := next.partOf(input.Source)
 		if deleted := next.parts[at].Deleted; deleted.Len() > input.Deleted.Len() {
 			for doc := range deleted.All() {
 				if to := moved[i][doc]; to != index.Dropped {
-					late = append(late, to)
+					late[to/index.MaxDocs] = append(late[to/index.MaxDocs], to%index.MaxDocs)
 				}
 			}
 		}
@@ -110,17 +139,27 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 		}
 		next.parts, next.origins = slices.Delete(next.parts, at, at+1), slices.Delete(next.origins, at, at+1)
 	}
-	if seg != nil {
-		next.addSegment(seg, newest)
-		next.kill(0, late...)
+	for i, seg := range outputs {
+		if seg != nil {
+			next.addSegment(seg, newest)
+			next.kill(0, late[i]...)
+		}
 	}
 	if before, after := s.current.Load().Records(), next.Records(); after != before {
-		if seg != nil {
-			s.retireLocked(fileName(seg.file, segmentSuffix))
-		}
+		s.retireLocked(segmentNames(outputs)...)
 		return fmt.Errorf("a new segment would leave %d of %d records, and was not used", after, before)
 	}
 	s.retireLocked(replaced...)
 	s.publish(next)
 	return nil
+}
+
+// segmentNames returns the names of the files of those segments that are not nil.
+func segmentNames(segments []*segment) (names []string) {
+	for _, seg := range segments {
+		if seg != nil {
+			names = append(names, fileName(seg.file, segmentSuffix))
+		}
+	}
+	return names
 }

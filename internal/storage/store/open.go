@@ -51,7 +51,6 @@ func (s *Store) recover() error {
 	if err != nil {
 		return err
 	}
-	s.fetchForReplay(logs)
 	extents, err := c.replay(logs, s.redo)
 	if err != nil {
 		return err
@@ -67,15 +66,6 @@ func (s *Store) recover() error {
 		return found
 	})...)
 	return nil
-}
-
-// fetchForReplay has the disk read the id filters whole if the logs are long. Each of
-// their ids is sought in every filter, and would bring those in a page at a time.
-func (s *Store) fetchForReplay(logs [][]byte) {
-	const long = 512 << 10 // more than a log's unused room
-	if slices.ContainsFunc(logs, func(log []byte) bool { return len(log) >= long }) {
-		s.current.Load().eachSegment(func(seg *segment) { seg.FetchIDFilter() })
-	}
 }
 
 // numberAfter has new files numbered after those in names.

@@ -70,16 +70,9 @@ func totalSize(chosen []candidate) (sum int) {
 	return sum
 }
 
-// mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
-func (s *Store) mayStartLocked(c candidate) bool { return !s.long || c.size <= s.longMerge() }
-
-// longMerge is the size above which merges take turns, so that a second caller
-// of Maintain is always free for flushes soon.
-func (s *Store) longMerge() int { return s.limits.segment / 16 }
-
 func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
 	most := s.limits.segment
-	if s.long {
+	if !s.mayStartLongLocked() {
 		most = s.longMerge()
 	}
 	if chosen := s.limits.tier(idle, most, factor); len(chosen) > 0 {
@@ -95,7 +88,7 @@ func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
 
 // tier returns the longest run of smallest segments, whose sizes come to at most most, that
 // is worth merging: it grows by factor, or doubles and reaches its final size. A
-// full segment stays as it is for good, so none is made with much room to spare.
+// full segment never grows, so none is made with much room to spare.
 func (l limits) tier(idle []candidate, most int, factor float64) (chosen []candidate) {
 	var records, weight int
 	for i, c := range idle {

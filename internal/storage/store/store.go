@@ -41,6 +41,7 @@ type Config struct {
 	Wake func()
 	// Mirrored keeps each commit for AppendCommits, until Shipped lets it go.
 	Mirrored bool
+	Spare    Spare
 }
 
 // limits are the sizes that shape the files. Tests shrink them.
@@ -69,7 +70,9 @@ type Store struct {
 	logSize  atomic.Int64 // of the log being written
 	unsaved  atomic.Bool  // the catalogue on disk may be out of date
 	closed   atomic.Bool
-	full     atomic.Bool // the last segment to be written found no room
+	full     atomic.Bool   // the last segment to be written found no room
+	longLed  atomic.Bool   // one of the long merges does not give way
+	uncut    atomic.Uint64 // identifies the full segments among which no cut was last found
 	// condemned is the number of the last log that must be replaced however small it is, or zero.
 	condemned atomic.Uint64
 	leftovers sync.Map // the names of the files that could not be removed
@@ -99,7 +102,8 @@ type Store struct {
 	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
 	offered uint64   // the last sequence number given to the log, which may have failed to take it
 	garbage []string // files to remove after the next save of the catalogue
-	long    bool     // a long merge is running
+	long    int      // long merges that are running
+	cutting *cutting
 
 	queueMu sync.Mutex
 	queue   []*request
@@ -138,6 +142,7 @@ func (s *Store) Close() error {
 	}
 	s.working.Lock()
 	defer s.working.Unlock()
+	s.abandonCut()
 	s.publish(&Snapshot{seq: s.Seq(), err: ErrClosed})
 	s.Shipped(math.MaxUint64, false)
 	var err error

@@ -52,7 +52,7 @@ func tinyLimits(ids int) limits {
 	buffer := 1 << (10 + rand.IntN(4))
 	return limits{
 		buffer: buffer, backlog: buffer << rand.IntN(3), bulk: 512 << rand.IntN(4), spill: 1 + rand.IntN(8),
-		segment: ids * (1 + rand.IntN(8)) / 2, bytes: 64 << (10 + rand.IntN(10)), tiny: 4, tail: 1 << (10 + rand.IntN(8)),
+		segment: max(ids*(1+rand.IntN(8))/2>>(3*rand.IntN(2)), 4), bytes: 64 << (10 + rand.IntN(10)), tiny: 4, tail: 1 << (10 + rand.IntN(8)),
 	}
 }
 
@@ -231,7 +231,7 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 }
 
 func (l *life) open(dir vfs.FS, what string) *Store {
-	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed}, l.limits)
+	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed, Spare: Spare{rand.IntN(3), pause}}, l.limits)
 	if err != nil {
 		l.t.Fatalf("%s: %v", what, err)
 	}

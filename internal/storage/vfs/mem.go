@@ -1,8 +1,10 @@
 package vfs
 
 import (
+	"cmp"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -109,6 +111,13 @@ func (m *Mem) SetCapacity(bytes int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.capacity = bytes
+}
+
+// Room implements FS.
+func (m *Mem) Room() int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(cmp.Or(m.capacity, math.MaxInt64)-m.usedLocked(), 0)
 }
 
 // Used returns the total size of the files.

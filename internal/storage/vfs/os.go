@@ -124,12 +124,29 @@ func (root osFS) List(dir string) ([]string, error) {
 
 func (root osFS) SyncDir(dir string) error { return syncDir(root.in(dir)) }
 
+func (root osFS) Room() int64 {
+	var disk unix.Statfs_t
+	if unix.Statfs(string(root), &disk) != nil {
+		return 0
+	}
+	return int64(disk.Bavail) * int64(disk.Bsize) //nolint:unconvert // the types differ on macOS
+}
+
 func syncDir(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
 	}
 	return errors.Join(d.Sync(), d.Close())
+}
+
+// Evict syncs a file, and frees the memory that caches it if it is a real one.
+func Evict(f File) error {
+	err := f.Sync()
+	if onDisk, ok := f.(osFile); ok && err == nil {
+		dropCache(int(onDisk.Fd()))
+	}
+	return err
 }
 
 type osFile struct{ *os.File }

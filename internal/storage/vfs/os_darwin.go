@@ -4,3 +4,6 @@ import "golang.org/x/sys/unix"
 
 // bypassCache keeps a descriptor's reads from filling the cache.
 func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1) }
+
+// dropCache keeps later writes from filling the cache, which is the most that macOS offers.
+func dropCache(fd int) { bypassCache(fd) }

@@ -28,3 +28,6 @@ func uninterrupted(call func(fd int) error, fd int) error {
 
 // bypassCache sends a descriptor's reads to the disk. A filesystem that refuses goes on using its cache.
 func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT) }
+
+// dropCache frees the memory that caches a synced file. Only speed depends on it.
+func dropCache(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }

@@ -31,6 +31,8 @@ type FS interface {
 	// List returns the sorted base names of the files in dir, and none if dir is absent.
 	List(dir string) ([]string, error)
 	SyncDir(dir string) error
+	// Room returns about how many more bytes the disk can take, or 0 if that is unknown.
+	Room() int64
 }
 
 // File is an open file. Read and Write share one position, which starts at zero.

@@ -1,0 +1,16 @@
+package node
+
+import (
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/memory"
+	"tidewater/internal/storage/store"
+)
+
+// spareMerges returns how a store may use idle cores. One core is for the first long merge, and one is left free.
+func spareMerges() store.Spare {
+	const (
+		most      = 5
+		bytesEach = 2 << 30 // a merge takes a few hundred megabytes, and searches need the rest
+	)
+	return store.Spare{Merges: max(min(cpu.Cores-2, int(memory.Physical()/bytesEach), most), 0), GiveWay: cpu.GiveWay}
+}

@@ -1,0 +1,41 @@
+package store
+
+// A long merge takes up to a minute. Only so many run at a time, so that another caller of Maintain is always free for
+// flushes soon. One of them runs at full speed, and the others only on idle cores.
+
+// Spare lets long merges use idle cores. With the zero value they take turns.
+type Spare struct {
+	// Merges is how many may run beside the first. Each needs one more caller of Maintain.
+	Merges int
+	// GiveWay is called again and again by those, and should pause while no core is idle.
+	GiveWay func()
+}
+
+// longMerge is the size above which a merge is long.
+func (s *Store) longMerge() int { return s.limits.segment / 16 }
+
+func (s *Store) mayStartLongLocked() bool { return s.long <= s.cfg.Spare.Merges }
+
+// mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
+func (s *Store) mayStartLocked(c candidate) bool {
+	return c.size <= s.longMerge() || s.mayStartLongLocked()
+}
+
+// beginLongLocked counts a long merge in. The merge polls stop, and calls done with the turn when it has ended.
+func (s *Store) beginLongLocked() (stop func() bool, done func()) {
+	if s.long++; s.mayStartLongLocked() {
+		s.wake() // there may be work for another
+	}
+	leads := false
+	stop = func() bool {
+		if leads = leads || s.longLed.CompareAndSwap(false, true); !leads && s.cfg.Spare.GiveWay != nil {
+			s.cfg.Spare.GiveWay()
+		}
+		return s.closed.Load()
+	}
+	return stop, func() {
+		if s.long--; leads {
+			s.longLed.Store(false)
+		}
+	}
+}
