@@ -18,7 +18,7 @@ type Key uint64
 // Kind says what a key stands for.
 type Kind uint8
 
-// The kinds of key. The first two have times.
+// The kinds of key.
 const (
 	Term   Kind = iota // a word or a tag
 	Placed             // a term in a record that touches one place
@@ -91,7 +91,7 @@ func IDKey(id string) Key {
 // Kind returns what k stands for.
 func (k Key) Kind() Kind { return Kind(k >> cells.PlaceBits & 3) }
 
-// Timed reports whether keys of this kind have times.
+// Timed reports whether keys of this kind say when they are used.
 func (k Kind) Timed() bool { return k <= Placed }
 
 // Place returns the place of a Placed key.

@@ -1,9 +1,10 @@
 package summary
 
 import (
-	"math/bits"
+	"cmp"
 	"slices"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
@@ -16,8 +17,6 @@ const (
 	// wordBytes is about the length of a word with its space.
 	wordBytes = 7
 )
-
-func timeOf(r *record.Record) record.Time { return roundUp(max(r.Span.End, r.Sort)) }
 
 // OutlineOf returns a summary of records that has no keys, and so matches any word. It costs a fifth of [Of].
 func OutlineOf(records []*record.Record) *Summary {
@@ -32,10 +31,14 @@ func OutlineOf(records []*record.Record) *Summary {
 // Of returns the summary of records.
 func Of(records []*record.Record) *Summary {
 	s, text := &Summary{Outline: Outline{Properties: property.CensusOf(records)}}, 0
-	var places []cells.Place          // of each record in turn
-	ends := make([]int, len(records)) // of each record's places
+	type keyed struct {
+		span             record.Span
+		record, from, to int32 // its index, and its range of places
+	}
+	var places []cells.Place
+	order := make([]keyed, len(records))
 	for i, r := range records {
-		start := len(places)
+		start, span := len(places), spanOf(r)
 		s.outline(r, func(box geo.Box, times record.Span) {
 			var ok bool
 			if places, ok = cells.AppendPlaces(places, box, maxBoxPlaces); !ok {
@@ -45,26 +48,42 @@ func Of(records []*record.Record) *Summary {
 		slices.Sort(places[start:])
 		places = places[:start+len(slices.Compact(places[start:]))]
 		for _, p := range places[start:] {
-			s.visits = append(s.visits, visit{p, int32(1 + len(r.Text)/wordBytes + len(r.Tags)), timeOf(r)})
+			s.visits = append(s.visits, visit{p, int32(1 + len(r.Text)/wordBytes + len(r.Tags)), span.End})
 		}
-		ends[i], text = len(places), text+len(r.Text)
+		order[i], text = keyed{span, int32(i), int32(start), int32(len(places))}, text+len(r.Text)
 	}
 	s.settle()
 
-	floors, start := s.visits.floors(), 0
-	k := keyer{terms: make([]termSlot, 1<<bits.Len(uint(min(text/wordBytes, 1<<15)+4))), entries: make([]Entry, 0, min(text/2, 1<<18))}
-	for i, r := range records {
-		k.add(r, slices.DeleteFunc(places[start:ends[i]], func(p cells.Place) bool { return !floors.keys(p, timeOf(r)) }))
-		start = ends[i]
+	slices.SortFunc(order, func(a, b keyed) int {
+		if a.span.End != b.span.End {
+			return cmp.Compare(b.span.End, a.span.End)
+		}
+		return cmp.Compare(b.span.Start, a.span.Start)
+	})
+	floors, k := s.visits.floors(), newKeyer(text)
+	for i, o := range order {
+		if i+2 < len(order) {
+			cpu.PrefetchAt(records[order[i+2].record])
+			warm(records[order[i+1].record])
+		}
+		k.add(records[o.record], o.span, slices.DeleteFunc(places[o.from:o.to], func(p cells.Place) bool { return !floors.keys(p, o.span.End) }))
 	}
-	entries := Settle(k.entries)
-	for _, e := range entries {
-		if e.Key.Kind() == ID {
+	s.runs = []Run{k.finish()}
+	for _, e := range s.runs[0].entries {
+		if e.key.Kind() == ID {
 			s.ids++
 		}
 	}
-	s.runs = []run{{entries: entries}}
 	return s
+}
+
+// warm brings the start of a record's text into the cache, with its id and tags. In order of time, records are far apart.
+func warm(r *record.Record) {
+	cpu.PrefetchString(r.Text[:min(len(r.Text), 512)])
+	cpu.PrefetchString(r.ID)
+	if len(r.Tags) > 0 {
+		cpu.PrefetchAt(&r.Tags[0])
+	}
 }
 
 // outline adds a record to the outline, and passes on each box of its footprint.
@@ -88,69 +107,4 @@ func (o *Outline) outline(r *record.Record, each func(geo.Box, record.Span)) {
 			o.Keywords = append(o.Keywords, TermKey(tag))
 		}
 	}
-}
-
-// keyer gathers the keys of records, in no order and with repeats.
-type keyer struct {
-	entries []Entry
-	// terms is an open hash table, at most three quarters full. A map took twice as long, and a word's key is a hash already.
-	terms []termSlot
-	used  int
-}
-
-// termSlot has the high half of a term's key, and one more than the index of its entry. It is free if that is 0.
-type termSlot struct{ high, entry uint32 }
-
-// slot returns the slot of a term's key, or the free one where it belongs.
-func (k *keyer) slot(key Key) *termSlot {
-	high := uint32(key >> 32)
-	for i := int(high); ; i++ {
-		if s := &k.terms[i&(len(k.terms)-1)]; s.entry == 0 || s.high == high && k.entries[s.entry-1].Key == key {
-			return s
-		}
-	}
-}
-
-func (k *keyer) grow() {
-	old := k.terms
-	k.terms = make([]termSlot, 2*len(old))
-	for _, s := range old {
-		if s.entry != 0 {
-			*k.slot(k.entries[s.entry-1].Key) = s
-		}
-	}
-}
-
-func (k *keyer) add(r *record.Record, places []cells.Place) {
-	time := timeOf(r)
-	for _, tag := range r.Tags {
-		k.addTerm(tag, time, places)
-	}
-	for word := range r.Words() {
-		if k.addTerm(word, time, places) {
-			for size := MinPrefix; size <= min(len(word), maxPrefix); size++ {
-				k.entries = append(k.entries, Entry{Key: PrefixKey(word[:size])})
-			}
-		}
-	}
-	k.entries = append(k.entries, Entry{Key: IDKey(r.ID)})
-}
-
-// addTerm reports whether the term is new.
-func (k *keyer) addTerm(term string, time record.Time, places []cells.Place) bool {
-	key := TermKey(term)
-	for _, p := range places {
-		k.entries = append(k.entries, Entry{key.At(p), time})
-	}
-	s := k.slot(key)
-	if s.entry != 0 {
-		k.entries[s.entry-1].Time = max(k.entries[s.entry-1].Time, time)
-		return false
-	}
-	k.entries = append(k.entries, Entry{key, time})
-	*s = termSlot{uint32(key >> 32), uint32(len(k.entries))}
-	if k.used++; 4*k.used > 3*len(k.terms) {
-		k.grow()
-	}
-	return true
 }

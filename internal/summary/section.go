@@ -40,12 +40,9 @@ func (b *Builder) Add(_ uint32, r *record.Record) {
 		return
 	}
 	all := Union(b.made...)
-	var entries []Entry
-	_ = all.Keys(func(e Entry) bool { // none is stored, so none can fail
-		entries = append(entries, e)
-		return true
-	})
-	all.runs, b.made = []run{{entries: entries}}, []*Summary{all}
+	var run Run
+	_ = all.Keys(run.Add) // none is stored, so none can fail
+	all.runs, b.made = []Run{run}, []*Summary{all}
 }
 
 // Merge covers all that a stored summary does.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math/bits"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,7 +21,7 @@ import (
 //
 //	first block:   gaps | cells | wide cells | steps | instruments | keywords | census | visits | count of ids
 //	other blocks:  base time | entries, in order of key
-//	entry:         (position less the one before)<<2 + kind | place, if Placed | time less the base, if it has one
+//	entry:         (position less the one before)<<2 + kind | if Placed: place | time less the base | if Term: length | uses
 //	at the end:    XXH3-128 of all before, which is its Name
 //
 // The segment around it has the version and the checksums.
@@ -53,11 +54,11 @@ func (s *Summary) Write(w io.Writer) error {
 		}
 		kind := e.Key.Kind()
 		block, position = binary.AppendUvarint(block, uint64(e.Key>>lowBits-position)<<2|uint64(kind)), e.Key>>lowBits
-		if kind == Placed {
-			block = binary.AppendUvarint(block, uint64(e.Key.Place()))
-		}
-		if kind.Timed() {
-			block = appendTime(block, e.Time-base)
+		switch kind {
+		case Placed:
+			block = appendTime(binary.AppendUvarint(block, uint64(e.Key.Place())), e.Time-base)
+		case Term:
+			block = wire.AppendBytes(block, e.Uses)
 		}
 		n = (n + 1) % blockEntries
 		return n > 0 || emit(block)
@@ -164,16 +165,16 @@ func Read(stored *io.SectionReader) (*Summary, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read a summary: %w", err)
 	}
-	s.runs = []run{{stored: io.NewSectionReader(stored, end-blocks.left, blocks.left)}}
+	s.runs = []Run{{stored: io.NewSectionReader(stored, end-blocks.left, blocks.left)}}
 	return s, nil
 }
 
-// blockReader reads the blocks of a stored summary. Each is valid until the next is read.
+// blockReader reads the blocks of a stored summary. The bytes of each are valid until the second after it is read.
 type blockReader struct {
-	in      *bufio.Reader
-	left    int64 // bytes
-	bytes   []byte
-	entries []Entry
+	in            *bufio.Reader
+	left          int64 // bytes
+	bytes, before []byte
+	entries       []packed
 }
 
 func newBlockReader(r *io.SectionReader) *blockReader {
@@ -189,28 +190,29 @@ func (b *blockReader) read() ([]byte, error) {
 	if n <= 0 || size == 0 || size > uint64(b.left-int64(n)) {
 		return nil, wire.ErrMalformed
 	}
-	b.bytes, b.left = append(b.bytes[:0], make([]byte, n+int(size))...), b.left-int64(n)-int64(size)
+	b.bytes, b.before = slices.Grow(b.before[:0], n+int(size)+padding)[:n+int(size)], b.bytes
+	b.left -= int64(n) + int64(size)
 	_, err = io.ReadFull(b.in, b.bytes)
 	return b.bytes[n:], err
 }
 
-// next returns the entries of the next block, or none at the end.
-func (b *blockReader) next() ([]Entry, error) {
+// next returns the entries of the next block, or none at the end, and the bytes that have their uses.
+func (b *blockReader) next() (_ []packed, uses []byte, err error) {
 	block, err := b.read()
 	if errors.Is(err, io.EOF) {
-		return nil, nil
+		return nil, nil, nil
 	}
 	if err == nil {
 		b.entries, err = readEntries(b.entries[:0], block)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read the keys of a summary: %w", err)
+		return nil, nil, fmt.Errorf("read the keys of a summary: %w", err)
 	}
-	return b.entries, nil
+	return b.entries, block, nil
 }
 
 // readEntries appends those of a block. It may overwrite the memory after the block.
-func readEntries(entries []Entry, block []byte) ([]Entry, error) {
+func readEntries(entries []packed, block []byte) ([]packed, error) {
 	padded := append(block, make([]byte, padding)...)
 	signed := func(v uint64) record.Time { return record.Time(int64(v>>1)^-int64(v&1)) * second }
 	v, at := shortUvarint(padded, 0)
@@ -219,14 +221,18 @@ func readEntries(entries []Entry, block []byte) ([]Entry, error) {
 		v, at = shortUvarint(padded, at)
 		position += v >> 2
 		kind := Kind(v & 3)
-		e := Entry{Key: newKey(position<<lowBits, kind)}
-		if kind == Placed {
+		e := packed{key: newKey(position<<lowBits, kind)}
+		switch kind {
+		case Placed:
 			v, at = shortUvarint(padded, at)
-			e.Key, places = e.Key|Key(v), places|v
-		}
-		if kind.Timed() {
+			e.key, places = e.key|Key(v), places|v
 			v, at = shortUvarint(padded, at)
-			e.Time = base + signed(v)
+			e.value = int64(base + signed(v))
+		case Term:
+			if v, at = shortUvarint(padded, at); v>>usesBits != 0 {
+				return nil, wire.ErrMalformed
+			}
+			e.value, at = locate(at, at+int(v)), at+int(v)
 		}
 		entries = append(entries, e)
 	}

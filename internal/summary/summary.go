@@ -3,8 +3,8 @@
 // its records to learn what to publish.
 //
 // A [Summary] has two halves. Its [Outline] is where and when the records are, their tags and their properties.
-// Its keys are whole hashes of words, prefixes and ids, and of words paired with places; a
-// word's key has the time of the newest record with that word.
+// Its keys are whole hashes of words, prefixes and ids, and of words paired with places. A word's key
+// has its [Usage], and that of a word in a place has the time of the newest record there with that word.
 //
 // A record's time, here, is the later of its sort time and the end of its span.
 package summary
@@ -24,7 +24,7 @@ const (
 	// PlaceVersion covers the geometry, the grid and the reading of times.
 	PlaceVersion = uint64(geo.Version)<<8 | 2
 	// WordVersion covers the tokenizer, what a key is, and that an outline has a census of properties.
-	WordVersion = uint64(words.Version)<<8 | 5
+	WordVersion = uint64(words.Version)<<8 | 6
 )
 
 // Gaps says what a summary does not cover. Nothing may be ruled out by those things.
@@ -65,7 +65,7 @@ type Summary struct {
 	wide   cells.Set
 	visits visits
 	ids    int   // at least as many as there are keys of ids
-	runs   []run // together they have every key, and maybe some that visits has since left out
+	runs   []Run // together they have every key, and maybe some that visits has since left out
 }
 
 // Union returns the summary of all that some others cover. It reads none of their keys.

@@ -12,18 +12,22 @@ import (
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary/cells"
 )
 
 func someRecords(rng *rand.Rand, n int) (records []*record.Record) {
 	for range n {
-		words := make([]string, rng.IntN(40))
-		for i := range words {
-			words[i] = fmt.Sprint("word", int(rng.ExpFloat64()*rng.ExpFloat64()*300))
+		text := make([]string, rng.IntN(40))
+		for i := range text {
+			text[i] = fmt.Sprint("word", int(rng.ExpFloat64()*rng.ExpFloat64()*300))
 		}
 		at := record.Time(rng.Int64N(2e15) - 1e15)
+		if rng.IntN(2) == 0 { // many records share their ends, or their whole spans
+			at = record.Time(1000+rng.IntN(40)) * 1e12
+		}
 		r := &record.Record{
-			ID: fmt.Sprint("r-", rng.IntN(1e6)), Text: strings.Join(words, " "), Tags: []string{record.InstrumentTerm(fmt.Sprint(rng.IntN(5)))},
+			ID: fmt.Sprint("r-", rng.IntN(1e6)), Text: strings.Join(text, " "), Tags: []string{record.InstrumentTerm(fmt.Sprint(rng.IntN(5)))},
 			Sort: at, Span: record.Span{Start: at, End: at + record.Time(rng.IntN(2))*1e12}, Shape: geo.Point(rng.NormFloat64()/4, 50),
 		}
 		switch rng.IntN(30) {
@@ -45,13 +49,18 @@ func stored(t testing.TB, s *Summary) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(b.Bytes()), 0, int64(b.Len()))
 }
 
-func keysOf(t testing.TB, s *Summary) map[Key]record.Time {
-	keys, last := map[Key]record.Time{}, Key(0)
+type known struct {
+	time record.Time
+	uses string
+}
+
+func keysOf(t testing.TB, s *Summary) map[Key]known {
+	keys, last := map[Key]known{}, Key(0)
 	if err := s.Keys(func(e Entry) bool {
 		if e.Key <= last {
 			t.Fatalf("%#x follows %#x", e.Key, last)
 		}
-		keys[e.Key], last = e.Time, e.Key
+		keys[e.Key], last = known{e.Time, string(e.Uses)}, e.Key
 		return true
 	}); err != nil {
 		t.Fatal(err)
@@ -88,6 +97,7 @@ func TestEveryRecordIsKeyedOrSaidNotToBe(t *testing.T) {
 		b.Add(0, r)
 	}
 	s := b.Summary()
+	var usage Usage
 	keys, unkeyed, placed := keysOf(t, s), s.Unkeyed().List(1000), 0
 	for _, r := range records {
 		if i := slices.IndexFunc(s.Steps, func(step record.Span) bool { return step.Start <= r.Sort && r.Sort <= step.End }); i < 0 {
@@ -95,8 +105,10 @@ func TestEveryRecordIsKeyedOrSaidNotToBe(t *testing.T) {
 		}
 		for word := range r.Words() {
 			_, prefix := keys[PrefixKey(word)]
-			if time, ok := keys[TermKey(word)]; !ok || time < r.Span.End || !prefix {
-				t.Fatalf("%q of %+v has the time %v", word, r, time)
+			term, ok := keys[TermKey(word)]
+			usage.Set(Uses(term.uses))
+			if !ok || !prefix || !slices.ContainsFunc(usage.Spans(), func(s record.Span) bool { return s.Union(r.Span) == s }) {
+				t.Fatalf("%q of %+v has the spans %v", word, r, usage.Spans())
 			}
 			if r.Shape == nil {
 				continue
@@ -104,7 +116,7 @@ func TestEveryRecordIsKeyedOrSaidNotToBe(t *testing.T) {
 			box := r.Shape.Bounds()
 			corner := geo.Box{West: box.East, South: box.North, East: box.East, North: box.North}
 			places, _ := cells.AppendPlaces(nil, corner, 1)
-			if time, ok := keys[TermKey(word).At(places[0])]; ok && time >= r.Span.End {
+			if k, ok := keys[TermKey(word).At(places[0])]; ok && k.time >= r.Span.End {
 				continue
 			}
 			region, _ := geo.NewRegion(geo.Point(corner.West, corner.South))
@@ -121,6 +133,34 @@ func TestEveryRecordIsKeyedOrSaidNotToBe(t *testing.T) {
 	}
 	if most := 12 * maxDepth * 2; placed == 0 || placed > most || len(s.Steps) > MaxSteps {
 		t.Errorf("%d words are keyed in a dozen places, and there are %d steps", placed, len(s.Steps))
+	}
+}
+
+func TestWordsOfAPhraseAreEachOthersNeighbours(t *testing.T) {
+	for text, phrases := range map[string]string{
+		"old sea wall\nkelp":   "old sea,sea wall",
+		"on Martha's Vineyard": "on marthas,on martha,martha s,s vineyard,marthas vineyard",
+		"O'Brien's l'érosion":  "obrien lerosion,briens erosion,o brien",
+		"漂砂":                   "漂 砂",
+	} {
+		var fields []string
+		for field := range strings.SplitSeq(text, "\n") {
+			fields = append(fields, string(words.Append(nil, field)))
+		}
+		keys := keysOf(t, Of([]*record.Record{{Text: strings.Join(fields, "\n")}}))
+		neighbours := func(word string) Neighbours {
+			var u Usage
+			u.Set(Uses(keys[TermKey(word)].uses))
+			return u.Neighbours
+		}
+		for phrase := range strings.SplitSeq(phrases, ",") {
+			if a, b, _ := strings.Cut(phrase, " "); neighbours(a)&After(TermKey(b)) == 0 || neighbours(b)&Before(TermKey(a)) == 0 {
+				t.Errorf("%q lacks %q", text, phrase)
+			}
+		}
+		if len(fields) > 1 && (neighbours("kelp") != 0 || neighbours("wall") != Before(TermKey("sea"))) {
+			t.Error("words of two fields are neighbours")
+		}
 	}
 }
 
@@ -141,7 +181,7 @@ func TestANameFollowsTheContent(t *testing.T) {
 // The keys' hashes are stored, so they may change only with the versions.
 func TestKeysArePinned(t *testing.T) {
 	got := fmt.Sprintf("%x %x %x %x %x", SectionVersion, TermKey("erosion"), TermKey("erosion").At(12345), PrefixKey("erosio"), IDKey("r-1207"))
-	if want := "201020205 44b8bc8183000000 4d66acc230403039 5351c49070800000 19a75bf4a4c00000"; got != want {
+	if want := "201020206 44b8bc8183000000 4d66acc230403039 5351c49070800000 19a75bf4a4c00000"; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
@@ -155,7 +195,11 @@ func FuzzRead(f *testing.F) {
 			return
 		}
 		keys := 0
-		_ = Union(s).Keys(func(Entry) bool { keys++; return true })
+		_ = Union(s, s).Keys(func(e Entry) bool {
+			new(Usage).Set(e.Uses)
+			keys++
+			return true
+		})
 		if keys > len(b) {
 			t.Errorf("%d keys from %d bytes", keys, len(b))
 		}

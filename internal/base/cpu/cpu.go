@@ -7,3 +7,8 @@ import "unsafe"
 func PrefetchAt[T any](p *T) {
 	Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p))) //nolint:gosec // the bytes are not read
 }
+
+// PrefetchString is Prefetch for the bytes of a string.
+func PrefetchString(s string) {
+	Prefetch(unsafe.Slice(unsafe.StringData(s), len(s))) //nolint:gosec // the bytes are not read
+}

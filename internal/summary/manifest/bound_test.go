@@ -25,8 +25,8 @@ func dated(id, text string, lon float64, at record.Time) *record.Record {
 func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 	o := among(1000)
 	records := []*record.Record{
-		dated("stray", "kelp", 20, now-10*year), dated("later stray", "seal", 20, now-2*year),
-		dated("old", "wreck", 10, now-20*year), dated("misdated", "typo", 30, now+50*year),
+		dated("old gull", "gull seal", 10, now-5*year), dated("stray", "kelp", 20, now-10*year), dated("later stray", "seal", 20, now-2*year),
+		dated("gull", "gull", 10, now-2*year-90*day), dated("old", "wreck", 10, now-20*year), dated("misdated", "typo", 30, now+50*year),
 	}
 	for i := range 5000 {
 		records = append(records, dated(fmt.Sprint("r", i), fmt.Sprint("shore kelp w", i), 10, now-day-record.Time(i)*day/2))
@@ -54,9 +54,9 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 		{"a word that the fresh record lacks", wordQuery("kelp"), now - day, now - day},
 		{"that word at home", query.All(home, wordQuery("kelp")), now - day, now - day},
 		{"that word among the strays", query.All(away, wordQuery("kelp")), now - 10*year, now - 8*year},
-		{"an old word", wordQuery("wreck"), now - 20*year, now - 16*year},
+		{"an old word", wordQuery("wreck"), now - 20*year, now - 20*year + 30*day},
 		{"an old word beyond the depth at home", query.All(home, wordQuery("wreck")), now - 20*year, now - 16*year},
-		{"the older of two", textQuery("wreck AND kelp"), now - 20*year, now - 16*year},
+		{"two that last met long before either's last use", textQuery("seal AND gull"), now - 5*year, now - 5*year + 7*day},
 		{"the newer of two", textQuery("wreck OR seal"), now - 2*year, now - 3*year/2},
 		{"one of them negated", textQuery("wreck OR NOT seal"), now + 50*year, now + 51*year},
 	} {
@@ -68,6 +68,10 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 		}
 	}
 	for name, q := range map[string]*query.Query{
+		"two words that never meet":       textQuery("wreck AND seal"),
+		"a word between two of its uses":  query.All(wordQuery("gull"), query.Overlapping(record.Span{Start: now - 4*year, End: now - 3*year})),
+		"a word before its first use":     query.All(wordQuery("shore"), until(now-9*year)),
+		"a phrase in the wrong order":     textQuery(`"seal gull"`),
 		"a word of home among the strays": query.All(away, wordQuery("shore")),
 		"an old word since a later year":  query.All(wordQuery("wreck"), query.Overlapping(record.Span{Start: now - 10*year, End: record.MaxTime})),
 	} {

@@ -5,7 +5,7 @@
 // the records are, their tags, the newest keys, and the names of the tiers that hold the other keys.
 // All of it is derived from the store's summaries (package summary), and from those of the writes since.
 //
-// A tier is a filter that also stores how old each word is, overall and in each place. It is
+// A tier is a filter that also stores when each word is used and beside which others, and how old it is in each place. It is
 // sliced by key into layers. Only keepers hold the layers; other members get proofs from them.
 // Each gossiped version adds a small fresh tier, and now and then a fold replaces those with a folded one.
 // A [Beat] renews the owner's word that a version still covers everything.

@@ -97,7 +97,7 @@ func (p *Publisher) fold(d *draft, from sources, below stack, now record.Time) e
 			d.words.widen(s) // so few that every member can hold them all
 			return nil
 		}
-		if d.tier, err = c.build(p.cfg.Self, keys); err != nil {
+		if d.tier, err = c.build(p.cfg.Self, keys, false); err != nil {
 			return err
 		}
 		d.tier.covers, d.tier.gaps, d.tier.unkeyed = names, s.Gaps&summary.AnyID, s.Unkeyed().List(maxUnkeyed)

@@ -48,6 +48,8 @@ type Judgement struct {
 	places        cells.PlaceList
 	// times has, for each of the first keys, the latest time of any such record with that key.
 	times [timedKeys]record.Time
+	// spans is nil, or has for some of those keys spans that cover each such record with that key.
+	spans *[timedKeys][]record.Span
 }
 
 // Evidence is what is known of a pruner's keys in one version. A key that is in none of the sets says nothing about it.
@@ -162,13 +164,18 @@ func (p *Pruner) checkable(c *cover) KeySet {
 
 // conclude sets the cause and the bound by what is known of the keys.
 func (p *Pruner) conclude(c *cover, j *Judgement) {
-	switch reason := p.need.refute(j.Lacks); {
-	case reason&^(p.instruments|p.keywords) != 0:
+	if reason := p.need.refute(j.Lacks); reason != 0 {
+		if j.Cause = Tags; reason&^(p.instruments|p.keywords) != 0 {
+			j.Cause = Words
+		}
+		return
+	}
+	// A match's sort time is in the spans of all its keys, and so is some time at which it overlaps the search's span.
+	sort := p.need.latest(j, j.latest)
+	if j.spans != nil && !p.span.Overlaps(record.Span{Start: sort, End: sort}) && (sort == never || p.need.latest(j, p.span.End) < p.span.Start) {
 		j.Cause = Words
-	case reason != 0:
-		j.Cause = Tags
-	case p.order == query.Newest:
-		j.bounded, j.bound = true, query.Newest.Rank(c.lull.tighten(min(j.latest, p.need.latest(j))))
+	} else if p.order == query.Newest {
+		j.bounded, j.bound = true, query.Newest.Rank(c.lull.tighten(sort))
 	}
 }
 

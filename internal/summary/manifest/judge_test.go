@@ -2,6 +2,7 @@ package manifest_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -34,7 +35,7 @@ func TestWhatRulesOut(t *testing.T) {
 	check := func(name string, q *query.Query, want manifest.Cause) {
 		t.Helper()
 		p := prunerOf(q)
-		if got, own := p.Judge(m, o), o.JudgeSelf(p); got.Cause != want || own != got || got.RuledOut() != (want != manifest.None) {
+		if got, own := p.Judge(m, o), o.JudgeSelf(p); got.Cause != want || !reflect.DeepEqual(own, got) || got.RuledOut() != (want != manifest.None) {
 			t.Errorf("%s: %+v, by the owner %+v, want %v", name, got, own, want)
 		}
 		if got := ruledOut(t, q, m, o); got != (want != manifest.None) {
@@ -42,14 +43,14 @@ func TestWhatRulesOut(t *testing.T) {
 		}
 	}
 	for _, text := range []string{
-		"erosion", "flooding", "erosion OR kelp", "erosion AND flooding", `"tidewater erosion"`, "NOT erosion", "NOT kelp",
+		"erosion", "flooding", "erosion OR kelp", "erosion AND flooding", `"erosion at tidewater"`, `NOT "tidewater erosion"`, "NOT erosion", "NOT kelp",
 		"kelp OR NOT erosion", "NOT (NOT kelp AND NOT erosion)", "NOT (kelp AND seal)", "xy*", "eros*", "erosion*",
 		"tidewater*", "flood*", "floodin*", strings.Join(absent, " OR "),
 	} {
 		check(text, textQuery(text), manifest.None)
 	}
 	for _, text := range []string{
-		"kelp", "kelp OR seal", "erosion AND kelp", `"erosion kelp"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
+		"kelp", "kelp OR seal", "erosion AND kelp", `"erosion kelp"`, `"tidewater erosion"`, `"erosion tidewater"`, "kelp AND NOT erosion", "NOT (NOT kelp)",
 		"NOT (erosion OR NOT kelp)", "(erosion AND kelp) OR (flooding AND seal)", "kelp*", "erode*", "erosive*", "erosions*",
 		"kelp AND (" + strings.Repeat("erosion OR ", 70) + "seal)",
 	} {

@@ -74,7 +74,8 @@ func (p *Pruner) plan(u *lookUp, c *cover, j *Judgement, key int) {
 		return
 	}
 	u.byPlace = p.lowers(j, j.unkeyed)
-	u.overall = p.lowers(j, j.open) && (p.byAge || p.span.Start > record.MinTime) && (!u.byPlace || j.open < j.unkeyed)
+	u.overall = p.lowers(j, j.open) && (p.byAge || p.span.Start > record.MinTime) && (!u.byPlace || j.open < j.unkeyed) ||
+		j.open == never && (p.together || !u.byPlace && p.span.End < record.MaxTime)
 	if !u.timed() {
 		return
 	}
@@ -96,10 +97,15 @@ func (p *Pruner) plan(u *lookUp, c *cover, j *Judgement, key int) {
 // pageSource returns a page that is known to be in a layer, or reports that it cannot.
 type pageSource func(layer LayerRef, at int) (page []byte, ok bool)
 
+// maxSpans is the most spans of one key that a judgement takes in. An owner may sign any number.
+const maxSpans = 4 * summary.MaxSpans
+
 // learn carries out the look-up of a key to some depth, and adds the result to j. It reports whether it had every page.
 func (p *Pruner) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, pages pageSource) bool {
-	latest := [...]record.Time{summary.Term: never, summary.Placed: never, summary.Prefix: never, summary.ID: never}
+	var room [maxSpans]record.Span
+	var neighbours summary.Neighbours
 	var page []byte
+	spans, placed, found := room[:0], never, false
 	lastTier, lastAt := -1, 0
 	whole := u.each(d, func(tier int, k summary.Key) (ok bool) {
 		t := c.tier(tier)
@@ -109,30 +115,53 @@ func (p *Pruner) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, page
 			}
 			lastTier, lastAt = tier, at
 		}
-		latest[k.Kind()] = max(latest[k.Kind()], t.timeOf(filter.Find(page, c.owner, k)))
+		switch {
+		case d == presence:
+			found = found || filter.Find(page, c.owner, k) != filter.Absent
+		case k.Kind() == summary.Placed:
+			placed = max(placed, t.timeOf(filter.Find(page, c.owner, k)))
+		default:
+			filter.Values(page, c.owner, k, func(value []byte) {
+				var more summary.Neighbours
+				if spans, more = t.readValue(spans, value, tier >= u.folded); len(spans) >= maxSpans {
+					spans = append(spans[:0], record.Span{Start: never, End: latestIn(spans, whenever)})
+				}
+				neighbours |= more
+			})
+		}
 		return true
 	})
 	if !whole {
 		return false
 	}
-	bit, time := KeySet(1)<<key, whenever
+	bit, time, lacks := KeySet(1)<<key, whenever, false
 	if d == presence {
-		if latest[u.key.Kind()] == never && !c.newest.Has(filter.ItemOf(u.key, c.owner)) {
-			time = never
-		} else if j.Has |= bit; u.timed() {
-			return true // its times are still open
+		if lacks = !found && !c.newest.Has(filter.ItemOf(u.key, c.owner)); !lacks {
+			if j.Has |= bit; u.timed() {
+				return true // its times are still open
+			}
 		}
 	}
-	if d == times && u.overall {
-		time = max(latest[summary.Term], j.open)
-	}
 	if d == times && u.byPlace {
-		time = min(time, max(latest[summary.Placed], j.unkeyed))
+		time = max(placed, j.unkeyed)
 	}
-	if j.Open &^= bit; time < p.span.Start {
+	if d == times && u.overall {
+		if j.open != never {
+			spans, neighbours = append(spans, record.Span{Start: never, End: j.open}), summary.AllNeighbours
+		}
+		lacks = p.neighbours[key]&^neighbours != 0 || latestIn(spans, min(time, p.span.End)) < p.span.Start
+	}
+	if j.Open &^= bit; lacks || time < p.span.Start {
 		j.Lacks |= bit
-	} else if key < timedKeys {
-		j.times[key] = time
+		return true
+	}
+	if key < timedKeys {
+		if j.times[key] = time; d == times && u.overall {
+			if j.spans == nil {
+				j.spans = new([timedKeys][]record.Span)
+			}
+			j.spans[key] = append([]record.Span(nil), spans...)
+		}
 	}
 	return true
 }

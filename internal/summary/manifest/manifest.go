@@ -25,8 +25,8 @@ type cover struct {
 	// Every key is in a folded tier, or else in newest.
 	folded tiers
 	newest filter.List
-	// Every word of a record has a time no earlier than the record's in some tier, unless open
-	// covers the record. So has that word in each of the record's places, unless unkeyed does.
+	// Unless open covers a record, each of its words has the record's span and its neighbours there in some tier.
+	// In each of the record's places the word has a time no earlier than the record's, unless unkeyed covers that too.
 	fresh         tiers
 	open, unkeyed cells.List
 	tags          filter.List

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/summary"
 )
 
 // maxKeys is the most keys of one pruner. Conditions beyond them may hold.
@@ -77,31 +78,53 @@ func (n *need) refute(absent KeySet) KeySet {
 	return enough
 }
 
-// latest returns the latest time of any record that meets n, by what is known of its keys.
-func (n *need) latest(j *Judgement) record.Time {
-	time := whenever
+// maxRetries bounds the work of latest, whatever the query and the spans.
+const maxRetries = 2 * summary.MaxSpans
+
+// latest returns the latest time, up to by, that a record which meets n can cover, by what is known of its keys.
+func (n *need) latest(j *Judgement, by record.Time) record.Time {
+	retries := 0
+	if j.spans != nil {
+		retries = maxRetries
+	}
+	return n.latestWithin(j, by, &retries)
+}
+
+func (n *need) latestWithin(j *Judgement, by record.Time, retries *int) record.Time {
 	if n.any && !n.trivial() {
-		time = never
+		latest := never
+		for key := range n.keys.All() {
+			latest = max(latest, j.latestWith(key, by))
+		}
+		for i := range n.kids {
+			latest = max(latest, n.kids[i].latestWithin(j, by, retries))
+		}
+		return latest
 	}
-	combine := func(t record.Time) {
-		if n.any {
-			time = max(time, t)
-		} else {
-			time = min(time, t)
+	// Each part in turn moves the time back to one that suits it, until the time suits all. Each of those times is a bound.
+	for ; ; *retries-- {
+		before := by
+		for key := range n.keys.All() {
+			by = j.latestWith(key, by)
+		}
+		for i := range n.kids {
+			by = n.kids[i].latestWithin(j, by, retries)
+		}
+		if by == before || by == never || *retries <= 0 {
+			return by
 		}
 	}
-	for key := range n.keys.All() {
-		switch {
-		case j.Lacks&(1<<key) != 0:
-			combine(never)
-		case key < timedKeys:
-			combine(j.times[key])
-		default:
-			combine(whenever)
-		}
+}
+
+// latestWith is latest for one key.
+func (j *Judgement) latestWith(key int, by record.Time) record.Time {
+	switch {
+	case j.Lacks&(1<<key) != 0:
+		return never
+	case key >= timedKeys:
+		return by
+	case j.spans == nil || j.spans[key] == nil:
+		return min(by, j.times[key])
 	}
-	for i := range n.kids {
-		combine(n.kids[i].latest(j))
-	}
-	return time
+	return latestIn(j.spans[key], min(by, j.times[key]))
 }

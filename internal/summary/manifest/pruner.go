@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"math/bits"
 	"slices"
 
 	"tidewater/internal/model/query"
@@ -21,6 +22,8 @@ type Pruner struct {
 	goal     cells.Goal // of the first search
 
 	keys       []summary.Key
+	neighbours []summary.Neighbours // that each key must have. A word of a phrase is another key than the word alone
+	together   bool                 // a match needs two timed keys at once, so it helps to know whether their spans meet
 	lengths    []int
 	need       need
 	properties *propertyNeed
@@ -47,6 +50,7 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	others := slices.DeleteFunc(slices.Clone(q.Rest), isList)
 	lists := slices.DeleteFunc(q.Rest, func(c *query.Query) bool { return !isList(c) })
 	p.need = p.needOf(&query.Query{Kids: append(lists, others...)}, false)
+	p.together = bits.OnesCount64(uint64(p.timed)) > 1 && (!p.need.any || len(p.need.kids) > 0)
 
 	switch p.order {
 	case query.Newest:
@@ -64,18 +68,22 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 func (p *Pruner) Lengths() []int { return p.lengths }
 
 // Timed reports whether proofs about a key can tell when and where an archive has it, and that would help.
-func (p *Pruner) Timed(key int) bool { return p.timed&(1<<key) != 0 && (p.placed || p.byAge) }
+func (p *Pruner) Timed(key int) bool {
+	return p.timed&(1<<key) != 0 && (p.placed || p.byAge || p.together || p.span != record.AllTime)
+}
 
 // addKey returns no key if the pruner is full.
-func (p *Pruner) addKey(k summary.Key, text string) KeySet {
-	if i := slices.Index(p.keys, k); i >= 0 {
-		return 1 << i
+func (p *Pruner) addKey(k summary.Key, text string, beside summary.Neighbours) KeySet {
+	for i := range p.keys {
+		if p.keys[i] == k && p.neighbours[i] == beside {
+			return 1 << i
+		}
 	}
 	if len(p.keys) == maxKeys {
 		return 0
 	}
 	key := KeySet(1) << len(p.keys)
-	p.keys, p.lengths = append(p.keys, k), append(p.lengths, len(text))
+	p.keys, p.neighbours, p.lengths = append(p.keys, k), append(p.neighbours, beside), append(p.lengths, len(text))
 	switch list := summary.ListOf(text); {
 	case k.Kind() == summary.ID:
 		p.ids |= key
@@ -95,7 +103,7 @@ func (p *Pruner) addList(list []string, key func(string) summary.Key) need {
 	n := need{any: true}
 	if len(p.keys)+len(list) <= maxKeys {
 		for _, item := range list {
-			n.keys |= p.addKey(key(item), item)
+			n.keys |= p.addKey(key(item), item, 0)
 		}
 	}
 	return n
@@ -119,10 +127,17 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 	case q.Op == query.IDs:
 		return p.addList(q.Words, summary.IDKey)
 	case q.Op == query.Prefix && len(q.Words[0]) >= summary.MinPrefix:
-		n.keys = p.addKey(summary.PrefixKey(q.Words[0]), q.Words[0])
+		n.keys = p.addKey(summary.PrefixKey(q.Words[0]), q.Words[0], 0)
 	case q.Op == query.Word || q.Op == query.Phrase:
-		for _, word := range q.Words {
-			n.keys |= p.addKey(summary.TermKey(word), word)
+		for i, word := range q.Words {
+			var beside summary.Neighbours
+			if i > 0 {
+				beside = summary.Before(summary.TermKey(q.Words[i-1]))
+			}
+			if i+1 < len(q.Words) {
+				beside |= summary.After(summary.TermKey(q.Words[i+1]))
+			}
+			n.keys |= p.addKey(summary.TermKey(word), word, beside)
 		}
 	}
 	return n

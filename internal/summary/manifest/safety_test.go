@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -101,6 +102,7 @@ func (h *history) step() {
 	case n < 46:
 		h.writeLuckyWord()
 		h.writeOnlyProperties()
+		h.writeOldWords()
 	case n < 48:
 		h.deleteMany()
 	case n < 53:
@@ -195,6 +197,22 @@ func (h *history) writeLuckyWord() {
 			return
 		}
 	}
+}
+
+// writeOldWords writes a record again with its words at another time or in another order, so that it has no new key.
+func (h *history) writeOldWords() {
+	live := h.store.Records()
+	if len(live) == 0 {
+		return
+	}
+	r := *pick(h.d, live...)
+	if text := slices.Collect(r.Words()); h.d.IntN(2) == 0 {
+		slices.Reverse(text)
+		r.Text = strings.Join(text, " ")
+	} else {
+		r.Span.Start = min(r.Span.Start, h.d.time())
+	}
+	h.begin([]*record.Record{&r})()
 }
 
 // writeOnlyProperties writes a record again, so that nothing but the census can widen.

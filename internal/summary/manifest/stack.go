@@ -17,7 +17,7 @@ type ownTier struct {
 	keys   int
 
 	// A fresh tier keeps its keys, for the tier that will take it in.
-	entries []summary.Entry
+	entries summary.Run
 
 	// A folded tier and those below it cover the stored summaries that it names, but for these gaps and unkeyed cells.
 	covers  []summary.Name
@@ -33,18 +33,27 @@ type keySource func(yield func(summary.Entry) bool) error
 // census is what must be known of a tier's keys before it is built.
 type census struct {
 	keys, placed int
+	uses         int         // bytes
 	epoch        record.Time // the latest time that is not in the future
 	tiles        uint64
 }
 
+// usesPerKey is how many bytes of a term's uses count as one more key when a tier is divided into pages.
+const usesPerKey = 16
+
 func count(keys keySource, now record.Time) (c census, err error) {
 	c.epoch = record.MinTime
 	err = keys(func(e summary.Entry) bool {
-		if c.keys++; e.Key.Kind().Timed() && e.Time <= now+clockSlack {
-			c.epoch = max(c.epoch, e.Time)
+		c.keys, c.uses = c.keys+1, c.uses+len(e.Uses)
+		time, past := e.Time, false
+		switch e.Key.Kind() {
+		case summary.Term:
+			time, past = e.Uses.Latest(now + clockSlack)
+		case summary.Placed:
+			c.placed, c.tiles, past = c.placed+1, c.tiles|tileBit(e.Key.Place()), time <= now+clockSlack
 		}
-		if e.Key.Kind() == summary.Placed {
-			c.placed, c.tiles = c.placed+1, c.tiles|tileBit(e.Key.Place())
+		if past {
+			c.epoch = max(c.epoch, time)
 		}
 		return true
 	})
@@ -52,10 +61,20 @@ func count(keys keySource, now record.Time) (c census, err error) {
 }
 
 // build makes a tier on the heap.
-func (c census) build(owner wire.NodeID, keys keySource) (*ownTier, error) {
-	b := filter.NewBuilder(owner, filter.PagesFor(c.keys))
+func (c census) build(owner wire.NodeID, keys keySource, fresh bool) (*ownTier, error) {
+	b := filter.NewBuilder(owner, filter.PagesFor(c.keys+c.uses/usesPerKey))
+	var usage summary.Usage
+	var value []byte
 	err := keys(func(e summary.Entry) bool {
-		b.Add(e.Key, gradeOf(e, c.epoch))
+		grade := filter.Top
+		switch e.Key.Kind() {
+		case summary.Term:
+			usage.Set(e.Uses)
+			value = appendValue(value[:0], &usage, c.epoch, fresh)
+		case summary.Placed:
+			grade = gradeOf(e.Time, c.epoch)
+		}
+		b.Add(e.Key, grade, value)
 		return true
 	})
 	layers := b.Finish()
@@ -103,56 +122,4 @@ func (s stack) names() tiers {
 		names = append(names, t.tier[:]...)
 	}
 	return names
-}
-
-// finder looks keys up in a stack, exactly as a planner would. It is quickest for keys in order.
-type finder struct {
-	owner wire.NodeID
-	stack stack
-	last  [maxFolded]struct {
-		layer *Layer
-		at    int
-		page  []byte
-	}
-}
-
-// find returns a time that every copy of the stack is sure to give for k, or never. It stops at one that is enough.
-func (f *finder) find(k summary.Key, enough record.Time) record.Time {
-	time := never
-	for i := len(f.stack) - 1; i >= 0 && time < enough; i-- {
-		t, last := f.stack[i], &f.last[i]
-		if k.Kind() == summary.Placed && !t.reaches(k.Place()) {
-			continue
-		}
-		if layer, at := t.layers[k.Slice()], filter.PageOf(k, t.pages()); layer != last.layer || at != last.at {
-			var sound bool
-			if last.page, sound = layer.AppendPage(last.page[:0], at); !sound {
-				last.layer = nil
-				continue
-			}
-			last.layer, last.at = layer, at
-		}
-		time = max(time, t.timeOf(filter.Find(last.page, f.owner, k)))
-	}
-	return time
-}
-
-// missing returns those of a summary's keys that the stack does not cover. It looks each up only at the first call.
-func (f *finder) missing(s *summary.Summary, gaps summary.Gaps) keySource {
-	var covered []uint64 // a bit for each key
-	known := 0
-	return func(yield func(summary.Entry) bool) error {
-		i := -1
-		return s.Keys(func(e summary.Entry) bool {
-			if i++; i == known {
-				if known++; i%64 == 0 {
-					covered = append(covered, 0)
-				}
-				if e.Key.Kind() == summary.ID && gaps&summary.AnyID != 0 || f.find(e.Key, e.Time) >= e.Time {
-					covered[i/64] |= 1 << (i % 64)
-				}
-			}
-			return covered[i/64]>>(i%64)&1 != 0 || yield(e)
-		})
-	}
 }

@@ -28,7 +28,7 @@ const never, whenever record.Time = math.MinInt64, math.MaxInt64
 //
 //	pages of a layer u32 | epoch i64 | tiles u64 | for each slice: root (16) | bytes u32
 //
-// A key's grade gives its time as an age before the epoch. Tiles has a bit for every tile in which it keys a word.
+// Grades and values give times as ages before the epoch. Tiles has a bit for every tile in which it keys a word.
 type tier [tierSize]byte
 
 func newTier(layers [summary.Slices]*Layer, epoch record.Time, tiles uint64) *tier {
@@ -70,12 +70,9 @@ var ages = func() (ages [filter.Top]record.Time) {
 	return ages
 }()
 
-// gradeOf returns the lowest grade whose time is no earlier than a key's.
-func gradeOf(e summary.Entry, epoch record.Time) filter.Grade {
-	if !e.Key.Kind().Timed() {
-		return filter.Top
-	}
-	return filter.Grade(sort.Search(len(ages), func(grade int) bool { return epoch-ages[grade] >= e.Time }))
+// gradeOf returns the lowest grade whose time is no earlier than a Placed key's.
+func gradeOf(time, epoch record.Time) filter.Grade {
+	return filter.Grade(sort.Search(len(ages), func(grade int) bool { return epoch-ages[grade] >= time }))
 }
 
 // timeOf returns the latest time that a key of some grade can have.

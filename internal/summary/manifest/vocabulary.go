@@ -16,10 +16,12 @@ const (
 	// maxNewest leaves room for the writes that come during a fold. Past it the
 	// keys are given up until the next fold, which is what makes a bulk load cheap.
 	maxNewest = 4 * foldAt
-	// maxFreshKeys bounds the keys of the fresh tiers, which take 16 bytes of their owner's heap each.
+	// maxFreshKeys bounds the keys of the fresh tiers, which take about 20 bytes of their owner's heap each.
 	maxFreshKeys = 1 << 16
-	// maxFreshBytes is more than a layer of that many keys takes, even if they all fall in one slice.
+	// maxFreshBytes is the largest layer of a fresh tier that is kept, and many times a sixteenth of that many keys.
 	maxFreshBytes = 4 * maxFreshKeys
+
+	knownKeys = 1 << 12
 
 	// The most cells of records that are not keyed by place, and of those that are in no tier yet.
 	maxUnkeyed = 384
@@ -35,7 +37,10 @@ type vocabulary struct {
 	owner  wire.NodeID
 	gaps   summary.Gaps // AnyWord and AnyID
 	folded finder
-	names  tiers // of the folded tiers
+	names  tiers       // of the folded tiers
+	epoch  record.Time // the latest of theirs
+	// known has some of the keys that folded or newest passes, each at its low bits of position. Most of a write's keys are common ones.
+	known [knownKeys]summary.Key
 
 	newest filter.List
 	// listed has a bit for the first 16 bits of each of newest, which spares a new key the scan.
@@ -45,18 +50,19 @@ type vocabulary struct {
 	freshNames tiers
 	// pending is the keys for the next fresh tier, and open covers their records. Once they
 	// have been too many, spilled is set: no more are kept, and open grows until the next fold.
-	pending []summary.Entry
-	open    cells.List
-	spilled bool
+	pending     []summary.Run
+	pendingKeys int // with repeats
+	open        cells.List
+	spilled     bool
 
 	unkeyed cells.List // covers the records whose words no tier keys by place
 }
 
 func newVocabulary(owner wire.NodeID, folded stack) *vocabulary {
-	v := &vocabulary{owner: owner, folded: finder{owner: owner, stack: folded}, names: folded.names()}
+	v := &vocabulary{owner: owner, folded: finder{owner: owner, stack: folded}, names: folded.names(), epoch: never}
 	var unkeyed cells.Set
 	for _, t := range folded {
-		v.gaps |= t.gaps
+		v.gaps, v.epoch = v.gaps|t.gaps, max(v.epoch, t.epoch())
 		unkeyed.AddList(t.unkeyed)
 	}
 	unkeyed.Settle()
@@ -79,18 +85,16 @@ func (v *vocabulary) widen(s *summary.Summary) (changed bool) {
 	}
 	gaps, listed, timed := v.gaps, len(v.newest), false
 	v.gaps |= s.Gaps & (summary.AnyWord | summary.AnyID)
+	var held summary.Run
 	err := s.Keys(func(e summary.Entry) bool {
 		kind := e.Key.Kind()
-		if kind == summary.ID && v.gaps&summary.AnyID != 0 || kind == summary.Placed && v.spilled && timed {
-			return true
+		if kind != summary.Placed && (kind != summary.ID || v.gaps&summary.AnyID == 0) {
+			v.admit(e.Key)
 		}
-		have := v.folded.find(e.Key, e.Time)
-		if have == never && kind != summary.Placed {
-			v.list(filter.ItemOf(e.Key, v.owner))
-		}
-		if have < e.Time && kind.Timed() {
-			timed = true
-			v.hold(e)
+		if kind.Timed() && (!v.spilled || !timed) && (v.newer(e) || !v.folded.covers(e)) {
+			if timed = true; !v.spilled && held.Add(e) && held.Len() > maxFreshKeys {
+				v.spill()
+			}
 		}
 		return !v.lost()
 	})
@@ -100,10 +104,31 @@ func (v *vocabulary) widen(s *summary.Summary) (changed bool) {
 	}
 	open, unkeyed := v.open, v.unkeyed
 	if timed {
+		v.hold(held)
 		v.open = v.open.Widen(&s.Cells, maxOpen)
 	}
 	v.unkeyed = v.unkeyed.Widen(s.Unkeyed(), maxUnkeyed)
 	return v.gaps != gaps || len(v.newest) != listed || !slices.Equal(open, v.open) || !slices.Equal(unkeyed, v.unkeyed)
+}
+
+// newer reports whether an entry has a time after the epoch of every folded tier, as those of most writes do.
+// Such an entry is seldom covered, so it is not looked up.
+func (v *vocabulary) newer(e summary.Entry) bool {
+	if e.Key.Kind() == summary.Term {
+		e.Time, _ = e.Uses.Latest(whenever)
+	}
+	return e.Time > v.epoch
+}
+
+// admit makes sure that the folded tiers or newest pass a key.
+func (v *vocabulary) admit(k summary.Key) {
+	known := &v.known[k>>(64-summary.PositionBits)%knownKeys]
+	if *known == k && k != 0 {
+		return
+	}
+	if *known = k; !v.folded.has(k) {
+		v.list(filter.ItemOf(k, v.owner))
+	}
 }
 
 func (v *vocabulary) list(item filter.Item) {
@@ -117,19 +142,25 @@ func (v *vocabulary) list(item filter.Item) {
 	}
 }
 
-func (v *vocabulary) hold(e summary.Entry) {
+func (v *vocabulary) hold(keys summary.Run) {
 	if v.spilled {
 		return
 	}
-	if v.pending = append(v.pending, e); len(v.pending) > 2*maxFreshKeys {
+	if v.pending, v.pendingKeys = append(v.pending, keys), v.pendingKeys+keys.Len(); v.pendingKeys > 2*maxFreshKeys {
 		v.settle()
 	}
 }
 
+func (v *vocabulary) spill() { v.pending, v.pendingKeys, v.spilled = nil, 0, true }
+
 // settle leaves each pending key once, or none if they are too many.
 func (v *vocabulary) settle() {
-	if v.pending = summary.Settle(v.pending); v.fresh.keys()+len(v.pending) > maxFreshKeys {
-		v.pending, v.spilled = nil, true
+	if len(v.pending) == 0 {
+		return
+	}
+	all := summary.Join(v.pending...)
+	if v.pending, v.pendingKeys = []summary.Run{all}, all.Len(); v.fresh.keys()+all.Len() > maxFreshKeys {
+		v.spill()
 	}
 }
 
@@ -138,21 +169,15 @@ func (v *vocabulary) grade(now record.Time) bool {
 	if v.settle(); len(v.pending) == 0 {
 		return false
 	}
-	kept, entries := v.fresh.survivors(len(v.pending), maxFresh), v.pending
-	if len(kept) < len(v.fresh) {
-		for _, t := range v.fresh[len(kept):] {
-			entries = append(entries, t.entries...)
-		}
-		entries = summary.Settle(entries)
+	kept := v.fresh.survivors(v.pendingKeys, maxFresh)
+	for _, t := range v.fresh[len(kept):] {
+		v.pending = append(v.pending, t.entries)
 	}
-	keys := func(yield func(summary.Entry) bool) error {
-		slices.Values(entries)(yield)
-		return nil
-	}
-	c, _ := count(keys, now)
-	t, _ := c.build(v.owner, keys)
-	t.entries = slices.Clone(entries)
-	v.fresh, v.pending, v.open = kept.with(t), nil, nil
+	entries := summary.Join(v.pending...)
+	c, _ := count(entries.Keys, now)
+	t, _ := c.build(v.owner, entries.Keys, true)
+	t.entries = entries
+	v.fresh, v.pending, v.pendingKeys, v.open = kept.with(t), nil, 0, nil
 	v.freshNames = v.fresh.names()
 	return true
 }

@@ -234,8 +234,11 @@ func (d dice) record(id string, words int) *record.Record {
 	for i := range text {
 		text[i] = d.word()
 	}
+	for i := 1; i < words; i++ {
+		text[i] = pick(d, " ", " ", " ", " ", " ", " ", " ", " ", " ", "\n", string(tokens.Also), string(tokens.Then)) + text[i]
+	}
 	tags := []string{record.InstrumentTerm(d.tag()), record.KeywordTerm(d.tag())}
-	r := &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, " "), Tags: tags[:d.IntN(3)]}
+	r := &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, ""), Tags: tags[:d.IntN(3)]}
 	r.Sort = pick(d, r.Span.Start, r.Span.Start, r.Span.Start, r.Span.End, d.time())
 	if d.IntN(2) == 0 { // a crowded place, whose older records are not keyed
 		r.Shape = geo.Point(21.25+pick(d, 0, 0.1, 0.25), 21.25)
@@ -310,7 +313,7 @@ func (d dice) text(words []string, depth int) *query.Query {
 	case 0:
 		return &query.Query{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
 	case 1:
-		return &query.Query{Op: query.Phrase, Words: []string{words[i], words[(i+1)%len(words)]}}
+		return &query.Query{Op: query.Phrase, Words: []string{words[i], words[(i+pick(d, 1, 1, 2))%len(words)], words[(i+2)%len(words)]}[:pick(d, 2, 2, 3)]}
 	}
 	return &query.Query{Op: query.Word, Words: words[i : i+1]}
 }
@@ -323,7 +326,8 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 	}
 	if d.IntN(2) == 0 {
 		q.Span = pick(d, record.Span{Start: r.Span.End, End: record.MaxTime},
-			record.Span{Start: record.MinTime, End: r.Span.Start}, record.Span{Start: r.Span.End, End: r.Span.End})
+			record.Span{Start: record.MinTime, End: r.Span.Start}, record.Span{Start: r.Span.End, End: r.Span.End},
+			record.Span{Start: r.Span.Start, End: r.Span.Start})
 	}
 	if b := r.Shape.Bounds(); !b.Empty() && d.IntN(2) == 0 {
 		switch d.IntN(6) {

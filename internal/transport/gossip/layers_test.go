@@ -307,7 +307,7 @@ func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 	owner, a := n.nodes[0], n.nodes[2]
 	for i := range 100 {
 		b, key := filter.NewBuilder(owner.id, 1), summary.TermKey(fmt.Sprint(i))
-		b.Add(key, 0)
+		b.Add(key, 0, nil)
 		l := b.Finish()[key.Slice()]
 		ref := l.Ref()
 		layer := l.AppendChunk(append([]byte{byte(owner.id), 1}, ref.Root[:]...), 0, ref.Size())

@@ -30,16 +30,24 @@ func keysOf(stem string, kind summary.Kind, n int) (keys []summary.Key) {
 }
 
 func gradeFor(k summary.Key) Grade {
-	if !k.Kind().Timed() {
+	if k.Kind() != summary.Placed {
 		return Top
 	}
 	return Grade(k.Mix(0) % uint64(Top+1))
 }
 
+// valueFor is mostly empty, so that the size of a layer is that of its keys.
+func valueFor(k summary.Key) []byte {
+	if k.Mix(1)%64 != 0 {
+		return nil
+	}
+	return bytes.Repeat([]byte{byte(k.Mix(2))}, int(k.Mix(3)%(MaxValue+1)))
+}
+
 func build(t testing.TB, keys []summary.Key, pages int) *Layer {
 	b := NewBuilder(owner, uint32(pages))
 	for _, k := range keys {
-		b.Add(k, gradeFor(k))
+		b.Add(k, gradeFor(k), valueFor(k))
 	}
 	built := b.Finish()[0]
 	l, ok := Open(built.ref, built.data, nil)
@@ -65,6 +73,12 @@ func TestNoKeyIsLostAndFewAbsentOnesPass(t *testing.T) {
 		if got, _ := l.find(k); got < gradeFor(k) {
 			t.Fatalf("key %#x has grade %d, not %d", k, got, gradeFor(k))
 		}
+		if found := false; k.Kind() == summary.Term {
+			Values(l.page(PageOf(k, l.ref.Pages)), owner, k, func(value []byte) { found = found || bytes.Equal(value, valueFor(k)) })
+			if !found {
+				t.Fatalf("key %#x lacks its value", k)
+			}
+		}
 	}
 	for kind := range summary.Kinds {
 		absent, passed := keysOf("y", kind, 60_000), 0
@@ -77,7 +91,7 @@ func TestNoKeyIsLostAndFewAbsentOnesPass(t *testing.T) {
 			t.Errorf("%d of %d absent keys of kind %d pass", passed, len(absent), kind)
 		}
 	}
-	if bits := 8 * l.ref.Size() / len(keys); bits > 17 {
+	if bits := 8 * l.ref.Size() / len(keys); bits > 18 {
 		t.Errorf("%d bits a key", bits)
 	}
 }
@@ -162,6 +176,7 @@ func FuzzLayer(f *testing.F) {
 			if got := Find(data, owner, k); got < Absent || got > Top {
 				t.Errorf("grade %d", got)
 			}
+			Values(data, owner, k, func([]byte) {})
 		}
 		if _, ok := Open(Ref{l.ref.Root, 2, uint32(len(data))}, data, nil); ok && !bytes.Equal(data, l.data) {
 			t.Errorf("%x passes for the layer", data)

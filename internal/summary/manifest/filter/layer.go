@@ -1,5 +1,5 @@
 // Package filter holds sets of hashed keys that may say "maybe" of an absent key but never "no" of a
-// present one: layers, which store a grade with each key and whose pages can be proved against a
+// present one: layers, which store a little with each key and whose pages can be proved against a
 // Merkle root, and short append-only lists.
 package filter
 
@@ -182,12 +182,12 @@ func NewBuilder(owner wire.NodeID, pages uint32) *Builder {
 	return &Builder{owner: owner, pages: pages, data: make([]byte, pages*offsetSize)}
 }
 
-// Add adds a key. Keys must come in order.
-func (b *Builder) Add(k summary.Key, grade Grade) {
+// Add adds a key, with its grade if it is Placed, and with a value of up to MaxValue bytes if it is a Term. Keys must come in order.
+func (b *Builder) Add(k summary.Key, grade Grade, value []byte) {
 	for slice, page := k.Slice(), PageOf(k, b.pages); len(b.layers) < slice || b.at < page; {
 		b.endPage()
 	}
-	b.page.keys[k.Kind()] = append(b.page.keys[k.Kind()], gradedKey{k, grade})
+	b.page.add(k, grade, value)
 }
 
 func (b *Builder) endPage() {

@@ -3,21 +3,22 @@ package filter
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 
 	"tidewater/internal/summary"
 	"tidewater/internal/transport/wire"
 )
 
-// Grade is what a filter stores with a key. Its holder decides what that means.
+// Grade is what a filter stores with a Placed key. A Term has a value instead: a few bytes. Its holder decides what each means.
 type Grade int8
 
 const (
 	gradeBits = 6
 	// Absent is below the grade of every key.
 	Absent Grade = -1
-	// Top is the highest grade, and that of every key whose kind has no time.
+	// Top is the highest grade, and that of every key that is not Placed.
 	Top Grade = 1<<gradeBits - 1
+	// MaxValue is the most bytes of a value.
+	MaxValue = 1<<gradeBits - 1
 )
 
 // precision is the bits of a key's fingerprint, so one absent key in 2^precision passes. A word is looked up
@@ -29,7 +30,8 @@ var precision = [summary.Kinds]int{summary.Term: 12, summary.Placed: 8, summary.
 //
 //	the count of each kind, as varints | for each kind, as bits from the lowest:
 //	    for each bucket, a 1 for each of its keys and then a 0
-//	    for each key, in that order: fingerprint | grade, if its kind has times
+//	    for each key, in that order: fingerprint | grade, if Placed | length of its value, if a Term
+//	from the next byte: the value of each Term, in the same order
 func entryBits(kind summary.Kind) int {
 	if kind.Timed() {
 		return precision[kind] + gradeBits
@@ -44,8 +46,18 @@ func locate(k summary.Key, owner wire.NodeID, buckets int) (bucket int, fingerpr
 	return int(hash >> 32 * uint64(buckets) >> 32), uint32(hash>>16) & (1<<precision[k.Kind()] - 1)
 }
 
-// Find returns the highest grade that a page of an owner's filter may have for k. Bytes that are no page give Top.
-func Find(page []byte, owner wire.NodeID, k summary.Key) Grade {
+// bucket is the keys of a page among which some key must be.
+type bucket struct {
+	bits        bitString
+	entries     int // the bit at which its kind's entries start
+	from, to    int // its own among those
+	size, width int // the bits of an entry, and of the fingerprint in that
+	fingerprint uint32
+	values      []byte
+}
+
+// find sets b to the bucket of a key, and reports false for bytes that are no page.
+func (b *bucket) find(page []byte, owner wire.NodeID, k summary.Key) bool {
 	r := wire.NewReader(page)
 	var start, keys, total int
 	for kind := range summary.Kinds {
@@ -55,27 +67,69 @@ func Find(page []byte, owner wire.NodeID, k summary.Key) Grade {
 		}
 		total += n * (2 + entryBits(kind))
 	}
-	list := bitString(r.Take((total + 7) / 8))
-	if r.Done() != nil {
+	if r.Err() != nil || (total+7)/8 > r.Len() {
+		return false
+	}
+	b.bits = page[len(page)-r.Len():]
+	b.entries, b.size, b.width, b.values = start+2*keys, entryBits(k.Kind()), precision[k.Kind()], b.bits[(total+7)/8:]
+	var number int
+	number, b.fingerprint = locate(k, owner, keys)
+	at := start
+	for zeros := number; zeros > 0 && at < b.entries; {
+		step := min(zeros, 32, b.entries-at) // no more zeros than bits can lie in it
+		zeros, at = zeros-step+bits.OnesCount32(b.bits.get(at, step)), at+step
+	}
+	b.from = at - start - number
+	for b.to = b.from; at < b.entries && b.to < keys && b.bits.get(at, 1) == 1; at++ {
+		b.to++
+	}
+	return b.from <= keys
+}
+
+// entry reports whether the ith key of the bucket's kind has its fingerprint, and returns that key's grade or length.
+func (b *bucket) entry(i int) (same bool, rest uint32) {
+	entry := b.bits.get(b.entries+i*b.size, b.size)
+	return entry&(1<<b.width-1) == b.fingerprint, entry >> b.width
+}
+
+// Find returns the highest grade that a page of an owner's filter may have for k. Bytes that are no page give Top.
+func Find(page []byte, owner wire.NodeID, k summary.Key) Grade {
+	var b bucket
+	if !b.find(page, owner, k) {
 		return Top
 	}
-	bucket, fingerprint := locate(k, owner, keys)
-	at, end := start, start+2*keys
-	for zeros := bucket; zeros > 0 && at < end; {
-		step := min(zeros, 32, end-at) // no more zeros than bits can lie in it
-		zeros, at = zeros-step+bits.OnesCount32(list.get(at, step)), at+step
-	}
-	found, size, width := Absent, entryBits(k.Kind()), precision[k.Kind()]
-	for i := at - start - bucket; at < end && 0 <= i && i < keys && list.get(at, 1) == 1; at, i = at+1, i+1 {
-		switch entry := list.get(end+i*size, size); {
-		case entry&(1<<width-1) != fingerprint:
-		case size == width:
+	found := Absent
+	for i := b.from; i < b.to; i++ {
+		switch same, grade := b.entry(i); {
+		case !same:
+		case k.Kind() != summary.Placed:
 			return Top
 		default:
-			found = max(found, Grade(entry>>width))
+			found = max(found, Grade(grade))
 		}
 	}
 	return found
+}
+
+// Values calls visit with each value that a page may have for a Term. Bytes that are no page give nil.
+func Values(page []byte, owner wire.NodeID, k summary.Key, visit func(value []byte)) {
+	var b bucket
+	if !b.find(page, owner, k) {
+		visit(nil)
+		return
+	}
+	for i, end := 0, 0; i < b.to && b.from < b.to; i++ {
+		switch same, size := b.entry(i); {
+		case !same || i < b.from:
+			end += int(size)
+		case end+int(size) > len(b.values):
+			visit(nil)
+			return
+		default:
+			visit(b.values[end:][:size])
+			end += int(size)
+		}
+	}
 }
 
 type bitString []byte
@@ -92,13 +146,47 @@ func (s bitString) get(at, n int) uint32 {
 
 // pageWriter gathers the keys of one page.
 type pageWriter struct {
-	keys    [summary.Kinds][]gradedKey
-	entries []uint64 // each bucket, above its entry
+	keys   [summary.Kinds][]pageKey
+	values []byte
+	ends   []int32   // of each bucket in sorted
+	sorted []pageKey // the keys of one kind, by bucket
+	tail   []byte    // the values in that order
 }
 
-type gradedKey struct {
-	key   summary.Key
-	grade Grade
+type pageKey struct {
+	key    summary.Key
+	rest   uint32 // its grade, or the length of its value; once it is sorted, its whole entry
+	value  int32  // where that starts in values
+	bucket int32
+}
+
+func (w *pageWriter) add(k summary.Key, grade Grade, value []byte) {
+	key := pageKey{key: k, value: int32(len(w.values))}
+	switch k.Kind() {
+	case summary.Term:
+		key.rest, w.values = uint32(len(value)), append(w.values, value...)
+	case summary.Placed:
+		key.rest = uint32(grade)
+	}
+	w.keys[k.Kind()] = append(w.keys[k.Kind()], key)
+}
+
+// sort deals the keys of one kind into their buckets.
+func (w *pageWriter) sort(keys []pageKey, owner wire.NodeID) {
+	w.ends, w.sorted = append(w.ends[:0], make([]int32, len(keys)+1)...), append(w.sorted[:0], keys...)
+	for i := range keys {
+		k := &keys[i]
+		number, fingerprint := locate(k.key, owner, len(keys))
+		k.bucket, k.rest = int32(number), k.rest<<precision[k.key.Kind()]|fingerprint
+		w.ends[number+1]++
+	}
+	for i := range keys {
+		w.ends[i+1] += w.ends[i]
+	}
+	for _, k := range keys {
+		w.sorted[w.ends[k.bucket]] = k
+		w.ends[k.bucket]++
+	}
 }
 
 // flush appends the page, and starts the next.
@@ -109,30 +197,29 @@ func (w *pageWriter) flush(dst []byte, owner wire.NodeID) []byte {
 	var held uint64
 	var count int
 	put := func(value uint32, n int) {
-		for held, count = held|uint64(value)<<count, count+n; count >= 8; held, count = held>>8, count-8 {
-			dst = append(dst, byte(held))
+		if held, count = held|uint64(value)<<count, count+n; count >= 32 {
+			dst, held, count = binary.LittleEndian.AppendUint32(dst, uint32(held)), held>>32, count-32
 		}
 	}
-	for kind, keys := range w.keys {
-		size := entryBits(summary.Kind(kind))
-		w.entries = w.entries[:0]
-		for _, k := range keys {
-			bucket, fingerprint := locate(k.key, owner, len(keys))
-			entry := (uint64(k.grade)<<precision[kind] | uint64(fingerprint)) & (1<<size - 1)
-			w.entries = append(w.entries, uint64(bucket)<<32|entry)
-		}
-		slices.Sort(w.entries)
-		for bucket, rest := uint64(0), w.entries; bucket < uint64(len(keys)); bucket++ {
-			for ; len(rest) > 0 && rest[0]>>32 == bucket; rest = rest[1:] {
+	for kind := range summary.Kinds {
+		w.sort(w.keys[kind], owner)
+		var start int32
+		for _, end := range w.ends[:len(w.sorted)] {
+			for ; start < end; start++ {
 				put(1, 1)
 			}
 			put(0, 1)
 		}
-		for _, entry := range w.entries {
-			put(uint32(entry), size)
+		for _, k := range w.sorted {
+			if put(k.rest, entryBits(kind)); kind == summary.Term {
+				w.tail = append(w.tail, w.values[k.value:][:k.rest>>precision[kind]]...)
+			}
 		}
-		w.keys[kind] = keys[:0]
+		w.keys[kind] = w.keys[kind][:0]
 	}
-	put(0, 7)
+	for ; count > 0; held, count = held>>8, count-8 {
+		dst = append(dst, byte(held))
+	}
+	dst, w.values, w.tail = append(dst, w.tail...), w.values[:0], w.tail[:0]
 	return dst
 }
