@@ -3,6 +3,8 @@ package summary
 import (
 	"math/bits"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
@@ -22,7 +24,7 @@ type keyer struct {
 
 // term is a Usage in the making. It names spans by their index in keyer.spans.
 type term struct {
-	key        Key
+	hash       uint64 // of its first word. Another word may have the same key, and needs prefixes of its own
 	neighbours Neighbours
 	n          int32 // how many spans it has
 	last       int32 // the span of its last record
@@ -34,8 +36,8 @@ type use struct{ term, span int32 }
 
 // token is a word of a text, and where it ends.
 type token struct {
-	key Key
-	end int
+	hash uint64
+	end  int
 }
 
 // termSlot has the high half of a term's key, and one more than its index. It is free if that is 0.
@@ -55,7 +57,7 @@ func newKeyer(text int) *keyer {
 func (k *keyer) slot(key Key) *termSlot {
 	high := uint32(key >> 32)
 	for i := int(high); ; i++ {
-		if s := &k.slots[i&(len(k.slots)-1)]; s.term == 0 || s.high == high && k.terms[s.term-1].key == key {
+		if s := &k.slots[i&(len(k.slots)-1)]; s.term == 0 || s.high == high && newKey(k.terms[s.term-1].hash, Term) == key {
 			return s
 		}
 	}
@@ -64,7 +66,7 @@ func (k *keyer) slot(key Key) *termSlot {
 func (k *keyer) grow() {
 	k.slots = make([]termSlot, 2*len(k.slots))
 	for i := range k.terms {
-		key := k.terms[i].key
+		key := newKey(k.terms[i].hash, Term)
 		*k.slot(key) = termSlot{uint32(key >> 32), uint32(i + 1)}
 	}
 }
@@ -75,7 +77,7 @@ func (k *keyer) add(r *record.Record, span record.Span, places []cells.Place) {
 	}
 	k.split(r.Text)
 	for _, tag := range r.Tags {
-		k.addTerm(TermKey(tag), places)
+		k.addTerm(xxh3.HashString(tag), places)
 	}
 	k.entries = append(k.entries, packed{key: IDKey(r.ID)})
 	k.addText(r.Text, places)
@@ -88,12 +90,12 @@ func (k *keyer) split(text string) {
 		for end = start; end < len(text) && text[end] > ' '; {
 			end++
 		}
-		key := TermKey(text[start:end])
-		k.tokens = append(k.tokens, token{key, end})
-		cpu.PrefetchAt(&k.slots[int(key>>32)&(len(k.slots)-1)])
+		hash := xxh3.HashString(text[start:end])
+		k.tokens = append(k.tokens, token{hash, end})
+		cpu.PrefetchAt(&k.slots[int(hash>>32)&(len(k.slots)-1)])
 	}
 	for _, t := range k.tokens {
-		if s := k.slots[int(t.key>>32)&(len(k.slots)-1)]; s.term != 0 {
+		if s := k.slots[int(t.hash>>32)&(len(k.slots)-1)]; s.term != 0 {
 			cpu.PrefetchAt(&k.terms[s.term-1])
 		}
 	}
@@ -105,10 +107,10 @@ func (k *keyer) addText(text string, places []cells.Place) {
 	last := -1                  // the term at the last position, if it was alone there
 	start := 0
 	for _, t := range k.tokens {
-		key, end, word, known := t.key, t.end, text[start:t.end], len(k.terms)
+		key, end, word, known := newKey(t.hash, Term), t.end, text[start:t.end], len(k.terms)
 		start = end + 1
-		i := k.addTerm(key, places)
-		for size := MinPrefix; i == known && size <= min(len(word), maxPrefix); size++ {
+		i := k.addTerm(t.hash, places)
+		for size := MinPrefix; (i == known || k.terms[i].hash != t.hash) && size <= min(len(word), maxPrefix); size++ {
 			k.entries = append(k.entries, packed{key: PrefixKey(word[:size])})
 		}
 		if last >= 0 {
@@ -130,15 +132,15 @@ func (k *keyer) addText(text string, places []cells.Place) {
 }
 
 // addTerm adds a use in the latest record, and returns the term's index.
-func (k *keyer) addTerm(key Key, places []cells.Place) int {
-	span := int32(len(k.spans) - 1)
+func (k *keyer) addTerm(hash uint64, places []cells.Place) int {
+	key, span := newKey(hash, Term), int32(len(k.spans)-1)
 	for _, p := range places {
 		k.entries = append(k.entries, packed{key.At(p), int64(k.spans[span].End)})
 	}
 	s := k.slot(key)
 	i := int(s.term) - 1
 	if i < 0 {
-		i, k.terms = len(k.terms), append(k.terms, term{key: key, last: -1})
+		i, k.terms = len(k.terms), append(k.terms, term{hash: hash, last: -1})
 		if *s = (termSlot{uint32(key >> 32), uint32(i + 1)}); 4*len(k.terms) > 3*len(k.slots) {
 			k.grow()
 		}
@@ -175,7 +177,7 @@ func (k *keyer) finish() Run {
 		u.spans[u.n-1].Start = k.spans[t.earliest].Start
 		from := len(run.uses)
 		run.uses = u.append(run.uses)
-		run.entries = append(run.entries, packed{t.key, locate(from, len(run.uses))})
+		run.entries = append(run.entries, packed{newKey(t.hash, Term), locate(from, len(run.uses))})
 	}
 	run.entries = settle(run.entries)
 	return run

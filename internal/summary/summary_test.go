@@ -164,6 +164,14 @@ func TestWordsOfAPhraseAreEachOthersNeighbours(t *testing.T) {
 	}
 }
 
+func TestWordsWithOneKeyEachHaveTheirPrefixes(t *testing.T) {
+	const a, b = "essbmfgm", "snuchiwu"
+	keys := keysOf(t, Of([]*record.Record{{Text: a + " " + b}}))
+	if _, ok := keys[PrefixKey(b)]; TermKey(a) != TermKey(b) || !ok {
+		t.Error("the words' keys differ, or the second has no prefixes")
+	}
+}
+
 func TestANameFollowsTheContent(t *testing.T) {
 	records := someRecords(rand.New(rand.NewPCG(1, 0)), 50)
 	name := func(records []*record.Record) Name {
