@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/geo"
@@ -227,8 +229,9 @@ func TestWriteErrorsAreReported(t *testing.T) {
 	}
 }
 
-// FuzzSegment overwrites part of a segment and mends the checksums, to show that
-// even then no read panics, hangs or gives an error of another kind than these.
+// FuzzSegment overwrites part of a segment. Every read must then succeed or report damage: a recovered panic is a bug.
+// It then mends the checksums, as only a faulty writer could. Decoders rely on Go's bounds checks for such
+// bytes, so those may now fail, as ErrInternal. No other runtime error may occur, and no read may hang.
 func FuzzSegment(f *testing.F) {
 	m, a := newMaker(7), new(archive)
 	file := a.write(m.records(200), nil)
@@ -244,22 +247,31 @@ func FuzzSegment(f *testing.F) {
 	f.Fuzz(func(t *testing.T, at uint32, patch []byte, seed uint64) {
 		file := slices.Clone(file)
 		copy(file[int(at)%len(file):], patch)
+		read := func(allowed func(error) bool) {
+			s, err := openBytes(file)
+			errs := []error{err}
+			if err == nil {
+				errs = readEverything(s, newMaker(seed), a.records[0])
+			}
+			for _, err := range errs {
+				if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, vfs.ErrNewerFormat) && !allowed(err) {
+					t.Error(err)
+				}
+			}
+		}
+		read(func(error) bool { return false })
 		for i, page := range slices.Collect(slices.Chunk(file[:body], pageBytes)) {
 			le.PutUint32(file[body+4*i:], checksum(page))
 		}
 		le.PutUint32(file[layoutEnd:], footerSum(file[layoutAt:layoutEnd], Version))
-		s, err := openBytes(file)
-		errs := []error{err}
-		if err == nil {
-			errs = readEverything(s, newMaker(seed), a.records[0])
-		}
-		for _, err := range errs {
-			if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrInternal) && !errors.Is(err, vfs.ErrNewerFormat) {
-				t.Error(err)
-			}
-		}
+		read(func(err error) bool {
+			cause, _, _ := strings.Cut(err.Error(), "\n") // the stack follows
+			return errors.Is(err, ErrInternal) && (!strings.Contains(cause, "runtime error") || outOfBounds.MatchString(cause))
+		})
 	})
 }
+
+var outOfBounds = regexp.MustCompile(`(index|slice bounds) out of range|cannot convert slice`)
 
 func readEverything(s *Segment, m *maker, records []*record.Record) []error {
 	parts := []Part{{s, Bitmap{}.With(1, 2, 3)}}
