@@ -10,7 +10,7 @@ import (
 )
 
 // Order says which of day and month comes first. Orders combine with |, and
-// a file that shows both settles nothing.
+// a file that shows both decides nothing.
 type Order uint8
 
 // The orders.

@@ -26,7 +26,7 @@ const (
 // column is a property, or a member of the Feature, in a Parquet file.
 type column struct {
 	name  string
-	fits  types // those that hold every value so far; one type after settle
+	fits  types // those that hold every value so far; one type after chooseType
 	empty types // the type if there is no value
 	value gjson.Result
 }
@@ -94,8 +94,8 @@ func isListOfStrings(value gjson.Result) bool {
 	return value.IsArray()
 }
 
-// settle chooses the type, once every value has been noted.
-func (c *column) settle() {
+// chooseType chooses the type, once every value has been noted.
+func (c *column) chooseType() {
 	if c.fits = 1 << bits.TrailingZeros8(uint8(c.fits)); c.empty != 0 {
 		c.fits = c.empty
 	}

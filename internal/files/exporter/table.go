@@ -60,7 +60,7 @@ func (r *Result) newTable() (*table, error) {
 		return checkWidth(len(t.columns))
 	})
 	for _, c := range t.columns {
-		c.settle()
+		c.chooseType()
 	}
 	return t, err
 }

@@ -44,7 +44,7 @@ func (a *axis) read(text string, columns fields) (float64, error) {
 		}
 	}
 	if ok {
-		if err := a.settleSign(&d, text, columns); err != nil {
+		if err := a.applyHemisphere(&d, text, columns); err != nil {
 			return 0, err
 		}
 	}
@@ -89,8 +89,8 @@ func (a *axis) addMinutes(d *degrees, columns fields) error {
 	return nil
 }
 
-// settleSign applies the hemisphere of a row, or else that of the header.
-func (a *axis) settleSign(d *degrees, text string, columns fields) error {
+// applyHemisphere applies the hemisphere of a row, or else that of the header.
+func (a *axis) applyHemisphere(d *degrees, text string, columns fields) error {
 	switch cell := columns.get(a.hemispheres).text; {
 	case a.hemispheres != "" && (cell != "" || d.sign == 0 && d.size > 0):
 		sign := a.signOf(cell)

@@ -67,7 +67,7 @@ func (c *collector) take(b *batch, r *row, f *feature) error {
 		f.id = c.prefix + f.id
 	}
 	if f.err == nil {
-		if err := c.settleID(f, r.line); err != nil {
+		if err := c.assignID(f, r.line); err != nil {
 			return err
 		}
 	}
@@ -101,9 +101,9 @@ func (c *collector) appendTo(b *batch, r *row, f *feature) error {
 	return nil
 }
 
-// settleID numbers equal rows that have no id, and tells apart equal ids from
+// assignID numbers equal rows that have no id, and tells apart equal ids from
 // different collections. Any other repeat is a bad row.
-func (c *collector) settleID(f *feature, line int) error {
+func (c *collector) assignID(f *feature, line int) error {
 	if f.derived {
 		before, err := c.ids.add("\xff"+f.id, 1, 1) // no id holds this byte
 		if before > 0 {

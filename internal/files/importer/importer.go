@@ -2,7 +2,7 @@
 //
 // Open chooses the format and the columns from the start of a file. Run then
 // streams it: a format cuts the text into rows, converters make features of
-// them in parallel, and one goroutine settles their ids in the file's order.
+// them in parallel, and one goroutine assigns their ids in the file's order.
 package importer
 
 import (

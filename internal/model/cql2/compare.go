@@ -193,7 +193,7 @@ var tagTerms = map[string]func(string) string{
 }
 
 // among returns the query for the records whose subject equals one of some literals.
-// With narrow, it adds a condition that follows from that, and that terms can settle.
+// With narrow, it adds a condition that follows from that, and that terms can decide.
 func (s subject) among(literals []node, narrow bool) *query.Query {
 	var ranges []property.Range
 	var texts []string

@@ -19,8 +19,8 @@ type candidate struct {
 	doc  uint32
 }
 
-// kept is a candidate that the collector holds. Its id is empty until it has been read.
-type kept struct {
+// contender is a candidate that the collector holds. Its id is empty until it has been read.
+type contender struct {
 	candidate
 	id []byte
 }
@@ -34,7 +34,7 @@ type collector struct {
 	size    int
 	// No match ranked outside [floor, ceiling] can make the page.
 	floor, ceiling int64
-	best           []kept // once full, a heap with the worst at its root
+	best           []contender // once full, a heap with the worst at its root
 	// The memory of ids is reused: that of spare, and that of the elements of best beyond its length.
 	spare []byte
 }
@@ -53,7 +53,7 @@ func (c *collector) reset(parts []contents, archive string, p query.Page) {
 func (c *collector) wants(low, high int64) bool { return high >= c.floor && low <= c.ceiling }
 
 // id returns a match's id, which is valid until the next offer.
-func (c *collector) id(m *kept) string {
+func (c *collector) id(m *contender) string {
 	if len(m.id) == 0 {
 		m.id = append(m.id, c.parts[m.part].id(m.doc)...)
 	}
@@ -69,7 +69,7 @@ func (c *collector) tie(rank int64) (id string, ok bool) {
 }
 
 // compare is negative if a comes first.
-func (c *collector) compare(a, b *kept) int {
+func (c *collector) compare(a, b *contender) int {
 	switch {
 	case a.rank > b.rank:
 		return -1
@@ -83,7 +83,7 @@ func (c *collector) offer(offered candidate) {
 	if !c.wants(offered.rank, offered.rank) {
 		return
 	}
-	m := kept{offered, c.spare[:0]}
+	m := contender{offered, c.spare[:0]}
 	switch {
 	case c.after != nil && m.rank == c.ceiling && c.after.Compare(query.Position{Rank: m.rank, Archive: c.archive, ID: c.id(&m)}) >= 0,
 		len(c.best) == c.size && c.compare(&m, &c.best[0]) >= 0:
@@ -127,7 +127,7 @@ func (c *collector) page(r *Result, f Fetch) {
 	for i := range c.best {
 		c.id(&c.best[i])
 	}
-	slices.SortFunc(c.best, func(a, b kept) int { return c.compare(&a, &b) })
+	slices.SortFunc(c.best, func(a, b contender) int { return c.compare(&a, &b) })
 	for _, m := range c.best[:min(len(c.best), c.size-1)] {
 		// The id is copied, since it must outlive the search. If r.text is reallocated, earlier ids keep the old
 		// array.

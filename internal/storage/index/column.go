@@ -193,7 +193,7 @@ func (c *column) gather(from, to columnSpot, into *blockMasks) {
 	}
 }
 
-// pick adds the docs that pass t to sure, and those that only their records can settle to unsure.
+// pick adds the docs that pass t to sure, and those that only their records can decide to unsure.
 // It returns its work, in entries.
 func (c *column) pick(t *property.Test, sure, unsure *blockMasks) (work int) {
 	test := func(v property.Value, from, to columnSpot) {

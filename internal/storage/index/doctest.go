@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/model/words"
 )
 
-// docTest is a condition that terms cannot settle: one on a property or an id, or a place or
+// docTest is a condition that terms cannot decide: one on a property or an id, or a place or
 // a time that the walk of the tree does not apply. Columns and envelopes say which docs
 // surely meet it and which may, and the few in between are read.
 type docTest struct {

@@ -29,7 +29,7 @@ type grouper struct {
 	sign  int64 // 1, or -1 while newly deleted docs are subtracted from cached notes
 	slots slots
 	// Scratch space for one grouping.
-	unsettled set
+	undecided set
 	byLeaf    []taggedLeaf
 }
 

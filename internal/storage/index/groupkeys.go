@@ -119,10 +119,10 @@ const groupAhead = 4
 // leafSteps is the work of going through the entries of some docs.
 func leafSteps(mask uint64) int { return 1 + bits.OnesCount64(mask)/8 }
 
-// groupByTime settles most docs by their ticks where periods are long, and the rest by their entries.
+// groupByTime decides most docs by their ticks where periods are long, and the rest by their entries.
 func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 	slots, calendar, byTicks := &s.groups.slots, bucket.Calendar{Kind: kind}, kind >= bucket.Quarter
-	rest := s.groups.unsettled[:0]
+	rest := s.groups.undecided[:0]
 	for i, m := range matches {
 		if s.poll.step() {
 			return
@@ -138,7 +138,7 @@ func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 			rest = append(rest, m)
 		}
 	}
-	s.groups.unsettled = rest
+	s.groups.undecided = rest
 	for i, m := range rest {
 		if s.poll.spend(leafSteps(m.mask)) {
 			return
@@ -153,7 +153,7 @@ func (seg *reader) groupByTime(s *searcher, kind bucket.Kind, matches set) {
 }
 
 // groupByTicks counts the docs whose ticks show that their spans lie within one period, and returns the others.
-func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafMask) (unsettled uint64) {
+func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafMask) (undecided uint64) {
 	const mostDays = 1000 // a leaf that spans more holds several eras, and its ticks are coarse
 	var sum envelope
 	seg.envelope(0, m.leaf, &sum)
@@ -173,9 +173,9 @@ func (seg *reader) groupByTicks(slots *slots, calendar *bucket.Calendar, m leafM
 		if n := bits.OnesCount64(m.mask & before); n > 0 {
 			slots.add(period.First, int64(n))
 		}
-		unsettled, m.mask = unsettled|m.mask&^before&^after, m.mask&after
+		undecided, m.mask = undecided|m.mask&^before&^after, m.mask&after
 	}
-	return unsettled
+	return undecided
 }
 
 func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
@@ -186,7 +186,7 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 		return tile, tile == grid.Tile(min(b.East, 180), min(b.North, 90))
 	}
 	var sum envelope
-	rest := g.unsettled[:0]
+	rest := g.undecided[:0]
 	for i, m := range matches {
 		if i+groupAhead < len(matches) {
 			seg.pages.warm(seg.envelopeAt(0, matches[i+groupAhead].leaf), envelopeBytes)
@@ -199,7 +199,7 @@ func (seg *reader) groupByTile(s *searcher, grouping int, matches set) {
 		}
 		rest = append(rest, m)
 	}
-	g.unsettled = rest
+	g.undecided = rest
 	s.poll.spend(len(matches))
 	for i, m := range rest {
 		if s.poll.spend(leafSteps(m.mask)) {

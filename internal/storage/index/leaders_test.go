@@ -76,7 +76,7 @@ func TestAPageAmongTiesReadsFewIDs(t *testing.T) {
 }
 
 func TestAHintNeverMisordersAnID(t *testing.T) {
-	m, settled := newMaker(4), 0
+	m, decided := newMaker(4), 0
 	id := func() string {
 		b := bytes.Repeat([]byte("a"), m.IntN(2)*250)
 		for range 1 + m.IntN(12) {
@@ -90,11 +90,11 @@ func TestAHintNeverMisordersAnID(t *testing.T) {
 		if got := hint.compare(first, other); got != 0 && got != strings.Compare(hinted, other) {
 			t.Fatalf("%q beside %q compares to %q as %d", hinted, first, other, got)
 		} else if got != 0 {
-			settled++
+			decided++
 		}
 	}
-	if settled < 40_000 {
-		t.Errorf("hints settled only %d", settled)
+	if decided < 40_000 {
+		t.Errorf("hints decided only %d", decided)
 	}
 }
 

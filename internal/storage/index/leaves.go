@@ -20,7 +20,7 @@ const (
 )
 
 // batch is a queue of leaves whose candidates have the right terms, and await the other tests. flush takes them all
-// through three stages: screenLeaf, narrow and settle. Each stage prefetches for all leaves what the next will read.
+// through three stages: screenLeaf, narrow and decide. Each stage prefetches for all leaves what the next will read.
 type batch struct {
 	n, docs int
 	leaves  [batchLeaves]pendingLeaf
@@ -73,11 +73,11 @@ func (s *searcher) flush() {
 		}
 	}
 	for i := range pending {
-		s.settle(&pending[i])
+		s.decide(&pending[i])
 	}
 }
 
-// screenLeaf tests a leaf by its envelope and ticks. It counts the matches that these settle, leaves in the mask the
+// screenLeaf tests a leaf by its envelope and ticks. It counts the matches that these decide, leaves in the mask the
 // docs whose entries must be read, and reports whether there are any.
 func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	s.segment.envelope(0, p.leaf, &p.sum)
@@ -221,8 +221,8 @@ func (s *searcher) wantedSorts() record.Span {
 	return record.Span{Start: record.Time(s.top.floor), End: record.Time(s.top.ceiling)}
 }
 
-// settle tests the footprints still in doubt, and counts and ranks the matches.
-func (s *searcher) settle(p *pendingLeaf) {
+// decide tests the footprints still in doubt, and counts and ranks the matches.
+func (s *searcher) decide(p *pendingLeaf) {
 	p.mask &^= keep(p.leaf, p.mask&p.unsure, func(doc uint32) bool {
 		s.shape = p.rows.footprint(s.shape, doc)
 		return !s.inArea(s.shape, p.doubts)

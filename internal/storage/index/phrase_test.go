@@ -70,7 +70,7 @@ func (m *maker) sequence(word func() string) *query.Query {
 	return q
 }
 
-// unrepeated gives no word twice. Choices that overlap are settled by the record, which most tests cannot parse.
+// unrepeated gives no word twice. Choices that overlap are decided by the record, which most tests cannot parse.
 func unrepeated(word func() string) func() string {
 	seen := map[string]bool{}
 	return func() string {

@@ -28,7 +28,7 @@ const (
 	longText   = math.MaxUint8
 
 	// A reach is the bit length of the furthest that a doc's span extends from
-	// its sort time, which settles most tests of time without reading the row.
+	// its sort time, which decides most tests of time without reading the row.
 	instant    = 0
 	strayReach = 127 // the span does not hold the sort time
 

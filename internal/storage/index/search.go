@@ -220,7 +220,7 @@ func (s *searcher) ranks(sorts record.Span) (low, high int64) {
 }
 
 // doubts is the set of tests still to be made on some docs. A search starts with allDoubts, and clears one for all the
-// docs under an envelope that settles it. Docs with no doubts left need only the plan's conditions, and are counted
+// docs under an envelope that decides it. Docs with no doubts left need only the plan's conditions, and are counted
 // without being ranked.
 type doubts uint8
 
@@ -279,7 +279,7 @@ func (s *searcher) relate(sum *envelope, d doubts) (doubts, bool) {
 	return d, true
 }
 
-// inArea settles the doubts about one footprint.
+// inArea decides the doubts about one footprint.
 func (s *searcher) inArea(shape geo.Shape, d doubts) bool {
 	const bytesPerStep = 16 // a vertex; one footprint may have thousands
 	return !s.poll.spend(len(shape)/bytesPerStep) &&

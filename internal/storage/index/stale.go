@@ -28,7 +28,7 @@ func (seg *reader) record(doc uint32) (*record.Record, error) {
 	return r, nil
 }
 
-// needsTerms reports whether any condition is settled by postings.
+// needsTerms reports whether any condition is decided by postings.
 func (p *plan) needsTerms() bool {
 	return slices.ContainsFunc(p.pool[:p.used], func(c *condition) bool { return c.op == opTerm || c.op == opPrefix || c.op == opTags })
 }

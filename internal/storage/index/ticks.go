@@ -7,7 +7,7 @@ import (
 )
 
 // Ticks are coarse times of a leaf's docs. Those docs are spread over a whole era, so a limit of time within that era
-// cuts through every leaf, and envelopes cannot settle it. Ticks settle most docs from two cache lines, where the
+// cuts through every leaf, and envelopes cannot decide it. Ticks decide most docs from two cache lines, where the
 // entries take 22:
 //
 //	| start u8 × 64 | end u8 × 64 |   of each doc's span, in 256 equal steps that cover the leaf's

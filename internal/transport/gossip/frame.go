@@ -16,9 +16,9 @@ type header struct {
 	flags         byte
 	roster        uint64        // the version of the sender's roster
 	session       uint64        // the sender's session on this link
-	stamp         time.Duration // the sender's clock; in a pong, the stamp of the ping
+	timestamp     time.Duration // the sender's clock; in a pong, the timestamp of the ping
 	echoedSession uint64        // the receiver's session; zero until the sender has heard from the receiver
-	echo          time.Duration // a time that the receiver's clock has surely reached (stamp.go)
+	echo          time.Duration // a time that the receiver's clock has surely reached (timestamp.go)
 	pull          uint64        // the number of this pull, or of the pull that this frame answers; otherwise zero
 }
 
@@ -33,7 +33,7 @@ const (
 	tagFlags = (iota+1)*wire.Field | wire.Required
 	tagRoster
 	tagSession
-	tagStamp
+	tagTimestamp
 	tagEchoedSession
 	tagEcho
 	tagPull
@@ -44,7 +44,7 @@ func (h *header) append(dst []byte, kind byte) []byte {
 	b := wire.AppendUint(buf[:0], tagFlags, h.flags)
 	b = wire.AppendUint(b, tagRoster, h.roster)
 	b = wire.AppendUint(b, tagSession, h.session)
-	b = wire.AppendUint(b, tagStamp, h.stamp)
+	b = wire.AppendUint(b, tagTimestamp, h.timestamp)
 	b = wire.AppendUint(b, tagEchoedSession, h.echoedSession)
 	b = wire.AppendUint(b, tagEcho, h.echo)
 	b = wire.AppendUint(b, tagPull, h.pull)
@@ -62,8 +62,8 @@ func readHeader(r *wire.Reader) (h header, ok bool) {
 			h.roster = f.Uint()
 		case tagSession:
 			h.session = f.Uint()
-		case tagStamp:
-			h.stamp = time.Duration(f.Bounded(int(maxTime)))
+		case tagTimestamp:
+			h.timestamp = time.Duration(f.Bounded(int(maxTime)))
 		case tagEchoedSession:
 			h.echoedSession = f.Uint()
 		case tagEcho:
@@ -80,7 +80,7 @@ func readHeader(r *wire.Reader) (h header, ok bool) {
 	return h, r.Err() == nil && f.Err() == nil
 }
 
-// maxTime bounds stamps and ages, so that sums of a few cannot overflow.
+// maxTime bounds timestamps and ages, so that sums of a few cannot overflow.
 const maxTime = 50 * 365 * 24 * time.Hour
 
 type itemKind uint8

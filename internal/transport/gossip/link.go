@@ -14,7 +14,7 @@ import (
 type link struct {
 	id wire.NodeID
 	// session is a random number for our end of this link, and theirSession is theirs, or zero before their first
-	// frame. An echo counts only if it names our session, so a stamp from an earlier process is never read on this
+	// frame. An echo counts only if it names our session, so a timestamp from an earlier process is never read on this
 	// one's clock.
 	session, theirSession uint64
 	echo                  echo

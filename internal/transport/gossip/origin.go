@@ -18,7 +18,7 @@ const (
 	// what a neighbour gains by lying about its hops. It is also how long a neighbour stays doubted.
 	settleFor = 30 * time.Second
 	// suspectAge is how far a beat's age as summed by the relays may exceed twice its age by the owner's clock, before
-	// the sender is doubted. The factor is two because an honest hop adds at most a round trip (stamp.go).
+	// the sender is doubted. The factor is two because an honest hop adds at most a round trip (timestamp.go).
 	suspectAge = 10 * time.Second
 )
 

@@ -100,7 +100,7 @@ func (g *Gossip) choose(ping bool) {
 }
 
 // ping tests whether the members that a ring passed over are alive. It pings the nearest every time, which rejoins the
-// ring when a partition heals, and the others in turn. A ping is a header with a stamp, and a pong returns that stamp.
+// ring when a partition heals, and the others in turn. A ping is a header with a timestamp, and a pong returns that timestamp.
 func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 	others := 1
 	if len(passed) == len(r.successors) {
@@ -108,7 +108,7 @@ func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 	} else {
 		r.search = 1
 	}
-	g.out = (&header{stamp: g.now.Mono}).append(g.out[:0], msgPing)
+	g.out = (&header{timestamp: g.now.Mono}).append(g.out[:0], msgPing)
 	for i := range min(1+others, len(passed)) {
 		id := passed[0]
 		if i > 0 {
@@ -123,14 +123,14 @@ func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 
 func (g *Gossip) receivePing(from wire.NodeID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
-		g.out = (&header{stamp: h.stamp}).append(g.out[:0], msgPong)
+		g.out = (&header{timestamp: h.timestamp}).append(g.out[:0], msgPong)
 		g.send(from, wire.Gossip)
 	}
 }
 
 func (g *Gossip) receivePong(from wire.NodeID, r *wire.Reader) {
-	if h, ok := readHeader(r); ok && h.stamp <= g.now.Mono {
-		g.markAlive(from, g.now.Mono-h.stamp)
+	if h, ok := readHeader(r); ok && h.timestamp <= g.now.Mono {
+		g.markAlive(from, g.now.Mono-h.timestamp)
 		g.choose(false)
 	}
 }

@@ -111,9 +111,9 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 	}
 	if h.session != l.theirSession {
 		g.restart(l)
-		l.theirSession, l.echo = h.session, echo{h.stamp, now}
+		l.theirSession, l.echo = h.session, echo{h.timestamp, now}
 	}
-	l.echo.observe(h.stamp, now)
+	l.echo.observe(h.timestamp, now)
 	if h.flags&flagWantListing != 0 && now >= l.listAfter {
 		l.listingOwed, l.due = true, 0
 	}
@@ -121,7 +121,7 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 		return nil
 	}
 	if h.echo > now {
-		// Our clock has stood still, as in a suspended machine: no old stamp can be trusted.
+		// Our clock has stood still, as in a suspended machine: no old timestamp can be trusted.
 		g.drop(l)
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// A note is a message on the stream that settles an exchange:
+// A note is a message on the stream that resolves an exchange:
 //
 //	| verb u8 | the request's number u64, little endian | kind u8 | body |
 //
@@ -27,7 +27,7 @@ type verb uint8
 
 const (
 	chased    verb = iota // here is the request again
-	settled               // it had come, and any reply takes the stream
+	hadCome               // it had come, and any reply takes the stream
 	missed                // it had not come until now, and any reply takes the stream
 	repeated              // here is its reply again
 	forgotten             // its reply was sent, and is no longer kept
@@ -44,7 +44,7 @@ var (
 	errNoRoom    = errors.New("too much waits for the peer")
 )
 
-// chase runs when a reply is overdue. Until the request is settled the link's others take the stream,
+// chase runs when a reply is overdue. Until the request is resolved the link's others take the stream,
 // so a peer that is slow, paused or cut off meets TCP's flow control and timeouts.
 func (r *request) chase() {
 	c := r.conn
@@ -99,7 +99,7 @@ func (c *conn) takeNote(n note) (news bool, err error) {
 		return false, errBadFrame
 	case n.verb == chased:
 		return c.answerChaseLocked(n.number), nil
-	case !c.closeLocked(n.number) || n.verb == settled:
+	case !c.closeLocked(n.number) || n.verb == hadCome:
 		return false, nil
 	case n.verb == forgotten:
 		return false, errReplyLost
@@ -118,7 +118,7 @@ func (c *conn) answerChaseLocked(number uint64) (news bool) {
 		answer.verb = missed
 	} else if i := slices.IndexFunc(x.owed, func(d debt) bool { return d.number == number }); i >= 0 {
 		x.owed = slices.Delete(x.owed, i, i+1)
-		answer.verb = settled
+		answer.verb = hadCome
 	} else if reply, ok := c.link.mesh.replies.find(x, number); ok {
 		answer.verb, answer.kind, answer.body = repeated, reply.kind, reply.body
 	}

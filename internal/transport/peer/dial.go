@@ -35,14 +35,14 @@ func (l *link) dialLocked(tentative bool) bool {
 	l.attempt = a
 	l.mesh.tasks.Go(func() {
 		defer cancel()
-		if err := l.dialUntilSettled(ctx, a, addr); err != nil && l.dialFailed(a, tentative) {
+		if err := l.dialUntilAnswered(ctx, a, addr); err != nil && l.dialFailed(a, tentative) {
 			l.reportDown(err)
 		}
 	})
 	return true
 }
 
-func (l *link) dialUntilSettled(ctx context.Context, a *attempt, addr string) error {
+func (l *link) dialUntilAnswered(ctx context.Context, a *attempt, addr string) error {
 	leave, ok := l.mesh.dials.enter(ctx)
 	if !ok {
 		return ctx.Err()

@@ -15,7 +15,7 @@ import (
 
 // An exchange is a request and a reply that go as datagrams. The reply is the request's only
 // acknowledgement and has none itself, so an exchange wakes each end once. Nothing is sent twice as a
-// datagram: a request whose reply is overdue is chased over the stream, which settles it (chase.go).
+// datagram: a request whose reply is overdue is chased over the stream, which resolves it (chase.go).
 // journal/datagrams.md has the measurements.
 const (
 	// A reply is overdue after a round trip and replySlack, but no sooner than minPatience. Chasing
@@ -46,7 +46,7 @@ type exchanges struct {
 	nextTrial time.Duration
 
 	last    uint64     // the number of our latest request
-	open    []*request // not yet settled, oldest first
+	open    []*request // not yet resolved, oldest first
 	overdue int        // how many of them are being chased
 	// held and trip are what the last reply showed of the peer's delay and of the path's.
 	held, trip time.Duration
@@ -64,7 +64,7 @@ type debt struct {
 	arrived time.Duration
 }
 
-// request is one of ours. Its timer runs until it is settled or overdue.
+// request is one of ours. Its timer runs until it is resolved or overdue.
 type request struct {
 	conn     *conn
 	number   uint64
@@ -173,7 +173,7 @@ func (c *conn) replyLocked(kind wire.Kind, body []byte) bool {
 	if len(body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply) {
 		return true
 	}
-	c.noteLocked(note{verb: settled, number: d.number})
+	c.noteLocked(note{verb: hadCome, number: d.number})
 	return false
 }
 
@@ -234,16 +234,16 @@ func (c *conn) endExchangesLocked() {
 	}
 }
 
-// receiveDatagram takes whatever came to the port. stamp is the kernel's, in microseconds since 1970.
-func (m *Mesh) receiveDatagram(datagram []byte, stamp int64) {
+// receiveDatagram takes whatever came to the port. timestamp is the kernel's, in microseconds since 1970.
+func (m *Mesh) receiveDatagram(datagram []byte, timestamp int64) {
 	h, ok := parseHeader(datagram)
 	l := m.linkTo(h.from)
 	if !ok || l == nil {
 		return
 	}
-	waited := min(max(wallTime()-time.Duration(stamp)*time.Microsecond, 0), ackTimeout)
+	waited := min(max(wallTime()-time.Duration(timestamp)*time.Microsecond, 0), ackTimeout)
 	if got, ok := l.open(h, datagram, m.uptime()-waited); ok {
-		m.noteArrival(stamp)
+		m.noteArrival(timestamp)
 		m.deliver(l.id, got.kind, got.body)
 	}
 }

@@ -9,7 +9,7 @@ const (
 	maxWait = 400 * time.Millisecond
 )
 
-// noteArrival takes the kernel's stamp of data that is only now being read.
+// noteArrival takes the kernel's timestamp of data that is only now being read.
 func (m *Mesh) noteArrival(unixMicro int64) {
 	now := wallTime()
 	m.lag.Add(now, min(max(now-time.Duration(unixMicro)*time.Microsecond, 0), maxWait))

@@ -9,7 +9,7 @@ import (
 
 func TestKernelStampsArrivals(t *testing.T) {
 	if runtime.GOOS != "linux" {
-		t.Skip("only Linux stamps a stream's data")
+		t.Skip("only Linux timestamps a stream's data")
 	}
 	a := newAlliance(t, 2)
 	from, to := start(t, a, 0), start(t, a, 1)

@@ -44,7 +44,7 @@ func openPort(addr *net.TCPAddr) (*port, error) {
 	return p, nil
 }
 
-// configure has the kernel stamp arrivals, and refuse a datagram rather than fragment it.
+// configure has the kernel timestamp arrivals, and refuse a datagram rather than fragment it.
 func (p *port) configure(fd int) error {
 	family, err := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	if p.six = family == unix.AF_INET6; p.six {
@@ -114,25 +114,25 @@ func (p *port) send(r *route, b []byte, size int) int {
 
 // batch is what one read fills.
 type batch struct {
-	headers [readBatch]mmsghdr
-	vectors [readBatch]unix.Iovec
-	stamps  [readBatch]struct {
+	headers    [readBatch]mmsghdr
+	vectors    [readBatch]unix.Iovec
+	timestamps [readBatch]struct {
 		unix.Cmsghdr
 		unix.Timeval
 	}
 	data [readBatch][overhead + maxPiece]byte
 }
 
-// receive passes on each datagram, with the kernel's stamp in microseconds since 1970, until the port is closed.
+// receive passes on each datagram, with the kernel's timestamp in microseconds since 1970, until the port is closed.
 // Like a connection's watcher it stays inside one call of RawConn.Read. A batch that is not full has emptied the socket.
-func (p *port) receive(handle func(datagram []byte, stamp int64)) {
+func (p *port) receive(handle func(datagram []byte, timestamp int64)) {
 	b := new(batch)
 	for i := range b.headers {
 		h, v := &b.headers[i], &b.vectors[i]
 		v.Base = &b.data[i][0]
 		v.SetLen(len(b.data[i]))
-		h.Iov, h.Iovlen, h.Control = v, 1, (*byte)(unsafe.Pointer(&b.stamps[i]))
-		h.SetControllen(int(unsafe.Sizeof(b.stamps[i])))
+		h.Iov, h.Iovlen, h.Control = v, 1, (*byte)(unsafe.Pointer(&b.timestamps[i]))
+		h.SetControllen(int(unsafe.Sizeof(b.timestamps[i])))
 	}
 	for { // a full batch ends the call, so that a flood cannot keep the port open
 		err := p.raw.Read(func(fd uintptr) bool {
@@ -141,7 +141,7 @@ func (p *port) receive(handle func(datagram []byte, stamp int64)) {
 				return errno != unix.EAGAIN
 			}
 			for i := range n {
-				handle(b.data[i][:b.headers[i].length], b.stamps[i].Nano()/1000)
+				handle(b.data[i][:b.headers[i].length], b.timestamps[i].Nano()/1000)
 			}
 			return n == readBatch
 		})

@@ -62,8 +62,8 @@ func readNow(fd uintptr, p []byte) (n int, more bool, arrived int64, err error) 
 		return 0, false, 0, io.EOF
 	}
 	queue := &control[0]
-	if stamp := queue; stamp.Level == unix.SOL_SOCKET && stamp.Type == unix.SCM_TIMESTAMP {
-		arrived, queue = stamp.value.Nano()/1000, &control[1]
+	if timestamp := queue; timestamp.Level == unix.SOL_SOCKET && timestamp.Type == unix.SCM_TIMESTAMP {
+		arrived, queue = timestamp.value.Nano()/1000, &control[1]
 	}
 	return int(got), queue.Type != unix.TCP_CM_INQ || int32(queue.value.Sec) > 0, arrived, nil
 }

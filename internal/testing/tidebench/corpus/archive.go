@@ -93,7 +93,7 @@ func (c *Corpus) newArchive(number int, size int64) Archive {
 	case style < 0.7:
 		a.idPrefix = Word(1000+number).String() + "-"
 	}
-	c.settle(&a, &d)
+	c.chooseBays(&a, &d)
 	if c.field {
 		a.addHabits(&d)
 		c.addStations(&a, &d)
@@ -101,8 +101,8 @@ func (c *Corpus) newArchive(number int, size int64) Archive {
 	return a
 }
 
-// settle chooses the archive's bays.
-func (c *Corpus) settle(a *Archive, d *Dice) {
+// chooseBays chooses the archive's bays.
+func (c *Corpus) chooseBays(a *Archive, d *Dice) {
 	spread := [...]struct {
 		near, far   int
 		reach, skew float64

@@ -23,9 +23,9 @@ func newClient() *http.Client {
 
 // send makes a request of call.Node and notes its fate in call. The header is nil if no whole reply came.
 func (r *recorder) send(ctx context.Context, client *http.Client, call *history.Call, method, path string, body []byte) (http.Header, []byte) {
-	var wire stamps
+	var wire timestamps
 	traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
-		if conn, ok := got.Conn.(*stampedConn); ok {
+		if conn, ok := got.Conn.(*timedConn); ok {
 			conn.call.Store(&wire)
 		}
 	}})

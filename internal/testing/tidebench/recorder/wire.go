@@ -12,15 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// stamps say when the latest bytes of a call left this machine and reached it.
-type stamps struct{ left, arrived atomic.Pointer[time.Time] }
+// timestamps say when the latest bytes of a call left this machine and reached it.
+type timestamps struct{ left, arrived atomic.Pointer[time.Time] }
 
-// stampedConn asks the kernel when each read's bytes came, so that a recorder that stands still does not make a
+// timedConn asks the kernel when each read's bytes came, so that a recorder that stands still does not make a
 // reply look late. Only Linux says; elsewhere they count as having come when they were read.
-type stampedConn struct {
+type timedConn struct {
 	net.Conn
 	raw  syscall.RawConn
-	call atomic.Pointer[stamps]
+	call atomic.Pointer[timestamps]
 }
 
 func dial(ctx context.Context, network, addr string) (net.Conn, error) {
@@ -31,20 +31,20 @@ func dial(ctx context.Context, network, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &stampedConn{Conn: conn}
-	c.call.Store(new(stamps))
+	c := &timedConn{Conn: conn}
+	c.call.Store(new(timestamps))
 	c.raw, err = conn.(*net.TCPConn).SyscallConn()
 	return c, err
 }
 
-func (c *stampedConn) Write(p []byte) (int, error) {
+func (c *timedConn) Write(p []byte) (int, error) {
 	call := c.call.Load()
 	n, err := c.Conn.Write(p)
 	call.left.Store(new(time.Now()))
 	return n, err
 }
 
-func (c *stampedConn) Read(p []byte) (n int, err error) {
+func (c *timedConn) Read(p []byte) (n int, err error) {
 	var control [64]byte
 	var length int
 	if closed := c.raw.Read(func(fd uintptr) bool {
@@ -60,10 +60,10 @@ func (c *stampedConn) Read(p []byte) (n int, err error) {
 		return 0, io.EOF
 	}
 	came := time.Now()
-	var stamp unix.Timeval
+	var timestamp unix.Timeval
 	if messages, _ := unix.ParseSocketControlMessage(control[:length]); len(messages) == 1 {
-		if _, err := binary.Decode(messages[0].Data, binary.NativeEndian, &stamp); err == nil {
-			came = came.Add(-came.Sub(time.Unix(stamp.Unix()))) // keeps the monotonic reading
+		if _, err := binary.Decode(messages[0].Data, binary.NativeEndian, &timestamp); err == nil {
+			came = came.Add(-came.Sub(time.Unix(timestamp.Unix()))) // keeps the monotonic reading
 		}
 	}
 	c.call.Load().arrived.Store(&came)
