@@ -257,7 +257,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	}
 	byClock := g.now.Age(clock.Instant{Wall: it.beat.Wall(signed), Mono: now})
 	// An addendum, and a version past its lease, come from a witness at any age.
-	timely := m.Addendum == 0 && byClock < manifest.Lease
+	timely := !position{index: it.beat.Index}.addendum() && byClock < manifest.Lease
 	if h.pull == 0 && timely {
 		g.spread.observe(now - vouched)
 	}
