@@ -3,15 +3,19 @@ package tuning
 import (
 	"fmt"
 	"os"
+	"reflect"
 	"runtime/debug"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
 
-// heapBytes covers the heap of a small node in an alliance of 1,000. Huge pages
-// can keep all of it resident, so it also bounds what they may waste.
-const heapBytes = 44 << 20
+const (
+	// heapBytes covers the heap of a small node in an alliance of 1,000. Huge pages
+	// can keep all of it resident, so it also bounds what they may waste.
+	heapBytes = 44 << 20
+	hugePage  = 2 << 20
+)
 
 // AdviseHugePages asks the kernel to map the process's code and the start of its heap with huge pages. A node that
 // wakes for one message has lost its cached address translations, and walking page tables is then an eighth of its work.
@@ -19,17 +23,49 @@ const heapBytes = 44 << 20
 func AdviseHugePages() {
 	// Go maps its heap as it grows, which would undo advice given ahead. So grow it
 	// now, without touching the pages. It is refilled from its lowest address.
-	_ = unix.Madvise(make([]byte, heapBytes), unix.MADV_HUGEPAGE)
+	room := make([]byte, heapBytes)
+	grown := reflect.ValueOf(room).Pointer()
 	debug.FreeOSMemory()
 
-	// The program's code and constants are its first two mappings.
+	all := mappings()
+	if len(all) < 2 {
+		return
+	}
+	// The program's code and constants are its first two mappings. A huge page cannot span both, and the
+	// code that would be left out is ours, so the constants in that page are counted as code. Neither can be written.
+	code, constants := all[0], all[1]
+	if end := (code.to + hugePage - 1) &^ (hugePage - 1); code.to == constants.from && end <= constants.to && !constants.writable {
+		_, _, _ = unix.Syscall(unix.SYS_MPROTECT, code.to, end-code.to, unix.PROT_READ|unix.PROT_EXEC)
+		advise(code.from, end, unix.MADV_COLLAPSE)
+		advise(end, constants.to, unix.MADV_COLLAPSE)
+	}
+	for _, heap := range all {
+		if heap.from <= grown && grown < heap.to {
+			advise(heap.from, grown+heapBytes, unix.MADV_HUGEPAGE)
+			advise(heap.from, grown+hugePage, unix.MADV_COLLAPSE) // in use already, and holds the scheduler's state
+		}
+	}
+}
+
+func advise(from, to, advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, advice)
+}
+
+// mapping is a range of the process's addresses.
+type mapping struct {
+	from, to uintptr
+	writable bool
+}
+
+func mappings() (all []mapping) {
 	maps, _ := os.ReadFile("/proc/self/maps")
 	for line := range strings.Lines(string(maps)) {
-		var from, to uintptr
+		var m mapping
 		var access string
-		if _, err := fmt.Sscanf(line, "%x-%x %s", &from, &to, &access); err != nil || strings.Contains(access, "w") {
-			return
+		if _, err := fmt.Sscanf(line, "%x-%x %s", &m.from, &m.to, &access); err == nil {
+			m.writable = strings.Contains(access, "w")
+			all = append(all, m)
 		}
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_COLLAPSE)
 	}
+	return all
 }
