@@ -74,6 +74,7 @@ It is a valid shorter file, and a sync followed it. Syncs of files that really l
 
 The saved records come from the same listing as the ETags that the delete is conditional on, so what is deleted is exactly what was saved.
 The first version came back with `<` respelt as `\u003c`, by Go's JSON encoder; the round-trip test showed it.
+It was also read like any other file, so columns that `--text` had kept out of searches came back searchable. Its records are now marked, and taken as they are.
 
 ## Deleting
 

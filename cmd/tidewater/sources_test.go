@@ -162,17 +162,17 @@ func TestASyncOfACutFileCanBeUndone(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const kept = "Date,Lat,Lon,Vessel,Name,Notes,Depth,Tags\n03/14/2020,41.5,-70.6,Ada,Ramp,fine,1,a|b\n"
-	whole := o.file("whole", kept+"04/01/2020 09:30,,,<Bo>,=Dune,NA,007,\n05/02/2020,1,2,,,\"two\nlines\",2.50,c\n")
-	o.expect(0, "3 added", "import", "--source", "s", whole)
+	whole := o.file("whole", kept+"04/01/2020 09:30,,,<Bo>,=Dune,NA,007,\n04/02/2020,3,,,,,,\n05/02/2020,1,2,,,\"two\nlines\",2.50,c\n")
+	o.expect(0, "4 added", "import", "--source", "s", "--text", "Notes", whole)
 	before := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson")
 
-	o.expect(exitFailure, "could not be saved", "import", "--source", "s", "--sync", "--backup-dir", whole, o.file("cut", kept))
-	said := strings.Fields(o.expect(0, "2 deleted", "import", "--source", "s", "--sync", o.file("cut", kept)))
-	o.expect(0, "2 added", "import", "--source", "s", said[len(said)-1])
+	o.expect(exitFailure, "could not be saved", "import", "--source", "s", "--text", "Notes", "--sync", "--backup-dir", whole, o.file("cut", kept))
+	said := strings.Fields(o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", o.file("cut", kept)))
+	o.expect(0, "3 added", "import", "--source", "s", said[len(said)-1])
 	if after := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson"); after != before {
 		t.Errorf("the records were\n%s\nand are now\n%s", before, after)
 	}
-	if out := o.expect(0, "2 deleted", "import", "--source", "s", "--sync", "--no-backup", o.file("cut", kept)); strings.Contains(out, "bring") {
+	if out := o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", "--no-backup", o.file("cut", kept)); strings.Contains(out, "bring") {
 		t.Error(out)
 	}
 }

@@ -2,17 +2,23 @@ package importer
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"time"
 
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 )
 
 const (
 	backupPrefix = "tidewater-deleted-"
+	// savedMember marks the records of a backup. An import takes them as they are, and chooses no columns.
+	savedMember = "tidewater:saved"
 	// backupLife is how long a backup is kept in the default folder.
 	backupLife = 30 * 24 * time.Hour
 )
@@ -59,11 +65,29 @@ func expireBackups(dir string) {
 	}
 }
 
-func (b *backup) add(record []byte) {
-	_, _ = b.lines.Write(append(record, '\n')) // finish has the error
+func (b *backup) add(body []byte) {
+	_, members, _ := bytes.Cut(record.Mended(body), []byte("{"))
+	fmt.Fprintf(b.lines, "{%q:true,%s\n", savedMember, members) // finish has the error
 }
 
 // finish returns once the backup would survive a crash.
 func (b *backup) finish() error {
 	return errors.Join(b.lines.Flush(), b.file.Sync(), vfs.OS(filepath.Dir(b.file.Name())).SyncDir("."))
+}
+
+// restore makes a feature of a record from a backup, less its source, which the import adds.
+func (it *item) restore(f *feature) {
+	f.id = gjson.Parse(it.members.get("id").json).String()
+	for _, m := range it.members {
+		if m.name != "id" && m.name != "properties" && m.name != savedMember {
+			f.rest = appendJSON(appendKey(f.rest, m.name), m.json)
+		}
+	}
+	var properties []byte
+	for _, p := range it.columns {
+		if p.name != record.SourceProperty {
+			properties = appendJSON(appendKey(properties, p.name), p.json)
+		}
+	}
+	f.rest = fmt.Appendf(f.rest, `,"properties":{%s}}`, bytes.TrimPrefix(properties, []byte(",")))
 }

@@ -39,13 +39,12 @@ func (c *converter) convert(r *row) (f feature) {
 	if f.err = c.item.read(r, c.format); f.err != nil {
 		return f
 	}
-	if f.err = c.readID(&f); f.err != nil {
-		return f
+	if c.isBackup {
+		c.item.restore(&f)
+	} else if f.err = c.readID(&f); f.err == nil {
+		f.err = c.writeRest(&f, r.size)
 	}
-	if f.err = c.writeRest(&f, r.size); f.err != nil {
-		return f
-	}
-	if c.surelyValid(r, &f) {
+	if f.err != nil || c.surelyValid(r, &f) {
 		return f
 	}
 	// A node refuses a whole batch for one bad record, so this one is checked by the node's own rules.

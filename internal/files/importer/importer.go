@@ -33,6 +33,8 @@ type Import struct {
 	layout   layout
 	// copied is set if file is a scratch file, which holds all of a pipe or of something that was unpacked.
 	copied bool
+	// isBackup is set for a file that a sync has written. It has no layout.
+	isBackup bool
 	// worksheet is set if the text is a sheet of a workbook.
 	worksheet *spreadsheet.Worksheet
 	// survey reads the whole file once, the first time that a value has two readings.

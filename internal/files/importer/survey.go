@@ -29,6 +29,10 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if im.isBackup = s.hasMember(savedMember); im.isBackup {
+		im.Choices = []Choice{{"format", "records that a sync has saved, taken as they are"}}
+		return nil
+	}
 	if len(s.items) > 0 { // otherwise its rows will say what is wrong
 		if err := s.resolve(&im.options); err != nil {
 			return err
