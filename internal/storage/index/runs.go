@@ -29,7 +29,13 @@ type bufferTerm struct {
 	start, end uint32        // of its text
 	nextKin    uint32        // term+1, or 0 for none
 	latest     atomic.Uint32 // its newest run
+	// A term's runs are taken from the array in blocks, so that a search finds them in few cache lines.
+	// block is the length of the last, and spare how many of it are unused. Only the writer touches these.
+	block, spare uint16
 }
+
+// longestBlock is the most runs in a block. Each is twice as long as the one before.
+const longestBlock = 16
 
 // run is a term's docs in one leaf.
 type run struct {
@@ -90,7 +96,7 @@ func (p *postings) warm(keys []Key) {
 // add notes that doc, the last so far, has a term. It returns the postings to use from now on.
 func (p *postings) add(key Key, doc uint32) *postings {
 	term, leaf := key.text, doc>>leafBits
-	if int(p.usedTerms) == len(p.terms) || int(p.usedRuns) == len(p.runs) || int(p.usedText)+len(term) > len(p.text) {
+	if int(p.usedTerms) == len(p.terms) || int(p.usedRuns)+longestBlock > len(p.runs) || int(p.usedText)+len(term) > len(p.text) {
 		p = p.grown(len(term))
 	}
 	t, slot := p.find(key)
@@ -105,9 +111,14 @@ func (p *postings) add(key Key, doc uint32) *postings {
 	}
 	latest := t.latest.Load()
 	if latest == 0 || p.runs[latest].leaf != leaf {
-		r := &p.runs[p.usedRuns]
-		r.leaf, r.before, latest = leaf, latest, p.usedRuns
-		p.usedRuns++
+		next := latest + 1
+		if t.spare == 0 {
+			t.block = min(max(2*t.block, 1), longestBlock)
+			next, t.spare, p.usedRuns = p.usedRuns, t.block, p.usedRuns+uint32(t.block)
+		}
+		r := &p.runs[next]
+		r.leaf, r.before, latest = leaf, latest, next
+		t.spare--
 		t.latest.Store(latest)
 	}
 	p.runs[latest].mask.Or(bitOf(doc))
@@ -117,7 +128,7 @@ func (p *postings) add(key Key, doc uint32) *postings {
 // grown returns a copy in which each array is at most two thirds full, with that much more text.
 func (p *postings) grown(text int) *postings {
 	next := &postings{
-		terms: enlarged(p.terms, int(p.usedTerms)), runs: enlarged(p.runs, int(p.usedRuns)), text: enlarged(p.text, int(p.usedText)+text),
+		terms: enlarged(p.terms, int(p.usedTerms)), runs: enlarged(p.runs, int(p.usedRuns)+longestBlock), text: enlarged(p.text, int(p.usedText)+text),
 		usedTerms: p.usedTerms, usedRuns: p.usedRuns, usedText: p.usedText,
 	}
 	copy(next.firstKin[:], p.firstKin[:])
