@@ -28,12 +28,6 @@ func (l *leafRows) entriesOf(mask uint64) (at, n uint64) {
 	return l.entries + first*entryBytes, (end-first)*entryBytes + 4
 }
 
-// load reads the entries of some docs together, which is quicker than one at a time.
-func (l *leafRows) load(mask uint64) {
-	at, n := l.entriesOf(mask)
-	l.pages.read(l.window, at, n)
-}
-
 func (s *reader) warmEntries(leaf uint32, mask uint64) {
 	rows := s.rowsOf(leaf)
 	s.pages.warm(rows.entriesOf(mask))
@@ -101,17 +95,34 @@ func (l *leafRows) row(doc uint32) row {
 	return r
 }
 
+// run returns the entries from the first doc of a mask, which must not be empty, to its last. A doc's starts at
+// entryBytes times its place in the leaf, less skipped.
+func (l *leafRows) run(mask uint64) (entries []byte, skipped int) {
+	at, n := l.entriesOf(mask)
+	return l.pages.read(l.window, at, n), int(at - l.entries)
+}
+
 // sortedIn returns the docs of mask whose sort time is in span.
 func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
-	for ; mask != 0; mask &= mask - 1 {
-		// One unsigned comparison tests both ends. A branch on it would often be mispredicted.
-		_, outside := bits.Sub64(uint64(span.End-span.Start), uint64(l.sort(firstDoc(0, mask))-span.Start), 0)
-		in |= mask & -mask & (outside - 1)
-	}
-	if span.Start > span.End {
+	if mask == 0 || span.Start > span.End {
 		return 0
 	}
+	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
+		sort := le.Uint64(entries[bits.TrailingZeros64(mask)*entryBytes-skipped+4:])
+		// One unsigned comparison tests both ends. A branch on it would often be mispredicted.
+		_, outside := bits.Sub64(uint64(span.End-span.Start), sort-uint64(span.Start), 0)
+		in |= mask & -mask & (outside - 1)
+	}
 	return in
+}
+
+// near returns the docs of mask, which must not be empty, whose locators may meet a frame.
+func (l *leafRows) near(mask uint64, f *frame) (near uint64) {
+	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
+		e := (*[entryBytes]byte)(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])
+		near |= mask & -mask & -uint64(f.meets(locator(le.Uint64(e[14:])), e[12]&exactBit != 0))
+	}
+	return near
 }
 
 // pointsIn returns the docs of mask that are exact points, and those of them that lie in b.

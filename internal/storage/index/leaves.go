@@ -66,7 +66,6 @@ func (s *searcher) flush() {
 		}
 		p.rows = s.segment.rowsOf(p.leaf)
 		p.rows.window = &p.window
-		p.rows.load(p.mask)
 		s.narrow(p)
 		for m := p.mask&p.unsure | s.tied(p); m != 0; m &= m - 1 {
 			s.segment.pages.warm(p.rows.extent(firstDoc(p.leaf, m)).At, 1)
@@ -141,6 +140,10 @@ func (s *searcher) countLive(leaf uint32, mask uint64) {
 // narrow removes the candidates that are deleted, or fail by their entries or by the exact conditions. It seldom reads
 // a row.
 func (s *searcher) narrow(p *pendingLeaf) {
+	if p.doubts&doubtArea != 0 {
+		near := p.rows.near(p.mask, &s.frame)
+		p.mask, p.tested = near, p.mask&^near
+	}
 	if !s.counting && s.order != query.Relevance {
 		p.mask = p.rows.sortedIn(p.mask, s.wantedSorts())
 	}
@@ -161,12 +164,12 @@ func (s *searcher) narrow(p *pendingLeaf) {
 		p.mask = s.plan.root.mask(p.leaf, p.mask, s)
 	}
 	if p.doubts&doubtArea != 0 {
-		p.tested = p.mask
+		p.tested |= p.mask
 	}
-	if p.doubts&doubtIntersects != 0 {
+	if p.mask != 0 && p.doubts&doubtIntersects != 0 {
 		s.narrowByArea(p, &s.intersects)
 	}
-	if p.doubts&doubtWithin != 0 {
+	if p.mask != 0 && p.doubts&doubtWithin != 0 {
 		s.narrowByArea(p, &s.within)
 	}
 }

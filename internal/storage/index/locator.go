@@ -59,3 +59,27 @@ func unpackRange(packed uint32) (low, high float64) {
 	first := int64(packed&(1<<24-1)) - 180*boxSteps
 	return float64(first) / boxSteps, float64(first+sizeInSteps(packed>>24)) / boxSteps
 }
+
+// frame is a box in the terms of locators, rounded outwards. A leaf of scattered docs has a box that most searches
+// meet, and a frame rules out nearly all of those docs with a few operations on integers.
+type frame struct{ units, steps [2]struct{ low, high int64 } } // each of longitude and latitude
+
+func frameOf(b geo.Box) (f frame) {
+	for i, sides := range [...][2]float64{{b.West, b.East}, {b.South, b.North}} {
+		low, high := min(max(sides[0], -181), 181), min(max(sides[1], -181), 181)
+		f.units[i].low, f.units[i].high = int64(low*geo.Units)-2, int64(high*geo.Units)+2
+		f.steps[i].low, f.steps[i].high = int64((low+180)*boxSteps)-2, int64((high+180)*boxSteps)+2
+	}
+	return f
+}
+
+// meets returns 0 only if a locator's footprint is outside f, and otherwise 1. The sides of f may cross.
+func (f *frame) meets(l locator, exact bool) uint {
+	if exact {
+		x, y := int64(int32(l)), int64(int32(l>>32))
+		return uint(^uint64((x-f.units[0].low)|(f.units[0].high-x)|(y-f.units[1].low)|(f.units[1].high-y)) >> 63)
+	}
+	west, south := int64(l&(1<<24-1)), int64(l>>32&(1<<24-1))
+	east, north := west+sizeInSteps(uint32(l)>>24), south+sizeInSteps(uint32(l>>56))
+	return uint(^uint64((east-f.steps[0].low)|(f.steps[0].high-west)|(north-f.steps[1].low)|(f.steps[1].high-south)) >> 63)
+}

@@ -57,6 +57,7 @@ type searcher struct {
 	// bounds is the intersection of the regions' bounding boxes. If those are disjoint, its sides cross.
 	bounds geo.Box
 	reach  roughBox // of bounds
+	frame  frame    // likewise
 
 	// The source being searched.
 	part    int32
@@ -174,7 +175,7 @@ func (s *searcher) confine(metered, region *geo.Region) {
 		*metered = region.Metered(s.meter)
 		a, b := s.bounds, region.Bounds()
 		s.bounds = geo.Box{West: max(a.West, b.West), South: max(a.South, b.South), East: min(a.East, b.East), North: min(a.North, b.North)}
-		s.reach = reachOf(s.bounds)
+		s.reach, s.frame = reachOf(s.bounds), frameOf(s.bounds)
 	}
 }
 
