@@ -71,6 +71,7 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 		}
 		w.confirm(d, false, m.nonce == w.wardship.nonce)
 		d.heardAt, w.wardship.unlogged, answer.confirmed = now, true, d.current
+		answer.leases = w.wardship.leasesFor(d, now)
 	}
 	w.wardship.replies = append(w.wardship.replies, reply{d.Owner, answer})
 }

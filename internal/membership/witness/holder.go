@@ -42,6 +42,7 @@ type holder struct {
 
 	stored  uint64        // the latest round that it has stored
 	askedAt clock.Instant // when the addendum was sent whose receipt last confirmed stored
+	leases  leases        // all that its receipts have listed
 }
 
 func (h *holder) overdueAt() time.Duration { return h.owedSince + 2*h.usual + overdueSlack }

@@ -78,7 +78,7 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 
 // hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
 // witnesses that restarted together would wait for each other for ever.
-func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
+func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	owner, member := w.roster.ByID(m.about)
 	if !member || m.about == w.cfg.Self {
 		return
@@ -94,7 +94,9 @@ func (w *Witness) hearInquiry(from wire.NodeID, m *message) {
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
-		answer.stamps, answer.doubt = d.Stamps, d.Doubt
+		if answer.stamps, answer.doubt = d.Stamps, d.Doubt; from == m.about.Mirror() {
+			d.leases.add(lease{m.nonce, now})
+		}
 		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
 		}

@@ -127,6 +127,7 @@ type message struct {
 	stamps [slots]stamp
 	// nonce names the witness's process. A tell that repeats it was made after that
 	// process started, so its header is at least as high as any that the witness forgot.
+	// In a mirror's inquiry it names the mirror's process, and asks for a lease.
 	nonce uint64
 	// asker names the process that made a request. A reply that repeats it was made after that process started.
 	asker uint64
@@ -148,6 +149,7 @@ type message struct {
 	// The rest is set only by a witness.
 	roster uint64 // the version of the witness's roster
 	doubt  bool   // the witness knows that it may have forgotten something
+	leases leases // in a receipt, those that it has lately given to the owner's mirror
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -168,6 +170,7 @@ const (
 	tagDelta     = 14*wire.Field | wire.Blob
 	tagHave      = 15*wire.Field | wire.Blob
 	tagOver      = 16*wire.Field | wire.Number
+	tagLeases    = 30*wire.Field | wire.Blob
 )
 
 var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
@@ -187,6 +190,9 @@ func (m *message) encode() []byte {
 	}
 	if m.have != nil {
 		dst = wire.AppendBlob(dst, tagHave, m.have)
+	}
+	if m.leases != (leases{}) {
+		dst = wire.AppendNested(dst, tagLeases, m.leases.append)
 	}
 	return wire.AppendFlag(wire.AppendFlag(dst, tagConfirmed, m.confirmed), tagDoubt, m.doubt)
 }
@@ -226,6 +232,10 @@ func decode(body []byte) (m message, err error) {
 			m.head = copyBlob(&f, manifest.MaxHead)
 		case tagDelta:
 			m.delta = copyBlob(&f, manifest.MaxDelta)
+		case tagLeases:
+			r := wire.NewReader(f.Blob())
+			m.leases = readLeases(&r)
+			f.Check(r.Done())
 		case tagHave:
 			m.have = copyBlob(&f, manifest.MaxHead)
 		default:

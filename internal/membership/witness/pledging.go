@@ -179,7 +179,7 @@ func (w *Witness) propose(now clock.Instant) {
 	}
 	kind, mirror := w.wantedKind(now, len(witnesses), area), w.wantedMirror(now)
 	switch {
-	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind:
+	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind || w.pairing.wantsPledge(own):
 	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && (kind != pledge.Area || !area.shrunk):
 		w.wishedAt = 0
 		return
@@ -188,6 +188,7 @@ func (w *Witness) propose(now clock.Instant) {
 	}
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror}
 	w.gate.propose(next)
+	w.pairing.propose(own, next.Number)
 	if w.proposedAt = 0; area.outgrown {
 		w.proposedAt = now.Mono
 	}

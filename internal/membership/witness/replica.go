@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -41,91 +42,149 @@ func (r *Replica) Holds(incarnation, seq, reached uint64) bool {
 	return ok && seq <= end
 }
 
-// Inquirer checks that a mirror's disk is current while its node is away, by asking the node's witnesses for its last
-// write.
+const (
+	// renewEvery is how often a mirror asks each witness.
+	renewEvery = time.Second
+	// leaseMargin allows for clocks that run at different rates.
+	leaseMargin = leaseTime / 32
+)
+
+// Inquirer is a mirror's side of the witnesses' protocol. It keeps asking the node's witnesses for its last write and
+// pledge. A read quorum that know of nothing that the disk lacks give it a lease (lease.go).
 //
-// Under the pledge manifest, a write quorum of witnesses stored each acknowledged write within MirrorTime of the
-// mirror. So mergeWait after the mirror starts, any read quorum knows of every such write that an earlier process of
-// the mirror had. An Inquirer is safe for concurrent use.
+// They also check a disk whose node is away. Under the pledge manifest, a write quorum of witnesses stored each
+// acknowledged write within MirrorTime of the mirror. So mergeWait after the mirror starts, any read quorum knows of
+// every such write that an earlier process of the mirror had. An Inquirer is safe for concurrent use.
 type Inquirer struct {
-	net      wire.Net
-	name     pledge.MirrorName
-	passed   atomic.Pointer[pledge.Pledge]
-	outdated atomic.Bool
+	net     wire.Net
+	name    pledge.MirrorName
+	process uint64
+	// checkFrom is when inquiries begin to count for the check.
+	checkFrom time.Duration
+	grant     atomic.Pointer[Grant]
 
-	mu      sync.Mutex
-	rand    *rand.Rand
-	due     time.Duration
-	askedAt clock.Instant
-	nonce   uint64 // names the latest inquiry
-	owner   wire.NodeID
-	replica *Replica
-	reached uint64
-	heard   []wire.NodeID // the witnesses that have answered the latest inquiry
-	// agreed counts those of them that know of nothing that the disk lacks, and ahead those that know of a later write.
-	agreed, ahead int
+	mu    sync.Mutex
+	rand  *rand.Rand
+	owner wire.NodeID
+	// pledge is the one whose witnesses are asked, and standings has an entry for each of them.
+	pledge    *pledge.Pledge
+	standings []standing
+	asked     []sentInquiry // those of the last leaseTime
+	due       time.Duration
 }
 
-// NewInquirer begins the check of a store that has just been opened, for the mirror with this name.
-func NewInquirer(now clock.Instant, net wire.Net, name pledge.MirrorName, random *rand.Rand) *Inquirer {
-	return &Inquirer{net: net, name: name, rand: random, due: now.Mono + mergeWait}
+// sentInquiry is one round of inquiries. Those that ask for a lease name themselves by nonce, and the others by nonce+1.
+type sentInquiry struct {
+	nonce uint64
+	at    clock.Instant
 }
 
-// Passed returns nil until the check has passed. The disk then holds every acknowledged write, as long as this pledge is vouched for.
-func (q *Inquirer) Passed() *pledge.Pledge { return q.passed.Load() }
+// standing is what one witness has told a mirror.
+type standing struct {
+	leased   bool
+	leasedAt clock.Instant // when the inquiry was sent that gave the latest lease
+	// ahead says that it last knew of something that the disk lacks. It is then asked for no lease, which would only delay writes.
+	ahead bool
+}
 
-// Outdated reports whether the witnesses know of a write that the disk lacks. A mirror that was
-// current learns so that it has been dropped, or that a copy of its folder has taken its place.
-func (q *Inquirer) Outdated() bool { return q.outdated.Load() }
+// Grant is what the witnesses allow a process of a mirror.
+type Grant struct {
+	// Pledge is the number of the pledge whose witnesses gave the lease, or zero if there has been none.
+	Pledge uint64
+	from   clock.Instant
+	// Checked says that the disk holds every acknowledged write, as long as that pledge is vouched for.
+	Checked bool
+	// Outdated says that too many witnesses know of something that the disk lacks.
+	Outdated bool
+}
 
-// InStep clears Outdated. It is called when the node itself has confirmed that the mirror's disk is current.
-func (q *Inquirer) InStep() { q.outdated.Store(false) }
+// Leased reports whether the process may answer a search now, if its disk was current.
+func (g *Grant) Leased(now clock.Instant) bool {
+	return g.Pledge != 0 && now.Age(g.from) < leaseTime-leaseMargin
+}
 
-// Tick asks the witnesses if that is due, and returns the time until it is due again. reached is the sequence of the
-// mirror's store.
-func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, reached uint64) time.Duration {
+// NewInquirer begins the check of a store that has just been opened, for the mirror with this name. Process is odd, and
+// names the mirror's process to its node too.
+func NewInquirer(now clock.Instant, net wire.Net, name pledge.MirrorName, process uint64, random *rand.Rand) *Inquirer {
+	q := &Inquirer{net: net, name: name, process: process, rand: random, checkFrom: now.Mono + mergeWait}
+	q.grant.Store(new(Grant))
+	return q
+}
+
+// Grant returns the latest grant.
+func (q *Inquirer) Grant() *Grant { return q.grant.Load() }
+
+// Names reports whether the node's pledge names this mirror, and has witnesses to give it a lease.
+func (r *Replica) Names(name pledge.MirrorName) bool {
+	return r.pledge != nil && r.pledge.Mirror == name && len(r.pledge.Witnesses) > 0
+}
+
+// Tick asks the witnesses if that is due, and returns the time until it is due again. It is also due when the replica
+// has changed. InStep says that the node is shipping its writes to this process.
+func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, inStep bool) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if r.pledge == nil || r.pledge.Mirror != q.name {
-		return quorumTime
+	if !r.Names(q.name) {
+		return renewEvery
+	}
+	if q.pledge == nil || q.pledge.Number != r.pledge.Number || q.owner != owner {
+		q.owner, q.pledge, q.standings, q.asked, q.due = owner, r.pledge, make([]standing, len(r.pledge.Witnesses)), nil, 0
 	}
 	if now.Mono >= q.due {
-		q.due, q.askedAt, q.nonce = now.Mono+quorumTime, now, q.rand.Uint64()|1
-		q.owner, q.replica, q.reached, q.heard, q.agreed, q.ahead = owner, r, reached, nil, 0, 0
-		for _, id := range r.pledge.Witnesses {
-			q.net.Send(id, wire.Witness, (&message{kind: inquiry, about: owner, asker: q.nonce}).encode())
+		next := sentInquiry{q.rand.Uint64() &^ 1, now}
+		q.asked = append(slices.DeleteFunc(q.asked, func(s sentInquiry) bool { return now.Age(s.at) >= leaseTime }), next)
+		for i, id := range q.pledge.Witnesses {
+			m := message{kind: inquiry, about: owner, asker: next.nonce, nonce: q.process}
+			if q.standings[i].ahead && !inStep {
+				m.asker, m.nonce = next.nonce+1, 0
+			}
+			q.net.Send(id, wire.Witness, m.encode())
+		}
+		if q.due = now.Mono + renewEvery; inStep && !q.Grant().Leased(now) {
+			q.due = now.Mono + retryFirst
 		}
 	}
 	return q.due - now.Mono
 }
 
-// Receive takes a testimony. No one witness decides anything, so no signature needs a check.
-func (q *Inquirer) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+// Receive takes a testimony. No one witness decides anything, so no signature needs a check. Reached is the sequence of
+// the mirror's store.
+func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached uint64) error {
 	m, err := decode(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		return nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if err != nil || m.kind != testimony || q.replica == nil || m.asker != q.nonce || m.about != q.owner || now.Age(q.askedAt) >= quorumTime {
+	at := slices.IndexFunc(q.asked, func(s sentInquiry) bool { return s.nonce == m.asker&^1 })
+	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || !slices.Contains(q.pledge.Witnesses, from) {
 		return err
 	}
-	p, h := q.replica.pledge, m.stamps[header]
-	if !slices.Contains(p.Witnesses, from) || slices.Contains(q.heard, from) {
-		return nil
+	s, h, sent := &q.standings[slices.Index(q.pledge.Witnesses, from)], m.stamps[header], q.asked[at]
+	s.ahead = h.Major > q.pledge.Number || !r.lineage.explains(m.stamps[progress].position(), reached)
+	if !s.ahead && !m.doubt && h.exists() && m.asker == sent.nonce && (!s.leased || sent.at.Mono > s.leasedAt.Mono) {
+		s.leased, s.leasedAt = true, sent.at
 	}
-	q.heard = append(q.heard, from)
-	switch {
-	case !q.replica.lineage.explains(m.stamps[progress].position(), q.reached):
-		// Only among six witnesses may one lie.
-		if q.ahead++; q.ahead > 1 || len(p.Witnesses) < pledge.MaxWitnesses {
-			q.outdated.Store(true)
-		}
-	case !m.doubt && h.exists() && h.Major <= p.Number && p.Kind == pledge.Manifest:
-		if q.agreed++; q.agreed == pledge.ReadQuorum(len(p.Witnesses)) {
-			q.passed.Store(p)
-			q.outdated.Store(false)
-		}
-	}
+	q.tally()
 	return nil
+}
+
+// tally publishes the grant that the standings give.
+func (q *Inquirer) tally() {
+	var leased []clock.Instant
+	grant, ahead, quorum := *q.Grant(), 0, pledge.ReadQuorum(len(q.standings))
+	for _, s := range q.standings {
+		if s.leased {
+			leased = append(leased, s.leasedAt)
+		}
+		if s.ahead {
+			ahead++
+		}
+	}
+	if grant.Outdated = len(q.standings)-ahead < quorum; len(leased) >= quorum {
+		slices.SortFunc(leased, func(a, b clock.Instant) int { return cmp.Compare(b.Mono, a.Mono) })
+		grant.Pledge, grant.from = q.pledge.Number, leased[quorum-1]
+		grant.Checked = q.pledge.Kind == pledge.Manifest && grant.from.Mono >= q.checkFrom
+	}
+	q.grant.Store(&grant)
 }

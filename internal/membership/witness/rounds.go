@@ -52,6 +52,7 @@ type Ticket struct {
 	wake   func()
 	done   bool
 	err    error
+	leases leases // that the witnesses which stored it have given to the mirror
 }
 
 // join returns a ticket for all writes so far, or nil if they are not witnessed.
@@ -133,7 +134,13 @@ func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration)
 			spare = append(spare, h)
 		}
 	}
-	slices.SortFunc(spare, func(a, b *holder) int { return cmp.Or(cmp.Compare(a.usual, b.usual), cmp.Compare(a.id, b.id)) })
+	cost := func(h *holder) time.Duration {
+		if r.w.pairing.delays(now.Mono, &h.leases) {
+			return h.usual + leaseTime
+		}
+		return h.usual
+	}
+	slices.SortFunc(spare, func(a, b *holder) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(a.id, b.id)) })
 	for _, h := range spare {
 		if short > 0 && !late(h) {
 			r.send(now, h)
@@ -165,7 +172,7 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 		return
 	}
 	h.owes, h.owedSince, h.usual = m.sent < h.sentAt, now.Mono, smooth(h.usual, now.Mono-m.sent)
-	if m.round >= h.stored {
+	if h.leases.merge(m.leases, now.Mono); m.round >= h.stored {
 		h.stored, h.askedAt = m.round, now.Add(m.sent-now.Mono)
 	}
 	if h.current {
@@ -217,9 +224,15 @@ func (r *rounds) settle(now clock.Instant, last uint64) {
 
 // finish ends the waits for the rounds up to last.
 func (r *rounds) finish(last uint64, err error) {
+	var given leases
+	for _, h := range r.holders {
+		if h.stored >= last {
+			given.merge(h.leases, 0)
+		}
+	}
 	r.tickets = slices.DeleteFunc(r.tickets, func(t *Ticket) bool {
 		if t.round <= last {
-			t.done, t.err = true, err
+			t.done, t.err, t.leases = true, err, given
 			t.wake()
 		}
 		return t.done

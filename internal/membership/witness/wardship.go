@@ -39,6 +39,7 @@ type ward struct {
 	// asked it to.
 	heardAt, calledAt time.Duration
 	listed            bool
+	leases            leases // given to the owner's mirror
 	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
 	viewed *manifest.Manifest
 	silent bool

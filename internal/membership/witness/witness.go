@@ -17,6 +17,8 @@
 //     is called listing the ward (listing.go).
 //   - A witness that has just started may have an old disk too. So it abstains, which means that it publishes nothing
 //     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
+//   - A process of the owner's mirror answers only for a moment after it has asked a read quorum, and no write is
+//     acknowledged while one that lacks it may be answering (lease.go).
 //   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
 //     (standing.go).
 //
@@ -97,6 +99,7 @@ type Witness struct {
 	gate     gate
 	reporter reporter
 	rounds   rounds
+	pairing  pairing
 	mark     *mark
 	counts   counters
 	doubted  atomic.Bool            // set by Doubt, and cleared by the next Tick
@@ -148,7 +151,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		case echo:
 			w.hearEcho(now, in.from, &in.message)
 		case inquiry:
-			w.hearInquiry(in.from, &in.message)
+			w.hearInquiry(now.Mono, in.from, &in.message)
 		case testimony:
 			w.hearTestimony(in.from, &in.message)
 		default:

@@ -19,7 +19,7 @@ func (m *Member) openLeader() error {
 	}
 	m.Leader, err = mirror.NewLeader(mirror.LeaderConfig{
 		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, Acknowledged: acknowledged.Seq(),
-		Standing: m.standing, Roster: cfg.Chain.Current, Log: cfg.Log,
+		Standing: m.standing, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
 		Wake:    func() { cfg.Wake(Mirroring) },
 		Changed: func() { cfg.Wake(Witnessing); cfg.Changed() },
 		Stop: func(cause error) {

@@ -30,6 +30,7 @@ type Mirror struct {
 
 	cfg       Config
 	name      pledge.MirrorName
+	process   uint64
 	seeds     *rand.Rand // only the Mirroring task uses it
 	chain     atomic.Pointer[roster.Chain]
 	replica   atomic.Pointer[witness.Replica]
@@ -54,8 +55,9 @@ func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
 		return nil, err
 	}
 	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{clock: cfg.Clock, failed: cfg.Failed}}
+	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Archive: archive, Host: host{m}, Mend: mend, Log: cfg.Log, Spare: cfg.Spare,
+		Data: cfg.Data, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Log: cfg.Log, Spare: cfg.Spare,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	host{m}.Opened(nil)
@@ -97,31 +99,27 @@ func (m *Mirror) Store() *store.Store { return m.serving.Load().store }
 // Answerer returns the one that serves the present store.
 func (m *Mirror) Answerer() *answer.Answerer { return m.serving.Load().answerer }
 
-// Ready returns nil once the mirror knows that it holds every acknowledged write.
+// Ready returns nil while the mirror knows that it holds every acknowledged write and, if the pledge names it, has a lease.
 func (m *Mirror) Ready() error {
-	switch s := m.serving.Load(); {
-	case m.outdated(s):
-		return errors.New("the node's witnesses know of writes that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
-	case m.Follower.Current() || s.inquirer.Passed() != nil:
-		return nil
+	s := m.serving.Load()
+	_, admitted := m.Self()
+	switch grant := s.inquirer.Grant(); {
+	case grant.Outdated && !m.Follower.InStep():
+		return errors.New("the node's witnesses know of writes or a pledge that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
+	case !m.Follower.Current() && !grant.Checked:
+		return m.Follower.Problem()
+	case admitted && m.replica.Load().Names(m.name) && !grant.Leased(m.cfg.Clock()):
+		return errors.New("too few of the node's witnesses answer this mirror, so it answers no search. Check the peer port both ways")
 	}
-	return m.Follower.Problem()
+	return nil
 }
 
-func (m *Mirror) outdated(s *serving) bool { return s.inquirer.Outdated() && !m.Follower.InStep() }
-
-// inquire keeps asking the witnesses while the node is away.
 func (m *Mirror) inquire(s *serving) time.Duration {
-	const lookEvery = time.Second
 	id, admitted := m.Self()
-	switch {
-	case !admitted:
+	if !admitted {
 		return Idle
-	case m.Follower.InStep():
-		s.inquirer.InStep()
-		return lookEvery
 	}
-	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), s.store.Seq())
+	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), m.Follower.InStep())
 }
 
 // Run does one step of a task, and returns how long until its next step is due.
@@ -141,11 +139,12 @@ func (m *Mirror) Run(task Task) time.Duration {
 
 // Receive takes a message from a member's node.
 func (m *Mirror) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
-	switch s := m.serving.Load(); kind {
-	case wire.Ask:
+	switch s := m.serving.Load(); {
+	case kind == wire.Ask:
 		return s.answerer.Receive(m.cfg.Clock(), from, body)
-	case wire.Witness:
-		return s.inquirer.Receive(m.cfg.Clock(), from, body)
+	case kind == wire.Witness && s.store != nil:
+		reached := s.store.Seq() // first, since the replica has the era of every write that the store shows
+		return s.inquirer.Receive(from, body, m.replica.Load(), reached)
 	default:
 		return nil
 	}
@@ -162,10 +161,11 @@ func (m *Mirror) CatchUp(entry []byte) error {
 
 // holds reports whether the mirror may answer a request. Its planner has seen a pledge that names a mirror, which must be this one.
 func (m *Mirror) holds(s *serving, req *ask.Request) bool {
-	if s.store == nil || req.Mirror != uint64(m.name) || m.outdated(s) {
+	grant := s.inquirer.Grant()
+	if s.store == nil || req.Mirror != uint64(m.name) || req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) {
 		return false
 	}
-	if p := s.inquirer.Passed(); !m.Follower.Current() && (p == nil || p.Number != req.Pledge) {
+	if !m.Follower.Current() && (!grant.Checked || req.Pledge != grant.Pledge) {
 		return false
 	}
 	reached, replica := s.store.Seq(), m.replica.Load()
@@ -182,7 +182,7 @@ type host struct{ *Mirror }
 
 func (h host) Opened(opened *store.Store) {
 	cfg, s := &h.cfg, &serving{store: opened}
-	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
+	s.inquirer = witness.NewInquirer(cfg.Clock(), cfg.Net, h.name, h.process, rand.New(rand.NewPCG(h.seeds.Uint64(), 0)))
 	s.answerer = answer.New(answer.Config{
 		Store: opened, Layers: noLayers{}, Net: cfg.Net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
@@ -197,6 +197,7 @@ func (h host) StateSaved() error {
 	replica, err := witness.ReadReplica(h.cfg.Data)
 	if err == nil {
 		h.replica.Store(replica)
+		h.cfg.Wake(Witnessing)
 	}
 	return err
 }

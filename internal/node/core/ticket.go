@@ -10,6 +10,9 @@ import (
 	"tidewater/internal/storage/mirror"
 )
 
+// pledgePoll is how often a write looks whether the pledge that it waits for has been stored.
+const pledgePoll = 50 * time.Millisecond
+
 // Ticket is a write's wait for the mirror, and then for the witnesses. One goroutine at a time may use it.
 type Ticket struct {
 	member  *Member
@@ -18,9 +21,10 @@ type Ticket struct {
 
 	shipped   *mirror.Ticket // nil unless the mirror is awaited
 	asked     clock.Instant  // no later than the request that the mirror last answered; zero if it was not awaited
+	process   uint64         // of the mirror, which stored the write
 	held      time.Duration
 	committed bool
-	witnessed *witness.Ticket // nil unless the witnesses are awaited
+	witnessed *witness.Ticket // nil unless writes are witnessed
 	// Witnessed is set once a write quorum of witnesses have stored the write.
 	Witnessed bool
 }
@@ -33,7 +37,7 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 		if receipt == nil {
 			return time.Second, false, nil
 		}
-		if t.shipped, t.asked, t.held = nil, receipt.Asked, max(t.held, receipt.Held); receipt.Err != nil {
+		if t.shipped, t.asked, t.process, t.held = nil, receipt.Asked, receipt.Process, max(t.held, receipt.Held); receipt.Err != nil {
 			return 0, true, receipt.Err
 		}
 	}
@@ -42,18 +46,19 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 			return 0, true, err
 		}
 	}
-	if t.witnessed == nil {
-		return 0, true, nil
+	if t.witnessed != nil && !t.Witnessed {
+		if wait, done, err = t.witnessed.Step(now, wake); !done || err != nil {
+			return wait, done, err
+		}
+		// The mirror may have restarted from an old folder since, and passed its check before the witnesses had the write.
+		if t.Witnessed = true; t.asked != (clock.Instant{}) && now.Age(t.asked) >= witness.MirrorTime {
+			t.shipped = t.member.Leader.Ship(t.deleted)
+			return t.Step(now, wake)
+		}
 	}
-	if wait, done, err = t.witnessed.Step(now, wake); !done || err != nil {
-		return wait, done, err
-	}
-	if t.witnessed, t.Witnessed = nil, true; t.asked == (clock.Instant{}) || now.Age(t.asked) < witness.MirrorTime {
-		return 0, true, nil
-	}
-	// The mirror may have restarted from an old folder since, and passed its check before the witnesses had the write.
-	t.shipped = t.member.Leader.Ship(t.deleted)
-	return t.Step(now, wake)
+	ends, known := t.member.Witness.LeasesEnd(t.process, t.witnessed, len(t.deleted) > 0)
+	t.held = max(t.held, ends)
+	return pledgePoll, known, nil
 }
 
 // commit tells the mark and the witnesses of the write. That follows the mirror, since a node that is restored from there must lack none that they know of.
@@ -63,14 +68,17 @@ func (t *Ticket) commit(now clock.Instant) (err error) {
 	return err
 }
 
-// Held returns when no search that the mirror answered can return a record that the write deleted, on the monotonic clock.
+// Held returns when, on the monotonic clock, no process of the mirror can answer without the write, and no search that
+// one answered can return a record that it deleted.
 func (t *Ticket) Held() time.Duration { return t.held }
 
 // Abandon ends a wait that is not done, and returns the error for the write.
 func (t *Ticket) Abandon() error {
-	if t.witnessed == nil {
+	if t.shipped != nil {
 		return fmt.Errorf("%w: it has not stored the write in time", cmp.Or(t.member.Leader.Status().Problem, mirror.ErrAway))
 	}
-	t.witnessed.Abandon()
+	if t.witnessed != nil {
+		t.witnessed.Abandon()
+	}
 	return witness.ErrUnwitnessed
 }

@@ -36,7 +36,8 @@ func EarlierDeletes() store.Op {
 //  5. The mark learns the sequence, so a rolled-back data folder is noticed.
 //  6. A write quorum of witnesses sync the summary and the sequence, if the pledge is manifest.
 //     They can then describe a silent node, show up a rolled-back machine, and stop an outdated copy.
-//  7. Deletes wait out the searches that hold their records, on either machine.
+//  7. Any other process of the mirror, such as a copy of its folder, stops answering.
+//  8. Deletes wait out the searches that hold their records, on either machine.
 //
 // A refusal by the store comes with an Ack too. It tells of earlier writes, which may
 // still be waiting: the first attempt of a delete, say.

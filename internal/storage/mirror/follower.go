@@ -35,6 +35,8 @@ type FollowerConfig struct {
 	Data    vfs.FS
 	Archive string
 	Host    Host
+	// Process tells this process from any other with the mirror's key.
+	Process uint64
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
 	Mend func() bool
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
@@ -229,7 +231,7 @@ func (f *Follower) welcome(now clock.Instant) error {
 	f.found.Current = f.Current()
 	f.cfg.Log.Info("the node has connected", "write", f.found.Seq, "damage", f.found.Damage)
 	f.report(errors.New("waiting until the node knows its disk to be current, and has sent what this one lacks"))
-	send(f.conn, message{Welcome: &welcome{Survey: *f.found, Roster: f.cfg.Host.RosterVersion()}})
+	send(f.conn, message{Welcome: &welcome{Survey: *f.found, Roster: f.cfg.Host.RosterVersion(), Process: f.cfg.Process}})
 	return nil
 }
 

@@ -199,6 +199,7 @@ func (p *pair) tryNode(cfg config) (*node, error) {
 	}
 	ticks := newWaker()
 	n.leader, err = NewLeader(LeaderConfig{
+		Met:  func(uint64) {},
 		Data: cfg.data, Store: n.store, Mirror: cfg.keys.Other, Entropy: rand.Reader, Acknowledged: cfg.acknowledged, Log: noLog,
 		Standing: func() Standing { return Standing{Checked: true, Saves: n.saves.Load()} }, Roster: func() *roster.Roster { return alliance },
 		Wake: ticks.wake, Changed: func() {}, Stop: func(cause error) { n.stopped.Store(&cause) },

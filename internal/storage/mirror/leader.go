@@ -34,6 +34,8 @@ type LeaderConfig struct {
 	Acknowledged uint64
 	Standing     func() Standing
 	Roster       func() *roster.Roster
+	// Met is told of the mirror's process before a session ships anything to it.
+	Met func(process uint64)
 	// Wake asks for a Tick, Changed says that Status has, and Stop asks for the node
 	// to be closed, with ErrBehind or ErrSuperseded. None of them may block.
 	Wake, Changed func()
@@ -167,7 +169,8 @@ func (l *Leader) compare(w *welcome) error {
 		send(s.conn, message{Fetch: true})
 		return nil
 	}
-	s.shipping, s.sent, s.roster = true, theirs.Seq, w.Roster
+	s.shipping, s.sent, s.roster, s.process = true, theirs.Seq, w.Roster, w.Process
+	l.cfg.Met(w.Process)
 	return nil
 }
 

@@ -34,6 +34,7 @@ type welcome struct {
 	Superseded bool
 	Survey     survey
 	Roster     uint64 // the version of the mirror's roster, or zero
+	Process    uint64 // names the mirror's process
 }
 
 // ship is a part of what the mirror lacks. It stores the parts in the order of the fields.

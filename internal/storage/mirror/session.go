@@ -16,6 +16,7 @@ type session struct {
 	conn     Conn
 	source   source
 	shipping bool
+	process  uint64 // the mirror's
 
 	// What the mirror has been sent.
 	sent             uint64
@@ -156,7 +157,7 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 				return errOutOfTurn
 			}
 			for _, t := range r.tickets {
-				receipt := Receipt{Asked: f.asked}
+				receipt := Receipt{Asked: f.asked, Process: s.process}
 				if len(t.deleted) > 0 {
 					if waits[0] > 0 {
 						receipt.Held = now.Mono + waits[0]

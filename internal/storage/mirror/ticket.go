@@ -26,6 +26,8 @@ type Receipt struct {
 	Err error
 	// Asked is no later than when the request that showed so was sent.
 	Asked clock.Instant
+	// Process names the process of the mirror that has the write.
+	Process uint64
 	// Held is when, on the monotonic clock, no search that the mirror answered can return a record that the write deleted.
 	Held time.Duration
 }

@@ -241,7 +241,9 @@ func (f *faults) end() {
 	f.calm, f.Weather = true, Calm
 	f.Heal()
 	for _, n := range f.Machines() {
-		n.Skew = 0
+		if n.Skew = 0; n.twin != nil {
+			n.twin.Kill()
+		}
 		if n.removed || n.process != nil && n.process.diskHurt {
 			n.Kill()
 		}

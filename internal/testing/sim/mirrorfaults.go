@@ -22,7 +22,7 @@ func (f *faults) strikeMirrors() {
 	all := []func(*Node){
 		either(f.kill), either(f.crash), either(f.crashMidway), either(f.pause), either(f.isolate), either(f.failDisk), either(f.skew),
 		both, f.restartAll, f.partition, f.storm, f.slowGossip, f.join, f.leave, f.reset, f.reconfigure,
-		f.cutPair, f.spoil, f.spoil, f.spoilOrphan, f.dropMirror, f.dropMirror, f.changeMirror,
+		f.cutPair, f.spoil, f.spoil, f.spoilOrphan, f.dropMirror, f.dropMirror, f.changeMirror, f.copyMirror, f.copyMirror,
 	}
 	f.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
 	f.kinds = all[:2+f.rng.IntN(len(all)/2)]

@@ -226,6 +226,8 @@ func (s *story) doAt(n *Node, c command) {
 		"remove":       func() { s.Remove(n, c.second[0]) },
 		"reset":        func() { s.Reset(n, c.second[0]) },
 		"current":      func() { s.printf("current m%d: %v", n.of.ID, n.process.mirror.Ready()) },
+		"overtake":     func() { n.Overtake(s.copies[n], c.second) },
+		"stray":        func() { n.Stray(s.copies[n], c.second) },
 		"unmirror":     func() { n.Mirror = nil },
 		"new-mirror":   func() { n.NewMirror() },
 		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },

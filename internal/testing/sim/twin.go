@@ -38,6 +38,8 @@ func (n *Node) hidden(to *Node, kind wire.Kind) bool {
 func (n *Node) receivers(from *Node, kind wire.Kind) []*process {
 	all := []*process{n.process}
 	switch twin := n.twin; {
+	case twin != nil && kind == wire.Ask && twin.process != nil && slices.Contains(twin.loyal, from):
+		all[0] = twin.process
 	case twin == nil || kind != wire.Witness:
 	case twin.deceived == nil:
 		all = append(all, twin.process)
