@@ -66,10 +66,10 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 func (m *Mirror) Run(ctx context.Context, inStep func()) error {
 	var running sync.WaitGroup
 	follower, noting := m.core.Follower, make(chan struct{}, 1)
+	server := mirror.Server{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, Port: &follower.Port, Alive: func() { notify(noting) }}
 	running.Go(func() {
 		m.socket.Run(ctx, mirror.Preamble, func(conn net.Conn) {
-			err := mirror.Serve(ctx, conn, mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, &follower.Port, func() { notify(noting) })
-			if err != nil {
+			if err := server.Serve(ctx, conn); err != nil {
 				m.noisy.Warn("refused a connection", "from", conn.RemoteAddr(), "error", err)
 			}
 		})

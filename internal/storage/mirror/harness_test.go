@@ -125,12 +125,13 @@ func (p *pair) startMirror(data vfs.FS) {
 	h, ticks, upkeep := new(plainHost), newWaker(), newWaker()
 	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
 	stop := p.background(ticks.drive(p.clock, h.Tick), upkeep.drive(p.clock, h.maintain), func(ctx context.Context) {
+		server := Server{Keys: Keys{testKey(mirrorKey), public(nodeKey)}, Port: &h.Port, Alive: func() {}}
 		var serving sync.WaitGroup
 		defer serving.Wait()
 		for {
 			select {
 			case conn := <-p.conns:
-				serving.Go(func() { _ = Serve(ctx, conn, Keys{testKey(mirrorKey), public(nodeKey)}, &h.Port, func() {}) })
+				serving.Go(func() { _ = server.Serve(ctx, conn) })
 			case <-ctx.Done():
 				return
 			}

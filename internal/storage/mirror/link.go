@@ -17,18 +17,21 @@ import (
 	"tidewater/internal/transport/mtls"
 )
 
-// A link is mutual TLS after one plain byte, the Preamble. Each message follows its
-// length, a little-endian u32. An empty one shows only that its sender is running.
+// Each connection of a link is mutual TLS after one plain byte, the Preamble, and begins with a label. On the first,
+// each message follows its length, a little-endian u32. An empty one shows only that its sender is running.
 const (
 	// Preamble begins no TLS handshake, so a mirror can share its port with the other members' links.
 	Preamble = 'M'
-	protocol = "tidewater-mirror/2"
+	// A link that agrees on laneless has no labels and no lanes.
+	protocol, laneless = "tidewater-mirror/3", "tidewater-mirror/2"
 	// Each end sends an empty message every pingEvery, and hangs up once nothing has moved for silence.
 	pingEvery = time.Second
 	silence   = 5 * time.Second
-	// A node that has no session tries again after a pause that doubles between these.
-	minPause = 100 * time.Millisecond
-	maxPause = 3 * time.Second
+	// A node that has no session tries again after a pause that doubles from minPause. Writes are refused meanwhile, so
+	// it stops at maxPause while the mirror cannot be reached. It goes on to refusedPause while sessions end at once.
+	minPause     = 100 * time.Millisecond
+	maxPause     = 400 * time.Millisecond
+	refusedPause = 3 * time.Second
 )
 
 // Keys are those of the two ends of a link. Each lets in only the other's.
@@ -38,7 +41,7 @@ type Keys struct {
 }
 
 func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*tls.Conn, error) {
-	config, err := mtls.Config(k.Own, protocol, func(shown ed25519.PublicKey) bool { return shown.Equal(k.Other) })
+	config, err := mtls.Config(k.Own, protocol, func(shown ed25519.PublicKey) bool { return shown.Equal(k.Other) }, laneless)
 	if err != nil {
 		return nil, err
 	}
@@ -50,6 +53,8 @@ func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls
 	}
 	return secure, nil
 }
+
+func hasLanes(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol == protocol }
 
 // watched fails a read once nothing has come for silence. So no message needs a time limit, however large.
 type watched struct{ net.Conn }
@@ -63,113 +68,178 @@ func (w watched) Read(p []byte) (int, error) {
 
 // Dial keeps a node's port connected to its mirror until ctx ends.
 func Dial(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) {
-	for pause := minPause; ctx.Err() == nil; pause = min(2*pause, maxPause) {
+	for pause := minPause; ctx.Err() == nil; pause *= 2 {
 		began := time.Now()
-		if err := dialOnce(ctx, dial, keys, port); err != nil {
+		switch err := dialOnce(ctx, dial, keys, port); {
+		case err != nil:
 			port.Closed(nil, err)
-		} else if time.Since(began) > maxPause {
+			pause = min(pause, maxPause)
+		case time.Since(began) > refusedPause:
 			pause = minPause
+		default:
+			pause = min(pause, refusedPause)
 		}
 		clock.Sleep(ctx, pause)
 	}
 }
 
 func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) error {
-	dialing, cancel := context.WithTimeout(ctx, silence)
-	defer cancel()
-	raw, err := dial(dialing)
+	var dialing sync.WaitGroup
+	defer dialing.Wait()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	name := newLinkName()
+	connect := func(lane byte) (*tls.Conn, error) {
+		patience, cancel := context.WithTimeout(ctx, silence)
+		defer cancel()
+		raw, err := dial(patience)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { _ = raw.Close() })
+		if _, err := raw.Write([]byte{Preamble}); err != nil {
+			return nil, err
+		}
+		conn, err := keys.secure(ctx, raw, tls.Client)
+		if err == nil && hasLanes(conn) {
+			_, err = conn.Write(label{name, lane}.bytes())
+		}
+		return conn, err
+	}
+	first, err := connect(0)
 	if err != nil {
 		return err
 	}
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-	if _, err := raw.Write([]byte{Preamble}); err != nil {
-		return err
+	var ls *lanes
+	if hasLanes(first) {
+		ls = newLanes(ctx, hangUp)
+		dialing.Go(func() { ls.dial(func(lane byte) (net.Conn, error) { return connect(lane) }) })
 	}
-	secure, err := keys.secure(ctx, raw, tls.Client)
-	if err == nil {
-		carry(secure, port, func() {})
-	}
-	return err
+	carry(first, ls, port, func() {})
+	return nil
 }
 
-// Serve connects a mirror's port to the node that dialled raw, until either hangs up or ctx ends.
-// Alive is called about once a second meanwhile. The error says why the dialler was refused.
-func Serve(ctx context.Context, raw net.Conn, keys Keys, port *Port, alive func()) error {
-	defer raw.Close()
-	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+// Server connects a mirror's port to its node. It is safe for concurrent use.
+type Server struct {
+	Keys Keys
+	Port *Port
+	// Alive is called about once a second while the node is connected.
+	Alive func()
+
+	links sync.Map // the *lanes of each link, by linkName
+}
+
+// Serve carries a connection that the node has dialled, until its link or ctx ends. The error says why the dialler was refused.
+func (s *Server) Serve(ctx context.Context, raw net.Conn) error {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	if _, err := io.ReadFull(watched{raw}, make([]byte, 1)); err != nil {
 		return err
 	}
-	secure, err := keys.secure(ctx, raw, tls.Server)
-	if err == nil {
-		carry(secure, port, alive)
+	conn, err := s.Keys.secure(ctx, raw, tls.Server)
+	if err != nil {
+		return err
 	}
-	return err
+	if !hasLanes(conn) {
+		carry(conn, nil, s.Port, s.Alive)
+		return nil
+	}
+	l, err := readLabel(conn)
+	if err != nil {
+		return err
+	}
+	if l.lane == 0 {
+		ls := newLanes(ctx, hangUp)
+		s.links.Store(l.link, ls)
+		defer s.links.Delete(l.link)
+		carry(conn, ls, s.Port, s.Alive)
+	} else if found, ok := s.links.Load(l.link); ok {
+		ls := found.(*lanes)
+		defer context.AfterFunc(ls.ctx, hangUp)()
+		return ls.carry(l.lane, conn)
+	}
+	return nil
 }
 
-// link is a Conn over a socket. The cores' windows bound its queue.
-type link struct {
+// outbox is what waits to be written to a socket. It implements Conn. The cores' windows bound its size.
+type outbox struct {
 	mu      sync.Mutex
 	queue   [][]byte
 	closing bool
 	due     chan struct{}
 }
 
-func (l *link) Send(body []byte) { l.change(func() { l.queue = append(l.queue, body) }) }
-func (l *link) Close()           { l.change(func() { l.closing = true }) }
+func (o *outbox) Send(body []byte) { o.change(func() { o.queue = append(o.queue, body) }) }
+func (o *outbox) Close()           { o.change(func() { o.closing = true }) }
 
-func (l *link) change(do func()) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.closing {
+func (o *outbox) change(do func()) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.closing {
 		do()
 	}
 	select {
-	case l.due <- struct{}{}:
+	case o.due <- struct{}{}:
 	default:
 	}
 }
 
-// carry passes messages both ways until the connection ends.
-func carry(conn *tls.Conn, port *Port, alive func()) {
-	l := &link{due: make(chan struct{}, 1)}
+func (o *outbox) take() (queue [][]byte, closing bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	queue, o.queue = o.queue, nil
+	return queue, o.closing
+}
+
+// carry passes messages both ways until a link's first connection ends. Its lanes may be nil.
+func carry(conn *tls.Conn, ls *lanes, port *Port, alive func()) {
+	out := &outbox{due: make(chan struct{}, 1)}
 	var writing sync.WaitGroup
 	writing.Go(func() {
-		l.writeAll(conn)
+		writeAll(conn, ls, out)
 		_ = conn.NetConn().Close()
 	})
-	port.Opened(l)
-	err := readAll(conn, func(body []byte) {
+	port.Opened(out)
+	err := readAll(conn, ls, func(body []byte) {
 		if len(body) == 0 {
 			alive()
 		} else {
-			port.Received(l, body)
+			port.Received(out, body)
 		}
 	})
 	if errors.Is(err, io.EOF) {
 		err = errors.New("the other end has hung up")
 	}
-	port.Closed(l, err)
-	l.Close()
+	port.Closed(out, err)
+	out.Close()
 	_ = conn.NetConn().Close()
 	writing.Wait()
 }
 
-func readAll(conn io.Reader, take func([]byte)) error {
-	for size := make([]byte, 4); ; {
-		if _, err := io.ReadFull(conn, size); err != nil {
+func readAll(conn io.Reader, ls *lanes, take func([]byte)) (err error) {
+	for header := make([]byte, 4); ; {
+		if _, err := io.ReadFull(conn, header); err != nil {
 			return err
 		}
-		body := make([]byte, binary.LittleEndian.Uint32(size))
-		if _, err := io.ReadFull(conn, body); err != nil {
+		size := binary.LittleEndian.Uint32(header)
+		body := make([]byte, size&^inLanes)
+		if ls != nil && len(body) >= longMessage {
+			ls.want()
+		}
+		if size&inLanes != 0 {
+			err = ls.receive(body)
+		} else {
+			_, err = io.ReadFull(conn, body)
+		}
+		if err != nil {
 			return err
 		}
 		take(body)
 	}
 }
 
-func (l *link) writeAll(conn io.Writer) {
+func writeAll(conn io.Writer, ls *lanes, from *outbox) {
 	out, ping := bufio.NewWriter(conn), time.NewTicker(pingEvery)
 	defer ping.Stop()
 	for closing := false; !closing; {
@@ -177,14 +247,16 @@ func (l *link) writeAll(conn io.Writer) {
 		select {
 		case <-ping.C:
 			queue = [][]byte{nil}
-		case <-l.due:
-			l.mu.Lock()
-			queue, l.queue, closing = l.queue, nil, l.closing
-			l.mu.Unlock()
+		case <-from.due:
+			queue, closing = from.take()
 		}
 		for _, body := range queue {
+			size := uint32(len(body))
+			if ls.send(body) {
+				size, body = size|inLanes, nil
+			}
 			// Flush returns the first error.
-			_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(len(body))))
+			_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), size))
 			_, _ = out.Write(body)
 		}
 		if out.Flush() != nil {
