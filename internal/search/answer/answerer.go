@@ -55,6 +55,7 @@ type Stats struct {
 
 // Answerer answers other nodes' asks. It is safe for concurrent use.
 type Answerer struct {
+	rate  rate
 	Stats Stats
 
 	cfg      Config
@@ -105,6 +106,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 		return nil
 	}
 	req.Payload = bytes.Clone(req.Payload)
+	a.rate.add(now.Mono)
 	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono))
 	if a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
@@ -132,7 +134,7 @@ func (a *Answerer) Serve() (more bool) {
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again := reply.Status == ask.Busy && j.Yields()
 	if !again {
-		reply.Roster = a.cfg.Roster()
+		reply.Roster, reply.Rate = a.cfg.Roster(), a.rate.perSecond.Load()
 		s.frame = reply.Append(s.frame[:0])
 		a.cfg.Net.Send(j.From, wire.Answer, s.frame)
 	}

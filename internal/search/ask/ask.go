@@ -67,6 +67,7 @@ const (
 
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
+	tagRate   = 30*wire.Field | wire.Number
 	tagPrice  = 9*wire.Field | wire.Number
 	tagRoster = 10*wire.Field | wire.Number | wire.Required
 )
@@ -151,6 +152,8 @@ type Reply struct {
 	Load uint8
 	// Price is the node's admission.Price, in steps.
 	Price uint8
+	// Rate is the asks a second that the machine has lately received.
+	Rate uint64
 	// Roster is the version of the node's roster.
 	Roster  uint64
 	Payload []byte
@@ -163,7 +166,7 @@ func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 
 func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagPrice, r.Price), tagRoster, r.Roster)
-	return appendPayload(dst, r.Payload)
+	return appendPayload(wire.AppendUint(dst, tagRate, r.Rate), r.Payload)
 }
 
 // ParseReply decodes a reply. Its payload aliases body. One that is not supported still has its ID.
@@ -176,6 +179,8 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.ID = f.Uint()
 		case tagStatus:
 			r.Status = Status(small)
+		case tagRate:
+			r.Rate = f.Uint()
 		case tagLoad:
 			r.Load = small
 		case tagPrice:

@@ -53,6 +53,8 @@ type calls struct {
 	plan   *plan
 	inbox  *inbox
 	serial uint64
+	// relief is drawn from 0 to 1 at its first use, so that the same few searches bear every longer trip that relieves a machine.
+	relief float64
 
 	list       []call
 	stage      stage         // that the open calls belong to

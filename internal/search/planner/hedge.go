@@ -21,6 +21,9 @@ const (
 	asksPerHedge, hedgeBurst = 32, 64
 	// Machines whose costs differ by less than about evenCost share the requests.
 	evenCost = 2 * time.Millisecond
+	// A machine that gets hotRate asks a second or more is relieved: for each hundredth by which its share of its archive's
+	// asks is above a half, reliefGain searches in a hundred ask the other machine, however far that is.
+	hotRate, reliefGain = 50, 3
 	// A machine that has not answered is avoided for owedMemory after its last request, and one that has refused for refusedMemory.
 	owedMemory, refusedMemory = 30 * time.Second, 2 * time.Second
 )
@@ -85,13 +88,29 @@ func (cs *calls) mirrorOf(id wire.NodeID) (p *pledge.Pledge, silent bool) {
 
 // choose returns the machine to ask first: the member's node or its mirror, whichever costs less. Bias, from -1 to 1,
 // shifts the mirror's cost by up to the difference that counts as even, so a random bias spreads requests over both.
+// Distance alone can send most of a popular archive's asks to one machine, so some searches relieve that.
 func (cs *calls) choose(now time.Duration, id wire.NodeID, silent bool, bias float64) wire.NodeID {
-	node, mirror := cs.routeTo(id).cost(now, silent), cs.routeTo(id.Mirror()).cost(now, false)
-	even := evenCost + min(node, mirror, time.Second)/8
-	if mirror+time.Duration(bias*float64(even)) < node {
-		return id.Mirror()
+	first, other := cs.routeTo(id), cs.routeTo(id.Mirror())
+	cost, otherCost := first.cost(now, silent), other.cost(now, false)
+	if even := evenCost + min(cost, otherCost, time.Second)/8; otherCost+time.Duration(bias*float64(even)) < cost {
+		id, first, other, cost, otherCost = id.Mirror(), other, first, otherCost, cost
+	}
+	if cs.relief == 0 {
+		cs.relief = cs.job.rand.Float64()
+	}
+	// The other machine must still leave a search time for its probe and two waves of asks.
+	if otherCost < max(cs.job.Deadline/3, cost) && cs.relief < excess(first.rateAt(now), other.rateAt(now)) {
+		return otherOf(id)
 	}
 	return id
+}
+
+// excess returns the share of the searches that should leave a machine with this rate for one with the other.
+func excess(rate, other float64) float64 {
+	if rate < hotRate {
+		return 0
+	}
+	return reliefGain * (rate/(rate+other) - 0.5)
 }
 
 // sendMirrored is send for an archive with two machines.

@@ -21,6 +21,7 @@ const (
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // the wait in its queue, as it last reported
+	rate    uint64        // its asks a second, as it last reported
 	// owedSince is when the first request since its last reply was sent; zero for none.
 	owedSince time.Duration
 	// stalled says that a search has given it up after a long wait, and nothing has come since.
@@ -34,6 +35,13 @@ func (p peer) loadAt(now time.Duration) time.Duration {
 		return 0
 	}
 	return p.load
+}
+
+func (p peer) rateAt(now time.Duration) float64 {
+	if !p.heardLately(now) {
+		return 0
+	}
+	return float64(p.rate)
 }
 
 func (p peer) heardLately(now time.Duration) bool {
@@ -64,7 +72,7 @@ func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	*p = peer{heardAt: now, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK}
+	*p = peer{heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK}
 }
 
 // asking notes a request to a peer, and returns what was known of it before.
