@@ -35,6 +35,8 @@ Purge the node first and then its mirror. Backups keep what they held.`,
 	return cmd
 }
 
+const checkPair = "Check that the node is ready and can reach the mirror, and run this again"
+
 func runPurge(ctx context.Context, dir string, out io.Writer) error {
 	const poll = 250 * time.Millisecond
 	reminder := "Backups"
@@ -49,6 +51,9 @@ func runPurge(ctx context.Context, dir string, out io.Writer) error {
 	}
 	if err := refuseRoot(dir); err != nil {
 		return err
+	}
+	if pid, _ := config.Running(dir); pid != 0 && config.IsMirror(dir) && !awaitInStep(ctx, dir) {
+		return errors.New("this mirror is not in step with its node, so it may lack the deletes, and nothing was purged. " + checkPair)
 	}
 	files := vfs.Sub(dataOf(dir), datadir.StoreDir)
 	if err := store.RequestPurge(files); err != nil {
@@ -70,6 +75,9 @@ func runPurge(ctx context.Context, dir string, out io.Writer) error {
 		}
 		if done, err = store.Purged(files); err != nil {
 			return err
+		}
+		if !done && config.IsMirror(dir) && !awaitInStep(ctx, dir) {
+			return errors.New("this mirror has lost its node, and may not finish the purge without it. " + checkPair)
 		}
 	}
 	former, err := fs.Glob(os.DirFS(dir), config.DataDir+formerMark+"*")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/node/client"
+	"tidewater/internal/node/config"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
@@ -65,4 +66,8 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 	wantFailure(t, exitFailure, "a restore left data-until-20270101", "purge", "--dir", c.Folder(0))
 	c.Stop(0)
 	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", c.Folder(0))
+	c.Stop(c.MirrorOf(0))
+	c.Launch(c.MirrorOf(0))
+	clustertest.Eventually(t, "the mirror runs", func() bool { pid, _ := config.Running(mirror); return pid != 0 })
+	wantFailure(t, exitFailure, "not in step with its node", "purge", "--dir", mirror)
 }
