@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
+	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/peer"
@@ -45,8 +46,11 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 	m := &Mirror{cfg: cfg, log: log, noisy: logs.Bounded(log), rosterChanged: make(chan struct{}, 1)}
 	spare := spareMerges()
 	m.tasks = newTasks(map[core.Task]int{core.Compacting: 2 + spare.Merges, core.Answering: admission.Workers(runtime.GOMAXPROCS(0))})
+	home, data := vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir))
+	reserve := vfs.NewReserve(data, datadir.ReserveFile)
+	home, data = datadir.Backed(home, data, reserve)
 	m.core, err = core.OpenMirror(core.Config{
-		Key: cfg.Key, Home: vfs.OS(dir), Data: vfs.OS(filepath.Join(dir, config.DataDir)), Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
+		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: m.tasks.wake, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend)

@@ -43,7 +43,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	if ack.Wait > 0 {
 		n.meters.deletesHeld.Inc()
 	}
-	if errors.Is(err, mirror.ErrAway) || errors.Is(err, witness.ErrDropping) {
+	if errors.Is(err, mirror.ErrAway) || errors.Is(err, mirror.ErrFull) || errors.Is(err, witness.ErrDropping) {
 		n.meters.mirrorRefusals.Inc()
 	}
 	if err != nil {

@@ -44,11 +44,12 @@ func EarlierDeletes() store.Op {
 func (m *Member) Write(ops []store.Op) (Ack, error) {
 	records := make([]*record.Record, 0, len(ops))
 	var deleted []string
+	var size int64
 	for _, op := range ops {
 		if op.Kind == store.Delete {
 			deleted = append(deleted, op.ID)
 		} else {
-			records = append(records, op.Record)
+			records, size = append(records, op.Record), size+int64(len(op.Record.JSON))
 		}
 	}
 	if len(ops) == 1 && ops[0].MayBeAbsent && ops[0].ID == answer.AnyID {
@@ -65,7 +66,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	}
 	defer release()
 	if m.Leader != nil {
-		if err := m.Leader.Admit(); err != nil {
+		if err := m.Leader.Admit(size); err != nil {
 			return Ack{}, err
 		}
 	}

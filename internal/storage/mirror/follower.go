@@ -39,6 +39,8 @@ type FollowerConfig struct {
 	Process uint64
 	// Mend, if set, repairs what damage it can without the node, and reports whether it did.
 	Mend func() bool
+	// Reserve, if set, is what Data draws on when the disk is full. The node is then told how much room there is beside it.
+	Reserve *vfs.Reserve
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
 	Wake, WakeStore func()
 	Spare           store.Spare
@@ -334,6 +336,11 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 		if s.Current && !f.inStep.Swap(true) {
 			f.current.Store(true)
 			f.cfg.Log.Info("in step with the node", "write", reply.Seq)
+		}
+	}
+	if reserve := f.cfg.Reserve; reserve != nil {
+		if reply.Room = new(int64); reserve.Fill(datadir.ReserveSize(f.store.SegmentBytes())) == nil {
+			*reply.Room = f.cfg.Data.Room()
 		}
 	}
 	send(f.conn, message{Stored: &reply})

@@ -53,6 +53,7 @@ type pair struct {
 	clock      clock.Clock
 	mirror     *plainHost
 	stopMirror func()
+	reserve    *vfs.Reserve // for the next mirror
 }
 
 func newPair(t testing.TB) *pair {
@@ -123,7 +124,7 @@ func (h *plainHost) maintain(clock.Instant) time.Duration {
 func (p *pair) startMirror(data vfs.FS) {
 	p.stopMirror()
 	h, ticks, upkeep := new(plainHost), newWaker(), newWaker()
-	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
+	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Reserve: p.reserve, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
 	stop := p.background(ticks.drive(p.clock, h.Tick), upkeep.drive(p.clock, h.maintain), func(ctx context.Context) {
 		server := Server{Keys: Keys{testKey(mirrorKey), public(nodeKey)}, Port: &h.Port, Alive: func() {}}
 		var serving sync.WaitGroup
@@ -244,7 +245,7 @@ func (n *node) put(id, value string) error {
 	if n.leader == nil {
 		return n.apply(id, value)
 	}
-	if err := n.leader.Admit(); err != nil {
+	if err := n.leader.Admit(int64(len(value))); err != nil {
 		return err
 	}
 	if err := n.apply(id, value); err != nil {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -65,6 +67,8 @@ type Leader struct {
 	status  Status
 	waiting []*Ticket // not yet part of a round
 
+	room atomic.Int64 // as the mirror last reported it
+
 	history History // as saved
 	state   *state  // the witness file as last read, or nil
 	saves   uint64  // Standing.Saves before that
@@ -78,6 +82,7 @@ func NewLeader(cfg LeaderConfig) (*Leader, error) {
 	history, err := begin(cfg.Data, cfg.Entropy, cfg.Store.Seq(), cfg.Mirror)
 	l := &Leader{Port: Port{wake: cfg.Wake}, cfg: cfg, history: history}
 	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
+	l.room.Store(math.MaxInt64)
 	cfg.Store.Shipped(0, l.status.Awaited)
 	return l, err
 }
@@ -111,6 +116,9 @@ func (l *Leader) Tick(now clock.Instant) time.Duration {
 		if err := l.ship(now); err != nil {
 			l.end(err)
 		}
+	}
+	if s := l.session; s != nil && s.pollAt > now.Mono {
+		return s.pollAt - now.Mono
 	}
 	return idle
 }

@@ -65,6 +65,8 @@ type stored struct {
 	Seq   uint64 `cbor:"2,keyasint"`
 	// Waits says, for each of their Deletes, how long a search that the mirror answered may still return one of the records.
 	Waits []time.Duration `cbor:"3,keyasint,omitempty"`
+	// Room is how many more bytes the mirror's disk takes without touching its reserve, if that is known.
+	Room *int64 `cbor:"4,keyasint,omitempty"`
 }
 
 // listing is the vital files of a data folder at one moment.

@@ -21,6 +21,8 @@ import (
 var (
 	// ErrAway refuses a write while the mirror cannot store it.
 	ErrAway = errors.New("the archive's mirror is not connected")
+	// ErrFull refuses new records, so that the mirror can still store deletes.
+	ErrFull = errors.New("the disk of the archive's mirror is too full for these records")
 	// ErrSuperseded ends a process once a newer one with its key has taken over the mirror.
 	ErrSuperseded = errors.New("a newer process with this node's key has taken over its mirror")
 	// ErrBehind asks for a running node to be closed and restored.

@@ -3,6 +3,7 @@ package mirror
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/storage/datadir"
@@ -24,6 +25,9 @@ type session struct {
 	state            *state
 	roster           uint64
 	current, unasked bool
+
+	// pollAt is when to ask an idle mirror for its room again, or zero if it reports none or has been asked.
+	pollAt time.Duration
 
 	round    *round // the one that is being sent, or nil
 	flights  []flight
@@ -58,7 +62,7 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 	s := l.session
 	for s.inFlight < window {
 		if s.round == nil {
-			if s.round, err = l.nextRound(); s.round == nil || err != nil {
+			if s.round, err = l.nextRound(now); s.round == nil || err != nil {
 				return err
 			}
 		}
@@ -86,7 +90,7 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 
 // nextRound returns nil if the mirror has been sent everything. It reads the store last,
 // so the round covers each of its writes, and every write that did not have to wait.
-func (l *Leader) nextRound() (*round, error) {
+func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	s, r := l.session, &round{tickets: l.takeWaiting()}
 	standing, awaited := l.cfg.Standing(), l.Status().Awaited
 	if err := l.note(standing, awaited, len(r.tickets) > 0); err != nil {
@@ -106,10 +110,11 @@ func (l *Leader) nextRound() (*round, error) {
 	}
 	r.seq = l.cfg.Store.Seq()
 	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked
-	if same && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
+	polling := s.pollAt != 0 && now.Mono >= s.pollAt
+	if same && !polling && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
 		return nil, nil
 	}
-	s.state, s.current, s.unasked = l.state, r.last.Current, r.last.Unasked
+	s.state, s.current, s.unasked, s.pollAt = l.state, r.last.Current, r.last.Unasked, 0
 	return r, nil
 }
 
@@ -148,6 +153,10 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 	s, waits := l.session, reply.Waits
 	if reply.Ships < 1 || reply.Ships > len(s.flights) || reply.Seq > s.sent {
 		return errOutOfTurn
+	}
+	if reply.Room != nil {
+		l.room.Store(*reply.Room)
+		s.pollAt = now.Mono + pingEvery
 	}
 	var last *round
 	for range reply.Ships {

@@ -48,16 +48,25 @@ func (t *Ticket) finish(r Receipt) {
 	}
 }
 
-// Admit refuses a write that could not be acknowledged, before it reaches the store.
-func (l *Leader) Admit() error {
+// roomFactor is how many times its size the mirror must have free for a write. Others may be under way, and each is
+// logged and then flushed. One that the mirror could not store would hold up every delete behind it.
+const roomFactor = 8
+
+// Admit refuses a write that could not be acknowledged, before it reaches the store. Size is the bytes of its records.
+func (l *Leader) Admit(size int64) error {
 	s := l.Status()
 	if !s.Awaited {
 		return nil
 	}
-	if _, bytes := l.cfg.Store.Unshipped(); s.Problem == nil && bytes > maxBacklog {
+	switch _, backlog := l.cfg.Store.Unshipped(); {
+	case s.Problem != nil:
+		return s.Problem
+	case backlog > maxBacklog:
 		return away(errors.New("it has fallen too far behind"))
+	case size > 0 && backlog+roomFactor*size > l.room.Load():
+		return ErrFull
 	}
-	return s.Problem
+	return nil
 }
 
 // Ship has the mirror store all that the node's store holds now. Deleted are the ids that the caller's write

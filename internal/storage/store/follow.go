@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/transport/wire"
@@ -62,8 +63,10 @@ func (f *follower) commit() error {
 	if len(f.batches) == 0 {
 		return nil
 	}
-	if err := f.makeRoomToFollow(); err != nil {
-		return err
+	if ops := slices.Concat(f.batches...); !f.full.Load() || !deletesOnly(ops) {
+		if err := unlessFullFor(ops, f.makeRoomToFollow()); err != nil {
+			return err
+		}
 	}
 	f.lock()
 	defer f.unlock()

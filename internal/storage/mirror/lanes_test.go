@@ -1,0 +1,67 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"tidewater/internal/storage/vfs"
+)
+
+// counted is a connection that notes how much was written to it.
+type counted struct {
+	net.Conn
+	note func(int)
+}
+
+func (c counted) Write(p []byte) (int, error) { c.note(len(p)); return c.Conn.Write(p) }
+
+func TestLongMessagesShareTheLanesAndSurviveTheLossOfOne(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		p.startMirror(vfs.NewMem())
+		var mu sync.Mutex
+		written := map[net.Conn]int{}
+		cfg := p.config(vfs.NewMem())
+		dial := cfg.dial
+		var last net.Conn
+		cfg.dial = func(ctx context.Context) (net.Conn, error) {
+			conn, err := dial(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			last = conn
+			return counted{conn, func(n int) { mu.Lock(); written[conn] += n; mu.Unlock() }}, err
+		}
+		n, err := p.tryNode(cfg)
+		must(t, err)
+		put := func(i int) error {
+			return errors.Join(n.put(fmt.Sprint("long", i), strings.Repeat("x", 2*longMessage+i)), n.put(fmt.Sprint("short", i), "x"))
+		}
+		const rounds = 4 * laneCount
+		for i := range rounds {
+			must(t, put(i))
+		}
+		mu.Lock()
+		busy, lane := 0, last
+		for _, bytes := range written {
+			if bytes > longMessage {
+				busy++
+			}
+		}
+		mu.Unlock()
+		if busy < laneCount {
+			t.Errorf("long messages took %d connections", busy)
+		}
+
+		must(t, lane.Close())
+		for i := rounds; i < 2*rounds; i++ {
+			must(t, await(func() error { return put(i) }))
+		}
+		if got := p.mirror.store.Load().Stats().Records; got != 4*rounds {
+			t.Errorf("the mirror has %d records, want %d", got, 4*rounds)
+		}
+	})
+}
