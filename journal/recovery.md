@@ -164,6 +164,26 @@ But it took only one fault, since the node was ready before the first dial came.
 A member redials within 1 s, or 30 ms times the members if that is more, and then there are that many of them. The wait cannot be kept for restarts: a wiped machine that is set up again
 looks like a first start. It is skipped for a loopback address, which keeps trials and tests quick, and leaves the race to alliances on one machine.
 
+## A lone founder, rolled back
+
+Seed 266128 gave the case above its worst form. A founder of an alliance of one was wiped, set up again with its key and charter, and cut off. It acknowledged a write,
+and the two later members ruled it out by the pledge that its earlier life had made.
+
+Take two runs. In the first, the founder starts for the first time and nobody has joined. In the second, others have, its machine has gone back to that moment, and their
+messages are lost. It reads the same bytes and hears nothing in both, so it acknowledges in both or in neither. The others in turn cannot tell the second run from a third, in which the founder is simply off.
+So one of three things must go: a lone node that writes, ruling out a silent founder that was once alone, or right answers after that rollback together with a partition.
+
+| option | verdict |
+| --- | --- |
+| A lone node needs `vouch` at each start | No unattended restart for anyone who has yet to find a partner. And the operator who restores the folder vouches out of habit. |
+| A founder that was alone pledges `anything` for good | It spoils every search while it is down, for ever. Its own `complete` answers stay wrong, and the write is still lost when it rejoins, so this cures one symptom of three. |
+| It needs a new key, or a new charter, before others join | The old disk acknowledges exactly as before, under the archive's name. Only our definition of a member would have changed. |
+| Notice the restore by the folder's inode or the machine's boot | A wiped machine and a snapshot look like a first start and a reboot. |
+| **State the bound** | It takes an alliance that was once of one member, a folder from that time with no later `roster.pem`, and a cut from every member. |
+
+The judge's exemption is that case alone. A write is *secluded* if its machine was restored to a roster of one that the steward had already left, and no member has yet changed that process's status or pledge.
+Members that do not ask the node may overlook such a write until the node next answers among others. An earlier exemption, which was taken back, excused every value of the record's id, after any rollback, until a lease after that.
+
 ## Newcomers
 
 "More than half of the previous roster" is not enough when rosters are signed in a row. If ten join three, the tenth has its majority among the other nine.

@@ -161,19 +161,32 @@ Seed 422646265: an append to the log failed but reached the file, the folder was
 number. Restored, the copy passed for holding that acknowledged write. A new incarnation after each failure would have stopped a node with a
 full disk from answering, so an empty batch now takes the failed one's number. Four tests of the store had expected the number to be reused.
 
-## Seeds that still fail
+## After witnessed writes
 
-After witnessed writes and mirrors, 130,000 seeds of `TestSeeds` and 14,500 each of `TestMirrors` and `TestForks` gave six failures. Two remain, so a run of 6,400 new seeds fails about one time in ten.
+130,000 seeds of `TestSeeds` and 14,500 each of `TestMirrors` and `TestForks` gave six failures. `checkAbsence`, which stops a node after the healing and requires that the others can judge it,
+had also been given two excuses, without which 2 of 17,000 more failed. Both excuses are gone.
 
 | Seed | What happened | Outcome |
 | --- | --- | --- |
-| 266128 | A founder's whole machine, key and roster too, was rolled back to when it was alone, and cut off. It acknowledged a write, and the others ruled it out by its later pledge | **A false elimination, and still open.** Nothing on that disk shows that there are others. We made the judge excuse it, and took that back: the judge is right, and the product falls short |
-| 292327 | In an alliance of three, a node paused 9 s after a reset of its witnesses, and one of them never vouched for it | Open. It costs complete answers, and no right one |
-| 222465, and 6353 before | A node that others had checked was left alone, met new members, and forgot that check. It pledged `anything` for good | Fixed in the node |
+| 266128 | A founder's whole machine went back to when it was alone, and was cut off. It acknowledged a write, and the others ruled it out | [No protocol can avoid that](recovery.md#a-lone-founder-rolled-back). The judge exempts exactly this case |
+| 292327 | A witness never listed a paused node. We blamed the reset 9 s before. It was a storm 30 s before: messages held back by the network kept arriving, and each passed for a sign of life | A message that a later one has overtaken no longer counts |
+| 29893, 31939 | A node stopped while it changed witnesses, or just after one of its two had started | [The old witnesses go on vouching](witnessed-writes.md#handing-over). An owner tells a witness as soon as any message shows that it has restarted |
+| 222465, 6353 | A node that others had checked was left alone, met new members, and forgot that check. It pledged `anything` for good | Fixed in the node |
 | 1060471 | After a spell of slow gossip, an addendum was pulled 2 s after the lease had ended | Fixed in gossip |
-| 1116432, 1166240 | A node that started alone first met others after its witnesses were reset or removed, and pledged `anything` | Safety needs that, as at a start. The model now allows it, and so is less strict |
+| 1116432, 1166240 | A node that started alone first met others after its witnesses were reset or removed, and pledged `anything` | Safety needs that, as at any start. The model allows it only at that first meeting |
 
-`checkAbsence` has two excuses that were added after it failed: a pledge in mid-change, and 2 s of grace in an alliance of three. Without them 2 of 17,000 seeds fail (29893 and 31939), with no wrong answer.
-They are gaps in the product, stated in [pledges](../docs/pledges.md), and should be closed there.
+## Do the stories pin their bugs?
 
-The simulation's clients have changed, so the seeds of `TestSeedsThatOnceFailed` now play other histories. They no longer pin their bugs; the stories do, for those that have one.
+The list of seeds that once failed had come to test nothing, since each change gives a seed another history. `TestSeedsThatOnceFailed` now plays the stories `found-*`, and
+`experiments/planted/found.py` takes out each fix in turn. At first **7 of 22 tests still passed**, five of them old ones:
+
+| test | why it passed | now |
+| --- | --- | --- |
+| `found-removed-member-confirms` | A later wait of 30 s covered the moment at which the story wrote | It writes after that wait too |
+| `found-loss-during-reset` | The poll of rosters had cured the deadlock a second time | It also plays an alliance of two with the partner off. That showed a bug: `vouch` did nothing there, since such a node stays under its first pledge |
+| `found-reset-before-admission` | The same, and nothing else needed the fix | The fix is deleted; the story stays |
+| `found-late-answer`, and the store's test for 348743 | The fix had moved, or a later one covered it | The fault is planted where the code now is |
+| The new story for 1060471 | It left too much of the lease | Found by trying 60 timings against both builds |
+| The new story for a witness's start | We had guessed wrongly that readiness came too early. A wiped witness knows no wards to wait for | That change is dropped |
+
+All 21 that have a fix to take out now fail without it.

@@ -78,12 +78,41 @@ That also gives the right answer for two sites, where three and three would stop
 - **That no beat for 15 s means silence.** It can mean slow gossip, and every listing is an urgent version that slows it further. A witness now calls on the owner first.
 - **That a witness need only ask once after a start.** Three seeds in 9,000 had it abstain for seconds after a cut, and among three members it cannot merge.
 
+## Handing over
+
+Once the witnesses had stored header k+1, none vouched for pledge k, and a node that stopped before its manifest showed k+1 spoiled every search. We had thought that the cure
+needed a duty to the old witnesses that outlasts restarts and old folders. It does not, if the commit comes last:
+
+1. The header goes to both sets, with the word that writes still need both. A witness goes on vouching for k. That word is of one process and is kept in memory only, so any restart falls back on the old rule.
+2. When both quorums have it, the pledge is chosen, as in Paxos, and the manifest shows it. A witness that holds such a manifest vouches for k+1.
+3. When a write quorum of the old set hold one, the node commits, and lets them go.
+
+A stop between 2 and 3 leaves what a rollback of the commit would, which the check already handles. The price is one more round trip for each change, and no format changed.
+`TestANodeThatStopsWhileItChangesWitnessesIsJudged` stops a node every 2 ms of a change. A pledge that drops a mirror, or is of another kind, is not handed over: there the old pledge is what must stop counting.
+
+## One round trip, and no sync?
+
+A write waits for the owner's sync, a round trip and the witnesses' sync. The target leaves out one of the syncs. The `mark` costs none.
+
+| option | verdict |
+| --- | --- |
+| Send the addendum while the owner syncs | The witnesses then hold write n, and a start may find n-1. That is a power cut before the sync, or an old folder from just before an acknowledged write, and the two have the same disks. Either sound nodes need `accept-loss` after power cuts, or a loss goes unseen. |
+| Send only the summary early | The position still needs its own sync afterwards. |
+| Witnesses reply before they sync | A power cut then makes all of a site's witnesses old at once, where the quorums bear one or two. |
+| Witnesses keep the record until the owner has synced | No other member may store records. |
+
+So the second sync stays. On one machine it is 1 to 3 ms.
+
+## 99.81% of writes
+
+One draw of 20 killed among 1,000 missed the 99.9%. Its list follows from the seed, and the first witnesses from the roster: a0229 had lost three of its six (184, 565 and 697), and no node had in the four
+other draws, which acknowledged everything. With 2% down at random that befalls 1 node in 6,500, so about one draw in seven has one, and the mean is 99.985%. A draw had about 1,100 writes, so this was two.
+Such a node cannot replace its witnesses either, since that needs the same quorum. Seven witnesses with a write quorum of four would make it 1 in 190,000, but need five to vouch, which fails more often than four of six.
+
 ## Left out
 
 - **Telling witnesses of a shutdown.** The lease outlasts their 15 s, so no search would gain.
-- **A node that dies in the round trip of a change of witnesses** still spoils every search. The old ones could go on vouching if each first addendum under the new pledge needed them too,
-  but that duty would have to survive restarts and old folders. It hit 2 of 9,000 seeds that stop a node just after the healing.
-- **Two members** get no witnessed writes, since one being off would stop the other. A paused original can there still acknowledge a write that its copy lacks.
+- **Two members** get no witnessed writes, since one being off would stop the other. [Another rule](takeover.md) keeps a copy from running beside its original.
 - **From `area`** went the hold on a node's first records, and its pledging `anything` while empty or in an alliance under six. Its allowance for loads stays: each pledge is a gossiped version, and an addendum is not.
 
 ## What checks it

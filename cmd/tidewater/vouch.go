@@ -15,13 +15,14 @@ import (
 func newVouchCommand() *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{
-		Use: "vouch", Short: "Tell a running node that its disk is current, when too few members can", Args: cobra.NoArgs,
+		Use: "vouch", Short: "Tell a running node that it is the current copy, when the members cannot", Args: cobra.NoArgs,
 		Long: `A node that starts asks its witnesses whether its disk is current, and stays in
-recovery while too many of them are off. Run this beside it to give your word
-instead: that its folder was not restored from a copy, and that no copy of it is
-running. If that is untrue, acknowledged writes are lost and deleted records
-come back. It counts for this start alone, and overrules no loss that the node
-or a witness knows of.`,
+recovery while too many of them are off. It also waits while an earlier process
+with its key may still be running, as on a machine that failed. Run this beside
+it to give your word instead: that its folder is the newest, and that no other
+process runs with its key. If that is untrue, acknowledged writes are lost and
+deleted records come back. It counts for this start alone, and overrules no loss
+that the node or a witness knows of.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &dir, "the node's folder")

@@ -18,6 +18,12 @@ FAULTS = [
     ("A merge does not wait", "merge.go", "mergeWait = quorumTime + time.Second", "mergeWait = 0 * time.Second"),
     ("A planner takes any listing", "standing.go", " && !m.Edition().Before(h.Edition)", ""),
     ("A planner takes one witness too few", "standing.go", "need := pledge.ReadQuorum(len(witnesses))", "need := max(pledge.ReadQuorum(len(witnesses))-1, 1)"),
+    ("A copy trusts its mark alone", "recovery.go", "w.rival || c != nil && w.mayStillRun(rival)", "w.rival || false"),
+    ("A copy trusts its witnesses alone", "recovery.go", "w.rival = !w.cfg.Place.outlives(Place(w.place))", "w.rival = false"),
+    ("A claim replaces one that it has not seen", "wardship.go", "m.over == 0 ||", "true ||"),
+    ("A clean stop is not noted", "takeover.go", "w.place == 0 ||", "true ||"),
+    ("A commit does not wait for the old witnesses to hold the manifest", "pledging.go", " && w.rounds.shown(c, w.chosen)", ""),
+    ("A witness vouches for a pledge that was handed over", "wardship.go", " && !committed(d.joint, d.manifest)", ""),
 ]
 
 plant("internal/membership/witness", FAULTS)

@@ -70,7 +70,8 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 			d.Stamps[progress] = m.stamps[progress]
 		}
 		w.confirm(d, false, m.nonce == w.wardship.nonce)
-		d.heardAt, w.wardship.unlogged, answer.confirmed = now, true, d.current
+		d.hear(now, m)
+		w.wardship.unlogged, answer.confirmed = true, d.current
 		answer.leases = w.wardship.leasesFor(d, now)
 	}
 	w.wardship.replies = append(w.wardship.replies, reply{d.Owner, answer})
@@ -84,7 +85,9 @@ func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
 	}
 	m, err := manifest.Assemble(head, d.manifest, delta)
 	if err == nil {
+		was := d.handingOver()
 		d.manifest, w.wardship.unlogged = m, true
+		w.wardship.change = w.wardship.change || was != d.handingOver()
 		w.unlist(d)
 	}
 	return err

@@ -291,3 +291,26 @@ func TestAPlannerNeedsTheHighestEditionThatIsListed(t *testing.T) {
 		})
 	}
 }
+
+func TestOldWitnessesVouchUntilTheyHoldTheNextPledge(t *testing.T) {
+	net, n := witnessedNet(t, 4)
+	before := n.state.Own.p
+	vouches := func(want uint64) {
+		t.Helper()
+		for _, id := range before.Witnesses[1:] {
+			if held, _ := net.nodes[id].standing.Holds(0); held.Number != want {
+				t.Fatalf("witness %d vouches for pledge %d, want %d", id, held.Number, want)
+			}
+		}
+	}
+	n.drops, n.successors = IsAddendum, new(before.Witnesses[1:])
+	net.run(time.Second)
+	if vouches(before.Number); n.state.Own.p != before || n.standing.Own.Number != before.Number+1 {
+		t.Fatalf("while no addendum arrives, pledge %d is committed and %d is shown", n.state.Own.p.Number, n.standing.Own.Number)
+	}
+	n.drops = nil
+	net.run(quorumTime) // an unanswered addendum is then sent again
+	if vouches(before.Number + 1); n.state.Own.p == before {
+		t.Fatal("the pledge was never committed")
+	}
+}

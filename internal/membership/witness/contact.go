@@ -119,7 +119,7 @@ func (w *Witness) sendTells(now clock.Instant) {
 			}
 			if c.claimed && w.phase == checked && w.begun() {
 				m.stamps[progress], m.stamps[header], m.nonce = w.reporter.stamp(w.signer), w.header, c.last.nonce
-				m.confirmed = len(w.witnessing()) == 0
+				m.confirmed, m.joint = len(w.witnessing()) == 0, w.handsOver()
 			}
 			w.cfg.Net.Send(c.id, wire.Witness, m.encode())
 			c.sentAt, c.wait = now.Mono, min(max(2*c.wait, retryFirst), longest)

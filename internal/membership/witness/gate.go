@@ -160,8 +160,8 @@ func (g *gate) propose(next *pledge.Pledge) {
 	g.pending, g.outgrown, g.shrunk = next, false, false
 }
 
-// settle counts roaming down, once for each watch.
-func (g *gate) settle() {
+// countDown lowers roaming, once for each watch.
+func (g *gate) countDown() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.roaming = max(g.roaming-1, 0)

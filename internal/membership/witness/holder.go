@@ -58,6 +58,11 @@ func (h *holder) outdated(own *pledge.Pledge) bool {
 	return h.base == nil || own != nil && (h.base.Standing.Own == nil || h.base.Standing.Own.Number != own.Number)
 }
 
+// has reports whether the witness could list this node with a manifest that has the pledge own.
+func (h *holder) has(own *pledge.Pledge) bool {
+	return h.current && !h.outdated(own) && h.stored >= h.pledgedIn
+}
+
 // smooth moves an average wait a quarter of the way to a sample. The sample is capped, so that one pause does not make
 // a witness seem slow for long.
 func smooth(usual, sample time.Duration) time.Duration {
@@ -135,6 +140,14 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 	return due
 }
 
+// shown reports whether the witness's process that last echoed has stored a manifest with the pledge p.
+func (r *rounds) shown(c *contact, p *pledge.Pledge) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h := r.holder(c.id)
+	return h != nil && h.nonce == c.last.nonce && h.has(p)
+}
+
 // unheld reports whether fewer than a read quorum of the witnesses could list this node with a manifest that has the
 // pledge own.
 func (r *rounds) unheld(own *pledge.Pledge) bool {
@@ -142,7 +155,7 @@ func (r *rounds) unheld(own *pledge.Pledge) bool {
 	defer r.mu.Unlock()
 	held := 0
 	for _, h := range r.holders {
-		if h.current && !h.outdated(own) && h.stored >= h.pledgedIn {
+		if h.has(own) {
 			held++
 		}
 	}

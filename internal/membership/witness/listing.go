@@ -40,10 +40,13 @@ func (w *Witness) held() []pledge.Held {
 	var held []pledge.Held
 	for _, d := range w.state.Wards {
 		h := pledge.Held{Owner: d.Owner, Number: d.Stamps[header].Major, Listed: d.listed}
+		if d.handingOver() {
+			h.Number--
+		}
 		if d.listed && d.manifest != nil {
 			h.Edition = d.manifest.Edition()
 		}
-		if d.listed || d.confirmed && slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
+		if d.listed || d.confirmed && d.names(w.cfg.Self) {
 			held = append(held, h)
 		}
 	}
@@ -84,7 +87,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 			k.call(d.Owner)
 			lookBy(now.Mono + retryMost)
 		}
-		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !slices.Contains(d.Stamps[header].Witnesses, w.cfg.Self) {
+		if !ok || !d.silent || !d.neverStarted() && d.Stamps[header].exists() && !d.names(w.cfg.Self) {
 			w.unlist(d)
 			continue
 		}

@@ -124,7 +124,7 @@ func (w *Witness) watch(now clock.Instant) {
 		}
 		w.chooseSuccessors(now, v, kept)
 	})
-	w.gate.settle()
+	w.gate.countDown()
 	w.considerScan()
 }
 

@@ -145,6 +145,8 @@ type message struct {
 	// confirmed says in an echo that the witness vouches for the header's number, in a receipt
 	// that it may list the manifest, and in a tell that the owner's writes need no addenda.
 	confirmed bool
+	// joint says in a tell that the header's pledge is being handed over; see Witness.handsOver.
+	joint bool
 
 	// The rest is set only by a witness.
 	roster uint64 // the version of the witness's roster
@@ -170,6 +172,7 @@ const (
 	tagDelta     = 14*wire.Field | wire.Blob
 	tagHave      = 15*wire.Field | wire.Blob
 	tagOver      = 16*wire.Field | wire.Number
+	tagJoint     = 17*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
 )
 
@@ -184,7 +187,7 @@ func (m *message) encode() []byte {
 	}
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
-	dst = wire.AppendUint(dst, tagOver, m.over)
+	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -228,6 +231,8 @@ func decode(body []byte) (m message, err error) {
 			m.about = wire.NodeID(f.Bounded(math.MaxInt32))
 		case tagOver:
 			m.over = f.Uint()
+		case tagJoint:
+			m.joint = f.Flag()
 		case tagHead:
 			m.head = copyBlob(&f, manifest.MaxHead)
 		case tagDelta:

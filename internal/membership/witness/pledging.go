@@ -32,8 +32,9 @@ const (
 //
 // A pledge changes in two steps. propose makes it pending: it is saved and its header is sent, and writes must then fit
 // both it and the committed pledge. commit makes it the committed one, once a write quorum of the old witnesses and one
-// of the new have stored that header. At most one pledge is pending.
+// of the new have stored that header. At most one pledge is pending. See handsOver for a step between the two.
 type pledger struct {
+	chosen     *pledge.Pledge // a pending pledge that both quorums have stored, and that the manifest therefore shows
 	successors *[]wire.NodeID // the witnesses to name next, if they are to change
 	calmAt     time.Duration  // when the debt reaches zero
 	loading    bool           // the last write that enlarged the area took the debt above mostDebt
@@ -86,13 +87,8 @@ func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.Truste
 
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
-	if w.phase <= checked && !w.admitted() && w.origin() > 0 {
-		// The admission is settled apart from a reset, which may need newcomers that are waiting for this node.
-		for _, n := range []uint64{w.self().Admitted, w.origin()} {
-			if !w.settled(n) && w.stored(now, n) && w.announced(now) {
-				w.settle(n)
-			}
-		}
+	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && w.stored(now, n) && w.announced(now) {
+		w.settle(n)
 	}
 	if debt := w.gate.takeDebt(); debt > 0 {
 		debt += max(w.calmAt-now.Mono, 0)
@@ -110,10 +106,29 @@ func (w *Witness) stepPledge(now clock.Instant) {
 			w.unbound = 1
 		}
 		w.propose(now)
-	} else if w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.WriteQuorum, ids, stored) }) && w.released(now, stored) {
-		w.commit(now)
-		w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
+		return
 	}
+	if !w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.WriteQuorum, ids, stored) }) || !w.released(now, stored) {
+		return
+	}
+	if w.handsOver() {
+		w.chosen = w.state.Pending.p
+		told := func(c *contact) bool { return stored(c) && w.rounds.shown(c, w.chosen) }
+		if !w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, told) || !w.released(now, told) {
+			return
+		}
+	}
+	w.commit(now)
+	w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
+}
+
+// handsOver reports whether the committed pledge stays true while the next is pending: both are of the kind manifest,
+// every write needs both sets of witnesses, and no mirror is dropped. The witnesses then go on vouching for the committed
+// one, until they hold a manifest that shows the next. The commit waits until a write quorum of the old set do. So a
+// node that stops at any moment of the change can be judged by one pledge or the other.
+func (w *Witness) handsOver() bool {
+	own, next := w.state.Own.p, w.state.Pending.p
+	return next != nil && w.trusted() && own.Kind == pledge.Manifest && next.Kind == own.Kind && (own.Mirror == 0 || own.Mirror == next.Mirror)
 }
 
 // pay draws on the allowance for a pledge that a write has waited for.
@@ -161,7 +176,7 @@ func (w *Witness) commit(now clock.Instant) {
 		w.drop(s.Own.p.Mirror)
 	}
 	s.Before, s.Own.p, s.Pending.p, w.dirty = s.Own.p.Witnesses, s.Pending.p, nil, true
-	w.successors = nil
+	w.successors, w.vettedByOthers = nil, w.vettedByOthers || len(s.Own.p.Witnesses) > 0
 	if w.meet(now); w.remaining(s.Own.p.Witnesses) < len(s.Own.p.Witnesses) {
 		w.nextWatch = now.Mono // writes may need more witnesses than are still members
 	}

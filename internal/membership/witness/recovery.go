@@ -275,9 +275,9 @@ func (w *Witness) check(now clock.Instant) {
 	}
 	switch own := w.state.Own.p; {
 	case w.vouched:
-		// Witnesses that hold no claim may list the node as never started. So under its first pledge a write quorum
+		// Witnesses that hold no claim may list the node as never started. So at its first start a write quorum
 		// must store the claim, even if the operator has vouched.
-		started := own.Number > 0 || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
 		}

@@ -163,10 +163,13 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	if h == nil || m.asker != r.w.wardship.nonce || m.round > r.round || m.sent > h.sentAt {
 		return
 	}
+	if !h.current || h.stored < h.pledgedIn {
+		defer r.w.cfg.Wake() // a commit may be waiting for this
+	}
 	h.nonce, h.current = m.nonce, m.confirmed
 	if m.have != nil {
 		if m.sent >= h.repairedAt { // the deltas that were already on their way do not fit either
-			h.base, h.have, h.sent, h.repairedAt = nil, m.have, 0, now.Mono
+			h.base, h.have, h.sent, h.repairedAt, h.retry = nil, m.have, 0, now.Mono, min(h.retry, retryFirst)
 			r.prompt()
 		}
 		return
@@ -181,7 +184,7 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	if !h.current || now.Mono-m.sent >= quorumTime {
 		r.prompt()
 	}
-	r.settle(now, m.round)
+	r.tally(now, m.round)
 }
 
 // prompt wakes the oldest ticket and asks for a Tick, so that press or tend sends whatever is now due.
@@ -192,8 +195,8 @@ func (r *rounds) prompt() {
 	r.w.cfg.Wake()
 }
 
-// settle completes the highest round, up to last, that a write quorum of each set holds.
-func (r *rounds) settle(now clock.Instant, last uint64) {
+// tally completes the highest round, up to last, that a write quorum of each set holds.
+func (r *rounds) tally(now clock.Instant, last uint64) {
 	for _, set := range r.sets {
 		var buf [pledge.MaxWitnesses]uint64
 		stored := buf[:0]
@@ -268,7 +271,7 @@ func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, c
 		}
 	}
 	if moved {
-		if r.settle(now, r.round); len(r.tickets) > 0 {
+		if r.tally(now, r.round); len(r.tickets) > 0 {
 			r.tickets[0].wake()
 		}
 	}

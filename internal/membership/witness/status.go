@@ -119,7 +119,9 @@ func (w *Witness) showStanding() {
 	}
 	next.Own, next.Site = nil, w.site
 	if w.trusted() && w.settled(w.self().Admitted) {
-		next.Own = w.state.Own.p
+		if next.Own = w.state.Own.p; w.chosen != nil && w.chosen == w.state.Pending.p {
+			next.Own = w.chosen
+		}
 	}
 	if next.Own != w.shown.standing.Own || next.Site != w.shown.standing.Site || !slices.Equal(next.Held, w.shown.standing.Held) {
 		w.cfg.Publisher.SetStanding(next)

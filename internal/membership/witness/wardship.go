@@ -38,16 +38,39 @@ type ward struct {
 	// heardAt is when the owner last sent this process a header or an addendum, and calledAt when mayBeRunning last
 	// asked it to.
 	heardAt, calledAt time.Duration
-	listed            bool
-	leases            leases // given to the owner's mirror
+	// sent is when the owner's process with the nonce asker sent that, by its own clock.
+	sent   time.Duration
+	asker  uint64
+	listed bool
+	// joint is the last header that the owner said it was handing over to.
+	joint  stamp
+	leases leases // given to the owner's mirror
 	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
 	viewed *manifest.Manifest
 	silent bool
 }
 
+// handingOver reports whether the pledge before the header's still holds; see Witness.handsOver.
+func (d *ward) handingOver() bool {
+	return d.joint.exists() && d.joint.same(d.Stamps[header]) && !committed(d.joint, d.manifest)
+}
+
+// names reports whether a pledge of the ward's that may be in force names a witness.
+func (d *ward) names(witness wire.NodeID) bool {
+	h := d.Stamps[header]
+	return slices.Contains(h.Witnesses, witness) || d.handingOver() && slices.Contains(h.Before, witness)
+}
+
 // unconfirmed reports whether a witness abstains although the ward's pledge names it.
 func (d *ward) unconfirmed(witness wire.NodeID) bool {
-	return (!d.confirmed || !d.current) && slices.Contains(d.Stamps[header].Witnesses, witness)
+	return (!d.confirmed || !d.current) && d.names(witness)
+}
+
+// hear notes a sign that the owner is running. A message that a later one has overtaken is none.
+func (d *ward) hear(now time.Duration, m *message) {
+	if m.asker != d.asker || m.sent >= d.sent {
+		d.heardAt, d.sent, d.asker = now, m.sent, m.asker
+	}
 }
 
 // wardship is the node's state as a witness of others, apart from the wards, which are in state.Wards. Witness.mu
@@ -169,6 +192,9 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	if m.kind == tell {
 		w.wardship.owe(from, m)
+		if c := w.contact(from); c != nil && c.claimed && m.asker != c.last.nonce && !c.poked {
+			c.poke() // this node's witness has restarted, and abstains until it is told
+		}
 	}
 	if !m.stamps[claim].exists() {
 		return
@@ -203,9 +229,12 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		d.Stamps[header], w.dirty, w.wardship.change = m.stamps[header], true, true
 		w.unlist(d)
 	}
+	if current && m.joint && !d.joint.same(m.stamps[header]) && m.stamps[header].same(d.Stamps[header]) {
+		d.joint, w.wardship.change = d.Stamps[header], true
+	}
 	if current && m.stamps[header].exists() && m.nonce == w.wardship.nonce {
 		w.confirm(d, true, m.confirmed)
-		d.heardAt = now.Mono
+		d.hear(now.Mono, m)
 	}
 }
 

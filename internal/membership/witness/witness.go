@@ -91,20 +91,20 @@ type Config struct {
 //
 // It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync.
 type Witness struct {
-	cfg      Config
-	signer   signer
-	status   atomic.Pointer[Status]
-	lineage  atomic.Pointer[lineage] // as saved
-	inbox    inbox
-	gate     gate
-	reporter reporter
-	rounds   rounds
-	pairing  pairing
-	mark     *mark
-	counts   counters
-	doubted  atomic.Bool            // set by Doubt, and cleared by the next Tick
-	claimed  atomic.Bool            // see Claimed
-	settling atomic.Pointer[string] // see Settling
+	cfg       Config
+	signer    signer
+	status    atomic.Pointer[Status]
+	lineage   atomic.Pointer[lineage] // as saved
+	inbox     inbox
+	gate      gate
+	reporter  reporter
+	rounds    rounds
+	pairing   pairing
+	mark      *mark
+	counts    counters
+	doubted   atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed   atomic.Bool            // see Claimed
+	warmingUp atomic.Pointer[string] // see WarmingUp
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -122,7 +122,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
 	w.rounds.w, w.inbox.budgets = w, map[wire.NodeID]ratelimit.Bucket{}
-	w.settling.Store(new(storingPledge))
+	w.warmingUp.Store(new(storingPledge))
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
@@ -169,7 +169,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.wardship.nextLook)
 	}
-	w.noteSettling(now)
+	w.noteWarmUp(now)
 
 	err := w.save()
 	w.show(now, err)

@@ -46,6 +46,8 @@ type testNode struct {
 	standing   pledge.Standing
 	setting    pledge.Kind // Area if left out
 	publisher  *manifest.Publisher
+	place      Place
+	drops      func(body []byte) bool // which of its messages are lost
 }
 
 func (n *testNode) Start(incarnation uint64)  { n.publisher.Start(incarnation) }
@@ -63,6 +65,9 @@ func (n *testNode) SetStanding(s pledge.Standing) {
 }
 
 func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+	if n.drops != nil && n.drops(body) {
+		return true
+	}
 	if n.net.clock == nil {
 		return n.net.nodes[to].Receive(n.net.advance(0), n.id, body) == nil
 	}
@@ -96,7 +101,7 @@ func (n *testNode) open() {
 	}, net.now)
 	chain := net.alliance.Chain(n.data)
 	n.Witness, err = Open(Config{
-		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Setting: cmp.Or(n.setting, pledge.Area),
+		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: cmp.Or(n.setting, pledge.Area),
 		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: n,
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, WakeMaintain: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},

@@ -196,7 +196,7 @@ func (m *Member) Ready() error {
 	if !m.Gossip.Heard() {
 		return errors.New("waiting to hear from the other members")
 	}
-	if doing := m.Witness.Settling(); doing != "" {
+	if doing := m.Witness.WarmingUp(); doing != "" {
 		return errors.New(doing)
 	}
 	return m.mirrorSettled()

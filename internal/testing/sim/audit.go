@@ -69,7 +69,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
 	}
 	n.disk.accepting, n.incarnation = false, incarnation
-	n.orphaned, n.process.beganAlone = n.lostWitnesses(), alone
+	n.orphaned, n.process.alone = n.lostWitnesses(), alone
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
 		if write.acked != never && held != slices.Contains(n.disk.writes, write) && !n.amnesic() {
@@ -134,7 +134,7 @@ func (n *Node) auditPledges() {
 			}
 			for _, id := range owner.ids {
 				allowed := func(r *record.Record) bool { return r == nil || allows(r) }
-				if !slices.ContainsFunc(owner.possible(id, w.now-now.Age(asOf), nil), allowed) {
+				if !slices.ContainsFunc(owner.vouchable(id, w.now-now.Age(asOf), nil), allowed) {
 					w.violate("%s trusts a pledge of %s which does not cover %s", n.Archive, owner.Archive, id)
 				}
 			}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/vfs"
 )
@@ -78,6 +79,21 @@ func (n *Node) Restore(d Disk, whole bool) {
 		n.disk.home, n.disk.accepting, n.rolledBack = d.home.Clone(), d.accepting, true
 		for _, write := range n.writes {
 			write.marked = false
+		}
+		chain, err := roster.OpenChain(d.home.Clone(), n.seed)
+		n.backToAlone = err == nil && len(chain.Current().Members) == 1 && chain.Current().Number < n.world.alliance.Roster.Number
+	}
+}
+
+// secluded reports the one case in which a member may be ruled out for a write that it has acknowledged: its whole
+// machine went back to when it was the only member, and no other has reached it since. It cannot know that there are any.
+func (p *process) secluded() bool { return p.node.backToAlone && p.alone }
+
+func (n *Node) endSeclusion() {
+	n.backToAlone = false
+	for _, values := range n.values {
+		for _, v := range values {
+			v.write.secludedUntil = min(v.write.secludedUntil, n.world.now)
 		}
 	}
 }

@@ -75,9 +75,6 @@ func (w *World) checkHealing(c *clients, f *faults) {
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
 	}
-	if len(members) == 3 {
-		w.Advance(2 * time.Second) // a witness that has just started cannot merge among three, so it needs time to hear from its owners
-	}
 	if n := pick(w, members); n.Setting != pledge.Sealed {
 		write := c.leap(n)
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {
@@ -136,7 +133,7 @@ func (w *World) checkAbsence(n *Node) {
 	}
 }
 
-// describeStanding says what a view holds of a member that it cannot judge, or "" if that stopped in the midst of a new pledge.
+// describeStanding says what a view holds of a member that it cannot judge.
 func describeStanding(v *view.State, id wire.NodeID) string {
 	m := v.Entries[id].Manifest
 	if m == nil || m.Standing.Own == nil {
@@ -146,9 +143,6 @@ func describeStanding(v *view.State, id wire.NodeID) string {
 	for _, witness := range m.Standing.Own.Witnesses {
 		if int(witness) < len(v.Entries) && v.Entries[witness].Manifest != nil {
 			held, _ := v.Entries[witness].Manifest.Standing.Holds(id)
-			if held.Number > m.Standing.Own.Number {
-				return ""
-			}
 			text += fmt.Sprintf(", and %d lists %v", witness, held)
 		}
 	}

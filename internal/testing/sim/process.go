@@ -70,12 +70,12 @@ type process struct {
 	resumedAt time.Duration
 	backlog   []func()
 
-	due        [core.Tasks]time.Duration // of each task's next run
-	blocked    []func()                  // writes that wait for a pledge
-	diskHurt   bool                      // its disk has failed it, so errors are expected
-	answered   bool                      // its disk has been audited as current
-	beganAlone bool                      // it was the only member then
-	versions   []manifest.Version        // the highest that its view has shown, by ID
+	due      [core.Tasks]time.Duration // of each task's next run
+	blocked  []func()                  // writes that wait for a pledge
+	diskHurt bool                      // its disk has failed it, so errors are expected
+	answered bool                      // its disk has been audited as current
+	alone    bool                      // it was the only member then, and no other has changed its status or its pledge since
+	versions []manifest.Version        // the highest that its view has shown, by ID
 }
 
 // taskDelay is the most that a woken task waits for its goroutine.
@@ -234,8 +234,11 @@ func (p *process) changed() {
 		p.answered = true
 		p.node.auditCurrent(status.Incarnation)
 	}
-	if p.beganAlone && !status.Answers { // this is its first check by others, as at a start
-		p.node.orphaned = p.node.orphaned || p.node.lostWitnesses()
+	if n := p.node; status.Answers && len(p.chain.Current().Members) > 1 {
+		if p.alone { // this is its first check by others, as at a start
+			p.alone, n.orphaned = false, n.orphaned || n.lostWitnesses()
+		}
+		n.endSeclusion()
 	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)

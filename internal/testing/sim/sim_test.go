@@ -50,15 +50,6 @@ func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	t.Logf("%d seeds from %d, %d failed", *seeds, *firstSeed, failures.Load())
 }
 
-// A seed plays another history once the code has changed, so each bug also has a story: testdata/found-*.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{12, 160, 224, 263, 1200, 1295, 1457, 1598, 2897, 333840, 339608, 348743, 352288, 371927, 372026, 374272, 377332, 385680, 1021488, 1022752, 1155367, 422646265} {
-		if err := Run(seed, 0, nil).Err(); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}
-
 func TestSeedReplaysExactly(t *testing.T) {
 	for seed := uint64(3); seed < 8; seed++ {
 		if first, second := Run(seed, 0, nil).Trace(), Run(seed, 0, nil).Trace(); first != second {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,27 +21,39 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// TestStories plays each file of testdata, with the model judging throughout. After
+// TestStories plays the files of testdata, with the model judging throughout. After
 // -rewrite, review the differences. A block holds one command a line, and then what they print.
 //
 // Nodes are n0, n1 and so on; n2.w0 is the first witness that n2 started with, n2.x0 the first member that
 // was none, n2.twin its twin, m2 its newest mirror, n1..n4 a range, site0 every third node, and "others" every node that the line does not name before. See story.do for the commands.
-func TestStories(t *testing.T) {
-	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		t.Parallel()
-		s := &story{t: t, copies: map[*Node]Disk{}}
-		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
-			s.out.Reset()
-			for line := range strings.Lines(d.Input) {
-				if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
-					s.do(s.parse(line))
-				}
-				if s.World != nil && s.Err() != nil {
-					d.Fatalf(t, "%s: %v", line, s.Err())
-				}
+func TestStories(t *testing.T) { playStories(t, false) }
+
+// A seed plays another history whenever the code or the generator changes, so each bug that one found is kept as a
+// story, testdata/found-*. experiments/planted/found.py takes out each fix, and checks that its story then fails.
+func TestSeedsThatOnceFailed(t *testing.T) { playStories(t, true) }
+
+func playStories(t *testing.T, found bool) {
+	for _, path := range must(filepath.Glob("testdata/*")) {
+		if name := filepath.Base(path); strings.HasPrefix(name, "found-") == found {
+			t.Run(name, func(t *testing.T) { playStory(t, path) })
+		}
+	}
+}
+
+func playStory(t *testing.T, path string) {
+	t.Parallel()
+	s := &story{t: t, copies: map[*Node]Disk{}}
+	datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+		s.out.Reset()
+		for line := range strings.Lines(d.Input) {
+			if line, _, _ = strings.Cut(line, "#"); strings.TrimSpace(line) != "" {
+				s.do(s.parse(line))
 			}
-			return s.out.String()
-		})
+			if s.World != nil && s.Err() != nil {
+				d.Fatalf(t, "%s: %v", line, s.Err())
+			}
+		}
+		return s.out.String()
 	})
 }
 
@@ -151,7 +164,12 @@ func (s *story) do(c command) {
 	case "heal":
 		s.Heal()
 	case "weather":
-		s.Weather = Weather{Delay: c.duration("delay")}
+		if s.Weather = (Weather{Delay: c.duration("delay")}); c.has("gossip") {
+			s.Weather.GossipDelay = c.duration("gossip")
+		}
+		if c.has("stray") {
+			s.Weather.Stray = 1
+		}
 	case "admit":
 		for range c.number("count") {
 			if n := s.Admit(c.nodes[0]); !c.has("stopped") {

@@ -8,15 +8,15 @@ import (
 	"tidewater/internal/membership/pledge"
 )
 
-// Settling describes what a node that has just started is still doing, or returns "" once it is done: having its
+// WarmingUp describes what a node that has just started is still doing, or returns "" once it is done: having its
 // witnesses store its pledge, or merging its silent wards. Until then, stopping another node could leave more searches
 // incomplete than necessary, so an operator should wait. Correctness does not depend on it, so once the check has
 // passed it lasts a few seconds at most.
-func (w *Witness) Settling() string { return *w.settling.Load() }
+func (w *Witness) WarmingUp() string { return *w.warmingUp.Load() }
 
-func (w *Witness) noteSettling(now clock.Instant) {
+func (w *Witness) noteWarmUp(now clock.Instant) {
 	const patience, poll = time.Second, 20 * time.Millisecond
-	if w.Settling() == "" || w.phase != checked {
+	if w.WarmingUp() == "" || w.phase != checked {
 		return
 	}
 	unmerged := func(d *ward) bool { return d.silent && d.unconfirmed(w.cfg.Self) }
@@ -28,7 +28,7 @@ func (w *Witness) noteSettling(now clock.Instant) {
 	case slices.ContainsFunc(w.state.Wards, unmerged):
 		doing = "starting: learning what silent members have written, from their other witnesses"
 	}
-	if w.settling.Store(&doing); doing != "" {
+	if w.warmingUp.Store(&doing); doing != "" {
 		w.dueBy(now.Mono + poll)
 	}
 }
