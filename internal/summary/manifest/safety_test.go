@@ -21,7 +21,7 @@ var seeds = flag.Int("seeds", 32, "how many histories TestNoMatchIsEliminated tr
 // TestNoMatchIsEliminated runs random histories of writes, deletes, merges, rebuilds,
 // restarts, rollbacks and lagging copies. After every step, no query that a live
 // record matches may be ruled out, or bounded below that record: by the owner from the moment it is applied,
-// or by any copy of a version with a beat later than its acknowledgement.
+// or by any copy of a version with a beat later than its acknowledgement. One history in four begins with a segment that a release wrote.
 func TestNoMatchIsEliminated(t *testing.T) {
 	if testing.Short() {
 		*seeds = 4
@@ -30,6 +30,10 @@ func TestNoMatchIsEliminated(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			h := newHistory(t, uint64(seed))
+			if release := releases[seed/4%len(releases)]; seed%4 == 0 {
+				h.store.Adopt(releasedSegment(t, release))
+				h.restart()
+			}
 			for range 400 {
 				h.step()
 				h.check()

@@ -26,6 +26,7 @@ type Store struct {
 type part struct {
 	records []*record.Record // those that live
 	stored  []byte           // their summary, which also covers some that do not; nil until Merge
+	segment *summary.Source  // where a real segment gives their summary, until Merge
 }
 
 // snapshot keeps its parts as a real store does: a delete narrows no stored summary.
@@ -54,6 +55,14 @@ func (s *Store) Apply(records []*record.Record, deleted ...string) {
 		s.now.purged += uint64(before - len(p.records))
 	}
 	s.now.parts, s.now.seq = append(parts, part{records: slices.Clone(records)}), s.now.seq+1
+}
+
+// Adopt adds a real segment, given its records and its summary.
+func (s *Store) Adopt(records []*record.Record, source summary.Source) {
+	s.Apply(records)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.parts[len(s.now.parts)-1].segment = &source
 }
 
 // Merge replaces up to n of the newest parts by one with a stored summary.
@@ -132,6 +141,10 @@ func (s snapshot) Records() (n int64) {
 func (s snapshot) Summaries() (sources []summary.Source) {
 	var buffered []*record.Record
 	for _, p := range s.parts {
+		if p.segment != nil {
+			sources = append(sources, *p.segment)
+			continue
+		}
 		if p.stored == nil {
 			buffered = append(buffered, p.records...)
 			continue
