@@ -72,17 +72,15 @@ func (s *Search) Find(t *Table, goal Goal) (f Finding) {
 	times := cell{t0: math.MaxInt32, t1: math.MinInt32}
 	for _, box := range s.boxes {
 		t.find(box.window(), t.logNear(&s.places), func(c cell) bool {
-			places := f.Places
-			if goal&Places != 0 {
-				places.add(c, box)
-			}
-			during := s.during(c)
-			news := !f.Then || goal&Latest != 0 && c.t1 > times.t1 || goal&Earliest != 0 && c.t0 < times.t0 || places.n != f.Places.n
+			during, newPlaces := s.during(c), goal&Places != 0 && !f.Places.has(overlap(c, box))
+			news := !f.Then || goal&Latest != 0 && c.t1 > times.t1 || goal&Earliest != 0 && c.t0 < times.t0 || newPlaces
 			if !news || f.There && !during || !s.touches(c) {
 				return false
 			}
 			if f.There = true; during {
-				f.Then, f.Places, times = true, places, times.union(c)
+				if f.Then, times = true, times.union(c); newPlaces {
+					f.Places.add(overlap(c, box))
+				}
 			}
 			return during && goal == 0
 		})

@@ -31,6 +31,10 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 	for i := range 5000 {
 		records = append(records, dated(fmt.Sprint("r", i), fmt.Sprint("shore kelp w", i), 10, now-day-record.Time(i)*day/2))
 	}
+	for i := range 25 {
+		records = append(records, dated(fmt.Sprint("buoy", i), "buoy", 0, now-9*year))
+		records[len(records)-1].Shape = geo.Point(29.1+float64(i%5)/4, 49.6+float64(i/5)/4)
+	}
 	o.write(records)
 	o.settle()
 	o.write([]*record.Record{dated("fresh", "shore otter", 10, now)})
@@ -68,6 +72,7 @@ func TestBoundsFollowWordsPlacesAndTimes(t *testing.T) {
 		}
 	}
 	for name, q := range map[string]*query.Query{
+		"a word of home in a large bay":   query.All(query.Intersecting(box(29, 49.5, 30.4, 50.9)), wordQuery("shore")),
 		"two words that never meet":       textQuery("wreck AND seal"),
 		"a word between two of its uses":  query.All(wordQuery("gull"), query.Overlapping(record.Span{Start: now - 4*year, End: now - 3*year})),
 		"a word before its first use":     query.All(wordQuery("shore"), until(now-9*year)),

@@ -94,7 +94,7 @@ func (p *Pruner) judge(c *cover, layers Layers) (j Judgement) {
 	}
 	if keys := p.checkable(c) &^ j.Lacks; p.need.refute(j.Lacks) == 0 && p.need.refute(j.Lacks|keys) != 0 {
 		j.open, j.unkeyed = p.latestIn(c.open), whenever
-		if len(j.places.All()) > 0 {
+		if len(j.places.Tiles()) > 0 {
 			j.unkeyed = max(j.open, p.latestIn(c.unkeyed))
 		}
 		for key := range keys.All() {

@@ -23,7 +23,7 @@ const (
 // keeper go through them in the same order, so a proof need not name them.
 type lookUp struct {
 	key    summary.Key
-	places []cells.Place
+	places []cells.Place // one for each tile, since the keys of a word in a tile share a page
 	// The first tiers are the folded ones. The fresh ones follow if times are wanted.
 	folded, tiers int
 	// Which times are wanted: the key's in the whole archive, and in the places.
@@ -80,7 +80,7 @@ func (p *Pruner) plan(u *lookUp, c *cover, j *Judgement, key int) {
 		return
 	}
 	if u.tiers += c.fresh.len(); u.byPlace {
-		u.places = j.places.All()
+		u.places = j.places.Tiles()
 	}
 	for i := range u.tiers {
 		if u.overall {
@@ -119,7 +119,9 @@ func (p *Pruner) learn(c *cover, j *Judgement, key int, u *lookUp, d depth, page
 		case d == presence:
 			found = found || filter.Find(page, c.owner, k) != filter.Absent
 		case k.Kind() == summary.Placed:
-			placed = max(placed, t.timeOf(filter.Find(page, c.owner, k)))
+			for place := range j.places.In(k.Place()) {
+				placed = max(placed, t.timeOf(filter.Find(page, c.owner, u.key.At(place))))
+			}
 		default:
 			filter.Values(page, c.owner, k, func(value []byte) {
 				var more summary.Neighbours

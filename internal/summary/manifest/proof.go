@@ -120,7 +120,7 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 type keptLookUp struct {
 	lookUp
 	owner     wire.NodeID
-	placeRoom [cells.MaxPlaces]cells.Place
+	placeRoom [cells.MaxTiles]cells.Place
 	layers    [maxTiers]*Layer // nil for one that is not held
 }
 
@@ -131,7 +131,7 @@ func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
 	} else {
 		r.Fail()
 	}
-	u.folded, u.tiers, u.places = r.Int(maxFolded), r.Int(maxTiers), u.placeRoom[:r.Int(cells.MaxPlaces)]
+	u.folded, u.tiers, u.places = r.Int(maxFolded), r.Int(maxTiers), u.placeRoom[:r.Int(cells.MaxTiles)]
 	for i := range u.places {
 		u.places[i] = cells.Place(r.Int(1<<cells.PlaceBits - 1))
 	}

@@ -330,7 +330,11 @@ func (d dice) queryNear(r *record.Record) *query.Query {
 			record.Span{Start: r.Span.Start, End: r.Span.Start})
 	}
 	if b := r.Shape.Bounds(); !b.Empty() && d.IntN(2) == 0 {
-		switch d.IntN(6) {
+		switch d.IntN(7) {
+		case 6: // a bay of many places, or of too many
+			west, east, south, north := d.Float64(), d.Float64(), d.Float64(), d.Float64()
+			size := pick(d, 0.3, 1, 2, 8)
+			q.Intersects = box(max(b.West-size*west, -180), max(b.South-size*south, -90), min(b.East+size*east, 180), min(b.North+size*north, 90))
 		case 5: // one of many parts
 			parts := fmt.Sprintf("%s,[%v,%v]", strings.Repeat(d.position()+",", 10)+d.position(), b.West, b.North)
 			q.Intersects = must(geo.NewRegion(must(geo.ParseGeoJSON([]byte(`{"type":"MultiPoint","coordinates":[` + parts + `]}`)))))
