@@ -3,6 +3,7 @@ import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "nod
 import { basename } from "node:path";
 import { gunzipSync, gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
+import { coastline } from "./coastline.js";
 
 const assets = "../assets";
 
@@ -17,13 +18,7 @@ const { outputFiles } = buildSync({
   write: false,
 });
 
-const copied = [
-  "src/index.html",
-  "src/icon.svg",
-  "node_modules/world-atlas/land-50m.json",
-  "node_modules/world-atlas/land-10m.json",
-];
-const licences = ["leaflet", "topojson-client", "world-atlas"].map(
+const licences = ["leaflet", "world-atlas"].map(
   (name) => `${name}\n\n${readFileSync(`node_modules/${name}/LICENSE`, "utf8")}`,
 );
 const credit = "The coastline is from Natural Earth (naturalearthdata.com), which is in the public domain.\n";
@@ -31,7 +26,9 @@ const credit = "The coastline is from Natural Earth (naturalearthdata.com), whic
 /** @type {Map<string, Buffer>} */
 const files = new Map([["licences.txt.gz", Buffer.from([credit, ...licences].join("\n----\n\n"))]]);
 for (const { path, contents } of outputFiles) files.set(`${basename(path)}.gz`, Buffer.from(contents));
-for (const path of copied) files.set(`${basename(path)}.gz`, readFileSync(path));
+for (const name of ["index.html", "icon.svg"]) files.set(`${name}.gz`, readFileSync(`src/${name}`));
+for (const name of ["land-50m.json", "land-10m.json"])
+  files.set(`${name}.gz`, Buffer.from(JSON.stringify(coastline(`node_modules/world-atlas/${name}`))));
 
 if (process.argv.includes("--check")) {
   // Contents are compared, since versions of zlib compress differently.

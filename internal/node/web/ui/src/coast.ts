@@ -1,42 +1,45 @@
 // The base map: land from world-atlas and a graticule, painted on canvas tiles.
-import type { Position } from "geojson";
 import { type Coords, GridLayer } from "leaflet";
-import { feature } from "topojson-client";
-import type { GeometryCollection, Topology } from "topojson-specification";
 import { type Box, request } from "./api";
 import { colour, h } from "./dom";
-import { boxOf } from "./geometry";
 
 const tileSize = 512;
 /** The fine coastline is five times the download, so it waits until it would show. */
 const fineFromZoom = 5;
 
+/** The land, as coastline.js writes it. A ring lists its steps east and north in turn, on a grid that starts at translate. */
+export interface Coastline {
+  scale: [number, number];
+  translate: [number, number];
+  rings: number[][];
+}
+
 interface Ring {
   box: Box;
-  points: Position[];
+  /** The longitude and the latitude of each vertex in turn. */
+  points: Float64Array;
 }
 
 async function loadRings(file: string): Promise<Ring[]> {
-  const topology = await request<Topology<{ land: GeometryCollection }>>(file);
-  return feature(topology, topology.objects.land)
-    .features.flatMap(({ geometry }) => (geometry.type === "MultiPolygon" ? geometry.coordinates.flat() : []))
-    .map(flatten);
-}
-
-/** The atlas is spherical: its rings jump at the antimeridian, and Antarctica's goes round the pole. */
-function flatten(points: Position[]): Ring {
-  for (let i = 1; i < points.length; i++) points[i][0] -= 360 * Math.round((points[i][0] - points[i - 1][0]) / 360);
-  const [first, last] = [points[0][0], points[points.length - 1][0]];
-  if (Math.abs(first - last) > 180) points.push([last, -90], [first, -90]);
-  return { box: boxOf(points), points };
+  const { scale, translate, rings } = await request<Coastline>(file);
+  return rings.map((steps) => {
+    const ring: Ring = { box: [Infinity, Infinity, -Infinity, -Infinity], points: new Float64Array(steps.length) };
+    for (let i = 0; i < steps.length; i++) {
+      const axis = i % 2;
+      const degrees = (ring.points[i] = (i < 2 ? translate[axis] : ring.points[i - 2]) + steps[i] * scale[axis]);
+      ring.box[axis] = Math.min(ring.box[axis], degrees);
+      ring.box[axis + 2] = Math.max(ring.box[axis + 2], degrees);
+    }
+    return ring;
+  });
 }
 
 /** Adds a ring to the path, less the vertices that are under a pixel apart or cannot touch the tile. */
-function trace(path: Path2D, points: Position[], west: number, north: number, scale: number): void {
+function trace(path: Path2D, points: Float64Array, west: number, north: number, scale: number): void {
   let [lastX, lastY, lastSide, skipped] = [NaN, NaN, 0, false];
-  for (let i = 0; i < points.length; i++) {
-    const x = (points[i][0] - west) * scale;
-    const y = (north - points[i][1]) * scale;
+  for (let i = 0; i < points.length; i += 2) {
+    const x = (points[i] - west) * scale;
+    const y = (north - points[i + 1]) * scale;
     const side = (x < -2 ? 1 : x > tileSize + 2 ? 2 : 0) | (y < -2 ? 4 : y > tileSize + 2 ? 8 : 0);
     if (side !== 0 && side === lastSide) skipped = true;
     else if (side === lastSide && Math.abs(x - lastX) + Math.abs(y - lastY) < 1) continue;

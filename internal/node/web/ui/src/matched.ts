@@ -65,7 +65,7 @@ export class Marker {
     return words.every((wanted, i) => {
       const found = text[at + i] ?? "";
       if (prefix && i === words.length - 1) return found.startsWith(wanted);
-      return found === wanted || (this.stem && root(found) === root(wanted));
+      return found === wanted || (this.stem && found[0] === wanted[0] && root(found) === root(wanted));
     });
   }
 

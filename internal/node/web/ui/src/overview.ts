@@ -24,6 +24,8 @@ export class Overview {
   private counting = new AbortController();
   private tiling = new AbortController();
   private resting = 0;
+  /** No density has been asked for since the conditions changed. */
+  private untiled = false;
 
   constructor(onBrush: (since: string, until: string) => void) {
     this.timeline = new Timeline(onBrush);
@@ -46,7 +48,7 @@ export class Overview {
     this.density.show([]);
     this.conditions = conditions;
     const { signal } = (this.counting = new AbortController());
-    this.tileSoon();
+    this.untiled = true;
     try {
       const body = { ...conditions, aggregations: [byTime, byTile], [`${byTile}_precision`]: roughZoom };
       const { aggregations, coverage } = await api.aggregate(body, signal);
@@ -64,6 +66,13 @@ export class Overview {
     }
   }
 
+  /** Asks at once for the density of a new search. Call it when the map has been moved to the matches. */
+  tileNew(): void {
+    if (!this.untiled || !this.conditions) return;
+    clearTimeout(this.resting);
+    void this.tile(this.conditions);
+  }
+
   private tileSoon(): void {
     clearTimeout(this.resting);
     this.resting = window.setTimeout(() => this.conditions && void this.tile(this.conditions), restMs);
@@ -71,6 +80,7 @@ export class Overview {
 
   private async tile(conditions: Conditions): Promise<void> {
     this.tiling.abort();
+    this.untiled = false;
     const { signal } = (this.tiling = new AbortController());
     const [scale, note] = [byId("scale"), byId("scale-note")];
     try {

@@ -168,6 +168,7 @@ export class SearchView {
         signal.throwIfAborted();
         if (!this.drawing.busy) frame(beyond?.length ? beyond : page.features.flatMap((item) => item.geometry ?? []));
       }
+      this.overview.tileNew();
       byId("results").ariaBusy = "false";
     } catch (error) {
       if (signal.aborted) return;

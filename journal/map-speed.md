@@ -1,0 +1,33 @@
+# Where the map page's time goes
+
+The page had not been timed since it gained the density and the timeline. The guess was that these made it wait for the nodes: each search is now three
+requests, and each counts every match. That was wrong. With 4 million records in 20 nodes the requests took 20 to 70 ms, and the browser's main thread 350 to 730.
+`internal/node/web/ui/test/speed.js` times it, and gives each run another end date so that no node has its counts cached.
+
+## The worst gap
+
+A search of a bay showed its list after 130 ms and its density after 550. A profile showed two causes.
+
+1. **The fine coastline.** The first zoom to a bay fetched the atlas's TopoJSON, which has one array for each vertex. Parsing it, copying it into GeoJSON and collecting
+   the garbage held the thread for about a third of a second, just when the density should have been asked for.
+   The build now does the conversion, and writes each ring as one flat list of small integers. The page reads those into typed arrays.
+2. **A wait meant for panning.** The density was asked for only after the map had rested for 150 ms, also when the page had moved it itself. A new search now asks as soon as it is framed.
+
+Both programs served one cluster of 4 million records, and were timed at the same moment. Medians of 9 in ms, at a load average of 30 to 50:
+
+| | list, before | after | all, before | after | page's CPU, before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25 records in a bay | 129 | 140 | 547 | 283 | 473 | 354 |
+| a first visit to it | 391 | 365 | 793 | 518 | 727 | 557 |
+| 25 records with a common word | 265 | 292 | 393 | 360 | 390 | 352 |
+| 25 records of all | 254 | 152 | 378 | 345 | 357 | 348 |
+| 1,000 records with a common word | 528 | 566 | 633 | 640 | 647 | 648 |
+
+The two changes were not timed apart. The rows without an area load no fine coastline, so they show the second alone: about 30 ms, since the thread was busy for most of the wait anyway.
+The list's figure jumps by 100 ms, as it is painted before or after the map is framed. Screenshots of a bay and of the world were the same to the byte, and the coastlines are 11% smaller.
+
+A binary file would parse faster still, but flat JSON needs no change in the server and no new format.
+
+## What is left
+
+A page of 1,000 records spends about 260 ms building its rows, although only a few are in sight. Most of the rest is Chromium drawing canvases without a GPU.
