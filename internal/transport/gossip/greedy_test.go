@@ -25,6 +25,7 @@ func noticesOnly(h header, r *wire.Reader) []byte {
 
 // The owner signs with several publishers in turn, whose words differ, so that each version is large.
 func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
+	t.Parallel()
 	const lasts = 30 * time.Second
 	for _, perSecond := range []time.Duration{30, 300} {
 		n := settled(t, 4, 1)

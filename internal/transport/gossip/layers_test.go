@@ -162,6 +162,7 @@ func TestLostLayersOfADeadOwnerComeFromItsKeepers(t *testing.T) {
 }
 
 func TestAReplacedLayerIsKeptForALeaseAndThenFreed(t *testing.T) {
+	t.Parallel()
 	n := stocked(t, 4, 16<<20, func(int) int { return 3000 })
 	owner, a := n.nodes[0], n.nodes[1]
 	old := owner.layers()
@@ -218,6 +219,7 @@ func TestAForgedLayerIsRejectedAndFetchedElsewhere(t *testing.T) {
 }
 
 func TestKeepingNeverSyncsAndOutlivesAFailingDisk(t *testing.T) {
+	t.Parallel()
 	n := stocked(t, 4, 16<<20, oneHuge)
 	a, broken := n.nodes[1], true
 	a.disk = vfs.NewMem()

@@ -150,6 +150,7 @@ func TestABeatAgesWhileItWaitsInASocket(t *testing.T) {
 // TestAgesAreNeverUnderestimated compares the hop sum with the true age, which
 // the test knows, through delays, pauses, restarts and wrong clocks.
 func TestAgesAreNeverUnderestimated(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		n := newNetwork(t, 12, seed)
 		n.jitter = 3 * time.Second
@@ -199,6 +200,7 @@ func TestAnOwnerWithASlowClockIsSilent(t *testing.T) {
 }
 
 func TestRostersSpreadAndRemovedMembersLeave(t *testing.T) {
+	t.Parallel()
 	n := settled(t, 10, 1)
 	late := n.nodes[9]
 	late.dead = true

@@ -1,0 +1,48 @@
+# Checks side by side, and tests of whole nodes
+
+## From 21 minutes to about 8
+
+`.ci/run` ran twelve steps in turn. Their CPU times show that the machine was mostly idle: about 6,400 CPU seconds with a cold build cache, which is 200 s of 32 cores.
+
+| step | alone on 32 cores, s | CPU, s | what it waits for |
+| --- | --- | --- | --- |
+| race | 309 | 1,981 | One package, gossip, whose tests ran in turn: 289 s |
+| simulation | 283 | 1,675 | The run of 1,000 members, on little more than one core |
+| promises | 184 | 153 | The clock |
+| upgrade | 133 | 96 and its nodes | The clock |
+| stress | 123 | 1,306 or more | The clock, using what cores it gets |
+| test | 80 | 506 | `cmd/tidebench` |
+| clients, map, metrics | 128 | 67 and their nodes | The clock |
+| lint, experiments, release | 46 | 706, nearly all compiling | |
+
+Options that were weighed, and not run:
+
+- **Everything at once** would take about five minutes, but tests of deadlines would share cores with 6,400 simulations. Priorities do not help where the kernel schedules by session.
+- **Stress on a quarter of the cores, for four times as long,** does the same work, but with less true concurrency, which is its purpose. So it runs first, alone and unchanged.
+- **Skipping gossip's tests under the race detector,** since they run in one goroutine, would stop checking them on the day that one starts another. Its slow tests now run in parallel instead.
+
+After stress, four lanes each have cores of their own. The longest should take about 340 s, so the whole should take about 8 minutes. **That is arithmetic.**
+The one whole run was at low priority on a machine with a load average of 100 to 400, with a cold cache and before the change to gossip's tests. It took 822 s.
+One test failed in it, `TestAMirrorAnswersForItsNode`: a delete got a 503 since the mirror did not store it within 3 s. Pinning keeps out the other lanes, and not other programs.
+
+Two traps: `nproc` in a pinned step counts only its lane, which would have cut the simulation's seeds to a quarter without a word. And a shell without job control has its background jobs ignore SIGINT.
+
+## Whole nodes under a virtual clock
+
+The simulation runs `core` with no goroutines, and the end-to-end tests run programs that are built without the race detector. So no test had the detector on a node's own goroutines.
+`node.open` now takes its disk and its mesh, and the tests run whole alliances in `testing/synctest`. Minutes of leases pass in under a second, times can be asserted exactly
+(a write takes one round trip), and a goroutine that outlives its node fails the test.
+
+They found no fault in the product: not in 100 rounds of lost power and lost messages under the detector (2,397 writes, 2,134 deletes, 3,647 complete answers).
+Of 13 faults planted in `node` and `core`, they found 10, and two more once the tests were mended. The last, a read without its lock, is hidden from the detector by other locks nearby.
+Three first drafts failed by their own wrong guesses. One is worth knowing: at an alliance's very first start, a node is ready before it holds the others' manifests.
+
+## Repeats
+
+Of 194 pairs that share six lines, about 185 are lists of imports, command definitions, tables of tests or loops over tagged fields. The real repeats were not among them, since they were written differently:
+the reply to `/network`, three makers of a refusal's coverage, the patterns of typed words, and the task loops of a node and a mirror.
+
+- Coverage was encoded by hand and by its tags. With tags alone, a refusal that lists 1,000 archives costs five times as much, and an overloaded node sends little else.
+  So only that list is written by hand. Each reply costs about 2 µs more than before.
+- Three encodings remain, and each has one implementation: tagged fields and positional values in `wire`, and CBOR by a library for a mirror's link and three state files.
+  Dropping one would change bytes that released builds store and send.
