@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
@@ -20,7 +21,7 @@ func TestASearchNamesTheNodeThatIgnoresItByItsDeadline(t *testing.T) {
 		a.isolate(2)
 		began := time.Now()
 		r := a.machines[0].node().Search(t.Context(), req)
-		if took := time.Since(began); took > req.Deadline || r.Coverage.Status != coverage.Partial || !slices.Equal(idsOf(r), []string{"near"}) ||
+		if took := time.Since(began); took >= req.Deadline || r.Coverage.Status != coverage.Partial || !slices.Equal(idsOf(r), []string{"near"}) ||
 			!slices.Equal(r.Coverage.Missing, []coverage.Missing{{Archive: "a0002", Reason: coverage.TimedOut}}) {
 			t.Errorf("after %v it found %v, with %+v", took, idsOf(r), r.Coverage)
 		}
@@ -60,8 +61,10 @@ func TestANodeWithAnOldDiskShowsNoRecordsAndSaysWhy(t *testing.T) {
 			t.Error("it took a write")
 		}
 		for _, asked := range a.machines[:2] {
-			if r := asked.node().Search(t.Context(), searchFor("dune", token)); r.Coverage.Status == coverage.Complete || len(r.Hits) > 0 {
-				t.Errorf("%d found %v, with %+v", asked.id, idsOf(r), r.Coverage)
+			for _, req := range []planner.Request{searchFor("dune"), searchFor("dune", token)} {
+				if r := asked.node().Search(t.Context(), req); r.Coverage.Status == coverage.Complete || len(r.Hits) > 0 {
+					t.Errorf("%d found %v, with %+v", asked.id, idsOf(r), r.Coverage)
+				}
 			}
 		}
 	})

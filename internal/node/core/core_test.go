@@ -70,7 +70,7 @@ func startRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) *rig {
 func (r *rig) run(d time.Duration) {
 	for end := r.now.Mono + d; r.now.Mono < end; r.now = r.now.Add(100 * time.Millisecond) {
 		for task := range Tasks {
-			for r.Run(task) <= 0 { //nolint:revive // each call is a step
+			for r.Run(task) <= 0 {
 			}
 		}
 	}
