@@ -6,9 +6,12 @@ import (
 	"runtime/metrics"
 )
 
-// leastShare: the heap may always grow by one part in so many of what is live.
+// The heap may always grow by one part in leastShare of what is live, and by leastRoom bytes.
 // Under a fixed limit, a load or a merge that outgrew it would leave the collector running without pause.
-const leastShare = 6
+const (
+	leastShare = 6
+	leastRoom  = 16 << 20
+)
 
 // KeepNear sets Go's soft memory limit to target bytes, and after each collection moves it as far
 // above that as the live heap needs. It never passes a limit that was set before.
@@ -27,7 +30,7 @@ func (k *softLimit) adjust() {
 }
 
 func (k *softLimit) limit(live, overhead int64) int64 {
-	return min(max(k.target, overhead+live+live/leastShare), k.most)
+	return min(max(k.target, overhead+live+max(live/leastShare, leastRoom)), k.most)
 }
 
 // read returns the live heap, and the memory that is neither objects nor free:

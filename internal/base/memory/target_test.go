@@ -7,10 +7,10 @@ import (
 )
 
 func TestTheLimitLeavesRoomAndRespectsTheOperators(t *testing.T) {
-	k := softLimit{target: 80, most: 200}
-	for live, want := range map[int64]int64{30: 80, 60: 90, 600: 200} {
-		if got := k.limit(live, 20); got != want {
-			t.Errorf("with %d live the limit is %d, want %d", live, got, want)
+	k := softLimit{target: 80 << 20, most: 200 << 20}
+	for live, want := range map[int64]int64{30: 80, 60: 96, 120: 160, 600: 200} {
+		if got := k.limit(live<<20, 20<<20) >> 20; got != want {
+			t.Errorf("with %d MiB live the limit is %d, want %d", live, got, want)
 		}
 	}
 }

@@ -14,9 +14,9 @@ import (
 const (
 	// quietAfter is how long an origin must have changed nothing but pledges for its next change to be pressing.
 	quietAfter = 20 * time.Second
-	// settleFor is how long a parent that replaced a late one is kept, even if others report fewer hops. That bounds
+	// holdFor is how long a parent that replaced a late one is kept, even if others report fewer hops. That bounds
 	// what a neighbour gains by lying about its hops. It is also how long a neighbour stays doubted.
-	settleFor = 30 * time.Second
+	holdFor = 30 * time.Second
 	// suspectAge is how far a beat's age as summed by the relays may exceed twice its age by the owner's clock, before
 	// the sender is doubted. The factor is two because an honest hop adds at most a round trip (timestamp.go).
 	suspectAge = 10 * time.Second
@@ -58,7 +58,7 @@ type origin struct {
 	base      *manifest.Manifest
 	followers []follower // in order of member
 
-	settled time.Duration // until then, hops do not change the parent
+	heldUntil time.Duration // until then, hops do not change the parent
 	// doubted is a neighbour that reported a beat as much older than its owner's clock makes it. Until doubtEnds its
 	// notices do not make it the parent, and other neighbours are pulled from first.
 	doubted   wire.NodeID
@@ -231,7 +231,7 @@ func (g *Gossip) noticed(l *link, it *item, p position) {
 		if newer {
 			l.owedChoice.add(id) // a parent that sends only a notice may have lost our subscription
 		}
-	case o.parent == nil || it.hops+1 < o.hops && g.now.Mono >= o.settled:
+	case o.parent == nil || it.hops+1 < o.hops && g.now.Mono >= o.heldUntil:
 		if o.manifest != nil && !o.doubts(l, g.now.Mono) {
 			g.setParent(l, it)
 		}
@@ -266,7 +266,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		if o.parent == l {
 			o.parent = nil
 		}
-		o.doubted, o.doubtEnds = l.id, now+settleFor
+		o.doubted, o.doubtEnds = l.id, now+holdFor
 		l.owedChoice.add(id)
 		if !asked {
 			g.claim(l, id, position{m.Version, it.beat.Index}, now)
@@ -277,7 +277,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	case o.parent == nil:
 		g.setParent(l, it)
 	case asked && (o.lapsed || o.parent.late(now)):
-		o.settled = now + settleFor
+		o.heldUntil = now + holdFor
 		g.setParent(l, it)
 	default:
 		o.lapsed = o.lapsed || asked
