@@ -32,7 +32,7 @@ All runs below have 1,000 nodes and 100 million records. The later ones had 20 c
 
 **Huge pages** help because a process that wakes has lost its address translations, and in a virtual machine each costs a walk of two
 page tables that are cold as well. Converting running heaps took 20 ms a page once the page cache had filled memory, so a node asks
-before its heap grows. The last 1.5 MB of code, which is mostly ours, shares its 2 MB with constants and stays in small pages.
+before its heap grows. At first the last 1.5 MB of code, which is mostly ours, stayed in small pages; [see below](#a-second-look-with-field).
 
 **`SCHED_BATCH`** stops a woken process from preempting the one that woke it. Without it, a planner that sends 1,000 asks is
 interrupted by its own recipients: 19 forced switches a second in each process, against 3. At 1,400 searches a second, in turn:
@@ -50,6 +50,28 @@ to itself; and TLS for the handshake alone, worth about 3% and a home-made recor
 
 None of this helps a node that has a machine to itself, so only a cluster's launcher switches it on: sessions, timer slack, `SCHED_BATCH`, huge pages and borrowed threads.
 `TIDEWATER_TUNING=off` gives the rate without them. It leaves `GOMAXPROCS`, `GOGC` and the memory target, which size the nodes to fit the machine.
+
+## A second look, with `field`
+
+At 1a33730 the profile was still flat. Taking in one version of a manifest cost 27 µs, and an ask about 180, nearly all of it waiting for memory.
+Each row compares the halves of one running alliance, on a machine with other work. The halves differ by up to 6% with no change, so each was compared with its own control.
+
+| change | nodes | CPU of the changed half | kept |
+| --- | --: | --- | --- |
+| **Huge pages for the last of the code**, and for the first 4 MB of the heap | 200 | 3% less, with the halves both ways round | Yes |
+| **A beat no longer reads its manifest** to learn whether it is an addendum | 1,000 | By the profile, an eighth less when idle and 1% under load | Yes |
+| **16 MiB of room** for a heap that is at its target | 1,000 | See below | Yes |
+| Prefetching a frame's origins and manifests, and more room for parts that grow (`experiments/prefetch/gossip.patch`, on 1a33730) | 1,000 | Within 2% either way. The misses moved into the prefetches | No |
+| Pinning each node to one core, or to four | 1,000 | 3% more, and 1% less | No |
+| Making the heap's pages huge again every few seconds | 200; 1,000 | 1.4% and 2% less, for up to 20 MiB a node | No |
+| `GOGC=off`, so that only the memory target starts a collection | 1,000 | 9% more | No |
+
+The linker puts our packages after the libraries, so the planner, gossip and the links were exactly the code that shared a huge page with the constants. A tuned node now marks
+that page's constants as code. A linker flag would align them instead, but the program must come from a plain `go build`.
+
+**Wrong guess: a heap that is always at its target would be steady, and so keep its huge pages.** Go gives pages back whenever its goal falls by a tenth, and each time splits a huge page for good.
+But at the target it gives back more, and gaps between objects take the room that garbage should have. That half spent 10.9% of its CPU collecting, against 5.4%.
+Nodes with 100 million records between them are at the target anyway, the busiest most of all. So a heap may now always grow by 16 MiB. We did not measure that by itself.
 
 ## Where the CPU goes
 
