@@ -165,6 +165,9 @@ func openNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Log
 		}
 		var retry chan struct{}
 		switch {
+		case errors.Is(problem, vfs.ErrCorrupt) && cfg.Mirror != "":
+			datadir.Suspect(dataOf(dir))
+			problem = fmt.Errorf("%w. Restart the node, and it repairs itself from its mirror", problem)
 		case errors.Is(problem, vfs.ErrCorrupt):
 			problem = fmt.Errorf("%w. Stop the node and restore a backup, or run `tidewater accept-loss`", problem)
 		case errors.Is(problem, syscall.ENOSPC):

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
 )
 
 // Task is one kind of a member's background work. Tasks may run at the same
@@ -59,6 +61,7 @@ func (m *Member) Run(task Task) time.Duration {
 
 // upkeep paces the background work of a node or a mirror.
 type upkeep struct {
+	data   vfs.FS
 	clock  clock.Clock
 	failed func(error)
 	tidyAt atomic.Int64 // on the monotonic clock
@@ -73,6 +76,7 @@ func (u *upkeep) compact(s *store.Store) time.Duration {
 
 func (u *upkeep) maintain(s *store.Store) time.Duration {
 	more, err := s.Maintain()
+	datadir.SuspectAfter(u.data, err)
 	now := u.clock().Mono
 	if more {
 		u.tidyAt.Store(int64(now + tidyAfter))

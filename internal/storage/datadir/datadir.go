@@ -5,6 +5,7 @@ package datadir
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -43,13 +44,15 @@ func Vital(name string) bool {
 }
 
 // Verify checks every vital byte of a folder that nobody is writing, and returns the store's sequence number.
-func Verify(data vfs.FS) (seq uint64, err error) {
+func Verify(data vfs.FS) (seq uint64, err error) { return verify(data, math.MaxInt64) }
+
+func verify(data vfs.FS, limit int64) (seq uint64, err error) {
 	for _, name := range StateFiles() {
 		if _, err := ReadState(data, name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return 0, err
 		}
 	}
-	return store.Verify(vfs.Sub(data, StoreDir))
+	return store.VerifyUpTo(vfs.Sub(data, StoreDir), limit)
 }
 
 // ReadState returns a state file as it is, once it has passed its checksum.

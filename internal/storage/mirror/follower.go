@@ -122,7 +122,7 @@ func (f *Follower) check(err error) {
 	f.cfg.Log.Error("cannot store what the node sent", "error", err)
 	f.report(err)
 	hangUp(f.conn, fmt.Errorf("at the mirror: %w", err))
-	if f.fetcher != nil || errors.Is(err, vfs.ErrCorrupt) {
+	if datadir.SuspectAfter(f.cfg.Data, err); f.fetcher != nil || errors.Is(err, vfs.ErrCorrupt) {
 		_ = f.closeStore()
 		f.found = nil
 	}
@@ -131,7 +131,7 @@ func (f *Follower) check(err error) {
 
 func (f *Follower) end() {
 	_ = f.fetcher.close()
-	f.source.close()
+	f.source.abandon(f.cfg.Data)
 	f.inStep.Store(false)
 	f.conn, f.fetcher, f.ships = nil, nil, nil
 }

@@ -198,7 +198,7 @@ func (l *Leader) drop(cause error) {
 	failed := l.takeWaiting()
 	if s := l.session; s != nil {
 		hangUp(s.conn, cause)
-		s.source.close()
+		s.source.abandon(l.cfg.Data)
 		failed, l.session = append(failed, s.tickets()...), nil
 	}
 	for _, t := range failed {

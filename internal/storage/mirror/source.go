@@ -58,6 +58,14 @@ func (s *source) list(conn Conn, data vfs.FS, from *store.Store) (err error) {
 	return nil
 }
 
+// abandon ends any copy when its session does. The other side may have found a file damaged, which this one's next start then looks for.
+func (s *source) abandon(data vfs.FS) {
+	if s.image != nil {
+		datadir.Suspect(data)
+	}
+	s.close()
+}
+
 func (s *source) close() {
 	if s.image != nil {
 		_ = s.image.Close() // unmapping fails only for a range that was never mapped

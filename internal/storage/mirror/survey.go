@@ -10,12 +10,15 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
+// checkLimit is the most bytes of segments that every start reads, in under a second. Writes are refused meanwhile.
+const checkLimit = 256 << 20
+
 // survey is what one side finds on its disk.
 type survey struct {
 	History History
 	// Seq is the last write or, if there is damage, the last that the other side is known to have had.
 	Seq    uint64
-	Damage string      // empty if every byte is sound
+	Damage string      // empty if none was found
 	Reach  store.Reach // only if there is damage
 	// Current is set by a mirror that has held every acknowledged write since some moment of its present process.
 	Current bool
@@ -33,7 +36,7 @@ func (f folder) surveyMending(mend func() bool) (*survey, error) {
 	return s, nil
 }
 
-// survey finishes any swap, and then checks every vital byte.
+// survey finishes any swap, and then checks the folder.
 func (f folder) survey() (*survey, error) {
 	if err := datadir.CheckDataFormats(f.fs); err != nil {
 		return nil, err
@@ -56,7 +59,7 @@ func (f folder) verify(s *survey) (err error) {
 	if s.History, err = loadHistory(f.fs); err != nil {
 		return err
 	}
-	if s.Seq, err = datadir.Verify(f.fs); err != nil {
+	if s.Seq, err = datadir.Check(f.fs, checkLimit); err != nil {
 		return err
 	}
 	if start := s.History.last().Start; s.Seq < start {

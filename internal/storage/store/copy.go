@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewater/internal/storage/commitlog"
@@ -12,11 +13,19 @@ import (
 
 // Verify checks every byte of a store that nobody is writing, and changes nothing.
 // It returns the last sequence number, which is zero for an empty directory.
-func Verify(dir vfs.FS) (seq uint64, err error) {
+func Verify(dir vfs.FS) (seq uint64, err error) { return VerifyUpTo(dir, math.MaxInt64) }
+
+// VerifyUpTo is Verify, except that it only opens the segments if they come to more than limit bytes.
+func VerifyUpTo(dir vfs.FS, limit int64) (seq uint64, err error) {
 	p, err := pin(dir)
 	defer p.release()
 	if err != nil {
 		return 0, err
+	}
+	for _, seg := range p.segments {
+		if limit -= seg.Size(); limit < 0 {
+			return p.seq, nil
+		}
 	}
 	return p.seq, p.verify()
 }
