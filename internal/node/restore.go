@@ -34,12 +34,14 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 	chain, err := roster.OpenChain(vfs.OS(dir), cfg.Roster)
 	r := &Restorer{cfg: cfg, woken: make(chan struct{}, 1)}
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Mend: mend,
+		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
 		Wake:      func() { notify(r.woken) }, Log: log,
 	})
 	return r, nil
 }
+
+func background(work func()) { go work() }
 
 // Run returns once the node may be opened, or ctx has ended.
 func (r *Restorer) Run(ctx context.Context) {

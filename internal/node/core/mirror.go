@@ -48,8 +48,8 @@ type serving struct {
 
 // OpenMirror reads a mirror's folder, apart from its data. Nothing happens until its tasks are run. Of the
 // Config it takes no Chain: the node sends the roster, and RosterChanged is told of each that is stored.
-// Mend is as for a mirror.Follower.
-func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
+// Mend and background are as for a mirror.Follower.
+func OpenMirror(cfg Config, archive string, mend func() bool, background func(func())) (*Mirror, error) {
 	newRand, err := seed(cfg.Entropy)
 	if err != nil {
 		return nil, err
@@ -57,7 +57,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool) (*Mirror, error) {
 	m := &Mirror{cfg: cfg, name: pledge.NameOf(cfg.Key.Public().(ed25519.PublicKey)), seeds: newRand(), upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.process = m.seeds.Uint64() | 1
 	m.Follower = mirror.NewFollower(mirror.FollowerConfig{
-		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Log: cfg.Log, Spare: cfg.Spare,
+		Data: cfg.Data, Reserve: cfg.Reserve, Archive: archive, Process: m.process, Host: host{m}, Mend: mend, Background: background, Log: cfg.Log, Spare: cfg.Spare,
 		Wake: func() { cfg.Wake(Mirroring) }, WakeStore: func() { cfg.Wake(Compacting) },
 	})
 	host{m}.Opened(nil)

@@ -60,7 +60,7 @@ func copyFiles(t *testing.T, from, to vfs.FS, repair bool) {
 	for name := range files(t, from) {
 		src.files[name], _ = vfs.ReadFile(from, name)
 	}
-	c := newFetcher(clock.Instant{}, folder{to}, &asked, repair)
+	c := newFetcher(clock.Instant{}, folder{to}, &asked, repair, nil)
 	done, err := c.take(&message{Listing: &listing{files(t, from)}})
 	for i := 1; !done && err == nil; i++ {
 		must(t, src.answer(&answers, asked[i], nil, nil))

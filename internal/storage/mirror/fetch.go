@@ -32,6 +32,10 @@ type fetcher struct {
 	asking int        // the first of wanted that has chunks yet to be asked for
 	unread int        // chunks asked for that have not come
 	file   vfs.File   // that of wanted[0], once it is open
+	// background is as in a FollowerConfig. It runs the check of the last file, which sends its outcome.
+	background func(func())
+	checking   transfer
+	outcome    chan error // nil unless a check is under way
 	// left and total count bytes.
 	left, total int64
 }
@@ -45,8 +49,8 @@ type transfer struct {
 }
 
 // newFetcher begins a copy into a folder that nothing else is changing. A repair keeps the files that it replaces.
-func newFetcher(now clock.Instant, f folder, conn Conn, repair bool) *fetcher {
-	c := &fetcher{folder: f, conn: conn, swap: Swap{Staged: map[string]store.Digest{}}}
+func newFetcher(now clock.Instant, f folder, conn Conn, repair bool, background func(func())) *fetcher {
+	c := &fetcher{folder: f, conn: conn, background: background, swap: Swap{Staged: map[string]store.Digest{}}}
 	if repair {
 		c.damaged, c.swap.Aside = true, time.UnixMicro(now.Wall).UTC().Format("20060102T150405.000Z")
 	}
@@ -160,30 +164,62 @@ func (c *fetcher) write(got *chunk) (err error) {
 	return c.finishFile()
 }
 
+// finishFile has a file that has arrived synced and checked, while the next one arrives.
 func (c *fetcher) finishFile() error {
-	t := c.wanted[0]
-	c.wanted, c.asking = c.wanted[1:], c.asking-1
-	if err := errors.Join(c.file.Sync(), c.close()); err != nil {
+	if err := c.awaitCheck(); err != nil {
+		return err
+	}
+	t, file, outcome := c.wanted[0], c.file, make(chan error, 1)
+	c.wanted, c.asking, c.file, c.checking, c.outcome = c.wanted[1:], c.asking-1, nil, t, outcome
+	if check := func() { outcome <- c.check(t, file) }; c.background == nil {
+		check()
+	} else {
+		c.background(check)
+	}
+	if len(c.wanted) == 0 {
+		return c.awaitCheck()
+	}
+	return nil
+}
+
+// errRestart says that a file was resumed from the beginning of another.
+var errRestart = errors.New("the file must be copied from its start")
+
+func (f folder) check(t transfer, file vfs.File) error {
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
 		// The bytes may be readable though they are not saved, so no later copy may go on from them.
-		return errors.Join(err, c.fs.Remove(staged(t.name)))
+		return errors.Join(err, f.fs.Remove(staged(t.name)))
 	}
-	err := store.CheckFile(c.fs, staged(t.name), t.digest)
-	if t.resumed && errors.Is(err, vfs.ErrCorrupt) {
-		c.wanted, c.left = append(c.wanted, transfer{name: t.name, digest: t.digest}), c.left+t.digest.Size
-		return nil
-	}
-	if err != nil {
+	switch err := store.CheckFile(f.fs, staged(t.name), t.digest); {
+	case t.resumed && errors.Is(err, vfs.ErrCorrupt):
+		return errRestart
+	case err != nil:
 		return fmt.Errorf("the copy of %s: %w", t.name, err)
 	}
 	return nil
 }
 
-// close may be called on nil.
-func (c *fetcher) close() (err error) {
-	if c != nil && c.file != nil {
-		err, c.file = c.file.Close(), nil
+// awaitCheck returns the outcome of the check that is under way, if there is one.
+func (c *fetcher) awaitCheck() error {
+	if c.outcome == nil {
+		return nil
+	}
+	t, err := c.checking, <-c.outcome
+	if c.outcome = nil; errors.Is(err, errRestart) {
+		c.wanted, c.left = append(c.wanted, transfer{name: t.name, digest: t.digest}), c.left+t.digest.Size
+		return nil
 	}
 	return err
+}
+
+// close leaves no file open. It may be called on nil.
+func (c *fetcher) close() {
+	if c == nil {
+		return
+	}
+	if _ = c.awaitCheck(); c.file != nil {
+		_, c.file = c.file.Close(), nil
+	}
 }
 
 // progress describes a copy for the operator.

@@ -41,6 +41,8 @@ type FollowerConfig struct {
 	Mend func() bool
 	// Reserve, if set, is what Data draws on when the disk is full. The node is then told how much room there is beside it.
 	Reserve *vfs.Reserve
+	// Background, if set, starts a function on another goroutine, so that a copy need not stop while each file is checked.
+	Background func(func())
 	// Wake asks for a Tick, and WakeStore for calls of the store's Maintain. Neither may block.
 	Wake, WakeStore func()
 	Spare           store.Spare
@@ -130,7 +132,7 @@ func (f *Follower) check(err error) {
 }
 
 func (f *Follower) end() {
-	_ = f.fetcher.close()
+	f.fetcher.close()
 	f.source.abandon(f.cfg.Data)
 	f.inStep.Store(false)
 	f.conn, f.fetcher, f.ships = nil, nil, nil
@@ -191,7 +193,7 @@ func (f *Follower) handle(now clock.Instant, e event) error {
 	case f.fetcher != nil:
 		return f.fetch(now, m)
 	case m.Fetch && f.run != "":
-		f.fetcher = newFetcher(now, folder{f.cfg.Data}, f.conn, f.found.Damage != "")
+		f.fetcher = newFetcher(now, folder{f.cfg.Data}, f.conn, f.found.Damage != "", f.cfg.Background)
 		return f.closeStore()
 	case (m.List || m.Read != nil) && f.store != nil:
 		return f.source.answer(f.conn, m, f.cfg.Data, f.store)

@@ -77,6 +77,8 @@ func (p *pair) background(runs ...func(context.Context)) (stop func()) {
 	return stop
 }
 
+func spawn(f func()) { go f() }
+
 type waker chan struct{}
 
 func newWaker() waker { return make(waker, 1) }
@@ -124,7 +126,7 @@ func (h *plainHost) maintain(clock.Instant) time.Duration {
 func (p *pair) startMirror(data vfs.FS) {
 	p.stopMirror()
 	h, ticks, upkeep := new(plainHost), newWaker(), newWaker()
-	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Reserve: p.reserve, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
+	h.Follower = NewFollower(FollowerConfig{Data: data, Host: h, Background: spawn, Reserve: p.reserve, Wake: ticks.wake, WakeStore: upkeep.wake, Log: noLog})
 	stop := p.background(ticks.drive(p.clock, h.Tick), upkeep.drive(p.clock, h.maintain), func(ctx context.Context) {
 		server := Server{Keys: Keys{testKey(mirrorKey), public(nodeKey)}, Port: &h.Port, Alive: func() {}}
 		var serving sync.WaitGroup
@@ -186,7 +188,7 @@ func await(problem func() error) (err error) {
 
 func (p *pair) restore(cfg config) error {
 	ticks := newWaker()
-	r := NewRestorer(RestorerConfig{Data: cfg.data, Acknowledged: cfg.acknowledged, Witnessed: cfg.witnessed, Wake: ticks.wake, Log: noLog})
+	r := NewRestorer(RestorerConfig{Data: cfg.data, Acknowledged: cfg.acknowledged, Witnessed: cfg.witnessed, Background: spawn, Wake: ticks.wake, Log: noLog})
 	defer p.background(ticks.drive(p.clock, r.Tick), func(ctx context.Context) { Dial(ctx, cfg.dial, cfg.keys, &r.Port) })()
 	return await(r.Problem)
 }

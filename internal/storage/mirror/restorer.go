@@ -24,6 +24,8 @@ type RestorerConfig struct {
 	Witnessed bool
 	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
 	Mend func() bool
+	// Background is as for a Follower.
+	Background func(func())
 	// Wake asks for a Tick. It must not block.
 	Wake func()
 	Log  *slog.Logger
@@ -92,7 +94,7 @@ func (r *Restorer) end(cause error) {
 	if r.conn != nil {
 		r.conn.Close()
 	}
-	if _ = r.fetcher.close(); r.fetcher != nil && cause != nil {
+	if r.fetcher.close(); r.fetcher != nil && cause != nil {
 		r.found = nil // the copy may have stopped in its swap
 	}
 	r.conn, r.fetcher = nil, nil
@@ -151,7 +153,7 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
 		r.end(nil)
 		return nil
 	}
-	r.theirs, r.fetcher = theirs.Seq, newFetcher(now, f, r.conn, ours.Damage != "" || !theirs.holds(ours))
+	r.theirs, r.fetcher = theirs.Seq, newFetcher(now, f, r.conn, ours.Damage != "" || !theirs.holds(ours), r.cfg.Background)
 	r.fetcher.stateOnly = ours.Damage == "" && ours.holds(theirs)
 	return nil
 }

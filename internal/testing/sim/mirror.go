@@ -91,7 +91,7 @@ func (n *Node) startMirror() {
 	cfg := p.config(n.key)
 	cfg.RosterChanged = func(*roster.Roster) { p.chain = p.mirror.Chain(); p.wake(core.Witnessing) }
 	var err error
-	if p.mirror, err = core.OpenMirror(cfg, n.of.Archive, nil); err != nil {
+	if p.mirror, err = core.OpenMirror(cfg, n.of.Archive, nil, nil); err != nil {
 		n.world.violate("%s cannot start: %v", n.Archive, err)
 		return
 	}
