@@ -57,9 +57,11 @@ func newKey(hash uint64, kind Kind) Key {
 // splice returns the first n bits of high, and the rest of low.
 func splice(high uint64, n int, low uint64) uint64 { return high>>(64-n)<<(64-n) | low>>n }
 
+// golden is an odd multiplier: the top bits of a product depend on all bits of the other factor.
+const golden = 0x9e3779b97f4a7c15
+
 // Mix returns a uniform hash of k that is unrelated for each salt.
 func (k Key) Mix(salt uint64) uint64 {
-	const golden = 0x9e3779b97f4a7c15
 	high, low := bits.Mul64(uint64(k)^(salt+1)*golden, 0xbf58476d1ce4e5b9)
 	return (high ^ low) * golden
 }

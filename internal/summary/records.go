@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewater/internal/base/cpu"
+	"tidewater/internal/base/radix"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
@@ -54,12 +55,7 @@ func Of(records []*record.Record) *Summary {
 	}
 	s.settle()
 
-	slices.SortFunc(order, func(a, b keyed) int {
-		if a.span.End != b.span.End {
-			return cmp.Compare(b.span.End, a.span.End)
-		}
-		return cmp.Compare(b.span.Start, a.span.Start)
-	})
+	radix.Sort(order, func(o keyed) uint64 { return ^radix.Signed(o.span.End / second) }, func(a, b keyed) int { return cmp.Compare(b.span.Start, a.span.Start) })
 	floors, k := s.visits.floors(), newKeyer(text)
 	for i, o := range order {
 		if i+2 < len(order) {

@@ -1,9 +1,10 @@
 package summary
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
+	"tidewater/internal/base/radix"
 	"tidewater/internal/model/record"
 )
 
@@ -24,12 +25,22 @@ func stepOf(r *record.Record) record.Span {
 	return record.Span{Start: roundDown(min(r.Span.Start, r.Sort)), End: roundUp(max(r.Span.Start, r.Sort))}
 }
 
-// With returns steps that cover both s and o.
-func (s Steps) With(o Steps) Steps { return slices.Concat(s, o).settle() }
+// With returns steps that cover both s and o, which are s itself if that does.
+func (s Steps) With(o Steps) Steps {
+	if !slices.ContainsFunc(o, s.lack) {
+		return s
+	}
+	return slices.Concat(s, o).settle()
+}
+
+func (s Steps) lack(span record.Span) bool {
+	at := sort.Search(len(s), func(i int) bool { return s[i].End >= span.End })
+	return at == len(s) || s[at].Start > span.Start
+}
 
 // settle sorts any spans in place, and closes the shortest gaps until few enough are left.
 func (s Steps) settle() Steps {
-	slices.SortFunc(s, func(a, b record.Span) int { return cmp.Compare(a.Start, b.Start) })
+	radix.Sort(s, func(step record.Span) uint64 { return radix.Signed(step.Start) }, nil)
 	if s = s.closeGaps(0); len(s) <= MaxSteps {
 		return s
 	}

@@ -3,8 +3,10 @@ package summary
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/radix"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary/cells"
 )
@@ -37,6 +39,12 @@ func (a visit) compare(b visit) int {
 	return cmp.Or(cmp.Compare(b.time, a.time), cmp.Compare(b.weight, a.weight))
 }
 
+// key is in the order of compare, as far as the place and the time to the second.
+func (a visit) key() uint64 {
+	const timeBits = 64 - cells.PlaceBits
+	return uint64(a.place)<<timeBits | uint64(1<<(timeBits-1)-a.time/second)
+}
+
 // merge returns the visits of both in order, without those that no depth would keep. It changes neither.
 func (v visits) merge(other visits) visits {
 	both := make(visits, 0, len(v)+len(other))
@@ -65,7 +73,7 @@ func mergeVisits(parts []*Summary) visits {
 // settle sorts any visits in place, and cuts each place to the depth.
 func (v visits) settle() visits {
 	if !slices.IsSortedFunc(v, visit.compare) {
-		slices.SortFunc(v, visit.compare)
+		radix.Sort(v, visit.key, visit.compare)
 	}
 	for depth := maxDepth; ; depth /= 2 {
 		var weight int
@@ -93,22 +101,41 @@ func (v visits) cut(depth int) (kept visits, weight int) {
 	return kept, weight
 }
 
-// floors has the time up to which each full place keys nothing.
-type floors map[cells.Place]record.Time
+// floors has the time up to which each full place keys nothing. It is an open hash table, at
+// most a quarter full, whose free slots have no weight. It is empty if no place is full.
+type floors []visit
 
-func (v visits) floors() (f floors) {
+func (v visits) floors() floors {
+	full := 0
 	for _, last := range v {
 		if last.weight == leftOut {
-			if f == nil {
-				f = floors{}
-			}
-			f[last.place] = last.time
+			full++
+		}
+	}
+	if full == 0 {
+		return nil
+	}
+	f := make(floors, 4<<bits.Len(uint(full)))
+	for _, last := range v {
+		if last.weight == leftOut {
+			*f.slot(last.place) = last
 		}
 	}
 	return f
 }
 
+func (f floors) slot(place cells.Place) *visit {
+	for i := int(uint64(place) * golden >> 40); ; i++ {
+		if s := &f[i&(len(f)-1)]; s.weight == 0 || s.place == place {
+			return s
+		}
+	}
+}
+
 func (f floors) keys(place cells.Place, time record.Time) bool {
-	floor, full := f[place]
-	return !full || time > floor
+	if len(f) == 0 {
+		return true
+	}
+	floor := f.slot(place)
+	return floor.weight == 0 || time > floor.time
 }

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/base/radix"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
@@ -114,7 +115,9 @@ func (s *Set) Settle() {
 		for i := range s.squares {
 			s.squares[i].id = raise(s.squares[i].id, leafBits+s.coarser)
 		}
-		slices.SortFunc(s.squares, func(a, b square) int { return cmp.Compare(a.id, b.id) })
+		if !slices.IsSortedFunc(s.squares, func(a, b square) int { return cmp.Compare(a.id, b.id) }) {
+			radix.Sort(s.squares, func(q square) uint64 { return q.id }, nil)
+		}
 		kept := s.squares[:0]
 		for _, q := range s.squares {
 			if last := len(kept) - 1; last >= 0 && kept[last].id == q.id {

@@ -129,6 +129,8 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	unfinished := p.writing.PushBack(records)
 	if bulk {
 		p.load.writes++
+	} else {
+		p.load.records += len(records)
 	}
 	wake := bulk
 	for run := range slices.Chunk(records, widenRun) {

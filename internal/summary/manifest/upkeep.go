@@ -18,6 +18,9 @@ const (
 	minCalm     = 700 * time.Millisecond
 	maxCalm     = 16 * minCalm
 	loadCalms   = 16
+	// Small writes are a load too while they bring loadRate records a second. At two new keys a record, that many
+	// overflow the newest keys before keepers have a fold, so the owner would do nothing but fold and give up.
+	loadRate = 1000
 	// fetchTime is how long keepers get for a new fold, once they have heard of it.
 	fetchTime = 2 * time.Second
 	// regradeEvery is the least time between two folds that only empty the fresh tiers.
@@ -81,10 +84,17 @@ type load struct {
 	waiting bool          // a job is waiting for that
 	since   time.Duration // and has been since then
 	folded  bool          // a job has taken the load for ended
+
+	records   int // written in small writes since countedAt
+	countedAt time.Duration
 }
 
 // observe is called with the time before each use.
 func (l *load) observe(now time.Duration, congested bool) {
+	if counted := now - l.countedAt; counted >= minCalm/2 {
+		l.ended = l.ended || float64(l.records) >= loadRate*counted.Seconds()
+		l.records, l.countedAt = 0, now
+	}
 	if !l.ended && l.writes == 0 {
 		return
 	}
@@ -111,6 +121,7 @@ func (l *load) untilCalm(now time.Duration) time.Duration {
 type upkeep struct {
 	outlineBuilt, keysBuilt built
 	foldedAt, retryAt       time.Duration
+	newestSince             time.Duration // when the snapshot of the last fold was taken
 	load                    load
 	restUntil               time.Duration
 	retired                 []retiredTier
@@ -140,6 +151,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost():
 		return foldKeys, max(p.load.untilCalm(now), p.restUntil-now)
+	case v.newest.Len() >= stagger(foldAt) && p.outrunsFoldLocked(now):
+		return foldKeys, p.load.untilCalm(now)
 	case v.newest.Len() >= stagger(foldAt):
 		return foldKeys, 0
 	case (v.spilled || v.fresh.keys() >= stagger(maxFreshKeys/2)) && (p.foldedAt == 0 || now-p.foldedAt >= regradeEvery):
@@ -151,6 +164,12 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 	}
 	p.load.waiting = false
 	return buildOutline, forever
+}
+
+// outrunsFoldLocked reports whether the newest keys, coming as fast as they have, would overflow before keepers had another fold.
+func (p *Publisher) outrunsFoldLocked(now time.Duration) bool {
+	keys := time.Duration(p.words.newest.Len())
+	return keys*(minGap+p.spread+fetchTime) > (maxNewest-keys)*min(now-p.newestSince, time.Hour)
 }
 
 // Maintain does one step of folding or rebuilding, if one is due, and reports
