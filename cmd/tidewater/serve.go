@@ -36,7 +36,9 @@ func newServeCommand() *cobra.Command {
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			limits := memory.ReadLimits(int64(memoryMiB) << 20)
 			memory.KeepNear(limits.Target)
-			memory.AllowGarbage(int64(2*min(runtime.GOMAXPROCS(0), 16)-1) * 8 << 20) // garbage comes as fast as cores make it
+			// With more cores, garbage comes faster, and more requests are in progress for a collection to scan.
+			cores := int64(runtime.GOMAXPROCS(0))
+			memory.AllowGarbage(min(cores*cores*8<<20, limits.Target/2))
 			addThreadsForDisk(dir)
 			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
 		},
