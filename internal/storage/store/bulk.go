@@ -57,6 +57,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 
 // attachLocked publishes seg as the next batch.
 func (s *Store) attachLocked(seg *segment, replaced map[int][]uint32) {
+	s.loading.Store(true)
 	next := s.draft()
 	next.seq++
 	next.remove(replaced)

@@ -33,6 +33,9 @@ func (s *Store) flushFrozen() error {
 		return fmt.Errorf("segments end at batch %d, and the oldest buffer follows batch %d: %w", snap.flushed, batches.after, vfs.ErrCorrupt)
 	}
 	view := input.Source.(*index.View)
+	if view.Bytes() >= s.limits.buffer {
+		s.loading.Store(false)
+	}
 	moved := make([]uint32, view.Len())
 	var seg *segment
 	if live(input) > 0 {

@@ -18,7 +18,12 @@ const (
 // again. A merge may take minutes, and a second goroutine can do the short steps
 // meanwhile. After an error nothing is lost: call again later. Each damaged segment
 // that the store finds is mended if it can be, and is reported once either way, as vfs.ErrCorrupt.
-func (s *Store) Maintain() (more bool, err error) { return s.maintain(growth) }
+func (s *Store) Maintain() (more bool, err error) {
+	if s.loading.Load() {
+		return s.maintain(max(growth, s.limits.loadGrowth))
+	}
+	return s.maintain(growth)
+}
 
 // Tidy is Maintain for when writes have paused: it merges far more readily, which
 // during a load would rewrite each record many times over.

@@ -63,6 +63,29 @@ func TestMergePolicyKeepsRewritesAndSegmentsFew(t *testing.T) {
 	}
 }
 
+func TestOnlyALoadMergesMoreAtOnce(t *testing.T) {
+	l := smallLimits
+	l.segment, l.loadGrowth = 1<<20, 2*growth
+	s, err := open(Config{FS: vfs.NewMem(), Archive: "a"}, l)
+	must(t, err)
+	r := rand.New(rand.NewPCG(1, 0))
+	write := func(name string, batches, size int) {
+		for i := range batches {
+			_, err := s.Apply(upserts(r, fmt.Sprint(name, i, "-"), size))
+			for more := true; more && err == nil; {
+				more, err = s.Maintain()
+			}
+			must(t, err)
+		}
+	}
+	if write("bulk", 2*growth-1, 30); s.Stats().Merges != 0 {
+		t.Errorf("in a load: %+v", s.Stats())
+	}
+	if write("small", 12, 1); s.Stats().Merges == 0 {
+		t.Errorf("once small writes have filled a buffer: %+v", s.Stats())
+	}
+}
+
 func TestMergesAreCappedByBytes(t *testing.T) {
 	l := smallLimits
 	l.segment, l.bytes = 1<<20, 100<<10

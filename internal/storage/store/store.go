@@ -56,9 +56,14 @@ type limits struct {
 	bytes     int64 // most bytes in the inputs of a merge
 	tiny      int   // segments with fewer records count as this large
 	tail      int64 // most bytes kept for a mirror that writes do not wait for
+	// loadGrowth takes the place of growth in a bulk load, whose many small segments soon go again.
+	loadGrowth float64
 }
 
-var standardLimits = limits{buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, run: 1 << 20, spill: 4096, segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20}
+var standardLimits = limits{
+	buffer: 1 << 20, perRecord: 8, backlog: 12 << 20, bulk: 256 << 10, run: 1 << 20, spill: 4096,
+	segment: index.MaxDocs, bytes: 2 << 30, tiny: 1024, tail: 64 << 20, loadGrowth: 2 * growth,
+}
 
 // Store is one archive's records. It is safe for concurrent use.
 // Locks nest in this order: working, patrol, bulking, leading, flushing, saving, turn, queueMu.
@@ -73,6 +78,7 @@ type Store struct {
 	full     atomic.Bool   // the last segment to be written found no room
 	longLed  atomic.Bool   // one of the long merges does not give way
 	uncut    atomic.Uint64 // identifies the full segments among which no cut was last found
+	loading  atomic.Bool   // a bulk batch has come since small ones last filled a buffer
 	// condemned is the number of the last log that must be replaced however small it is, or zero.
 	condemned atomic.Uint64
 	leftovers sync.Map // the names of the files that could not be removed
