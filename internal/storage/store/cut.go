@@ -148,9 +148,6 @@ func (s *Store) endCut(c *cutting) (more bool, err error) {
 		return false, err
 	}
 	s.counters.merges.Add(1)
-	for _, input := range c.inputs {
-		s.counters.mergedRecords.Add(uint64(live(input)))
-	}
 	err = s.save()
 	return err == nil, err
 }

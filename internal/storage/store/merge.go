@@ -113,7 +113,6 @@ func (s *Store) rewrite(claim *claim, write merger) error {
 		return err
 	}
 	s.counters.merges.Add(1)
-	s.counters.mergedRecords.Add(uint64(total(chosen)))
 	return s.save()
 }
 
@@ -132,6 +131,9 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 					late[to/index.MaxDocs] = append(late[to/index.MaxDocs], to%index.MaxDocs)
 				}
 			}
+		}
+		if next.origins[at].segment != nil { // and not a buffer that is being flushed
+			next.rewritten += uint64(live(input))
 		}
 		newest = max(newest, next.origins[at].newest)
 		if old := next.origins[at].segment; old != nil {

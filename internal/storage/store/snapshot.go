@@ -28,9 +28,10 @@ type Snapshot struct {
 	archive string
 	seq     uint64
 	// flushed is the sequence number up to which no write needs the log.
-	flushed uint64
-	removed uint64
-	era     int // how many purges have begun since the store was opened
+	flushed   uint64
+	removed   uint64
+	rewritten uint64 // see Rewritten
+	era       int    // how many purges have begun since the store was opened
 	// parts hold each live id once. The last is the buffer that takes writes.
 	parts    []index.Part
 	origins  []origin // by part
@@ -84,7 +85,7 @@ func (s *Store) draft() *Snapshot {
 func (s *Store) revision() *Snapshot {
 	cur := s.current.Load()
 	return &Snapshot{
-		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, era: cur.era,
+		archive: cur.archive, seq: cur.seq, flushed: cur.flushed, removed: cur.removed, rewritten: cur.rewritten, era: cur.era,
 		parts: slices.Clone(cur.parts), origins: cur.origins, shelf: cur.shelf, wasteful: cur.wasteful,
 	}
 }

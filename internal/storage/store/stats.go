@@ -20,7 +20,7 @@ type Stats struct {
 }
 
 type counters struct {
-	commits, flushes, merges, mergedRecords, scrubbed, stalls atomic.Uint64
+	commits, flushes, merges, scrubbed, stalls atomic.Uint64
 }
 
 // Stats returns the current figures without waiting for any write.
@@ -33,7 +33,7 @@ func (s *Store) Stats() Stats {
 		Commits:       s.counters.commits.Load(),
 		Flushes:       s.counters.flushes.Load(),
 		Merges:        s.counters.merges.Load(),
-		MergedRecords: s.counters.mergedRecords.Load(),
+		MergedRecords: snap.rewritten,
 		Scrubbed:      s.counters.scrubbed.Load(),
 		Unpurged:      snap.shelf.unpurged,
 		SegmentBytes:  snap.shelf.bytes,

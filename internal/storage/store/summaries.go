@@ -27,3 +27,6 @@ func (snap *Snapshot) Purged() uint64 {
 	}
 	return snap.removed - min(held, snap.removed)
 }
+
+// Rewritten counts the records that merges and cuts have written since the store was opened.
+func (snap *Snapshot) Rewritten() uint64 { return snap.rewritten }

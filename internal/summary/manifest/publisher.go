@@ -25,6 +25,8 @@ type Snapshot interface {
 	Records() int64
 	// Purged counts the deleted and replaced records that Summaries no longer covers. It only decides when to narrow.
 	Purged() uint64
+	// Rewritten counts the records that merges have written since the store was opened. It only decides when to fold.
+	Rewritten() uint64
 	// Summaries returns sources that together cover every live record.
 	Summaries() []summary.Source
 	Release()

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater/internal/summary"
 )
 
 func TestAFoldThatWritesOutrunIsNotRepeatedAtOnce(t *testing.T) {
@@ -38,5 +40,24 @@ func TestAStreamOfSmallWritesIsALoad(t *testing.T) {
 	}
 	if m := o.run(3 * time.Second).Manifest; !ruledOut(t, wordQuery("absent"), m, o) || ruledOut(t, wordQuery("batch319x7"), m, o) {
 		t.Error("no fold came once the stream had ended, or it lost a word")
+	}
+}
+
+func TestAStartNeedNotReadWhatMergesHaveRewritten(t *testing.T) {
+	o, records, loads := newOwner(), notes("old", 60_000), 0
+	o.write(records)
+	o.settle()
+	o.run(2 * time.Minute)
+	whole := summary.Of(records)
+	o.store.Adopt(notes("any", 1), summary.Source{
+		Name:        summary.Name{1},
+		Load:        func() (*summary.Summary, error) { loads++; return whole, nil },
+		LoadOutline: func() (*summary.Summary, error) { return whole, nil },
+	})
+	o.store.CountRewrites(20_000_000)
+	o.settle()
+	loads = 0
+	if o.open(2); loads > 0 {
+		t.Error("the start read the keys of the new segment")
 	}
 }

@@ -31,6 +31,9 @@ const (
 	maxRest    = time.Minute
 	// retryTime is the wait after a job has failed.
 	retryTime = 10 * time.Second
+	// A start reads the keys of the segments that were written since the last fold, at about 0.2 s for each million
+	// records. So a fold is due once merges have written mostRewritten.
+	mostRewritten = 12_000_000
 	// minGrowth is the fewest new records for which the cells are tightened.
 	minGrowth = 64
 
@@ -39,12 +42,12 @@ const (
 
 // storeSize is what a snapshot says without a scan.
 type storeSize struct {
-	seq, purged uint64
-	records     int64
+	seq, purged, rewritten uint64
+	records                int64
 }
 
 func measure(s Snapshot) storeSize {
-	return storeSize{seq: s.Seq(), purged: s.Purged(), records: s.Records()}
+	return storeSize{seq: s.Seq(), purged: s.Purged(), rewritten: s.Rewritten(), records: s.Records()}
 }
 
 // built records when the keys or the outline were last built from nothing.
@@ -122,6 +125,7 @@ type upkeep struct {
 	outlineBuilt, keysBuilt built
 	foldedAt, retryAt       time.Duration
 	newestSince             time.Duration // when the snapshot of the last fold was taken
+	rewrittenByFold         uint64        // storeSize.rewritten in that snapshot
 	load                    load
 	restUntil               time.Duration
 	retired                 []retiredTier
@@ -156,6 +160,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 	case v.newest.Len() >= stagger(foldAt):
 		return foldKeys, 0
 	case (v.spilled || v.fresh.keys() >= stagger(maxFreshKeys/2)) && (p.foldedAt == 0 || now-p.foldedAt >= regradeEvery):
+		return foldKeys, p.load.untilCalm(now)
+	case store.rewritten >= p.rewrittenByFold+mostRewritten:
 		return foldKeys, p.load.untilCalm(now)
 	case p.outlineBuilt.narrowingDue(now, pace, store):
 		return buildOutline, 0

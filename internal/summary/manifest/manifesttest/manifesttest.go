@@ -31,8 +31,8 @@ type part struct {
 
 // snapshot keeps its parts as a real store does: a delete narrows no stored summary.
 type snapshot struct {
-	parts       []part
-	seq, purged uint64
+	parts                  []part
+	seq, purged, rewritten uint64
 }
 
 // Apply deletes some ids and inserts or replaces some records, as one write.
@@ -55,6 +55,13 @@ func (s *Store) Apply(records []*record.Record, deleted ...string) {
 		s.now.purged += uint64(before - len(p.records))
 	}
 	s.now.parts, s.now.seq = append(parts, part{records: slices.Clone(records)}), s.now.seq+1
+}
+
+// CountRewrites has the store say that merges have written that many more records.
+func (s *Store) CountRewrites(records uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.rewritten += records
 }
 
 // Adopt adds a real segment, given its records and its summary.
@@ -127,9 +134,10 @@ func (s *Store) Config(self wire.NodeID, key ed25519.PrivateKey) manifest.Config
 	}
 }
 
-func (s snapshot) Seq() uint64    { return s.seq }
-func (s snapshot) Purged() uint64 { return s.purged }
-func (s snapshot) Release()       {}
+func (s snapshot) Seq() uint64       { return s.seq }
+func (s snapshot) Purged() uint64    { return s.purged }
+func (s snapshot) Rewritten() uint64 { return s.rewritten }
+func (s snapshot) Release()          {}
 
 func (s snapshot) Records() (n int64) {
 	for _, p := range s.parts {

@@ -189,7 +189,9 @@ func (st *store) add(records []*record.Record) error {
 func (st store) Seq() uint64    { return uint64(st.records) }
 func (st store) Records() int64 { return st.records }
 func (st store) Purged() uint64 { return 0 }
-func (st store) Release()       {}
+
+func (st store) Rewritten() uint64 { return 0 }
+func (st store) Release()          {}
 
 func (st store) Summaries() []summary.Source {
 	return append(slices.Clip(st.segments), summary.Source{Load: func() (*summary.Summary, error) { return summary.Of(st.buffer), nil }})
