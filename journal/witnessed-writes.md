@@ -101,7 +101,11 @@ A write waits for the owner's sync, a round trip and the witnesses' sync. The ta
 | Witnesses reply before they sync | A power cut then makes all of a site's witnesses old at once, where the quorums bear one or two. |
 | Witnesses keep the record until the owner has synced | No other member may store records. |
 
-So the second sync stays. On one machine it is 1 to 3 ms.
+So the second sync stays. Both options that overlap fail on two disks that are alike, so we did not model them.
+
+Of the CPU of 8 nodes that only take writes (430 requests a second, a busy machine), witnessing was 30%: the witnesses' syncs 10, sending addenda and receipts 10, reading them 3,
+two signatures 2.2, the `mark` 1.6, assembling manifests 1.3. Signing now uses the library that already verifies, 17 µs in place of 31, which is worth 1%. Noting the log's generation in the `mark` less often
+would give another, but a witness's old data folder would then count against the one that quorums bear. At 1,000 nodes each takes about one request a second, so there is nothing to batch.
 
 ## 99.81% of writes
 

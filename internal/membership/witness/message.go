@@ -78,7 +78,7 @@ type signer struct {
 }
 
 func (by signer) sign(slot int, s stamp) stamp {
-	s.Signature = ed25519.Sign(by.key, s.signedText(by.context, slot))
+	s.Signature = voi.Sign(voi.PrivateKey(by.key), s.signedText(by.context, slot))
 	return s
 }
 

@@ -128,7 +128,7 @@ func appendMessage(dst []byte, alliance roster.Digest, fields []byte) []byte {
 }
 
 func signFields(fields []byte, key ed25519.PrivateKey, alliance roster.Digest) []byte {
-	return append(fields, ed25519.Sign(key, appendMessage(nil, alliance, fields))...)
+	return append(fields, voi.Sign(voi.PrivateKey(key), appendMessage(nil, alliance, fields))...)
 }
 
 // fieldsOf returns a signed head without its signature.
