@@ -60,7 +60,7 @@ func printNetwork(out io.Writer, network schema.Network) {
 	table := newTable(out)
 	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
-	var apart []string
+	var apart, unsearched []string
 	for _, m := range network.Members {
 		state, vouched := "SILENT", "never"
 		switch {
@@ -80,15 +80,19 @@ func printNetwork(out io.Writer, network schema.Network) {
 			vouched = fmt.Sprintf("%d s ago", *m.AgeMS/1000)
 		}
 		if records += m.Records; m.Unreachable {
-			apart = append(apart, printable(m.Archive))
+			if apart = append(apart, printable(m.Archive)); describeMirror(m.Mirror) != "answers" {
+				unsearched = append(unsearched, printable(m.Archive))
+			}
 		}
 		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, describeMirror(m.Mirror), m.Version, vouched)
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)
 	if len(apart) > 0 {
-		fmt.Fprintf(out, "%s has no link to these members, though they are running: %s.\nOpen the peer port at either end, or give the member a mirror.\n",
-			printable(network.Archive), strings.Join(apart, ", "))
+		fmt.Fprintf(out, "%s has no link to these members, though they are running: %s.\n", printable(network.Archive), strings.Join(apart, ", "))
+	}
+	if len(unsearched) > 0 {
+		fmt.Fprintf(out, "It cannot search %s. Open the peer port at either end, or give the member a mirror.\n", strings.Join(unsearched, ", "))
 	}
 	if forked > 0 {
 		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+

@@ -30,6 +30,7 @@ type contact struct {
 	sentAt      time.Duration
 	wait        time.Duration // from sentAt to the next tell; zero sends at once
 	silentSince time.Duration // when its manifest was last fresh
+	apartSince  time.Duration // when the link to it was last not down
 }
 
 // poke has a tell sent at once, for the sake of a new echo.
@@ -59,7 +60,7 @@ func (w *Witness) meet(now clock.Instant) {
 		}
 		c := w.contact(id)
 		if c == nil {
-			c = &contact{id: id, silentSince: now.Mono}
+			c = &contact{id: id, silentSince: now.Mono, apartSince: now.Mono}
 		}
 		c.wait = 0
 		contacts = append(contacts, c)

@@ -94,7 +94,7 @@ func (w *Witness) settle(n uint64) {
 }
 
 // watch does the periodic work that is not urgent: it syncs the mark and the heard file, pokes witnesses that are
-// behind, chooses replacements for silent or badly placed ones, and may request a scan.
+// behind, chooses replacements for silent, unreachable or badly placed ones, and may request a scan.
 func (w *Witness) watch(now clock.Instant) {
 	w.nextWatch = now.Mono + watchEvery
 	// A failed sync here loses nothing that was promised, and a failing disk shows at the next save or write.
@@ -118,7 +118,11 @@ func (w *Witness) watch(now clock.Instant) {
 			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
 				c.poke()
 			}
-			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter {
+			if w.cfg.Net.Link(c.id).State != wire.Down {
+				c.apartSince = now.Mono
+			}
+			// Two members behind NAT hear of each other by gossip, and never connect.
+			if slices.Contains(own.Witnesses, c.id) && now.Mono-c.silentSince < replaceAfter && now.Mono-c.apartSince < manifest.Lease+replaceAfter {
 				kept = append(kept, c.id)
 			}
 		}

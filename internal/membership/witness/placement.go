@@ -135,12 +135,12 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 }
 
 // chooseSuccessors sets w.successors if the witnesses should change. kept holds the present ones that have not been
-// silent for too long. Fresh members fill the other places, and replace kept witnesses where that spreads them better.
+// silent or out of reach for too long. Fresh members within reach fill the other places, and replace kept witnesses where that spreads them better.
 // A silent witness stays if no other member is available.
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
 	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
-		return entry(v, id).Fresh(now) && !slices.Contains(kept, id)
+		return entry(v, id).Fresh(now) && !slices.Contains(kept, id) && w.cfg.Net.Link(id).State != wire.Down
 	})
 	var places []place
 	central := centre(v)

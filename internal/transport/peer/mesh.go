@@ -1,6 +1,6 @@
 // Package peer carries messages between members, over one mutual-TLS connection
 // for each pair. Short requests and their replies go as datagrams instead, where those get
-// through. An idle link has no timer, no buffer of ours and no traffic.
+// through. An idle link has no timer and no buffer of ours.
 package peer
 
 import (
@@ -19,6 +19,10 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/wire"
 )
+
+// keepAlive is how long a dialled connection may be idle before the kernel sends a probe. A node behind NAT cannot
+// be dialled, so it must keep the router from forgetting its connections, and find those whose other end has gone.
+const keepAlive = time.Minute
 
 // Config is what a Mesh needs. Every field but Listener and IsRequest is required.
 type Config struct {
@@ -120,6 +124,9 @@ func New(cfg Config) (*Mesh, error) {
 	local := m.listener.Addr().(*net.TCPAddr)
 	if !local.IP.IsUnspecified() {
 		m.dialer.LocalAddr, m.dialer.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, shareSourcePorts
+	}
+	if !local.IP.IsLoopback() {
+		m.dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: ackTimeout}
 	}
 	if m.port, err = openPort(local); err != nil {
 		cfg.Log.Warn("cannot open the peer port for UDP, so all messages take TCP", "cause", err)
