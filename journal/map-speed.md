@@ -13,7 +13,7 @@ A search of a bay showed its list after 130 ms and its density after 550. A prof
    The build now does the conversion, and writes each ring as one flat list of small integers. The page reads those into typed arrays.
 2. **A wait meant for panning.** The density was asked for only after the map had rested for 150 ms, also when the page had moved it itself. A new search now asks as soon as it is framed.
 
-Both programs served one cluster of 4 million records, and were timed at the same moment. Medians of 9 in ms, at a load average of 30 to 50:
+Both programs served one cluster of 4 million records, and were timed at the same moment. Medians of 9 in ms, on a busy machine:
 
 | | list, before | after | all, before | after | page's CPU, before | after |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -28,6 +28,15 @@ The list's figure jumps by 100 ms, as it is painted before or after the map is f
 
 A binary file would parse faster still, but flat JSON needs no change in the server and no new format.
 
-## What is left
+## The list first
 
-A page of 1,000 records spends about 260 ms building its rows, although only a few are in sight. Most of the rest is Chromium drawing canvases without a GPU.
+Without an area, the list was often painted only after the map had been moved to the matches and drawn anew, and a page of 1,000 built every row first.
+Now the first 50 rows are painted, and then the rest are built and the map is moved. In a second run of the same kind, against the page above:
+
+| | list, before | after | all, before | after |
+| --- | --- | --- | --- | --- |
+| 25 records with a common word | 248 | 172 | 357 | 399 |
+| 25 records of all | 277 | 148 | 363 | 350 |
+| 1,000 records with a common word | 516 | 407 | 591 | 620 |
+
+That is a trade: the list comes about 100 ms sooner, and the density up to 40 ms later. The list is what a reader looks at first. Most of what is left is Chromium drawing canvases without a GPU.

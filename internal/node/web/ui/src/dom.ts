@@ -27,3 +27,6 @@ export function byId<T extends HTMLElement = HTMLElement>(id: string): T {
 export function colour(name: string): string {
   return getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 }
+
+/** Resolves once the browser has painted what the page now holds. */
+export const painted = (): Promise<void> => new Promise((done) => requestAnimationFrame(() => setTimeout(done)));

@@ -1,7 +1,7 @@
 // One page of records, in the list and on the map.
 import type { LatLng } from "leaflet";
 import { type About, type Item, itemURL } from "./api";
-import { byId, type Child, colour, fill, h } from "./dom";
+import { byId, type Child, colour, fill, h, painted } from "./dom";
 import { day } from "./format";
 import { frame, map } from "./map";
 import { Marker } from "./matched";
@@ -120,10 +120,21 @@ export interface Listed {
 }
 
 const listed = new Map<Mark, Listed>();
+let shown: Item[] = [];
+/** More rows than this cannot be in sight, so the rest are made after the first paint. */
+const firstRows = 50;
 
 export function showRecords(items: Item[], marker = new Marker(), about?: Map<string, About | undefined>): void {
-  const rows = items.map((item) => row(item, marker, about?.get(item.collection)));
-  fill(list, ...rows.map((details) => h("li", "", details)));
+  const rows: HTMLDetailsElement[] = [];
+  const listUpTo = (end: number) => {
+    const more = items.slice(rows.length, end).map((item) => row(item, marker, about?.get(item.collection)));
+    rows.push(...more);
+    list.append(...more.map((details) => h("li", "", details)));
+  };
+  fill(list);
+  listUpTo(firstRows);
+  shown = items;
+  void painted().then(() => shown === items && listUpTo(items.length));
   list.scrollTop = 0;
   point((opened = undefined));
   const style = { color: colour("record"), weight: 1.5, fillOpacity: 0.12 };
@@ -131,6 +142,7 @@ export function showRecords(items: Item[], marker = new Marker(), about?: Map<st
   items.forEach((item, i) => {
     const title = titleOf(item).slice(0, 80);
     const open = () => {
+      listUpTo(items.length);
       rows[i].open = true;
       rows[i].querySelector("summary")!.focus();
     };

@@ -3,7 +3,7 @@ import * as api from "./api";
 import { aboutArchives, checkArchives } from "./archives";
 import { type AreaField, areaFields, areaOf, boxShape, loadPlaces, type Places } from "./area";
 import { showCoverage, showNotice, showVerdict } from "./coverage";
-import { byId, colour, fill, h } from "./dom";
+import { byId, colour, fill, h, painted } from "./dom";
 import { Drawing } from "./draw";
 import { markField, unmarkFields } from "./faults";
 import { counted, number } from "./format";
@@ -165,6 +165,7 @@ export class SearchView {
       void this.showAbsent(page.coverage.missing, signal);
       if (!area && !turned && !brushed) {
         const beyond = page.features.length < (page.numberMatched ?? 0) ? await spread : undefined;
+        await painted(); // the list need not wait for the map to be drawn anew
         signal.throwIfAborted();
         if (!this.drawing.busy) frame(beyond?.length ? beyond : page.features.flatMap((item) => item.geometry ?? []));
       }
