@@ -49,13 +49,26 @@ func IDF(records, holders int64) float32 {
 // Rank scores a record of so many words, which has each scored word tf times.
 // Conversions keep products from being fused, so every CPU gives the same rank.
 func (w Weights) Rank(tf []uint32, words uint32) int64 {
-	length := float64(words) / max(float64(w.MeanWords), 1)
-	damping := float64(saturation * (1 - lengthWeight + float64(lengthWeight*length)))
+	damping := w.Damping(words)
 	var rank int64
-	for i, n := range tf[:min(len(tf), len(w.IDF))] {
-		rank += int64(float64(w.IDF[i]) * float64(n) * ((saturation + 1) * rankScale) / (float64(n) + damping))
+	for i, n := range tf {
+		rank += w.Part(i, n, damping)
 	}
 	return rank
+}
+
+// Damping is how much a record's length in words lessens each Part of its rank.
+func (w Weights) Damping(words uint32) float64 {
+	length := float64(words) / max(float64(w.MeanWords), 1)
+	return float64(saturation * (1 - lengthWeight + float64(lengthWeight*length)))
+}
+
+// Part is what scored word i adds to the rank of a record that has it n times.
+func (w Weights) Part(i int, n uint32, damping float64) int64 {
+	if n == 0 || i >= len(w.IDF) {
+		return 0
+	}
+	return int64(float64(w.IDF[i]) * float64(n) * ((saturation + 1) * rankScale) / (float64(n) + damping))
 }
 
 // RankRecord scores a record for some scored words. It counts them in tf, which has a place for each.

@@ -204,15 +204,22 @@ func (p *Parts) add(q *Query) {
 
 // ScoredWords returns the distinct words that count for relevance, in the
 // order of their first use: those of words and phrases that are not negated.
-func (q *Query) ScoredWords() []string { return q.appendScored(nil, false) }
+func (q *Query) ScoredWords() []string {
+	words := q.appendScored(nil, false)
+	if len(words) < 2 {
+		return words
+	}
+	seen := make(map[string]bool, len(words))
+	return slices.DeleteFunc(words, func(w string) bool {
+		repeated := seen[w]
+		seen[w] = true
+		return repeated
+	})
+}
 
 func (q *Query) appendScored(dst []string, negated bool) []string {
 	if !negated && (q.Op == Word || q.Op == Phrase) {
-		for _, w := range q.Words {
-			if !slices.Contains(dst, w) {
-				dst = append(dst, w)
-			}
-		}
+		dst = append(dst, q.Words...)
 	}
 	for _, k := range q.Kids {
 		dst = k.appendScored(dst, negated != (q.Op == Not))

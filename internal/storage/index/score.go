@@ -7,6 +7,10 @@ import (
 	"tidewater/internal/model/query"
 )
 
+// manyWords is the number of scored words from which a doc has only a few of them. It is then scored by those alone,
+// and hopeful, which supposes that it may have them all, would rule out nothing.
+const manyWords = 8
+
 // ranking is the part of a searcher that orders by relevance.
 type ranking struct {
 	weights query.Weights
@@ -14,6 +18,10 @@ type ranking struct {
 	scorers []cursor
 	ahead   []cursor // a second cursor for each word, which hopeful moves past the leaves still in the batch
 	tf      []uint32
+
+	// With many words, held lists those of each doc of the leaf heldIn.
+	held   [leafDocs][]uint16
+	heldIn uint32
 
 	// A doc that has no scored word more than n times, and one at or after
 	// position tooLate[n], ranks below tooLateFor. 0 means that no position is too late.
@@ -28,6 +36,7 @@ func (r *ranking) start(q *query.Query, p query.Page) {
 }
 
 func (r *ranking) bindScorers(seg *reader) {
+	r.heldIn = exhausted
 	for i, word := range r.scored {
 		l := seg.findTerm(NewKey(word))
 		r.scorers[i].reset(seg, l)
@@ -36,6 +45,9 @@ func (r *ranking) bindScorers(seg *reader) {
 }
 
 func (s *searcher) score(doc, words uint32) int64 {
+	if len(s.scorers) >= manyWords {
+		return s.scoreSparsely(doc, words)
+	}
 	for i := range s.scorers {
 		s.positions[0] = s.scorers[i].appendPositions(s.positions[0][:0], doc)
 		s.tf[i] = uint32(len(s.positions[0]))
@@ -43,10 +55,34 @@ func (s *searcher) score(doc, words uint32) int64 {
 	return s.weights.Rank(s.tf, words)
 }
 
+// scoreSparsely is score at the cost of one look at each word for a leaf, and not for a doc.
+func (s *searcher) scoreSparsely(doc, words uint32) (rank int64) {
+	if leaf := doc >> leafBits; leaf != s.heldIn {
+		s.heldIn = leaf
+		for i := range s.held {
+			s.held[i] = s.held[i][:0]
+		}
+		for word := range s.scorers {
+			for m := s.scorers[word].mask(leaf); m != 0; m &= m - 1 {
+				s.held[firstDoc(0, m)] = append(s.held[firstDoc(0, m)], uint16(word))
+			}
+		}
+	}
+	damping := s.weights.Damping(words)
+	for _, word := range s.held[doc%leafDocs] {
+		s.positions[0] = s.scorers[word].appendPositions(s.positions[0][:0], doc)
+		rank += s.weights.Part(int(word), uint32(len(s.positions[0])), damping)
+	}
+	return rank
+}
+
 // hopeful returns the docs of mask that may reach a rank, by their postings alone. A rank falls with the doc's length,
 // which is stored in its entry. To avoid reading that, the last position of a scored word gives a lower bound on the
 // length: positions rise by at most two from one word to the next.
 func (r *ranking) hopeful(leaf uint32, mask uint64, rank int64) uint64 {
+	if len(r.scorers) >= manyWords {
+		return mask
+	}
 	if rank != r.tooLateFor {
 		r.aimAt(rank)
 	}
