@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -53,13 +54,35 @@ type metered struct {
 
 func (m *metered) Read(p []byte) (int, error) {
 	n, err := m.Reader.Read(p[:min(len(p), intakeStep)])
-	if !m.account.Take(2 * n) { // a buffer grows by doubling
+	if !m.account.Take(2 * n) { // it is copied once it is whole
 		return n, errNoRoom
 	}
 	if m.size += n; m.size > memory.Allowance {
 		paceIntake(n)
 	}
 	return n, err
+}
+
+// gather reads all of a body into a buffer. A large one is kept in steps until it is whole, since a buffer that
+// doubled would be cleared and copied in stretches of many milliseconds, which nothing can interrupt.
+func gather(into *bytes.Buffer, body io.Reader) error {
+	var steps [][]byte
+	_, err := io.CopyN(into, body, intakeStep)
+	for err == nil {
+		step, filled := make([]byte, intakeStep), 0
+		for n := 0; filled < len(step) && err == nil; filled += n {
+			n, err = body.Read(step[filled:])
+		}
+		steps = append(steps, step[:filled])
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	into.Grow(len(steps) * intakeStep)
+	for _, step := range steps {
+		into.Write(step)
+	}
+	return nil
 }
 
 // awaitClient runs something that waits for the client to send or to read. If the budget
@@ -73,15 +96,13 @@ func awaitClient(account *memory.Account, setDeadline func(time.Time) error, exc
 }
 
 // receive reads the body of a POST that anybody may send, and charges for what will be made of it and of the URL.
-func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, into io.ReaderFrom, limit int64) (err error) {
-	var size int64
+func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, into *bytes.Buffer, limit int64) (err error) {
 	if r.ContentLength > limit {
 		return tooLarge(limit)
 	}
 	if r.Method == http.MethodPost {
-		err = awaitClient(account, http.NewResponseController(w).SetReadDeadline, func() (err error) {
-			size, err = into.ReadFrom(&metered{Reader: http.MaxBytesReader(w, r.Body, limit), account: account})
-			return err
+		err = awaitClient(account, http.NewResponseController(w).SetReadDeadline, func() error {
+			return gather(into, &metered{Reader: http.MaxBytesReader(w, r.Body, limit), account: account})
 		})
 	}
 	switch {
@@ -89,7 +110,7 @@ func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, in
 		return err
 	case err != nil:
 		return unreadable(err)
-	case !account.Take((expansion-2)*int(size) + expansion*len(r.URL.RawQuery)):
+	case !account.Take((expansion-2)*into.Len() + expansion*len(r.URL.RawQuery)):
 		return errNoRoom
 	}
 	return nil
