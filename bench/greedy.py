@@ -133,9 +133,9 @@ class Bench:
         began = time.monotonic()
         command = [self.program, "export", "marsh", "--url", self.first["url"], "--format", "ndjson", *flags]
         try:
-            said = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, timeout=60).stderr
+            said = subprocess.run(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True, timeout=180).stderr
         except subprocess.TimeoutExpired:
-            return "unfinished after 60 s"
+            return "unfinished after 180 s"
         return f"{said.strip()[:60]} {time.monotonic() - began:.0f} s"
 
 

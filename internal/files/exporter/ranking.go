@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"unique"
 
 	"github.com/tidwall/gjson"
@@ -47,13 +48,23 @@ func rankingFor(text string, stem bool, next string) *ranking {
 
 // add takes the next line of the spool, without its end.
 func (k *ranking) add(feature []byte) error {
-	members := gjson.GetManyBytes(feature, "collection", "id", "properties")
-	k.buffer = append(append(append(k.buffer[:0], `{"type":"Feature","id":"0","geometry":null,"properties":`...), members[2].Raw...), '}')
+	var archive, id, properties string
+	for key, value := range gjson.ParseBytes(feature).ForEach {
+		switch key.Str {
+		case "collection":
+			archive = value.Str
+		case "id":
+			id = strings.Clone(value.Str)
+		case "properties":
+			properties = value.Raw
+		}
+	}
+	k.buffer = append(append(append(k.buffer[:0], `{"type":"Feature","id":"0","geometry":null,"properties":`...), properties...), '}')
 	r, err := record.ParseStored(k.buffer)
 	if err != nil {
-		return fmt.Errorf("ranking the record %.200q: %w", members[1].Str, err)
+		return fmt.Errorf("ranking the record %.200q: %w", id, err)
 	}
-	at := query.Position{Rank: k.page.Rank(r, k.scored), Archive: unique.Make(members[0].Str).Value(), ID: members[1].Str}
+	at := query.Position{Rank: k.page.Rank(r, k.scored), Archive: unique.Make(archive).Value(), ID: id}
 	k.lines = append(k.lines, line{at, k.end, int64(len(feature)) + 1})
 	k.end += int64(len(feature)) + 1
 	return nil
