@@ -100,8 +100,7 @@ class TestFilters(unittest.TestCase):
     def test_ogr2ogr_where(self):
         for where, keep, by_the_node in [
             ("mag > 4.5 AND kind <> 'spill'", lambda i, p: p.get("mag", 0) > 4.5 and i % 3 != 1, True),
-            ("mag IS NOT NULL", lambda i, p: "mag" in p, True),
-            ("(NOT (surveyed >= '2019-12-01' AND kind IN ('spill'))) OR 0 = 1", lambda i, p: i % 3 != 1 or i > 31, False),
+            ("NOT (mag BETWEEN 1 AND 5)", lambda i, p: not 1 <= p.get("mag", 1) <= 5, True),
             ("kind ILIKE 'o''%'", lambda i, p: i % 3 == 2, True),
             ("surveyed >= '2019-12-25'", lambda i, p: i <= 7, True),
             ("surveyed = '2019-12-25'", lambda i, p: i == 7, True),
@@ -115,11 +114,6 @@ class TestFilters(unittest.TestCase):
                 rows, log = ogr("-where", where)
                 self.assertEqual([row["id"] for row in rows], newest(keep))
                 self.assertEqual("client side" not in log, by_the_node, log)
-
-    def test_ogr2ogr_fails_where_it_would_lose_rows(self):
-        with self.assertRaises(subprocess.CalledProcessError) as failed:
-            ogr("-where", "NOT (mag > 4 AND kind IN ('spill'))")
-        self.assertIn("only part of what follows NOT", failed.exception.stderr)
 
 
 if __name__ == "__main__":

@@ -67,9 +67,9 @@ That mends dates, and `-where "mag > 4"` over 400,000 records takes 0.2 s. It al
 - `id = 'a' OR id = 'b'` fetches only `b`.
 - `NOT (a AND b)` is sent as `NOT a` if it cannot send `b`: 461 rows of 745.
 
-The node now refuses GDAL's `NOT`, except in `IS NOT NULL`, with a message that gives a form which GDAL tests itself. That fails some conditions that were whole, such as `NOT LIKE`:
-the two requests are the same bytes, and GDAL tests rows again only if it left something out, so no one reply is right for both. Its third language, `json-filter-expr`, has both faults too.
-The request for one record is the one that the API must answer, so the first fault stays.
+We tried refusing GDAL's `NOT`, except in `IS NOT NULL`, with a message that gave a form which GDAL tests itself (bce4e0e), and took it back. It failed `NOT LIKE`, `NOT BETWEEN` and `NOT (a = 1)`,
+which had been answered rightly, and still let `NOT (a IS NULL AND b)` through. A cut condition and a whole one are the same bytes, and GDAL tests rows again only if it left something out, so no one reply is right for both.
+By its source, its third language, `json-filter-expr`, has both faults too. The request for one record is one that the API must answer.
 
 Listing no names would nearly end the second, and make every `-where` a download of the whole alliance. Declaring dates as strings was not tried: by GDAL's source it would respell them.
 

@@ -131,11 +131,6 @@ func TestTheDraftThatGDALSends(t *testing.T) {
 			t.Errorf("%s: got %v, %v; want %q", text, q, err, want)
 		}
 	}
-	for _, text := range []string{`NOT (mag > 4)`, `(mag > 1) AND (NOT ((type LIKE 'w%') OR (mag = 2)))`} {
-		if _, err := DraftText(text); err == nil || !strings.Contains(err.Error(), "only part") {
-			t.Errorf("%s: %v", text, err)
-		}
-	}
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {

@@ -1,9 +1,7 @@
 package cql2
 
 import (
-	"errors"
 	"regexp"
-	"slices"
 	"strings"
 
 	"tidewater/internal/model/query"
@@ -21,22 +19,7 @@ var (
 // DraftText reads the text of CQL2's first draft, as GDAL sends it: a time is
 // a plain string, a backslash is no escape, and no name has quotes.
 func DraftText(text string) (*query.Query, error) {
-	return parse(text, func(text string) (node, error) {
-		n, err := readText(draftPart.ReplaceAllStringFunc(text, modernise))
-		if err == nil && negates(n) {
-			err = errDraftNot
-		}
-		return n, err
-	})
-}
-
-// GDAL leaves out of an AND what it cannot send, even under a NOT, where that loses matches. Nothing in the request shows it.
-var errDraftNot = errors.New(`GDAL may have sent only part of what follows NOT, which would lose rows. ` +
-	`Write the condition without NOT, or have GDAL test it: -where "(CONDITION) OR 0 = 1"`)
-
-// negates reports whether n has a NOT, other than that of IS NOT NULL.
-func negates(n node) bool {
-	return n.op == "not" && !(len(n.args) == 1 && n.args[0].op == "isnull") || slices.ContainsFunc(n.args, negates)
+	return parse(text, func(text string) (node, error) { return readText(draftPart.ReplaceAllStringFunc(text, modernise)) })
 }
 
 func modernise(part string) string {
