@@ -63,6 +63,7 @@ func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) b
 			return false
 		}
 	}
+	h.holds.warm(ids)
 	for _, id := range ids {
 		h.holds.add(id, now, deadline+ask.Hold)
 		h.lastHold = max(h.lastHold, deadline+ask.Hold)

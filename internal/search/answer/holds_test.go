@@ -8,7 +8,7 @@ import (
 
 func (h *holds) size() (n int) {
 	for i := range h {
-		n += len(h[i].until)
+		n += h[i].used
 	}
 	return n
 }

@@ -1,8 +1,9 @@
 package coverage
 
 import (
-	"bytes"
 	"encoding/json"
+	"strconv"
+	"time"
 
 	"github.com/tidwall/gjson"
 )
@@ -10,15 +11,23 @@ import (
 // MissingSize is about what one missing archive adds to a report's JSON.
 const MissingSize = 48
 
-// AppendJSON appends what json.Marshal gives, with a list for Missing even if it is nil. Only that list is written
-// by hand: an overloaded node mostly sends refusals, and Marshal takes five times as long over 1,000 archives.
+// AppendJSON appends what json.Marshal gives, with a list for Missing even if it is nil. All but an explained report is
+// written by hand. Marshal takes a hundredth of a busy node's CPU, and five times as long over a refusal's 1,000 archives.
 func (r *Report) AppendJSON(b []byte) []byte {
-	const list = `"missing":[`
-	rest := *r
-	rest.Missing = []Missing{}
-	encoded, _ := json.Marshal(&rest)                    // it holds nothing that cannot be encoded
-	at := bytes.Index(encoded, []byte(list)) + len(list) // only the status and numbers come before it
-	b = append(b, encoded[:at]...)
+	if r.EligibleArchives != nil || r.OutrankedArchives != nil || r.RuledOut != nil || r.Probes != 0 || r.Verdicts != nil {
+		listed := *r
+		listed.Missing = append([]Missing{}, r.Missing...)
+		encoded, _ := json.Marshal(&listed) // it holds nothing that cannot be encoded
+		return append(b, encoded...)
+	}
+	b = append(append(b, `{"status":"`...), r.Status...)
+	b = strconv.AppendFloat(append(b, `","ratio":`...), r.Ratio, 'f', -1, 64)
+	b = strconv.AppendInt(append(b, `,"members":`...), int64(r.Members), 10)
+	b = strconv.AppendInt(append(b, `,"eligible":`...), int64(r.Eligible), 10)
+	b = strconv.AppendInt(append(b, `,"asked":`...), int64(r.Asked), 10)
+	b = strconv.AppendInt(append(b, `,"answered":`...), int64(r.Answered), 10)
+	b = strconv.AppendInt(append(b, `,"outranked":`...), int64(r.Outranked), 10)
+	b = append(b, `,"missing":[`...)
 	for i, m := range r.Missing {
 		if i > 0 {
 			b = append(b, ',')
@@ -29,5 +38,9 @@ func (r *Report) AppendJSON(b []byte) []byte {
 		}
 		b = append(b, '}')
 	}
-	return append(b, encoded[at:]...)
+	b = append(r.AsOf.AppendFormat(append(b, `],"as_of":"`...), time.RFC3339Nano), '"')
+	if r.RosterInDoubt {
+		b = append(b, `,"roster_in_doubt":true`...)
+	}
+	return append(b, '}')
 }

@@ -9,8 +9,8 @@ import (
 )
 
 func TestCoverageIsWhatMarshalGives(t *testing.T) {
-	if fields := reflect.TypeFor[Missing]().NumField(); fields != 3 {
-		t.Fatalf("Missing has %d fields: teach AppendJSON and this test the new one", fields)
+	if reflect.TypeFor[Report]().NumField() != 15 || reflect.TypeFor[Missing]().NumField() != 3 {
+		t.Fatal("teach AppendJSON and this test the new field")
 	}
 	asOf := time.UnixMicro(1_800_000_000_123_400).UTC()
 	for _, c := range []Report{
