@@ -87,9 +87,7 @@ func (k *keyer) add(r *record.Record, span record.Span, places []cells.Place) {
 func (k *keyer) split(text string) {
 	k.tokens = k.tokens[:0]
 	for start, end := 0, 0; start < len(text); start = end + 1 {
-		for end = start; end < len(text) && text[end] > ' '; {
-			end++
-		}
+		end = start + record.WordLen(text[start:])
 		hash := xxh3.HashString(text[start:end])
 		k.tokens = append(k.tokens, token{hash, end})
 		cpu.PrefetchAt(&k.slots[int(hash>>32)&(len(k.slots)-1)])

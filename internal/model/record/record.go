@@ -3,11 +3,14 @@
 package record
 
 import (
+	"encoding/binary"
 	"iter"
+	"math/bits"
 	"strings"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/words"
+	"tidewater/internal/transport/wire"
 )
 
 // Limits on one record.
@@ -76,17 +79,28 @@ func (r *Record) Source() string {
 // Words yields the words of the text in order, repeats included.
 func (r *Record) Words() iter.Seq[string] {
 	return func(yield func(string) bool) {
-		text, start := r.Text, 0
-		for i := range len(text) {
-			if text[i] <= ' ' {
-				if !yield(text[start:i]) {
-					return
-				}
-				start = i + 1
+		for text := r.Text; text != ""; {
+			n := WordLen(text)
+			if !yield(text[:n]) {
+				return
 			}
-		}
-		if start < len(text) {
-			yield(text[start:])
+			text = text[min(n+1, len(text)):]
 		}
 	}
+}
+
+// WordLen returns the length of the first word of a Record's Text. It looks at eight bytes at a time, since a loop
+// that ends with each word is mispredicted.
+func WordLen(text string) (n int) {
+	const ones, tops = 0x0101010101010101, 0x8080808080808080
+	for ; n+8 <= len(text); n += 8 {
+		v := binary.LittleEndian.Uint64(wire.Borrowed(text[n:]))
+		if ends := (v - (' '+1)*ones) &^ v & tops; ends != 0 {
+			return n + bits.TrailingZeros64(ends)/8
+		}
+	}
+	for n < len(text) && text[n] > ' ' {
+		n++
+	}
+	return n
 }

@@ -1,6 +1,8 @@
 package manifest
 
 import (
+	"slices"
+
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest/filter"
@@ -40,11 +42,34 @@ func (f *finder) page(i int, k summary.Key) (_ []byte, ok bool) {
 // has reports whether some tier passes k. The first is the largest, and so the likeliest to.
 func (f *finder) has(k summary.Key) bool {
 	for i := range f.stack {
-		if page, ok := f.page(i, k); ok && filter.Find(page, f.owner, k) != filter.Absent {
+		if f.passes(i, k) {
 			return true
 		}
 	}
 	return false
+}
+
+// warmKeys is the most keys whose pages are prefetched together.
+const warmKeys = 48
+
+// absent leaves those of up to warmKeys keys that no tier passes. It is quicker than has for keys that lie far apart.
+func (f *finder) absent(keys []summary.Key) []summary.Key {
+	var pages [warmKeys]filter.Page
+	for i, t := range f.stack {
+		for n, k := range keys {
+			pages[n] = filter.Page{Layer: t.layers[k.Slice()], At: filter.PageOf(k, t.pages())}
+		}
+		filter.Warm(pages[:len(keys)])
+		if keys = slices.DeleteFunc(keys, func(k summary.Key) bool { return f.passes(i, k) }); len(keys) == 0 {
+			break
+		}
+	}
+	return keys
+}
+
+func (f *finder) passes(i int, k summary.Key) bool {
+	page, ok := f.page(i, k)
+	return ok && filter.Find(page, f.owner, k) != filter.Absent
 }
 
 // covers reports whether the tiers together allow all that an entry says.

@@ -41,6 +41,8 @@ type vocabulary struct {
 	epoch  record.Time // the latest of theirs
 	// known has some of the keys that folded or newest passes, each at its low bits of position. Most of a write's keys are common ones.
 	known [knownKeys]summary.Key
+	// waiting is the keys that admit has yet to look up. It is empty between calls of widen.
+	waiting []summary.Key
 
 	newest filter.List
 	// listed has a bit for the first 16 bits of each of newest, which spares a new key the scan.
@@ -98,7 +100,7 @@ func (v *vocabulary) widen(s *summary.Summary) (changed bool) {
 		}
 		return !v.lost()
 	})
-	if err != nil || v.lost() { // the fold that follows meets the error too, and reports it
+	if v.admitWaiting(); err != nil || v.lost() { // the fold that follows meets the error too, and reports it
 		v.giveUp()
 		return true
 	}
@@ -120,15 +122,22 @@ func (v *vocabulary) newer(e summary.Entry) bool {
 	return e.Time > v.epoch
 }
 
-// admit makes sure that the folded tiers or newest pass a key.
+// admit makes sure that the folded tiers or newest pass a key, once admitWaiting has followed.
 func (v *vocabulary) admit(k summary.Key) {
 	known := &v.known[k>>(64-summary.PositionBits)%knownKeys]
 	if *known == k && k != 0 {
 		return
 	}
-	if *known = k; !v.folded.has(k) {
+	if *known, v.waiting = k, append(v.waiting, k); len(v.waiting) == warmKeys {
+		v.admitWaiting()
+	}
+}
+
+func (v *vocabulary) admitWaiting() {
+	for _, k := range v.folded.absent(v.waiting) {
 		v.list(filter.ItemOf(k, v.owner))
 	}
+	v.waiting = v.waiting[:0]
 }
 
 func (v *vocabulary) list(item filter.Item) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/transport/wire"
@@ -28,6 +29,7 @@ const (
 
 	offsetSize = 4
 	blockSize  = 4096
+	warmBytes  = 512
 )
 
 // Ref names a layer, and is all that checking a proof needs.
@@ -144,6 +146,27 @@ func (l *Layer) AppendPage(dst []byte, i int) (_ []byte, sound bool) {
 		return checksum(dst[start:]) == l.pageSums[i]
 	})
 	return dst, sound
+}
+
+// Page names a page of a layer.
+type Page struct {
+	Layer *Layer
+	At    int
+}
+
+// Warm prefetches what AppendPage will read of some pages, so that their cache misses overlap.
+func Warm(pages []Page) {
+	for _, p := range pages {
+		cpu.Prefetch(p.Layer.data[max(p.At-1, 0)*offsetSize : (p.At+1)*offsetSize])
+		cpu.PrefetchAt(&p.Layer.pageSums[p.At])
+	}
+	vfs.Touch(func() { // AppendPage meets any fault again, and reports it
+		for _, p := range pages {
+			page := p.Layer.page(p.At)
+			cpu.Prefetch(page[:min(len(page), warmBytes)])
+		}
+	})
+	runtime.KeepAlive(pages)
 }
 
 // AppendChunk appends those of the n bytes from offset that the layer has, or none if they are damaged.
