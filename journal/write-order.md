@@ -66,3 +66,12 @@ After the work on [one node's rate](one-node.md), `races.py small` let an abando
 The kernel dates a request only to 10 ms, and we allow it 10 more. So a request that was first read just after the next had finished seemed to be the later one, and
 its hang-up was never looked at. That gap was there before; we did not find which change made it show. A write now also counts as a rival if it finished up to 20 ms
 before that date, and then 0 of 8,000 were undone. A client that closes its sending half, and writes one record twice within 20 ms, gets a 503 for the second.
+
+## Why the tie-break stays
+
+We looked again at doing without it. The look at the connection never makes a write safe that the order would not: it only lets an overtaken write go second where the order alone would refuse it.
+What it leaves is a client that gives up within 50 ms, keeps that connection open, and writes the same record on another. Closing that needs two things, and neither was built:
+
+- **Arrivals to the microsecond,** from `SO_TIMESTAMPNS`. Those are on the wall clock, TCP gives a merged segment its latest time, and macOS has none.
+- **A barrier.** A write must wait until every request that arrived before it has named its records, those in unread sockets and in the listener's queue too. Otherwise the 44% of 503s come back.
+  An unread request may be a search, so each write would wait for the scheduler to reach every new search, and a timeout on that wait brings the 503s back under load.
