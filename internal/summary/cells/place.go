@@ -16,7 +16,7 @@ const (
 	tileSide  = 1 << tileShift
 	// A PlaceList has up to MaxTiles tiles, each of which costs a proof, and up to maxPlaces places,
 	// each of which may pass a word by chance.
-	MaxTiles, maxPlaces = 8, 48
+	MaxTiles, maxPlaces = 8, 128
 	// PlaceBits is the size of a Place.
 	PlaceBits = 22
 )
