@@ -10,6 +10,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -88,6 +89,37 @@ func newest(most int, steps float64) func([]use) []span {
 	}
 }
 
+// built keeps the last uses whole and one span for the rest, as a summary does. With ends, a search with no
+// time sees only where each ends, and with records, uses meet only if some bits of their records' hashes agree.
+func built(most int, ends bool, records int) func(*mix.Query, [][]use) int64 {
+	return func(q *mix.Query, uses [][]use) int64 {
+		bound := int64(never)
+		for part := range records {
+			bound = max(bound, bySpans(func(all []use) []span {
+				all = slices.Clone(all)
+				slices.SortFunc(all, func(a, b use) int { return cmp.Compare(b.to, a.to) })
+				var kept []use
+				for i, u := range all {
+					switch {
+					case i >= most:
+						kept[len(kept)-1].from = min(kept[len(kept)-1].from, u.from)
+						continue
+					case i == most-1:
+					case bit(u.record, records) != 1<<part:
+						continue
+					case ends && q.From == mix.Dawn:
+						u.from = u.to
+					}
+					kept = append(kept, u)
+				}
+				slices.SortFunc(kept, func(a, b use) int { return cmp.Compare(a.from, b.from) })
+				return rounded(kept, 256)
+			})(q, uses))
+		}
+		return bound
+	}
+}
+
 // widest keeps the gaps that are longest for a power of their age.
 func widest(most int, steps, power float64) func([]use) []span {
 	return func(uses []use) (kept []span) {
@@ -156,6 +188,10 @@ func options() []option {
 			all = append(all, option{fmt.Sprintf("%d widest by age^%v, 256 steps", most, power), bySpans(widest(most, 256, power))})
 		}
 	}
+	for _, most := range []int{32, 64, 128} {
+		all = append(all, option{fmt.Sprintf("%d last uses", most), built(most, false, 1)}, option{fmt.Sprintf("%d last uses, by their ends", most), built(most, true, 1)})
+	}
+	all = append(all, option{"32 last uses, by their ends and 2 bits of their records", built(32, true, 4)})
 	for _, steps := range []float64{16, 64, 1024, 0} {
 		all = append(all, option{fmt.Sprintf("16 widest by age^0.5, %v steps", steps), bySpans(widest(16, steps, 0.5))})
 	}
@@ -214,6 +250,7 @@ func main() {
 	flag.Int64Var(&spec.Records, "records", 100_000_000, "loaded records")
 	flag.Uint64Var(&spec.Seed, "seed", 101, "of the corpus and the searches")
 	seconds := flag.Int64("writing", 120, "seconds of 10,000 written records each")
+	only := flag.String("only", "", "try only the options that have this in their names")
 	flag.Parse()
 	c, err := corpus.New(spec)
 	if err != nil {
@@ -238,7 +275,7 @@ func main() {
 		written[w.Versions[0].Archive], at = append(written[w.Versions[0].Archive], w.Versions...), at+100*int64(len(w.Versions))
 	}
 
-	all := options()
+	all := slices.DeleteFunc(options(), func(o option) bool { return !strings.Contains(o.name, *only) })
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
