@@ -55,13 +55,13 @@ type told struct {
 	roster uint64
 }
 
-// mirrorSettled keeps a node that has just started from being ready until it takes writes, and its mirror answers for it.
+// mirrorReady keeps a node that has just started from being ready until it takes writes, and its mirror answers for it.
 // A mirror that is away or being filled is not waited for.
-func (m *Member) mirrorSettled() error {
+func (m *Member) mirrorReady() error {
 	if m.Leader == nil || m.wasReady.Load() {
 		return nil
 	}
-	if s := m.Leader.Status(); s.Settling() || s.Awaited && s.Problem == nil && (!s.Level || m.Witness.Status().MirrorDue) {
+	if s := m.Leader.Status(); s.Connecting() || s.Awaited && s.Problem == nil && (!s.Level || m.Witness.Status().MirrorDue) {
 		return errors.New("starting: bringing the mirror level, and having the witnesses store that it is")
 	}
 	m.wasReady.Store(true)

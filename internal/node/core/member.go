@@ -199,7 +199,7 @@ func (m *Member) Ready() error {
 	if doing := m.Witness.WarmingUp(); doing != "" {
 		return errors.New(doing)
 	}
-	return m.mirrorSettled()
+	return m.mirrorReady()
 }
 
 // Receive takes a message from an authenticated peer. An error means that the

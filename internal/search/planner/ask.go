@@ -56,10 +56,10 @@ type asker struct {
 	// the floor only rises, so it is reset when the page is merged anew.
 	firstAwaited int
 
-	work     int  // bytes sent and checked in this step
-	edges    int  // of polygons, that this step may yet compare
-	insured  bool // insure has sent its asks
-	oversize bool // a reply was discarded for lack of memory
+	work          int  // bytes sent and checked in this step
+	edges         int  // of polygons, that this step may yet compare
+	askedForWorst bool // askForWorst has sent its asks
+	oversize      bool // a reply was discarded for lack of memory
 }
 
 // letter is an ask that is yet to be sent.
@@ -100,7 +100,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 			if len(flaws) == 0 && !a.awaitsAny() {
 				return now, true
 			}
-			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.insure(now) {
+			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.askForWorst(now) {
 				return min(a.nextAlarm(), a.turnAt), false
 			}
 		}
@@ -110,10 +110,10 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 
 // nextAlarm returns when to step again if no reply arrives.
 func (a *asker) nextAlarm() time.Duration {
-	if a.insured {
+	if a.askedForWorst {
 		return a.times.ends
 	}
-	return a.times.insureAt()
+	return a.times.worstCaseAt()
 }
 
 // floor returns the floor of the page over all replies, after merging them anew if the page is stale.
@@ -192,7 +192,7 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 	again := e.answered
 	if err := e.take(reply.Payload, &a.Page); err != nil {
 		if !errors.Is(err, wire.ErrUnsupported) {
-			a.condemn(e)
+			a.reject(e)
 		}
 		return err
 	}
@@ -219,14 +219,14 @@ func (a *asker) drop(e *exchange, why coverage.Reason) {
 	e.hits, e.bytes = ask.Hits{}, 0
 }
 
-// condemn drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.
-func (a *asker) condemn(e *exchange) {
+// reject drops the sender of a bad reply. Its manifest is no longer believed either, so it is missing and never outranked.
+func (a *asker) reject(e *exchange) {
 	e.reason, e.bound = coverage.Failed, unbounded
 	a.drop(e, coverage.Failed)
 }
 
 // checkPage checks the records on a page that have arrived and are not yet checked, and stops once the step's work
-// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is condemned, and
+// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is rejected, and
 // the sender of one whose footprint would take too long is dropped.
 func (a *asker) checkPage(p *page, bytes int) bool {
 	for _, w := range p.winners {
@@ -248,7 +248,7 @@ func (a *asker) checkPage(p *page, bytes int) bool {
 			return false
 		case err != nil:
 			a.net.blame(e.id, err)
-			a.condemn(e)
+			a.reject(e)
 			return false
 		}
 		e.sound++
@@ -278,19 +278,19 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 	return large
 }
 
-// insure prepares for the case that every open ask fails. Once, at insureAt, it merges a page from the settled replies
+// askForWorst prepares for the case that every open ask fails. Once, at worstCaseAt, it merges a page from the final replies
 // alone, and asks for the records and the targets that this page needs, while there is still time for them to come. It
 // reports false if that is not yet due or is already done.
-func (a *asker) insure(now time.Duration) bool {
-	if a.insured || now < a.times.insureAt() {
+func (a *asker) askForWorst(now time.Duration) bool {
+	if a.askedForWorst || now < a.times.worstCaseAt() {
 		return false
 	}
-	worst := mergeReplies(a.Page.Limit, a.exchanges, settled)
+	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)
 	if !a.checkPage(&worst, stepBytes) {
 		return true
 	}
-	a.insured = true
-	a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, settled), func(e *exchange) bool { return e.reason != "" }))
+	a.askedForWorst = true
+	a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, isFinal), func(e *exchange) bool { return e.reason != "" }))
 	if a.queue.offers(worst.floor()) {
 		a.beginWave(now, &worst, a.queue.left())
 	}
@@ -309,7 +309,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 		a.floor()
 	}
 	floor := a.page.floor()
-	a.queue.settle(floor)
+	a.queue.assignFates(floor)
 	o.more = a.page.more || slices.ContainsFunc(a.queue.waiting, func(p prospect) bool { return p.outranked })
 	for _, e := range a.exchanges {
 		if e.outranked = !e.answered && e.bound < floor; e.answered {
@@ -317,7 +317,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 		}
 		o.more = o.more || e.outranked || e.answered && e.cut(a.Page.Limit, noFloor)
 	}
-	o.hits, o.oversize, o.overloaded, o.cramped = a.page.hits(), a.oversize, a.queue.overloaded, a.queue.cramped
+	o.hits, o.oversize, o.overloaded, o.fanoutLimited = a.page.hits(), a.oversize, a.queue.overloaded, a.queue.fanoutLimited
 }
 
 // dropFlaws drops the members whose replies do not suffice for the page, and reports whether there were none.

@@ -174,8 +174,8 @@ func (c *counter) discard(e *countExchange) {
 
 // conclude adds up the replies that are exact, and gives every target its fate. If it is too late, no reply counts.
 func (c *counter) conclude(o *outcome, tooLate bool) {
-	c.queue.settle(noFloor)
-	o.oversize, o.overloaded, o.cramped = c.oversize, c.queue.overloaded, c.queue.cramped
+	c.queue.assignFates(noFloor)
+	o.oversize, o.overloaded, o.fanoutLimited = c.oversize, c.queue.overloaded, c.queue.fanoutLimited
 	overflow, restricted := make([]int64, len(c.sums)), false
 	for i := range c.members {
 		e := &c.members[i]

@@ -18,9 +18,9 @@ type outcome struct {
 	counts Counts
 	probes int
 
-	overloaded bool // admission refused asks that the search could not do without
-	cramped    bool // max_fanout left an archive unasked that may have a record for the page
-	oversize   bool // the node had no memory for some archive's share of the page
+	overloaded    bool // admission refused asks that the search could not do without
+	fanoutLimited bool // max_fanout left an archive unasked that may have a record for the page
+	oversize      bool // the node had no memory for some archive's share of the page
 }
 
 func ratio(covered, eligible int) float64 {
@@ -96,7 +96,7 @@ func refusal(req *Request, c *coverage.Report, o *outcome) string {
 	switch short := c.Ratio < req.MinCoverage; {
 	case o.overloaded && (short || c.Asked == 0):
 		return fmt.Sprintf("the network is overloaded, and this search may need %d archives; try again shortly, or narrow it", c.Eligible)
-	case short && o.cramped:
+	case short && o.fanoutLimited:
 		return fmt.Sprintf("%d archives could have a record for this page, and max_fanout allows %d; raise it, lower min_coverage or narrow the search",
 			c.Eligible-c.Outranked, req.MaxFanout)
 	case short && o.oversize:

@@ -81,5 +81,5 @@ func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed [
 
 func answered(e *exchange) bool { return e.answered }
 
-// settled reports whether an exchange has a reply, and no pending ask that could replace it.
-func settled(e *exchange) bool { return e.answered && !e.pending }
+// isFinal reports whether an exchange has a reply, and no pending ask that could replace it.
+func isFinal(e *exchange) bool { return e.answered && !e.pending }

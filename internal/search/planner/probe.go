@@ -30,16 +30,16 @@ const (
 )
 
 // inquiry is what one round wants proved by one group of keepers. It is sent as a probe to one keeper, and to another
-// if that one is late or fails. It is settled by the first valid reply, or when no keeper is left to wait for.
+// if that one is late or fails. It is resolved by the first valid reply, or when no keeper is left to wait for.
 type inquiry struct {
-	group   int
-	claims  []manifest.Claim
-	saves   float64 // how many asks it is expected to save
-	payload []byte
-	keepers []wire.NodeID // asked so far
-	waiting int           // of those, how many may still reply
-	hedgeAt time.Duration // when to ask one more
-	settled bool
+	group    int
+	claims   []manifest.Claim
+	saves    float64 // how many asks it is expected to save
+	payload  []byte
+	keepers  []wire.NodeID // asked so far
+	waiting  int           // of those, how many may still reply
+	hedgeAt  time.Duration // when to ask one more
+	resolved bool
 }
 
 // prober is the stage that asks keepers for proofs that targets lack the search's keys. It works in up to maxProbings
@@ -56,7 +56,7 @@ type prober struct {
 
 	inquiries []inquiry // of every round
 	rounds    int
-	open      int // inquiries that are not settled
+	open      int // inquiries that are not resolved
 	ends      time.Duration
 
 	sent int // probes, hedges included
@@ -104,11 +104,11 @@ func mayBeSpared(t target) bool { return t.vouched && t.judgement.Open != 0 && !
 func (p *prober) beginRound(now time.Duration, left int) bool {
 	// With more targets than MaxFanout, any proof may bring the search within that limit, so every probe is worth
 	// sending.
-	cramped := p.MaxFanout >= 0 && left > p.MaxFanout
-	if p.rounds++; !cramped && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) && !slices.ContainsFunc(p.targets, mayBeSpared) {
+	fanoutLimited := p.MaxFanout >= 0 && left > p.MaxFanout
+	if p.rounds++; !fanoutLimited && left < probeFrom*manifest.GroupsOfKey(len(p.groups.members)) && !slices.ContainsFunc(p.targets, mayBeSpared) {
 		return false
 	}
-	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !cramped && q.saves < probePays })
+	round := slices.DeleteFunc(p.claims(), func(q inquiry) bool { return len(q.claims) == 0 || !fanoutLimited && q.saves < probePays })
 	if len(round) == 0 {
 		return false
 	}
@@ -170,10 +170,10 @@ func (p *prober) hedge(now time.Duration) (next time.Duration) {
 	next = p.ends
 	for i := range p.inquiries {
 		q := &p.inquiries[i]
-		if !q.settled && q.hedgeAt <= now {
+		if !q.resolved && q.hedgeAt <= now {
 			p.askKeeper(now, i)
 		}
-		if !q.settled {
+		if !q.resolved {
 			next = min(next, q.hedgeAt)
 		}
 	}
@@ -187,7 +187,7 @@ func (p *prober) askKeeper(now time.Duration, index int) {
 	// A probe, and an ask to somewhere as far, must both fit.
 	if !ok || len(q.keepers) == maxKeepers || now+rtt >= p.ends {
 		if q.hedgeAt = never; q.waiting == 0 {
-			p.settle(q)
+			p.resolve(q)
 		}
 		return
 	}
@@ -226,19 +226,19 @@ func (p *prober) chooseKeeper(now time.Duration, q *inquiry) (best wire.NodeID, 
 	return best, rtt, ok
 }
 
-func (p *prober) settle(q *inquiry) {
-	q.settled = true
+func (p *prober) resolve(q *inquiry) {
+	q.resolved = true
 	p.open--
 }
 
 func (p *prober) onReply(index int, reply *ask.Reply) error {
 	q := &p.inquiries[index]
-	if q.settled {
+	if q.resolved {
 		return nil
 	}
 	err := p.pruner.Check(q.claims, reply.Payload)
 	if err == nil {
-		p.settle(q)
+		p.resolve(q)
 	}
 	return err
 }

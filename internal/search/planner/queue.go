@@ -26,7 +26,7 @@ type prospect struct {
 }
 
 // queue holds the targets that have not been asked, the best bound first, and limits how many may be. admit sets the
-// limit and the order, take removes targets for each wave, and settle records the fate of those that are left.
+// limit and the order, take removes targets for each wave, and assignFates records the fate of those that are left.
 type queue struct {
 	*job
 	waiting []prospect
@@ -36,9 +36,9 @@ type queue struct {
 	taken int // how many targets take has returned
 	most  int // the limit on taken
 
-	overloaded bool // admission has refused some asks
-	rationed   bool // admission has lowered most
-	cramped    bool // max_fanout has refused some asks
+	overloaded    bool // admission has refused some asks
+	rationed      bool // admission has lowered most
+	fanoutLimited bool // max_fanout has refused some asks
 }
 
 // newQueue returns a queue of a plan's targets with their bounds, not yet sorted. It reuses room's memory.
@@ -68,7 +68,7 @@ func (q *queue) admit(now time.Duration) {
 	case q.overloaded, q.slack < 0:
 		q.most = 0
 	case need > q.most:
-		q.most, q.cramped = 0, true
+		q.most, q.fanoutLimited = 0, true
 	case need > q.affords():
 		q.most, q.overloaded = 0, true
 	case q.most > q.affords():
@@ -147,15 +147,15 @@ func (q *queue) take(floor int64, n int) (taken []prospect) {
 	return taken
 }
 
-// settle gives each target that was never asked its fate, under the floor of the final page.
-func (q *queue) settle(floor int64) {
+// assignFates gives each target that was never asked its fate, under the floor of the final page.
+func (q *queue) assignFates(floor int64) {
 	why := coverage.TimedOut
 	if q.left() == 0 {
 		why = coverage.OverBudget
 	}
 	for _, p := range q.waiting {
 		if p.outranked = p.bound < floor; !p.outranked {
-			p.reason, q.cramped = why, q.cramped || q.taken == q.MaxFanout
+			p.reason, q.fanoutLimited = why, q.fanoutLimited || q.taken == q.MaxFanout
 			q.overloaded = q.overloaded || q.rationed && q.left() == 0
 		}
 	}

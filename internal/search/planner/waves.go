@@ -73,14 +73,14 @@ func (s *schedule) hasten() {
 // round is the time allowed for one ask and its reply.
 func (s *schedule) round() time.Duration { return s.slowest + turnaround + 2*s.lag }
 
-// fetchAt is when to stop waiting for slow first replies before asking for what the page still lacks. It and insureAt
+// fetchAt is when to stop waiting for slow first replies before asking for what the page still lacks. It and worstCaseAt
 // are as late as the deadline allows, since a slow reply may yet make those asks needless.
 func (s *schedule) fetchAt() time.Duration {
 	return min(max(s.ends-2*s.round(), min(s.began+s.round(), s.ends-s.round()), s.began+s.slowest), s.ends)
 }
 
-// insureAt is when to ask for all that the page would need if every open ask failed.
-func (s *schedule) insureAt() time.Duration {
+// worstCaseAt is when to ask for all that the page would need if every open ask failed.
+func (s *schedule) worstCaseAt() time.Duration {
 	return max(min(s.fetchAt()+s.round(), s.ends-s.round()), s.fetchAt())
 }
 

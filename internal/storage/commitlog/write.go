@@ -55,7 +55,7 @@ func Resume(fs vfs.FS, name string, extent Extent) (*Writer, error) {
 	}
 	w := &Writer{file: file, end: extent.End, doubt: true}
 	if err == nil {
-		err = w.Settle()
+		err = w.DiscardFailed()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("resume %s: %w", name, err), file.Close())
@@ -64,9 +64,9 @@ func Resume(fs vfs.FS, name string, extent Extent) (*Writer, error) {
 }
 
 // Append makes a non-empty payload durable. After an error the frame may yet be
-// read back, until a later Append or Settle succeeds.
+// read back, until a later Append or DiscardFailed succeeds.
 func (w *Writer) Append(payload []byte) error {
-	if err := w.Settle(); err != nil {
+	if err := w.DiscardFailed(); err != nil {
 		return err
 	}
 	data := appendFrame(slices.Grow(w.data[:0], (len(payload)/sectorPayload+1)*sectorSize), uint32(w.end/sectorSize), payload)
@@ -83,15 +83,15 @@ func (w *Writer) Append(payload []byte) error {
 	}
 	if err != nil {
 		w.doubt = true
-		_ = w.Settle() // if this fails too, the next call tries again
+		_ = w.DiscardFailed() // if this fails too, the next call tries again
 		return err
 	}
 	w.end, w.size = end, max(w.size, w.end+int64(len(data)))
 	return nil
 }
 
-// Settle durably discards whatever a failed Append left.
-func (w *Writer) Settle() error {
+// DiscardFailed durably discards whatever a failed Append left.
+func (w *Writer) DiscardFailed() error {
 	if !w.doubt {
 		return nil
 	}

@@ -55,8 +55,8 @@ type Status struct {
 	Problem error
 }
 
-// Settling reports whether the first session has yet to show whether the mirror can take writes.
-func (s Status) Settling() bool { return errors.Is(s.Problem, errConnecting) }
+// Connecting reports whether the first session has yet to show whether the mirror can take writes.
+func (s Status) Connecting() bool { return errors.Is(s.Problem, errConnecting) }
 
 // Leader is the running node's side of the pair. It is safe for concurrent use, but only one Tick may run at a time.
 type Leader struct {

@@ -204,7 +204,7 @@ func (s *Store) commitLocked(group []*request) {
 	var err error
 	if len(frame) == 0 {
 		// A refusal says what the store holds, which a restart must not change by finding a failed batch.
-		if err = s.log.Settle(); err != nil {
+		if err = s.log.DiscardFailed(); err != nil {
 			err = fmt.Errorf("discard a failed write from the log: %w", err)
 		}
 	} else if err = s.appendLocked(commit{last: plan.seq, frame: frame}); err == nil {

@@ -44,10 +44,10 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg})
 	}
 	if err != nil {
-		if unsettled := s.log.Settle(); unsettled == nil { // otherwise the log may name the file after all
+		if undiscarded := s.log.DiscardFailed(); undiscarded == nil { // otherwise the log may name the file after all
 			s.discard(fileName(seg.file, segmentSuffix))
 		} else if Refused(err) {
-			err = unsettled
+			err = undiscarded
 		}
 		return 0, err
 	}

@@ -190,16 +190,16 @@ func (s *Store) pickCut(snap *Snapshot) []*segment {
 		full[i].to, _ = slices.BinarySearch(marks, own[len(own)-1])
 	}
 	room := s.cfg.FS.Room()
-	chosen, cramped := deepest(full, room/3*2)
-	if len(chosen) == 0 && !cramped {
+	chosen, lacksRoom := deepest(full, room/3*2)
+	if len(chosen) == 0 && !lacksRoom {
 		s.uncut.Store(files)
 	}
 	return chosen
 }
 
 // deepest returns the group of segments that overlap most deeply, if they reach cutDepth. It tries each with those
-// most like it. cramped says that some group was passed over for taking more than room bytes.
-func deepest(all []cover, room int64) (chosen []*segment, cramped bool) {
+// most like it. lacksRoom says that some group was passed over for taking more than room bytes.
+func deepest(all []cover, room int64) (chosen []*segment, lacksRoom bool) {
 	best, like := float64(cutDepth), slices.Clone(all)
 	for _, first := range all {
 		distance := func(s cover) int {
@@ -219,11 +219,11 @@ func deepest(all []cover, room int64) (chosen []*segment, cramped bool) {
 			switch depth := float64(covered) / float64(to-from+1); {
 			case depth <= best:
 			case bytes > room:
-				cramped = true
+				lacksRoom = true
 			default:
 				best, chosen = depth, group
 			}
 		}
 	}
-	return chosen, cramped
+	return chosen, lacksRoom
 }

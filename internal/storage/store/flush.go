@@ -60,8 +60,8 @@ func (s *Store) flushFrozen() error {
 		s.retireLocked(fileName(s.logs[0], logSuffix))
 		s.logs, s.logEnds = s.logs[1:], s.logEnds[1:]
 	}
-	if len(s.logs) > 0 && s.logs[0] > s.condemned.Load() {
-		s.condemned.Store(0)
+	if len(s.logs) > 0 && s.logs[0] > s.retireUpTo.Load() {
+		s.retireUpTo.Store(0)
 	}
 	s.counters.flushes.Add(1)
 	return nil
@@ -73,7 +73,7 @@ func (s *Store) freeze() error {
 	if s.current.Load().frozen() >= 0 {
 		return nil
 	}
-	if s.nextLog != nil || s.condemned.Load() != 0 || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
+	if s.nextLog != nil || s.retireUpTo.Load() != 0 || s.logSize.Load() >= int64(s.limits.buffer/logFactor) {
 		if err := s.prepareLog(); err != nil {
 			return err
 		}
@@ -82,7 +82,7 @@ func (s *Store) freeze() error {
 	defer s.unlock()
 	if s.nextLog != nil {
 		// A refused frame must not outlive the log: the next one has its number, and is empty.
-		if err := s.log.Settle(); err != nil {
+		if err := s.log.DiscardFailed(); err != nil {
 			return err
 		}
 		s.useLog(s.nextLog)

@@ -46,7 +46,7 @@ func (s *Store) fillImage(image *Image) error {
 	}
 	var logs [][]byte
 	s.lock()
-	if err = s.log.Settle(); err == nil {
+	if err = s.log.DiscardFailed(); err == nil {
 		logs, err = c.readLogs(dir)
 	}
 	image.Seq = s.Seq()

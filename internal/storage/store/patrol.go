@@ -119,7 +119,7 @@ func (s *Store) scrubLogs() error {
 	}
 	s.lock()
 	defer s.unlock()
-	s.condemnLogsLocked() // which saves the catalogue too
+	s.retireLogsLocked() // which saves the catalogue too
 	return rewritten(err)
 }
 

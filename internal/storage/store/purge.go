@@ -96,12 +96,12 @@ func (s *Store) beginEra() {
 	next := s.draft()
 	next.era++
 	s.publish(next)
-	s.condemnLogsLocked()
+	s.retireLogsLocked()
 }
 
-// condemnLogsLocked has Maintain replace every log that there is now.
-func (s *Store) condemnLogsLocked() {
-	s.condemned.Store(slices.Max(s.logs))
+// retireLogsLocked has Maintain replace every log that there is now.
+func (s *Store) retireLogsLocked() {
+	s.retireUpTo.Store(slices.Max(s.logs))
 	s.wake()
 }
 
@@ -129,7 +129,7 @@ func (snap *Snapshot) mergerFor(chosen []candidate) merger {
 // finishPurge reports whether no file of an earlier era is left. It removes those that the store does not use.
 func (s *Store) finishPurge() (done bool, err error) {
 	// A segment of an earlier era can only come of a flush or a merge of others, so once there is none there will be none.
-	flushed := s.condemned.Load() == 0
+	flushed := s.retireUpTo.Load() == 0
 	snap := s.Snapshot()
 	defer snap.Release()
 	for part, seg := range snap.shelf.segments {

@@ -79,9 +79,9 @@ type Store struct {
 	longLed  atomic.Bool   // one of the long merges does not give way
 	uncut    atomic.Uint64 // identifies the full segments among which no cut was last found
 	loading  atomic.Bool   // a bulk batch has come since small ones last filled a buffer
-	// condemned is the number of the last log that must be replaced however small it is, or zero.
-	condemned atomic.Uint64
-	leftovers sync.Map // the names of the files that could not be removed
+	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
+	retireUpTo atomic.Uint64
+	leftovers  sync.Map // the names of the files that could not be removed
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex
