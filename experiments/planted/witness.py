@@ -23,7 +23,7 @@ FAULTS = [
     ("A claim replaces one that it has not seen", "wardship.go", "m.over == 0 ||", "true ||"),
     ("A clean stop is not noted", "takeover.go", "w.place == 0 ||", "true ||"),
     ("A commit does not wait for the old witnesses to hold the manifest", "pledging.go", " && w.rounds.shown(c, w.chosen)", ""),
-    ("A witness vouches for a pledge that was handed over", "wardship.go", " && !committed(d.joint, d.manifest)", ""),
+    ("A witness vouches for a pledge that was handed over", "addenda.go", "d.joint && committed(d.Stamps[header], m)", "false"),
 ]
 
 plant("internal/membership/witness", FAULTS)

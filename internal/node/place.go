@@ -17,9 +17,10 @@ import (
 // The lock on the key is an abstract socket, which nothing reads. Only Linux has those, and they are of one network
 // namespace. Elsewhere, and if another process has that lock, the lock on the folder is the only proof.
 func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func()) {
-	folderLock, unlock := config.LockName(dir), func() {}
-	if runtime.GOOS != "linux" {
-		return witness.NewPlace("", runtime.GOOS, "", folderLock), unlock
+	device, inode := config.LockName(dir)
+	unlock = func() {}
+	if runtime.GOOS != "linux" { // all boots count as one, and a device's number can change with each
+		return witness.NewPlace("", runtime.GOOS, "", inode), unlock
 	}
 	// A name that cannot be read proves less, which can only make a start wait for its operator.
 	host, _ := os.Hostname()
@@ -30,5 +31,5 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func
 		unlock = func() { _ = lock.Close() }
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
-	return witness.NewPlace(host+" "+string(machine), "boot "+string(boot), namespace, folderLock), unlock
+	return witness.NewPlace(host+" "+string(machine), "boot "+string(boot), namespace, device+inode), unlock
 }

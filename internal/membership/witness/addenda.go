@@ -85,9 +85,10 @@ func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
 	}
 	m, err := manifest.Assemble(head, d.manifest, delta)
 	if err == nil {
-		was := d.handingOver()
 		d.manifest, w.wardship.unlogged = m, true
-		w.wardship.change = w.wardship.change || was != d.handingOver()
+		if d.joint && committed(d.Stamps[header], m) {
+			d.joint, w.wardship.change = false, true
+		}
 		w.unlist(d)
 	}
 	return err

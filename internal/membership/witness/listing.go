@@ -40,7 +40,7 @@ func (w *Witness) held() []pledge.Held {
 	var held []pledge.Held
 	for _, d := range w.state.Wards {
 		h := pledge.Held{Owner: d.Owner, Number: d.Stamps[header].Major, Listed: d.listed}
-		if d.handingOver() {
+		if d.joint {
 			h.Number--
 		}
 		if d.listed && d.manifest != nil {

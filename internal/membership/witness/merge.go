@@ -125,6 +125,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 	for slot, s := range m.stamps {
 		if s.outranks(d.Stamps[slot]) {
 			d.Stamps[slot], w.dirty, w.wardship.change, w.wardship.nextLook = s, true, true, 0
+			d.joint = d.joint && slot != header
 		}
 	}
 	if m.head != nil {

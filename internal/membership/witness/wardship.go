@@ -42,23 +42,19 @@ type ward struct {
 	sent   time.Duration
 	asker  uint64
 	listed bool
-	// joint is the last header that the owner said it was handing over to.
-	joint  stamp
+	// joint says that the pledge before the header's still holds; see Witness.handsOver. It is set only along with a
+	// header of a higher number, so a handover that has ended here never begins again.
+	joint  bool
 	leases leases // given to the owner's mirror
 	// viewed is the owner's manifest in the view, and silent says that it had no recent beat, as of the last look.
 	viewed *manifest.Manifest
 	silent bool
 }
 
-// handingOver reports whether the pledge before the header's still holds; see Witness.handsOver.
-func (d *ward) handingOver() bool {
-	return d.joint.exists() && d.joint.same(d.Stamps[header]) && !committed(d.joint, d.manifest)
-}
-
 // names reports whether a pledge of the ward's that may be in force names a witness.
 func (d *ward) names(witness wire.NodeID) bool {
 	h := d.Stamps[header]
-	return slices.Contains(h.Witnesses, witness) || d.handingOver() && slices.Contains(h.Before, witness)
+	return slices.Contains(h.Witnesses, witness) || d.joint && slices.Contains(h.Before, witness)
 }
 
 // unconfirmed reports whether a witness abstains although the ward's pledge names it.
@@ -225,12 +221,10 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 			w.dirty = true // the state file holds it too, and reports a failing disk
 		}
 	}
-	if current && m.stamps[header].outranks(d.Stamps[header]) {
-		d.Stamps[header], w.dirty, w.wardship.change = m.stamps[header], true, true
+	if h := m.stamps[header]; current && h.outranks(d.Stamps[header]) {
+		d.joint = m.joint && h.Major > d.Stamps[header].Major && !committed(h, d.manifest)
+		d.Stamps[header], w.dirty, w.wardship.change = h, true, true
 		w.unlist(d)
-	}
-	if current && m.joint && !d.joint.same(m.stamps[header]) && m.stamps[header].same(d.Stamps[header]) {
-		d.joint, w.wardship.change = d.Stamps[header], true
 	}
 	if current && m.stamps[header].exists() && m.nonce == w.wardship.nonce {
 		w.confirm(d, true, m.confirmed)

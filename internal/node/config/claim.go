@@ -48,14 +48,14 @@ func Claim(dir string) (release func(), err error) {
 	}, nil
 }
 
-// LockName tells the lock of a claimed folder from that of any other folder on this machine, such as a copy.
-// It is "" if the folder has none.
-func LockName(dir string) string {
+// LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.
+// Both are "" if the folder has none.
+func LockName(dir string) (device, inode string) {
 	var stat unix.Stat_t
 	if unix.Stat(filepath.Join(dir, lockFile), &stat) != nil {
-		return ""
+		return "", ""
 	}
-	return fmt.Sprint(stat.Dev, stat.Ino)
+	return fmt.Sprint(stat.Dev, ":"), fmt.Sprint(stat.Ino)
 }
 
 // Running returns the process that has claimed a node's folder, or 0.
