@@ -35,8 +35,8 @@ func (p packed) unpack(uses []byte) Entry {
 	return Entry{Key: p.key, Time: record.Time(p.value)}
 }
 
-// settle returns entries in order of key, with the latest time of each. No term may be among them twice.
-func settle(entries []packed) []packed {
+// normalize returns entries in order of key, with the latest time of each. No term may be among them twice.
+func normalize(entries []packed) []packed {
 	sorted := sortEntries(entries)
 	kept := sorted[:0]
 	for _, e := range sorted {

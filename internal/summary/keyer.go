@@ -177,6 +177,6 @@ func (k *keyer) finish() Run {
 		run.uses = u.append(run.uses)
 		run.entries = append(run.entries, packed{newKey(t.hash, Term), locate(from, len(run.uses))})
 	}
-	run.entries = settle(run.entries)
+	run.entries = normalize(run.entries)
 	return run
 }

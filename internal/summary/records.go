@@ -25,7 +25,7 @@ func OutlineOf(records []*record.Record) *Summary {
 	for _, r := range records {
 		s.outline(r, func(geo.Box, record.Span) {})
 	}
-	s.settle()
+	s.normalize()
 	return s
 }
 
@@ -53,7 +53,7 @@ func Of(records []*record.Record) *Summary {
 		}
 		order[i], text = keyed{span, int32(i), int32(start), int32(len(places))}, text+len(r.Text)
 	}
-	s.settle()
+	s.normalize()
 
 	radix.Sort(order, func(o keyed) uint64 { return ^radix.Signed(o.span.End / second) }, func(a, b keyed) int { return cmp.Compare(b.span.Start, a.span.Start) })
 	floors, k := s.visits.floors(), newKeyer(text)

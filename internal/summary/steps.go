@@ -30,7 +30,7 @@ func (s Steps) With(o Steps) Steps {
 	if !slices.ContainsFunc(o, s.lack) {
 		return s
 	}
-	return slices.Concat(s, o).settle()
+	return slices.Concat(s, o).normalize()
 }
 
 func (s Steps) lack(span record.Span) bool {
@@ -38,8 +38,8 @@ func (s Steps) lack(span record.Span) bool {
 	return at == len(s) || s[at].Start > span.Start
 }
 
-// settle sorts any spans in place, and closes the shortest gaps until few enough are left.
-func (s Steps) settle() Steps {
+// normalize sorts any spans in place, and closes the shortest gaps until few enough are left.
+func (s Steps) normalize() Steps {
 	radix.Sort(s, func(step record.Span) uint64 { return radix.Signed(step.Start) }, nil)
 	if s = s.closeGaps(0); len(s) <= MaxSteps {
 		return s

@@ -83,15 +83,15 @@ func Union(parts ...*Summary) *Summary {
 	if s.visits = mergeVisits(parts); len(parts) == 1 {
 		s.visits = slices.Clone(s.visits)
 	}
-	s.settle()
+	s.normalize()
 	return s
 }
 
-// settle brings what has been gathered into order, and within its limits.
-func (s *Summary) settle() {
-	s.Cells.Settle()
-	s.wide.Settle()
-	s.Steps, s.visits = s.Steps.settle(), s.visits.settle()
+// normalize brings what has been gathered into order, and within its limits.
+func (s *Summary) normalize() {
+	s.Cells.Normalize()
+	s.wide.Normalize()
+	s.Steps, s.visits = s.Steps.normalize(), s.visits.normalize()
 	for gap, tags := range s.tags {
 		slices.Sort(*tags)
 		if *tags = slices.Compact(*tags); len(*tags) > MaxTags || s.Gaps&gap != 0 {
@@ -117,6 +117,6 @@ func (s *Summary) Unkeyed() *cells.Set {
 			unkeyed.Add(v.place.Box(), record.Span{Start: record.MinTime, End: v.time})
 		}
 	}
-	unkeyed.Settle()
+	unkeyed.Normalize()
 	return unkeyed
 }

@@ -70,8 +70,8 @@ func mergeVisits(parts []*Summary) visits {
 	}
 }
 
-// settle sorts any visits in place, and cuts each place to the depth.
-func (v visits) settle() visits {
+// normalize sorts any visits in place, and cuts each place to the depth.
+func (v visits) normalize() visits {
 	if !slices.IsSortedFunc(v, visit.compare) {
 		radix.Sort(v, visit.key, visit.compare)
 	}

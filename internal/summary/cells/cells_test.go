@@ -41,7 +41,7 @@ func both(shapes []geo.Shape, span func(i int) record.Span) map[string]*Table {
 		all.Merge(one)
 		widened.Widen(one)
 	}
-	all.Settle()
+	all.Normalize()
 	return map[string]*Table{"built": new(NewTable(all.List(MaxBase))), "widened": &widened}
 }
 
@@ -54,7 +54,7 @@ func setOf(shape geo.Shape, span record.Span) *Set {
 	if shape == nil {
 		s.AddUnplaced(span)
 	}
-	s.Settle()
+	s.Normalize()
 	return s
 }
 
@@ -70,12 +70,12 @@ func TestAUnionIsTheSameInAnyOrder(t *testing.T) {
 	}
 	var merged Set
 	for i := range parts {
-		parts[i].Settle()
+		parts[i].Normalize()
 		r := wire.NewReader(parts[i].Append(nil))
 		merged.Merge(new(ReadSet(&r)))
 	}
-	whole.Settle()
-	if merged.Settle(); !slices.Equal(merged.squares, whole.squares) || whole.coarser == 0 {
+	whole.Normalize()
+	if merged.Normalize(); !slices.Equal(merged.squares, whole.squares) || whole.coarser == 0 {
 		t.Errorf("%d squares against %d, %d levels up", len(merged.squares), len(whole.squares), whole.coarser)
 	}
 }

@@ -11,7 +11,7 @@ const (
 // List is encoded cells. Its length is a multiple of Size.
 type List []byte
 
-// List returns at most that many cells which cover a settled set, in an order that keeps
+// List returns at most that many cells which cover a normalized set, in an order that keeps
 // neighbours together. It merges neighbours, those first that waste the least.
 func (s *Set) List(most int) List {
 	var placed, rest []cell
@@ -60,7 +60,7 @@ func (l List) contains(c cell) bool {
 func (l List) coarsen(most int) List {
 	var s Set
 	s.AddList(l)
-	s.Settle()
+	s.Normalize()
 	return s.List(most)
 }
 

@@ -61,7 +61,7 @@ func (s *Set) Merge(o *Set) {
 		}
 		return
 	}
-	// Two lists of like length are merged in order, which leaves Settle nothing to move.
+	// Two lists of like length are merged in order, which leaves Normalize nothing to move.
 	a, b := s.squares, o.squares
 	both := make([]square, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
@@ -71,7 +71,7 @@ func (s *Set) Merge(o *Set) {
 		both, a = append(both, a[0]), a[1:]
 	}
 	s.squares = append(append(both, a...), b...)
-	s.Settle()
+	s.Normalize()
 }
 
 func (s *Set) addCell(c cell) {
@@ -89,7 +89,7 @@ func (s *Set) add(q square) {
 		return
 	}
 	if s.squares = append(s.squares, q); len(s.squares) > 2*s.sorted+1024 {
-		s.Settle()
+		s.Normalize()
 	}
 }
 
@@ -109,8 +109,8 @@ func spread(v uint64) uint64 {
 	return (v | v<<1) & 0x55555555
 }
 
-// Settle leaves one cell for each square. After it the set may be read concurrently.
-func (s *Set) Settle() {
+// Normalize leaves one cell for each square. After it the set may be read concurrently.
+func (s *Set) Normalize() {
 	for ; ; s.coarser++ {
 		for i := range s.squares {
 			s.squares[i].id = raise(s.squares[i].id, leafBits+s.coarser)
@@ -132,7 +132,7 @@ func (s *Set) Settle() {
 	}
 }
 
-// Append encodes a settled set.
+// Append encodes a normalized set.
 //
 //	levels given up | count | (square, less the one before | cell (16))...
 func (s *Set) Append(dst []byte) []byte {

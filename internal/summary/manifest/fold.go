@@ -56,7 +56,7 @@ func (from sources) recognise(owner wire.NodeID, tiers stack) (_ stack, found bo
 		return tiers, false, nil
 	}
 	unkeyed.AddList(first.unkeyed)
-	unkeyed.Settle()
+	unkeyed.Normalize()
 	first.unkeyed = unkeyed.List(maxUnkeyed)
 	first.covers = slices.DeleteFunc(first.covers, func(name summary.Name) bool { return !present[name] })
 	return append(stack{&first}, tiers[1:]...), true, nil

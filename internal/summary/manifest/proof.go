@@ -40,7 +40,7 @@ const (
 	tagClaims
 )
 
-// AppendRequest asks a keeper for the pages that would settle some claims.
+// AppendRequest asks a keeper for the pages that would decide some claims.
 func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
 	claims = claims[:min(len(claims), maxClaims)]
 	dst = wire.AppendNested(slices.Grow(dst, 80*len(claims)), tagKeys, func(dst []byte) []byte {

@@ -67,7 +67,7 @@ func newVocabulary(owner wire.NodeID, folded stack) *vocabulary {
 		v.gaps, v.epoch = v.gaps|t.gaps, max(v.epoch, t.epoch())
 		unkeyed.AddList(t.unkeyed)
 	}
-	unkeyed.Settle()
+	unkeyed.Normalize()
 	v.unkeyed = unkeyed.List(maxUnkeyed * 2 / 3)
 	return v
 }
@@ -156,14 +156,14 @@ func (v *vocabulary) hold(keys summary.Run) {
 		return
 	}
 	if v.pending, v.pendingKeys = append(v.pending, keys), v.pendingKeys+keys.Len(); v.pendingKeys > 2*maxFreshKeys {
-		v.settle()
+		v.normalize()
 	}
 }
 
 func (v *vocabulary) spill() { v.pending, v.pendingKeys, v.spilled = nil, 0, true }
 
-// settle leaves each pending key once, or none if they are too many.
-func (v *vocabulary) settle() {
+// normalize leaves each pending key once, or none if they are too many.
+func (v *vocabulary) normalize() {
 	if len(v.pending) == 0 {
 		return
 	}
@@ -175,7 +175,7 @@ func (v *vocabulary) settle() {
 
 // grade turns the pending keys into a fresh tier, which takes in the smaller ones. It reports whether it did.
 func (v *vocabulary) grade(now record.Time) bool {
-	if v.settle(); len(v.pending) == 0 {
+	if v.normalize(); len(v.pending) == 0 {
 		return false
 	}
 	kept := v.fresh.survivors(v.pendingKeys, maxFresh)
