@@ -86,6 +86,20 @@ func TestACutLosesNothing(t *testing.T) {
 	}
 }
 
+// A merge that is slow must not keep on the disk what others replace meanwhile.
+func TestAClaimHoldsOnlyWhatItReads(t *testing.T) {
+	_, s, _ := overlapping(t, rand.New(rand.NewPCG(4, 0)), 3)
+	segments := slices.Clone(s.current.Load().shelf.segments)
+	s.lock()
+	c := s.claimLocked([]int{0})
+	s.unlock()
+	defer c.release()
+	_, err := s.mergeOne(func(_ *Snapshot, part int) bool { return part == 2 })
+	if must(t, err); segments[2].refs.Load() != 0 {
+		t.Error("the replaced segment is still held")
+	}
+}
+
 func segmentFiles(disk *vfs.Mem) int {
 	return len(slices.DeleteFunc(disk.Names(), func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) }))
 }
@@ -114,14 +128,19 @@ func TestACutNeverFillsTheDisk(t *testing.T) {
 
 func TestLongMergesTakeIdleCoresAndOneNeverGivesWay(t *testing.T) {
 	var pauses atomic.Int64
-	s := newStore(Config{Spare: Spare{Merges: 2, GiveWay: func() { pauses.Add(1) }}}, smallLimits)
+	disk, s, _ := overlapping(t, rand.New(rand.NewPCG(5, 0)), 1)
+	s.cfg.Spare = Spare{Merges: 2, GiveWay: func() { pauses.Add(1) }}
 	var stops []func() bool
 	var ends []func()
 	for s.mayStartLongLocked() {
 		stop, done := s.beginLongLocked()
 		stops, ends = append(stops, stop), append(ends, done)
 	}
+	disk.SetCapacity(disk.Used() + 3*s.SegmentBytes())
 	for _, want := range []int64{2, 1, 0} {
+		if s.mayStartLongLocked() != (want == 0) {
+			t.Errorf("beside %d merges, the disk's room is misjudged", len(stops))
+		}
 		pauses.Store(0)
 		for _, stop := range stops {
 			stop()

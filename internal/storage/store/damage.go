@@ -23,34 +23,21 @@ func (s *Store) watch(seg *segment) {
 	})
 }
 
-// findDamage reports whether any input of a failed merge is suspect. It reads
-// them whole, since a page that the disk cannot read fails no checksum.
-func findDamage(inputs []*segment) (found bool) {
-	for _, seg := range inputs {
-		if seg.suspect.Load() || errors.Is(seg.verify(), vfs.ErrCorrupt) {
-			seg.suspect.Store(true)
-			found = true
-		}
-	}
-	return found
-}
-
 // mend tries to write one suspect segment anew, and returns the outcome as an error. It returns nil if there is none.
 func (s *Store) mend() error {
 	s.lock()
-	snap := s.Snapshot()
-	defer snap.Release()
-	chosen := s.candidatesLocked(snap, func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
+	chosen := s.candidatesLocked(s.current.Load(), func(seg *segment, _ int) bool { return seg.suspect.Load() && !seg.ruined.Load() })
 	chosen = slices.DeleteFunc(chosen[:min(1, len(chosen))], func(c candidate) bool { return !s.mayStartLocked(c) })
-	claim := s.claimLocked(snap, chosen)
+	m := s.beginMergeLocked(chosen)
 	s.unlock()
-	if len(chosen) == 0 {
+	if m == nil {
 		return nil
 	}
-	seg := snap.origins[chosen[0].part].segment
+	defer m.release()
+	seg := m.segments[0]
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
-	err := s.rewrite(claim, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
+	err := s.rewrite(m, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
 		moved, err := index.Mend(w, parts, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too

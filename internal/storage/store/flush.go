@@ -40,7 +40,7 @@ func (s *Store) flushFrozen() error {
 	var seg *segment
 	if live(input) > 0 {
 		var err error
-		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
+		seg, err = s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) error {
 			return writeBuffer(w, view, input.Deleted, like, moved)
 		})
 		if err != nil {

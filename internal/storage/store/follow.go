@@ -102,7 +102,7 @@ func (f *follower) attach(file []byte) error {
 		return err
 	}
 	snap := f.Snapshot()
-	seg, err := f.writeSegment(snap, func(w io.Writer, _ *index.Segment) error {
+	seg, err := f.writeSegment(snap.basis(), func(w io.Writer, _ *index.Segment) error {
 		_, err := w.Write(file)
 		return err
 	})

@@ -14,16 +14,21 @@ type Spare struct {
 // longMerge is the size above which a merge is long.
 func (s *Store) longMerge() int { return s.limits.segment / 16 }
 
-func (s *Store) mayStartLongLocked() bool { return s.long <= s.cfg.Spare.Merges }
+func (s *Store) longPlaceFreeLocked() bool { return s.long <= s.cfg.Spare.Merges }
+
+// mayStartLongLocked reports whether a long merge may begin now. One beside others needs room on the disk for them all.
+func (s *Store) mayStartLongLocked() bool {
+	return s.long == 0 || s.longPlaceFreeLocked() && s.cfg.FS.Room()/int64(s.long+1) >= s.current.Load().shelf.largest/4*5
+}
 
 // mayStartLocked reports whether a merge of c alone, which makes nothing larger, may begin now.
 func (s *Store) mayStartLocked(c candidate) bool {
 	return c.size <= s.longMerge() || s.mayStartLongLocked()
 }
 
-// beginLongLocked counts a long merge in. The merge polls stop, and calls done with the turn when it has ended.
+// beginLongLocked counts a long merge in. The merge polls stop, and calls done, without the turn, when it has ended.
 func (s *Store) beginLongLocked() (stop func() bool, done func()) {
-	if s.long++; s.mayStartLongLocked() {
+	if s.long++; s.longPlaceFreeLocked() {
 		s.wake() // there may be work for another
 	}
 	leads := false
@@ -34,6 +39,8 @@ func (s *Store) beginLongLocked() (stop func() bool, done func()) {
 		return s.closed.Load()
 	}
 	return stop, func() {
+		s.lock()
+		defer s.unlock()
 		if s.long--; leads {
 			s.longLed.Store(false)
 		}

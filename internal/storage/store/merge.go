@@ -1,33 +1,24 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"tidewater/internal/storage/index"
-	"tidewater/internal/storage/vfs"
 )
 
 // merge rewrites as one segment those that pick chooses, and reports whether it did,
 // or found one of them damaged, which no later merge then takes.
 func (s *Store) merge(pick func(idle []candidate) []candidate) (bool, error) {
 	s.lock()
-	snap := s.Snapshot()
-	defer snap.Release()
-	chosen := pick(s.candidatesLocked(snap, func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 }))
-	claim := s.claimLocked(snap, chosen)
+	m := s.beginMergeLocked(pick(s.candidatesLocked(s.current.Load(), func(seg *segment, live int) bool { return !seg.suspect.Load() || live == 0 })))
 	s.unlock()
-	if len(chosen) == 0 {
+	if m == nil {
 		return false, nil
 	}
-	err := s.rewrite(claim, snap.mergerFor(chosen))
-	if errors.Is(err, vfs.ErrCorrupt) && findDamage(claim.withRecords()) {
-		s.wake()
-		err = nil
-	}
-	return err == nil, err
+	defer m.release()
+	return s.outcome(m.claim, s.rewrite(m, m.merger()))
 }
 
 // mergeOne rewrites alone the smallest segment that is wanted, and reports whether it did.
@@ -45,75 +36,44 @@ func (s *Store) mergeOne(wanted func(snap *Snapshot, part int) bool) (bool, erro
 // merger writes the live records of parts as one segment.
 type merger func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) (moved [][]uint32, err error)
 
-// claim is the inputs of one merge, which no other merge may take until it ends.
-type claim struct {
-	snap   *Snapshot
-	chosen []candidate
-	stop   func() bool // for the merge to poll
-	done   func()      // if not nil, ends its count as a long merge
+// merging is a merge that has begun.
+type merging struct {
+	*claim
+	records int
+	stop    func() bool // for it to poll
+	done    func()      // if not nil, ends its count as a long merge
 }
 
-func (s *Store) claimLocked(snap *Snapshot, chosen []candidate) *claim {
-	c := &claim{snap: snap, chosen: chosen, stop: s.closed.Load}
-	for _, input := range chosen {
-		snap.origins[input.part].segment.merging = true
+// beginMergeLocked claims the chosen segments, or returns nil if there are none.
+func (s *Store) beginMergeLocked(chosen []candidate) *merging {
+	if len(chosen) == 0 {
+		return nil
 	}
-	if totalSize(chosen) > s.longMerge() {
-		c.stop, c.done = s.beginLongLocked()
-	}
-	return c
-}
-
-func (c *claim) endLocked() {
-	for _, input := range c.chosen {
-		c.snap.origins[input.part].segment.merging = false
-	}
-	if c.done != nil {
-		c.done()
-	}
-}
-
-// withRecords returns the inputs that have live records.
-func (c *claim) withRecords() (segments []*segment) {
-	for _, input := range c.chosen {
-		if input.live > 0 {
-			segments = append(segments, c.snap.origins[input.part].segment)
-		}
-	}
-	return segments
-}
-
-// rewrite replaces claimed segments with one, and ends the claim. Only the final swap holds the turn.
-func (s *Store) rewrite(claim *claim, write merger) error {
-	snap, chosen := claim.snap, claim.chosen
-	inputs := make([]index.Part, len(chosen))
+	parts := make([]int, len(chosen))
 	for i, c := range chosen {
-		inputs[i] = snap.parts[c.part]
+		parts[i] = c.part
+	}
+	m := &merging{claim: s.claimLocked(parts), records: total(chosen), stop: s.closed.Load}
+	if totalSize(chosen) > s.longMerge() {
+		m.stop, m.done = s.beginLongLocked()
+	}
+	return m
+}
+
+// rewrite replaces the inputs of a merge with one segment, and ends it. Only the final swap holds the turn.
+func (s *Store) rewrite(m *merging, write merger) (err error) {
+	if m.done != nil {
+		defer m.done()
 	}
 	var seg *segment
 	var moved [][]uint32
-	var err error
-	if total(chosen) > 0 {
-		seg, err = s.writeSegment(snap, func(w io.Writer, like *index.Segment) (err error) {
-			moved, err = write(w, inputs, like, claim.stop)
+	if m.records > 0 {
+		seg, err = s.writeSegment(m.basis, func(w io.Writer, like *index.Segment) (err error) {
+			moved, err = write(w, m.inputs, like, m.stop)
 			return err
 		})
 	}
-	if seg != nil {
-		defer seg.release()
-	}
-
-	s.lock()
-	claim.endLocked()
-	if err == nil {
-		err = s.swapLocked(s.draft(), inputs, moved, seg)
-	}
-	s.unlock()
-	if err != nil {
-		return err
-	}
-	s.counters.merges.Add(1)
-	return s.save()
+	return s.end(m.claim, err, moved, seg)
 }
 
 // swapLocked publishes the draft with outputs, of which any may be nil, in place of inputs. moved is as in index.Cut.
@@ -132,11 +92,9 @@ func (s *Store) swapLocked(next *Snapshot, inputs []index.Part, moved [][]uint32
 				}
 			}
 		}
-		if next.origins[at].segment != nil { // and not a buffer that is being flushed
-			next.rewritten += uint64(live(input))
-		}
 		newest = max(newest, next.origins[at].newest)
 		if old := next.origins[at].segment; old != nil {
+			next.rewritten += uint64(live(input))
 			replaced = append(append(replaced, old.spillFiles()...), fileName(old.file, segmentSuffix))
 		}
 		next.parts, next.origins = slices.Delete(next.parts, at, at+1), slices.Delete(next.origins, at, at+1)

@@ -118,9 +118,9 @@ func (snap *Snapshot) unpurged(part int) bool {
 	return seg != nil && seg.era < snap.era
 }
 
-// mergerFor returns how to merge some segments. One of an earlier era must hand on nothing but its live records.
-func (snap *Snapshot) mergerFor(chosen []candidate) merger {
-	if slices.ContainsFunc(chosen, func(c candidate) bool { return snap.unpurged(c.part) }) {
+// merger returns how to merge a claim's inputs. One of an earlier era must hand on nothing but its live records.
+func (c *claim) merger() merger {
+	if slices.ContainsFunc(c.segments, func(seg *segment) bool { return seg.era < c.era }) {
 		return index.Mend
 	}
 	return index.Merge

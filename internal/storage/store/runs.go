@@ -16,7 +16,7 @@ const leastRuns = 8
 // word, so many words are indexed in runs, each to a file of its own, which are then merged.
 func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment, error) {
 	write := func(run []*record.Record, first *index.Segment) (*segment, error) {
-		return s.writeSegment(snap, func(w io.Writer, like *index.Segment) error {
+		return s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) error {
 			_, err := index.Write(w, run, cmp.Or(first, like))
 			return err
 		})
@@ -36,7 +36,7 @@ func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment
 		defer seg.release()
 		parts, first = append(parts, index.Part{Source: seg.Segment}), cmp.Or(first, seg.Segment)
 	}
-	return s.writeSegment(snap, func(w io.Writer, _ *index.Segment) error {
+	return s.writeSegment(snap.basis(), func(w io.Writer, _ *index.Segment) error {
 		_, err := index.Merge(w, parts, first, func() bool { return false })
 		return err
 	})

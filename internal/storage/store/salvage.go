@@ -113,7 +113,7 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 	if part.Deleted = part.Deleted.With(lost...); live(part) == 0 {
 		return listedSegment{}, nil
 	}
-	mended, err := s.writeSegment(s.current.Load(), func(w io.Writer, like *index.Segment) error {
+	mended, err := s.writeSegment(s.current.Load().basis(), func(w io.Writer, like *index.Segment) error {
 		_, err := index.Mend(w, []index.Part{part}, like, nil)
 		return err
 	})

@@ -67,15 +67,29 @@ func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
 	return seg, nil
 }
 
-// writeSegment makes a durable segment that nothing names yet. The caller releases it.
-// fill gets the largest segment of snap's era, whose compression the new one shares.
-func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
-	var like *index.Segment
+// basis is what a new segment takes from the snapshot that it is made from.
+type basis struct {
+	era  int
+	like *segment // the largest of that era, whose compression it shares, or nil
+}
+
+// basis is valid while the snapshot is.
+func (snap *Snapshot) basis() basis {
+	b := basis{era: snap.era}
 	snap.eachSegment(func(seg *segment) {
-		if seg.era == snap.era && (like == nil || seg.Len() > like.Len()) {
-			like = seg.Segment
+		if seg.era == b.era && (b.like == nil || seg.Len() > b.like.Len()) {
+			b.like = seg
 		}
 	})
+	return b
+}
+
+// writeSegment makes a durable segment that nothing names yet. The caller releases it.
+func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment) error) (*segment, error) {
+	var like *index.Segment
+	if b.like != nil {
+		like = b.like.Segment
+	}
 	file := s.lastFile.Add(1)
 	name := fileName(file, segmentSuffix)
 	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error {
@@ -92,7 +106,7 @@ func (s *Store) writeSegment(snap *Snapshot, fill func(w io.Writer, like *index.
 		s.discard(name)
 		return nil, fmt.Errorf("write segment %s: %w", name, err)
 	}
-	seg.era = snap.era
+	seg.era = b.era
 	s.watch(seg)
 	return seg, nil
 }

@@ -15,6 +15,7 @@ type shelf struct {
 	small    int   // parts that were not full when the shelf was made
 	records  int64 // live at that time
 	bytes    int64 // of the segments
+	largest  int64 // the bytes of one of them
 	unpurged int   // segments of an earlier era
 	bulks    int   // segments that only the log names
 }
@@ -28,7 +29,7 @@ func newShelf(snap *Snapshot, l limits) *shelf {
 		if seg := snap.origins[i].segment; seg != nil {
 			seg.retain()
 			sh.segments, sh.places[part.Source] = append(sh.segments, seg), i
-			if sh.bytes += seg.Size(); snap.unpurged(i) {
+			if sh.bytes, sh.largest = sh.bytes+seg.Size(), max(sh.largest, seg.Size()); snap.unpurged(i) {
 				sh.unpurged++
 			}
 			if !snap.listed(i) {
