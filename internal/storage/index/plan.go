@@ -216,7 +216,9 @@ func (c *condition) seek(leaf uint32) uint32 {
 	case opOr:
 		first := uint32(exhausted)
 		for _, kid := range c.kids {
-			first = min(first, kid.seek(leaf))
+			if first = min(first, kid.seek(leaf)); first == leaf {
+				break
+			}
 		}
 		return first
 	case opNot:
