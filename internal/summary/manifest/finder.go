@@ -123,7 +123,8 @@ func without(spans, others []record.Span) []record.Span {
 }
 
 // missing returns those of a summary's keys that the stack does not cover. It looks each up only at the first call.
-func (f *finder) missing(s *summary.Summary, gaps summary.Gaps) keySource {
+// It takes those that are unlikely to be covered for missing, without looking.
+func (f *finder) missing(s *summary.Summary, gaps summary.Gaps, unlikely func(summary.Entry) bool) keySource {
 	var covered []uint64 // a bit for each key
 	known := 0
 	return func(yield func(summary.Entry) bool) error {
@@ -133,7 +134,7 @@ func (f *finder) missing(s *summary.Summary, gaps summary.Gaps) keySource {
 				if known++; i%64 == 0 {
 					covered = append(covered, 0)
 				}
-				if e.Key.Kind() == summary.ID && gaps&summary.AnyID != 0 || f.covers(e) {
+				if e.Key.Kind() == summary.ID && gaps&summary.AnyID != 0 || !unlikely(e) && f.covers(e) {
 					covered[i/64] |= 1 << (i % 64)
 				}
 			}

@@ -34,6 +34,7 @@ func (from sources) recognise(owner wire.NodeID, tiers stack) (_ stack, found bo
 	}
 	first, named := *tiers[0], tiers.covered()
 	f, unkeyed := finder{owner: owner, stack: tiers[:1]}, new(cells.Set)
+	none := func(summary.Entry) bool { return false }
 	present := map[summary.Name]bool{}
 	for _, source := range from {
 		if present[source.Name] = true; source.Name == (summary.Name{}) || named[source.Name] {
@@ -44,7 +45,7 @@ func (from sources) recognise(owner wire.NodeID, tiers stack) (_ stack, found bo
 			return nil, false, err
 		}
 		covered := s.Gaps&(summary.AnyWord|summary.AnyID)&^first.gaps == 0
-		if err := f.missing(s, first.gaps)(func(summary.Entry) bool { covered = false; return false }); err != nil {
+		if err := f.missing(s, first.gaps, none)(func(summary.Entry) bool { covered = false; return false }); err != nil {
 			return nil, false, err
 		}
 		if covered {
@@ -84,7 +85,7 @@ func (p *Publisher) fold(d *draft, from sources, below stack, now record.Time) e
 			return err
 		}
 		d.words, d.whole = newVocabulary(p.cfg.Self, below), len(below) == 0
-		keys := d.words.folded.missing(s, d.words.gaps)
+		keys := d.words.folded.missing(s, d.words.gaps, func(e summary.Entry) bool { return e.Key.Kind().Timed() && d.words.newer(e) })
 		c, err := count(keys, now)
 		if err != nil {
 			return err
