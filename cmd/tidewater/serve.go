@@ -38,7 +38,10 @@ func newServeCommand() *cobra.Command {
 			memory.KeepNear(limits.Target)
 			// With more cores, garbage comes faster, and more requests are in progress for a collection to scan.
 			cores := int64(runtime.GOMAXPROCS(0))
-			memory.AllowGarbage(min(cores*cores*8<<20, limits.Target/2))
+			garbage := min(cores*cores*8<<20, limits.Target/2)
+			if memory.AllowGarbage(garbage); tuning.On() {
+				tuning.AdviseHugePages(garbage)
+			}
 			addThreadsForDisk(dir)
 			return serve(cmd.Context(), dir, limits, cmd.ErrOrStderr())
 		},
@@ -122,9 +125,6 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 }
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
-	if tuning.On() {
-		tuning.AdviseHugePages()
-	}
 	for {
 		if err := restoreFromMirror(ctx, dir, cfg, log); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"path/filepath"
 	"time"
 
-	"tidewater/internal/base/tuning"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
@@ -28,9 +27,6 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 	}
 	log := slog.New(slog.NewTextHandler(logTo, nil)).With("mirror_of", cfg.Archive)
 	return func(ctx context.Context) error {
-		if tuning.On() {
-			tuning.AdviseHugePages()
-		}
 		m, err := node.OpenMirror(dir, cfg, func() bool { return mend(dir, log) }, log)
 		if err != nil {
 			return err

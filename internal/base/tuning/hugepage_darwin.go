@@ -1,4 +1,4 @@
 package tuning
 
 // AdviseHugePages does nothing, since macOS takes no such advice.
-func AdviseHugePages() {}
+func AdviseHugePages(int64) {}

@@ -11,16 +11,18 @@ import (
 )
 
 const (
-	// heapBytes covers the heap of a small node in an alliance of 1,000. Huge pages
-	// can keep all of it resident, so it also bounds what they may waste.
-	heapBytes = 44 << 20
+	// smallHeap covers the heap of a small node in an alliance of 1,000, but for its garbage. Huge
+	// pages can keep all of it resident, so it also bounds what they may waste.
+	smallHeap = 34 << 20
 	hugePage  = 2 << 20
 )
 
 // AdviseHugePages asks the kernel to map the process's code and the start of its heap with huge pages. A node that
 // wakes for one message has lost its cached address translations, and walking page tables is then an eighth of its work.
 // The call must come early, while the heap is small. It only saves CPU, so the kernel may refuse.
-func AdviseHugePages() {
+// garbage is how many bytes the process lets gather between collections.
+func AdviseHugePages(garbage int64) {
+	heapBytes := uintptr(smallHeap + garbage + garbage/4)
 	// Go maps its heap as it grows, which would undo advice given ahead. So grow it
 	// now, without touching the pages. It is refilled from its lowest address.
 	room := make([]byte, heapBytes)
