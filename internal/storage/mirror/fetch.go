@@ -15,8 +15,8 @@ import (
 
 const (
 	chunkSize = 256 << 10
-	// window is the bytes that may be on their way. It fills 2.5 Gbit/s at a round trip of 100 ms, if TCP's own window does.
-	window = 32 << 20
+	// window is the bytes that may be on their way. It is what the lanes' TCP windows come to, and fills 5 Gbit/s at a round trip of 100 ms.
+	window = 64 << 20
 )
 
 // fetcher is the side of a copy that is behind. It stages the files that differ, and then swaps them all in.

@@ -133,7 +133,7 @@ func (f *Follower) check(err error) {
 
 func (f *Follower) end() {
 	f.fetcher.close()
-	f.source.abandon(f.cfg.Data)
+	f.source.close()
 	f.inStep.Store(false)
 	f.conn, f.fetcher, f.ships = nil, nil, nil
 }
@@ -187,6 +187,7 @@ func (f *Follower) handle(now clock.Instant, e event) error {
 	case e.err != nil:
 		f.cfg.Log.Info("the node has disconnected", "cause", e.err)
 		f.report(fmt.Errorf("the node has disconnected: %w", e.err))
+		f.source.abandon(f.cfg.Data, e.err)
 		f.conn.Close()
 		f.end()
 	case m == nil:

@@ -17,7 +17,7 @@ import (
 // then leaves only its length on the link's first connection, with the bit inLanes set. Its bytes go in pieces to each
 // lane in turn. The reader takes them in the same order, so messages stay in order.
 const (
-	laneCount = 8
+	laneCount = 16
 	// longMessage is the least size that goes in lanes, and pieceSize the most of it that one takes at a time.
 	longMessage, pieceSize = 64 << 10, 512 << 10
 	inLanes                = 1 << 31

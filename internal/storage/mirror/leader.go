@@ -198,7 +198,7 @@ func (l *Leader) drop(cause error) {
 	failed := l.takeWaiting()
 	if s := l.session; s != nil {
 		hangUp(s.conn, cause)
-		s.source.abandon(l.cfg.Data)
+		s.source.abandon(l.cfg.Data, cause)
 		failed, l.session = append(failed, s.tickets()...), nil
 	}
 	for _, t := range failed {

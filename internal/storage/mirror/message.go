@@ -24,6 +24,7 @@ type message struct {
 	Listing *listing `cbor:"8,keyasint,omitempty"`
 	Read    *chunk   `cbor:"9,keyasint,omitempty"`
 	Chunk   *chunk   `cbor:"10,keyasint,omitempty"`
+	Corrupt bool     `cbor:"11,keyasint,omitempty"` // beside a Problem that is damage
 }
 
 type hello struct {

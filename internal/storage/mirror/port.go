@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"tidewater/internal/storage/vfs"
 )
 
 // Conn is one connection between a node and its mirror. Messages arrive in order, and none is lost unless all later ones are.
@@ -42,11 +44,14 @@ func (p *Port) Received(conn Conn, body []byte) {
 		p.Closed(conn, err)
 		return
 	}
-	if m.Problem != "" {
+	switch {
+	case m.Corrupt:
+		p.Closed(conn, damageRefusal{refusal(m.Problem)})
+	case m.Problem != "":
 		p.Closed(conn, refusal(m.Problem))
-		return
+	default:
+		p.post(event{conn: conn, message: m})
 	}
-	p.post(event{conn: conn, message: m})
 }
 
 // Closed says that a connection has ended or, if conn is nil, could not be made.
@@ -72,6 +77,11 @@ type refusal string
 
 func (r refusal) Error() string { return string(r) }
 
+// damageRefusal is a refusal whose cause was vfs.ErrCorrupt.
+type damageRefusal struct{ refusal }
+
+func (damageRefusal) Unwrap() error { return vfs.ErrCorrupt }
+
 var errOutOfTurn = errors.New("a message came out of turn")
 
 // The options are constant, so they give no error.
@@ -84,6 +94,6 @@ func send(conn Conn, m message) {
 
 // hangUp ends a session, and tells the other side why.
 func hangUp(conn Conn, cause error) {
-	send(conn, message{Problem: cause.Error()})
+	send(conn, message{Problem: cause.Error(), Corrupt: errors.Is(cause, vfs.ErrCorrupt)})
 	conn.Close()
 }

@@ -91,7 +91,9 @@ func (r *Restorer) Tick(now clock.Instant) time.Duration {
 }
 
 func (r *Restorer) end(cause error) {
-	if r.conn != nil {
+	if r.conn != nil && errors.Is(cause, vfs.ErrCorrupt) {
+		hangUp(r.conn, cause)
+	} else if r.conn != nil {
 		r.conn.Close()
 	}
 	if r.fetcher.close(); r.fetcher != nil && cause != nil {

@@ -58,10 +58,10 @@ func (s *source) list(conn Conn, data vfs.FS, from *store.Store) (err error) {
 	return nil
 }
 
-// abandon ends any copy when its session does. The other side may have found a file damaged, which this one's next start then looks for.
-func (s *source) abandon(data vfs.FS) {
+// abandon ends any copy when its session does. If the other side found a file damaged, this one's next start looks for that.
+func (s *source) abandon(data vfs.FS, cause error) {
 	if s.image != nil {
-		datadir.Suspect(data)
+		datadir.SuspectAfter(data, cause)
 	}
 	s.close()
 }
