@@ -235,7 +235,7 @@ func (d dice) record(id string, words int) *record.Record {
 		text[i] = d.word()
 	}
 	for i := 1; i < words; i++ {
-		text[i] = pick(d, " ", " ", " ", " ", " ", " ", " ", " ", " ", "\n", string(tokens.Also), string(tokens.Then)) + text[i]
+		text[i] = pick(d, " ", " ", " ", " ", " ", "\n", string(tokens.Also), string(tokens.Then)) + text[i]
 	}
 	tags := []string{record.InstrumentTerm(d.tag()), record.KeywordTerm(d.tag())}
 	r := &record.Record{ID: id, Span: d.span(), Shape: d.shape(), Text: strings.Join(text, ""), Tags: tags[:d.IntN(3)]}
@@ -313,7 +313,7 @@ func (d dice) text(words []string, depth int) *query.Query {
 	case 0:
 		return &query.Query{Op: query.Prefix, Words: []string{string(letters[:1+d.IntN(len(letters))])}}
 	case 1:
-		return &query.Query{Op: query.Phrase, Words: []string{words[i], words[(i+pick(d, 1, 1, 2))%len(words)], words[(i+2)%len(words)]}[:pick(d, 2, 2, 3)]}
+		return &query.Query{Op: query.Phrase, Words: []string{words[i], words[(i+pick(d, 1, 1, 1, 2, 3))%len(words)], words[(i+2)%len(words)]}[:pick(d, 2, 2, 3)]}
 	}
 	return &query.Query{Op: query.Word, Words: words[i : i+1]}
 }
