@@ -14,9 +14,10 @@ const (
 	// tileShift makes a tile of 8 by 8 places, whose keys for one word share a page.
 	tileShift = 3
 	tileSide  = 1 << tileShift
-	// A PlaceList has up to MaxTiles tiles, each of which costs a proof, and up to maxPlaces places,
-	// each of which may pass a word by chance.
-	MaxTiles, maxPlaces = 8, 128
+	// MaxTiles is the most tiles in a PlaceList. Each costs a proof.
+	MaxTiles = 8
+	// maxPlaces is the most places in one. Each may pass a word by chance.
+	maxPlaces = 128
 	// PlaceBits is the size of a Place.
 	PlaceBits = 22
 )
