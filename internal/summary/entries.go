@@ -28,9 +28,12 @@ const usesBits = 16
 
 func locate(from, to int) int64 { return int64(from)<<usesBits | int64(to-from) }
 
+// uses returns those of a Term, from the bytes of its run or block.
+func (p packed) uses(all []byte) Uses { return all[p.value>>usesBits:][:p.value&(1<<usesBits-1)] }
+
 func (p packed) unpack(uses []byte) Entry {
 	if p.key.Kind() == Term {
-		return Entry{Key: p.key, Uses: uses[p.value>>usesBits:][:p.value&(1<<usesBits-1)]}
+		return Entry{Key: p.key, Uses: p.uses(uses)}
 	}
 	return Entry{Key: p.key, Time: record.Time(p.value)}
 }

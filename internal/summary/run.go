@@ -1,10 +1,9 @@
 package summary
 
 import (
-	"cmp"
 	"io"
-	"math/bits"
-	"slices"
+
+	"tidewater/internal/model/record"
 )
 
 // Run is entries in order of key, either in memory or in a segment. The zero Run is empty, and in memory.
@@ -28,7 +27,22 @@ func (r *Run) Add(e Entry) bool {
 func (r *Run) Len() int { return len(r.entries) }
 
 // Keys is as for a Summary.
-func (r *Run) Keys(yield func(Entry) bool) error { return mergeRuns([]Run{*r}, yield) }
+func (r *Run) Keys(yield func(Entry) bool) error { return mergeRuns([]Run{*r}, eachEntry(yield)) }
+
+// blockFunc takes some entries in order of key, and the bytes that have their uses. It must not keep or
+// change either. It reports whether it wants more. Passing entries in blocks saves several calls for each.
+type blockFunc func(block []packed, uses []byte) bool
+
+func eachEntry(yield func(Entry) bool) blockFunc {
+	return func(block []packed, uses []byte) bool {
+		for _, p := range block {
+			if !yield(p.unpack(uses)) {
+				return false
+			}
+		}
+		return true
+	}
+}
 
 // Join returns one run with the entries of some that are in memory.
 func Join(runs ...Run) Run {
@@ -40,111 +54,27 @@ func Join(runs ...Run) Run {
 		entries, uses = entries+len(r.entries), uses+len(r.uses)
 	}
 	all := Run{entries: make([]packed, 0, entries), uses: make([]byte, 0, uses)}
-	_ = mergeRuns(runs, all.Add) // only reading a segment can fail
+	_ = mergeRuns(runs, eachEntry(all.Add)) // only reading a segment can fail
 	return all
 }
 
-// cursor reads a run. Its next entry is block[0].
-type cursor struct {
-	block  []packed
-	uses   []byte
-	blocks *blockReader // nil for a run in memory
-}
-
-// refill reports whether the cursor has a next entry.
-func (c *cursor) refill() (bool, error) {
-	if len(c.block) > 0 || c.blocks == nil {
-		return len(c.block) > 0, nil
-	}
-	var err error
-	c.block, c.uses, err = c.blocks.next()
-	return len(c.block) > 0, err
-}
-
 // Keys yields each key once, in order, until yield returns false. What it has yielded counts only if it returns no error.
-func (s *Summary) Keys(yield func(Entry) bool) error {
-	floors := s.visits.floors()
-	return mergeRuns(s.runs, func(e Entry) bool {
-		kind := e.Key.Kind()
-		return kind == Placed && !floors.keys(e.Key.Place(), e.Time) || kind == ID && s.Gaps&AnyID != 0 || yield(e)
+func (s *Summary) Keys(yield func(Entry) bool) error { return s.blocks(eachEntry(yield)) }
+
+// blocks is Keys for a block at a time.
+func (s *Summary) blocks(take blockFunc) error {
+	floors, anyID := s.visits.floors(), s.Gaps&AnyID != 0
+	if len(floors) == 0 && !anyID {
+		return mergeRuns(s.runs, take)
+	}
+	var kept []packed
+	return mergeRuns(s.runs, func(block []packed, uses []byte) bool {
+		kept = kept[:0]
+		for _, p := range block {
+			if kind := p.key.Kind(); (kind != Placed || floors.keys(p.key.Place(), record.Time(p.value))) && (kind != ID || !anyID) {
+				kept = append(kept, p)
+			}
+		}
+		return take(kept, uses)
 	})
-}
-
-func mergeRuns(runs []Run, yield func(Entry) bool) error {
-	cursors, heap := make([]cursor, 0, len(runs)), make([]head, 0, len(runs))
-	for _, r := range runs {
-		c := cursor{block: r.entries, uses: r.uses}
-		if r.stored != nil {
-			c.blocks = newBlockReader(r.stored)
-		}
-		if ok, err := c.refill(); err != nil {
-			return err
-		} else if ok {
-			heap, cursors = append(heap, head{c.block[0].key, len(cursors)}), append(cursors, c)
-		}
-	}
-	slices.SortFunc(heap, func(a, b head) int { return cmp.Compare(a.key, b.key) })
-	var usage Usage
-	var merged []byte
-	for len(heap) > 0 {
-		var e Entry
-		found := 0
-		for key := heap[0].key; len(heap) > 0 && heap[0].key == key; found++ {
-			c := &cursors[heap[0].cursor]
-			switch next := c.block[0].unpack(c.uses); {
-			case found == 0:
-				e = next
-			case key.Kind() != Term:
-				e.Time = max(e.Time, next.Time)
-			case found == 1:
-				usage.Set(e.Uses)
-				fallthrough
-			default:
-				usage.merge(next.Uses)
-			}
-			if c.block = c.block[1:]; len(c.block) == 0 {
-				if _, err := c.refill(); err != nil {
-					return err
-				}
-			}
-			if len(c.block) > 0 {
-				siftDown(heap, head{c.block[0].key, heap[0].cursor})
-			} else if last := heap[len(heap)-1]; len(heap) > 1 {
-				heap = heap[:len(heap)-1]
-				siftDown(heap, last)
-			} else {
-				heap = nil
-			}
-		}
-		if found > 1 && e.Key.Kind() == Term {
-			merged = usage.append(merged[:0])
-			e.Uses = merged
-		}
-		if !yield(e) {
-			return nil
-		}
-	}
-	return nil
-}
-
-// head is the next key of a cursor, which it names by its index.
-type head struct {
-	key    Key
-	cursor int
-}
-
-// siftDown puts h in place of the first of a heap.
-func siftDown(heap []head, h head) {
-	at := 0
-	for kid := 1; kid < len(heap); at, kid = kid, 2*kid+1 {
-		if kid+1 < len(heap) {
-			_, less := bits.Sub64(uint64(heap[kid+1].key), uint64(heap[kid].key), 0) // no branch: it goes either way
-			kid += int(less)
-		}
-		if h.key <= heap[kid].key {
-			break
-		}
-		heap[at] = heap[kid]
-	}
-	heap[at] = h
 }

@@ -48,20 +48,17 @@ func (s *Summary) Write(w io.Writer) error {
 		base = s.Steps[len(s.Steps)/2].End
 	}
 	n, position := 0, Key(0)
-	err := s.Keys(func(e Entry) bool {
-		if n == 0 {
-			block, position = appendTime(block[:0], base), 0
+	err := s.blocks(func(entries []packed, uses []byte) bool {
+		for _, p := range entries {
+			if n == 0 {
+				block, position = appendTime(block[:0], base), 0
+			}
+			block, position = appendEntry(block, p, uses, position, base), p.key>>lowBits
+			if n = (n + 1) % blockEntries; n == 0 && !emit(block) {
+				return false
+			}
 		}
-		kind := e.Key.Kind()
-		block, position = binary.AppendUvarint(block, uint64(e.Key>>lowBits-position)<<2|uint64(kind)), e.Key>>lowBits
-		switch kind {
-		case Placed:
-			block = appendTime(binary.AppendUvarint(block, uint64(e.Key.Place())), e.Time-base)
-		case Term:
-			block = wire.AppendBytes(block, e.Uses)
-		}
-		n = (n + 1) % blockEntries
-		return n > 0 || emit(block)
+		return true
 	})
 	if err != nil || failed != nil || n > 0 && !emit(block) {
 		return errors.Join(err, failed)
@@ -69,6 +66,22 @@ func (s *Summary) Write(w io.Writer) error {
 	name := hash.Sum128().Bytes()
 	_, err = w.Write(name[:])
 	return err
+}
+
+// appendEntry follows an entry at that position.
+func appendEntry(block []byte, p packed, uses []byte, position Key, base record.Time) []byte {
+	kind, at := p.key.Kind(), len(block)
+	block = slices.Grow(block, padding)[:at+padding]
+	at += putShortUvarint(block[at:], uint64(p.key>>lowBits-position)<<2|uint64(kind))
+	switch kind {
+	case Placed:
+		age := int64((record.Time(p.value) - base) / second)
+		at += putShortUvarint(block[at:], uint64(p.key.Place()))
+		at += putShortUvarint(block[at:], uint64(age<<1^age>>63))
+	case Term:
+		return wire.AppendBytes(block[:at], p.uses(uses))
+	}
+	return block[:at]
 }
 
 func appendTime(dst []byte, t record.Time) []byte { return binary.AppendVarint(dst, int64(t/second)) }
@@ -244,6 +257,16 @@ func readEntries(entries []packed, block []byte) ([]packed, error) {
 
 // padding is more than the three numbers of an entry can run past the end of a block.
 const padding = 32
+
+// putShortUvarint is the inverse of shortUvarint. It overwrites eight bytes, and returns how many the number takes.
+func putShortUvarint(b []byte, v uint64) int {
+	size := (bits.Len64(v|1) + 6) / 7
+	v = v&0x0fffffff | v>>28<<32
+	v = v&0x00003fff00003fff | v&0x0fffc0000fffc000<<2
+	v = v&0x007f007f007f007f | v&0x3f803f803f803f80<<1
+	binary.LittleEndian.PutUint64(b, v|0x0080808080808080>>(uint(64-8*size)&63))
+	return size
+}
 
 // shortUvarint reads a number of up to 56 bits, and returns where it ends. Unlike a loop
 // over its bytes it has no branch, which would go wrong for most numbers of a block.

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/radix"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
+	"tidewater/internal/transport/wire"
 )
 
 // Write writes a segment of records, whose ids must be distinct, and returns the
@@ -40,10 +42,12 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	terms := newInverter(records)
 	lengths := make([]uint32, len(records))
 	for doc, i := range order {
+		warmAhead(records, order[doc+1:], func(r *record.Record) string { return r.Text })
 		lengths[i] = terms.add(uint32(doc), records[i])
 	}
 	docs = make([]uint32, len(records))
-	for _, i := range order {
+	for doc, i := range order {
+		warmAhead(records, order[doc+1:], func(r *record.Record) string { return wire.Lent(r.JSON) })
 		r := records[i]
 		body, f := all.at(int(i))
 		docs[i] = b.addRow(&row{f.id, r.Shape, r.Sort, r.Span, lengths[i], b.encode(body, f)})
@@ -51,6 +55,21 @@ func Write(w io.Writer, records []*record.Record, like *Segment) (docs []uint32,
 	b.startTerms()
 	terms.write(&b.terms)
 	return docs, b.finish()
+}
+
+// warmAhead prefetches for the records that come next, which lie far apart: one's text, and the one after that itself.
+func warmAhead(records []*record.Record, next []int32, text func(*record.Record) string) {
+	if len(next) < 2 {
+		return
+	}
+	cpu.PrefetchAt(records[next[1]])
+	r := records[next[0]]
+	cpu.PrefetchString(text(r)[:min(len(text(r)), 2*warmBytes)])
+	cpu.PrefetchString(r.ID)
+	cpu.Prefetch(r.Shape[:min(len(r.Shape), warmBytes)])
+	if len(r.Tags) > 0 {
+		cpu.PrefetchAt(&r.Tags[0])
+	}
 }
 
 func termBytes(records []*record.Record) (size uint64) {
