@@ -58,8 +58,8 @@ An ask takes about 200 µs, so by estimate that is cheaper for the owner up to 1
 
 Two earlier tries failed:
 
-- **Fewer look-ups.** We skipped older tiers for words by place and cached common words, expecting a sixth of the look-ups. The share went from 4.7% to 4.3% or more. What was left was rare words, each three cache misses in every tier, and quicker folds only came more often.
-- **A longer rest after a fold that was lost at its adoption.** Most folds were not. They lasted a few milliseconds more.
+- **Fewer look-ups.** We skipped older tiers for words by place and cached common words, expecting a sixth of the look-ups. The share went from 4.7% to 4.3% or more. What was left was rare words, each three cache misses in every tier, and quicker folds probably came more often.
+- **A longer rest after a fold that was lost at its adoption.** The share did not fall. A test with a steady stream then showed that the keys mostly survive the adoption, and are lost during the next fold.
 
 ### A false elimination, found on the way
 
@@ -72,6 +72,8 @@ With 60,000 distinct words that is one batch in 600. No test had so many, and an
 | --- | --- |
 | Profile-guided optimisation, from profiles of all three workloads | 993 and 1,026 µs a search against 1,000 and 1,021 with it; a load 20,549 against 20,545. That is its third failure |
 | Looking a body's phrases up in batches, with prefetching | 1,360 against 1,330 ms. The look-up is still 4% of a load, and waits for memory |
+| Prefetching the inverter's slots | 520 against 580 ms |
+| Appending to the log by direct I/O, or zeroing it in small pieces | 69 to 106 µs of CPU a sync, against 75 to 109. Logs are 7% of 30 nodes, so 1% at best |
 | Reading a summary's entries without branches | 280 against 400 ms: worse |
 | Twenty segments to a merge in a load | 2 to 3% better than twelve, but it needs twice the limit on waiting segments |
 | Rough boxes of each doc, cached for leaves that span a gap (`experiments/engine/sprawls.patch`) | `pan` 256 against 211 µs, and no other kind moved. That is 2% of the mix's asks |

@@ -3,8 +3,6 @@ package index
 import (
 	"math/bits"
 	"slices"
-
-	"tidewater/internal/base/cpu"
 )
 
 // lexicon numbers distinct strings from 0. Unlike a map it holds no pointers, so the garbage collector never scans it,
@@ -31,13 +29,6 @@ func (l *lexicon) slotFor(key Key) *uint64 {
 		if *slot == 0 || uint32(*slot>>32) == key.hash && string(l.text(uint32(*slot)-1)) == key.text {
 			return slot
 		}
-	}
-}
-
-// warm prefetches the slots of keys, so that their cache misses overlap.
-func (l *lexicon) warm(keys []Key) {
-	for i := 0; i < len(keys) && len(l.slots) > 0; i++ {
-		cpu.PrefetchAt(&l.slots[int(keys[i].hash)&(len(l.slots)-1)])
 	}
 }
 

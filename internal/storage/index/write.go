@@ -123,7 +123,6 @@ func newInverter(records []*record.Record) *inverter {
 // add takes the next doc and returns its length in words.
 func (v *inverter) add(doc uint32, r *record.Record) (length uint32) {
 	v.keys = appendTermKeys(v.keys[:0], r)
-	v.terms.warm(v.keys)
 	note := func(term Key, position uint32) {
 		v.occurrences = append(v.occurrences, occurrence{v.terms.intern(term), doc, position})
 	}
