@@ -77,7 +77,7 @@ func (n *Node) writeSearchMetrics(s exposition) {
 	s.counter("search_refetches_total", plans.Refetches.Load())
 	s.counter("search_bad_replies_total", plans.BadReplies.Load())
 	s.gauge("lag_seconds", n.mesh.Lag().Seconds())
-	s.gauge("admission_price", float64(n.member.Admission.Price(n.clock().Mono)))
+	s.gauge("admission_price", float64(n.member.Admission.Quote(n.clock().Mono)))
 	s.answerer(n.member.Answerer)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/tuning"
+	"tidewater/internal/search/admission"
 )
 
 const (
@@ -15,7 +16,7 @@ const (
 	// A queue of asks as long as longQueue is given one more, for loanTime.
 	longQueue = 10 * time.Millisecond
 	loanTime  = 5 * time.Second
-	// A starved node is given two more. They help only while few nodes have them, so that loan is short.
+	// A starved node is given admission.Loan more. They help only while few nodes have them, so that loan is short.
 	starvedLoanTime = 250 * time.Millisecond
 )
 
@@ -80,7 +81,7 @@ func (n *Node) lendForAsks() {
 // lendIfStarved follows the admission of a search or a write, and the answer to an ask.
 func (n *Node) lendIfStarved() {
 	if tuning.On() && n.member.Admission.Starved(n.clock().Mono) {
-		n.threads.lendAWhile(&n.threads.forStarved, 2, starvedLoanTime)
+		n.threads.lendAWhile(&n.threads.forStarved, admission.Loan, starvedLoanTime)
 	}
 }
 

@@ -92,7 +92,7 @@ type Member struct {
 	Witness   *witness.Witness
 	Planner   *planner.Planner
 	Answerer  *answer.Answerer
-	Admission admission.Controller
+	Admission *admission.Controller
 	Leader    *mirror.Leader // nil without a mirror
 
 	submitting sync.Mutex
@@ -115,6 +115,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
 	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
+	m.Admission = admission.New(func() int { return len(cfg.Chain.Current().Members) })
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
 	})
@@ -158,14 +159,14 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() },
-		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: &m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
+		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())
 	}
 	m.Planner = planner.New(planner.Config{
 		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
-		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: &m.Admission,
+		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission,
 	})
 	return m, nil
 }

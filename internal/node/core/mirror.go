@@ -28,15 +28,14 @@ import (
 type Mirror struct {
 	Follower *mirror.Follower
 
-	cfg       Config
-	name      pledge.MirrorName
-	process   uint64
-	seeds     *rand.Rand // only the Mirroring task uses it
-	chain     atomic.Pointer[roster.Chain]
-	replica   atomic.Pointer[witness.Replica]
-	serving   atomic.Pointer[serving]
-	upkeep    upkeep
-	admission admission.Controller
+	cfg     Config
+	name    pledge.MirrorName
+	process uint64
+	seeds   *rand.Rand // only the Mirroring task uses it
+	chain   atomic.Pointer[roster.Chain]
+	replica atomic.Pointer[witness.Replica]
+	serving atomic.Pointer[serving]
+	upkeep  upkeep
 }
 
 // serving is a mirror's parts that last as long as one opening of its store. With no store, they turn every ask away.
@@ -187,10 +186,18 @@ func (h host) Opened(opened *store.Store) {
 		Store: opened, Layers: noLayers{}, Net: cfg.Net, Clock: cfg.Clock, Lag: cfg.Lag,
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
-		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Admission: &h.admission, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
+		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
+		Admission: admission.New(h.members),
 	})
 	h.serving.Store(s)
 	cfg.Wake(Witnessing)
+}
+
+func (h host) members() int {
+	if chain := h.Chain(); chain != nil {
+		return len(chain.Current().Members)
+	}
+	return 0
 }
 
 func (h host) StateSaved() error {

@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"math"
 	"testing"
 	"time"
 
+	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/transport/wire"
 )
 
@@ -11,20 +13,33 @@ const ms = time.Millisecond
 
 // bench is a controller and its clock.
 type bench struct {
-	Controller
+	*Controller
 	now time.Duration
 }
+
+func newBench(members int) *bench { return &bench{New(func() int { return members }), time.Hour} }
 
 // feed notes the same wait at even gaps for a while, and returns the highest price.
 func (b *bench) feed(wait, gap, length time.Duration) (highest Price) {
 	for end := b.now + length; b.now < end; b.now += gap {
-		b.SearchWaited(b.now, wait)
-		highest = max(highest, b.Price(b.now))
+		b.SearchWaited(b.now, wait, wait)
+		highest = max(highest, b.Quote(b.now))
 	}
 	return highest
 }
 
-func refusesNothing(p Price) bool { return p.Budget(1000, 0) >= 1000 }
+// hear takes the reports of 20 members for a while, and returns the last price. The first few send one report, and the rest another.
+func (b *bench) hear(few int, theirs, others Report, length time.Duration) Price {
+	for i, end := 0, b.now+length; b.now < end; i, b.now = i+1, b.now+ms {
+		report := others
+		if i%20 < few {
+			report = theirs
+		}
+		b.Heard(b.now, wire.NodeID(i%20), report)
+		b.Quote(b.now)
+	}
+	return b.Quote(b.now)
+}
 
 func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 	for name, load := range map[string]func(*bench) Price{
@@ -32,14 +47,22 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 		"a brief burst": func(b *bench) Price {
 			return max(b.feed(0, ms, time.Second), b.feed(60*ms, ms, 200*ms), b.feed(0, ms, time.Second))
 		},
-		"a slow machine with little to do": func(b *bench) Price { return b.feed(120*ms, 300*ms, time.Minute) },
+		"a slow machine with little to do": func(b *bench) (highest Price) {
+			lag := ratelimit.Mean{Memory: waitMemory} // as the links measure it
+			for range 200 {
+				lag.Add(b.now, 120*ms)
+				b.SearchWaited(b.now, lag.At(b.now), 120*ms)
+				highest, b.now = max(highest, b.Quote(b.now)), b.now+300*ms
+			}
+			return highest
+		},
 		"what lay through a pause": func(b *bench) Price {
 			b.feed(0, ms, time.Second)
 			b.now += 40 * time.Second
 			return max(b.feed(30*time.Second, ms/10, 100*ms), b.feed(0, ms, time.Second))
 		},
 	} {
-		if price := load(&bench{now: time.Hour}); !refusesNothing(price) {
+		if price := load(newBench(8)); NewTicket(8, 0).Budget(price) < 8 {
 			t.Errorf("%s: the price rose to %.1f", name, price)
 		}
 	}
@@ -47,44 +70,72 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 
 func TestTheHighestPriceIsGoneWithinFiveSeconds(t *testing.T) {
 	for _, gap := range []time.Duration{ms, time.Hour} {
-		b := &bench{now: time.Hour}
-		if price := b.feed(time.Second, ms, time.Minute); price <= maxPrice-1 {
+		b := newBench(1000)
+		if price := b.feed(time.Second, ms, time.Minute); price < maxPrice {
 			t.Fatalf("the price is only %.1f", price)
 		}
-		b.Heard(b.now, 1, FromSteps(255))
-		b.Heard(b.now, 2, FromSteps(255))
 		then := b.now + 5*time.Second
-		b.feed(ms, gap, 5*time.Second)
-		if price := b.Quote(then, func(wire.NodeID) bool { return true }); !refusesNothing(price) {
+		b.feed(ms/4, gap, 5*time.Second)
+		if price := b.Quote(then); price > 0 {
 			t.Errorf("with work every %v, the price is still %.1f", gap, price)
 		}
 	}
 }
 
 func TestAStarvedNodeThatWorksInSpellsKeepsItsPrice(t *testing.T) {
-	b := &bench{now: time.Hour}
+	b := newBench(8)
 	for range 20 {
 		b.feed(time.Second, ms, 10*ms)
 		b.now += 500 * ms
 	}
-	if price := b.Price(b.now); price <= maxPrice-1 {
+	if price := b.Quote(b.now); price <= maxPrice-1 {
 		t.Errorf("the price is %.1f", price)
 	}
 }
 
-func TestAQuoteIsTheSecondHighestPriceOfThoseNeeded(t *testing.T) {
-	b := &bench{now: time.Hour}
-	for member, price := range []Price{9, 6, 3, 0} {
-		b.Heard(b.now, wire.NodeID(member), price)
-	}
-	for from, want := range []Price{6, 3, 0, 0} {
-		if got := b.Quote(b.now, func(id wire.NodeID) bool { return int(id) >= from }); got != want {
-			t.Errorf("from member %d on, the quote is %v", from, got)
+func TestThePriceFollowsTheMedianLagAgainstATargetThatFallsWithTheMembers(t *testing.T) {
+	for _, c := range []struct {
+		members, few int
+		lag          time.Duration
+		priced       bool
+	}{{1000, 20, 3 * ms, false}, {1000, 20, 6 * ms, true}, {1000, 6, time.Hour, false}, {64, 20, 15 * ms, false}, {64, 20, 20 * ms, true}} {
+		if price := newBench(c.members).hear(c.few, Report{Lag: c.lag}, Report{}, 5*time.Second); price > 0 != c.priced {
+			t.Errorf("%+v: the price is %.1f", c, price)
 		}
 	}
-	b.Heard(b.now, 1, 0)
-	if got := b.Quote(b.now+time.Second/2, func(wire.NodeID) bool { return true }); got != 1.5 {
-		t.Errorf("later the quote is %v", got)
+}
+
+func TestOneMemberRaisesNoPriceHoweverMuchItSends(t *testing.T) {
+	b := newBench(2)
+	for ; b.now < time.Hour+5*time.Second; b.now += ms {
+		if b.Heard(b.now, 1, Report{Lag: time.Hour, Lasting: 255}); b.Quote(b.now) > 0 {
+			t.Fatal("the price rose")
+		}
+	}
+}
+
+func TestANodeComesToThePriceOfTheOthers(t *testing.T) {
+	b := newBench(1000)
+	for _, want := range []Price{3, 1} {
+		if got := b.hear(0, Report{}, Report{Lag: 4 * ms, Lasting: uint8(want * stepsInUnit)}, 4*time.Second); math.Abs(float64(got-want)) > 0.1 {
+			t.Errorf("the price is %.1f among others at %v", got, want)
+		}
+	}
+}
+
+func TestASaturatedOwnerTurnsAwayLowBidsAndStillPlans(t *testing.T) {
+	b := newBench(1000)
+	for range 1000 {
+		b.now += ms
+		b.AdmitAsk(b.now, 0, 120*ms, 0)
+	}
+	for cost, want := range map[float64]bool{4: true, 60: false} {
+		if b.AdmitAsk(b.now, 0, 120*ms, NewTicket(1000, 0).Bid(cost)) != want {
+			t.Errorf("the ask of a search of %v is not treated as it should be", cost)
+		}
+	}
+	if !b.AdmitAsk(b.now, 0, time.Second, 0) || b.Quote(b.now) > 0 {
+		t.Error("an ask with no bid, or a search, is refused")
 	}
 }
 
@@ -93,11 +144,14 @@ func TestTheChanceOfASearchFallsWithItsCostButNeverToNothing(t *testing.T) {
 	for _, c := range []struct {
 		price      Price
 		cost, want int
-	}{{1, 1000, draws}, {3, 100, draws}, {3, 300, 4979}, {3, 1000, 1494}, {maxPrice, 1000, 200}} {
+	}{{0, 1000, draws}, {2, 15, draws}, {2, 30, 5105}, {2, 100, 1532}, {maxPrice, 1000, 200}} {
 		admitted := 0
 		for i := range draws {
-			if c.price.Budget(1000, (float64(i)+0.5)/draws) >= c.cost {
-				admitted++
+			ticket := NewTicket(1000, (float64(i)+0.5)/draws)
+			if ticket.Budget(c.price) >= c.cost {
+				if admitted++; !ticket.Bid(float64(c.cost)).Meets(c.price) {
+					t.Fatalf("%+v: the budget is enough, but the bid is not", c)
+				}
 			}
 		}
 		if admitted != c.want {
@@ -109,73 +163,66 @@ func TestTheChanceOfASearchFallsWithItsCostButNeverToNothing(t *testing.T) {
 func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 	// outcome tries a write until it is settled, while searches keep waiting for so long.
 	outcome := func(b *bench, bytes int64, wait time.Duration) (verdict Verdict, took time.Duration) {
-		w, began := Write{Bytes: bytes, Due: b.now}, b.now
-		for verdict = b.Try(b.now, &w, 0.5); verdict == Held; verdict = b.Try(b.now, &w, 0.5) {
+		w, began := NewWrite(b.now, bytes, 0.5), b.now
+		for verdict = b.Try(b.now, w); verdict == Held; verdict = b.Try(b.now, w) {
 			b.feed(wait, ms, RetryAfter)
 		}
 		return verdict, b.now - began
 	}
-	b := &bench{now: time.Hour}
-	b.feed(300*ms, ms, time.Second)
+	b := newBench(8)
+	b.feed(0, ms, time.Second)
+	b.feed(300*ms, ms, 300*ms)
 	if verdict, took := outcome(b, 10_000, 0); verdict != Admitted || took == 0 {
 		t.Errorf("after a burst: verdict %d after %v", verdict, took)
 	}
-	b.feed(time.Second, ms, 5*time.Second)
-	for bytes, want := range map[int64]Verdict{400: Refused, loadBytes + 1: Admitted, -1: Admitted} {
-		if verdict, took := outcome(b, bytes, time.Second); verdict != want || took != holdTime {
-			t.Errorf("%d bytes: verdict %d after %v", bytes, verdict, took)
-		}
-	}
+	b.feed(300*ms, ms, 300*ms)
 	for i := range maxHeld + 1 {
-		if verdict := b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5); (verdict == Held) != (i < maxHeld) {
+		if verdict := b.Try(b.now, NewWrite(b.now, 400, 0.5)); (verdict == Held) != (i < maxHeld) {
 			t.Fatalf("write %d of many: verdict %d", i, verdict)
 		}
 	}
-}
-
-func TestThePricesOfOthersHoldWritesOnlyAtANodeWhoseCoresAreContended(t *testing.T) {
-	for wait, want := range map[time.Duration]Verdict{ms: Admitted, Target / 2: Held} {
-		b := &bench{now: time.Hour}
-		b.feed(wait, ms, time.Second)
-		if b.Heard(b.now, 1, maxPrice); b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5) != Admitted {
-			t.Error("one member's price holds a write")
-		}
-		if b.Heard(b.now, 2, maxPrice); b.Try(b.now, &Write{Bytes: 400, Due: b.now}, 0.5) != want {
-			t.Errorf("with waits of %v, the verdict is not %d", wait, want)
+	b = newBench(8)
+	b.feed(time.Second, ms, 5*time.Second)
+	if verdict, took := outcome(b, 400, time.Second); verdict != Refused || took > 0 {
+		t.Errorf("in an overload: verdict %d after %v", verdict, took)
+	}
+	for _, bytes := range []int64{loadBytes + 1, -1} {
+		if verdict, took := outcome(b, bytes, time.Second); verdict != Admitted || took != holdTime {
+			t.Errorf("%d bytes: verdict %d after %v", bytes, verdict, took)
 		}
 	}
 }
 
 func TestASearchThatWaitedIsRefusedInAStandingBacklogButNotAfterAPause(t *testing.T) {
 	const waited, left = 200 * ms, 550 * ms
-	b := &bench{now: time.Hour}
+	b := newBench(8)
 	b.feed(0, ms, time.Second)
 	b.now += waited
-	if b.feed(waited, ms, 10*ms); b.TooLate(b.now, waited, 0, left) {
+	if b.feed(waited, ms, 10*ms); b.TooLate(b.now, waited, left) {
 		t.Error("a search that lay through a pause is refused")
 	}
 	b.now += 100 * ms
-	if b.SearchWaited(b.now, waited); !b.TooLate(b.now, waited, 0, left) || !b.Starved(b.now) {
+	if b.SearchWaited(b.now, 0, waited); !b.TooLate(b.now, waited, left) || !b.Starved(b.now) {
 		t.Error("a standing backlog refuses nothing, or is not starvation")
 	}
-	if b.TooLate(b.now, 0, 0, left) || b.TooLate(b.now, waited, 0, 10*time.Second) {
+	if b.TooLate(b.now, 0, left) || b.TooLate(b.now, waited, 10*time.Second) {
 		t.Error("a search that did not wait, or has time to spare, is refused")
 	}
 }
 
 func TestAWriteThatWaitedIsHeldOnlyWhereSearchesWaitToo(t *testing.T) {
-	b := &bench{now: time.Hour}
-	if b.Try(b.now, &Write{Bytes: 400, Due: b.now - time.Second}, 0.5) != Admitted {
+	b := newBench(8)
+	if b.Try(b.now, NewWrite(b.now-time.Second, 400, 0.5)) != Admitted {
 		t.Error("a node that only takes writes holds one")
 	}
 	b.feed(0, ms, time.Second)
-	w := Write{Bytes: 400, Due: b.now - 100*ms}
+	w := NewWrite(b.now-100*ms, 400, 0.5)
 	for i, c := range []struct {
 		late time.Duration
 		want Verdict
 	}{{0, Held}, {100 * ms, Held}, {0, Admitted}} {
 		b.feed(0, ms, c.late)
-		if got := b.Try(b.now, &w, 0.5); got != c.want {
+		if got := b.Try(b.now, w); got != c.want {
 			t.Errorf("try %d: verdict %d", i, got)
 		}
 		b.feed(0, ms, RetryAfter)

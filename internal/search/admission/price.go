@@ -4,10 +4,17 @@
 //   - Past it, spend the CPU on searches that will finish, cheap ones first, and starve no kind.
 //   - Let no one member's reports refuse a search.
 //
-// The method is congestion pricing (Kelly 1998). Each node sets a price by how long its work waits, with
-// a proportional-integral controller as in PIE (RFC 8033), and tells it with every reply. A planner turns
-// the price of the members that a search may need into a budget of requests, and refuses the search before
-// it starts if that is too small, as in DAGOR (Zhou et al. 2018). A Queue orders the asks that do arrive.
+// The method is congestion pricing (Kelly 1998), with a proportional-integral controller on queue delay as in PIE
+// (RFC 8033), and one priority for all the asks of a search as in DAGOR (Zhou et al. 2018). The terms:
+//
+//	lag    how long a process waits for the CPU, as the time that messages lie in its sockets
+//	wait   an ask's lag and its time in the Queue together, or the time before a search begins
+//	price  how scarce time is: zero below capacity, and each unit divides the load by about e
+//	bid    the highest price at which a search or a write runs, from its cost and one random draw
+//
+// There are two prices. The alliance's follows the median lag of the members, and refuses work before it starts.
+// A node's own follows its waits, and refuses only what would run there. So a few saturated machines cost only the
+// searches that they are asked for.
 //
 // The package does no I/O, and takes times on the monotonic clock. journal/admission.md has the measurements.
 package admission
@@ -19,51 +26,85 @@ import (
 
 // The settings.
 const (
-	// Target is the mean wait above which a node raises its price. A search waits about six times in
-	// a row, at the owners and at its planner, and each time for the slowest of several.
+	// Target is the most lag that is let stand. A search waits about six times in a row, at
+	// the owners and at its planner, and each time for the slowest of several.
 	Target = 40 * time.Millisecond
-	// waitsInSearch is that number.
-	waitsInSearch = 6
-	// tighten is how much of the Target is taken away as the price nears maxPrice. A brief wait is
-	// harmless, but where most nodes stand at the Target, those that every search needs stand far above it.
-	tighten = 0.7
-	// interval is how often the price is set. It is short beside a deadline, and holds many waits at a busy node.
-	interval = 100 * time.Millisecond
-	// rise and fall are how fast the lasting part of a price can move, in a second. A faster
-	// rise refuses work in bursts that would have passed, and a slower one lets replies be late.
-	rise, fall = 6, 3
-	// maxPrice leaves a thousand members a budget of well under one request, and is gone after 4 s.
-	maxPrice Price = 12
-	// headroom is how many times the dearest work a budget starts at, so that a brief wait of twice the Target refuses nothing.
-	headroom = 3
-	// lucky is the share of searches that run at any price, so that no kind starves. A refusal costs
-	// more than this share of a search, so refusals fill a node before the lucky searches do.
+	// smallAlliance is the most members for which the median lag may reach the Target. Among more, the slowest that a
+	// search waits for is further above the median, so the target falls with the root of their number: 4 ms at a thousand.
+	smallAlliance = 10
+	// proportional is what the alliance's price rises by at once for a lag of e times its target, and integral is
+	// what it gains on top in each second. The lag shows a change of price late, so higher gains make it swing.
+	proportional, integral = 3.0, 1.2
+	// ownTarget is the wait from which a node has a price of its own, and ownGain is that price at e times the wait.
+	// Its queue shows a change at once, so this price can be steep, and needs no integral.
+	ownTarget, ownGain = 2 * Target, 5
+	// lucky is the share of work that runs at any price, so that no kind starves.
 	lucky = 1.0 / 50
 	// Overdraft is how many times its budget a search may go on to spend. Its cost is only
 	// estimated at its start, and stopping it later wastes what it has spent.
 	Overdraft = 4
 )
 
-// Price says how scarce a node's time is. It is zero below capacity, and each unit divides budgets by e.
+// Price says how scarce time is.
 type Price float64
 
-// share returns the part of the dearest work that fits the budget, for a draw in [0, 1).
-// Work that costs n times a sure budget fits with a chance of one in n.
-func (p Price) share(draw float64) float64 { return headroom * math.Exp(-float64(p)) / (1 - draw) }
+// maxPrice leaves the cheapest search of a thousand members a chance of one in ten.
+const maxPrice Price = 7
 
-// Budget returns how many of an alliance's members a search may set out to ask. Draw is uniform in [0, 1), and drawn once for each search.
-func (p Price) Budget(members int, draw float64) int {
-	if p <= 0 || draw >= 1-lucky {
-		return math.MaxInt32 / Overdraft
-	}
-	return int(min(p.share(draw), headroom) * float64(members))
+// stepsInUnit is how finely prices and bids are told to other members, in one byte.
+const stepsInUnit = 24
+
+func clamp(p Price) Price { return min(max(p, 0), maxPrice) }
+
+// excess is the logarithm of a delay over its target. That is near to linear in the load, whereas the delay leaps at the capacity.
+func excess(delay, target time.Duration) Price {
+	return Price(math.Log(float64(delay) / float64(target)))
 }
 
-// stepsInUnit is how finely a price is told to other members.
-const stepsInUnit = 16
+func ownPrice(wait time.Duration) Price {
+	if wait <= ownTarget {
+		return 0
+	}
+	return clamp(ownGain * excess(wait, ownTarget))
+}
 
-// Steps returns a price as it travels.
-func (p Price) Steps() uint8 { return uint8(math.Ceil(float64(p) * stepsInUnit)) }
+// Ticket is the chance of one search or write. Work that costs n times a sure budget fits with a chance of one in n.
+type Ticket struct {
+	// funds is the budget at a price of ln 2, or infinite for lucky work.
+	funds float64
+}
 
-// FromSteps is the inverse of Steps.
-func FromSteps(steps uint8) Price { return min(Price(steps)/stepsInUnit, maxPrice) }
+// NewTicket returns the ticket of a search among some members. Draw is uniform in [0, 1).
+//
+// The sure funds are about the cost of the searches that take most of the time, which grows as their first waves do.
+// So the first unit of price sheds as much as any other, and the price has no idle stretch to cross in a surge.
+// A small alliance gets more, since one burst of a few searches can raise its lag.
+func NewTicket(members int, draw float64) Ticket {
+	return ticketOf(3*math.Sqrt(float64(members+64)), draw)
+}
+
+func ticketOf(sure, draw float64) Ticket {
+	if draw >= 1-lucky {
+		return Ticket{math.Inf(1)}
+	}
+	return Ticket{sure / (1 - draw)}
+}
+
+// Budget returns how many requests a search may set out to make at a price.
+func (t Ticket) Budget(p Price) int {
+	return int(min(t.funds/math.Expm1(float64(p)), math.MaxInt32/Overdraft))
+}
+
+// Bid returns the bid of work of some cost.
+func (t Ticket) Bid(cost float64) Bid {
+	if steps := math.Ceil(math.Log1p(t.funds/cost) * stepsInUnit); steps <= math.MaxUint8 {
+		return Bid(steps)
+	}
+	return 0
+}
+
+// Bid is the highest price at which some work fits its budget, in steps. Zero fits any price.
+type Bid uint8
+
+// Meets reports whether work with this bid may run at a price.
+func (b Bid) Meets(p Price) bool { return b == 0 || Price(b)/stepsInUnit >= p }

@@ -111,13 +111,13 @@ func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
 }
 
 func BenchmarkAnAskThatMeetsNoOther(b *testing.B) {
-	var c Controller
+	c := New(func() int { return 1000 })
 	q := NewQueue[struct{}](1)
 	for now := time.Hour; b.Loop(); now += 100 * time.Microsecond {
-		c.AskWaited(now, 0, q.Delay(now))
+		c.AdmitAsk(now, 0, q.Delay(now), 0)
 		q.Push(&job{From: wire.NodeID(now>>10) % 1000, Arrived: now, Deadline: now + time.Second})
 		j := q.Pop(now)
-		c.Heard(now, 1, c.Price(now))
+		c.Heard(now, j.From, c.Report(now))
 		q.Stops(now, j)
 		q.Done(now, j, false)
 	}

@@ -1,36 +1,35 @@
 package admission
 
-import (
-	"time"
-
-	"tidewater/internal/transport/wire"
-)
+import "time"
 
 const (
-	// RetryAfter is how often a write that does not fit its budget tries again, for up to holdTime.
-	// So a burst of load delays writes, and only a lasting overload refuses them.
+	// RetryAfter is how often a write whose bid is below the price tries again, for up to holdTime.
+	// So a burst of load delays writes. One that is below the lasting part of the price is refused at once.
 	RetryAfter, holdTime = 250 * time.Millisecond, 2 * time.Second
 	// maxHeld is how many writes may be held at once. Each takes one of its client's connections.
 	maxHeld = 128
 	// A write of over loadBytes is part of a load, whose client waits for it before sending
 	// more. Holding it is enough to slow that client, so it is never refused.
 	loadBytes = 32 << 10
-	// contended is a usual wait that a node with a core to itself seldom has.
-	contended = Target / 4
-	// writeDelay is the backlog from which writes wait. It is below behind, since holding a write loses nothing.
-	writeDelay = behind / 2
-	// requestBytes is how many bytes of records cost as much as the rest of a write.
-	requestBytes = 1 << 10
+	// A write costs as much as a dear search, with its witnesses' syncs and the gossip that follows, and as much again for each requestBytes.
+	requestBytes = 8 << 10
 )
 
 // Write is one write request on its way through admission.
 type Write struct {
-	// Bytes is the size of its body, or negative if that is not known.
-	Bytes int64
-	// Due is when it arrived. Try moves it to the time of the next try.
-	Due time.Duration
-
+	bid    Bid
+	load   bool
 	waited time.Duration
+	due    time.Duration // when it arrived, or should be tried again
+}
+
+// NewWrite takes when a write arrived, and the size of its body, or a negative number if that is not known. Draw is uniform in [0, 1).
+func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
+	load := bytes < 0 || bytes > loadBytes
+	if load {
+		bytes = loadBytes
+	}
+	return &Write{bid: ticketOf(1, draw).Bid(1 + float64(bytes)/requestBytes), load: load, due: arrived}
 }
 
 // Verdict is the outcome of a try.
@@ -43,40 +42,25 @@ const (
 	Refused
 )
 
-// Try decides what becomes of a write. Draw is uniform in [0, 1).
-//
-// A write must fit its budget, and must not lengthen a long queue in which searches or asks wait.
+// Try decides what becomes of a write. Its bid must meet the price, and it must not lengthen a long queue in which
+// searches or asks wait. Its own wait shows that queue, since a node may get many more writes than asks.
 // Writes never raise a price, so they give way to searches, but a node that only takes writes refuses none.
-func (c *Controller) Try(now time.Duration, w *Write, draw float64) Verdict {
-	load := w.Bytes < 0 || w.Bytes > loadBytes
-	share := 1.0
-	if !load {
-		share = float64(w.Bytes+requestBytes) / (loadBytes + requestBytes)
-	}
+func (c *Controller) Try(now time.Duration, w *Write) Verdict {
+	own := c.OwnPrice(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.own.advance(now); w.waited > 0 {
+	if w.waited > 0 {
 		c.held--
 	}
-	c.backlog.add(now, now-w.Due)
-	inTheWay := c.backlog.delay(now) > writeDelay && now-c.own.last <= stillness
-	switch {
-	case !inTheWay && share <= c.writePriceLocked(now).share(draw):
+	inTheWay := now-w.due > Target && now-c.noted <= stillness
+	switch c.stepLocked(now); {
+	case !inTheWay && w.bid.Meets(max(c.price, own)):
 		return Admitted
-	case w.waited < holdTime && (load || c.held < maxHeld):
-		c.held, w.waited, w.Due = c.held+1, w.waited+RetryAfter, now+RetryAfter
+	case w.waited < holdTime && (w.load || c.held < maxHeld && w.bid.Meets(c.lasting)):
+		c.held, w.waited, w.due = c.held+1, w.waited+RetryAfter, now+RetryAfter
 		return Held
-	case load:
+	case w.load:
 		return Admitted
 	}
 	return Refused
-}
-
-// writePriceLocked is the node's own price. If its waits show that its cores are contended, the
-// alliance's price counts too: its writes may then be taking those cores from the members that set it.
-func (c *Controller) writePriceLocked(now time.Duration) Price {
-	if c.own.usual < contended {
-		return c.own.price
-	}
-	return max(c.own.price, c.secondHighestLocked(now, func(wire.NodeID) bool { return true }))
 }

@@ -28,7 +28,7 @@ type Config struct {
 	Clock  clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
-	// Admission is told how long asks wait, and gives the price that replies name.
+	// Admission is told how long asks wait and what they report, and says which to turn away.
 	Admission *admission.Controller
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and those that a request names in particular.
@@ -107,8 +107,9 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 	}
 	req.Payload = bytes.Clone(req.Payload)
 	a.rate.add(now.Mono)
-	a.cfg.Admission.AskWaited(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono))
-	if a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
+	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
+	if a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono), req.Bid) &&
+		a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil
 	}
@@ -118,7 +119,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 }
 
 func (a *Answerer) turnAway(now time.Duration, from wire.NodeID, reply ask.Reply) {
-	reply.Price, reply.Roster = a.cfg.Admission.Price(now).Steps(), a.cfg.Roster()
+	reply.Report, reply.Roster = a.cfg.Admission.Report(now), a.cfg.Roster()
 	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 }
 
@@ -130,7 +131,7 @@ func (a *Answerer) Serve() (more bool) {
 		return a.lendAHand()
 	}
 	s := a.scratch.Get().(*scratch)
-	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Price: a.cfg.Admission.Price(start).Steps()}
+	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start)}
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again := reply.Status == ask.Busy && j.Yields()
 	if !again {

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/search/admission"
 	"tidewater/internal/transport/wire"
 )
 
@@ -47,7 +48,10 @@ type Request struct {
 	After []Write
 	// Mirror and Pledge are set if the archive's mirror may answer: they are its name, and the number of the pledge that gives it.
 	Mirror, Pledge uint64
-	Payload        []byte
+	// Bid is the search's. An owner whose price is higher replies Busy.
+	Bid     admission.Bid
+	Report  admission.Report
+	Payload []byte
 }
 
 // Write names one acknowledged write of an archive.
@@ -62,13 +66,17 @@ const (
 	tagBudget = 5*wire.Field | wire.Number | wire.Required // in microseconds
 	tagAfter  = 6*wire.Field | wire.Blob | wire.Required   // one for each: incarnation:uvarint | seq:uvarint
 
+	// Field 9 was a price, and is not to be used again.
+	tagLag     = 11*wire.Field | wire.Number // in microseconds
+	tagLasting = 12*wire.Field | wire.Number
+	tagBid     = 13*wire.Field | wire.Number
+
 	tagMirror = 20*wire.Field | wire.Number
 	tagPledge = 21*wire.Field | wire.Number
 
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
 	tagRate   = 30*wire.Field | wire.Number
-	tagPrice  = 9*wire.Field | wire.Number
 	tagRoster = 10*wire.Field | wire.Number | wire.Required
 )
 
@@ -77,12 +85,29 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
+	dst = appendReport(wire.AppendUint(dst, tagBid, r.Bid), r.Report)
 	for _, w := range r.After {
 		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
 			return binary.AppendUvarint(binary.AppendUvarint(b, w.Incarnation), w.Seq)
 		})
 	}
 	return appendPayload(dst, r.Payload)
+}
+
+func appendReport(dst []byte, r admission.Report) []byte {
+	return wire.AppendUint(wire.AppendUint(dst, tagLag, r.Lag.Microseconds()), tagLasting, r.Lasting)
+}
+
+// readReport reads a field of a report into r, and takes any other as unknown.
+func readReport(f *wire.Fields, r *admission.Report) {
+	switch f.Tag {
+	case tagLag:
+		r.Lag = time.Duration(min(f.Uint(), math.MaxUint32)) * time.Microsecond
+	case tagLasting:
+		r.Lasting = uint8(min(f.Uint(), math.MaxUint8))
+	default:
+		f.Unknown()
+	}
 }
 
 func appendPayload(dst, payload []byte) []byte {
@@ -105,6 +130,8 @@ func ParseRequest(body []byte) (r Request, err error) {
 			}
 		case tagBudget:
 			r.Budget = time.Duration(f.Bounded(int(MaxDeadline.Microseconds()))) * time.Microsecond
+		case tagBid:
+			r.Bid = admission.Bid(min(f.Uint(), math.MaxUint8))
 		case tagMirror:
 			r.Mirror = f.Uint()
 		case tagPledge:
@@ -118,7 +145,7 @@ func ParseRequest(body []byte) (r Request, err error) {
 		case tagPayload:
 			r.Payload = payloadOf(&f)
 		default:
-			f.Unknown()
+			readReport(&f, &r.Report)
 		}
 	}
 	return r, f.Err()
@@ -149,9 +176,8 @@ type Reply struct {
 	ID     uint64
 	Status Status
 	// Load is the wait in the node's queue in milliseconds, up to 255.
-	Load uint8
-	// Price is the node's admission.Price, in steps.
-	Price uint8
+	Load   uint8
+	Report admission.Report
 	// Rate is the asks a second that the machine has lately received.
 	Rate uint64
 	// Roster is the version of the node's roster.
@@ -165,7 +191,7 @@ func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 
 // Append encodes r.
 func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
-	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagLoad, r.Load), tagPrice, r.Price), tagRoster, r.Roster)
+	dst = wire.AppendUint(appendReport(wire.AppendUint(dst, tagLoad, r.Load), r.Report), tagRoster, r.Roster)
 	return appendPayload(wire.AppendUint(dst, tagRate, r.Rate), r.Payload)
 }
 
@@ -183,14 +209,12 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.Rate = f.Uint()
 		case tagLoad:
 			r.Load = small
-		case tagPrice:
-			r.Price = small
 		case tagRoster:
 			r.Roster = f.Uint()
 		case tagPayload:
 			r.Payload = payloadOf(&f)
 		default:
-			f.Unknown()
+			readReport(&f, &r.Report)
 		}
 	}
 	return r, f.Err()

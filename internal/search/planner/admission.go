@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater/internal/search/admission"
-	"tidewater/internal/transport/wire"
 )
 
 // judgedFreely is how many manifests a search may open before admission is consulted. So few cost less to open than a
@@ -16,31 +15,41 @@ const judgedFreely = 128
 // all is refused at its start, and not after it has used the members' time.
 type ticket struct {
 	control *admission.Controller
-	draw    float64 // uniform in [0, 1); with the price, it decides the budget
-	// budget is how many asks the search may set out to make.
-	budget int
+	chance  admission.Ticket
+	// cost is how many asks the search is reckoned to need, and budget is how many it may set out to make.
+	cost, budget int
+	bid          admission.Bid // goes with each ask
 }
 
-// admit sets the budget of a search that may need n members, from those members' prices, and reports whether the search
-// may go on. It may be called again once fewer are left.
-func (j *job) admit(n int, needs func(wire.NodeID) bool) bool {
-	if j.ticket.control.TooLate(j.start.Mono, j.Waited, j.lag, j.Deadline) {
+// quote sets the budget from the price.
+func (t *ticket) quote(now time.Duration) { t.budget = t.chance.Budget(t.control.Quote(now)) }
+
+// admit sets the budget and the bid of a search that may need n members, and reports whether the search may go on. It
+// may be called again once fewer are left.
+func (j *job) admit(n int) bool {
+	if j.ticket.control.TooLate(j.start.Mono, j.Waited, j.Deadline) {
 		return false
 	}
-	price := j.ticket.control.Quote(j.start.Mono, needs)
-	if price > 0 {
-		j.lag = max(j.lag, admission.Target) // a member with a price keeps asks waiting about this long
-	}
-	j.ticket.budget = price.Budget(len(j.roster.Members), j.ticket.draw)
 	// The budget must cover the first wave, or the members that MinCoverage requires if those are fewer.
-	return j.ticket.budget >= min(firstWave(j, n), max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
+	t := &j.ticket
+	t.cost = min(firstWave(j, n), max(int(math.Ceil(float64(n)*j.MinCoverage)), 1))
+	t.bid = t.chance.Bid(float64(t.cost))
+	t.quote(j.start.Mono)
+	return t.budget >= t.cost
+}
+
+// outbid sets the budget anew, and reports whether the price has risen so far that the search must end. What was
+// let in before a surge showed would otherwise keep the members busy, and make replies late.
+func (j *job) outbid(now time.Duration) bool {
+	j.ticket.quote(now)
+	return (j.ticket.budget+1)*admission.Overdraft <= j.ticket.cost
 }
 
 // affords returns how many members the search may ask in all.
 func (j *job) affords() int { return j.ticket.budget * admission.Overdraft }
 
 // margin returns how long this process may have to wait for a CPU before it can write a reply.
-func (j *job) margin() time.Duration { return 3 * max(j.lag, j.ownLag()) }
+func (j *job) margin() time.Duration { return j.ticket.control.Margin(max(j.lag, j.ownLag())) }
 
 // mostMargin is how much of the deadline the margin may take.
 func (j *job) mostMargin() time.Duration { return j.Deadline * 2 / 3 }

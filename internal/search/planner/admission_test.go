@@ -1,7 +1,9 @@
 package planner
 
 import (
+	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,21 +13,33 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// priced makes some members name a price with every reply.
-func (w *world) priced(price admission.Price, members ...int) {
+// reporting makes some members send a report with every reply.
+func (w *world) reporting(report admission.Report, members ...int) {
 	for _, m := range members {
-		w.owners[m].alter = func(_ ask.Op, reply *ask.Reply) { reply.Price = price.Steps() }
+		w.owners[m].alter = func(_ ask.Op, reply *ask.Reply) { reply.Report = report }
 	}
 }
 
-// completes returns how many of 200 searches of some members are complete. It fails if one is refused after it has asked.
-func (w *world) completes(from, to int) (n int) {
+// priced makes the planner hold a price, until the clock moves.
+func (w *world) priced(price admission.Price) {
+	control := w.planner.cfg.Admission
+	for control.Quote(w.now.Mono) < price {
+		w.now = w.now.Add(time.Millisecond)
+		control.SearchWaited(w.now.Mono, 0, time.Duration(82*math.Exp(float64(price)/5))*time.Millisecond)
+	}
+}
+
+func (w *world) completes(from, to int) int { return w.completesAt(0, from, to) }
+
+// completesAt returns how many of 200 searches of some members are complete at a price. It fails if one is refused after it has asked.
+func (w *world) completesAt(price admission.Price, from, to int) (n int) {
 	req := w.request("dune", 20)
 	req.MinCoverage = 1
 	for _, o := range w.owners[from:to] {
 		req.Archives.Only = append(req.Archives.Only, o.archive)
 	}
 	for range 200 {
+		w.priced(price)
 		if r, _ := w.search(req); r.Coverage.Status == coverage.Complete {
 			n++
 		} else if c := r.Coverage; c.Asked > 0 || c.Missing[0].Reason != coverage.OverBudget {
@@ -35,21 +49,59 @@ func (w *world) completes(from, to int) (n int) {
 	return n
 }
 
-func TestAPriceRefusesDearSearchesFirstAndOnlyThoseThatNeedItsMembers(t *testing.T) {
+func TestAPriceRefusesDearSearchesFirst(t *testing.T) {
 	w := crowd(t)
-	w.priced(5, 1, 2)
-	if dear, cheap, elsewhere := w.completes(1, 80), w.completes(1, 3), w.completes(3, 80); dear < 5 || dear > 50 || cheap < 140 || elsewhere != 200 {
-		t.Errorf("of 200 searches, %d of 79 members completed, %d of two, and %d of the others", dear, cheap, elsewhere)
+	if dear, cheap := w.completesAt(3, 1, 80), w.completesAt(3, 1, 2); dear < 1 || dear > 50 || cheap < 140 {
+		t.Errorf("of 200 searches, %d of 79 members completed, and %d of one", dear, cheap)
 	}
-	w.priced(0, 1, 2)
 	if w.now = w.now.Add(2 * time.Second); w.completes(1, 80) != 200 {
 		t.Error("searches are still refused after the price has had time to fall")
 	}
 }
 
+func TestTheLagThatMostMembersReportSetsAPrice(t *testing.T) {
+	w := crowd(t)
+	for m := range w.owners {
+		w.reporting(admission.Report{Lag: time.Second}, m)
+	}
+	w.search(w.request("dune", 20))
+	if w.now = w.now.Add(100 * time.Millisecond); w.completes(1, 80) > 50 {
+		t.Error("searches are not refused")
+	}
+}
+
+func TestASearchEndsWhenThePriceLeapsAndItsAsksCarryItsBid(t *testing.T) {
+	w, ended := crowd(t), 0
+	for range 20 {
+		w.now, w.mail = w.now.Add(2*time.Second), nil
+		req := w.request("dune", 20)
+		req.MinCoverage, req.Deadline = 1, ask.MaxDeadline
+		s := w.planner.Start(w.now, req, func() {})
+		s.Step(w.now)
+		for _, sent := range w.mail {
+			if r, _ := ask.ParseRequest(sent.body); r.Op == ask.OpSearch && r.Bid != s.job.ticket.bid || r.Op == ask.OpProve && r.Bid != 0 {
+				t.Fatalf("a request of kind %d bids %d", r.Op, r.Bid)
+			}
+		}
+		w.priced(6)
+		s.Step(w.now)
+		ended += one(strings.Contains(s.Finish(w.now).Refusal, "overloaded"))
+	}
+	if ended < 15 {
+		t.Errorf("%d of 20 searches ended", ended)
+	}
+}
+
+var alarming = admission.Report{Lag: time.Hour, Lasting: 255}
+
 func TestNoOneMembersPriceRefusesASearch(t *testing.T) {
 	w := crowd(t)
-	w.owners[1].alter = func(_ ask.Op, reply *ask.Reply) { reply.Load, reply.Price = 255, 255 }
+	w.owners[1].alter = func(_ ask.Op, reply *ask.Reply) { reply.Load, reply.Report = 255, alarming }
+	for range 50 {
+		w.now = w.now.Add(20 * time.Millisecond)
+		w.planner.cfg.Admission.Heard(w.now.Mono, 1, alarming)
+		w.planner.cfg.Admission.Quote(w.now.Mono)
+	}
 	if all, alone := w.completes(0, 80), w.completes(1, 2); all != 200 || alone != 200 {
 		t.Errorf("of 200 searches, %d of everybody completed and %d of that member", all, alone)
 	}
@@ -62,22 +114,15 @@ func TestRepliesThatAreLateOrWereNeverAskedForNameNoPrice(t *testing.T) {
 	s := w.planner.Start(w.now, req, func() {})
 	s.Step(w.now)
 	for i := range uint64(3000) {
-		reply := ask.Reply{ID: s.calls.serial<<callBits - 1000 + i, Status: ask.Busy, Load: 255, Price: 255}
+		reply := ask.Reply{ID: s.calls.serial<<callBits - 1000 + i, Status: ask.Busy, Load: 255, Report: alarming}
 		must(t, w.planner.Receive(w.now, wire.NodeID(1+i%2), reply.Append(nil)))
 	}
 	if len(s.calls.inbox.events) > 1 {
 		t.Errorf("the search holds %d replies", len(s.calls.inbox.events))
 	}
-	if s.Finish(w.now); w.completes(0, 80) != 200 {
+	s.Finish(w.now)
+	if w.now = w.now.Add(100 * time.Millisecond); w.completes(0, 80) != 200 {
 		t.Error("searches are refused")
-	}
-}
-
-// press gives the planner the highest price of its own.
-func (w *world) press() {
-	for range 3000 {
-		w.now = w.now.Add(time.Millisecond)
-		w.planner.cfg.Admission.SearchWaited(w.now.Mono, time.Second)
 	}
 }
 
@@ -87,7 +132,7 @@ func TestASearchThatWillBeRefusedOpensNoManifests(t *testing.T) {
 		w.add(m, "r", m, "dune")
 	}
 	w.publish()
-	w.press()
+	w.priced(7)
 	req := w.request("petrel", 5)
 	explained, _ := w.search(req)
 	req.Explain = false
@@ -103,11 +148,9 @@ func TestASearchThatWillBeRefusedOpensNoManifests(t *testing.T) {
 
 func TestASearchThatTakesAPartialAnswerAsksFewerUnderAPrice(t *testing.T) {
 	w := crowd(t)
-	w.priced(4, 1, 2)
 	partial := 0
 	for range 50 {
-		w.planner.cfg.Admission.Heard(w.now.Mono, 1, 4)
-		w.planner.cfg.Admission.Heard(w.now.Mono, 2, 4)
+		w.priced(2)
 		switch r, _ := w.search(w.request("dune", 20)); {
 		case r.Coverage.Status == coverage.Refused || r.Coverage.Asked < 16:
 			t.Fatalf("%s after asking %d", r.Coverage.Status, r.Coverage.Asked)

@@ -96,7 +96,10 @@ func (cs *calls) call(now time.Duration, to wire.NodeID, subject int, silent boo
 }
 
 func (cs *calls) transmit(now time.Duration, c *call) bool {
-	c.request.Budget = cs.job.deadline - now
+	c.request.Budget, c.request.Report = cs.job.deadline-now, cs.cfg.Admission.Report(now)
+	if c.request.Op == ask.OpSearch { // a probe that is turned away would only cause more asks
+		c.request.Bid = cs.job.ticket.bid
+	}
 	cs.frame = c.request.Append(cs.frame[:0])
 	return cs.cfg.Net.Send(c.to, wire.Ask, cs.frame)
 }

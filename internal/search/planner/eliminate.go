@@ -107,10 +107,7 @@ func (el *eliminator) mayJudge(manifests int) bool {
 	if manifests <= judgedFreely || el.Explain || len(el.Why) > 0 || el.MaxFanout == 0 {
 		return true
 	}
-	return el.admit(manifests, func(id wire.NodeID) bool {
-		_, found := slices.BinarySearch(el.sieve.rest, id)
-		return found && (el.searched == nil || el.searched[id])
-	})
+	return el.admit(manifests)
 }
 
 // confirm adds a member to plan.confirmed, and reports true, if its live beat shows that it has stored no newer roster,

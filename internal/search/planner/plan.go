@@ -28,17 +28,11 @@ type plan struct {
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
 	oldest   time.Duration
 	mirrored bool // some target has a mirror
-	// refused says that admission has turned the search away, perhaps before its manifests were opened.
+	// refused says that admission has turned the search away, perhaps before its manifests were opened, or has ended it.
 	refused bool
 }
 
 func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
-
-// has reports whether a member is a target.
-func (p *plan) has(id wire.NodeID) bool {
-	_, found := findTarget(p.targets, id)
-	return found
-}
 
 // dropRuledOut removes the targets that keepers' proofs have ruled out.
 func (p *plan) dropRuledOut() {

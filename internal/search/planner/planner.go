@@ -58,7 +58,7 @@ type Config struct {
 	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
-	// Admission is told how long searches wait and what prices members name.
+	// Admission is told how long searches wait and what members report, and gives the price.
 	Admission *admission.Controller
 	// BadReply is told of each reply that no sound member would have sent.
 	BadReply func(archive string, fault error)
@@ -117,7 +117,7 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
-		p.cfg.Admission.Heard(now.Mono, from.Member(), admission.FromSteps(reply.Price)) // a node and its mirror share one price
+		p.cfg.Admission.Heard(now.Mono, from.Member(), reply.Report) // a node and its mirror count as one
 	}
 	return nil
 }

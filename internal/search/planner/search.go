@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
@@ -54,20 +55,20 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
-	s.job.ticket = ticket{control: p.cfg.Admission, draw: s.job.rand.Float64()}
-	p.cfg.Admission.SearchWaited(now.Mono, max(s.job.lag, req.Waited))
+	p.cfg.Admission.SearchWaited(now.Mono, s.job.lag, req.Waited)
 	s.plan.targets = s.scratch.targets
 
 	var groups *groups
 	var own *manifest.Manifest
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
+		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
 		e := eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
 		s.prober = newProber(&s.job, s.pruner, groups, p.cfg.Layers)
 		e.judged = s.prober.learn
 		own = e.run(groups.ids)
 	})
-	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets), s.plan.has)
+	s.plan.refused = s.plan.refused || !s.job.admit(len(s.plan.targets))
 	s.prober.begin(&s.plan, own)
 	s.stage = s.prober
 	return s
@@ -77,6 +78,10 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 // if it is not woken, before the next step.
 func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
 	if s.overdue(now) || s.stage == nil {
+		return 0, true
+	}
+	if !s.plan.refused && s.job.outbid(now.Mono) {
+		s.plan.refused = true
 		return 0, true
 	}
 	for s.calls.deliver(now.Mono, s.stage); s.stage != nil; s.stage = s.nextStage(now.Mono) {
@@ -124,7 +129,7 @@ func (s *Search) Finish(now clock.Instant) Result {
 	s.planner.forget(s.calls.serial)
 	s.calls.cancel(now.Mono)
 	s.calls.inbox.close()
-	o := outcome{probes: s.prober.sent, overloaded: s.plan.refused}
+	o := outcome{probes: s.prober.sent}
 	if s.asker != nil {
 		s.asker.leaveLine(now.Mono)
 		s.asker.conclude(&o, s.overdue(now))
@@ -134,6 +139,7 @@ func (s *Search) Finish(now clock.Instant) Result {
 	} else if s.job.Aggregate {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
 	}
+	o.overloaded = o.overloaded || s.plan.refused
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
 
 	clear(s.plan.targets)

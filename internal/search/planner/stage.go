@@ -32,7 +32,7 @@ type job struct {
 	encoded  []byte // the query
 	start    clock.Instant
 	deadline time.Duration
-	lag      time.Duration // how long messages waited to be read at the start; admit may raise it
+	lag      time.Duration // how long messages waited to be read at the start
 	self     wire.NodeID
 	roster   *roster.Roster
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/node/core"
+	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/transport/wire"
 )
@@ -119,10 +120,10 @@ func (p *process) read(handle func()) {
 // The lag of messages is averaged and capped as a mesh does.
 const lagMemory, maxLag = 100 * time.Millisecond, 400 * time.Millisecond
 
-// threads is one, and two more while a real node would borrow them.
+// threads is one, and more while a real node would borrow them.
 func (p *process) threads() int {
 	if p.Member != nil && p.Admission.Starved(p.clock().Mono) {
-		return 3
+		return 1 + admission.Loan
 	}
 	return 1
 }

@@ -69,6 +69,7 @@ var plants = []plant{
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
 	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
+	{name: "crowd", members: 400, machine: shared(6), askCost: 1200 * time.Microsecond, from: 600},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
 	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
@@ -137,10 +138,10 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 	const recordBytes = 400
 	p := l.Nodes[w.Versions[0].Archive].process
 	tr.writes++
-	write := admission.Write{Bytes: int64(len(w.Versions)) * recordBytes, Due: p.clock().Mono}
+	write := admission.NewWrite(p.clock().Mono, int64(len(w.Versions))*recordBytes, l.rng.Float64())
 	var try func()
 	try = func() {
-		switch p.Admission.Try(p.clock().Mono, &write, l.rng.Float64()) {
+		switch p.Admission.Try(p.clock().Mono, write) {
 		case admission.Refused:
 			return
 		case admission.Held:
