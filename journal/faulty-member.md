@@ -69,3 +69,6 @@ The planner also waited half its deadline for a paused bystander's statistics. I
 Counting only awaited replies is not enough: in an alliance of three, one member that is asked gives a third of the readings. Capping each report at the highest
 that another member has lately made is not enough either, since two members that wake together confirm each other thousands of times. So we do both.
 The same test keeps a member from filling a search's inbox, which used to hold 65,536 replies from anyone and drop the rest.
+
+On 80 real nodes with 8 cores we paused one member for 4 s, and then three for 12 s, under 400 searches a second that needed them and 400 that did not. All 14,400 of the latter were complete,
+both before and after 1cdc779 changed admission. After the three woke, their p99 was 220 ms before that change and 14 ms with it.

@@ -126,3 +126,8 @@ The main test reopens a power-failed copy of the disk before every step of I/O, 
 process restarts, and compares it with a map. It passed at its first run, which proved little. So we removed nine safeguards, one
 at a time. The tests caught five, and four went unseen: each needs two faults in a row at
 one particular place. They are now scripted in `doubt_test.go`, and all nine are caught.
+
+## One word, 4.7 billion times
+
+To try the cap on a merge's bytes on a real node, we loaded 2,400 records of 1.96 million `a`s each, whose postings come to over 4 GiB. Merges stopped at segments of 1,805, 1,805, 954 and 642 MiB.
+Counts of the word and of two rare phrases were right, and again after a kill. A phrase that half the records hold, at their ends, was refused at its deadline of 10 s.

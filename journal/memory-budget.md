@@ -63,8 +63,39 @@ The first of those had 5 bad searches in 1,787, whose cause I did not find.
 - *Applying `fields` at the owner.* The planner checks each record against the search, and needs it whole.
 - *Pieces by index into a repeated list of keys.* One new record between two pieces shifts the list, so a busy archive's page would never end. A piece is instead the next page after the last record in hand.
 - *A lane of its own for large replies.* With 1 MiB pieces and turns, the link was no longer where cheap searches waited.
-- *Indexing a bulk in runs, and merging them.* It is the only cure for the factor of five, much of which is the inverter's 20 bytes a word. The pledge, the summary and the mirror all take a
-  write as one list of records, so it is a change to the whole write path. Until then a bulk of 256 MiB takes 1.3 GiB, and a node that knows it lacks that refuses it.
+- *Keeping a bulk's records in a mapped file.* That would bring the largest bulk under the target. But the pledge, the summary and the store all get pointers into them, and one kept past the request would crash the node.
+
+## The misses, a second time
+
+These runs are on 4 cores of a VM whose other 4 ran other cases, except the peaks of single bulks, which are from the busy machine.
+
+**A bulk is indexed in runs** (`store/runs.go`). We had taken that for a change to the whole write path, but the records can stay one list: only the inverter, at about 25 bytes a word, needs splitting.
+It also showed that five times a bulk's size was no bound.
+
+| peak, MiB | before | runs of 2 million words | 1 million, and no copy of the ops |
+| --- | --: | --: | --: |
+| 256 MiB of reports | 1,212 | 913 | 823 |
+| 64 MiB of one-letter words | 845 | | 376 |
+| 256 MiB of the smallest records | | | 1,258 |
+
+CPU for the first row was 19, 21 and 26 s, on a machine too busy to tell them apart. What is left is the parsed records, 2.1 times their JSON. That still passes the target.
+Beside it 0, 19 and 52 of about 1,600 cheap searches failed in three runs (p99 54, 144 and 643 ms), and 2 in one run of the earlier build. We suspect the collector, which then runs almost without pause,
+and did not confirm it. With the admission of 1cdc779 none failed in three runs, and the 2 of 1,523 that had failed beside ten `fields` clients were gone too.
+
+**Stalled search bodies** lay in buffers that doubled, up to 32 MiB. Kept in steps of 64 KiB, ten times the clients went from a p99 of 205 ms, 20 failures and 533 MiB to 11 to 15 ms, none and 246 MiB.
+
+**Searches of 1,000 words by relevance** were treated as a matter of admission, but none of seven was ever answered: each match looked at all 1,000 cursors, and finding the distinct words was quadratic (9% of the CPU).
+
+| seven that stay, on 2 million records | CPU, s | answered | cheap p99, ms |
+| --- | --: | --: | --: |
+| before | 39, cut off at the deadline | 0 | 81 |
+| a match is scored by its own words; distinct words by a map | 27 to 28 | 6 | 104 to 109 |
+| that, with one place for long asks in place of five (not kept: a busy single node needs its cores) | 21 | 5 | 17 |
+| that, with five places, and an OR's seek ends at its first word in the leaf | 18 | 7 | 29 |
+
+Beside 70, 19 to 27 of 550 cheap searches were still refused. In the two runs that we traced, all were at the greedy clients' planner in the first 1.2 s, while its price lingered. With 1cdc779 it was 0 and 4.
+
+**Records of 4 MiB, and ten exports by relevance,** met the target on the quieter machine with no change. The exports take 125 s, and two thirds or more of one export's CPU is in the command.
 
 ## The other three
 
