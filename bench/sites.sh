@@ -39,7 +39,7 @@ mirrors() {
 }
 
 load() {
-	"$bin/tidebench" load --dir "$dir" --host "$host" --records "$1" --seed "$2" --quiet
+	"$bin/tidebench" load --dir "$dir" --host "$host" --records "$1" --seed "$2" --at-once 32 --quiet
 	until [[ $(curl --silent "$(list '.nodes[0].url')/network" | jq '[.members[].records] | add') == "$1" ]]; do sleep 2; done
 	largest >"$dir/largest"
 }

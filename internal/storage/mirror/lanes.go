@@ -3,159 +3,239 @@ package mirror
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
-	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 )
 
 // One TCP connection carries at most its window in each round trip: 4 MiB on Linux, or 34 MB/s as measured at 80 ms.
-// So at its first long message a link gets lanes, which are further connections that the node dials. A long message
-// then leaves only its length on the link's first connection, with the bit inLanes set. Its bytes go in pieces to each
-// lane in turn. The reader takes them in the same order, so messages stay in order.
+// So once a link has carried fastBytes in a second it gets lanes, which are further connections that the node dials. A long
+// message then leaves only its length on the link's first connection, with the bit inLanes set. Its bytes go in numbered pieces,
+// each to whichever lane is free, and the reader puts them in order.
+//
+//	piece: | number u32 | length u32 | bytes |
 const (
 	laneCount = 16
+	// A slower link gains nothing by lanes, and would lose a piece in each whenever it broke.
+	fastBytes = 4 << 20
 	// longMessage is the least size that goes in lanes, and pieceSize the most of it that one takes at a time.
 	longMessage, pieceSize = 64 << 10, 512 << 10
 	inLanes                = 1 << 31
+	// unsentLimit is how much the kernel may queue for a lane beyond what is on its way. A slow lane thus holds few pieces back.
+	unsentLimit = 128 << 10
 )
 
-// label is what a dialler sends first on each connection: the link's name, and 0 or the number of a lane.
+// label is what a dialler sends first on each connection: the link's name, and whether this is a lane of it.
 type label struct {
-	link linkName
-	lane byte
+	Link [16]byte
+	Lane bool
 }
 
-type linkName [16]byte
-
-func newLinkName() (name linkName) {
-	_, _ = rand.Read(name[:]) // never fails
-	return name
-}
-
-func (l label) bytes() []byte { return append(l.link[:], l.lane) }
-
-func readLabel(conn io.Reader) (label, error) {
-	var b [len(linkName{}) + 1]byte
-	_, err := io.ReadFull(conn, b[:])
-	return label{linkName(b[:]), b[len(b)-1]}, err
+func newLabel() (l label) {
+	_, _ = rand.Read(l.Link[:]) // never fails
+	return l
 }
 
 // lanes is the further connections of one link.
 type lanes struct {
 	ctx    context.Context // ends with the link
 	hangUp func()
-	wanted chan struct{} // closed at the first long message
+	wanted chan struct{} // closed once the link has proved fast
 	want   func()
-	all    chan struct{} // closed once every lane is connected
+	open   atomic.Bool   // one is connected
+	reads  atomic.Uint64 // from their sockets
 
-	mu     sync.Mutex
-	conns  [laneCount]net.Conn
-	joined int
+	mu      sync.Mutex
+	since   time.Time // when counted was zero
+	counted int
+	unsent  [][]byte
+	taken   uint32            // the number of unsent[0]
+	arrived map[uint32][]byte // the cores' windows bound it
+	// due and got each wake one goroutine, after a change of unsent or of arrived.
+	due, got chan struct{}
 
-	out [laneCount]outbox
-	// The next lane to write to and to read from. Each belongs to one goroutine.
-	writing, reading int
+	next uint32 // the piece that receive needs
 }
 
 func newLanes(ctx context.Context, hangUp func()) *lanes {
-	ls := &lanes{ctx: ctx, hangUp: hangUp, wanted: make(chan struct{}), all: make(chan struct{})}
-	ls.want = sync.OnceFunc(func() { close(ls.wanted) })
-	for i := range ls.out {
-		ls.out[i].due = make(chan struct{}, 1)
+	ls := &lanes{
+		ctx: ctx, hangUp: hangUp, wanted: make(chan struct{}),
+		arrived: map[uint32][]byte{}, due: make(chan struct{}, 1), got: make(chan struct{}, 1),
 	}
+	ls.want = sync.OnceFunc(func() { close(ls.wanted) })
 	return ls
 }
 
-// dial connects the lanes once they are wanted, and returns when the link has ended. If one cannot be had, the link goes on without.
-func (ls *lanes) dial(connect func(lane byte) (net.Conn, error)) {
+// count notes a message that the first connection has carried. The lanes may be nil.
+func (ls *lanes) count(body []byte) {
+	if ls == nil || len(body) < longMessage {
+		return
+	}
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if time.Since(ls.since) > time.Second {
+		ls.since, ls.counted = time.Now(), 0
+	} else if ls.counted += len(body); ls.counted >= fastBytes {
+		ls.want()
+	}
+}
+
+// dial connects the lanes once they are wanted, and returns when the link has ended. It goes on without any that cannot be had.
+func (ls *lanes) dial(connect func() (*tls.Conn, error)) {
 	select {
 	case <-ls.ctx.Done():
 		return
 	case <-ls.wanted:
 	}
-	var group errgroup.Group
-	for lane := range byte(laneCount) {
-		group.Go(func() error {
-			conn, err := connect(lane + 1)
-			if err != nil {
-				return err
+	var carrying sync.WaitGroup
+	for range laneCount {
+		carrying.Go(func() {
+			if conn, err := connect(); err == nil {
+				ls.carry(conn)
 			}
-			return ls.carry(lane+1, conn)
 		})
 	}
-	_ = group.Wait()
+	carrying.Wait()
 }
 
-// carry makes conn a lane, and writes to it until the link ends. The caller closes it then.
-func (ls *lanes) carry(number byte, conn net.Conn) error {
-	lane := int(number) - 1
-	ls.mu.Lock()
-	free := lane < laneCount && ls.conns[lane] == nil
-	if free {
-		ls.conns[lane] = conn
-		if ls.joined++; ls.joined == laneCount {
-			close(ls.all)
+// carry makes conn a lane until the link ends, when the caller must close it. A lane that breaks ends the link.
+func (ls *lanes) carry(conn *tls.Conn) {
+	socket := conn.NetConn().(*watched)
+	socket.reads = &ls.reads
+	limitUnsent(socket)
+	ls.open.Store(true)
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		defer ls.hangUp()
+		ls.writeAll(conn)
+	})
+	if socket.SetReadDeadline(time.Time{}) == nil {
+		ls.readAll(conn)
+	}
+	ls.hangUp()
+	writing.Wait()
+}
+
+// limitUnsent only gains speed, so it may fail.
+func limitUnsent(socket *watched) {
+	if conn, ok := socket.Conn.(syscall.Conn); ok {
+		if raw, err := conn.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+			})
 		}
 	}
-	ls.mu.Unlock()
-	if !free {
-		return errOutOfTurn
-	}
-	for out := &ls.out[lane]; ; {
+}
+
+type pieceHeader struct{ Number, Length uint32 }
+
+func (ls *lanes) writeAll(conn io.Writer) {
+	for {
 		select {
 		case <-ls.ctx.Done():
-			return nil
-		case <-out.due:
+			return
+		case <-ls.due:
 		}
-		pieces, _ := out.take()
-		if _, err := (*net.Buffers)(&pieces).WriteTo(conn); err != nil {
-			ls.hangUp()
-			return nil //nolint:nilerr // the link reports its end
+		if number, piece := ls.take(); piece != nil {
+			if binary.Write(conn, binary.LittleEndian, pieceHeader{number, uint32(len(piece))}) != nil {
+				return
+			}
+			if _, err := conn.Write(piece); err != nil {
+				return
+			}
 		}
 	}
 }
 
-// send queues a message in the lanes, and reports false if it is short or they are not all connected. The lanes may be nil.
+// take returns the next piece to send, or nil, and wakes another lane for the rest.
+func (ls *lanes) take() (number uint32, piece []byte) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if len(ls.unsent) == 0 {
+		return 0, nil
+	}
+	number, piece, ls.unsent[0] = ls.taken, ls.unsent[0], nil
+	if ls.taken, ls.unsent = number+1, ls.unsent[1:]; len(ls.unsent) > 0 {
+		signal(ls.due)
+	}
+	return number, piece
+}
+
+func (ls *lanes) readAll(conn io.Reader) {
+	for h := (pieceHeader{}); binary.Read(conn, binary.LittleEndian, &h) == nil && h.Length <= pieceSize; {
+		piece := make([]byte, h.Length)
+		if _, err := io.ReadFull(conn, piece); err != nil {
+			return
+		}
+		ls.mu.Lock()
+		ls.arrived[h.Number] = piece
+		ls.mu.Unlock()
+		signal(ls.got)
+	}
+}
+
+// send queues a message in the lanes, and reports false if it is short or none is connected. The lanes may be nil.
 func (ls *lanes) send(body []byte) bool {
-	if ls == nil || len(body) < longMessage {
+	if ls == nil || len(body) < longMessage || !ls.open.Load() {
 		return false
 	}
-	select {
-	case <-ls.all:
-	default:
-		ls.want()
-		return false
-	}
-	for ; len(body) > 0; ls.writing = (ls.writing + 1) % laneCount {
-		n := min(len(body), pieceSize)
-		ls.out[ls.writing].Send(body[:n])
-		body = body[n:]
-	}
+	ls.mu.Lock()
+	ls.unsent = slices.AppendSeq(ls.unsent, slices.Chunk(body, pieceSize))
+	ls.mu.Unlock()
+	signal(ls.due)
 	return true
 }
 
-// receive fills body from the lanes.
-func (ls *lanes) receive(body []byte) error {
+// receive returns the next message from the lanes, which may be nil.
+func (ls *lanes) receive(size int) (body []byte, err error) {
 	if ls == nil {
-		return errOutOfTurn
+		return nil, errOutOfTurn
 	}
-	select {
-	case <-ls.all:
-	case <-ls.ctx.Done():
-		return ls.ctx.Err()
-	case <-time.After(silence):
-		return errors.New("a further connection of the link has not arrived")
-	}
-	for ; len(body) > 0; ls.reading = (ls.reading + 1) % laneCount {
-		n := min(len(body), pieceSize)
-		if _, err := io.ReadFull(ls.conns[ls.reading], body[:n]); err != nil {
-			return err
+	for len(body) < size {
+		piece, err := ls.await()
+		if err != nil || len(piece) == size {
+			return piece, err
 		}
-		body = body[n:]
+		body = append(slices.Grow(body, size-len(body)), piece...)
 	}
-	return nil
+	return body, nil
+}
+
+// await returns the next piece. It fails once no lane has been read for silence.
+func (ls *lanes) await() ([]byte, error) {
+	for {
+		reads := ls.reads.Load()
+		ls.mu.Lock()
+		piece, ok := ls.arrived[ls.next]
+		delete(ls.arrived, ls.next)
+		ls.mu.Unlock()
+		if ok {
+			ls.next++
+			return piece, nil
+		}
+		select {
+		case <-ls.got:
+		case <-ls.ctx.Done():
+			return nil, errors.New("a connection of the link has broken")
+		case <-time.After(silence):
+			if ls.reads.Load() == reads {
+				return nil, errors.New("a connection of the link has gone silent")
+			}
+		}
+	}
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
 }

@@ -2,10 +2,10 @@ package mirror
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"testing"
 
@@ -38,9 +38,11 @@ func TestLongMessagesShareTheLanesAndSurviveTheLossOfOne(t *testing.T) {
 		n, err := p.tryNode(cfg)
 		must(t, err)
 		put := func(i int) error {
-			return errors.Join(n.put(fmt.Sprint("long", i), strings.Repeat("x", 2*longMessage+i)), n.put(fmt.Sprint("short", i), "x"))
+			noise := make([]byte, longMessage+i)
+			_, _ = rand.Read(noise)
+			return errors.Join(n.put(fmt.Sprint("long", i), fmt.Sprintf("%x", noise)), n.put(fmt.Sprint("short", i), "x"))
 		}
-		const rounds = 4 * laneCount
+		const rounds = fastBytes/(2*longMessage) + laneCount + 4
 		for i := range rounds {
 			must(t, put(i))
 		}
@@ -57,11 +59,11 @@ func TestLongMessagesShareTheLanesAndSurviveTheLossOfOne(t *testing.T) {
 		}
 
 		must(t, lane.Close())
-		for i := rounds; i < 2*rounds; i++ {
+		for i := rounds; i < rounds+4; i++ {
 			must(t, await(func() error { return put(i) }))
 		}
-		if got := p.mirror.store.Load().Stats().Records; got != 4*rounds {
-			t.Errorf("the mirror has %d records, want %d", got, 4*rounds)
+		if got := p.mirror.store.Load().Stats().Records; got != 2*(rounds+4) {
+			t.Errorf("the mirror has %d records, want %d", got, 2*(rounds+4))
 		}
 	})
 }

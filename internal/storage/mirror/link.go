@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -45,7 +46,7 @@ func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls
 	if err != nil {
 		return nil, err
 	}
-	secure := side(watched{raw}, config)
+	secure := side(&watched{Conn: raw}, config)
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
 	if err := secure.HandshakeContext(ctx); err != nil {
@@ -57,10 +58,16 @@ func (k Keys) secure(ctx context.Context, raw net.Conn, side func(net.Conn, *tls
 func hasLanes(conn *tls.Conn) bool { return conn.ConnectionState().NegotiatedProtocol == protocol }
 
 // watched fails a read once nothing has come for silence. So no message needs a time limit, however large.
-type watched struct{ net.Conn }
+type watched struct {
+	net.Conn
+	// reads is set for a lane, which may be idle. It then only counts the reads.
+	reads *atomic.Uint64
+}
 
-func (w watched) Read(p []byte) (int, error) {
-	if err := w.SetReadDeadline(time.Now().Add(silence)); err != nil {
+func (w *watched) Read(p []byte) (int, error) {
+	if w.reads != nil {
+		defer w.reads.Add(1)
+	} else if err := w.SetReadDeadline(time.Now().Add(silence)); err != nil {
 		return 0, err
 	}
 	return w.Conn.Read(p)
@@ -88,8 +95,8 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 	defer dialing.Wait()
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
-	name := newLinkName()
-	connect := func(lane byte) (*tls.Conn, error) {
+	name := newLabel().Link
+	connect := func(lane bool) (*tls.Conn, error) {
 		patience, cancel := context.WithTimeout(ctx, silence)
 		defer cancel()
 		raw, err := dial(patience)
@@ -102,18 +109,18 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 		}
 		conn, err := keys.secure(ctx, raw, tls.Client)
 		if err == nil && hasLanes(conn) {
-			_, err = conn.Write(label{name, lane}.bytes())
+			err = binary.Write(conn, binary.LittleEndian, label{name, lane})
 		}
 		return conn, err
 	}
-	first, err := connect(0)
+	first, err := connect(false)
 	if err != nil {
 		return err
 	}
 	var ls *lanes
 	if hasLanes(first) {
 		ls = newLanes(ctx, hangUp)
-		dialing.Go(func() { ls.dial(func(lane byte) (net.Conn, error) { return connect(lane) }) })
+		dialing.Go(func() { ls.dial(func() (*tls.Conn, error) { return connect(true) }) })
 	}
 	carry(first, ls, port, func() {})
 	return nil
@@ -126,7 +133,7 @@ type Server struct {
 	// Alive is called about once a second while the node is connected.
 	Alive func()
 
-	links sync.Map // the *lanes of each link, by linkName
+	links sync.Map // the *lanes of each link, by its name
 }
 
 // Serve carries a connection that the node has dialled, until its link or ctx ends. The error says why the dialler was refused.
@@ -134,7 +141,7 @@ func (s *Server) Serve(ctx context.Context, raw net.Conn) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
-	if _, err := io.ReadFull(watched{raw}, make([]byte, 1)); err != nil {
+	if _, err := io.ReadFull(&watched{Conn: raw}, make([]byte, 1)); err != nil {
 		return err
 	}
 	conn, err := s.Keys.secure(ctx, raw, tls.Server)
@@ -145,19 +152,19 @@ func (s *Server) Serve(ctx context.Context, raw net.Conn) error {
 		carry(conn, nil, s.Port, s.Alive)
 		return nil
 	}
-	l, err := readLabel(conn)
-	if err != nil {
+	var l label
+	if err := binary.Read(conn, binary.LittleEndian, &l); err != nil {
 		return err
 	}
-	if l.lane == 0 {
+	if !l.Lane {
 		ls := newLanes(ctx, hangUp)
-		s.links.Store(l.link, ls)
-		defer s.links.Delete(l.link)
+		s.links.Store(l.Link, ls)
+		defer s.links.Delete(l.Link)
 		carry(conn, ls, s.Port, s.Alive)
-	} else if found, ok := s.links.Load(l.link); ok {
+	} else if found, ok := s.links.Load(l.Link); ok {
 		ls := found.(*lanes)
 		defer context.AfterFunc(ls.ctx, hangUp)()
-		return ls.carry(l.lane, conn)
+		ls.carry(conn)
 	}
 	return nil
 }
@@ -179,10 +186,7 @@ func (o *outbox) change(do func()) {
 	if !o.closing {
 		do()
 	}
-	select {
-	case o.due <- struct{}{}:
-	default:
-	}
+	signal(o.due)
 }
 
 func (o *outbox) take() (queue [][]byte, closing bool) {
@@ -223,14 +227,13 @@ func readAll(conn io.Reader, ls *lanes, take func([]byte)) (err error) {
 			return err
 		}
 		size := binary.LittleEndian.Uint32(header)
-		body := make([]byte, size&^inLanes)
-		if ls != nil && len(body) >= longMessage {
-			ls.want()
-		}
+		var body []byte
 		if size&inLanes != 0 {
-			err = ls.receive(body)
+			body, err = ls.receive(int(size &^ inLanes))
 		} else {
+			body = make([]byte, size)
 			_, err = io.ReadFull(conn, body)
+			ls.count(body)
 		}
 		if err != nil {
 			return err
@@ -258,6 +261,7 @@ func writeAll(conn io.Writer, ls *lanes, from *outbox) {
 			// Flush returns the first error.
 			_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), size))
 			_, _ = out.Write(body)
+			ls.count(body)
 		}
 		if out.Flush() != nil {
 			return
