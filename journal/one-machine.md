@@ -61,6 +61,7 @@ Each row compares the halves of one running alliance, on a machine with other wo
 | **Huge pages for the last of the code**, and for the first 4 MB of the heap | 200 | 3% less, with the halves both ways round | Yes |
 | **A beat no longer reads its manifest** to learn whether it is an addendum | 1,000 | By the profile, an eighth less when idle and 1% under load | Yes |
 | **16 MiB of room** for a heap that is at its target | 1,000 | See below | Yes |
+| **A keeper holds the digests of small layers' pages**, and no longer hashes three siblings for each proof | 1,000 | Proving took a third less, which is 2% of all CPU, and collecting 0.5% more. The halves differed by only 0.4% | Yes |
 | Prefetching a frame's origins and manifests, and more room for parts that grow (`experiments/prefetch/gossip.patch`, on 1a33730) | 1,000 | Within 2% either way. The misses moved into the prefetches | No |
 | Pinning each node to one core, or to four | 1,000 | 3% more, and 1% less | No |
 | Making the heap's pages huge again every few seconds | 200; 1,000 | 1.4% and 2% less, for up to 20 MiB a node | No |

@@ -109,8 +109,12 @@ func (l *Layer) proof(k summary.Key) []byte { return l.AppendProof(nil, PageOf(k
 
 func TestProofsForEveryShapeOfTree(t *testing.T) {
 	absent := keysOf("y", summary.Term, 100)
+	sizes := []int{maxLeaves, maxLeaves + 1}
 	for pages := 1; pages <= 70; pages++ {
-		keys := keysOf("x", summary.Term, pages*pages/3)
+		sizes = append(sizes, pages)
+	}
+	for _, pages := range sizes {
+		keys := keysOf("x", summary.Term, pages*min(pages, 70)/3)
 		l := build(t, keys, pages)
 		for _, k := range slices.Concat(absent, keys) {
 			if want, _ := l.find(k); proves(l.ref, l.proof(k), k) != want {

@@ -57,7 +57,7 @@ func PageOf(k summary.Key, pages uint32) int {
 //
 //	where each page ends (u32 each) | pages (page.go) | digests of level 2 (16 bytes each) | of level 3 | ... | root
 //
-// Level 1, the digests of single pages, is cheaper to recompute than to store.
+// Level 1, the digests of single pages, is cheaper to recompute than to send.
 // The root is the checksum, and the manifest that names it gives the format.
 //
 // A layer's file can rot or be cut short long after it was opened. So Open leaves checksums on the heap,
@@ -66,6 +66,7 @@ type Layer struct {
 	ref                 Ref
 	data                []byte // may fault, and be unmapped once the Layer is garbage: use it under read
 	pageSums, blockSums []uint32
+	leaves              []byte // level 1, or nil; see maxLeaves
 	damaged             atomic.Bool
 }
 

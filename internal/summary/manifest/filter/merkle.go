@@ -12,6 +12,9 @@ const (
 	// arity is the children of a tree node. Four halve the hashes that a binary
 	// tree's proof takes to check, for half as many bytes again.
 	arity = 4
+	// maxLeaves is the most pages of a layer whose digests are kept on the heap. Otherwise a proof reads and
+	// hashes three more pages. Most proofs are from such small layers, and most pages are in larger ones.
+	maxLeaves = 1024
 )
 
 // Digest is SHA-256 cut to 128 bits. Only an owner picks what is hashed, and it
@@ -47,8 +50,11 @@ func treeSize(pages uint32) (size int) {
 func (l *Layer) tree() []byte { return l.data[len(l.data)-treeSize(l.ref.Pages):] }
 
 // eachDigest computes the stored digests from the bottom up, hands each to visit
-// with its place in the layer, and returns the root.
+// with its place in the layer, and returns the root. It also sets leaves.
 func (l *Layer) eachDigest(visit func(stored []byte, d Digest)) (root Digest) {
+	if 1 < l.ref.Pages && l.ref.Pages <= maxLeaves {
+		l.leaves = make([]byte, 0, l.ref.Pages*digestSize)
+	}
 	width, level := parents(int(l.ref.Pages)), l.tree()
 	for parent := range width {
 		var children [arity * digestSize]byte
@@ -57,7 +63,9 @@ func (l *Layer) eachDigest(visit func(stored []byte, d Digest)) (root Digest) {
 			d := Sum(l.page(i))
 			copy(children[(i-from)*digestSize:], d[:])
 		}
-		root = Sum(children[:(to-from)*digestSize])
+		if root = Sum(children[:(to-from)*digestSize]); l.leaves != nil {
+			l.leaves = append(l.leaves, children[:(to-from)*digestSize]...)
+		}
 		visit(level[parent*digestSize:], root)
 	}
 	for ; width > 1; width = parents(width) {
@@ -76,6 +84,9 @@ func (l *Layer) eachDigest(visit func(stored []byte, d Digest)) (root Digest) {
 func (l *Layer) PrefetchOffsets(page int) {
 	cpu.PrefetchAt(&l.pageSums[page])
 	cpu.Prefetch(l.data[page*offsetSize:][:offsetSize])
+	if from, to := family(page/arity, int(l.ref.Pages)); l.leaves != nil {
+		cpu.Prefetch(l.leaves[from*digestSize : to*digestSize])
+	}
 	for level, width, at := l.tree(), parents(int(l.ref.Pages)), page/arity; width > 1; width, at = parents(width), at/arity {
 		from, to := family(at/arity, width)
 		cpu.Prefetch(level[from*digestSize : to*digestSize])
@@ -83,10 +94,13 @@ func (l *Layer) PrefetchOffsets(page int) {
 	}
 }
 
-// PrefetchProof brings a page and its siblings into the cache.
+// PrefetchProof brings a page into the cache, and its siblings if they must be hashed.
 func (l *Layer) PrefetchProof(page int) {
 	l.read(func() bool {
-		from, to := family(page/arity, int(l.ref.Pages))
+		from, to := page, page+1
+		if l.leaves == nil {
+			from, to = family(page/arity, int(l.ref.Pages))
+		}
 		if start, end := l.pageEnd(from-1), l.pageEnd(to-1); start <= end && end <= len(l.data) {
 			cpu.Prefetch(l.data[start:min(end, start+1024)])
 		}
@@ -109,7 +123,7 @@ func (l *Layer) appendProof(dst []byte, at int) []byte {
 	dst = wire.AppendBytes(dst, l.page(at))
 	for i, to := family(at/arity, width); i < to; i++ {
 		if i != at {
-			d := Sum(l.page(i))
+			d := l.leaf(i)
 			dst = append(dst, d[:]...)
 		}
 	}
@@ -121,6 +135,13 @@ func (l *Layer) appendProof(dst []byte, at int) []byte {
 		level = level[width*digestSize:]
 	}
 	return dst
+}
+
+func (l *Layer) leaf(page int) Digest {
+	if l.leaves != nil {
+		return Digest(l.leaves[page*digestSize:])
+	}
+	return Sum(l.page(page))
 }
 
 // ReadProof reads what AppendProof wrote, and returns the page if it is the layer's page of that number.
