@@ -67,6 +67,8 @@ func (b *Builder) Summary() *Summary {
 type Source struct {
 	// Name is that of its stored summary, or zero if it has none.
 	Name Name
+	// Records is about how many it covers, or zero if that is not known.
+	Records int
 	// Load returns its summary, which may be used as long as the source's snapshot is.
 	Load func() (*Summary, error)
 	// LoadOutline, if not nil, is a quicker Load whose result has no keys.

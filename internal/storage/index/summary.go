@@ -55,6 +55,7 @@ func (s *Segment) Summary(deleted Bitmap) summary.Source {
 	}
 	return summary.Source{
 		Name:        name,
+		Records:     s.Len(),
 		Load:        func() (*summary.Summary, error) { return summary.Read(stored) },
 		LoadOutline: func() (*summary.Summary, error) { return summary.ReadOutline(stored) },
 	}

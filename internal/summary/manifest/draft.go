@@ -142,7 +142,7 @@ func (p *Publisher) adopt(now time.Duration) error {
 		p.outline, p.outlineBuilt = d.outline, d.built
 	} else {
 		p.retireLocked(now, slices.Concat(before, p.words.fresh), d.words.folded.stack)
-		p.rewrittenByFold = d.built.store.rewritten
+		p.rewrittenByFold, p.unnamed = d.built.store.rewritten, 0
 		if p.words, p.foldedAt, p.newestSince = d.words, now, d.built.at; d.whole {
 			p.keysBuilt = d.built
 		}

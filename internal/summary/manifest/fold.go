@@ -25,6 +25,17 @@ func (from sources) beyond(below stack) (_ *summary.Summary, names []summary.Nam
 	return all, names, err
 }
 
+// unnamed returns about how many records are in the summaries that some tiers are not known to cover.
+func (from sources) unnamed(tiers stack) (records uint64) {
+	covered := tiers.covered()
+	for _, source := range from {
+		if !covered[source.Name] {
+			records += uint64(source.Records)
+		}
+	}
+	return records
+}
+
 // recognise adds to the first of some tiers the names of the stored summaries that it covers though no tier names
 // them, and reports whether there were any. Those are merges of segments that it was built from. Without this,
 // every later fold and start would read them again.

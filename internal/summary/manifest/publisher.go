@@ -94,7 +94,7 @@ func OpenPublisher(cfg Config, now clock.Instant) *Publisher {
 	if more, found, _ := from.recognise(cfg.Self, folded); found {
 		folded, _ = more, p.checkpoint(more, purged) // a failure costs only the next start this work again
 	}
-	p.words = newVocabulary(cfg.Self, folded)
+	p.words, p.unnamed = newVocabulary(cfg.Self, folded), from.unnamed(folded)
 	p.outlineBuilt, p.keysBuilt = built{now.Mono, store}, built{now.Mono, store}
 	if len(folded) > 0 {
 		p.keysBuilt.store.purged = min(purged, store.purged)

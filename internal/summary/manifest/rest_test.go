@@ -44,20 +44,28 @@ func TestAStreamOfSmallWritesIsALoad(t *testing.T) {
 }
 
 func TestAStartNeedNotReadWhatMergesHaveRewritten(t *testing.T) {
-	o, records, loads := newOwner(), notes("old", 60_000), 0
-	o.write(records)
-	o.settle()
-	o.run(2 * time.Minute)
-	whole := summary.Of(records)
-	o.store.Adopt(notes("any", 1), summary.Source{
-		Name:        summary.Name{1},
-		Load:        func() (*summary.Summary, error) { loads++; return whole, nil },
-		LoadOutline: func() (*summary.Summary, error) { return whole, nil },
-	})
-	o.store.CountRewrites(20_000_000)
-	o.settle()
-	loads = 0
-	if o.open(2); loads > 0 {
-		t.Error("the start read the keys of the new segment")
+	for _, restarted := range []bool{false, true} { // before the fold that the merges made due
+		o, records, loads := newOwner(), notes("old", 60_000), 0
+		o.write(records)
+		o.settle()
+		o.run(2 * time.Minute)
+		more := notes("more", 1)
+		whole := summary.Of(append(more, records...))
+		o.Widen(more)()
+		o.store.Adopt(more, summary.Source{
+			Name: summary.Name{1}, Records: 20_000_000,
+			Load:        func() (*summary.Summary, error) { loads++; return whole, nil },
+			LoadOutline: func() (*summary.Summary, error) { return whole, nil },
+		})
+		if restarted {
+			o.open(2)
+		} else {
+			o.store.CountRewrites(20_000_000)
+		}
+		o.settle()
+		loads = 0
+		if o.open(3); loads > 0 {
+			t.Errorf("restarted %v: the start read the keys of the new segment", restarted)
+		}
 	}
 }

@@ -126,6 +126,7 @@ type upkeep struct {
 	foldedAt, retryAt       time.Duration
 	newestSince             time.Duration // when the snapshot of the last fold was taken
 	rewrittenByFold         uint64        // storeSize.rewritten in that snapshot
+	unnamed                 uint64        // the records that the start had to read, until the first fold
 	load                    load
 	restUntil               time.Duration
 	retired                 []retiredTier
@@ -161,7 +162,7 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return foldKeys, 0
 	case (v.spilled || v.fresh.keys() >= stagger(maxFreshKeys/2)) && (p.foldedAt == 0 || now-p.foldedAt >= regradeEvery):
 		return foldKeys, p.load.untilCalm(now)
-	case store.rewritten >= p.rewrittenByFold+mostRewritten:
+	case store.rewritten+p.unnamed >= p.rewrittenByFold+mostRewritten:
 		return foldKeys, p.load.untilCalm(now)
 	case p.outlineBuilt.narrowingDue(now, pace, store):
 		return buildOutline, 0
