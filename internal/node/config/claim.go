@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/vfs"
 )
 
 // lockFile is locked by the process that runs in a node's folder. The kernel
@@ -32,8 +35,8 @@ func Claim(dir string) (release func(), err error) {
 		err = fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
 	}
 	if err == nil {
-		_ = os.Remove(pidFile) // a stale one; on a full disk its room is needed
-		err = os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644)
+		reserve := vfs.NewReserve(vfs.OS(filepath.Join(dir, DataDir)), datadir.ReserveFile)
+		err = reserve.Insist(0, func() error { return os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644) })
 	}
 	if err == nil {
 		err = os.Rename(pidFile+".new", pidFile)

@@ -45,6 +45,15 @@ func (r *Reserve) Fill(bytes int64) error {
 	return nil
 }
 
+// Insist repeats a call for as long as it lacks room, and the reserve has more than leave to give.
+func (r *Reserve) Insist(leave int64, call func() error) error {
+	for {
+		if err := call(); !errors.Is(err, syscall.ENOSPC) || !r.give(leave) {
+			return err
+		}
+	}
+}
+
 // give frees some space unless that would leave less than floor, and reports whether it did.
 func (r *Reserve) give(floor int64) bool {
 	return r.change(func(f File, size int64) (int64, error) {
@@ -111,14 +120,7 @@ type backedFile struct {
 	leave   int64
 }
 
-// insist repeats a call for as long as it lacks room and the reserve has some to give.
-func (f *backedFile) insist(call func() error) error {
-	for {
-		if err := call(); !errors.Is(err, syscall.ENOSPC) || !f.reserve.give(f.leave) {
-			return err
-		}
-	}
-}
+func (f *backedFile) insist(call func() error) error { return f.reserve.Insist(f.leave, call) }
 
 func (f *backedFile) Write(p []byte) (done int, err error) {
 	err = f.insist(func() error {
