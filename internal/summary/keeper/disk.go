@@ -255,8 +255,7 @@ func (k *Keeper) repack(old []*pack) {
 		k.nextPack = k.now + packEvery
 	}
 	for i, s := range slots {
-		if c, err := s.open(); k.check(err) {
-			c.until = copies[i].until
+		if c, err := s.take(copies[i]); k.check(err) {
 			k.put(s.owner, c)
 		}
 	}

@@ -116,3 +116,13 @@ func (s slot) open() (copyOf, error) {
 	layer, err := manifest.OpenLayer(s.ref, s.data, s.pack.release)
 	return copyOf{ref: s.ref, layer: layer, pack: s.pack}, err
 }
+
+// take checks the slot's bytes against the copy that they were written from, and returns that copy in its new place.
+func (s slot) take(c copyOf) (_ copyOf, err error) {
+	s.pack.users.Add(1)
+	layer, ok := c.layer.Moved(s.data, s.pack.release)
+	if !ok {
+		err = vfs.ErrCorrupt
+	}
+	return copyOf{ref: s.ref, layer: layer, pack: s.pack, until: c.until}, err
+}

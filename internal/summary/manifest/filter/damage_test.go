@@ -25,6 +25,9 @@ func TestAChangedPageSaysNothing(t *testing.T) {
 		if len(l.AppendChunk(nil, 0, math.MaxInt)) > 0 || !l.Damaged() {
 			t.Fatalf("a flip of bit %d is passed on", bit)
 		}
+		if _, ok := sound.Moved(l.data, nil); ok {
+			t.Fatalf("a copy with bit %d flipped is taken for the layer", bit)
+		}
 	}
 	if sound.Damaged() {
 		t.Error("a sound layer counts as damaged")

@@ -76,7 +76,27 @@ func checksum(b []byte) uint32 { return uint32(xxh3.Hash(b)) }
 // It does not copy data. release, if not nil, runs when data is no longer used.
 func Open(ref Ref, data []byte, release func()) (*Layer, bool) {
 	l := &Layer{ref: ref, data: data}
-	sound := ref.Valid() && len(data) == ref.Size() && l.read(l.check)
+	return l.opened(ref.Valid() && len(data) == ref.Size() && l.read(l.check), release)
+}
+
+// Moved is Open for a copy of l's bytes. It checks them against l's checksums, in a fraction of the time.
+func (l *Layer) Moved(data []byte, release func()) (*Layer, bool) {
+	moved := &Layer{ref: l.ref, data: data, pageSums: l.pageSums, blockSums: l.blockSums, leaves: l.leaves}
+	return moved.opened(len(data) == len(l.data) && moved.read(func() bool { return moved.soundBlocks(0, len(data)) }), release)
+}
+
+// soundBlocks reports whether the blocks that hold some bytes have their checksums.
+func (l *Layer) soundBlocks(offset, end int) bool {
+	for at := offset / blockSize; at*blockSize < end; at++ {
+		if l.blockSums[at] != checksum(l.data[at*blockSize:min((at+1)*blockSize, len(l.data))]) {
+			return false
+		}
+	}
+	return true
+}
+
+// opened returns l if it is sound, and sees to release.
+func (l *Layer) opened(sound bool, release func()) (*Layer, bool) {
 	switch {
 	case release == nil:
 	case sound:
@@ -177,10 +197,8 @@ func (l *Layer) AppendChunk(dst []byte, offset, n int) []byte {
 	}
 	end := offset + min(n, len(l.data)-offset)
 	l.read(func() bool {
-		for at := offset / blockSize; at*blockSize < end; at++ {
-			if l.blockSums[at] != checksum(l.data[at*blockSize:min((at+1)*blockSize, len(l.data))]) {
-				return false
-			}
+		if !l.soundBlocks(offset, end) {
+			return false
 		}
 		dst = append(dst, l.data[offset:end]...)
 		return true
