@@ -129,10 +129,8 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	bulk := len(records) >= bulkRecords
 	p.mu.Lock()
 	unfinished := p.writing.PushBack(records)
-	if bulk {
+	if p.load.records += len(records); bulk {
 		p.load.writes++
-	} else {
-		p.load.records += len(records)
 	}
 	wake := bulk
 	for run := range slices.Chunk(records, widenRun) {

@@ -32,13 +32,13 @@ func TestAStreamOfSmallWritesIsALoad(t *testing.T) {
 	o := newOwner()
 	o.write(notes("old", 60_000))
 	o.settle()
-	for i := range 320 { // 2,500 records a second, for eight seconds
+	for i := range 800 { // 2,500 records a second, for twenty seconds
 		o.write(notes(fmt.Sprint("batch", i, "x"), 63))
 		if m := o.run(25 * time.Millisecond).Manifest; i >= 280 && ruledOut(t, wordQuery("absent"), m, o) {
 			t.Fatal("the keys are still being folded in the midst of the stream")
 		}
 	}
-	if m := o.run(3 * time.Second).Manifest; !ruledOut(t, wordQuery("absent"), m, o) || ruledOut(t, wordQuery("batch319x7"), m, o) {
+	if m := o.run(3 * time.Second).Manifest; !ruledOut(t, wordQuery("absent"), m, o) || ruledOut(t, wordQuery("batch799x7"), m, o) {
 		t.Error("no fold came once the stream had ended, or it lost a word")
 	}
 }

@@ -20,6 +20,7 @@ const (
 	loadCalms   = 16
 	// Small writes are a load too while they bring loadRate records a second. At two new keys a record, that many
 	// overflow the newest keys before keepers have a fold, so the owner would do nothing but fold and give up.
+	// So a load of any kind that is that fast goes unsummarised for loadCalms times maxCalm.
 	loadRate = 1000
 	// fetchTime is how long keepers get for a new fold, once they have heard of it.
 	fetchTime = 2 * time.Second
@@ -88,15 +89,16 @@ type load struct {
 	since   time.Duration // and has been since then
 	folded  bool          // a job has taken the load for ended
 
-	records   int // written in small writes since countedAt
+	records   int // written since countedAt
 	countedAt time.Duration
+	fast      bool // they came at loadRate or more up to then
 }
 
 // observe is called with the time before each use.
 func (l *load) observe(now time.Duration, congested bool) {
 	if counted := now - l.countedAt; counted >= minCalm/2 {
-		l.ended = l.ended || float64(l.records) >= loadRate*counted.Seconds()
-		l.records, l.countedAt = 0, now
+		l.fast = float64(l.records) >= loadRate*counted.Seconds()
+		l.ended, l.records, l.countedAt = l.ended || l.fast, 0, now
 	}
 	if !l.ended && l.writes == 0 {
 		return
@@ -117,7 +119,11 @@ func (l *load) untilCalm(now time.Duration) time.Duration {
 	if !l.waiting {
 		l.waiting, l.since = true, now
 	}
-	return min(l.lastAt+l.calm, l.since+loadCalms*l.calm) - now
+	longest := loadCalms * l.calm
+	if l.fast {
+		longest = loadCalms * maxCalm
+	}
+	return min(l.lastAt+l.calm, l.since+longest) - now
 }
 
 // upkeep is the part of a Publisher's state that decides what to rebuild and when. mu guards it.
