@@ -17,7 +17,7 @@ const (
 	chunkBytes = 256
 	pageChunks = pageBytes / chunkBytes
 	// The table has room for one in cachedShare of the pages of all open segments, within these limits.
-	cachedShare                       = 4
+	cachedShare                       = 2
 	leastCachedPages, mostCachedPages = 1 << 10, 1 << 19
 	// The disk counts as busy if it read at least one in diskShare of the last samplePages pages that were learnt.
 	samplePages, diskShare = 256, 16
@@ -64,6 +64,13 @@ func makeRoomFor(s *Segment) {
 	if c := shared.chunks.Load(); c == nil || len(c.sums) < size {
 		shared.chunks.Store(&chunkSums{sums: make([][pageChunks]atomic.Uint32, size), used: make([]atomic.Uint32, size)})
 	}
+}
+
+// bytesOpen returns the size of all open segments.
+func bytesOpen() uint64 {
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	return shared.pages * pageBytes
 }
 
 func (c *chunkSums) row(address uint64) uint64 { return address / pageBytes & uint64(len(c.sums)-1) }

@@ -16,6 +16,7 @@ type cursor struct {
 	next   int // the first block not yet passed; negative when there is none
 
 	skipWindow, blockWindow window
+	stream                  stream // of the blocks
 
 	i, n      int    // the cursor is at docs[i] of docs[:n]
 	positions []byte // of docs[passed:n]
@@ -24,6 +25,7 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
+	c.stream = stream{}
 	c.pages, c.list, c.blocks, c.next, c.i, c.n = &s.pages, l, 0, 0, 0, 0
 }
 
@@ -79,7 +81,9 @@ func (c *cursor) count(from, to uint32, deleted Bitmap) (n int64) {
 			if last >= to || deleted.anyNear(from, last) {
 				break
 			}
-			n, from = n+int64(c.pages.read(&c.pages.brief, c.list.At+uint64(c.end(c.next-1)), 1)[0]), last+1
+			at := c.list.At + uint64(c.end(c.next-1))
+			c.pages.readAhead(&c.stream, at, c.skips)
+			n, from = n+int64(c.pages.read(&c.pages.brief, at, 1)[0]), last+1
 		}
 	}
 	return n
@@ -109,6 +113,7 @@ func (c *cursor) load(doc uint32) bool {
 	if block > 0 {
 		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
 	}
+	c.pages.readAhead(&c.stream, c.list.At+uint64(start), c.skips)
 	c.decodeBlock(c.pages.read(&c.blockWindow, c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
 	c.next = block + 1
 	return true

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"crypto/sha256"
 	"math/bits"
 	"slices"
 	"sync"
@@ -137,7 +136,7 @@ func (seg *reader) searchGrouped(s *searcher) {
 	if !ok {
 		return
 	}
-	g, before, steps, key := &s.groups, s.count, s.poll.total, s.tallyKey()
+	g, before, steps, key := &s.groups, s.count, s.poll.total, s.tallyKey(d)
 	t, known := seg.groupTallies.get(key)
 	gone, related := s.deleted.since(t.deleted)
 	if known = known && related && !seg.staleTerms; known {
@@ -165,22 +164,22 @@ type groupTally struct {
 	bytes int
 }
 
-// groupTallies is one segment's cache of grouped counts, by the hash of the query and the groupings.
+// groupTallies is one segment's cache of grouped counts.
 type groupTallies struct {
 	mu    sync.Mutex
-	all   map[[sha256.Size]byte]groupTally
+	all   map[tallyKey]groupTally
 	bytes int
 }
 
-func (ts *groupTallies) get(key *[sha256.Size]byte) (groupTally, bool) {
+func (ts *groupTallies) get(key tallyKey) (groupTally, bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t, ok := ts.all[*key]
+	t, ok := ts.all[key]
 	return t, ok
 }
 
 // put stores t, and evicts others at random until all fit in most bytes.
-func (ts *groupTallies) put(key *[sha256.Size]byte, t groupTally, most int) {
+func (ts *groupTallies) put(key tallyKey, t groupTally, most int) {
 	t.bytes = noteBytes * (len(t.notes) + 3)
 	for _, n := range t.notes {
 		t.bytes += len(n.Key.Text)
@@ -191,10 +190,10 @@ func (ts *groupTallies) put(key *[sha256.Size]byte, t groupTally, most int) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.all == nil {
-		ts.all = map[[sha256.Size]byte]groupTally{}
+		ts.all = map[tallyKey]groupTally{}
 	}
-	ts.bytes += t.bytes - ts.all[*key].bytes
-	delete(ts.all, *key)
+	ts.bytes += t.bytes - ts.all[key].bytes
+	delete(ts.all, key)
 	for chance, other := range ts.all {
 		if ts.bytes <= most {
 			break
@@ -202,5 +201,5 @@ func (ts *groupTallies) put(key *[sha256.Size]byte, t groupTally, most int) {
 		ts.bytes -= other.bytes
 		delete(ts.all, chance)
 	}
-	ts.all[*key] = t
+	ts.all[key] = t
 }

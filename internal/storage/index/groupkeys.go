@@ -272,14 +272,10 @@ func (l locator) centres() geo.Box {
 	if b.East-b.West > 180 {
 		return b
 	}
-	// The footprint begins within the box's first step, and is longer than the next smaller size.
 	narrow := func(packed uint32) (low, high float64) {
 		start, end := unpackRange(packed)
-		shorter := start
-		if packed>>24 > 0 {
-			_, shorter = unpackRange(packed - 1<<24)
-		}
-		return (start + shorter) / 2, (start + end + 1.0/boxSteps) / 2
+		latestStart, earliestEnd := innerRange(packed)
+		return (start + earliestEnd) / 2, (latestStart + end) / 2
 	}
 	b.West, b.East = narrow(uint32(l))
 	b.South, b.North = narrow(uint32(l >> 32))

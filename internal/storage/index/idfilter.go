@@ -94,6 +94,7 @@ func (s *Segment) expectIDs(n int) {
 	}
 	if sought := s.idsSought.Add(int64(n)); sought >= enough && sought-int64(n) < enough {
 		e := s.layout.section(idFilterSection)
+		s.favour(e.extent)
 		for at, end := e.At, e.At+e.Len; at < end; at += step {
 			s.mapping.Fetch(at, min(at+step, end))
 		}

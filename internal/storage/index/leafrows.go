@@ -23,14 +23,15 @@ func (s *reader) rowsOf(leaf uint32) leafRows {
 }
 
 // entriesOf returns the place of the entries from the first doc of a mask, which must not be empty, to its last.
-func (l *leafRows) entriesOf(mask uint64) (at, n uint64) {
+func (l *leafRows) entriesOf(mask uint64) extent {
 	first, end := uint64(bits.TrailingZeros64(mask)), uint64(bits.Len64(mask))
-	return l.entries + first*entryBytes, (end-first)*entryBytes + 4
+	return extent{l.entries + first*entryBytes, (end-first)*entryBytes + 4}
 }
 
 func (s *reader) warmEntries(leaf uint32, mask uint64) {
 	rows := s.rowsOf(leaf)
-	s.pages.warm(rows.entriesOf(mask))
+	e := rows.entriesOf(mask)
+	s.pages.warm(e.At, e.Len)
 }
 
 // entry includes the `back` of the next doc, which is where this one's row ends. It is valid until the next call.
@@ -42,9 +43,10 @@ func (l *leafRows) sort(doc uint32) record.Time { return record.Time(le.Uint64(l
 func (l *leafRows) reach(doc uint32) byte       { return l.entry(doc)[12] &^ exactBit }
 func (l *leafRows) length(doc uint32) byte      { return l.entry(doc)[13] }
 
-func (l *leafRows) locator(doc uint32) (_ locator, exact bool) {
-	e := l.entry(doc)
-	return locator(le.Uint64(e[14:])), e[12]&exactBit != 0
+func (l *leafRows) locator(doc uint32) (_ locator, exact bool) { return locatorIn(l.entry(doc)[:]) }
+
+func locatorIn(entry []byte) (_ locator, exact bool) {
+	return locator(le.Uint64(entry[14:])), entry[12]&exactBit != 0
 }
 
 func (l *leafRows) extent(doc uint32) extent {
@@ -98,8 +100,8 @@ func (l *leafRows) row(doc uint32) row {
 // run returns the entries from the first doc of a mask, which must not be empty, to its last. A doc's starts at
 // entryBytes times its place in the leaf, less skipped.
 func (l *leafRows) run(mask uint64) (entries []byte, skipped int) {
-	at, n := l.entriesOf(mask)
-	return l.pages.read(l.window, at, n), int(at - l.entries)
+	e := l.entriesOf(mask)
+	return l.pages.read(l.window, e.At, e.Len), int(e.At - l.entries)
 }
 
 // sortedIn returns the docs of mask whose sort time is in span.
@@ -119,16 +121,15 @@ func (l *leafRows) sortedIn(mask uint64, span record.Span) (in uint64) {
 // near returns the docs of mask, which must not be empty, whose locators may meet a frame.
 func (l *leafRows) near(mask uint64, f *frame) (near uint64) {
 	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
-		e := (*[entryBytes]byte)(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])
-		near |= mask & -mask & -uint64(f.meets(locator(le.Uint64(e[14:])), e[12]&exactBit != 0))
+		near |= mask & -mask & -uint64(f.meets(locatorIn(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])))
 	}
 	return near
 }
 
-// pointsIn returns the docs of mask that are exact points, and those of them that lie in b.
+// pointsIn returns the docs of mask, which must not be empty, that are exact points, and those of them that lie in b.
 func (l *leafRows) pointsIn(mask uint64, b geo.Box) (points, inside uint64) {
-	for ; mask != 0; mask &= mask - 1 {
-		where, exact := l.locator(firstDoc(0, mask))
+	for entries, skipped := l.run(mask); mask != 0; mask &= mask - 1 {
+		where, exact := locatorIn(entries[bits.TrailingZeros64(mask)*entryBytes-skipped:])
 		lon, lat := where.point()
 		points |= mask & -mask & -uint64(bit(exact))
 		inside |= mask & -mask & -uint64(bit(b.West <= lon)&bit(lon <= b.East)&bit(b.South <= lat)&bit(lat <= b.North))

@@ -13,9 +13,9 @@ const (
 	batchDocs = 64
 	// batchLeaves is the most leaves in a batch.
 	batchLeaves = 24
-	// lensDocs is the fewest candidates in a leaf for which it pays to compare the leaf's box with the region.
+	// lensDocs is the fewest candidates in a leaf for which it pays to focus a lens on the leaf's box.
 	lensDocs = 4
-	// tickDocs is the fewest for which it pays to read the leaf's ticks or leaders.
+	// tickDocs is the fewest for which it pays to go by the leaf's leaders, or to group by its ticks.
 	tickDocs = 3
 )
 
@@ -40,7 +40,7 @@ type pendingLeaf struct {
 func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 	b, seg := &s.batch, s.segment
 	seg.pages.warm(seg.envelopeAt(0, leaf), envelopeBytes)
-	if d&^doubtArea != 0 && bits.OnesCount64(mask) >= tickDocs {
+	if d&doubtTime != 0 || d&doubtPage != 0 && s.top.floor != noRank && s.order != query.Relevance {
 		seg.pages.warm(seg.ticksAt(leaf), tickBytes)
 	}
 	b.leaves[b.n].leafMask, b.leaves[b.n].doubts = leafMask{leaf, mask}, d
@@ -54,21 +54,23 @@ func (s *searcher) enqueue(leaf uint32, mask uint64, d doubts) {
 func (s *searcher) flush() {
 	pending := s.batch.leaves[:s.batch.n]
 	s.batch.n, s.batch.docs = 0, 0
+	pages, entries := &s.segment.pages, extent{}
 	for i := range pending {
 		if p := &pending[i]; s.screenLeaf(p) {
-			s.segment.warmEntries(p.leaf, p.mask)
+			p.rows = s.segment.rowsOf(p.leaf)
+			p.rows.window = &p.window
+			entries = pages.warmInRun(entries, p.rows.entriesOf(p.mask))
 		}
 	}
+	pages.fetch(entries)
 	for i := range pending {
 		p := &pending[i]
 		if p.mask == 0 {
 			continue
 		}
-		p.rows = s.segment.rowsOf(p.leaf)
-		p.rows.window = &p.window
 		s.narrow(p)
 		for m := p.mask&p.unsure | s.tied(p); m != 0; m &= m - 1 {
-			s.segment.pages.warm(p.rows.extent(firstDoc(p.leaf, m)).At, 1)
+			pages.warm(p.rows.extent(firstDoc(p.leaf, m)).At, 1)
 		}
 	}
 	for i := range pending {
@@ -80,9 +82,11 @@ func (s *searcher) flush() {
 // docs whose entries must be read, and reports whether there are any.
 func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 	s.segment.envelope(0, p.leaf, &p.sum)
+	p.tested, p.unsure = 0, 0
 	var ok bool
 	if p.doubts, ok = s.screen(&p.sum, p.doubts); !ok {
 		p.mask = 0
+		return false
 	}
 	if p.doubts&doubtPage != 0 && bits.OnesCount64(p.mask) >= tickDocs && s.outdone(&p.sum) {
 		if p.doubts &^= doubtPage; !s.counting {
@@ -90,12 +94,12 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 		}
 	}
 	open := uint64(allDocs) // the docs whose time or place on the page is in doubt
-	if p.doubts&^doubtArea == 0 {
+	if p.doubts&^doubtArea == 0 || p.mask == 0 {
 		open = 0
-	} else if bits.OnesCount64(p.mask) >= tickDocs {
+	} else if p.doubts&doubtTime != 0 || s.order != query.Relevance && !s.wantedSorts().Contains(p.sum.sorts) {
 		open = s.screenTicks(p)
 	}
-	if p.doubts&doubtArea != 0 && bits.OnesCount64(p.mask) >= lensDocs {
+	if p.doubts&doubtArea != 0 && p.mask != 0 {
 		if p.doubts, ok = s.relate(&p.sum, p.doubts); !ok {
 			s.remember(p.leaf, allDocs, 0)
 			p.mask = 0
@@ -107,7 +111,6 @@ func (s *searcher) screenLeaf(p *pendingLeaf) bool {
 		s.countLive(p.leaf, p.mask&^open)
 		p.mask &= open
 	}
-	p.tested, p.unsure = 0, 0
 	return p.mask != 0
 }
 
@@ -167,10 +170,10 @@ func (s *searcher) narrow(p *pendingLeaf) {
 		p.tested |= p.mask
 	}
 	if p.mask != 0 && p.doubts&doubtIntersects != 0 {
-		s.narrowByArea(p, &s.intersects)
+		s.narrowByArea(p, &s.intersects, geo.Inside)
 	}
 	if p.mask != 0 && p.doubts&doubtWithin != 0 {
-		s.narrowByArea(p, &s.within)
+		s.narrowByArea(p, &s.within, geo.Outside)
 	}
 }
 
@@ -187,8 +190,8 @@ func (s *searcher) tied(p *pendingLeaf) uint64 {
 }
 
 // narrowByArea tests the candidates' locators against a region. It removes those that lie outside, and adds to p.unsure
-// those whose footprints must be read.
-func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
+// those whose footprints must be read. One vertex that has the decisive relation to the region settles the test.
+func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region, decisive geo.Relation) {
 	var area interface {
 		HasPoint(lon, lat float64) bool
 		Relate(geo.Box) geo.Relation
@@ -200,8 +203,9 @@ func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
 		s.lens.Focus(region, p.sum.box)
 		area = &s.lens
 	}
+	entries, skipped := p.rows.run(p.mask)
 	p.mask = inside | keep(p.leaf, p.mask&^points, func(doc uint32) bool {
-		where, exact := p.rows.locator(doc)
+		where, exact := locatorIn(entries[int(doc%leafDocs)*entryBytes-skipped:])
 		switch {
 		case exact:
 			return area.HasPoint(where.point())
@@ -209,10 +213,16 @@ func (s *searcher) narrowByArea(p *pendingLeaf, region *geo.Region) {
 			return false
 		}
 		relation := area.Relate(where.box())
-		if relation == geo.Crosses {
-			p.unsure |= bitOf(doc)
+		if relation != geo.Crosses {
+			return relation == geo.Inside
 		}
-		return relation != geo.Outside
+		for _, side := range where.sides() {
+			if area.Relate(side) == decisive {
+				return decisive == geo.Inside
+			}
+		}
+		p.unsure |= bitOf(doc)
+		return true
 	})
 }
 
@@ -232,7 +242,11 @@ func (s *searcher) decide(p *pendingLeaf) {
 	})
 	s.remember(p.leaf, p.tested, p.mask)
 	s.matched(p.leaf, p.mask)
-	for m := p.mask; m != 0 && p.doubts&doubtPage != 0; m &= m - 1 {
+	// The page has filled further since the leaf was screened.
+	if p.doubts&doubtPage == 0 || bits.OnesCount64(p.mask) >= tickDocs && s.outdone(&p.sum) {
+		return
+	}
+	for m := p.mask; m != 0; m &= m - 1 {
 		doc := firstDoc(p.leaf, m)
 		rank := s.order.Rank(p.rows.sort(doc))
 		if s.order == query.Relevance {

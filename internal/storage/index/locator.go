@@ -60,6 +60,26 @@ func unpackRange(packed uint32) (low, high float64) {
 	return float64(first) / boxSteps, float64(first+sizeInSteps(packed>>24)) / boxSteps
 }
 
+// sides returns a strip along each side of the box of a footprint that is not exact. Each holds one of its vertices.
+func (l locator) sides() [4]geo.Box {
+	b := l.box()
+	west, east := innerRange(uint32(l))
+	south, north := innerRange(uint32(l >> 32))
+	strips := [...]geo.Box{b, b, b, b}
+	strips[0].East, strips[1].West, strips[2].North, strips[3].South = west, east, south, north
+	return strips
+}
+
+// innerRange returns the most that the low end of a packed range can have been, and the least that its high end can.
+// The range began within its first step, and was longer than the next smaller size.
+func innerRange(packed uint32) (low, high float64) {
+	start, _ := unpackRange(packed)
+	if high = start; packed>>24 > 0 {
+		_, high = unpackRange(packed - 1<<24)
+	}
+	return start + 1.0/boxSteps, high
+}
+
 // frame is a box in the terms of locators, rounded outwards. A leaf of scattered docs has a box that most searches
 // meet, and a frame rules out nearly all of those docs with a few operations on integers.
 type frame struct{ units, steps [2]struct{ low, high int64 } } // each of longitude and latitude

@@ -117,9 +117,15 @@ func (r *Result) Search(parts []Part, archive string, q *query.Query, p query.Pa
 		}
 	}
 	slices.SortFunc(s.queue, func(a, b candidate) int { return cmp.Compare(b.rank, a.rank) })
-	s.warmTerms()
 	s.left = s.queue
-	for part, ok := s.nextPart(); ok; part, ok = s.nextPart() {
+	for done := 0; ; done++ {
+		if done%warmParts == 0 && s.crew == nil {
+			s.warmTerms(s.left[:min(warmParts, len(s.left))])
+		}
+		part, ok := s.nextPart()
+		if !ok {
+			break
+		}
 		if err := s.searchPart(part); err != nil {
 			return err
 		}
@@ -150,6 +156,7 @@ func (s *searcher) begin(req request, read *reading) {
 	if s.order == query.Relevance {
 		s.start(req.query, req.page)
 	}
+	read.windows.poll = &s.poll
 	for _, part := range req.parts {
 		s.parts = append(s.parts, part.Source.open(read))
 	}
@@ -179,13 +186,19 @@ func (s *searcher) confine(metered, region *geo.Region) {
 	}
 }
 
-// warmTerms prefetches what finding the query's terms will read. It takes each step in all segments before the next, so
-// that their cache misses overlap.
-func (s *searcher) warmTerms() {
+// warmParts is how many parts warmTerms takes at a time. The page may be full before the later ones are reached.
+const warmParts = 8
+
+// warmTerms prefetches what finding the query's terms will read, in those parts that their roots do not rule out. It
+// takes each step in all of them before the next, so that their cache misses overlap.
+func (s *searcher) warmTerms(parts []candidate) {
 	const mostConditions = 4
 	for step := range termSteps {
-		for _, next := range s.queue {
+		for _, next := range parts {
 			seg, ok := s.parts[next.part].(*reader)
+			if ok {
+				_, ok = s.screen(&seg.root, s.allDoubts())
+			}
 			for _, c := range s.plan.pool[:min(s.plan.used, mostConditions)] {
 				if ok && c.op == opTerm {
 					seg.warmTerm(c.key, step)

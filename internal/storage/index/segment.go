@@ -24,6 +24,7 @@ type Segment struct {
 	levels       levels
 	idFilter     idFilter
 	idsSought    atomic.Int64 // see expectIDs
+	searched     atomic.Bool
 	allSieves    atomic.Pointer[[]sieve]
 	heldBook     atomic.Pointer[unique.Handle[string]] // a checked copy, which segments with the same book share
 	lent         atomic.Pointer[coder]                 // once a new segment has borrowed the book

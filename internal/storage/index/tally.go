@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 )
 
 const (
@@ -23,25 +24,30 @@ type tally struct {
 	deleted version
 }
 
-// tallies is one segment's cache of counts, by the SHA-256 of the query, so that no client can make two queries
-// collide.
-type tallies struct {
-	mu  sync.Mutex
-	all map[[sha256.Size]byte]tally
+// tallyKey is all that a count and its buckets depend on.
+type tallyKey struct {
+	hash [sha256.Size]byte // of the groupings and the other conditions; with SHA-256 no client can make two collide
+	span record.Span       // all of time if that of the query takes in the whole segment
 }
 
-func (ts *tallies) get(key *[sha256.Size]byte) (tally, bool) {
+// tallies is one segment's cache of counts.
+type tallies struct {
+	mu  sync.Mutex
+	all map[tallyKey]tally
+}
+
+func (ts *tallies) get(key tallyKey) (tally, bool) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
-	t, ok := ts.all[*key]
+	t, ok := ts.all[key]
 	return t, ok
 }
 
-func (ts *tallies) put(key *[sha256.Size]byte, t tally, most int) {
+func (ts *tallies) put(key tallyKey, t tally, most int) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if ts.all == nil {
-		ts.all = map[[sha256.Size]byte]tally{}
+		ts.all = map[tallyKey]tally{}
 	}
 	for chance := range ts.all {
 		if len(ts.all) >= most {
@@ -49,26 +55,30 @@ func (ts *tallies) put(key *[sha256.Size]byte, t tally, most int) {
 		}
 		break
 	}
-	ts.all[*key] = t
+	ts.all[key] = t
 }
 
-// tallyKey hashes all that a count and its buckets depend on.
-func (s *searcher) tallyKey() *[sha256.Size]byte {
+// tallyKey returns the search's key in a segment whose root leaves these doubts.
+func (s *searcher) tallyKey(d doubts) tallyKey {
 	if len(s.encoded) == 0 {
 		s.encoded = append(s.encoded, byte(len(s.request.page.Groupings)))
 		for _, g := range s.request.page.Groupings {
 			s.encoded = append(s.encoded, byte(g.Kind), g.Zoom)
 		}
-		s.encoded = s.request.query.Append(s.encoded)
+		s.encoded = query.All(query.Intersecting(s.query.Intersects), query.Inside(s.query.Within), query.All(s.query.Rest...)).Append(s.encoded)
 		s.key = sha256.Sum256(s.encoded)
 	}
-	return &s.key
+	if d&doubtTime == 0 {
+		return tallyKey{s.key, record.AllTime}
+	}
+	return tallyKey{s.key, s.query.Span}
 }
 
 // searchTallied is walkAll for a search that counts, and uses and updates the segment's tally.
 func (s *searcher) searchTallied(d doubts) {
 	seg, before, steps := s.segment, s.count, s.poll.total
-	t, known := seg.tallies.get(s.tallyKey())
+	key := s.tallyKey(d)
+	t, known := seg.tallies.get(key)
 	gone, related := s.deleted.since(t.deleted)
 	known = known && related
 	page := d&doubtPage != 0 && (known || s.order == query.Relevance) // find the page in a second walk, which can skip more
@@ -83,7 +93,7 @@ func (s *searcher) searchTallied(d doubts) {
 		s.walkAll(d)
 	}
 	if s.poll.err == nil && (known || s.poll.total-steps >= tallySteps) {
-		seg.tallies.put(&s.key, tally{s.count - before, s.deleted.version()}, seg.Len()/docsPerTally)
+		seg.tallies.put(key, tally{s.count - before, s.deleted.version()}, seg.Len()/docsPerTally)
 	}
 	if count := s.count; page && s.bind(seg, seg.layout.Docs) { // afresh, since cursors only go forwards
 		s.counting = false

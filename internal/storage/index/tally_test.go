@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 )
 
 // The same queries are counted as docs are deleted, on older snapshots and rival ones too.
@@ -34,6 +35,24 @@ func TestTalliesChangeNoAnswer(t *testing.T) {
 	}
 }
 
+func TestATallyServesEverySpanThatTakesInItsSegment(t *testing.T) {
+	m, a := newMaker(7), new(archive)
+	records := m.records(16_000)
+	for i, r := range records {
+		r.Sort = record.Time(i)
+		r.Span = record.Span{Start: r.Sort, End: r.Sort}
+	}
+	a.write(records, nil)
+	common := &query.Query{Op: query.Not, Kids: []*query.Query{{Op: query.Phrase, Words: []string{"a", "ab"}}}}
+	for _, c := range []struct{ from, tallies int }{{0, 1}, {-5, 1}, {5, 2}, {6, 3}} {
+		q, p := query.All(common, query.Overlapping(record.Span{Start: record.Time(c.from), End: 20_000})), query.Page{Count: true}
+		a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+		if got := len(a.parts[0].Source.(*Segment).tallies.all); got != c.tallies {
+			t.Errorf("from %d: %d tallies", c.from, got)
+		}
+	}
+}
+
 func TestStoppedCountLeavesNoTally(t *testing.T) {
 	m, a := newMaker(6), new(archive)
 	a.write(m.records(16_000), nil)
@@ -51,7 +70,7 @@ func TestStoppedCountLeavesNoTally(t *testing.T) {
 func TestTalliesAreBounded(t *testing.T) {
 	var ts tallies
 	for i := range 100 {
-		ts.put(&[32]byte{byte(i)}, tally{}, 10)
+		ts.put(tallyKey{hash: [32]byte{byte(i)}}, tally{}, 10)
 	}
 	if len(ts.all) != 10 {
 		t.Errorf("%d tallies are kept", len(ts.all))

@@ -12,6 +12,10 @@ import (
 // docs with the right terms. With more, the seek would seldom rule it out.
 const seekDocs = 4
 
+// With no area to test, the walk reads the envelope of a node only if that is expected to have over sparseDocs such docs.
+// Ruling out fewer would not spare it a block of postings.
+const sparseDocs = 16
+
 // search walks the tree in doc order, in step with the postings: each skips ahead over what the other has ruled out.
 // The cheapest tests come first.
 func (seg *reader) search(s *searcher) {
@@ -34,6 +38,9 @@ func (seg *reader) search(s *searcher) {
 func (s *searcher) enter(seg *reader) bool {
 	s.segment, s.batch.n, s.batch.docs = seg, 0, 0
 	s.memo, s.sought, s.near = nil, false, 0
+	if l := &seg.layout; !seg.searched.Load() && !seg.searched.Swap(true) {
+		seg.favour(extent{l.Tree.At, l.Tree.Len + l.Ticks.Len})
+	}
 	return s.bind(seg, seg.layout.Docs)
 }
 
@@ -55,10 +62,11 @@ func (s *searcher) walk(level int, leaf, end uint32, above doubts) uint32 {
 	// On the lowest level, postings go before envelopes, unless most leaves have the terms and only a page by time is
 	// wanted.
 	byPostings := level == 0 && (s.counting || s.spacing*seekDocs >= leafDocs || s.order == query.Relevance)
-	if level < 0 || above == 0 || byPostings && above&doubtArea == 0 {
+	shift := max(level, 0) * fanBits
+	sparse := level > 0 && uint64(s.spacing)*sparseDocs >= leafDocs<<shift
+	if level < 0 || above == 0 || (byPostings || sparse) && above&doubtArea == 0 {
 		return s.walkLeaves(leaf, end, above)
 	}
-	shift := level * fanBits
 	first := leaf >> shift >> fanBits << fanBits
 	n := (end-1)>>shift + 1 - first
 	near := uint(1)<<n - 1
@@ -129,6 +137,9 @@ func (s *searcher) walkLeaves(leaf, end uint32, d doubts) uint32 {
 	for ; leaf < end; leaf++ {
 		if leaf = root.seek(leaf); leaf >= end || s.poll.spend(s.plan.used) {
 			break
+		}
+		if s.segment.pages.disk != nil && d&doubtArea == 0 {
+			root.seekAhead(end << leafBits)
 		}
 		mask, d := root.mask(leaf, docsOfLeaf(s.segment.layout.Docs, leaf), nil), d
 		if mask != 0 && d&doubtArea != 0 {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -73,6 +72,7 @@ type windows struct {
 	table, terms, values        window
 	brief                       window // for bytes that are used up before the next read
 	page                        [pageBytes]byte
+	poll                        *poller // if not nil, is charged for the pages that may have come from the disk
 }
 
 // empty has the next reading use the segments again, and so notice any damage to them.
@@ -142,33 +142,10 @@ func (p *pages) checkedPage(n uint32) []byte {
 	if p.chunks != nil {
 		p.chunks.learn(page, p.origin+at)
 	}
+	if p.disk != nil && p.poll != nil {
+		p.poll.total += pageSteps
+	}
 	return page
-}
-
-// warm prefetches what read will need.
-func (p *pages) warm(at, n uint64) {
-	if p.chunks == nil {
-		return
-	}
-	if p.disk != nil {
-		p.fetch(at, n)
-	}
-	p.chunks.warm(p.origin + at)
-	cpu.Prefetch(p.mapped[at&^(chunkBytes-1) : min((at+n+chunkBytes-1)&^(chunkBytes-1), uint64(len(p.mapped)))])
-}
-
-// fetch asks the disk for pages without waiting, so that it reads those of a batch together. Page faults would read
-// them one at a time. Asking takes a system call, so it leaves out the pages that were used lately.
-func (p *pages) fetch(at, n uint64) {
-	first, end := at+n, at
-	for page := at &^ (pageBytes - 1); page < at+n; page += pageBytes {
-		if !p.chunks.markUsed(p.origin + page) {
-			first, end = min(first, page), page+1
-		}
-	}
-	if first < end {
-		p.disk.Fetch(first, end)
-	}
 }
 
 func (p *pages) uint32(at uint64) uint32 { return le.Uint32(p.read(&p.brief, at, 4)) }

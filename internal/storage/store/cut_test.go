@@ -52,10 +52,9 @@ func TestCutsLeaveLittleOverlapForFewRewrites(t *testing.T) {
 		must(t, err)
 		settle(t, s)
 	}
-	if stats := s.Stats(); depth(s) > 7 || stats.MergedRecords > 4*uint64(stats.Records) {
+	if stats := s.Stats(); depth(s) > 4 || stats.MergedRecords > 6*uint64(stats.Records) {
 		t.Errorf("as the store grew: depth %v, %+v", depth(s), stats)
 	}
-	t.Log(depth(s), s.Stats())
 }
 
 // Writes go on between the steps of a cut. The power fails before every step of I/O, and some steps fail.

@@ -81,8 +81,8 @@ func writeFullSegment(dir vfs.FS, name string, c *corpus.Corpus, first, n int, l
 	})
 }
 
-// BenchmarkFill makes the store of an archive of the field corpus as merges would leave it,
-// but on every core. It is for bench/one-node.sh, since a node takes one long merge at a time.
+// BenchmarkFill makes the store of an archive of the field corpus as merges would leave it before any cut,
+// but on every core. It is for bench/one-node.sh.
 func BenchmarkFill(b *testing.B) {
 	if *fillRecords == 0 || *largeDir == "" {
 		b.Skip("it needs -large and -fill")
@@ -135,8 +135,13 @@ func linkedStore(b *testing.B, home string, segments int, deleted []uint32) vfs.
 		c.segments = append(c.segments, listed)
 	}
 	must(b, c.save(dir))
-	return dir
+	return noRoom{dir}
 }
+
+// noRoom keeps the store from cutting its segments, which all overlap.
+type noRoom struct{ vfs.FS }
+
+func (noRoom) Room() int64 { return 0 }
 
 // openMaintained opens a store, and runs Maintain beside it as a node does.
 func openMaintained(b *testing.B, dir vfs.FS) *Store {

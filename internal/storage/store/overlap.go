@@ -9,7 +9,7 @@ const (
 	// cutSegments is the most segments in one cut. The disk holds them twice until it ends.
 	cutSegments = 6
 	// cutDepth is how many times over they must cover their stretch of the order, on average.
-	cutDepth = 3
+	cutDepth = 2
 )
 
 // cover is the part of the order of all docs that a segment covers, counted in marks of all full segments.
@@ -18,18 +18,29 @@ type cover struct {
 	from, to int
 }
 
+// cutState is what the choice of a cut depends on.
+type cutState struct {
+	files uint64 // the sum of the numbers of the full segments, which changes with them since numbers only grow
+	room  int64  // for how many of them
+}
+
 // pickCut returns the segments that a cut would do most for, if any are worth it and the disk has room.
 func (s *Store) pickCut() []*segment {
 	snap := s.Snapshot()
 	defer snap.Release()
 	var full []cover
-	var files uint64 // their sum, which changes with them since numbers only grow
+	var files uint64
 	for i, seg := range snap.shelf.segments {
 		if snap.listed(i) && !snap.unpurged(i) && !seg.suspect.Load() && s.limits.full(s.limits.size(snap.parts[i])) {
 			full, files = append(full, cover{segment: seg}), files+seg.file
 		}
 	}
-	if len(full) < cutDepth || s.uncut.Load() == files {
+	if len(full) <= cutDepth {
+		return nil
+	}
+	room := s.cfg.FS.Room() / 3 * 2
+	state := &cutState{files, min(room/snap.shelf.largest, cutSegments)}
+	if last := s.uncut.Load(); last != nil && *last == *state {
 		return nil
 	}
 	var marks []uint64
@@ -43,17 +54,16 @@ func (s *Store) pickCut() []*segment {
 		full[i].from, _ = slices.BinarySearch(marks, own[0])
 		full[i].to, _ = slices.BinarySearch(marks, own[len(own)-1])
 	}
-	room := s.cfg.FS.Room()
-	chosen, lacksRoom := deepest(full, room/3*2)
-	if len(chosen) == 0 && !lacksRoom {
-		s.uncut.Store(files)
+	chosen := deepest(full, room)
+	if len(chosen) == 0 {
+		s.uncut.Store(state)
 	}
 	return chosen
 }
 
-// deepest returns the group of segments that overlap most deeply, if they reach cutDepth. It tries each with those
-// most like it. lacksRoom says that some group was passed over for taking more than room bytes.
-func deepest(all []cover, room int64) (chosen []*segment, lacksRoom bool) {
+// deepest returns the group of segments that overlap most deeply, if they pass cutDepth and take at most room
+// bytes. It tries each segment with those most like it.
+func deepest(all []cover, room int64) (chosen []*segment) {
 	best, like := float64(cutDepth), slices.Clone(all)
 	for _, first := range all {
 		distance := func(s cover) int {
@@ -65,19 +75,15 @@ func deepest(all []cover, room int64) (chosen []*segment, lacksRoom bool) {
 		from, to, covered, fullness := first.from, first.to, 0, 0.0
 		for _, s := range like[:min(len(like), cutSegments)] {
 			// All their terms and postings might fall in one piece.
-			if fullness += s.Fullness(); fullness > 1 {
+			if fullness, bytes = fullness+s.Fullness(), bytes+s.Size(); fullness > 1 || bytes > room {
 				break
 			}
-			group, bytes = append(group, s.segment), bytes+s.Size()
-			from, to, covered = min(from, s.from), max(to, s.to), covered+s.to-s.from
-			switch depth := float64(covered) / float64(to-from+1); {
-			case depth <= best:
-			case bytes > room:
-				lacksRoom = true
-			default:
+			group, covered = append(group, s.segment), covered+s.to-s.from
+			from, to = min(from, s.from), max(to, s.to)
+			if depth := float64(covered) / float64(to-from+1); depth > best {
 				best, chosen = depth, group
 			}
 		}
 	}
-	return chosen, lacksRoom
+	return chosen
 }

@@ -75,10 +75,10 @@ type Store struct {
 	logSize  atomic.Int64 // of the log being written
 	unsaved  atomic.Bool  // the catalogue on disk may be out of date
 	closed   atomic.Bool
-	full     atomic.Bool   // the last segment to be written found no room
-	longLed  atomic.Bool   // one of the long merges does not give way
-	uncut    atomic.Uint64 // identifies the full segments among which no cut was last found
-	loading  atomic.Bool   // a bulk batch has come since small ones last filled a buffer
+	full     atomic.Bool              // the last segment to be written found no room
+	longLed  atomic.Bool              // one of the long merges does not give way
+	uncut    atomic.Pointer[cutState] // the last in which no cut was due
+	loading  atomic.Bool              // a bulk batch has come since small ones last filled a buffer
 	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
 	retireUpTo atomic.Uint64
 	leftovers  sync.Map // the names of the files that could not be removed

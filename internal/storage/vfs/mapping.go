@@ -44,6 +44,11 @@ func (m *osMapping) Fetch(from, to uint64) {
 	_ = unix.Madvise(m.data[from:to], unix.MADV_WILLNEED) // only speed depends on it
 }
 
+func (m *osMapping) Favour(from, to uint64) {
+	from -= from % uint64(unix.Getpagesize())
+	_ = unix.Madvise(m.scattered[from:to], unix.MADV_NORMAL) // only speed depends on it
+}
+
 func (m *osMapping) ReadDisk(at, n uint64) ([]byte, error) {
 	bypassCache(m.fd) // nothing else reads the descriptor
 	// A direct read needs aligned memory, and the runtime aligns any allocation of this size.
@@ -61,6 +66,7 @@ type heapMapping []byte
 func (m heapMapping) Bytes() []byte              { return m }
 func (m heapMapping) Scattered() ([]byte, error) { return m, nil }
 func (m heapMapping) Fetch(_, _ uint64)          {}
+func (m heapMapping) Favour(_, _ uint64)         {}
 func (m heapMapping) ReadDisk(at, n uint64) ([]byte, error) {
 	return m[at:min(at+n, uint64(len(m)))], nil
 }
