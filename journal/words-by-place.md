@@ -26,7 +26,7 @@ Keying every word in every place would make a filter as large as the index.
 | Bitmaps of days or records for each word, to rule out pairs of common words | By estimate, 8 requests a search for 15% more size, and nothing on large archives, where every day has every word | No |
 | Leave recent records unkeyed, and ask every archive that has some | Costs no traffic, but a busy archive is then asked for every search of its area | No |
 
-These were settled by arithmetic and not by a run. The last is a real trade-off, and deserves one.
+These were settled by arithmetic and not by a run. The last is a real trade-off, and [has since been run](fresh-keys.md).
 
 ## Measured
 
@@ -42,4 +42,4 @@ Asks for each kind of search, on 1,000 nodes and 100 million `field` records. Th
 | Those with no count | | 44 to 48 | 36 |
 
 The three kinds in the fourth row are 4% of the searches and 23 of the 52 asks. Each of their words is common and recent everywhere, and they seldom occur together.
-Their page never fills, so there is no floor, and no summary of single words can help. Only keys of pairs would.
+Their page never fills, so there is no floor, and no summary of single words can help. Only keys of pairs would, we thought: [spans](spans.md) later took them to about a third.
