@@ -15,7 +15,7 @@ func newRequestsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "requests",
 		Short:   "Count the requests of each kind of search, with no cluster",
-		Example: "  tidebench requests --records 100000000\n  tidebench requests --records 60000000000 --sample 40 --scan 0.02",
+		Example: "  tidebench requests --records 100000000\n  tidebench requests --records 60000000000 --sample 16 --scan 0.01",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			result, err := fanout.Count(plan)
