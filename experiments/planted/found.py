@@ -19,6 +19,7 @@ FIXES = [
     ("6353, 222465", SIM, FOUND + "left-alone-and-joined", WITNESS + "recovery.go", "w.vetted = w.vettedByOthers", "w.vetted = false"),
     ("29893, 31939", SIM, "TestANodeThatStopsWhileItChanges", WITNESS + "pledging.go", "return next != nil && w.trusted()", "return false && w.trusted()"),
     ("29893, 31939", SIM, FOUND + "witness-just-started", WITNESS + "wardship.go", "m.asker != c.last.nonce && !c.poked", "false"),
+    ("8067104", SIM, "TestANodeThatStopsWhileItChanges", WITNESS + "pledging.go", "len(w.witnessing()) > 0\n", "false\n"),
     ("292327", SIM, FOUND + "stray-messages", WITNESS + "wardship.go", "m.asker != d.asker || m.sent >= d.sent", "true"),
     ("333840", "summary/manifest", "TestTwoHistoriesOfOneIncarnation", "summary/manifest/release.go", "first + Version(now.Wall)%(lastCounter/8)", "first"),
     ("339608", SIM, FOUND + "released-by-recovering-members", WITNESS + "poll.go", "w.showed(m.ID), m.Admitted)", "m.Admitted)"),

@@ -122,13 +122,14 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
 }
 
-// handsOver reports whether the committed pledge stays true while the next is pending: both are of the kind manifest,
-// every write needs both sets of witnesses, and no mirror is dropped. The witnesses then go on vouching for the committed
+// handsOver reports whether the committed pledge stays true while the next is pending: writes are witnessed,
+// by both sets, the kind stays manifest or anything, and no mirror is dropped. The witnesses then go on vouching for the committed
 // one, until they hold a manifest that shows the next. The commit waits until a write quorum of the old set do. So a
 // node that stops at any moment of the change can be judged by one pledge or the other.
 func (w *Witness) handsOver() bool {
 	own, next := w.state.Own.p, w.state.Pending.p
-	return next != nil && w.trusted() && own.Kind == pledge.Manifest && next.Kind == own.Kind && (own.Mirror == 0 || own.Mirror == next.Mirror)
+	lasting := own.Kind == pledge.Manifest || own.Kind == pledge.Anything && len(w.witnessing()) > 0
+	return next != nil && w.trusted() && lasting && next.Kind == own.Kind && (own.Mirror == 0 || own.Mirror == next.Mirror)
 }
 
 // pay draws on the allowance for a pledge that a write has waited for.

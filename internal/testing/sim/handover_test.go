@@ -17,20 +17,23 @@ func pledgeOf(n *Node) (p *pledge.Pledge) {
 	return p
 }
 
-// Seeds 29893 and 31939 stopped a node in mid-change. Here it stops at each step of the change in turn, with a write in flight.
+// Seeds 29893, 31939 and 8067104 stopped a node in mid-change. Here it stops at each step of the change in turn, with a write in flight.
 func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
-	for _, size := range []int{3, 4, 6, 8} {
+	for size, kind := range map[int]pledge.Kind{3: pledge.Manifest, 4: pledge.Manifest, 5: pledge.Anything, 6: pledge.Manifest, 8: pledge.Manifest} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			// change returns a world in which the first node is about to gain a witness, or to replace one.
 			change := func() (*World, *Node) {
 				w := New(1, size)
-				for _, n := range w.Nodes {
-					n.Start()
-				}
-				w.AwaitReady(10 * time.Second)
-				w.Advance(2 * time.Second)
 				n := w.Nodes[0]
+				for _, n.Setting = range []pledge.Kind{kind, pledge.Manifest} { // anything is for good
+					n.Kill()
+					for _, member := range w.Nodes {
+						member.Start()
+					}
+					w.AwaitReady(10 * time.Second)
+					w.Advance(2 * time.Second)
+				}
 				if size <= pledge.MaxWitnesses {
 					w.Admit(n).Start()
 				} else {
@@ -42,7 +45,7 @@ func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
 			before := n.process.Witness.Stats().Pledges
 			w.Await(time.Minute, func() bool { return n.process.Witness.Stats().Pledges > before })
 			committed := w.now
-			if pledgeOf(n).Kind != pledge.Manifest || committed > time.Minute {
+			if pledgeOf(n).Kind != kind || committed > time.Minute {
 				t.Fatalf("at %v the pledge is %+v", committed, pledgeOf(n))
 			}
 			const step = 2 * time.Millisecond
@@ -51,6 +54,8 @@ func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
 				w.Advance(max(stop-step-w.now, 0))
 				n.Write(Put("a", "erosion", nil, 1))
 				w.Advance(step)
+				w.checkAbsence(n)
+				w.Advance(15 * time.Second) // until the witnesses' earlier manifests are replaced
 				if w.checkAbsence(n); w.Err() != nil {
 					t.Errorf("stopped %v before the commit: %v", committed-stop, w.Err())
 				}
