@@ -52,6 +52,13 @@ func (l lineage) explains(p position, seq uint64) bool {
 	return slices.ContainsFunc(l, func(e era) bool { return e.Loss && e.Incarnation > p.incarnation })
 }
 
+// holds reports whether a disk that has reached a sequence holds the write that a token names. A token from before its
+// era's Start is of another process, which used the same incarnation before a rollback.
+func (l lineage) holds(incarnation, seq, reached uint64) bool {
+	e, end, ok := l.find(incarnation, reached)
+	return ok && e.Start <= seq && seq <= end
+}
+
 // position returns the position of the last write on a disk that has reached seq. Eras without writes are skipped
 // unless they accepted a loss, so a copy taken before an idle restart is still current.
 func (l lineage) position(seq uint64) position {
@@ -67,6 +74,5 @@ func (l lineage) position(seq uint64) position {
 func (w *Witness) Holds(incarnation, seq uint64) bool {
 	// The store is read first: any write that it shows was made in an era saved by then.
 	reached := w.cfg.Store.Seq()
-	_, end, ok := w.lineage.Load().find(incarnation, reached)
-	return ok && seq <= end
+	return w.lineage.Load().holds(incarnation, seq, reached)
 }

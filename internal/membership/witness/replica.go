@@ -38,8 +38,7 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 // Holds reports whether a mirror whose store is at sequence reached holds the write that was acknowledged with this
 // incarnation and seq.
 func (r *Replica) Holds(incarnation, seq, reached uint64) bool {
-	_, end, ok := r.lineage.find(incarnation, reached)
-	return ok && seq <= end
+	return r.lineage.holds(incarnation, seq, reached)
 }
 
 const (

@@ -332,6 +332,9 @@ func TestLineage(t *testing.T) {
 			t.Errorf("explains(%v) is %v", p, !want)
 		}
 	}
+	if l.holds(5, 9, 25) || !l.holds(5, 10, 25) || !l.holds(5, 20, 25) || l.holds(5, 21, 25) {
+		t.Error("an era holds the tokens from its start to its end, and no others")
+	}
 	if got := l.position(20); got != (position{5, 8, 20}) {
 		t.Errorf("an era without writes moved the position to %v", got)
 	}
