@@ -44,7 +44,8 @@ Garbage also cost 1% in assists and 2% in copying stacks, which each collection 
 | Locators tested against the search's box first, as integers | µs an ask: `pan`; `area`; `subject` | 556; 340; 154 | 410; 322; 154 |
 
 These were not measured alone: prefetching the filter pages of a write's keys (they were 5% of 30 nodes), prefetching a page's holds and writing coverage by hand (1.7% and 1.1% of one node),
-keeping a term's runs together in the buffer, and short cuts for plain geometries and lists of strings.
+keeping a term's runs together in the buffer, short cuts for plain geometries and lists of strings, looking up no key in a fold that is newer than every tier (2% of 30 nodes),
+folding a fast load only every three minutes (3% of one node), and checking a layer that moves to a pack by its checksums (hashing it again was 7.5% of loading 80 nodes).
 
 ### A stream of small writes is a load
 
@@ -78,6 +79,9 @@ With 60,000 distinct words that is one batch in 600. No test had so many, and an
 | Twenty segments to a merge in a load | 2 to 3% better than twelve, but it needs twice the limit on waiting segments |
 | Rough boxes of each doc, cached for leaves that span a gap (`experiments/engine/sprawls.patch`) | `pan` 256 against 211 µs, and no other kind moved. That is 2% of the mix's asks |
 | Yielding before a commit and before a round with the witnesses, so that more writes share each (`experiments/engine/yield.patch`) | 2 to 3% on 30 nodes in two pairs. Dropped, since beside a merge on one core each yield would cost a lone writer 10 ms |
+
+Pacing long merges was not built. One takes a whole core for some seconds, at the worst moment. But at a third of the speed it would leave five more segments
+for that much longer, and by estimate those cost the asks as much.
 
 ## Why live records double an ask
 
