@@ -190,3 +190,14 @@ The list of seeds that once failed had come to test nothing, since each change g
 | The new story for a witness's start | We had guessed wrongly that readiness came too early. A wiped witness knows no wards to wait for | That change is dropped |
 
 All 21 that have a fix to take out now fail without it.
+
+## The fifth pass
+
+At 2b5221c, **1 of 100,000 fresh seeds failed** (from 8,000,000), and none of 4,000 each of `TestMirrors` and `TestForks`, of 200 with 24 members, or of one with 1,000.
+About 22,000 more after its fix gave two others. Each has been mended, but the 100,000 have not been run again since.
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 8067104 | A node that pledges `anything` for good stopped while it changed witnesses | Such a pledge is handed over too, where writes are witnessed |
+| 9104917 | Under `anything`, a machine that was rolled back twice began an era under an incarnation that it had used. It then claimed to hold a lost write of that incarnation: **a wrong answer to `after`** | A token from before its era's start is not held. One that equals the start still is, since a refusal has such a token |
+| 9007536 | The healing was declared while a node had yet to leave `anything`, since the model allowed it to stay there. It was stopped in that change | The healing now accepts `anything` only from a node that also says that it is for good. A stop in a change of kind still spoils searches, as the manual says |

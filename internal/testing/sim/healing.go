@@ -164,7 +164,8 @@ func (w *World) unvouched(planner *Node) (reason string) {
 			if m := v.Entries[id].Manifest; m != nil && m.Standing.Own != nil && m.Standing.Own.Kind == pledge.Manifest {
 				p, ok = m.Standing.Own, holdsPledge(v, id, m.Standing.Own) // witnesses list no owner that is running
 			}
-			if !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.roamed && !n.orphaned) {
+			forGood := (n.roamed || n.orphaned) && n.process.Witness.Status().Notice != ""
+			if !ok || p.Kind != want && (p.Kind != pledge.Anything || !forGood) {
 				reason = planner.Archive + " holds no usable pledge of " + n.Archive
 			}
 		}
