@@ -194,7 +194,7 @@ All 21 that have a fix to take out now fail without it.
 ## The fifth pass
 
 At 2b5221c, **1 of 100,000 fresh seeds failed** (from 8,000,000), and none of 4,000 each of `TestMirrors` and `TestForks`, of 200 with 24 members, or of one with 1,000.
-About 22,000 more after its fix gave two others. Each has been mended, but the 100,000 have not been run again since.
+26,000 more after its fix gave two others. Each has been mended, but the 100,000 have not been run again since.
 
 | Seed | What happened | Outcome |
 | --- | --- | --- |
