@@ -3,9 +3,6 @@ package index
 // pollEvery is how many docs, terms or leaves are handled between calls of a stop function.
 const pollEvery = 1024
 
-// pageSteps is what a page from the disk counts as, so that a search which mostly waits is still stopped and shared out.
-const pageSteps = 32
-
 // poller counts the work of a search or a merge in steps, and calls its stop function, which may be nil, once in
 // pollEvery steps. Once err is set, every loop that asks is told to give up.
 type poller struct {

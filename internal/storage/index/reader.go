@@ -61,7 +61,7 @@ func (r *reading) end() {
 	for _, s := range r.readers[:r.n] {
 		*s = reader{shape: s.shape, facts: facts{coordinates: s.facts.coordinates}}
 	}
-	r.n, r.windows.poll = 0, nil
+	r.n = 0
 	r.windows.empty()
 	readings.Put(r)
 }

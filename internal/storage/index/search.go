@@ -156,7 +156,6 @@ func (s *searcher) begin(req request, read *reading) {
 	if s.order == query.Relevance {
 		s.start(req.query, req.page)
 	}
-	read.windows.poll = &s.poll
 	for _, part := range req.parts {
 		s.parts = append(s.parts, part.Source.open(read))
 	}

@@ -72,7 +72,6 @@ type windows struct {
 	table, terms, values        window
 	brief                       window // for bytes that are used up before the next read
 	page                        [pageBytes]byte
-	poll                        *poller // if not nil, is charged for the pages that may have come from the disk
 }
 
 // empty has the next reading use the segments again, and so notice any damage to them.
@@ -141,9 +140,6 @@ func (p *pages) checkedPage(n uint32) []byte {
 	}
 	if p.chunks != nil {
 		p.chunks.learn(page, p.origin+at)
-	}
-	if p.disk != nil && p.poll != nil {
-		p.poll.total += pageSteps
 	}
 	return page
 }
