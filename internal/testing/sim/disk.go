@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
@@ -89,11 +90,12 @@ func (n *Node) Restore(d Disk, whole bool) {
 // machine went back to when it was the only member, and no other has reached it since. It cannot know that there are any.
 func (p *process) secluded() bool { return p.node.backToAlone && p.alone }
 
-func (n *Node) endSeclusion() {
+// endSeclusion makes the node's secluded writes count from a time on.
+func (n *Node) endSeclusion(at time.Duration) {
 	n.backToAlone = false
 	for _, values := range n.values {
 		for _, v := range values {
-			v.write.secludedUntil = min(v.write.secludedUntil, n.world.now)
+			v.write.secludedUntil = min(v.write.secludedUntil, at)
 		}
 	}
 }

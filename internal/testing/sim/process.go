@@ -238,7 +238,9 @@ func (p *process) changed() {
 		if p.alone { // this is its first check by others, as at a start
 			p.alone, n.orphaned = false, n.orphaned || n.lostWitnesses()
 		}
-		n.endSeclusion()
+		n.endSeclusion(w.now)
+	} else if len(p.chain.Current().Members) > 1 { // a member has reached it, and what its witnesses said lasts a lease
+		n.endSeclusion(w.now + manifest.Lease)
 	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)
