@@ -165,12 +165,12 @@ func (cs *calls) receive(c *call, reply *ask.Reply) {
 	case ask.OK:
 		switch err := cs.stage.onReply(c.subject, reply); {
 		case err == nil:
-			cs.settle(c)
+			cs.closeAnswered(c)
 		case errors.Is(err, wire.ErrUnsupported):
 			cs.fail(c, coverage.Unsupported)
 		default:
 			cs.blame(c.to, err)
-			cs.settle(c)
+			cs.closeAnswered(c)
 			cs.stage.onFailure(c.subject, coverage.Failed)
 		}
 	case ask.Busy:
@@ -254,8 +254,8 @@ func (cs *calls) stopWaiting(now time.Duration, c *call) {
 	cs.fail(c, coverage.TimedOut)
 }
 
-// settle closes a call that was answered, and the call to the archive's other machine if there is one.
-func (cs *calls) settle(c *call) {
+// closeAnswered closes a call that was answered, and the call to the archive's other machine if there is one.
+func (cs *calls) closeAnswered(c *call) {
 	if c.open = false; c.twin != noTwin {
 		cs.list[c.twin].open = false
 	}

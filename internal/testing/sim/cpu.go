@@ -19,12 +19,17 @@ const (
 
 	// timeSlice is how long the kernel lets a process run while others wait, and goTurn how long Go lets a goroutine.
 	timeSlice, goTurn = 3 * time.Millisecond, 10 * time.Millisecond
+	// fairSlice is what a thread earns in each round of a Fair machine.
+	fairSlice = 500 * time.Microsecond
 )
 
 // Machine is some cores, which the processes of its nodes take in turn. Each process
 // does its work in order of arrival. A node with no Machine does everything at once.
 type Machine struct {
 	Cores int
+	// Fair makes a process that overruns its turn sit out the next ones, so that every thread gets the same share.
+	// As among a thousand processes under Linux, the busiest then starve while most still wait little.
+	Fair bool
 	// Used is the CPU time so far.
 	Used time.Duration
 
@@ -36,6 +41,7 @@ type Machine struct {
 type workload struct {
 	work      []func()
 	scheduled int           // how many of its threads are running or runnable
+	overrun   time.Duration // of its past turns on a Fair machine
 	spent     time.Duration // by the piece of work in hand
 }
 
@@ -62,8 +68,16 @@ func (p *process) spend(cost time.Duration) {
 func (m *Machine) dispatch() {
 	for m.busy < m.Cores && len(m.runnable) > 0 {
 		p := m.runnable[0]
-		m.busy, m.runnable = m.busy+1, m.runnable[1:]
-		p.node.world.after(0, nil, func() { m.hold(p, timeSlice) })
+		left := timeSlice
+		if m.runnable = m.runnable[1:]; m.Fair {
+			left = fairSlice - p.overrun
+		}
+		if left <= 0 {
+			p.overrun, m.runnable = -left, append(m.runnable, p)
+			continue
+		}
+		m.busy, p.overrun = m.busy+1, 0
+		p.node.world.after(0, nil, func() { m.hold(p, left) })
 	}
 }
 
@@ -78,7 +92,7 @@ func (m *Machine) hold(p *process, left time.Duration) {
 		p.node.world.after(spent, nil, func() { m.hold(p, left-spent) })
 		return
 	}
-	if len(p.work) > 0 && !p.dead && p.scheduled <= p.threads() {
+	if p.overrun += max(-left, 0); len(p.work) > 0 && !p.dead && p.scheduled <= p.threads() {
 		m.runnable = append(m.runnable, p)
 	} else {
 		p.scheduled--

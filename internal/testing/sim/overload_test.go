@@ -39,6 +39,7 @@ type plant struct {
 	mix     string
 	// machine returns the number of a member's machine, and its cores.
 	machine func(member int) (number, cores int)
+	fair    bool // as in Machine
 	// askCost is what an ask takes at the largest archive. It falls with the size of the archive.
 	askCost time.Duration
 	sites   [][]time.Duration
@@ -69,7 +70,9 @@ var plants = []plant{
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
 	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
-	{name: "crowd", members: 400, machine: shared(6), askCost: 1200 * time.Microsecond, from: 600},
+	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
+	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380},
+	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
 	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
@@ -92,7 +95,7 @@ func (p plant) start(t *testing.T) *loaded {
 	machines := map[int]*Machine{}
 	for a, n := range l.Nodes {
 		number, cores := p.machine(a)
-		machines[number] = cmp.Or(machines[number], &Machine{Cores: cores})
+		machines[number] = cmp.Or(machines[number], &Machine{Cores: cores, Fair: p.fair})
 		n.Machine = machines[number]
 		n.AskCost = time.Duration(float64(p.askCost) * math.Pow(float64(c.Members[a].Size)/float64(largest), 0.7))
 	}
