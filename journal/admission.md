@@ -1,5 +1,7 @@
 # Admission: one price, set by queue delay
 
+The price that this entry describes [swung on 1,000 nodes, and was replaced](swing.md). The queue, and the handling of greedy searches, still stand.
+
 ## The problem
 
 The [earlier rules](overload.md) were 37 fitted constants in four packages, with a special case at 64 members. Refusals fed a pressure that lowered limits,

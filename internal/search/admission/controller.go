@@ -42,7 +42,8 @@ type Controller struct {
 	// price is the alliance's, and lasting is its integral part. They were set at stepped, from the median lag.
 	price, lasting  Price
 	stepped, median time.Duration
-	held            int // writes that wait for another try
+	tight           float64 // from 0 to 1: how far the integral's aim has moved to leastTarget
+	held            int     // writes that wait for another try
 }
 
 // New returns a Controller that has seen no load. Members returns the size of the alliance.
@@ -111,11 +112,16 @@ func (c *Controller) stepLocked(now time.Duration) {
 	known := min(gap, 2*waitMemory+c.lag)
 	c.lasting = clamp(c.lasting - integral*mostExcess*Price((gap-known).Seconds()))
 
-	typical := c.panel.median(now, c.reportLocked(now))
+	typical, high := c.panel.median(now, c.reportLocked(now))
+	if c.tight = max(c.tight-float64(gap)/float64(loosenIn), 0); high > max(starving, 2*typical.Lag) {
+		// Each step counts the same, so a slow machine with little to do never tightens.
+		c.tight = min(c.tight+float64(stepEvery)/float64(tightenIn), 1)
+	}
 	target := float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance)))
-	over := max(excess(min(typical.Lag, maxWait), time.Duration(target)), -mostExcess)
+	over := excess(min(typical.Lag, maxWait), time.Duration(target))
+	overAim := over + Price(c.tight)*excess(time.Duration(target), leastTarget)
 	c.lasting += (Price(typical.Lasting)/stepsInUnit - c.lasting) * Price(known) / Price(agreeIn)
-	c.lasting = clamp(c.lasting + integral*min(over, mostExcess)*Price(known.Seconds()))
+	c.lasting = clamp(c.lasting + integral*min(max(overAim, -mostExcess), mostExcess)*Price(known.Seconds()))
 	c.price, c.median, c.stepped = clamp(c.lasting+proportional*max(over, 0)), typical.Lag, now
 }
 

@@ -68,6 +68,26 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestInALargeAllianceABurstHasAPriceThatIsSoonGone(t *testing.T) {
+	for _, members := range []int{64, 1000} {
+		b := newBench(members)
+		b.feed(0, ms, time.Second)
+		during := b.feed(60*ms, ms, 200*ms)
+		b.feed(0, ms, 500*ms)
+		if after := b.Quote(b.now); during < 1 || after > 0 {
+			t.Errorf("among %d, the price is %.1f in the burst and %.1f after", members, during, after)
+		}
+	}
+}
+
+func TestALowMedianIsPricedWhileTwoMembersStarve(t *testing.T) {
+	for few, want := range map[int]bool{1: false, 9: true} {
+		if price := newBench(64).hear(few, Report{Lag: 100 * ms}, Report{Lag: 8 * ms}, 3*time.Second); price > 0 != want {
+			t.Errorf("with %d starving, the price is %.1f", few, price)
+		}
+	}
+}
+
 func TestTheHighestPriceIsGoneWithinFiveSeconds(t *testing.T) {
 	for _, gap := range []time.Duration{ms, time.Hour} {
 		b := newBench(1000)

@@ -35,17 +35,19 @@ func (p *panel) hear(now time.Duration, from wire.NodeID, r Report) {
 }
 
 // median returns the median lag and the median price of the fresh reports and this node's own.
-func (p *panel) median(now time.Duration, own Report) Report {
+// It also returns the second highest lag, since the highest may be a lie.
+func (p *panel) median(now time.Duration, own Report) (typical Report, high time.Duration) {
 	lags, prices := append(make([]time.Duration, 0, seats+1), own.Lag), append(make([]uint8, 0, seats+1), own.Lasting)
 	for seat, r := range p.reports {
 		if at := p.heard[seat]; at > 0 && now-at <= stillness {
 			lags, prices = append(lags, r.Lag), append(prices, r.Lasting)
 		}
 	}
-	return Report{lowerMedian(lags), lowerMedian(prices)}
+	typical = Report{lowerMedian(lags), lowerMedian(prices)}
+	return typical, lags[max(len(lags)-2, 0)]
 }
 
-// lowerMedian takes the lower of two middle values, so one member cannot raise it even among two.
+// lowerMedian sorts its values. It takes the lower of two middle values, so one member cannot raise it even among two.
 func lowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
 	return values[(len(values)-1)/2]

@@ -32,6 +32,11 @@ const (
 	// smallAlliance is the most members for which the median lag may reach the Target. Among more, the slowest that a
 	// search waits for is further above the median, so the target falls with the root of their number: 4 ms at a thousand.
 	smallAlliance = 10
+	// leastTarget is what the integral aims at while two members lag by more than starving, and twice the median. The kernel
+	// may leave half of the processes with little lag while the rest starve, whatever their number.
+	leastTarget, starving = 2500 * time.Microsecond, 25 * time.Millisecond
+	// tightenIn and loosenIn are how long its aim takes to get there, and to go back.
+	tightenIn, loosenIn = 300 * time.Millisecond, 4 * time.Second
 	// proportional is what the alliance's price rises by at once for a lag of e times its target, and integral is
 	// what it gains on top in each second. The lag shows a change of price late, so higher gains make it swing.
 	proportional, integral = 3.0, 1.2

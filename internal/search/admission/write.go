@@ -11,7 +11,7 @@ const (
 	// A write of over loadBytes is part of a load, whose client waits for it before sending
 	// more. Holding it is enough to slow that client, so it is never refused.
 	loadBytes = 32 << 10
-	// A write costs as much as a dear search, with its witnesses' syncs and the gossip that follows, and as much again for each requestBytes.
+	// A write costs as much as two dear searches, with its witnesses' syncs and the gossip that follows, and as much again for each requestBytes.
 	requestBytes = 8 << 10
 )
 
@@ -29,7 +29,7 @@ func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	if load {
 		bytes = loadBytes
 	}
-	return &Write{bid: ticketOf(1, draw).Bid(1 + float64(bytes)/requestBytes), load: load, due: arrived}
+	return &Write{bid: ticketOf(1, draw).Bid(2 * (1 + float64(bytes)/requestBytes)), load: load, due: arrived}
 }
 
 // Verdict is the outcome of a try.

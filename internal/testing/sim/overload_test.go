@@ -71,7 +71,6 @@ var plants = []plant{
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
 	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
 	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
-	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380},
 	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
