@@ -10,6 +10,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | --- | --- |
 | [summary](summary.md) | One summary that merges by union, stored with the segments |
 | [words-by-place](words-by-place.md) | Bounding a rank by a word's age in a place |
+| [spans](spans.md) | Ruling out words that never meet, by their times and neighbours |
+| [fresh-keys](fresh-keys.md) | Sending each version's keys, or leaving fresh records open |
 | [manifest](manifest.md) | What every node holds of every other |
 | [filter-keys](filter-keys.md) | Which keys go in the word filter |
 | [slices](slices.md) | Slicing filters by word |
@@ -38,6 +40,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [transport](transport.md) | Links between nodes |
 | [engine](engine.md) | A segment format of our own |
 | [one-node](one-node.md) | What limits one node, and what each change gained |
+| [cost-of-writes](cost-of-writes.md) | What a written record costs |
 | [disk](disk.md) | Less disk on 30 small archives |
 | [cold-store](cold-store.md) | A store ten times the size of memory |
 | [geometry](geometry.md) | One geometry, exact and planar |
@@ -54,6 +57,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [witnessed-writes](witnessed-writes.md) | Judging a silent node by its whole manifest |
 | [forks](forks.md) | A roster as a function of its entries |
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
+| [takeover](takeover.md) | One process for each key |
 | [faulty-member](faulty-member.md) | One member with a buggy build |
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 | [late-damage](late-damage.md) | Damage after a page's check |
@@ -74,6 +78,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [sources](sources.md) | Imports that cannot lose records |
 | [odd-records](odd-records.md) | Records that break a client |
 | [map](map.md) | The map page |
+| [map-speed](map-speed.md) | Where the page's time goes |
 | [service](service.md) | The package under a real systemd |
 | [specs](specs.md) | The code against the specifications that it relies on |
 
@@ -84,6 +89,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [simulation](simulation.md) | The real code under a seed |
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [chance](chance.md) | Tests that failed by chance |
+| [checks](checks.md) | Checks side by side, and tests of whole nodes |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
