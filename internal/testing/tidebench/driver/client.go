@@ -30,7 +30,7 @@ func newClient(node testbed.Node, p *pool) (*client, error) {
 		return nil, fmt.Errorf("the url of %s is %q, and must start with http://", node.Archive, node.URL)
 	}
 	return &client{fasthttp.HostClient{
-		Addr: address.Host, DialTimeout: p.dial, MaxConns: int(p.most), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
+		Addr: address.Host, DialTimeout: p.dial, MaxConns: int(min(p.most, mostToOne)), MaxIdleConnDuration: time.Minute, ReadBufferSize: 16 << 10,
 		MaxIdemponentCallAttempts: 1, // a repeated write would escape the ledger
 	}, "Bearer " + node.Token}, nil
 }

@@ -17,11 +17,14 @@ const (
 	spareFiles = 128
 	// mostConnections in a pool bounds the driver's own backlog where that limit is high.
 	mostConnections = 16 << 10
+	// mostToOne keeps two pools' connections to one node below 14,000. Past that, Linux by default
+	// searches all its even ports for each new one, and the driver does little else.
+	mostToOne = 6500
 	// sweepEvery is how often a full pool may close its idle connections.
 	sweepEvery = 100 * time.Millisecond
 )
 
-// A pool is a client of every node, and a limit on their connections together. Any node may take them all.
+// A pool is a client of every node, and a limit on their connections together. One node may take mostToOne.
 // A request that finds them all in use fails at once, and counts against the cluster that holds them.
 type pool struct {
 	clients []*client // by node
