@@ -98,6 +98,8 @@ place of 346: planners swung from one machine to the other on stale reports. We 
 
 ## What it does not do
 
+[Read leases](read-leases.md) have since fenced a second process. [Separate machines](mirrors-across-sites.md) changed the copy, the start and the choice in a storm.
+
 - Each start of either machine still checks every byte before it goes on. A reconnection no longer does.
 - A wiped mirror that the pledge names stops writes until it is full again. Replacing it with a new one takes 40 s.
 - A node names only the members that it cannot reach itself. A third member sees both as fresh.
