@@ -29,7 +29,7 @@ With 2% of the mirrors down, 315 of 15,904 writes were refused, which is 2%. Whi
 
 | | before | now |
 | --- | --- | --- |
-| From a mirror's start to the next acknowledged write, five tries after 4 to 9 s down | 0.3 to 2.5 s, since the node redialled every 3 s | BACK |
+| From a mirror's start to the next acknowledged write, five tries after 4 to 9 s down | 0.3 to 2.5 s, since the node redialled every 3 s | 0.06 to 0.45 s |
 | A cold start of a node with a mirror and 100 million records | 57 s | 3 s |
 
 Each start of either machine had read every byte, so that damage could not spread. But a copy is checked where it arrives, and readers and the scrub find the rest. A start now reads a store
@@ -82,4 +82,14 @@ A node whose first six witnesses include three that it cannot reach still cannot
 | killed, three draws | 100% | 82 to 83 | 349, 348, 348 | 35, 119, 77 |
 | paused, three draws | 100% | 82 to 83 | 321, 354, 369 | 41, 12, 31 |
 
-THOUSAND
+1,000 archives with 10 million records, on six machines (97f4411). They ran first with no mirrors, and then with the largest tenth mirrored, with the same searches and the same 20 nodes down.
+The second run also lost two mirrors in each draw. None of 6,012 checked answers was wrong.
+
+| complete | no fault | killed | paused | killed | paused | mean of the draws |
+| --- | --- | --- | --- | --- | --- | --- |
+| no mirrors | 97.2% | 87.3% | 87.6% | 86.3% | 87.7% | 87.2% |
+| the largest tenth | 96.0% | 92.3% | 90.5% | 87.8% | 88.6% | 89.8% |
+
+We expected more, since the simulation had given 89 and 96% at 200 archives. Only about two of the twenty nodes in a draw have a mirror.
+Each step with no fault came a minute after a load or a restart, and the nodes used 25 to 28 cores in it against 20 later. We did not find why it was not complete, so the draws may hold a loss of the same kind.
+It had 1,705 hedges in 101,657 asks. A write's p50 rose from 260-315 ms to 370-445, since the largest archives take most of the writes.
