@@ -33,6 +33,8 @@ func newFreshCommand() *cobra.Command {
 	flags.DurationVar(&o.plan.Gap, "gap", 500*time.Millisecond, "between words")
 	flags.DurationVar(&o.plan.Busy, "busy", 0, "write ten new words a second to each archive, from this long before its word")
 	flags.BoolVar(&o.plan.After, "after", false, "search with the write's token")
+	flags.BoolVar(&o.plan.First, "first", false, "search for the latest records, where the word's record comes first, in place of the word")
+	flags.StringSliceVar(&o.plan.Among, "among", nil, "write only to these archives, such as those that a run beside this one avoids")
 	flags.Uint64Var(&o.plan.Seed, "seed", uint64(time.Now().Unix()), "of the choice of archives and planners")
 	return cmd
 }

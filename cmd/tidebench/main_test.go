@@ -53,6 +53,9 @@ func TestKitMeasuresAndChecksARealCluster(t *testing.T) {
 	if got := measure[driver.Freshness](t, c.Dir, "fresh --words 2 --gap 0s --after"); got.Waits != 8 {
 		t.Errorf("freshness: %v", &got)
 	}
+	if got := measure[driver.Freshness](t, c.Dir, "fresh --words 2 --gap 0s --after --first --among a0000"); got.Waits != 4 {
+		t.Errorf("freshness of the first record: %v", &got)
+	}
 
 	// Two drivers share a run with a node down, over the writes of the runs before.
 	baseline := filepath.Join(t.TempDir(), "baseline")

@@ -126,6 +126,9 @@ func (c *Corpus) chooseBays(a *Archive, d *Dice) {
 	a.lottery = NewLottery(weights)
 }
 
+// DatesOnly reports whether the records have no time of day.
+func (a *Archive) DatesOnly() bool { return a.datesOnly }
+
 // AppendID appends the id of the record at an index.
 func (a *Archive) AppendID(dst []byte, index uint64) []byte {
 	if a.idPrefix == "" {

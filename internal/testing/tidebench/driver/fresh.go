@@ -26,7 +26,12 @@ type FreshPlan struct {
 	Gap      time.Duration // between words
 	Busy     time.Duration // how long each archive has been taking new words when its own is written
 	After    bool          // searches carry the write's token
+	First    bool          // searches ask for the latest records in place of the word, and its record is the latest
+	Among    []string      // the archives that may get a word; all if empty
 }
+
+// headStart is how far ahead a record that must come first is dated, so that other writes do not pass it within a lease.
+const headStart = oracle.Lease + 5e6
 
 // Freshness is the time from the acknowledgement of a write to the first answer that has it.
 type Freshness struct {
@@ -62,7 +67,13 @@ func (d *Driver) Fresh(ctx context.Context, plan FreshPlan) (*Freshness, error) 
 		rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		return nodes
 	}
-	live := slices.DeleteFunc(shuffled(), func(archive int) bool { return !d.corpus.Members[archive].Live })
+	live := slices.DeleteFunc(shuffled(), func(archive int) bool {
+		member, named := &d.corpus.Members[archive], len(plan.Among) == 0 || slices.Contains(plan.Among, d.cluster.Nodes[archive].Archive)
+		return !member.Live || !named || plan.First && member.DatesOnly()
+	})
+	if len(live) == 0 {
+		return nil, errors.New("none of the archives takes such writes")
+	}
 	r := &freshRun{Driver: d, FreshPlan: plan, result: Freshness{Words: min(plan.Words, len(live))}}
 	group, ctx := errgroup.WithContext(ctx)
 	for i, archive := range live[:r.result.Words] {
@@ -102,30 +113,40 @@ func (r *freshRun) keepBusy(ctx context.Context, next time.Time, archive int, st
 			return nil
 		case <-time.After(time.Until(next)):
 		}
-		write, _ := r.newWord(archive)
-		if _, err := r.write(write); err != nil {
+		record := r.newRecord(archive, 0)
+		if _, err := r.write(mix.Write{Versions: []corpus.Version{record.Version}}); err != nil {
 			return err
 		}
 	}
 }
 
-// newWord returns the insert of a record that has a label, and the label.
-func (r *freshRun) newWord(archive int) (mix.Write, corpus.Word) {
+// newRecord returns a record that has a label. With some microseconds ahead, it is dated that much later than now.
+func (r *freshRun) newRecord(archive int, ahead int64) *corpus.Record {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var record corpus.Record
 	for {
 		r.stamp = max(r.stamp+1, time.Now().UnixMicro())
-		r.corpus.Fill(&record, corpus.Version{Key: corpus.Key{Archive: archive, Index: uint64(r.stamp)}, Stamp: r.stamp})
-		if word := slices.Max(record.Words); word.IsLabel() {
-			return mix.Write{Versions: []corpus.Version{record.Version}}, word
+		r.corpus.Fill(&record, corpus.Version{Key: corpus.Key{Archive: archive, Index: uint64(r.stamp + ahead)}, Stamp: r.stamp})
+		if slices.Max(record.Words).IsLabel() && (ahead == 0 || record.Start == (r.stamp+ahead)/1e6) {
+			return &record
 		}
 	}
 }
 
+// target returns a new record, and a search that has it on its page.
+func (r *freshRun) target(archive int) (*corpus.Record, *mix.Query) {
+	if r.First {
+		record := r.newRecord(archive, headStart)
+		return record, &mix.Query{From: mix.Dawn, To: record.Start, Limit: 10}
+	}
+	record := r.newRecord(archive, 0)
+	return record, &mix.Query{Words: []corpus.Word{slices.Max(record.Words)}, From: mix.Dawn, To: mix.Dusk}
+}
+
 func (r *freshRun) timeWord(ctx context.Context, archive int, planners []int) error {
-	write, word := r.newWord(archive)
-	receipt, err := r.write(write)
+	record, q := r.target(archive)
+	receipt, err := r.write(mix.Write{Versions: []corpus.Version{record.Version}})
 	if err != nil || receipt.trouble != "" {
 		return errors.Join(fmt.Errorf("write to %s: %s", r.cluster.Nodes[archive].Archive, receipt.trouble), err)
 	}
@@ -137,11 +158,11 @@ func (r *freshRun) timeWord(ctx context.Context, archive int, planners []int) er
 	if err != nil {
 		return err
 	}
-	q := &mix.Query{Words: []corpus.Word{word}, From: mix.Dawn, To: mix.Dusk}
+	id := r.corpus.Members[archive].ID(record.Index)
 	waits := make([]time.Duration, len(planners))
 	var polling sync.WaitGroup
 	for i, planner := range planners {
-		polling.Go(func() { waits[i] = r.poll(ctx, api, planner, q, acked) })
+		polling.Go(func() { waits[i] = r.poll(ctx, api, planner, q, id, acked) })
 	}
 	polling.Wait()
 	r.mu.Lock()
@@ -150,14 +171,14 @@ func (r *freshRun) timeWord(ctx context.Context, archive int, planners []int) er
 	return ctx.Err()
 }
 
-// poll returns how long after the acknowledgement the planner found the word.
-func (r *freshRun) poll(ctx context.Context, api engine.Engine, planner int, q *mix.Query, acked time.Time) time.Duration {
+// poll returns how long after the acknowledgement the planner found the record of that id.
+func (r *freshRun) poll(ctx context.Context, api engine.Engine, planner int, q *mix.Query, id string, acked time.Time) time.Duration {
 	var x exchange
 	for try := 0; ; try++ {
 		began, found := time.Now(), false
 		if r.searches.clients[planner].do(&x, api.Search(x.body, q), searchTimeout) == nil {
 			answer, err := api.Read(x.response.Body(), began.UnixMicro())
-			found = err == nil && len(answer.Items) > 0
+			found = err == nil && slices.ContainsFunc(answer.Items, func(item oracle.Item) bool { return item.ID == id })
 		}
 		if found || began.Sub(acked).Microseconds() > oracle.Lease || sleepUntil(ctx, began.Add(r.Poll)) != nil {
 			r.mu.Lock()
