@@ -53,7 +53,10 @@ By itself, ending a search whose bid the price has left behind cut late replies 
 | 64 on 4 | 1,574; 20 | 1,113; 71 | 1,025; 42 | 1,584 to 2,124; 0 to 26 |
 | 65 on 4, a storm | 808; 42 | 360; 83 | 644; 23 | 1,195 to 1,330; 0 to 11 |
 
-The ranges are over four nearby settings. At four times, the three gave 2,358, 1,790 and 1,388 good, with 138, 292 and 362 late. **The lower aim was not run on 1,000 real nodes**, nor was its last tuning run on any.
+The ranges are over four nearby settings. At four times, the three gave 2,358, 1,790 and 1,388 good, with 138, 292 and 362 late. **The lower aim was not run on 1,000 nodes, real or simulated.**
+
+As landed (aca2e44), it also needs the two to lag by twice the median. Its one run shared the cores with other work, at a load average of 120. Twice the rate gave 2,304, 1,267 and 903 good, with 0, 46 and 3 late.
+Four times gave 3,568, 674 and 923, with 0, 442 and 146. Searches were back to normal within 3 s, but only 66 to 89% of the next 6 s of writes were acknowledged, save once. That needs a quiet machine.
 
 ## The simulation
 
@@ -65,6 +68,6 @@ On ordinary machines 1cdc779 passes with 1,000 members, in a storm too, and in 3
 ## Still open
 
 - A storm on 1,000 real nodes kept 79% of its peak at twice the passing rate, and 37% at four times. Halving the target gave 2,199 good against 1,778 in an earlier run.
-- With a few slow machines the simulation keeps 120 to 230% of the peak, but replies are late at those machines. We think that they drown in their work as witnesses, which no price covers. Real separate machines were not run.
+- With a few slow machines the simulation keeps 115 to 235% of the peak, but replies are late at those machines. We think that they drown in their work as witnesses, which no price covers. Real separate machines were not run.
 - Among 64 members or more, a stall of most of them for 0.2 s now refuses dear searches, which the first controller let pass.
 - A load driver needs about 150 µs for each request, so four cores of its own at 8,800 a second. With fewer it sends in bursts.
