@@ -3,14 +3,15 @@
 # Needs Go, curl, jq, and the right to make a memory cgroup below its own.
 #
 #   bench/one-node.sh load DIR RECORDS [BASE_PORT]   loads a node with the `field` corpus
-#   bench/one-node.sh fill DIR RECORDS [BASE_PORT]   writes its segments directly, with a core and 2 GB for each
+#   bench/one-node.sh fill DIR RECORDS [BASE_PORT]   writes its segments directly, with a core and 2 GB for each,
+#                                                    and lets the node cut them
 #   bench/one-node.sh run DIR MIB [RATE]...          starts it cold in that much memory, page cache included,
 #                                                    and offers each rate of searches beside 1,000 writes a second
 #
 # CPUS (default 0-3) lists the node's cores and DRIVER_CPUS (4-7) the driver's. TRIAL is the seconds at each rate (20),
 # WARM those before the first (20), and SAMPLE the answers to check (100). With BACKUP set, the last rate is
 # offered again while the node is backed up, if the disk has room. BIN is a folder with the two programs.
-# SETTLE is the most seconds to wait for merges to end, or for a node to rule out absent words (600).
+# SETTLE is the most seconds to wait for merges and cuts to end, or for a node to rule out absent words (3600).
 set -euo pipefail
 export LC_ALL=C
 (($# >= 3)) || { sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 1; }
@@ -35,7 +36,7 @@ cpu_ticks() { awk '{ print $14 + $15 }' "/proc/$(<"$node/pid")/stat"; }
 read_mib() { awk '/^read_bytes/ { printf "%.0f", $2 / 2^20 }' "/proc/$(<"$node/pid")/io"; }
 
 await_narrow() {
-	local patience=$((SECONDS + ${SETTLE:-600}))
+	local patience=$((SECONDS + ${SETTLE:-3600}))
 	until ((SECONDS > patience)) || [[ $(curl -s "$(url)/search?q=nosuchword$RANDOM" | jq .coverage.eligible 2>/dev/null) == 0 ]]; do sleep "$1"; done
 }
 
@@ -58,7 +59,7 @@ settle() {
 	local began last=-1 ticks
 	began=$(now)
 	await_narrow 1
-	local patience=$((SECONDS + ${SETTLE:-600}))
+	local patience=$((SECONDS + ${SETTLE:-3600}))
 	while ticks=$(cpu_ticks) && ((ticks - last > 50 && SECONDS < patience)); do last=$ticks && sleep 4; done
 	echo "settled $(since "$began") s later: $(metric segments) segments, $(($(metric segment_bytes) / $1)) bytes a record"
 }

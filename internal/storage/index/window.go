@@ -8,7 +8,7 @@ import (
 )
 
 // Mapped bytes can change at any moment: someone writes the file, or the kernel drops a page and reads it again from a
-// failing disk. So nothing here uses them in place. A read copies them into a window and checks the copy, every time.
+// failing disk. So a read copies them into a window and checks the copy, every time.
 //
 // A scan checks whole pages against the checksums in the file. A search uses a few bytes of each page, so it checks
 // only the chunks that it needs, against checksums that were worked out when their page last passed (chunksums.go).
@@ -36,7 +36,7 @@ func (b *body) page(n uint32) []byte {
 
 func (b *body) sum(page uint32) uint32 { return le.Uint32(b.sums[uint64(page)*4:]) }
 
-// copyPage copies a page, or the start of mapped if that is where it lies, and reports whether the copy has its checksum.
+// copyPage fills dst from mapped, which starts with a page, and reports whether the copy has that page's checksum.
 func (b *body) copyPage(dst, mapped []byte, page uint32) (sound bool) {
 	defer ignoreFault()
 	copy(dst, mapped)
