@@ -24,7 +24,7 @@ nothing again, the means were 5.8 and 4.7 ms before and 4.7 and 5.7 after; with 
 count was better in both: 184 and 168 ms, against 127 and 140. So on this disk it about pays for the checks. A slower one should gain more, which we have not tried.
 
 Linux ignores use through an `MADV_RANDOM` mapping when it chooses what to drop, and we expected that to be the worst of it. A `pread` does count, and
-saved only a fifth of the bytes, for more CPU (`experiments/engine/mark-pages.patch`).
+saved only a fifth of the bytes, for more CPU (`experiments/engine/mark-pages.patch`, which applies to 1a33730).
 
 ## The worst thing: scans
 

@@ -3,6 +3,8 @@
 The largest archive has 3 billion records, in 750 segments or more, and far less memory than data. We imitated the number of segments by linking
 one full segment of `field` records 750 times, and ran a real node for the rest. The links share their memory, so they flatter the CPU's caches.
 
+This entry is as of 1a33730. [cuts.md](cuts.md) has what came after, and the present figures.
+
 ## Costs that followed the number of segments
 
 `go test ./internal/storage/store -run none -bench Large -benchtime 1x`, with one writer and `GOMAXPROCS=4`. **The machine was shared**, at a load of 20 to 80.

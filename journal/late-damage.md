@@ -28,7 +28,7 @@ for the mapping. But someone must then say how large it is. The kernel shares it
 A small cache above the kernel's is the fifth row. And asking for a batch of pages without waiting would need io_uring or a thread for each. That is the next design to try for a node that has a machine to itself.
 
 **The price:** an ask that finds everything in the CPU's caches takes a fifth longer. With cold caches it was 15 to 20%, in process, where the two system calls that it no longer makes are at their cheapest.
-At 100 million records in memory it took 22% *less* (2.7 against 2.1 ms), since a first seek no longer checks a whole list of skips. A search of 200 nodes spends 6.4% of its CPU in the index, with no line above 0.6%.
+At 100 million records in memory it took 22% *less* (2.7 against 2.1 ms), since a first seek no longer checks a whole list of skips. Among 200 small nodes, searching the index then took 6.4% of all CPU, and no one step of it stood out.
 Out of memory, the copies alone took a real node from 276 good asks a second to 332, of 400 offered.
 
 Other things came with it. A merge can no longer hand on damage that came between its check and its use. A page that goes bad late is restored from the parity, where it used to fail the search.
