@@ -51,12 +51,12 @@ Distinct pages that an ask touches, in memory, by kind. The second column is aft
 
 | | before | cuts | and the search's changes | by which |
 | --- | --: | --: | --: | --- |
-| The whole mix | 1,690 | 660 | 480 | |
-| A word in a bay | 1,130 | 290 | 260 | |
-| The same with a count | 3,180 | 1,640 | 850 | Ticks, and the leaf's box, before even one entry |
+| The whole mix | 1,690 | 660 | 500 | |
+| A word in a bay | 1,130 | 290 | 280 | |
+| The same with a count | 3,120 | 1,640 | 1,050 | Ticks, and the leaf's box, before even one entry |
 | A map's window | 2,740 | 520 | 460 | |
 | The same with a count | 14,500 | 4,780 | 3,600 | A footprint whose box has one side inside the area is in it, with no row read |
-| A word and an instant | 6,160 | 5,490 | 2,460 | Ticks |
+| A word and an instant | 6,180 | 5,500 | 2,460 | Ticks |
 | Two rare words | 750 | 660 | 210 | No tree below the level where a node has 16 candidates |
 
 Where pages come from the disk, in one thread, from an empty cache, at 150 million records and on a shared machine:
