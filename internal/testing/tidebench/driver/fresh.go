@@ -36,6 +36,7 @@ const headStart = oracle.Lease + 5e6
 // Freshness is the time from the acknowledgement of a write to the first answer that has it.
 type Freshness struct {
 	Words   int    `json:"words"`
+	Refused int    `json:"refused"` // words whose write was not acknowledged, and which were not timed
 	Waits   int    `json:"waits"`
 	AtOnce  int    `json:"at_once"` // waits that the first search ended
 	Never   int    `json:"never"`   // waits that outlasted the lease, which breaks a promise
@@ -44,8 +45,8 @@ type Freshness struct {
 }
 
 func (f *Freshness) String() string {
-	return fmt.Sprintf("%d new words, %d waits: %d found at once, %d not within 30 s\neach planner: %v\nslowest planner of a word: %v\n",
-		f.Words, f.Waits, f.AtOnce, f.Never, f.Each, f.Slowest)
+	return fmt.Sprintf("%d new words, %d refused, %d waits: %d found at once, %d not within 30 s\neach planner: %v\nslowest planner of a word: %v\n",
+		f.Words, f.Refused, f.Waits, f.AtOnce, f.Never, f.Each, f.Slowest)
 }
 
 type freshRun struct {
@@ -147,8 +148,14 @@ func (r *freshRun) target(archive int) (*corpus.Record, *mix.Query) {
 func (r *freshRun) timeWord(ctx context.Context, archive int, planners []int) error {
 	record, q := r.target(archive)
 	receipt, err := r.write(mix.Write{Versions: []corpus.Version{record.Version}})
-	if err != nil || receipt.trouble != "" {
-		return errors.Join(fmt.Errorf("write to %s: %s", r.cluster.Nodes[archive].Archive, receipt.trouble), err)
+	if err != nil {
+		return err
+	}
+	if receipt.trouble != "" {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.result.Refused++
+		return nil
 	}
 	acked, options := time.Now(), `,"min_coverage":0`
 	if r.After {
