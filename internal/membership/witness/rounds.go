@@ -31,9 +31,11 @@ type rounds struct {
 
 	mu sync.Mutex
 	// sets holds the witnesses of the committed pledge and of a pending one, or nothing if writes are not witnessed.
-	sets    [][]wire.NodeID
-	holders []*holder
-	claim   stamp // none while the node may not write
+	sets [][]wire.NodeID
+	// draining is set once new writes are no longer witnessed. sets then stays only for the tickets that still wait.
+	draining bool
+	holders  []*holder
+	claim    stamp // none while the node may not write
 
 	round    uint64 // the number of the latest round, which the next three fields describe
 	manifest *manifest.Manifest
@@ -59,7 +61,7 @@ type Ticket struct {
 func (r *rounds) join() *Ticket {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.sets) == 0 {
+	if len(r.sets) == 0 || r.draining {
 		return nil
 	}
 	t := &Ticket{rounds: r, round: r.round + 1, wake: func() {}}
@@ -243,7 +245,8 @@ func (r *rounds) finish(last uint64, err error) {
 }
 
 // address sets the claim and the sets of witnesses that writes need, and keeps a holder for each contact that has
-// echoed the claim. If the claim has changed, waiting writes fail. If there are no sets any more, they succeed.
+// echoed the claim. If the claim has changed, waiting writes fail. If there are no sets any more, they go on waiting for
+// the last ones, since a ticket that succeeds says that witnesses have its write.
 func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, contacts []*contact) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -251,9 +254,11 @@ func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, c
 		r.finish(r.round+1, ErrRecovering)
 		r.claim, r.holders, r.manifest = claim, nil, nil
 	}
+	if r.draining = len(sets) == 0 && len(r.tickets) > 0; r.draining {
+		sets = r.sets
+	}
 	moved := !slices.EqualFunc(sets, r.sets, slices.Equal)
 	if r.sets = sets; len(sets) == 0 || !claim.exists() {
-		r.finish(r.round+1, nil)
 		r.holders, r.manifest = nil, nil
 		return
 	}
@@ -281,7 +286,7 @@ func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, c
 func (r *rounds) cutOff() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.ContainsFunc(r.sets, func(set []wire.NodeID) bool {
+	return !r.draining && slices.ContainsFunc(r.sets, func(set []wire.NodeID) bool {
 		reached := 0
 		for _, id := range set {
 			if r.w.cfg.Net.Link(id).State != wire.Down {
