@@ -33,5 +33,7 @@ Each mirror sends six inquiries a second. It no longer answers without a read qu
 On real processes, with a stray copy behind NAT, two writes took 2.5 and 2.1 s in place of 9 ms, and 72 of 72 gets found them. 5,000 new seeds passed, as did a real history of 14 nodes with partitions.
 A node of 1a33730 worked with a new mirror, and the reverse, among old witnesses. Such a mix is not fenced.
 
-`experiments/planted/mirror.py` plants six faults in the leases. Stories find all six, and 48 seeds two. Two earlier faults are now found by nothing, since the lease covers for them in every story:
-a planner that asks a mirror which nobody vouches for, and a mirror that forgets the searches before its start. Both rules stay. The first is still needed after a reset of the witnesses, and both beside members of 1a33730.
+`experiments/planted/mirror.py` plants six faults in the leases. Stories find all six, and 48 seeds two. For a while two earlier faults were found by nothing, since the lease covered for them in every story:
+a planner that asks a mirror which nobody vouches for, and a mirror that forgets the searches before its start. Both rules are still needed, and not only beside members of 1a33730.
+Witnesses that were reset and cut off go on giving leases, and without the first rule `mirror-left-with-reset-witnesses` returns a deleted record. A process that reopens its store keeps its lease
+and forgets its searches. No story reaches that, so `TestADeleteWaitsForSearchesFromBeforeTheMirrorOpenedItsStore` pins the second.

@@ -11,7 +11,6 @@ FAULTS = [
     ("A forgotten pledge named no mirror", "../../membership/witness/recovery.go", "w.drop(unknownMirror)", ""),
     ("A planner asks a mirror that nobody vouches for", "../../search/planner/eliminate.go", "p == nil || e.Fresh(el.start)", "p == nil || e != nil"),
     ("A delete waits only for the node's searches", "ticket.go", "max(t.held, receipt.Held)", "0"),
-    ("A mirror's start forgets the searches before", "../../storage/mirror/follower.go", "f.inherited-now.Mono", "0"),
     ("A mirror answers without a check", "mirror.go", "!m.Follower.Current() && (!grant.Checked || req.Pledge != grant.Pledge)", "false"),
     ("The check ignores how far the node has written", "../../membership/witness/replica.go", " || !r.lineage.explains(m.stamps[progress].position(), reached)", ""),
     ("Witnesses may follow the mirror at any distance", "ticket.go", "now.Age(t.asked) >= witness.MirrorTime", "false"),

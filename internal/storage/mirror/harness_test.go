@@ -150,6 +150,7 @@ type config struct {
 	dial         func(context.Context) (net.Conn, error)
 	acknowledged uint64
 	witnessed    bool
+	named        bool // searches may ask the mirror
 	// early does not wait for the mirror to be level.
 	early bool
 }
@@ -205,7 +206,7 @@ func (p *pair) tryNode(cfg config) (*node, error) {
 	n.leader, err = NewLeader(LeaderConfig{
 		Met:  func(uint64) {},
 		Data: cfg.data, Store: n.store, Mirror: cfg.keys.Other, Entropy: rand.Reader, Acknowledged: cfg.acknowledged, Log: noLog,
-		Standing: func() Standing { return Standing{Checked: true, Saves: n.saves.Load()} }, Roster: func() *roster.Roster { return alliance },
+		Standing: func() Standing { return Standing{Checked: true, Named: cfg.named, Saves: n.saves.Load()} }, Roster: func() *roster.Roster { return alliance },
 		Wake: ticks.wake, Changed: func() {}, Stop: func(cause error) { n.stopped.Store(&cause) },
 	})
 	if err != nil {
