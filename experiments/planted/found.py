@@ -32,8 +32,10 @@ FIXES = [
     ("1060471", SIM, FOUND + "addendum-behind-slow-gossip", "transport/gossip/pull.go", "case p.addendum():", "case false:"),
     ("1155367", SIM, FOUND + "delete-on-an-emptied-disk", "node/core/member.go", " || m.Witness.RanBefore()", ""),
     ("9104917", "membership/witness", "TestLineage", WITNESS + "lineage.go", "e.Start <= seq", "e.Start >= 0"),
+    ("9104917", SIM, FOUND + "token-used-twice", WITNESS + "lineage.go", "kind == pledge.Anything", "kind == pledge.Anything && false"),
     ("309457688", SIM, FOUND + "write-during-change-of-kind", WITNESS + "rounds.go", "\t\tsets = r.sets\n", "\t\tr.finish(r.round+1, nil)\n"),
     ("422646265", "storage/store", "TestEveryNumberOfAFailedGroup", "storage/store/apply.go", "plan.seq < s.offered", "false"),
+    ("none", "storage/mirror", "TestADeleteWaitsForSearchesFromBefore", "storage/mirror/follower.go", "f.inherited-now.Mono", "0"),
     ("unrecorded", SIM, FOUND + "witnesses-removed-during-recovery", WITNESS + "pledging.go", "w.nextWatch = now.Mono //", "//"),
 ]
 

@@ -3,6 +3,8 @@ package witness
 import (
 	"cmp"
 	"slices"
+
+	"tidewater/internal/membership/pledge"
 )
 
 // position names a write. A sequence number alone does not, since a node restored from an old copy uses the same
@@ -26,6 +28,12 @@ type era struct {
 	// Loss is set if the operator gave up, at its start, whatever the disk lacked.
 	Loss bool
 }
+
+// incarnationBits is the lower part of an era's name in a token. The rest is zero, or comes from its nonce.
+const incarnationBits = 32
+
+// fullName tells an era from others with the same incarnation.
+func (e era) fullName() uint64 { return uint64(uint32(e.Nonce)|1)<<incarnationBits | e.Incarnation }
 
 // lineage is a disk's history: the eras in which it was written, oldest first. An era is saved before its first write,
 // and ends at the Start of the next. A write is on the disk if its era is listed and its sequence is not past that
@@ -54,9 +62,9 @@ func (l lineage) explains(p position, seq uint64) bool {
 
 // holds reports whether a disk that has reached a sequence holds the write that a token names. A token from before its
 // era's Start is of another process, which used the same incarnation before a rollback.
-func (l lineage) holds(incarnation, seq, reached uint64) bool {
-	e, end, ok := l.find(incarnation, reached)
-	return ok && e.Start <= seq && seq <= end
+func (l lineage) holds(name, seq, reached uint64) bool {
+	e, end, ok := l.find(name%(1<<incarnationBits), reached)
+	return ok && (name == e.Incarnation || name == e.fullName()) && e.Start <= seq && seq <= end
 }
 
 // position returns the position of the last write on a disk that has reached seq. Eras without writes are skipped
@@ -70,9 +78,24 @@ func (l lineage) position(seq uint64) position {
 	return position{}
 }
 
-// Holds reports whether this disk holds the write that was acknowledged with this incarnation and sequence.
-func (w *Witness) Holds(incarnation, seq uint64) bool {
+// EraName returns what stands for the incarnation in the token of an admitted write. A node that pledges anything may
+// write before a witness has told it which incarnations are used, so its tokens have the full name. That matches no
+// manifest's version, so a search with such a token always asks the node.
+func (w *Witness) EraName() uint64 {
+	w.gate.mu.Lock()
+	kind := w.gate.own.Kind
+	w.gate.mu.Unlock()
+	w.reporter.mu.Lock()
+	defer w.reporter.mu.Unlock()
+	if kind == pledge.Anything {
+		return w.reporter.era.fullName()
+	}
+	return w.reporter.era.Incarnation
+}
+
+// Holds reports whether this disk holds the write that was acknowledged with this EraName and sequence.
+func (w *Witness) Holds(name, seq uint64) bool {
 	// The store is read first: any write that it shows was made in an era saved by then.
 	reached := w.cfg.Store.Seq()
-	return w.lineage.Load().holds(incarnation, seq, reached)
+	return w.lineage.Load().holds(name, seq, reached)
 }

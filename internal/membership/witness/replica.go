@@ -36,9 +36,9 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 }
 
 // Holds reports whether a mirror whose store is at sequence reached holds the write that was acknowledged with this
-// incarnation and seq.
-func (r *Replica) Holds(incarnation, seq, reached uint64) bool {
-	return r.lineage.holds(incarnation, seq, reached)
+// EraName and seq.
+func (r *Replica) Holds(name, seq, reached uint64) bool {
+	return r.lineage.holds(name, seq, reached)
 }
 
 const (

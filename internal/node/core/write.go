@@ -70,7 +70,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 			return Ack{}, err
 		}
 	}
-	incarnation := m.Witness.Status().Incarnation
+	era := m.Witness.EraName()
 
 	widened := m.Publisher.Widen(records)
 	seq, applied := m.Store.Apply(ops)
@@ -85,7 +85,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	}
 
 	now, t := m.cfg.Clock(), &Ticket{member: m, seq: seq}
-	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: incarnation, Seq: seq}, Ticket: t}
+	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: era, Seq: seq}, Ticket: t}
 	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
 		t.deleted, ack.Wait = deleted, m.Answerer.Deleted(now, seq, deleted...)
 	}

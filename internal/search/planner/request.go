@@ -38,7 +38,7 @@ type Request struct {
 }
 
 // Token names one acknowledged write. With no incarnation it names whatever the
-// archive has written, so that the archive is always asked.
+// archive has written, so that the archive is always asked. Incarnation is a witness.EraName.
 type Token struct {
 	Archive          string
 	Incarnation, Seq uint64

@@ -72,7 +72,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	n.orphaned, n.process.alone = n.lostWitnesses(), alone
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
-		if write.acked != never && held != slices.Contains(n.disk.writes, write) && !n.amnesic() {
+		if write.acked != never && held != slices.Contains(n.disk.writes, write) && !write.ambiguous() {
 			w.violate("%s says %v of holding write %v", n.Archive, held, write.Token)
 		}
 	}
@@ -103,6 +103,9 @@ func (n *Node) rebase() {
 func (n *Node) amnesic() bool {
 	return n.rolledBack && (n.unheard || n.wroteUnchecked || n.world.founders == 1 || n.world.othersRestored(n))
 }
+
+// ambiguous reports whether another write may have the same token: one that names only an incarnation, of an amnesic node.
+func (write *Write) ambiguous() bool { return write.Token.Incarnation>>32 == 0 && write.Node.amnesic() }
 
 func (w *World) othersRestored(n *Node) bool {
 	return slices.ContainsFunc(w.Nodes, func(other *Node) bool { return other != n && (other.restored || other.removed) })
