@@ -31,8 +31,10 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [tokenizer](tokenizer.md) | The second tokenizer |
 | [sections](sections.md) | A segment of tagged sections |
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
+| [cuts](cuts.md) | Rewriting full segments by era and place |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |
+| [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
 | [datagrams](datagrams.md) | Datagrams for asks, replies and addenda |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |
@@ -67,6 +69,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [waking](waking.md) | A planner that wakes from a pause |
 | [mirror](mirror.md) | The mirror, and backups |
 | [answering-mirrors](answering-mirrors.md) | Mirrors that answer searches |
+| [read-leases](read-leases.md) | Fencing a second process of a mirror |
+| [mirrors-across-sites](mirrors-across-sites.md) | Mirrors on separate machines, behind NAT, and filling a large one |
 
 ## For users
 

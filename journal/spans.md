@@ -95,6 +95,27 @@ What each change gains by itself, in requests with no count on seed 101:
 The price: proofs grew from 171 to 256 KB a search, and the planner's time in this tool by about a quarter. A segment's summary takes 6.9 µs a record for 5.8, before later work on its speed, and is 41% larger.
 On [260 processes](fresh-keys.md#cpu-on-260-processes), writes alone took 10% more CPU, loading 2% more, and writes with searches 7% less.
 
+## On 1,000 processes, fewer requests were not less CPU
+
+Requests fell by almost half at 100 million records, and the [passing rate](rate.md) hardly moved. The asks that went were the cheapest, to archives with no match.
+At 1,600 a second, proving, checking and choosing proofs took 13% of the nodes' CPU, and judging manifests 7%. The layers take 28 GB on one machine, so segments no longer all fit in its page cache.
+We had tuned by the quick count, which sees neither.
+
+We then switched two things on and off in running processes, on a machine with other work. Each row is two runs of 10 s at 1,400 a second. The rows share their searches and ran in this order, so the later two had warmer caches.
+
+| | asks | cores | p99 ms |
+| --- | --- | --- | --- |
+| A proof is reckoned to save 0.7 of an ask | 27.2, 26.5 | 25.7, 24.6 | 105, 151 |
+| **0.2** | 30.0, 29.2 | **23.5, 23.1** | 75, 80 |
+| 0.7, and all probes for a key go to one keeper of its group (`experiments/affinity/keeper.patch`, on a459b3a) | 27.3, 26.3 | 24.1, 24.1 | 248, 83 |
+
+So we took 0.2, for about 3% of the CPU. The table above this section is of 0.7.
+
+**Wrong guess: the page faults were in the layers.** One keeper for a key would have left each reading a sixteenth of its copy. But of 26,000 sampled faults all were in segments, and a popular word then loads one keeper.
+
+The same alliance took 21.8 cores for 1,600 a second just after a restart, and 24.6 for 1,400 six minutes later. We suspect the fresh tiers, of which a busy archive then has five or six, each with a proof of its own, and the collector, which went from 6 to 10%.
+The host may have changed too. Fewer fresh tiers, for more traffic to keepers, is the next thing to try.
+
 ## At full size
 
 A sample of the archives at their full size, by `tidebench requests --sample`. It counts contenders, to which the planner adds 6 or 7 requests at the sizes where we can run it.

@@ -15,8 +15,9 @@ const (
 	// probePays is how many asks a probe must be expected to save to be worth sending. A probe costs about as much as
 	// one ask, and delays the search by a round trip.
 	probePays = 2.5
-	// timesSave is about the share of an ask that is saved by learning when, or where, an archive last had a word.
-	timesSave = 0.7
+	// timesSave is the share of an ask that is saved by learning when, or where, an archive last had a word, less the
+	// cost of its proofs. More would save a few asks, and take more CPU (journal/spans.md).
+	timesSave = 0.2
 	// probeFrom is the fewest targets, for each group that keeps a word's filters, at which probing is considered.
 	probeFrom = 4
 	// hedgeAfter is how long past its round trip a keeper may take before another is asked.
