@@ -115,7 +115,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	waker := func(t Task) func() { return func() { cfg.Wake(t) } }
 
 	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
-	m.Admission = admission.New(func() int { return len(cfg.Chain.Current().Members) })
+	m.Admission = admission.New(self.ID, func() int { return len(cfg.Chain.Current().Members) })
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
 	})

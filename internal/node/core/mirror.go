@@ -187,7 +187,7 @@ func (h host) Opened(opened *store.Store) {
 		Current: func(req *ask.Request) bool { return h.holds(s, req) },
 		Roster:  func() uint64 { return 0 }, // a mirror's roster may lag behind its node's, so it confirms none
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
-		Admission: admission.New(h.members),
+		Admission: admission.New(admission.Nobody, h.members),
 	})
 	h.serving.Store(s)
 	cfg.Wake(Witnessing)

@@ -12,8 +12,6 @@ import (
 const (
 	// waitMemory is the time over which waits are averaged. It is short beside a deadline, and holds many waits at a busy node.
 	waitMemory = 100 * time.Millisecond
-	// brief is a wait that ends a spell of long ones, and standing is how long such a spell must last to be no mere pause.
-	brief, standing = Target / 2, waitMemory / 2
 	// maxWait caps one wait. A longer one says no more about the load, and would be remembered for too long.
 	maxWait = 10 * Target
 	// stillness is a gap between two waits that shows that the node was idle or paused, and not busy.
@@ -30,39 +28,46 @@ const (
 
 // Controller sets a node's prices from its own waits and the members' reports. It is safe for concurrent use.
 type Controller struct {
+	self    wire.NodeID
 	members func() int
 	// waits is of all that waits here, and planning only of searches. A node that many
 	// asks need may be well able to plan, and would otherwise refuse its own clients alone.
 	waits, planning ratelimit.Mean
 
 	mu sync.Mutex
-	// wait is the last, which came at noted with that lag. began is when the first of the long waits in a row came.
-	wait, lag, noted, began time.Duration
-	panel                   panel
+	// Go starts some searches at once while most queue, so their spells follow a mean, which is unclamped.
+	all, searches spell
+	unclamped     ratelimit.Mean
+	// lag came with the last wait, and mean is what planning stood at when the last search began.
+	lag, mean time.Duration
+	panel     panel
 	// price is the alliance's, and lasting is its integral part. They were set at stepped, from the median lag.
 	price, lasting  Price
 	stepped, median time.Duration
-	tight           float64 // from 0 to 1: how far the integral's aim has moved to leastTarget
-	held            int     // writes that wait for another try
+	tight           float64 // from 0 to 1: how far the aim has moved to leastTarget
+	relief          relief
+	// free is when the lasting part was last zero, and wrote is when a write was last admitted.
+	free, wrote time.Duration
+	held        int // writes that wait for another try
 }
 
-// New returns a Controller that has seen no load. Members returns the size of the alliance.
-func New(members func() int) *Controller {
-	return &Controller{members: members, waits: ratelimit.Mean{Memory: waitMemory}, planning: ratelimit.Mean{Memory: waitMemory}}
+// Nobody stands for the own ID of a mirror, which never asks itself.
+const Nobody wire.NodeID = math.MaxUint32
+
+// New returns a Controller for the member self, which has seen no load. Members returns the size of the alliance.
+func New(self wire.NodeID, members func() int) *Controller {
+	c := &Controller{self: self, members: members, relief: relief{}}
+	c.waits.Memory, c.planning.Memory, c.unclamped.Memory = waitMemory, waitMemory, waitMemory
+	return c
 }
 
-// note takes one wait, and returns how much of it counts. What lay through a pause is all read at once, and says
-// nothing of the load. So as in CoDel, a long wait counts only as far as waits have stayed long.
-func (c *Controller) note(now, lag, wait time.Duration) time.Duration {
+// note takes one wait of any kind.
+func (c *Controller) note(now, lag, wait time.Duration) {
 	c.mu.Lock()
-	if now-c.noted > stillness || c.wait <= brief {
-		c.began = now
-	}
-	most := min(brief+max(now-c.began, 0)/3, maxWait)
-	c.wait, c.lag, c.noted = wait, min(lag, most), now
-	c.mu.Unlock()
+	defer c.mu.Unlock()
+	most := c.all.add(now, wait)
 	c.waits.Add(now, min(wait, most))
-	return min(wait, most)
+	c.lag = min(lag, most)
 }
 
 // AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price.
@@ -73,7 +78,13 @@ func (c *Controller) AdmitAsk(now, lag, queued time.Duration, bid Bid) bool {
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.
 func (c *Controller) SearchWaited(now, lag, waited time.Duration) {
-	c.planning.Add(now, c.note(now, lag, max(lag, waited)))
+	wait := max(lag, waited)
+	c.note(now, lag, wait)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unclamped.Add(now, min(wait, maxWait))
+	c.planning.Add(now, min(wait, max(c.searches.add(now, c.unclamped.At(now)), c.all.most(now))))
+	c.mean = c.planning.At(now)
 }
 
 // OwnPrice returns the price of an ask here.
@@ -89,7 +100,7 @@ func (c *Controller) Report(now time.Duration) Report {
 
 func (c *Controller) reportLocked(now time.Duration) Report {
 	r := Report{Lasting: uint8(math.Round(float64(c.lasting) * stepsInUnit))}
-	if now-c.noted <= stillness {
+	if now-c.all.noted <= stillness {
 		r.Lag = c.lag
 	}
 	return r
@@ -97,9 +108,13 @@ func (c *Controller) reportLocked(now time.Duration) Report {
 
 // Heard takes another member's report.
 func (c *Controller) Heard(now time.Duration, from wire.NodeID, r Report) {
+	if from == c.self { // a node asks itself too, and must not count as two
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.panel.hear(now, from, r)
+	c.relief.hear(now, from, r.Lag)
 }
 
 // stepLocked sets the alliance's price, if that is due.
@@ -112,17 +127,28 @@ func (c *Controller) stepLocked(now time.Duration) {
 	known := min(gap, 2*waitMemory+c.lag)
 	c.lasting = clamp(c.lasting - integral*mostExcess*Price((gap-known).Seconds()))
 
-	typical, high := c.panel.median(now, c.reportLocked(now))
-	if c.tight = max(c.tight-float64(gap)/float64(loosenIn), 0); high > max(starving, 2*typical.Lag) {
-		// Each step counts the same, so a slow machine with little to do never tightens.
-		c.tight = min(c.tight+float64(stepEvery)/float64(tightenIn), 1)
+	typical, high, heard := c.panel.median(now, c.reportLocked(now))
+	target := time.Duration(float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance))))
+	delay, least, starves := min(typical.Lag, maxWait), leastTarget, high > max(starving, 2*typical.Lag)
+	if !heard { // a node that hears nobody knows only its own waits, which may be those of a slow machine
+		if delay = c.mean; now-c.searches.noted > stillness {
+			delay = 0
+		}
+		target, least, starves = ownTarget, leastAlone, delay > ownTarget
 	}
-	target := float64(Target) * math.Sqrt(smallAlliance/float64(max(c.members(), smallAlliance)))
-	over := excess(min(typical.Lag, maxWait), time.Duration(target))
-	overAim := over + Price(c.tight)*excess(time.Duration(target), leastTarget)
+	span := excess(target, least)
+	if c.tight = max(c.tight-float64(gap)/float64(loosenIn), 0); starves {
+		// Each step counts the same, so a slow machine with little to do never tightens.
+		c.tight = min(c.tight+float64(span)*float64(stepEvery)/float64(tightenIn), 1)
+	}
+	over, lowered := excess(delay, target), Price(c.tight)*span
 	c.lasting += (Price(typical.Lasting)/stepsInUnit - c.lasting) * Price(known) / Price(agreeIn)
-	c.lasting = clamp(c.lasting + integral*min(max(overAim, -mostExcess), mostExcess)*Price(known.Seconds()))
-	c.price, c.median, c.stepped = clamp(c.lasting+proportional*max(over, 0)), typical.Lag, now
+	c.lasting = clamp(c.lasting + integral*min(max(over+lowered, -mostExcess), mostExcess)*Price(known.Seconds()))
+	// The proportional part starts only at e times the lowered aim. Nearer to it, the price would swing.
+	c.price, c.median, c.stepped = clamp(c.lasting+proportional*max(over, over+lowered-1, 0)), typical.Lag, now
+	if c.lasting == 0 || gap > holdTime {
+		c.free = now
+	}
 }
 
 // Quote returns the price of a search that starts here: the alliance's, or that of planning here if it is higher.
@@ -142,16 +168,18 @@ func (c *Controller) TooLate(now, waited, left time.Duration) bool {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return now-c.began >= standing
+	return now-min(c.all.began, c.searches.began) >= standing
 }
 
 // Margin returns how long this process may have to wait for a CPU before it can write a reply. Where
 // the cores are short, the kernel makes a process that has just worked wait for many times the mean lag.
+// Even one with no lag of its own may have to sit out sitOut rounds of the others, after one large write.
 func (c *Controller) Margin(lag time.Duration) time.Duration {
-	const calm, priced = 3, 12
+	const calm, priced, sitOut = 3, 12, 60
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return time.Duration(float64(max(lag, c.median)) * (calm + (priced-calm)*float64(min(c.price, 1))))
+	usual := time.Duration(float64(max(lag, c.median)) * (calm + (priced-calm)*min(max(float64(c.price), float64(lag)/float64(behind)), 1)))
+	return max(usual, time.Duration(float64(min(sitOut*c.median, maxWait))*float64(min(2*c.price, 1))))
 }
 
 // Loan is how many threads a starved node borrows, since the kernel shares the cores equally between threads.
@@ -162,5 +190,9 @@ func (c *Controller) Starved(now time.Duration) bool {
 	wait := c.waits.At(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return wait > max(Target, 3*c.median) || c.wait > behind && now-c.noted < c.wait
+	least := Target
+	if c.median < time.Millisecond { // only a few machines are saturated, and all their nodes would borrow
+		least = behind
+	}
+	return wait > max(least, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/transport/wire"
 )
 
@@ -15,14 +14,24 @@ const ms = time.Millisecond
 type bench struct {
 	*Controller
 	now time.Duration
+	// others is how many members report no lag beside each wait that is fed.
+	others int
 }
 
-func newBench(members int) *bench { return &bench{New(func() int { return members }), time.Hour} }
+const self = 999
+
+func newBench(members int) *bench {
+	return &bench{Controller: New(self, func() int { return members }), now: time.Hour}
+}
 
 // feed notes the same wait at even gaps for a while, and returns the highest price.
 func (b *bench) feed(wait, gap, length time.Duration) (highest Price) {
 	for end := b.now + length; b.now < end; b.now += gap {
+		for other := range wire.NodeID(b.others) {
+			b.Heard(b.now, other, Report{})
+		}
 		b.SearchWaited(b.now, wait, wait)
+		b.Heard(b.now, self, b.Report(b.now))
 		highest = max(highest, b.Quote(b.now))
 	}
 	return highest
@@ -47,34 +56,31 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 		"a brief burst": func(b *bench) Price {
 			return max(b.feed(0, ms, time.Second), b.feed(60*ms, ms, 200*ms), b.feed(0, ms, time.Second))
 		},
-		"a slow machine with little to do": func(b *bench) (highest Price) {
-			lag := ratelimit.Mean{Memory: waitMemory} // as the links measure it
-			for range 200 {
-				lag.Add(b.now, 120*ms)
-				b.SearchWaited(b.now, lag.At(b.now), 120*ms)
-				highest, b.now = max(highest, b.Quote(b.now)), b.now+300*ms
-			}
-			return highest
-		},
+		"a slow machine with little to do": func(b *bench) Price { return b.feed(120*ms, 300*ms, time.Minute) },
 		"what lay through a pause": func(b *bench) Price {
 			b.feed(0, ms, time.Second)
 			b.now += 40 * time.Second
 			return max(b.feed(30*time.Second, ms/10, 100*ms), b.feed(0, ms, time.Second))
 		},
 	} {
-		if price := load(newBench(8)); NewTicket(8, 0).Budget(price) < 8 {
-			t.Errorf("%s: the price rose to %.1f", name, price)
+		for _, members := range []int{8, 64, 1000} {
+			for _, others := range []int{0, 1, 7} {
+				b := newBench(members)
+				b.others = others
+				if price := load(b); NewTicket(members, 0).Budget(price) < members {
+					t.Errorf("%s, hearing %d of %d: the price rose to %.1f", name, others, members, price)
+				}
+			}
 		}
 	}
 }
 
-func TestInALargeAllianceABurstHasAPriceThatIsSoonGone(t *testing.T) {
+func TestABurstAtMostOfALargeAllianceHasAPriceThatIsSoonGone(t *testing.T) {
 	for _, members := range []int{64, 1000} {
 		b := newBench(members)
-		b.feed(0, ms, time.Second)
-		during := b.feed(60*ms, ms, 200*ms)
-		b.feed(0, ms, 500*ms)
-		if after := b.Quote(b.now); during < 1 || after > 0 {
+		b.hear(0, Report{}, Report{}, time.Second)
+		during := b.hear(0, Report{}, Report{Lag: 60 * ms}, 200*ms)
+		if after := b.hear(0, Report{}, Report{}, 500*ms); during < 1 || after > 0 {
 			t.Errorf("among %d, the price is %.1f in the burst and %.1f after", members, during, after)
 		}
 	}
@@ -94,10 +100,15 @@ func TestTheHighestPriceIsGoneWithinFiveSeconds(t *testing.T) {
 		if price := b.feed(time.Second, ms, time.Minute); price < maxPrice {
 			t.Fatalf("the price is only %.1f", price)
 		}
+		b.Heard(b.now, 1, Report{Lag: time.Hour, Lasting: 255})
+		b.Heard(b.now, 2, Report{Lag: time.Hour, Lasting: 255})
 		then := b.now + 5*time.Second
-		b.feed(ms/4, gap, 5*time.Second)
+		b.feed(ms, gap, 5*time.Second)
 		if price := b.Quote(then); price > 0 {
 			t.Errorf("with work every %v, the price is still %.1f", gap, price)
+		}
+		if b.Try(then, NewWrite(then, 400, 0)) != Admitted {
+			t.Errorf("with work every %v, a write is still held", gap)
 		}
 	}
 }
@@ -164,7 +175,7 @@ func TestTheChanceOfASearchFallsWithItsCostButNeverToNothing(t *testing.T) {
 	for _, c := range []struct {
 		price      Price
 		cost, want int
-	}{{0, 1000, draws}, {2, 15, draws}, {2, 30, 5105}, {2, 100, 1532}, {maxPrice, 1000, 200}} {
+	}{{0, 1000, draws}, {2, 14, draws}, {2, 30, 4950}, {2, 100, 1485}, {maxPrice, 1000, 200}} {
 		admitted := 0
 		for i := range draws {
 			ticket := NewTicket(1000, (float64(i)+0.5)/draws)
@@ -189,13 +200,15 @@ func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 		}
 		return verdict, b.now - began
 	}
-	b := newBench(8)
-	b.feed(0, ms, time.Second)
-	b.feed(300*ms, ms, 300*ms)
-	if verdict, took := outcome(b, 10_000, 0); verdict != Admitted || took == 0 {
-		t.Errorf("after a burst: verdict %d after %v", verdict, took)
+	for _, members := range []int{8, 64, 1000} {
+		b := newBench(members)
+		b.feed(300*ms, ms, time.Second)
+		if verdict, took := outcome(b, 10_000, 0); verdict != Admitted || took == 0 {
+			t.Errorf("after a burst among %d: verdict %d after %v", members, verdict, took)
+		}
 	}
-	b.feed(300*ms, ms, 300*ms)
+	b := newBench(8)
+	b.feed(300*ms, ms, time.Second)
 	for i := range maxHeld + 1 {
 		if verdict := b.Try(b.now, NewWrite(b.now, 400, 0.5)); (verdict == Held) != (i < maxHeld) {
 			t.Fatalf("write %d of many: verdict %d", i, verdict)
@@ -209,6 +222,48 @@ func TestWritesAreHeldThroughABurstAndRefusedInALastingOverload(t *testing.T) {
 	for _, bytes := range []int64{loadBytes + 1, -1} {
 		if verdict, took := outcome(b, bytes, time.Second); verdict != Admitted || took != holdTime {
 			t.Errorf("%d bytes: verdict %d after %v", bytes, verdict, took)
+		}
+	}
+}
+
+func TestSeveralMembersThatAreBehindSlowWritesButStopNothing(t *testing.T) {
+	for few, want := range map[int]Verdict{2: Admitted, 3: Held} {
+		b := newBench(64)
+		for member := range 8 {
+			b.Heard(b.now, wire.NodeID(member), Report{})
+		}
+		for member := range few {
+			b.Heard(b.now, wire.NodeID(member), Report{Lag: 300 * ms})
+		}
+		if b.Try(b.now, NewWrite(b.now, 400, 0.5)) != Admitted || b.Try(b.now+freeWriteEvery, NewWrite(b.now+freeWriteEvery, 400, 0.5)) != Admitted {
+			t.Errorf("with %d behind, a node that seldom writes is held", few)
+		}
+		b.now += freeWriteEvery
+		price := b.Quote(b.now)
+		if got := b.Try(b.now, NewWrite(b.now, 400, 0.5)); got != want || price > 0 {
+			t.Errorf("with %d behind: verdict %d, and a price of %.1f", few, got, price)
+		}
+	}
+}
+
+func TestALoneNodeIsPricedThoughSomeOfItsWorkIsPrompt(t *testing.T) {
+	b := newBench(1)
+	for range 100 {
+		b.feed(150*ms, ms, 9*ms)
+		b.feed(0, ms, ms)
+		b.AdmitAsk(b.now, 0, 0, 0)
+	}
+	if price := b.Quote(b.now); NewTicket(1, 0).Budget(price) > 0 {
+		t.Errorf("the price is %.1f", price)
+	}
+}
+
+func TestALargeWriteIsHeldAfterAShorterWait(t *testing.T) {
+	b := newBench(8)
+	b.feed(0, ms, time.Second)
+	for bytes, want := range map[int64]Verdict{400: Admitted, 24_000: Held, loadBytes + 1: Admitted} {
+		if got := b.Try(b.now, NewWrite(b.now-Target/2, bytes, 0.5)); got != want {
+			t.Errorf("%d bytes: verdict %d", bytes, got)
 		}
 	}
 }

@@ -35,8 +35,8 @@ func (p *panel) hear(now time.Duration, from wire.NodeID, r Report) {
 }
 
 // median returns the median lag and the median price of the fresh reports and this node's own.
-// It also returns the second highest lag, since the highest may be a lie.
-func (p *panel) median(now time.Duration, own Report) (typical Report, high time.Duration) {
+// It also returns the second highest lag, since the highest may be a lie, and whether any report is fresh.
+func (p *panel) median(now time.Duration, own Report) (typical Report, high time.Duration, heard bool) {
 	lags, prices := append(make([]time.Duration, 0, seats+1), own.Lag), append(make([]uint8, 0, seats+1), own.Lasting)
 	for seat, r := range p.reports {
 		if at := p.heard[seat]; at > 0 && now-at <= stillness {
@@ -44,7 +44,10 @@ func (p *panel) median(now time.Duration, own Report) (typical Report, high time
 		}
 	}
 	typical = Report{lowerMedian(lags), lowerMedian(prices)}
-	return typical, lags[max(len(lags)-2, 0)]
+	if len(lags) == 1 {
+		return typical, 0, false
+	}
+	return typical, lags[len(lags)-2], true
 }
 
 // lowerMedian sorts its values. It takes the lower of two middle values, so one member cannot raise it even among two.

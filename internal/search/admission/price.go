@@ -14,7 +14,7 @@
 //
 // There are two prices. The alliance's follows the median lag of the members, and refuses work before it starts.
 // A node's own follows its waits, and refuses only what would run there. So a few saturated machines cost only the
-// searches that they are asked for.
+// searches that they are asked for. Writes also pay for members that are behind, who may be their witnesses.
 //
 // The package does no I/O, and takes times on the monotonic clock. journal/admission.md has the measurements.
 package admission
@@ -32,11 +32,15 @@ const (
 	// smallAlliance is the most members for which the median lag may reach the Target. Among more, the slowest that a
 	// search waits for is further above the median, so the target falls with the root of their number: 4 ms at a thousand.
 	smallAlliance = 10
-	// leastTarget is what the integral aims at while two members lag by more than starving, and twice the median. The kernel
+	// leastTarget is what the price aims at while two members lag by more than starving, and twice the median. The kernel
 	// may leave half of the processes with little lag while the rest starve, whatever their number.
 	leastTarget, starving = 2500 * time.Microsecond, 25 * time.Millisecond
-	// tightenIn and loosenIn are how long its aim takes to get there, and to go back.
-	tightenIn, loosenIn = 300 * time.Millisecond, 4 * time.Second
+	// leastAlone takes its place at a node that hears nobody, once its searches wait for ownTarget to begin.
+	// A lower aim left cores idle.
+	leastAlone = Target
+	// tightenIn and loosenIn are how long the aim takes to get there from e times as high, and to go back. From
+	// further it gets there sooner, since more lag has gathered by then.
+	tightenIn, loosenIn = 150 * time.Millisecond, 4 * time.Second
 	// proportional is what the alliance's price rises by at once for a lag of e times its target, and integral is
 	// what it gains on top in each second. The lag shows a change of price late, so higher gains make it swing.
 	proportional, integral = 3.0, 1.2
@@ -83,9 +87,8 @@ type Ticket struct {
 //
 // The sure funds are about the cost of the searches that take most of the time, which grows as their first waves do.
 // So the first unit of price sheds as much as any other, and the price has no idle stretch to cross in a surge.
-// A small alliance gets more, since one burst of a few searches can raise its lag.
 func NewTicket(members int, draw float64) Ticket {
-	return ticketOf(3*math.Sqrt(float64(members+64)), draw)
+	return ticketOf(3*math.Sqrt(float64(members)), draw)
 }
 
 func ticketOf(sure, draw float64) Ticket {

@@ -111,7 +111,7 @@ func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
 }
 
 func BenchmarkAnAskThatMeetsNoOther(b *testing.B) {
-	c := New(func() int { return 1000 })
+	c := New(Nobody, func() int { return 1000 })
 	q := NewQueue[struct{}](1)
 	for now := time.Hour; b.Loop(); now += 100 * time.Microsecond {
 		c.AdmitAsk(now, 0, q.Delay(now), 0)

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// RetryAfter is how often a write whose bid is below the price tries again, for up to holdTime.
-	// So a burst of load delays writes. One that is below the lasting part of the price is refused at once.
+	// So a burst of load delays writes. Once an overload has lasted that long, one below the price's lasting part is refused at once.
 	RetryAfter, holdTime = 250 * time.Millisecond, 2 * time.Second
 	// maxHeld is how many writes may be held at once. Each takes one of its client's connections.
 	maxHeld = 128
@@ -13,23 +13,30 @@ const (
 	loadBytes = 32 << 10
 	// A write costs as much as two dear searches, with its witnesses' syncs and the gossip that follows, and as much again for each requestBytes.
 	requestBytes = 8 << 10
+	// turnBytes is about how much of a write is stored in one turn on a core.
+	turnBytes = 4 << 10
 )
 
 // Write is one write request on its way through admission.
 type Write struct {
-	bid    Bid
-	load   bool
-	waited time.Duration
-	due    time.Duration // when it arrived, or should be tried again
+	bid  Bid
+	load bool
+	// patience is the longest wait for a core at which it may start. A large write takes many turns, each
+	// after such a wait, and its process does nothing else meanwhile.
+	patience time.Duration
+	waited   time.Duration
+	due      time.Duration // when it arrived, or should be tried again
 }
 
 // NewWrite takes when a write arrived, and the size of its body, or a negative number if that is not known. Draw is uniform in [0, 1).
 func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	load := bytes < 0 || bytes > loadBytes
+	size := 1 + float64(bytes)/requestBytes
+	patience := time.Duration(float64(Target) / (1 + float64(bytes)/turnBytes))
 	if load {
-		bytes = loadBytes
+		size, patience = 1+loadBytes/requestBytes, Target
 	}
-	return &Write{bid: ticketOf(1, draw).Bid(2 * (1 + float64(bytes)/requestBytes)), load: load, due: arrived}
+	return &Write{bid: ticketOf(1, draw).Bid(2 * size), load: load, patience: patience, due: arrived}
 }
 
 // Verdict is the outcome of a try.
@@ -52,11 +59,17 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 	if w.waited > 0 {
 		c.held--
 	}
-	inTheWay := now-w.due > Target && now-c.noted <= stillness
-	switch c.stepLocked(now); {
-	case !inTheWay && w.bid.Meets(max(c.price, own)):
+	c.stepLocked(now)
+	price := max(c.price, own)
+	if now-c.wrote < freeWriteEvery {
+		price = max(price, c.relief.price(now, c.members()))
+	}
+	inTheWay := now-w.due > w.patience && now-c.all.noted <= stillness
+	switch {
+	case !inTheWay && w.bid.Meets(price):
+		c.wrote = now
 		return Admitted
-	case w.waited < holdTime && (w.load || c.held < maxHeld && w.bid.Meets(c.lasting)):
+	case w.waited < holdTime && (w.load || c.held < maxHeld && (now-c.free < holdTime || w.bid.Meets(c.lasting))):
 		c.held, w.waited, w.due = c.held+1, w.waited+RetryAfter, now+RetryAfter
 		return Held
 	case w.load:

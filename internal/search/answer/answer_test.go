@@ -39,7 +39,7 @@ func newBench(t *testing.T, ids ...string) *bench {
 	}
 	b := &bench{t: t, disk: disk, store: st, current: true, now: clock.Instant{Mono: time.Hour}}
 	b.Answerer = New(Config{
-		Store: st, Net: b, Cores: 1, Admission: admission.New(func() int { return 1 }), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
+		Store: st, Net: b, Cores: 1, Admission: admission.New(admission.Nobody, func() int { return 1 }), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
 		Lag:     func() time.Duration { return 0 },
 		Current: func(*ask.Request) bool { return b.current },
 		Clock: func() clock.Instant {

@@ -64,7 +64,7 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
 		Lag:       func() time.Duration { return w.lag },
-		Admission: admission.New(func() int { return len(w.owners) }),
+		Admission: admission.New(admission.Nobody, func() int { return len(w.owners) }),
 		BadReply:  func(archive string, _ error) { w.blamed = append(w.blamed, archive) },
 		JudgeSelf: func(p *manifest.Pruner) (manifest.Judgement, bool) {
 			if pub := w.owners[0].pub; pub != nil {
