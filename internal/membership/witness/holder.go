@@ -31,6 +31,7 @@ type holder struct {
 	base       *manifest.Manifest
 	have       []byte
 	repairedAt time.Duration
+	wholeTo    uint64 // the nonce of the last process that was sent a whole manifest
 
 	sent      uint64 // the last round sent
 	pledgedIn uint64 // the first round sent with the pledge that base has
@@ -79,6 +80,9 @@ func (r *rounds) send(now clock.Instant, h *holder) {
 	m.delta = deltaFor(r.manifest, h.have, h.base)
 	r.w.cfg.Net.Send(h.id, wire.Witness, m.encode())
 	r.w.counts.addenda.Add(1)
+	if h.base == nil && h.have == nil {
+		h.wholeTo = h.nonce
+	}
 	if !h.owes {
 		h.owes, h.owedSince = true, now.Mono
 	}
@@ -124,6 +128,10 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 		if urgent || watching && !behind && !h.owes {
 			if begun = begun || r.begin(now) == nil; !begun {
 				return now.Mono + retryMost
+			}
+			// A witness that has restarted may lack the delta's base, and its reply that says so may be lost.
+			if !h.current && h.owes && h.retry > 0 && h.wholeTo != h.nonce {
+				h.base = nil
 			}
 			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest.Head) || now.Mono >= h.sentAt+refreshAfter) {
 				r.send(now, h)

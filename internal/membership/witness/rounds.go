@@ -32,7 +32,7 @@ type rounds struct {
 	mu sync.Mutex
 	// sets holds the witnesses of the committed pledge and of a pending one, or nothing if writes are not witnessed.
 	sets [][]wire.NodeID
-	// draining is set once new writes are no longer witnessed. sets then stays only for the tickets that still wait.
+	// draining is set once new writes are no longer witnessed. sets then serves only the tickets that still wait.
 	draining bool
 	holders  []*holder
 	claim    stamp // none while the node may not write
@@ -246,19 +246,20 @@ func (r *rounds) finish(last uint64, err error) {
 
 // address sets the claim and the sets of witnesses that writes need, and keeps a holder for each contact that has
 // echoed the claim. If the claim has changed, waiting writes fail. If there are no sets any more, they go on waiting for
-// the last ones, since a ticket that succeeds says that witnesses have its write.
-func (r *rounds) address(now clock.Instant, claim stamp, sets [][]wire.NodeID, contacts []*contact) {
+// the witnesses of the committed pledge own, and succeed at once only if it has none.
+func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, sets [][]wire.NodeID, contacts []*contact) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !claim.same(r.claim) {
 		r.finish(r.round+1, ErrRecovering)
 		r.claim, r.holders, r.manifest = claim, nil, nil
 	}
-	if r.draining = len(sets) == 0 && len(r.tickets) > 0; r.draining {
-		sets = r.sets
+	if r.draining = len(sets) == 0 && len(r.tickets) > 0 && len(own.Witnesses) > 0; r.draining {
+		sets = [][]wire.NodeID{own.Witnesses}
 	}
 	moved := !slices.EqualFunc(sets, r.sets, slices.Equal)
 	if r.sets = sets; len(sets) == 0 || !claim.exists() {
+		r.finish(r.round+1, nil)
 		r.holders, r.manifest = nil, nil
 		return
 	}
