@@ -190,9 +190,5 @@ func (c *Controller) Starved(now time.Duration) bool {
 	wait := c.waits.At(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	least := Target
-	if c.median < time.Millisecond { // only a few machines are saturated, and all their nodes would borrow
-		least = behind
-	}
-	return wait > max(least, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
+	return wait > max(Target, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
 }
