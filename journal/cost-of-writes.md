@@ -30,6 +30,10 @@ Shares of all CPU, at 1a33730 and near each cluster's limit.
 
 Garbage also cost 1% in assists and 2% in copying stacks, which each collection shrinks and the next request grows.
 
+**The roofline.** One node ends at about 930 µs a search on 6 cores, where 5 times OpenSearch needs 650. The ask is 30%, the kernel and net/http 20%, and flushes with merges 12%,
+and no other step is over 5%. So the aim needs the ask and nearly all else to fall by a third. Thirty nodes take 2,250 µs where 3 times needs 700. Their asks alone take about 400,
+and HTTP, messages and addenda about 900, so that aim is beyond this design.
+
 ## What each change gains by itself
 
 | change | measured on | before | after |

@@ -1,10 +1,31 @@
 # Side by side with OpenSearch
 
 The aims are 5 times the rate of one tuned OpenSearch node, and on 30 nodes 3 times that of one tuned index of all their records.
-**Both are missed: 0427f57 passes 3.3 times on one node, and 1.1 to 1.3 times on 30.** [one-node.md](one-node.md) says where the CPU goes.
+**Both are missed: 89edb8a passes 3.5 times on one node, and 0.85 times on 30.** [cost-of-writes.md](cost-of-writes.md) and [one-node.md](one-node.md) say where the CPU goes.
 
 We used to publish 23 times. That was against an untuned OpenSearch, on the kinder `standard` corpus, with trials shorter than a refresh, and
 on 30 archives it mostly measured 30 JVMs sharing 8 cores. Those runs are kept [below](#untuned-at-da132c0).
+
+## Results, at 89edb8a
+
+3 million `field` records of seed 4211, which no tuning used. Each case had an 8-core virtual AMD EPYC to itself: 6 cores for the servers, and 2 for the driver.
+The sides took turns, the JVM warmed for 150 s, and a trial was 40 s. Cells have the trials in order, with p99 in ms and the cores used. Bold ones failed. None of 9,093 checked answers was wrong.
+
+| searches a second | turn 1 | turn 2 | turn 3 |
+| --- | --- | --- | --- |
+| One archive, OpenSearch 3.5 | **1,850** (789, 5.7), 1,681 (652, 5.6) | **1,681** (920, 5.6), 1,528 (184, 4.8) | 1,528 (278, 5.0), 1,680 (468, 5.2), **1,848** (889, 5.6) |
+| One archive, Tidewater | 5,800 (132, 5.3), **6,380** (3,053, 5.7) | 5,800 (149, 5.5), **6,380** (1,571, 5.7) | 5,800 (89, 5.4), **6,380** (2,921, 5.5) |
+| 30 archives, one OpenSearch index | 2,200 (475, 5.3), 2,420 (373, 5.5), 2,662 (321, 5.7), **2,928** (527, 5.8) | 2,662 (325, 5.4), **2,928** (447, 5.9) | **2,662** (492, 5.8), 2,420 (437, 5.5) |
+| 30 archives, Tidewater | **2,500** (559, 5.1), **2,272** (477, 5.2), **2,065** (321, 5.0), 1,877 (45, 4.5) | 1,877 (35, 4.3), 2,064 (219, 5.0), 2,270 (206, 5.1), **2,497** (350, 5.3) | 2,270 (186, 5.1), **2,497** (335, 5.3) |
+
+By medians the ratios are 3.5 and 0.85. By turn they are 3.5, 3.8 and 3.5, and 0.71, 0.85 and 0.94.
+
+- **The ratio for 30 nodes is below the 1.1 to 1.3 of 0427f57.** For each core we pass about the same, 378 a second against 320 to 385. OpenSearch passes 444 against 300. Then it was warmed for only 34 s, on another seed.
+- **Thirty nodes fail by refusing writes**, with 5.0 to 5.3 of their 6 cores busy. At 2,497 about 99% of the searches were good, and 89 to 91% of the writes were acknowledged.
+  On seed 5, in 30 s and before the last change to admission, they passed 2,600 with 5.5 cores. We did not tell those three differences apart.
+- **A trial adds five records for each search**, so ours ends with 1.1 million more and OpenSearch's with 0.3. One node passed 6,500 for 30 s on seed 5, and failed 6,400 for 40 s.
+- **Just past its limit one node's replies are late** as the driver sees them, by seconds. Part of that is the driver, which sent up to 2 s late on its two cores in a like trial.
+  It was far worse before: with no cap on its connections to one address, it sent 30 s late. We put that down to Linux's search for a free port, and it ended when we capped them.
 
 ## Results, at 0427f57
 
