@@ -36,6 +36,7 @@ FIXES = [
     ("309457688", SIM, FOUND + "write-during-change-of-kind", WITNESS + "rounds.go", "sets = [][]wire.NodeID{own.Witnesses}", "sets = nil"),
     ("600039284", SIM, FOUND + "write-during-change-of-kind", WITNESS + "rounds.go", "sets = [][]wire.NodeID{own.Witnesses}", "sets = r.sets"),
     ("600040131", SIM, FOUND + "witness-cannot-reply", WITNESS + "holder.go", "h.wholeTo != h.nonce", "false"),
+    ("771300273", SIM, FOUND + "reset-while-a-write-waits", "node/core/ticket.go", " && !t.member.Witness.Status().Writes", " && false"),
     ("422646265", "storage/store", "TestEveryNumberOfAFailedGroup", "storage/store/apply.go", "plan.seq < s.offered", "false"),
     ("none", "storage/mirror", "TestADeleteWaitsForSearchesFromBefore", "storage/mirror/follower.go", "f.inherited-now.Mono", "0"),
     ("unrecorded", SIM, FOUND + "witnesses-removed-during-recovery", WITNESS + "pledging.go", "w.nextWatch = now.Mono //", "//"),

@@ -57,6 +57,10 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 		}
 	}
 	ends, known := t.member.Witness.LeasesEnd(t.process, t.witnessed, len(t.deleted) > 0)
+	// A node that has lost its pledge, as by a reset, no longer knows of the leases. The status shows that first.
+	if t.member.Leader != nil && !t.member.Witness.Status().Writes {
+		return 0, true, witness.ErrRecovering
+	}
 	t.held = max(t.held, ends)
 	return pledgePoll, known, nil
 }
