@@ -148,8 +148,8 @@ Runs of 8 s with one kind of search and no writes, which were not checked. Bytes
 - **Requests fell by a quarter, not by half:** from 74 to 56, and from 63 to 45 with no count. The gain at 100 million records did not carry over whole.
 - **We had counted requests, and not bytes.** A search moves about half a megabyte. Here the network is a tunnel on each machine's own cores, which took 0.7 to 1 core of 4 at 1,200 a second, as much as the machine's 20 nodes.
   A real network card would cost far less. We did not split those bytes into proofs and replies, nor measure ccec13d's, so we cannot say whether larger proofs lost more than fewer asks gained. That is the next thing to measure.
-  The profile of the largest nodes on two busy machines was flat: searching 35%, planning and HTTP 13%, sending 11% and folding 6%.
-- **An overload collapses nothing, but replies are late.** From 1,500 to 4,000 offered, goodput was 84 to 93% of the best run's, against a target of 90%. No lease had lapsed at the end of any of them, and 98% were good again in the second second after a surge.
+  The profile of eight nodes on four machines, at 3,000 a second, was flat: searching 35%, planning and HTTP 13%, sending 11% and folding 6%.
+- **An overload collapses nothing, but replies are late.** From 1,500 to 4,000 offered, with the usual settings, goodput was 84 to 93% of the best run's, against a target of 90%. No lease had lapsed at the end of any of them, and 98% were good again in the second second after a surge.
   But 0.1 to 0.7% of the replies were late, against a target of none.
 - **A few saturated machines no longer refuse everyone.** With three, 94% were good, against 95 and 97.5% without. The worst seconds of that run came after the busy loops had ended, and we do not know why.
 - **A wrong guess:** that one thread for each node and batch scheduling starved the busy nodes. Without them 2,000 a second took 82 cores for 66, and gave 57% for 65 and 76%.
