@@ -21,6 +21,8 @@ The sides took turns, the JVM warmed for 150 s, and a trial was 40 s. Cells have
 By medians the ratios are 3.5 and 0.85. By turn they are 3.5, 3.8 and 3.5, and 0.71, 0.85 and 0.94.
 
 - **The ratio for 30 nodes is below the 1.1 to 1.3 of 0427f57.** For each core we pass about the same, 378 a second against 320 to 385. OpenSearch passes 444 against 300. Then it was warmed for only 34 s, on another seed.
+- **Against 1a33730**, in single trials afterwards on the first machine: its one node failed 4,790 (98.2% of the writes acknowledged) and 5,270, so we pass at least a fifth more.
+  On 30 nodes **both failed 2,270**, which we had passed twice on the other machine: 1a33730 with 5.7 cores and 90% of the writes, and 89edb8a with 5.3 cores and 87%. So no gain in rate is shown there.
 - **Thirty nodes fail by refusing writes**, with 5.0 to 5.3 of their 6 cores busy. At 2,497 about 99% of the searches were good, and 89 to 91% of the writes were acknowledged.
   On seed 5, in 30 s and before the last change to admission, they passed 2,600 with 5.5 cores. We did not tell those three differences apart.
 - **A trial adds five records for each search**, so ours ends with 1.1 million more and OpenSearch's with 0.3. One node passed 6,500 for 30 s on seed 5, and failed 6,400 for 40 s.
