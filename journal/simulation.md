@@ -212,7 +212,23 @@ At the commit, the waiting write was released as if witnesses had stored it, and
 | Report the write as unwitnessed, and acknowledge it | True to the new pledge, but only the judge reads that flag, so this would excuse the history and change nothing |
 | Fail the waiting writes | A 503 in a sound alliance, for the first writes after a change of setting |
 | Commit only when no write waits | A steady load, or a long write, holds the pledge back |
-| **They go on waiting for the last witnesses** | One flag. Later writes need none. `found-write-during-change-of-kind` pins both sides |
+| **They go on waiting, for the new pledge's witnesses** | One flag. Later writes need none. `found-write-during-change-of-kind` pins both sides |
+
+| Commit | `TestSeeds` failed | `TestForks` | `TestMirrors` | First seeds, in millions |
+| --- | --- | --- | --- | --- |
+| 238bef8 | 0 of 100,000 | 0 of 4,000 | 0 of 4,000, and **1 of 2,500** in a separate check | 500, 510 |
+| 867afbe | **2 of 100,000** | 0 of 4,000 | 0 of 3,000 | 600, 610 |
+| ef9a5be | 0 of 88,000 | | | 800 |
+| a48b363, which changes only writes with a mirror | | | 0 of 4,000 | 810 |
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 600039284 | Our first fix above had the write wait for its *old* witnesses. Two of the three had been removed, so it got a 503 | It waits for the new ones |
+| 600040131 | Among three, a witness started on an old folder and its replies were lost. Its ward repeated a delta that did not fit, and stopped 22 ms after the cut ended. Nobody could judge it | The first repeat has the whole manifest. A cut both ways at that moment still leaves this, as the manual's table of quorums allows |
+| 771300273 (`TestMirrors`) | A write waited for the pledge that fences a mirror's other process. A reset replaced that pledge with one that names no mirror, which ended the wait: **an old answer from the other process**. New writes were already refused for 40 s | A mirrored write fails if its node takes no writes when the wait ends |
+
+The last seed passed from 867afbe on, only because longer tokens changed its history. We checked the fix on 238bef8. It was the one failure among 13,500 seeds with mirrors,
+which have been played far less than the others.
 
 ### Tokens that two writes share
 
