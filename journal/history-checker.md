@@ -404,3 +404,42 @@ Besides what the [manual lists](../docs/history-checker.md#what-it-does-not-chec
 - **A start needs half of the members**, and the limits for folders from an alliance of one or two. No history rolls a folder back across a reset of its witnesses.
 - **A node that stops during a load spoils few searches.** Needless asks and refusals are never a violation.
 - **Refusals for lack of room, serving the cheapest first, and late damage.** The load causes none of these.
+
+## An outside check of copies, spans and full disks
+
+The promises were listed again from the contract and the manual alone, and judged by `tidebench judge` and by three clients that share no code with the product:
+
+- One that keeps every version of every record, and bounds what each reply may hold.
+- One that draws words, phrases, prefixes, stems and times from the records that it wrote, and compares each page with a scan. It ran at 36 nodes that keep no spare filters, so that they probe.
+- One that makes a machine of a network, UTS and mount namespace, with its own host name, machine id and boot id, and plays restarts, moves and copies in alliances of 1, 2, 3 and 8.
+
+The second flagged doctored replies, and the third finds the old answers of 1a33730's copied nodes and mirrors at once.
+
+| cases / violations | one machine, 2ec2cd8 | six machines of two cores, 3e203ea |
+| --- | --- | --- |
+| Saved | 274,674 / 0 | 576,122 / 0 |
+| Deleted, also in flight | 21,982 / 0 | 48,038 / 0 |
+| No false elimination | 143,305 / 0 | 268,533 / 0 |
+| True coverage | 45,931 / 0 | 76,779 / 0 |
+| Forward only | 29,284 / 0 | 284,986 / 0 |
+| On time, second judge | 58,550 / 0 | 36,479 / 0 |
+| On time in a flood, second judge | 10,078 / **6** | 10,089 / 0 |
+| Archives with a match, by the scan, under faults, damage, full disks and a rolling upgrade | 239,979 / 0 | |
+| Scenes with a copy beside its original | 104 / **7** | |
+| Folders, mirrors and backups of three releases | 855,609 / 0 | |
+
+On six machines of one core, which the same load kept saturated, two earlier commits sent 312 of 54,243 replies late.
+
+| found | outcome |
+| --- | --- |
+| A node or mirror that had stopped cleanly could not start on a full disk, for want of room for `pid` | Fixed |
+| Seed 771300273 of `TestMirrors` at a459b3a: a reset of the witnesses released a waiting write, and a mirror's first process answered without it | Fixed, and pinned by `found-reset-while-a-write-waits` |
+| Under `anything`, a copy of a cleanly stopped folder runs beside its original, and each misses the other's writes. In an alliance of one, so does a folder that never ran, from its mirror. These are the 7 | Not fixed |
+| A start waits for `vouch` after a loss of power that changes the host name | Not fixed |
+| So does a move after a clean stop, if that process had followed a crash and never reached its mirror | Not fixed |
+
+Every changed test was read. Six changes were weaker and were undone: the test of released folders vouched for any that waited, the lone founder's exemption outlasted the cut, and four workloads of the
+admission controller had been eased. Running the old workloads on the new controller showed that a stall of 0.2 s refused searches in an alliance of 64.
+The exemption itself stays. Its argument holds, but the false elimination that it excuses could be cured, at the price of never ruling out such a founder.
+
+Two runs were spoilt by the check itself. A `note down` made before a power cut gives false violations, so the processes are now frozen first, then noted, and then cut. And one run lost its folder to a clean-up.
