@@ -127,3 +127,119 @@ Only the first was checked (0 wrong of 316). 880 is a lower bound: each trial fo
 
 - `--busy 15s`: p50 3.2 s, p99 9.1 s (target 12: met).
 - Without `--busy`: p50 5.2 s, p99 10.5 s (target 2). **Our ordering spoiled this:** it ran straight after the 4x attempt, so the nodes were not quiet. The quiet target is not shown to be met.
+
+## 3. Requests and 20 draws, on six machines
+
+1,000 nodes, 100 million `field` records of seed 5807, and the settings of `cluster init` (`kept_mib = 16`). Five virtual machines of 8 cores had 200 nodes each, and a sixth drove and checked.
+Their tunnels take a core of each machine at a high priority. Under the writes the machines were still 35 to 60% idle. The load took 265 to 336 s.
+
+    tidebench run --dir net --rate 10 --writes 1000 --duration 10m --sample 0      # 10,000 records a second
+    tidebench run --dir net --rate 200 --writes 0 --duration 25s --sample 5000      # beside it
+    tidebench fresh --dir net --words 30 --among QUIET [--first]                    # beside writes with --avoid QUIET
+    tidebench run --dir net --rate 250 --seed 6007 --duration 8s --warmup 36s --sample 2000 --faults --down LIST --baseline LOG
+
+### Requests. Met in all and for subjects; missed for `place`, `latest` and three sites
+
+Rows are in the order run. 6e2e659 took 11.5 minutes of 9,100 records a second, since 90 archives were kept quiet. a459b3a then took ten more, the last seven at 10,000 to all archives.
+
+| commit, minutes of writes | searches | complete % | p50 / p99 ms | asks+probes | no count | `subject` | `place` | `latest` | wrong |
+|---|--:|--:|---|---|---|--:|--:|--:|---|
+| 6e2e659, 3 | 809 | 99.4 | 31/212 | 27.9 asks | 24.3 | 10.6 | 124 | 16 | not checked |
+| 6e2e659, 5 | 2,015 | 98.3 | 24/332 | 33.1+2.9 | 27.0+2.9 | 10.5 | 148 | 16 | 0 |
+| **6e2e659, 10** | 5,071 | 99.3 | 23/253 | 30.8+2.9 | 24.3+2.9 | 10.1 | 152 | 30 | 0 |
+| 6e2e659, 11, delayed on arrival | 3,429 | 5.8 | 8/341 | 4.6+0.8 | | | | | 0 |
+| a459b3a, 12 to 14, while it restarted | 1,708 | 51.1 | 95/3,605 | 32.2 asks | 29.1 | 9.9 | 177 | 133 | not checked |
+| a459b3a, 14 to 21, with the next two inside it | 3,961 | 96.7 | 32/588 | 42.4 asks | 37.4 | 13.6 | 210 | 176 | not checked |
+| a459b3a, 17, just after 8 s of delay | 973 | 100 | 27/209 | 42.6 asks | 38.5 | 13.3 | 228 | 254 | not checked |
+| a459b3a, 19, delay added to running links | 982 | 98.1 | 293/739 | 54.8 asks | 53.5 | 16.0 | 292 | 223 | not checked |
+| **a459b3a, 21** | 6,016 | 96.5 | 40/457 | 37.4+3.0 | 30.3+3.0 | 11.5 | 172 | 94 | 0 |
+| a459b3a, then at 1,250 records a second | 1,989 | 99.8 | 24/270 | 34.1+2.9 | 30.2+2.9 | 10.7 | 225 | 108 | 0 |
+| **17d1431, started across three sites** | 2,910 | 96.8 | 223/502 | 72.7+2.2 | 71.3+2.2 | 25.0 | 323 | 624 | 0 |
+
+- Other kinds at 21 minutes, in asks with no count: `pan` 33, `area` 15, `rare` 7, `known` 160, `prefix` 42, `sea` 61, `pair` 122, `quote` 126. Three replies of that run were late, and 99.6% of its writes were acknowledged.
+- **`latest` grows with the writes.** Its median went from 29 to 48. About 50 archives had by then taken a record dated a century ahead, and no floor tells them apart.
+- **A late first wave seems to make a search ask everyone.** 5 of 97 `latest` and 27 of 560 `pan` asked nearly all the eligible at 21 minutes, and none did at 10. By `schedule.size`, a wave that is 20 ms overdue leaves no floor,
+  and the next takes all the contenders, with 700 ms to spare. In the calmer draws `latest` cost 51. Round trips learned during 35 s of delay, 90 s earlier, may be part of it. Growing the next wave was not tried.
+- **Three sites** had 400, 200 and 400 nodes, with `bench/delay.py` on outgoing packets. The timed part began 54 s after the last node was ready. `latest` asked 624 of 941 and `pan` 114 of 154, so outranking saved little.
+  We did not find whether the sites or the restart are to blame; 17d1431 also probes less. 81 searches were refused for `budget`. Writes: 99.95% acknowledged, p50 153 ms.
+- **Two ways of adding delay were wrong.** Nodes take their lag from the kernel's time of arrival, so packets held on arrival look like an overload. And a link learns its round trip as it is used, so delay must be there before the links are dialled.
+
+| KB/s a node: mean, most | gossip sent | gossip received | `kept_received_bytes_total` (target 40: missed) |
+|---|---|---|---|
+| 6e2e659, minutes 8 to 10 | 107, 147 | 107, 108 | 41, 48 |
+| a459b3a, minutes 14 to 20 | 110, 142 | 110, 112 | 44, 52 |
+| a459b3a, the last minute | 112, 145 | 112, 114 | 47, 53 |
+
+### 2% down past the lease (a459b3a). Met but for the writes
+
+Odd draws kill and even ones pause. Timing starts 34 s after the stop. Nodes return at 43 s, and the next 20 stop 5 s later. Every draw sends the same 2,012 searches.
+
+| draw | complete % | ideal % | ratio | of the ideal's own % | rare % | p99 ms | writes refused | write p50 ms |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1 | 70 | 49.6 | 1.41 | 97.6 | 89.8 | 453 | 7 of 1122 | 16.6 |
+| 2 | 83.6 | 65.8 | 1.27 | 99.3 | 93.5 | 351 | 0 of 1155 | 11.7 |
+| 3 | 0 | 65.7 | 0 | 0 | 0 | 178 | 1 of 1117 | 15.8 |
+| 4 | 68.6 | 46.5 | 1.47 | 98.5 | 83.3 | 391 | 13 of 1155 | 17.2 |
+| 5 | 78.6 | 61.3 | 1.29 | 99.3 | 83.3 | 201 | 0 of 1049 | 11.9 |
+| 6 | 86.6 | 67.7 | 1.28 | 99.6 | 96.3 | 323 | 1 of 1155 | 12.8 |
+| 7 | 83.3 | 59.7 | 1.4 | 99.6 | 95.4 | 111 | 0 of 1143 | 11.2 |
+| 8 | 79 | 59.5 | 1.33 | 99.2 | 95.4 | 324 | 3 of 1155 | 10.8 |
+| 9 | 79.3 | 62.1 | 1.28 | 99.7 | 89.8 | 158 | 0 of 1063 | 9.9 |
+| 10 | 80.9 | 53.2 | 1.52 | 99.3 | 93.5 | 327 | 2 of 1155 | 10.3 |
+| 11 | 83.7 | 63.5 | 1.32 | 98.8 | 98.1 | 110 | 0 of 1144 | 11 |
+| 12 | 73.7 | 52.5 | 1.4 | 99.2 | 96.3 | 464 | 7 of 1155 | 12.2 |
+| 13 | 80.2 | 57.4 | 1.4 | 98.8 | 88.9 | 168 | 0 of 1131 | 12.8 |
+| 14 | 83 | 60.4 | 1.38 | 98.9 | 90.7 | 355 | 2 of 1155 | 15.5 |
+| 15 | 69.1 | 46.1 | 1.5 | 98.7 | 89.8 | 129 | 0 of 1078 | 13.2 |
+| 16 | 74.2 | 54.4 | 1.37 | 98.6 | 99.1 | 328 | 0 of 1155 | 13.8 |
+| 17 | 86 | 67.6 | 1.27 | 98.8 | 94.4 | 129 | 0 of 1140 | 15.7 |
+| 18 | 78.4 | 54 | 1.45 | 98.9 | 92.6 | 357 | 1 of 1155 | 15.7 |
+| 19 | 83.8 | 68.1 | 1.23 | 99.3 | 93.5 | 272 | 0 of 1135 | 14.2 |
+| 20 | 86.2 | 73.2 | 1.18 | 99.4 | 94.4 | 415 | 0 of 1155 | 18.4 |
+| mean | **75.4** (60) | 59.4 | 1.27, of the means (0.95) | 94.1 | 87.9 (85) | | 37 of 22,672: **99.84%** acknowledged (99.9) | 13.5; 14.0 with none down |
+
+- 0 wrong of 40,240, and none late.
+- **Draw 3** killed a0774 and three of its six witnesses, so no read quorum could vouch for it. For one node that has a chance of 1.2 in 10,000, for a draw 0.23%, and for 20 draws 4.6%.
+- Of the 37 refused writes, 19 met another request for the same record, 13 an overloaded node, and 5 too few witnesses. 36 were in pauses or the first draw, which followed the heavy writes.
+
+**On time.** Each node that returned got ten searches a second for 2 s, from its own machine, from the moment that its port took a connection. Late is over 850 ms.
+
+| after | searches | answered; refused; cut off | p50 / p99 / max ms | late |
+|---|--:|---|---|--:|
+| waking | 4,000 | 3,976; 24; 0 | 39/341/553 | 0 |
+| starting | 4,000 | 1,622; 2,371; 7 | 335/2,131/3,332 | **484** |
+
+The late ones were sent throughout the 2 s, on all five machines. A node dials 999 members in that time. We did not diagnose it.
+
+### How soon a write shows, beside the heavy writes. Met
+
+`--first` dates the record 35 s ahead and asks for the ten latest until then, with no word, so the record shows only once its archive is no longer outranked.
+
+| commit | node | search | waits | p50 / p99 / max s |
+|---|---|---|--:|---|
+| 6e2e659 | quiet | word | 600 | 0.04/**0.16**/0.23 |
+| | quiet | first | 600 | 0.06/**0.50**/0.54 |
+| | busy | first | 300 | 5.7/10.7/11.1 |
+| a459b3a | quiet, while the network still restarted | word | 270 | 0.92/25.9/27.6 |
+| | the same, as the last nodes became ready | first | 250 | 0.47/3.7/4.6 |
+| | busy | word | 300 | 7.1/**10.7**/11.1 |
+| | busy | first | 240 | 3.0/**9.6**/10.2 |
+
+Quiet archives had had no write since the load, 90 s or more before. The restart took 116 s where we had allowed 54, which spoiled the quiet runs of a459b3a.
+Five more busy runs of 6e2e659 ended at a write refused for overload. In four, our own polling could reach 6,000 searches a second. `fresh` now counts such writes and goes on: 3, 5, 0 and 6 of 30 in the last four rows.
+
+### `manifest` against `area` (a459b3a). The rate is undecided
+
+100 nodes and a million records on 6 cores of the driver's machine, while that sent the heavy writes. Trials of 5 s, in the order shown. 0 wrong of 1,770.
+
+| turn | passes; fails | write p50 ms at 300 a second; at 1,100 | cores at 1,100 |
+|---|---|---|--:|
+| `manifest` 1 | 1,250; 1,400 | 3.5; 27 | 4.7 |
+| `area` 1 | 850; 975. It had failed at 300 too, just after its start | 6.2; 15 | 4.3 |
+| `manifest` 2 | 1,100; 1,250 | 6.0; 32 | 4.9 |
+| `area` 2 | 1,100; 1,250 | 2.4; 5.7 | 4.7 |
+| `manifest` 3 | 1,250; 1,400 | 3.8; 18 | 4.7 |
+| `area` 3 | 1,400; no higher rate was tried | 2.0; 3.6 | 4.5 |
+
+By the medians `manifest` passes no less, and takes 4% more CPU. Its writes are 1.4 ms slower when calm, and five times as slow near capacity.
+A first trial of `manifest` at 6e2e659 failed at 1,000, straight after a start. A repeat at 17d1431 was given up in its third turn, when other work filled the machine: `manifest` had passed 1,100 before that, and `area` 550 during it.
