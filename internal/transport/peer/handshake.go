@@ -66,7 +66,11 @@ func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 		return nil, err
 	}
 	c := &conn{socket: s, tls: side(s, m.tls), speaks: m.speaks}
-	if err := c.tls.Handshake(); err != nil {
+	s.turn = m.turn
+	s.turn <- struct{}{}
+	err = c.tls.Handshake()
+	<-s.turn
+	if s.turn = nil; err != nil {
 		return nil, err
 	}
 	state := c.tls.ConnectionState()

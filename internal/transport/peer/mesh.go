@@ -76,6 +76,9 @@ type Mesh struct {
 	tickets atomic.Uint64
 
 	dials, accepts gate
+	// turn is held by the one handshake that may compute. A node that starts makes hundreds at once, and if
+	// all were runnable, each step of a search would wait for them all. A handshake writes too little to block.
+	turn chan struct{}
 	// congestion is how much longer than the network alone recent dials took.
 	congestion  atomic.Int64
 	lastReached atomic.Pointer[time.Time]
@@ -110,7 +113,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, self: self, speaks: spoken, lag: ratelimit.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
-		began: time.Now(), dials: newGate(), accepts: newGate(), readers: newReaders(),
+		began: time.Now(), dials: newGate(), accepts: newGate(), turn: make(chan struct{}, 1), readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ type socket struct {
 	net.Conn
 	raw         syscall.RawConn
 	handshaking bool
+	turn        chan struct{} // Mesh.turn, while this handshake takes turns; it is given up to wait for the peer
 
 	unread    []byte  // arrived, and not yet cut into records
 	record    []byte  // what is left of the record being read
@@ -97,6 +98,10 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) awaitRecord() error {
 	if whole, err := s.nextRecord(); whole || err != nil {
 		return err
+	}
+	if s.turn != nil {
+		<-s.turn
+		defer func() { s.turn <- struct{}{} }()
 	}
 	held := len(s.unread)
 	s.unread = slices.Grow(s.unread, 1024)
