@@ -64,6 +64,9 @@ so across sites the second wave goes to everyone. They are now asked at once and
 No policy is far from the best, because most of what is left is searches whose page is short or whose bounds are loose: `place`, and phrases. Those need better bounds and not better waves.
 At 100 million records more pages fill and more archives are eligible; this simulation cannot hold so many.
 
+**Not shown to gain: growing fourfold when a wave is overdue and there is no floor** (`experiments/waves/overdue.patch`, on 7c2beab). On [virtual machines that stall](rate.md), one search in twenty for the latest records asked everyone.
+On 1,000 saturated processes of one machine, none of 700 did, with the patch or without, so we left it out.
+
 ## CPU
 
 80 processes with 2 million records, 200 searches a second, on a machine that others loaded too. The later build, 9d556ad, also has the new summary and witnessed writes.

@@ -80,6 +80,8 @@ At 0.7 times the rate from 4 s afterwards, searches were normal and 99 to 100% o
 In the last row 1.3% of the writes are refused at 1,461 a second, while every search is good. With seed 3 it passes 2,081 and has 410 late. At 8,300 a second the busiest slow node needs more than its share of the core
 with no search admitted, so only cheaper refusals or a way for a witness to decline can cure it. The last two rows also have a planner that asks more members.
 
+We kept 3e203ea's patience. On 30 real nodes with 6 cores, run side by side, it and the longer one both passed 2,200 a second and failed 2,500, with 92 and 88% of the writes acknowledged.
+
 ## Wrong guesses
 
 - **Lending threads only to nodes that are far behind cut that passing rate.** We removed the rule for it, and 3e203ea's message says so. It was the writes' patience.

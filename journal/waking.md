@@ -96,3 +96,21 @@ On a machine with a load average of 185, the check held too, but 12 of 106 were 
 We did not repeat the run on separate machines with power cuts, nor test a node that starts.
 
 Order of arrival for the stale ones would need no change to `/readyz`, as each search precedes its own ping. But a search of 1.2 s has a ping of 0.45 s, which is fresh and overtakes it.
+
+## A node that starts among 1,000
+
+On [separate machines](rate.md), 484 of 4,000 searches sent in the 2 s after a node opened its port were late, by up to 2.5 s. None was after a waking.
+
+A new process holds no manifests, so its first search asks everyone, and that dials everyone. The gates let 128 dials and 128 accepts run at once, which suits a wait for far peers.
+But near peers reply at once, so all were runnable, and Go runs goroutines in turn: each step of a search stood behind all of their cryptography.
+Narrower gates would slow the warming of far links. So a handshake now takes one turn to compute, and gives it up while it waits for its peer.
+
+We killed 20 of 1,000 nodes, restarted them together on a few cores, and sent each ten searches a second for 2 s. The builds alternated.
+
+| 20 nodes on | before: late of 400; slowest | with the turn | all ready, before; after |
+| --- | --- | --- | --- |
+| 4 cores | 314, 268; over 5 s | 40, 64; 2.2 s | 9, 9; 10, 8 s |
+| 8 cores | 164, 205; 4.2 s | 27, 22; 1.5 s | 5, 6; 5, 5 s |
+
+That is a sixth as many, and still not none. We did not find where the rest wait. Such a node is also checking 1,000 manifests and all its kept filters, on under half a core.
+A cold start of all 1,000 took 29 s, against 31.
