@@ -443,3 +443,8 @@ admission controller had been eased. Running the old workloads on the new contro
 The exemption itself stays. Its argument holds, but the false elimination that it excuses could be cured, at the price of never ruling out such a founder.
 
 Two runs were spoilt by the check itself. A `note down` made before a power cut gives false violations, so the processes are now frozen first, then noted, and then cut. And one run lost its folder to a clean-up.
+
+**After handshakes began to take turns** (aa6f240), 14 histories with new seeds, on one machine, had no violation by any judge. Nine had mirrors, and four had members of 1a33730. Eight shared a saturated disk, where one
+ended early in a `steward remove` and 334 replies were late with only a stall to excuse them. The six on a RAM disk had none such. Of 14 restarts among 30 nodes, with a third paused or stalling, or 400 silent or half-made
+handshakes at the port, 13 were ready within 1.6 s. The other waited for as long as three of its six witnesses were away, as the [quorums](../docs/pledges.md#quorums) require, and as a node does when they are simply dead.
+A build that keeps the turn while it waits for the peer took over 10 s in all 14 such scenes of 12 nodes, and passed both controls.
