@@ -113,4 +113,5 @@ We killed 20 of 1,000 nodes, restarted them together on a few cores, and sent ea
 | 8 cores | 164, 205; 4.2 s | 27, 22; 1.5 s | 5, 6; 5, 5 s |
 
 That is a sixth as many, and still not none. We did not find where the rest wait. Such a node is also checking 1,000 manifests and all its kept filters, on under half a core.
-A cold start of all 1,000 took 29 s, against 31.
+With a core for each restarted node, none of 400 was late, and none of 80 before the change.
+A cold start of all 1,000 on 32 cores took 29 s, against 31. One of 700 on 8 cores took 107 s, against 98 beside it.
