@@ -1,21 +1,164 @@
 # The rate of 1,000 nodes on `field`
 
-The aim was 2,000 searches a second at 100 million records, and then three times a09e045. We reached 1,600, and 1.8 times at 50 million.
-Requests fell to a third, but writes now take 10.5 of the 30 cores. At 6002a7b and 1,500 a second, the CPU went, in thousandths: answering 259, planning 180, reading links 164 (gossip 71),
-sending 147, collecting garbage 68, folds 64, the scheduler 52, write requests 50, flushes and merges 30.
+The aim was 2,000 searches a second for ten minutes at 100 million records, and then three times a09e045. **Both are missed.**
+At 100 million, 3e203ea passes 1,350 a second for ten seconds and fails it over ten minutes, so no rate is shown to last that long. At 50 million, a459b3a passes 2,200, which is 1.8 times a09e045.
 
-**Past capacity, the [admission controller](admission.md) does worse here than the rules that it replaced**, which kept their goodput at 1,000 nodes on the standard mix. It was tuned in the simulation and on up to 300 real nodes,
-and first met 1,000 in these runs. The simulation had warned us, with 72% of the peak in a surge's first seconds.
+Halving the requests a second time gained no rate, and at 100 million the figure fell: 700f4ae had held 1,600 for five minutes, on another seed and host.
+The larger filters no longer fit in this machine's memory beside the segments, which we suspect but did not prove to be a cause.
+An overload on `field` no longer collapses. A storm on one coast still loses half of its goodput.
 
-Both benchmarks ran on one quiet 32-core AMD EPYC, 1,000 nodes, `field` with its writes, corpus seed 7731, a new search seed for each trial
-(7731 + 100 x turn + n). Nodes on cores 0-29. The driver was not pinned: it sends on 3 threads with two cores left free, and checks on all.
+But for those [on six machines](#requests-and-20-draws-on-six-machines), every run had a 32-core virtual AMD EPYC with 128 GiB to itself, a new one for each section, with 1,000 nodes with default settings, `field` with its writes, and a new search seed for each trial.
+The nodes had cores 0-29. Unless stated, the driver was not pinned: it sends on 3 or more threads with two cores left free, and checks on all.
+Rates go in steps of about a tenth, and rows are in the order run. Memory is anonymous, read at a trial's end. A reply is late after 850 ms.
 
     taskset -c 0-29 tidewater cluster up --dir net --nodes 1000
-    tidebench load --dir net --records N --seed 7731
+    tidebench load --dir net --records N --seed S
     tidebench run --dir net --rate R --warmup 0s --duration 8s --sample 0       # warm-up, once links are up and the machine is quiet
     tidebench run --dir net --rate R --warmup 2s --duration 10s --sample 600    # a trial
 
-## 1. Old against new, in turns: 50 million records
+## With spans and the second controller: corpus seed 3319
+
+### 100 million records, 3e203ea
+
+The load took 343 s (11,273 records a CPU second), and the trials waited until the nodes were idle. 0 wrong of 8,315 checked.
+
+| rate, 10 s each | | good % | p50 / p99 / max ms | writes % | cores | MiB mean/max | major faults a second |
+|---|---|--:|---|--:|--:|---|--:|
+| 1,200, the warm-up | fail | 89.72 | 10/339/606 | 99.24 | 24.2 | 63/84 | 2,124 |
+| 1,800 | fail | 85.49 | 37/590/782 | 98.07 | 28.6 | 66/89 | 6,832 |
+| 1,650 | fail | 89.73 | 35/390/737 | 98.63 | 28.5 | 68/92 | 11,362 |
+| 1,500 | fail | 92.54 | 35/424/739 | 99.51 | 28.3 | 69/100 | 11,211 |
+| 1,350 | pass | 99.67 | 17/154/730 | 99.96 | 26.5 | 69/94 | 9,627 |
+| after the overloads and a restart (45 s): 1,200, a warm-up of 15 s | fail | 90.42 | 10/330/605 | 97.05 | 25.3 | 68/93 | 3,406 |
+| 1,350 | pass | 99.81 | 13/142/442 | 99.96 | 26.0 | 70/97 | 1,386 |
+| 1,500 | fail | 94.36 | 29/341/683 | 99.35 | 28.8 | 71/102 | 1,797 |
+| **1,350 for ten minutes** | **fail** | 96.58 | 20/307/875 | 98.51 | 27.2 | 77/105 | 11,087 |
+
+| minute of the soak | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| good % | 99.85 | 99.03 | 98.00 | 99.84 | 99.70 | 99.58 | 98.07 | 89.67 | 91.41 | 90.66 |
+| its seconds' median p99, ms | 94 | 157 | 186 | 117 | 119 | 115 | 180 | 351 | 353 | 346 |
+
+- The soak's refusals were budget 18,465, timeout 7,524 and busy 1,751, and 2 replies were late. Of its writes, 5,469 were refused as overloaded and 1,367 as overtaken; their p50 was 21 ms and p99 1,243.
+  It ended with 75 GB of processes and 42 of page cache, for about 60 of files. We did not find what changed in the eighth minute, and did not soak a lower rate.
+- **This is a fifth below the rehearsal of a4d9fe5**, on the same corpus. The load was 12% slower too, and the cores waited 153 s for their host up to the restart, against 40 s then. After the restart they waited 5 s, and the rate was the same.
+  The two commits did not run in alternation, so we cannot say how much is the host's and how much the code's.
+- Memory cannot be the whole cause, as 1,500 failed after the restart with few major faults.
+- Writes alone (`--rate 10 --writes 1000`, 10 s) took **10.5 cores** before the overloads (9,996 records a second) and **11.7** straight after the soak (9,763). The target is 9.
+
+Requests in the soak were 32.4 a search, and 26.3 with no count (targets 45 and 36). Its 3.4% of refusals fall mostly on broad searches, so these are somewhat low.
+
+| kind | no count: asks+probes | eligible | count: asks+probes | holders | p99 ms |
+|---|---|--:|---|--:|--:|
+| all | 24.2+2.1 | 99 | 84.7+2.1 | 56.6 | 307 |
+| subject | 14.2+1.8 | 35 | 29.9+1.7 | 13.2 | 255 |
+| pan | 10.8+0 | 153 | 145.5+0 | 166.1 | 214 |
+| area | 10.7+0.5 | 28 | 26.9+0.6 | 23.5 | 190 |
+| rare | 2.5+3.9 | 44 | 2.2+4.0 | 1.8 | 195 |
+| place | 120.9+7.7 | 411 | 353.5+8.2 | 66.1 | 409 |
+| known | 164.9+3.9 | 198 | 171.9+4.0 | 25.1 | 381 |
+| latest | 22.1+0 | 947 | 876.0+0 | 941.4 | 293 |
+| prefix | 42.9+3.9 | 94 | 57.6+3.5 | 44.4 | 308 |
+| sea | 18.6+3.9 | 389 | 354.7+3.8 | 373.1 | 378 |
+| pair | 123.4+7.5 | 194 | 141.2+7.8 | 16.8 | 403 |
+| quote | 119.9+5.9 | 200 | 150.6+6.5 | 29.9 | 427 |
+
+#### Overloads
+
+`run --rate HIGH,BACK --keep-going --warmup 0s --duration 10s --sample 0`, so the second rate follows at once. After the first pair, the nodes had cores 0-27 and the driver 28-31, of which it used at most 1.8.
+On those 28 cores, in trials of 6 s, `field` passed 1,350 and 1,500 and failed 1,650 (93.85% good). `storm` failed 1,350, 1,200 and 1,100 (76.34, 77.85 and 89.78%) and passed 1,000.
+The peak is the best goodput of those trials: 1,547 for `field` (1,545 on 30 cores), and 1,034 for `storm`.
+
+| offered | good a second | of the peak (target 90%) | p99 / max ms | late | writes % | back at | good %, writes % | good % in each second back |
+|---|--:|--:|---|--:|--:|--:|---|---|
+| 2,700, 30 cores | 1,707 | 110 | 384/1,149 | 1 | 26 | 1,350 | 99.96, 99.99 | 99.9 or more in each |
+| 2,700 | 1,400 | 90 | 398/640 | 0 | 26 | 1,500 | 93.15, 90.39 | 93 78 70 95 96 99.9 100 99.9 100 99.3 |
+| 5,400 | 1,942 | 126 | 485/993 | 8 | 9 | 1,500 | 98.17, 99.56 | 99.9 97 96 98 99.7 99.3 98.8 99 97 98 |
+| storm, 2,000 | 619 | **60** | 450/865 | 1 | 36 | 1,000 | 99.68, 99.81 | 100 100 100 98 98.9, then 100 |
+| storm, 4,000 | 498 | **48** | 517/1,146 | 13 | 10 | 1,000 | 99.80, 99.59 | 99.2 or more in each |
+
+- Goodput passes its peak because most writes and dear searches are refused. At 5,400, 8% of `place` and `pair` were good, and the first two seconds had only 648 and 1,050 good answers.
+- After each pair, none of 100 sampled nodes saw a silent member. The driver's own delay was 13 to 93 ms at p99, which counts toward the late replies.
+- The returns to 1,500 both failed. That rate had passed only once, for 6 s.
+- A further 4 s at 2,700 was checked: 1,434 good a second, and 0 wrong of 611.
+
+#### `TIDEWATER_TUNING=off`
+
+After the soak and another restart (72 s), no rate that was tried passed: 1,200, 1,100, 1,000 and 900 were 72.6, 81.2, 88.3 and 91.4% good, on 26 to 27 cores.
+Each trial followed a failing one, and there is no tuned control after the soak.
+
+### Old against new, in turns: 50 million records
+
+a09e045 against a459b3a, both driven by a459b3a's tidebench. Turn 1 follows the load, and the others a restart.
+
+**Highest passing rate: old 1,200, 1,200, 1,350; new 2,400, 2,200, 2,200. Medians 1,200 and 2,200: 1.8 times** (2.0, 1.8, 1.6 by turn). 0 wrong of 8,584 checked, and no late reply.
+
+| side, turn | rate | | good % | p50 / p99 / max ms | writes % | cores | MiB mean/max | asks+probes | no count |
+|---|--:|---|--:|---|--:|--:|---|---|--:|
+| old 1 | 1,100 | pass | 99.39 | 16/135/308 | 100 | 26.3 | 54/69 | 124.3+0.9 | 124.7 |
+| | 1,200 | pass | 99.35 | 22/191/421 | 100 | 26.9 | 55/70 | 122.0+0.9 | 122.4 |
+| | 1,350 | fail | 98.77 | 40/306/649 | 100 | 28.6 | 56/70 | 118.2+0.9 | 119.8 |
+| new 1 | 2,400 | pass | 99.47 | 14/152/497 | 99.83 | 27.5 | 64/84 | 21.3+2.8 | 18.4 |
+| | 2,650 | fail | 82.98 | 39/554/745 | 83.22 | 29.5 | 67/89 | 19.5+2.6 | 17.8 |
+| old 2 | 1,200 | pass | 99.39 | 16/155/279 | 100 | 26.7 | 48/64 | 124.2+0.9 | 124.5 |
+| | 1,350 | fail | 98.55 | 43/311/620 | 100 | 29.0 | 51/68 | 120.3+0.8 | 120.8 |
+| new 2 | 2,400 | fail | 98.17 | 23/224/468 | 99.45 | 29.3 | 67/88 | 22.7+2.7 | 19.4 |
+| | 2,200 | pass | 99.83 | 15/179/501 | 99.91 | 27.6 | 69/87 | 22.9+2.8 | 20.2 |
+| old 3 | 1,200 | pass | 99.40 | 15/120/216 | 100 | 27.2 | 49/67 | 126.5+1.0 | 128.1 |
+| | 1,350 | pass | 99.29 | 21/157/273 | 100 | 28.2 | 52/68 | 121.9+0.8 | 122.4 |
+| | 1,500 | fail | 98.09 | 48/324/654 | 100 | 29.3 | 54/69 | 121.1+0.9 | 121.7 |
+| new 3 | 2,200 | pass | 99.99 | 12/118/330 | 99.98 | 27.4 | 68/88 | 22.6+2.8 | 19.9 |
+| | 2,400 | fail | 97.73 | 21/251/604 | 99.41 | 28.7 | 69/97 | 22.2+2.8 | 19.7 |
+
+- The ratio is the same as in the earlier runs below, although requests halved again. Both sides are a tenth higher on this seed, so the rise from 2,000 to 2,200 shows no gain.
+- Best goodput: 1,459 against 2,380, 1.6 times.
+- Load: old 158 s (11,701 records a CPU second), new 162 s (11,335). Disk: about 18 GB against 33. Restart: old 23 and 22 s, new 38 and 33 s.
+
+### A rehearsal: 100 million records, a4d9fe5
+
+The load took 306 s (12,328 records a CPU second). The trials began at once, while the nodes still used 7 cores, so the first of them overlap the folds that follow a load. 0 wrong of 594.
+
+| rate | | good % | p50 / p99 / max ms | writes % | cores | major faults a second | MB read a second |
+|---|---|--:|---|--:|--:|--:|--:|
+| 1,200, the warm-up | fail | 94.81 | 8/304/618 | 99.45 | 23.0 | 1,103 | 19 |
+| 2,000 | fail | 89.99 | 35/501/737 | 99.29 | 28.5 | 7,429 | 90 |
+| 1,650 | pass | 99.97 | 12/142/700 | 100 | 25.0 | 12,982 | 100 |
+| 1,800 | fail | 93.69 | 31/437/762 | 99.70 | 28.4 | 16,842 | 116 |
+| 1,800, profiled | fail | 96.33 | 36/337/625 | 99.42 | 28.7 | 17,098 | 113 |
+
+- **The machine's memory no longer holds the network.** Segments take 26 GB and filter layers 28, beside 58 to 68 GB of processes and 7 of the kernel's, which leaves 42 to 52 GB of page cache.
+  Cores waited little for the disk (0.4 to 1.1 of them), but each fault stops a thread. We did not measure what that costs.
+- At 2,000 the refusals were busy 951, budget 845 and timeout 226. 76 writes were refused because another request had overtaken them.
+- Writes alone took 9.1 cores. A search took 28.9 requests, and 23.1 with no count.
+- At 1,800 the 32 cores went, in thousandths: answering 200, proving 45, planning and sending 169, gossip 98, reading links 75, collecting garbage 72, the scheduler 71, idle 63,
+  witnesses 41, publishing 35, the driver 25, HTTP 25, Go's monitor 19, write requests 16, flushes and merges 14.
+
+### A rehearsal of overloads: 30 million records, 89edb8a
+
+Trials of 6 and 8 s, with no major faults and no silent member. 0 wrong of 1,394. The answers were checked between each overload and the trial after it, so those do not show how fast it recovers.
+
+| rate | | good % | good a second | p50 / p99 / max ms | late | writes % | the driver's delay, p99 ms |
+|---|---|--:|--:|---|--:|--:|--:|
+| 2,200 | pass | 99.37 | 2,209 | 16/159/471 | 0 | 99.84 | 7 |
+| 2,400 | fail | 97.89 | 2,346 | 22/235/503 | 0 | 99.02 | 7 |
+| 4,400 | | 71.13 | 3,114 | 42/644/1,101 | 30 | 24.88 | 287 |
+| 2,200 | pass | 99.97 | 2,187 | 13/123/277 | 0 | 99.98 | 3 |
+| 8,800 | | **10.20** | **898** | 1,731/5,200/5,777 | **53,417** | 15.78 | **1,618** |
+| 2,200 | pass | 99.98 | 2,210 | 10/95/437 | 0 | 100 | 3 |
+| storm, 3,000 | | 56.39 | 1,704 | 49/441/702 | 0 | 51.72 | 44 |
+| storm, 1,300 | pass | 100 | 1,283 | 11/58/119 | 0 | 100 | 2 |
+
+At 8,800 no answer was good for five seconds. The driver wanted more than its two free cores and sent late, so this run cannot tell its faults from the nodes'. Later overloads give it four cores.
+
+## Before spans and the second controller: corpus seed 7731
+
+These runs reached 1,600 a second at 100 million records, and writes took 10.5 of the 30 cores. At 6002a7b and 1,500 a second, the CPU went, in thousandths: answering 259, planning 180, reading links 164 (gossip 71),
+sending 147, collecting garbage 68, folds 64, the scheduler 52, write requests 50, flushes and merges 30.
+
+Past capacity, the [first admission controller](admission.md) did worse here than the rules that it replaced, which kept their goodput at 1,000 nodes on the standard mix. It was tuned in the simulation and on up to 300 real nodes,
+and first met 1,000 in these runs. The simulation had warned us, with 72% of the peak in a surge's first seconds. [The cause](swing.md) was found afterwards.
+
+### Old against new, in turns: 50 million records
 
 a09e045 against 60eceb3, both driven by 60eceb3's tidebench.
 Turn 1 follows the load; turns 2 and 3 follow a restart. Steps of about a tenth, from that side's last best. Rows are in the order run.
@@ -47,11 +190,11 @@ The host was noisy in old's first turn (225 s of vCPU wait; under 7 s in the oth
 - Old fails narrowly (98.85% good, 1,355 good a second at 1,350); new falls off a cliff. Best goodput: 1,355 against 1,998, 1.5 times.
 - Load: old 183 s (10,541 records a CPU second, noisy host), new 162 s (11,411). Restart: old 22 and 25 s, new 49 and 37 s.
 
-## 2. New only: 100 million records, 700f4ae. One run each.
+### 100 million records, 700f4ae, one run each
 
 Load 329 s, 11,442 records a CPU second. **There is no old run at 100M here**; earlier runs gave a09e045 about 900.
 
-### Rate (straight after the load). Target, 2,000 for ten minutes: missed
+#### Rate (straight after the load). Target, 2,000 for ten minutes: missed
 
 | rate | | good % | p50 / p99 / max ms | writes % | cores | MiB mean/max | wrong |
 |---|---|--:|---|--:|--:|---|---|
@@ -63,7 +206,7 @@ Load 329 s, 11,442 records a CPU second. **There is no old run at 100M here**; e
 Soak (`--duration 300s --sample 4000`): refusals were budget 406, busy 232, timeout 336. Writes p50 13.5, p99 301 ms. The seconds' median p99, by sixth: 186, 144, 157, 153, 155, 157.
 Memory is anonymous, read at the end. Writes alone (`--rate 10 --writes 1000`, 10 s, straight after the soak): 9,906 a second, all acknowledged, **10.5 cores (target 9: missed)**, p50 3.9, p99 16 ms.
 
-### Requests by kind (the soak). 53.3 a search, 46.2 with no count. Targets 45 and 36: missed
+#### Requests by kind (the soak). 53.3 a search, 46.2 with no count. Targets 45 and 36: missed
 
 | kind | no count: asks+probes | eligible | count: asks+probes | holders | p99 ms | target, asks |
 |---|---|--:|---|--:|--:|---|
@@ -83,7 +226,7 @@ Memory is anonymous, read at the end. Writes alone (`--rate 10 --writes 1000`, 1
 64.2 of 115.4 eligible are outranked. `known`, `pair`, `quote` and `place` are 9% of the searches and about 29 of the 44 asks with no count.
 After the soak and a restart, 8 s at 250 a second (2,038 searches) took 56.2 requests, and 49.2 with no count; p50 4, p99 36 ms.
 
-### 2% down past the lease (after a restart, 45 s). Targets met, on 5 draws
+#### 2% down past the lease (after a restart, 45 s). Targets met, on 5 draws
 
 `run --rate 250 --seed 16731 --duration 8s --sample 2000 --faults --warmup 36s --baseline LOG --down LIST`; 20 nodes stop 2 s into it. Every draw sends the same searches.
 
@@ -98,7 +241,7 @@ After the soak and a restart, 8 s at 250 a second (2,038 searches) took 56.2 req
 
 0 wrong of 10,060, and 0 of 2,038 in the baseline. a09e045 had 12.5% ([another seed, kills only](field.md)).
 
-### Overload (after the draws). missed
+#### Overload (after the draws). missed
 
 `run --rate 3200,1600 --keep-going --warmup 0s --duration 10s --sample 0`
 
@@ -110,9 +253,9 @@ After the soak and a restart, 8 s at 250 a second (2,038 searches) took 56.2 req
 - Replies were late, and it had not recovered after 10 s (target 5). The driver itself sent 60 ms late at p99 at 2x. Afterwards, 100 sampled nodes saw no silent member.
 - We did not confirm that 1,600 passed after this restart, so a colder page cache may be part of both rows.
 - **4x (6,400): no result.** tidebench ended with "corpus.json: too many open files; run `tidebench load` first", at the hard descriptor limit (20,000 on our machine). Its hint is wrong for that error.
-- Failing trials use only 25-28 of 30 cores, and goodput drops below the peak even at 1,800 (1,304). That suggests that the price overshoots and oscillates; We did not diagnose it.
+- Failing trials use only 25-28 of 30 cores, and goodput drops below the peak even at 1,800 (1,304). That suggests that the price overshoots and oscillates; we did not diagnose it.
 
-### `TIDEWATER_TUNING=off` (after another restart, 85 s)
+#### `TIDEWATER_TUNING=off` (after another restart, 85 s)
 
 | rate, in the order run | | good % | p50 / p99 / max ms | writes % | cores |
 |---|---|--:|---|--:|--:|
@@ -123,12 +266,12 @@ After the soak and a restart, 8 s at 250 a second (2,038 searches) took 56.2 req
 
 Only the first was checked (0 wrong of 316). 880 is a lower bound: each trial followed an overloaded one, and there is no tuned control after a restart at 100M.
 
-### `tidebench fresh --words 20 --gap 250ms` (400 waits each; every word was found)
+#### `tidebench fresh --words 20 --gap 250ms` (400 waits each; every word was found)
 
 - `--busy 15s`: p50 3.2 s, p99 9.1 s (target 12: met).
 - Without `--busy`: p50 5.2 s, p99 10.5 s (target 2). **Our ordering spoiled this:** it ran straight after the 4x attempt, so the nodes were not quiet. The quiet target is not shown to be met.
 
-## 3. Requests and 20 draws, on six machines
+## Requests and 20 draws, on six machines
 
 1,000 nodes, 100 million `field` records of seed 5807, and the settings of `cluster init` (`kept_mib = 16`). Five virtual machines of 8 cores had 200 nodes each, and a sixth drove and checked.
 Their tunnels take a core of each machine at a high priority. Under the writes the machines were still 35 to 60% idle. The load took 265 to 336 s.
