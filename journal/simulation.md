@@ -220,15 +220,17 @@ At the commit, the waiting write was released as if witnesses had stored it, and
 | 867afbe | **2 of 100,000** | 0 of 4,000 | 0 of 3,000 | 600, 610 |
 | ef9a5be | 0 of 88,000 | | | 800 |
 | a48b363, which changes only writes with a mirror | | | 0 of 4,000 | 810 |
+| 3567047, with the same product code | | | **1 of 10,000** | 31 |
 
 | Seed | What happened | Outcome |
 | --- | --- | --- |
 | 600039284 | Our first fix above had the write wait for its *old* witnesses. Two of the three had been removed, so it got a 503 | It waits for the new ones |
 | 600040131 | Among three, a witness started on an old folder and its replies were lost. Its ward repeated a delta that did not fit, and stopped 22 ms after the cut ended. Nobody could judge it | The first repeat has the whole manifest. A cut both ways at that moment still leaves this, as the manual's table of quorums allows |
 | 771300273 (`TestMirrors`) | A write waited for the pledge that fences a mirror's other process. A reset replaced that pledge with one that names no mirror, which ended the wait: **an old answer from the other process**. New writes were already refused for 40 s | A mirrored write fails if its node takes no writes when the wait ends |
+| 31008267 (`TestMirrors`) | Two seconds after a node paused, a search that needed it timed out although its mirror was up. The answer was partial, and not wrong | **Not diagnosed** |
 
-The last seed passed from 867afbe on, only because longer tokens changed its history. We checked the fix on 238bef8. It was the one failure among 13,500 seeds with mirrors,
-which have been played far less than the others.
+Seed 771300273 passed from 867afbe on, only because longer tokens changed its history. We checked the fix on 238bef8. Two of about 23,500 seeds with mirrors failed,
+and those have been played far less than the others.
 
 ### Tokens that two writes share
 

@@ -97,7 +97,7 @@ On [260 processes](fresh-keys.md#cpu-on-260-processes), writes alone took 10% mo
 
 ## On 1,000 processes, fewer requests were not less CPU
 
-Requests fell by almost half at 100 million records, and the [passing rate](rate.md) hardly moved. The asks that went were the cheapest, to archives with no match.
+Requests fell by almost half at 100 million records, and the [passing rate](rate.md) on one machine did not rise: it fell from 1,600 to between 1,350 and 1,650, on other hosts and seeds. The asks that went were the cheapest, to archives with no match.
 At 1,600 a second, proving, checking and choosing proofs took 13% of the nodes' CPU, and judging manifests 7%. The layers take 28 GB on one machine, so segments no longer all fit in its page cache.
 We had tuned by the quick count, which sees neither.
 
