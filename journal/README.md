@@ -19,7 +19,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [saturation](saturation.md) | Filters of very large archives |
 | [freshness](freshness.md) | When a manifest may rule a node out |
 | [gossip](gossip.md) | Six neighbours, a tree for each origin, and rounds |
-| [seals](seals.md) | Taking a version without checking its signature |
+| [seals](seals.md) | Taking a version without checking its signature, and why that was given up |
 
 ## Searching
 

@@ -1,5 +1,8 @@
 # Seals: taking a version without checking its signature
 
+Seals were removed: they let a stolen key forge manifests, and a badly signed version keep sound members from starting
+([the bug](bugs/mac-stood-for-signature.md)). Every signature is checked. This entry records what that costs, and the options that were tried.
+
 ## The problem
 
 Every member takes in every version. With 1,000 processes on one machine and 1,000 searches a second with their writes, that was 75 versions a

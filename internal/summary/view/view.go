@@ -26,7 +26,7 @@ type Entry struct {
 	Records            int64
 	RosterVersion, Seq uint64
 	Version            manifest.Version
-	// Newest is the highest version whose signature or MAC this node has checked.
+	// Newest is the highest version whose signature this node has checked.
 	Newest manifest.Version
 	// Synced says that this node holds every layer of Manifest that it means to keep.
 	Synced bool

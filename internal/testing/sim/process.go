@@ -130,7 +130,7 @@ func (n *Node) open() {
 	if p.core = p.Member; p.Leader != nil {
 		p.dial(n.Mirror, &p.Leader.Port, 0)
 	}
-	p.Gossip.SetCurves(w.verify, agree)
+	p.Gossip.SetVerifier(w.verify)
 	n.auditSaved()
 	for task := range core.Tasks {
 		if task != core.Mirroring { // its first connection wakes that

@@ -7,7 +7,6 @@ package sim
 import (
 	"container/heap"
 	"crypto/ed25519"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -17,7 +16,6 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/manifest"
-	"tidewater/internal/transport/gossip"
 	"tidewater/internal/transport/wire"
 )
 
@@ -161,12 +159,6 @@ func (w *World) verify(signed []byte, key ed25519.PublicKey, alliance roster.Dig
 	head, err := manifest.Verify(signed, key, alliance)
 	w.heads[name] = head
 	return head, err
-}
-
-// agree gives each pair of members a secret without the cost of keeping it from the others.
-func agree(own ed25519.PrivateKey, other ed25519.PublicKey) gossip.Secret {
-	a, b := binary.LittleEndian.Uint64(own[ed25519.SeedSize:]), binary.LittleEndian.Uint64(other)
-	return gossip.Secret{min(a, b), max(a, b)}
 }
 
 // upTo returns a random time of at most d.

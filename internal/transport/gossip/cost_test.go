@@ -142,7 +142,7 @@ func TestCosts(t *testing.T) {
 	all := n.measure(16*time.Second, "every node writing")
 	atMost(t, "bytes with every node writing", all.bytes, 150_000*share)
 	atMost(t, "messages with every node writing", all.messages, 22)
-	atMost(t, "signatures for each version", all.signatures/all.versions, 0.1)
+	atMost(t, "signatures for each version", all.signatures/all.versions, 1.01)
 	atMost(t, "delay", n.delays(sample(2), 500*time.Millisecond, "quiet owner, every node writing"), 2*time.Second)
 	atMost(t, "delay", n.delays(others[:len(quiet)/5], 400*time.Millisecond, "busy owner, every node writing"), 12*time.Second)
 

@@ -28,8 +28,8 @@
 //
 // Safety rests on three rules, and on nothing about who is linked to whom:
 //
-//   - Only what the owner signed, authenticated for this node (mac.go), or released from its hash chain enters the
-//     view, and an origin's version and beat only move forward.
+//   - Only what the owner signed, or released from its hash chain, enters the view, and an origin's version and beat
+//     only move forward.
 //   - A version replaces the one before it only when all parts of its manifest have arrived.
 //   - The age of a beat is never underestimated by an honest relay (timestamp.go), and the owner's clock bounds it
 //     whatever a relay says.

@@ -102,25 +102,24 @@ const maxHops = 31
 // item is what a frame says about one origin. Items come in order of origin.
 //
 //	hops<<3 + kind (1) | origin, less the one before | and then, for a
-//	subscribe:   followers
+//	subscribe:   unused
 //	beat notice: tag (2) | index
 //	notice:      version | index, whether pressing or not
 //	beat:        tag (4) | index | link (16) | age
-//	version:     head | delta | MACs | index | link (16) | age
+//	version:     head | delta | unused | index | link (16) | age
 //	later:       length | fields
 //
-// Followers, head, delta and MACs follow their lengths. The age is in milliseconds,
-// rounded up, at the moment that the frame's echo stands for.
+// Head, delta and the unused fields follow their lengths. An unused field is sent empty, and skipped when an earlier
+// release fills it. The age is in milliseconds, rounded up, at the moment that the frame's echo stands for.
 type item struct {
-	kind            itemKind
-	hops            uint8 // from the origin to the sender
-	origin          wire.NodeID
-	tag             tag
-	version         manifest.Version
-	beat            manifest.Beat
-	age             time.Duration
-	head, delta     []byte
-	followers, macs []byte // lists, as in followers.go
+	kind        itemKind
+	hops        uint8 // from the origin to the sender
+	origin      wire.NodeID
+	tag         tag
+	version     manifest.Version
+	beat        manifest.Beat
+	age         time.Duration
+	head, delta []byte
 }
 
 // tag is a short name for a version's chain of beats: the first bytes of the chain's anchor, which is in the head.
@@ -133,7 +132,7 @@ func (it *item) append(dst []byte, previous wire.NodeID) []byte {
 	dst = binary.AppendUvarint(append(dst, it.hops<<3|byte(it.kind)), uint64(it.origin-previous))
 	switch it.kind {
 	case itemSubscribe:
-		return wire.AppendBytes(dst, it.followers)
+		return wire.AppendBytes(dst, "")
 	case itemUnsubscribe:
 		return dst
 	case itemBeatNotice:
@@ -143,7 +142,7 @@ func (it *item) append(dst []byte, previous wire.NodeID) []byte {
 	case itemBeat:
 		dst = append(dst, it.tag[:]...)
 	case itemVersion:
-		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), it.macs)
+		dst = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(dst, it.head), it.delta), "")
 	}
 	dst = binary.AppendUvarint(dst, uint64(it.beat.Index))
 	if it.kind < itemBeat {
@@ -160,7 +159,7 @@ func (it *item) read(r *wire.Reader) {
 	*it = item{kind: itemKind(first & 7), hops: first >> 3, origin: it.origin + r.NodeID()}
 	switch it.kind {
 	case itemSubscribe:
-		it.followers = r.Bytes()
+		r.Bytes()
 		return
 	case itemUnsubscribe:
 		return
@@ -171,7 +170,8 @@ func (it *item) read(r *wire.Reader) {
 	case itemBeat:
 		copy(it.tag[:], r.Take(len(it.tag)))
 	case itemVersion:
-		it.head, it.delta, it.macs = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta)), r.Bytes()
+		it.head, it.delta = r.Take(r.Int(manifest.MaxHead)), r.Take(r.Int(manifest.MaxDelta))
+		r.Bytes()
 	case itemLater:
 		r.Bytes()
 		return

@@ -53,7 +53,7 @@ type Stats struct {
 	MessagesReceived         uint64
 	BytesSent, BytesReceived uint64
 	Versions                 uint64 // accepted from other members
-	Signatures               uint64 // checked because a head had no valid MAC for this node
+	Signatures               uint64 // of heads, checked
 	Pulls                    uint64 // origins asked for
 	Replayed                 uint64 // versions and beats that were not newer than what was held
 	Forged                   uint64 // heads, parts, beats and rosters that failed their check
@@ -75,8 +75,7 @@ const (
 )
 
 // peerBudget limits the work that one peer can cause, counted in bytes. A peer is charged for the bytes that it sends
-// and is sent, one for each follower that its subscriptions make us go through, and the costs below. While it is over
-// budget, its messages are dropped.
+// and is sent, and the costs below. While it is over budget, its messages are dropped.
 var peerBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 32 << 20}
 
 const (
@@ -111,15 +110,13 @@ type Gossip struct {
 	based   set           // the origins that may have a base, for releaseBases
 	renewed []wire.NodeID // the origins whose new beat is not yet in the view; empty between calls
 	peers   []peer        // by NodeID
-	secrets []Secret      // by NodeID; agreeSecrets adds a few each slow round
 	rings   [ringCount]ring
 	links   []*link
 	schedule
-	spread     spread
-	out        []byte     // the message being made
-	part, list []byte     // buffers for those of its fields that are written after their length
-	merged     []follower // buffer for follow
-	stats      Stats
+	spread spread
+	out    []byte // the message being made
+	part   []byte // buffer for a field of it that is written after its length
+	stats  Stats
 }
 
 // New returns a Gossip that has the current roster, and as yet no manifests or neighbours.
@@ -132,7 +129,7 @@ func New(cfg Config) (*Gossip, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gossip{cfg: cfg, keeper: keeper, checker: checker{manifest.Verify, manifest.Assemble, agree}}
+	g := &Gossip{cfg: cfg, keeper: keeper, checker: checker{manifest.Verify, manifest.Assemble}}
 	g.phase = time.Duration(cfg.Rand.Int64N(int64(slowRound)))
 	cfg.Publisher.SetRoster(r)
 	g.setRoster(r)
@@ -178,7 +175,6 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 	if newRound {
 		g.cfg.Publisher.SetSpread(spread)
 		g.cfg.Publisher.SetCongested(congested)
-		g.agreeSecrets()
 	}
 	return min(wait, g.keeper.Tick(now.Mono))
 }
@@ -276,6 +272,6 @@ func (g *Gossip) send(to wire.NodeID, kind wire.Kind) {
 	g.stats.BytesSent += uint64(len(g.out))
 	g.cfg.Net.Send(to, kind, g.out)
 	if cap(g.out) > retained {
-		g.out, g.part, g.list = nil, nil, nil
+		g.out, g.part = nil, nil
 	}
 }

@@ -38,7 +38,6 @@ type link struct {
 	listAfter   time.Duration // until then a request for ours is ignored, since ours may be on its way
 
 	subscribed set // origins whose news they want pushed
-	followers  int // how many they have listed, over all origins
 	// The origins for which the next frame must carry a new version, a new beat, a notice, or our choice of whether to
 	// subscribe. A version or beat that is not pushed is sent as a notice.
 	owedVersion, owedBeat, owedNotice, owedChoice set
@@ -113,7 +112,6 @@ func (g *Gossip) restart(l *link) {
 		if o := &g.origins[i]; o.parent == l {
 			o.parent = nil
 		}
-		g.follow(l, wire.NodeID(i), nil)
 	}
 	l.listed, l.listingOwed, l.listAfter, l.due = false, false, 0, 0
 }

@@ -214,15 +214,6 @@ func (n *network) verify(signed []byte, key ed25519.PublicKey, alliance roster.D
 	return h, err
 }
 
-// agree is the real one, but for networks in which that would take most of the time.
-func (n *network) agree(own ed25519.PrivateKey, other ed25519.PublicKey) Secret {
-	if len(n.nodes) <= 10 {
-		return agree(own, other)
-	}
-	a, b := xxh3.Hash(own[ed25519.SeedSize:]), xxh3.Hash(other)
-	return Secret{min(a, b), max(a, b)}
-}
-
 func (n *network) assemble(h *manifest.Head, previous *manifest.Manifest, delta []byte) (m *manifest.Manifest, err error) {
 	key := assembly{head: xxh3.Hash(h.Bytes()), delta: xxh3.Hash(delta)}
 	if previous != nil {
@@ -262,7 +253,7 @@ func (a *node) start() {
 	if err != nil {
 		n.t.Fatal(err)
 	}
-	a.checker = checker{n.verify, n.assemble, n.agree}
+	a.checker = checker{n.verify, n.assemble}
 	a.pub.Start(a.incarnation)
 }
 

@@ -55,8 +55,7 @@ type origin struct {
 	pressing bool
 
 	// base is the manifest that the neighbours who are owed a version were last told of. Deltas start from it.
-	base      *manifest.Manifest
-	followers []follower // in order of member
+	base *manifest.Manifest
 
 	heldUntil time.Duration // until then, hops do not change the parent
 	// doubted is a neighbour that reported a beat as much older than its owner's clock makes it. Until doubtEnds its
@@ -94,7 +93,6 @@ func (g *Gossip) Relay(now clock.Instant, m *manifest.Manifest) {
 	defer g.mu.Unlock()
 	g.now = now
 	if g.member(m.Owner) && g.origins[m.Owner].position().before(position{m.Version, m.FirstBeat().Index}) {
-		g.origins[m.Owner].keepMACs(nil)
 		g.advance(m.Owner, m, m.FirstBeat(), -maxTime, nil)
 		g.wakeBy(g.nextDue())
 	}
@@ -289,9 +287,6 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		g.stats.Versions++
 		if h.pull == 0 {
 			idleVersions.Spend(&g.idle, now, 1)
-		}
-		if all := o.keepMACs(it.macs); (!all || len(it.macs) == 0) && o.parent != nil {
-			o.parent.owedChoice.add(id) // MACs are missing, so the parent may lack our list of followers
 		}
 	}
 	g.advance(id, m, it.beat, vouched, l)

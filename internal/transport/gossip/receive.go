@@ -24,21 +24,17 @@ const versionCost = 16 << 10
 
 func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
 
-// checker holds the costly functions that verify a head, assemble a manifest and compute a secret. They are fields so
-// that a test of 1,000 nodes in one process can share their results, which are immutable.
+// checker holds the costly functions that verify a head and assemble a manifest. They are fields so that a test of
+// 1,000 nodes in one process can share their results, which are immutable.
 type checker struct {
 	verify   func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
-	agree    func(ed25519.PrivateKey, ed25519.PublicKey) Secret
 }
 
-// SetCurves replaces the two functions that use elliptic curves: the signature check and the key agreement. It must be
-// called before any other method. A simulation uses it to check each head once for all its nodes, and to make the
-// secrets cheaply.
-func (g *Gossip) SetCurves(
-	verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error), agree func(ed25519.PrivateKey, ed25519.PublicKey) Secret,
-) {
-	g.checker.verify, g.checker.agree = verify, agree
+// SetVerifier replaces the check of signatures. It must be called before any other method. A simulation uses it to
+// check each head once for all its nodes.
+func (g *Gossip) SetVerifier(verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)) {
+	g.checker.verify = verify
 }
 
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
@@ -69,6 +65,7 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 			} else {
 				g.stats.Forged++
 			}
+			l.lacking.remove(it.origin) // what it listed is not to be had, so Heard must not wait for that
 			bad = cmp.Or(bad, fmt.Errorf("about member %d: %w", it.origin, err))
 			if !g.charge(from, wasteCost) {
 				return bad
@@ -141,16 +138,10 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 func (g *Gossip) receiveItem(l *link, h *header, it *item) error {
 	o := &g.origins[it.origin]
 	switch it.kind {
-	case itemSubscribe, itemUnsubscribe:
-		if it.kind == itemSubscribe {
-			l.subscribed.add(it.origin)
-		} else {
-			l.subscribed.remove(it.origin)
-		}
-		// An item of two bytes costs a pass over all the followers.
-		if peerBudget.Take(&g.peers[l.id].budget, g.now.Mono, int64(len(o.followers))) {
-			g.follow(l, it.origin, it.followers)
-		}
+	case itemSubscribe:
+		l.subscribed.add(it.origin)
+	case itemUnsubscribe:
+		l.subscribed.remove(it.origin)
 	case itemNotice, itemPressingNotice:
 		if h.flags&flagListing != 0 && it.version > o.version {
 			l.lacking.add(it.origin)
@@ -236,20 +227,15 @@ func (g *Gossip) receiveVersion(l *link, h *header, it *item) error {
 	return nil
 }
 
-// verify checks a head that is neither the one held nor older, by its MAC if that is valid and otherwise by its
-// signature.
-func (g *Gossip) verify(it *item) (head *manifest.Head, err error) {
+// verify checks the signature of a head that is neither the one held nor older.
+func (g *Gossip) verify(it *item) (*manifest.Head, error) {
 	o := &g.origins[it.origin]
-	switch {
-	case o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()):
+	if o.awaited != nil && bytes.Equal(it.head, o.awaited.Bytes()) {
 		return o.awaited, nil
-	case g.authenticated(it):
-		head, err = manifest.ReadAuthenticated(it.head)
-	default:
-		member, _ := g.roster.ByID(it.origin)
-		g.stats.Signatures++
-		head, err = g.checker.verify(it.head, member.Key, g.roster.Alliance())
 	}
+	member, _ := g.roster.ByID(it.origin)
+	g.stats.Signatures++
+	head, err := g.checker.verify(it.head, member.Key, g.roster.Alliance())
 	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}

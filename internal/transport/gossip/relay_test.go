@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"slices"
 	"testing"
@@ -281,7 +280,6 @@ func TestAHeadFromAnotherAllianceIsRefused(t *testing.T) {
 	elsewhere.Start(owner.incarnation + 1)
 	release, _ := elsewhere.Tick(owner.clock())
 	it, before := whole(t, release.Manifest), victim.entry(owner.id)
-	it.macs = macFor(victim.id, agree(cfg.Key, n.alliance.Keys[victim.id].Public().(ed25519.PublicKey)).within(other).mac(it.head))
 	if err := victim.deliver(relay, relay.frameTo(victim, it)); !errors.Is(err, manifest.ErrForged) || victim.entry(owner.id) != before {
 		t.Errorf("the other alliance's manifest: %v", err)
 	}

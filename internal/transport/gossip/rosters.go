@@ -56,9 +56,6 @@ func (g *Gossip) setRoster(r *roster.Roster) {
 	for i := range g.origins {
 		if id := wire.NodeID(i); !g.member(id) {
 			g.forgetClaims(id)
-			for _, l := range g.links {
-				g.follow(l, id, nil)
-			}
 			g.origins[id] = origin{}
 			g.caughtUp(id)
 		}

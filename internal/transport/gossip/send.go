@@ -49,13 +49,8 @@ func (f *frame) add(kind itemKind, id wire.NodeID, delta []byte) {
 		kind: kind, hops: o.hops, origin: id, tag: o.tag, version: o.version,
 		beat: o.beat, age: g.now.Mono - o.vouched, delta: delta,
 	}
-	switch kind {
-	case itemSubscribe:
-		g.list = g.appendFollowers(g.list[:0], o)
-		it.followers = g.list
-	case itemVersion:
-		g.list = g.appendMACs(g.list[:0], f.to, id)
-		it.head, it.macs = o.manifest.Bytes(), g.list
+	if kind == itemVersion {
+		it.head = o.manifest.Bytes()
 	}
 	g.out, f.previous = it.append(g.out, f.previous), id
 }
