@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"slices"
 
 	"tidewater/internal/model/property"
@@ -15,6 +16,19 @@ type Archives struct {
 // Has reports whether an archive is searched.
 func (a Archives) Has(archive string) bool {
 	return (len(a.Only) == 0 || slices.Contains(a.Only, archive)) && !slices.Contains(a.Except, archive)
+}
+
+// Among returns those of a set of archives that are searched, in order. It changes the set.
+func (a Archives) Among(set map[string]bool) []string {
+	for _, archive := range a.Except {
+		delete(set, archive)
+	}
+	if len(a.Only) == 0 {
+		return slices.Sorted(maps.Keys(set))
+	}
+	named := slices.DeleteFunc(slices.Clone(a.Only), func(archive string) bool { return !set[archive] })
+	slices.Sort(named)
+	return slices.Compact(named)
 }
 
 // In returns what q asks of the records of one archive. It has no node of the kind Archive.

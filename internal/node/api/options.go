@@ -35,6 +35,9 @@ func (p params) options() (req planner.Request, err error) {
 			return req, badRequest("min_coverage must be a number from 0 to 1")
 		}
 	}
+	if len(p["after"]) > query.MaxList {
+		return req, badRequest("after: more than %d entries", query.MaxList)
+	}
 	for _, text := range p["after"] {
 		token, err := planner.ParseToken(text)
 		if err != nil {

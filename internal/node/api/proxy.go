@@ -20,22 +20,40 @@ func baseURL(r *http.Request) string {
 	return "http://" + r.Host
 }
 
-// underBase makes links start with the base_url setting, if there is one. Its
-// path is taken off the requests that still have it, so a proxy need not do that.
-func underBase(setting string, next http.Handler) http.Handler {
+// underBase makes links start with the base_url setting, if there is one. Its path is taken off the requests that still
+// have it, so a proxy need not do that. Where the API's own paths begin in the same way, a request still has it only if
+// what follows is a path of the API.
+func underBase(setting string, mux *http.ServeMux) http.Handler {
 	base, err := url.Parse(strings.TrimRight(setting, "/"))
 	if setting == "" || err != nil { // loading has checked it
-		return next
+		return mux
 	}
-	text, stripped := base.String(), http.StripPrefix(base.Path, next)
+	text, depth := base.String(), strings.Count(base.EscapedPath(), "/")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(context.WithValue(r.Context(), baseKey{}, text))
-		if strings.HasPrefix(r.URL.Path, base.Path+"/") {
-			stripped.ServeHTTP(w, r)
-		} else {
-			next.ServeHTTP(w, r)
+		given := r.URL
+		if r.URL = below(given, base.Path, depth); r.URL != given {
+			if _, pattern := mux.Handler(r); pattern == "/" { // which takes whatever no other does
+				r.URL = given
+			}
 		}
+		mux.ServeHTTP(w, r)
 	})
+}
+
+// below returns u without the first depth segments of its path if they spell prefix, however they are escaped.
+// Otherwise it returns u itself. The rest keeps its escapes, since an id may have a slash.
+func below(u *url.URL, prefix string, depth int) *url.URL {
+	segments := strings.SplitN(u.EscapedPath(), "/", depth+2)
+	if len(segments) < depth+2 {
+		return u
+	}
+	if head, err := url.PathUnescape(strings.Join(segments[:depth+1], "/")); err != nil || head != prefix {
+		return u
+	}
+	rest := *u
+	rest.Path, rest.RawPath = u.Path[len(prefix):], "/"+segments[depth+1]
+	return &rest
 }
 
 // forwardedBy returns what shows that a proxy passed r on, or "".

@@ -29,8 +29,14 @@ func TestAForwardedRequestIsNotLocal(t *testing.T) {
 }
 
 func TestEveryLinkStaysUnderTheBaseURL(t *testing.T) {
+	for _, path := range []string{"/coast/stac", "/coast/k%C3%BCste", "/coast%20data", "/coast/a%2Fb", "/collections", "/search"} {
+		t.Run(path, func(t *testing.T) { followLinksUnder(t, path) })
+	}
+}
+
+func followLinksUnder(t *testing.T, prefix string) {
 	f, proxy := start(t), httptest.NewUnstartedServer(nil)
-	base := "http://" + proxy.Listener.Addr().String() + "/coast/stac"
+	base := "http://" + proxy.Listener.Addr().String() + prefix
 	f.cfg.BaseURL = base + "/"
 	proxy.Config.Handler = f.handler()
 	proxy.Start()

@@ -45,11 +45,10 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	s := newServer(cfg, nil, log)
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		cause := errors.New("see /readyz")
-		if r.URL.Path == "/readyz" {
-			cause = cmp.Or(why(), errors.New("opening the disk"))
-		}
-		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cause))
+		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: see /readyz"))
+	})
+	mux.HandleFunc("/readyz", func(w http.ResponseWriter, r *http.Request) {
+		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: %v", cmp.Or(why(), errors.New("opening the disk"))))
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
@@ -63,10 +62,11 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
 	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))
-	return underBase(cfg.BaseURL, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	routed := underBase(cfg.BaseURL, mux)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
-		mux.ServeHTTP(w, r)
-	})), nil
+		routed.ServeHTTP(w, r)
+	}), nil
 }
 
 // stillRecovering is the refusal of a node that has no links.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/transport/wire"
 )
@@ -23,7 +24,7 @@ const (
 	// deletes. It covers Grace and the reply's way out of its process.
 	Hold = 2 * Grace
 	// maxWrites bounds Request.After, which needs one for each restart that its tokens span.
-	maxWrites = 1024
+	maxWrites = query.MaxList
 )
 
 // Op is what an ask wants done. A node answers Unsupported to one that it does not know.

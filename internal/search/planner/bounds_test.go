@@ -122,3 +122,27 @@ func TestPagesUnderRealBoundsEqualOneIndex(t *testing.T) {
 		t.Errorf("only %d archives were outranked", outranked)
 	}
 }
+
+func TestATokenForAllWritesHoldsBesideOthers(t *testing.T) {
+	w := stairs(t)
+	m := w.owners[1].manifest
+	covered, all := Token{"a0001", m.Version.Incarnation(), m.Seq}, Token{Archive: "a0001"}
+	w.add(1, "new", 0, "tern")
+	req := w.request("tern", 3)
+	req.Query = query.All(req.Query, query.Overlapping(record.Span{End: 1}))
+	for _, req.After = range [][]Token{{all}, {covered, all}, {all, covered}} {
+		if r, _ := w.search(req); len(r.Hits) != 1 {
+			t.Errorf("after %v: %+v", req.After, r.Coverage)
+		}
+	}
+}
+
+func TestASearchMayHaveATokenOfAnotherRunInEachEntry(t *testing.T) {
+	w := stairs(t)
+	req := w.request("dune", 3)
+	for run := range uint64(query.MaxList) {
+		req.After = append(req.After, Token{"a0001", run + 1, 1})
+	}
+	r, _ := w.search(req)
+	wantMissing(t, r, coverage.Complete)
+}

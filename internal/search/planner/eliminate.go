@@ -6,7 +6,6 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
@@ -24,9 +23,9 @@ type eliminator struct {
 	// judged is called with the judgement of each other member's manifest that was opened.
 	judged func(j manifest.Judgement, records int64)
 
-	searched []bool                      // by id: whether the search covers the member; nil if it covers all
-	writes   map[wire.NodeID][]ask.Write // the writes that each member's reply must reflect
-	pledges  *witness.Pledges            // read only once a member is found silent
+	searched []bool                // by id: whether the search covers the member; nil if it covers all
+	watches  map[wire.NodeID]watch // for each member that a token names
+	pledges  *witness.Pledges      // read only once a member is found silent
 }
 
 // sieve is the lists that sift reuses from one search to the next.
@@ -48,7 +47,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 	for _, id := range el.sift(ids) {
 		e := &el.state.Entries[id]
 		t := target{id: id, manifest: e.Manifest, records: e.Records, silent: !e.Fresh(el.start)}
-		t.after, t.watched = el.writes[id]
+		t.watch, t.watched = el.watches[id]
 		eligible := true
 		switch {
 		case el.searched != nil && !el.searched[id]:
@@ -84,7 +83,7 @@ func (el *eliminator) sift(ids []wire.NodeID) []wire.NodeID {
 	manifests := sv.manifests
 	for _, id := range ids {
 		e, cause, wanted := &el.state.Entries[id], sv.misses.Of(id), el.searched == nil || el.searched[id]
-		if cause != manifest.None && wanted && el.writes == nil && id != el.self && e.Fresh(el.start) {
+		if cause != manifest.None && wanted && el.watches == nil && id != el.self && e.Fresh(el.start) {
 			el.plan.ruledOut.byManifest(id, cause)
 			el.confirm(id, e, false)
 			continue
@@ -136,8 +135,7 @@ func (el *eliminator) judgeSelf(t *target) {
 // judge sets t.judgement from a member's manifest, if the member or its witnesses vouch for that and it covers the
 // writes that the search must see. It reports false if a pledge rules the member out.
 func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
-	// A manifest covers the writes of its own incarnation, up to its own sequence.
-	if t.watched && (len(t.after) != 1 || t.after[0].Incarnation != e.Version.Incarnation() || t.after[0].Seq > e.Seq) {
+	if !t.coveredBy(e) {
 		return true
 	}
 	if t.silent {
@@ -206,32 +204,4 @@ func (el *eliminator) readArchives() {
 			el.searched[member.ID] = false
 		}
 	}
-}
-
-// readTokens notes each member's latest write in each of its incarnations,
-// since a later incarnation may have lost the writes of an earlier one.
-func (el *eliminator) readTokens() {
-	if len(el.After) == 0 {
-		return
-	}
-	el.writes = map[wire.NodeID][]ask.Write{}
-	var strangers []string
-	for _, token := range el.After {
-		member, ok := el.roster.ByArchive(token.Archive)
-		if !ok {
-			if el.Archives.Has(token.Archive) {
-				strangers = append(strangers, token.Archive)
-			}
-			continue
-		}
-		list := el.writes[member.ID]
-		if i := slices.IndexFunc(list, func(w ask.Write) bool { return w.Incarnation == token.Incarnation }); i >= 0 {
-			list[i].Seq = max(list[i].Seq, token.Seq)
-		} else if token.Incarnation != 0 {
-			list = append(list, ask.Write{Incarnation: token.Incarnation, Seq: token.Seq})
-		}
-		el.writes[member.ID] = list
-	}
-	slices.Sort(strangers)
-	el.plan.strangers = slices.Compact(strangers)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -54,13 +53,13 @@ type target struct {
 	// judgement is what that version proves. It is zero unless somebody vouches for the
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
-	after     []ask.Write    // the writes that its reply must reflect
 	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
 	watched   bool           // Request.After has a token for it
 	silent    bool           // it has no live beat
 	vouched   bool           // it is silent, but its witnesses vouch for its manifest
 	confirms  bool           // it is counted in plan.confirmed
 
+	watch
 	fate
 }
 

@@ -37,8 +37,8 @@ type Request struct {
 	Memory *memory.Account
 }
 
-// Token names one acknowledged write. With no incarnation it names whatever the
-// archive has written, so that the archive is always asked. Incarnation is a witness.EraName.
+// Token names one acknowledged write. With no incarnation it names whatever the archive has written, so that the
+// archive is always asked, whichever other tokens there are. Incarnation is a witness.EraName.
 type Token struct {
 	Archive          string
 	Incarnation, Seq uint64
