@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -57,9 +58,9 @@ func TestLogAmountsToTheLastPledgeAndGrowsLittle(t *testing.T) {
 func FuzzReadLog(f *testing.F) {
 	first := &Pledge{Number: 7, Kind: Area, Witnesses: []wire.NodeID{1, 2, 3}, Cells: Cells{list: []uint32{0, 5, 900, 4000}}}
 	log := ExtendLog(nil, nil, first)
-	f.Add(log)
-	f.Add(append(log, log...))
-	f.Add([]byte{1, byte(Area), 0, 1, 1})
+	mutate.Add(f, log)
+	mutate.Add(f, append(log, log...))
+	mutate.Add(f, []byte{1, byte(Area), 0, 1, 1})
 	world := wholeWorld(f)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)

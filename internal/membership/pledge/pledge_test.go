@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -144,7 +145,7 @@ func TestManyStraysStaySmall(t *testing.T) {
 
 func FuzzReadStanding(f *testing.F) {
 	own := &Pledge{Number: 7, Kind: Area, Witnesses: []wire.NodeID{1, 2, 3}, Cells: Cells{list: []uint32{0, 5, 900, 4000}}}
-	f.Add(Standing{Own: own, Held: []Held{{Owner: 1, Number: 2}, {Owner: 4, Number: 1, Listed: true, Edition: Edition{9, 3}}}}.Append(nil))
+	mutate.Add(f, Standing{Own: own, Held: []Held{{Owner: 1, Number: 2}, {Owner: 4, Number: 1, Listed: true, Edition: Edition{9, 3}}}}.Append(nil))
 	region := wholeWorld(f)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		r := wire.NewReader(b)

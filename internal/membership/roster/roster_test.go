@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/mutate"
 )
 
 func TestStepsSurviveACrash(t *testing.T) {
@@ -108,8 +109,8 @@ func FuzzEntry(f *testing.F) {
 	first := a.Roster
 	charter := first.Entries(0)[0]
 	step := a.Admit("h:1")
-	f.Add(charter)
-	f.Add(step)
+	mutate.Add(f, charter)
+	mutate.Add(f, step)
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		if next, _ := first.With(entry); next != first && !bytes.Equal(entry, step) {
 			t.Error("a step that no steward signed was accepted")

@@ -21,6 +21,7 @@ import (
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -343,7 +344,7 @@ func TestLineage(t *testing.T) {
 func FuzzReceive(f *testing.F) {
 	s := stamp{Major: 1 << 20, Witnesses: []wire.NodeID{0, 2}, Signature: make([]byte, 64)}
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
-		f.Add((&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1, about: 1, head: make([]byte, 70), have: []byte{}}).encode())
+		mutate.Add(f, (&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1, about: 1, head: make([]byte, 70), have: []byte{}}).encode())
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		net := newNet(t, 2)

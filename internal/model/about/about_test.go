@@ -3,6 +3,8 @@ package about
 import (
 	"strings"
 	"testing"
+
+	"tidewater/internal/testing/mutate"
 )
 
 func TestTheLongestFitsAndNothingTakesNothing(t *testing.T) {
@@ -28,7 +30,7 @@ func TestBadTextIsRefusedAndNotShown(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add((&About{Title: "Harbor", Description: "One\nTwo", License: "CC0-1.0"}).Append(nil))
+	mutate.Add(f, (&About{Title: "Harbor", Description: "One\nTwo", License: "CC0-1.0"}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if a := Parse(data); a.CheckText() != nil || Parse(a.Append(nil)) != a {
 			t.Errorf("read %q", a)

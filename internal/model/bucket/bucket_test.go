@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/testing/mutate"
 )
 
 func TestPeriods(t *testing.T) {
@@ -83,7 +84,7 @@ func TestATableHasTheLargestBuckets(t *testing.T) {
 
 func FuzzCodec(f *testing.F) {
 	g := Grouping{Kind: Day, Limit: 5, Fixed: true, Keys: []Key{{Number: -3}, {Number: 7}}}
-	f.Add(g.Append(nil), (&Table{Buckets: []Bucket{{Key{Number: 7}, 9}}, Overflow: 1}).Append(nil))
+	mutate.Add(f, g.Append(nil), (&Table{Buckets: []Bucket{{Key{Number: 7}, 9}}, Overflow: 1}).Append(nil))
 	f.Fuzz(func(t *testing.T, grouping, table []byte) {
 		list, err := AppendParsed(nil, grouping)
 		if err != nil {

@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -159,8 +158,9 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 		switch kidOp, isNode := opOf(f.Tag); {
 		case isNode && (op <= Not || op == Sequence):
 			kid, err := r.read(kidOp, f.Blob(), depth-1)
-			f.Check(err)
-			q.Kids = append(q.Kids, kid)
+			if f.Check(err); err == nil {
+				q.Kids = append(q.Kids, kid)
+			}
 		case f.Tag == tagWord && Word <= op && op <= IDs:
 			f.Check(r.addWord(q, string(f.Blob())))
 		case f.Tag == tagShape && (op == Intersects || op == Within):
@@ -175,7 +175,10 @@ func (r *treeReader) read(op Op, data []byte, depth int) (*Query, error) {
 			f.Unknown()
 		}
 	}
-	if err := cmp.Or(f.Err(), q.checkSize()); err != nil {
+	if f.Err() != nil {
+		return nil, f.Err()
+	}
+	if err := q.checkSize(); err != nil {
 		return nil, err
 	}
 	return q, nil

@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -75,13 +76,28 @@ func TestSplitKeepsEveryCondition(t *testing.T) {
 	}
 }
 
+func stemmedPhrase() *Query {
+	choice := func(word string) *Query { return &Query{Op: Or, Kids: []*Query{{Op: Word, Words: []string{word}}}} }
+	return &Query{Op: Sequence, Kids: []*Query{choice("sand"), choice("bank")}}
+}
+
+func TestARequiredFieldInsideAPhraseIsUnsupported(t *testing.T) {
+	word := wire.AppendUint(wire.AppendBlob(nil, tagWord, "sand"), 11*wire.Field|wire.Required, 1)
+	choice := wire.AppendBlob(nil, Or.tag(), wire.AppendBlob(nil, Word.tag(), word))
+	data := wire.AppendBlob(wire.AppendUint(nil, tagTokenizer, int(words.Version)), Sequence.tag(), append(choice, choice...))
+	if _, err := new(Decoder).Decode(data); !errors.Is(err, wire.ErrUnsupported) {
+		t.Error(err)
+	}
+}
+
 func FuzzDecode(f *testing.F) {
-	f.Add(example().Append(nil))
+	mutate.Add(f, example().Append(nil))
+	mutate.Add(f, stemmedPhrase().Append(nil))
 	for op, name := range map[Op]string{Property: "a", ID: "", Archive: ""} {
 		edges := []property.Value{property.Text.First(), property.Text.End()}
-		f.Add((&Query{Op: op, Test: &property.Test{Name: name, Edges: edges, Like: property.NewPattern("%_"), Fold: true}}).Append(nil))
+		mutate.Add(f, (&Query{Op: op, Test: &property.Test{Name: name, Edges: edges, Like: property.NewPattern("%_"), Fold: true}}).Append(nil))
 	}
-	f.Add((&Page{After: &Position{}, Weights: Weights{IDF: []float32{1}}}).Append(nil))
+	mutate.Add(f, (&Page{After: &Position{}, Weights: Weights{IDF: []float32{1}}}).Append(nil))
 	rec := &record.Record{ID: "x", JSON: []byte(`{"properties":{"a":["b",1]}}`), Shape: geo.Point(175, 1), Text: "sea wall", Tags: []string{record.KeywordTerm("a")}}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		page, _ := ParsePage(data)

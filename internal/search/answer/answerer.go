@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/admission"
@@ -161,28 +162,13 @@ func (a *Answerer) stops(j *job, start time.Duration) bool {
 func (a *Answerer) Load() time.Duration { return a.queue.Wait() }
 
 func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []byte) {
-	var payload []byte
-	var err error
-	switch {
-	case a.queue.Stops(now, j):
-		err = store.ErrStopped
-	case j.Work.Op == ask.OpProve:
-		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
-		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
-		payload = s.payload
-	case !a.cfg.Current(&j.Work):
-		return ask.Recovering, nil
-	case j.Work.Op == ask.OpSearch:
-		payload, err = a.search(j, now, s)
-	case j.Work.Op == ask.OpStats:
-		payload, err = a.wordStats(j)
-	default:
-		err = wire.ErrMalformed
-	}
+	payload, err := a.perform(j, now, s)
 	switch {
 	case err == nil:
 		a.Stats.Answered.Add(1)
 		return ask.OK, payload
+	case errors.Is(err, errNotCurrent):
+		return ask.Recovering, nil
 	case errors.Is(err, store.ErrStopped) && j.Yields():
 		a.Stats.Yielded.Add(1)
 		return ask.Busy, nil
@@ -196,4 +182,26 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 	a.Stats.Failed.Add(1)
 	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.From, err))
 	return ask.Failed, nil
+}
+
+var errNotCurrent = errors.New("the store may lack acknowledged writes")
+
+// perform does what an ask wants. That only reads what others share, so a panic costs this ask alone.
+func (a *Answerer) perform(j *job, now time.Duration, s *scratch) (payload []byte, err error) {
+	defer bug.Contain(&err)
+	switch {
+	case a.queue.Stops(now, j):
+		return nil, store.ErrStopped
+	case j.Work.Op == ask.OpProve:
+		// A proof is checked against what its owner signed, so even a recovering keeper may give one.
+		s.payload, err = manifest.Prove(s.payload[:0], j.Work.Payload, a.cfg.Layers)
+		return s.payload, err
+	case !a.cfg.Current(&j.Work):
+		return nil, errNotCurrent
+	case j.Work.Op == ask.OpSearch:
+		return a.search(j, now, s)
+	case j.Work.Op == ask.OpStats:
+		return a.wordStats(j)
+	}
+	return nil, wire.ErrMalformed
 }

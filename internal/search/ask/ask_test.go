@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/query"
+	"tidewater/internal/testing/mutate"
 )
 
 // Whatever a decoder accepts must survive being encoded and decoded again.
@@ -20,10 +21,10 @@ func roundTrip[T any](t *testing.T, data []byte, parse func([]byte) (T, error), 
 }
 
 func FuzzMessages(f *testing.F) {
-	f.Add((&Request{ID: 7, Op: OpSearch, Budget: time.Second, After: []Write{{1, 2}}, Payload: []byte("p")}).Append(nil))
-	f.Add((&Reply{ID: 7, Status: OK, Load: 3, Roster: 2, Payload: []byte("p")}).Append(nil))
-	f.Add((&Search{Bodies: 2, Page: query.Page{Limit: 5, After: &query.Position{ID: "x"}, Floor: new(int64(-3))}, Query: []byte("q")}).Append(nil))
-	f.Add((&Stats{Records: 5, Words: 50, Holding: []int64{1, 2}}).Append(nil))
+	mutate.Add(f, (&Request{ID: 7, Op: OpSearch, Budget: time.Second, After: []Write{{1, 2}}, Payload: []byte("p")}).Append(nil))
+	mutate.Add(f, (&Reply{ID: 7, Status: OK, Load: 3, Roster: 2, Payload: []byte("p")}).Append(nil))
+	mutate.Add(f, (&Search{Bodies: 2, Page: query.Page{Limit: 5, After: &query.Position{ID: "x"}, Floor: new(int64(-3))}, Query: []byte("q")}).Append(nil))
+	mutate.Add(f, (&Stats{Records: 5, Words: 50, Holding: []int64{1, 2}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		roundTrip(t, data, ParseRequest, (*Request).Append)
 		roundTrip(t, data, ParseReply, (*Reply).Append)
@@ -33,9 +34,9 @@ func FuzzMessages(f *testing.F) {
 }
 
 func FuzzHitsAreInOrder(f *testing.F) {
-	f.Add(AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "a", []byte("{}")), 5, "b", nil))
-	f.Add(AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "b", nil), 5, "a", nil))
-	f.Add(AppendHit(AppendHits(nil, false, 1), 10, "a", nil))
+	mutate.Add(f, AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "a", []byte("{}")), 5, "b", nil))
+	mutate.Add(f, AppendHit(AppendHit(AppendHits(nil, false, 2), 5, "b", nil), 5, "a", nil))
+	mutate.Add(f, AppendHit(AppendHits(nil, false, 1), 10, "a", nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		last := query.Position{Rank: 9, Archive: "m", ID: "k"}
 		hits, err := ParseHits(data, "m", &query.Page{Limit: 3, After: new(last)})

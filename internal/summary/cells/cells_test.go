@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -173,7 +174,7 @@ func TestARasterAgreesWithOneSpotAtATime(t *testing.T) {
 
 // A member may sign any bytes as its cells.
 func FuzzTable(f *testing.F) {
-	f.Add(slices.Repeat([]byte(fmt.Sprint(uint64(1)<<53)), 40), []byte("\xff\xff\xff\xff\x00\x00\x00\x00\xff\xff\xff\x7f\x00\x00\x00\x80"))
+	mutate.Add(f, slices.Repeat([]byte(fmt.Sprint(uint64(1)<<53)), 40), []byte("\xff\xff\xff\xff\x00\x00\x00\x00\xff\xff\xff\x7f\x00\x00\x00\x80"))
 	f.Fuzz(func(t *testing.T, base, log []byte) {
 		table := NewTable(base[:len(base)/Size*Size])
 		table.ExtendLog(log[:len(log)/Size*Size])

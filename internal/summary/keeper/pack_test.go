@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -49,7 +50,7 @@ func TestAPackReadsBackUnlessTornOrItsDirectoryIsDamaged(t *testing.T) {
 
 func FuzzReadPack(f *testing.F) {
 	file, _ := samplePack()
-	f.Add(file)
+	mutate.Add(f, file)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		slots, _ := readPack(file)
 		for _, s := range slots {

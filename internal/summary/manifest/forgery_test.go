@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -173,7 +174,7 @@ func (l oneLayer) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return l
 
 func FuzzVerify(f *testing.F) {
 	_, m := harbour()
-	f.Add(m.Bytes())
+	mutate.Add(f, m.Bytes())
 	f.Fuzz(func(t *testing.T, signed []byte) {
 		if _, err := manifest.Verify(signed, publicKey, roster.Digest{}); err == nil && !bytes.Equal(signed, m.Bytes()) {
 			t.Errorf("accepted %x", signed)
@@ -185,8 +186,8 @@ func FuzzDeltas(f *testing.F) {
 	o, before := harbour()
 	o.write(notes("more", 10))
 	m := o.settle()
-	f.Add(m.AppendUpdate(nil))
-	f.Add(manifest.AppendHave(nil, before))
+	mutate.Add(f, m.AppendUpdate(nil))
+	mutate.Add(f, manifest.AppendHave(nil, before))
 	whole := must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if delta, err := m.AppendDelta(nil, b); err == nil && len(delta) > len(whole) {
@@ -202,8 +203,8 @@ func FuzzDeltas(f *testing.F) {
 func FuzzProofs(f *testing.F) {
 	o, m := harbour()
 	absent := prunerOf(textQuery("kelp* OR (seal AND erosion)"))
-	f.Add(requestOf(absent, m))
-	f.Add(answer(absent, m, o))
+	mutate.Add(f, requestOf(absent, m))
+	mutate.Add(f, answer(absent, m, o))
 	present := prunerOf(textQuery("kelp* OR (flooding AND erosion)"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		reply, _ := manifest.Prove(nil, b, o)

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest/filter"
+	"tidewater/internal/testing/mutate"
 )
 
 func tierAt(epoch record.Time) *tier { return newTier(filter.NewBuilder(0, 1).Finish(), epoch, 0) }
@@ -52,7 +53,7 @@ func TestAValueFitsAndCoversItsUsage(t *testing.T) {
 
 // An owner may sign any bytes as a value.
 func FuzzValue(f *testing.F) {
-	f.Add([]byte{3, 0, 9, 2, 7, 1})
+	mutate.Add(f, []byte{3, 0, 9, 2, 7, 1})
 	tier := tierAt(18e14)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if spans, _ := tier.readValue(nil, value, len(value)%2 == 0); len(spans) == 0 || len(spans) > len(value)+1 {

@@ -97,7 +97,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if w.chance(w.Weather.Stray) {
 		delay += w.upTo(strayDelay)
 	}
-	body = bytes.Clone(body)
+	body = w.carried(bytes.Clone(body))
 	w.after(delay, nil, func() {
 		for _, receiver := range dest.receivers(from, kind) {
 			if receiver.paused {
@@ -108,6 +108,14 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 		}
 	})
 	return true
+}
+
+// carried returns a message as it arrives.
+func (w *World) carried(body []byte) []byte {
+	if w.garble != nil {
+		return w.garble(body)
+	}
+	return body
 }
 
 func (p *process) receive(from *Node, kind wire.Kind, body []byte) {

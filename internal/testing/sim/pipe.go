@@ -84,7 +84,7 @@ func (e *pipe) end() {
 }
 
 func (e *pipe) Send(body []byte) {
-	next := &parcel{body: body}
+	next := &parcel{body: e.process.node.world.carried(body)}
 	if e.process.Member != nil {
 		next.writes = slices.Clip(e.process.node.disk.writes)
 	}

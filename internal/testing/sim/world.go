@@ -44,6 +44,7 @@ type World struct {
 	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
 	heads     map[string]*manifest.Head        // those verified, by key and bytes
 	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
+	garble    func([]byte) []byte              // if set, returns what arrives in place of each message
 	trace     uint64
 	violation error
 }

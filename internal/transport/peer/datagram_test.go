@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -97,7 +98,7 @@ func TestRepliesAreKeptForAWhileAndWithinALimit(t *testing.T) {
 
 // FuzzPieces plays a member that encrypts whatever it likes.
 func FuzzPieces(f *testing.F) {
-	f.Add(append(header{length: 9, index: 2}.append(nil), make([]byte, 16+5)...), append(header{length: 9}.append(nil), make([]byte, 16+5)...))
+	mutate.Add(f, append(header{length: 9, index: 2}.append(nil), make([]byte, 16+5)...), append(header{length: 9}.append(nil), make([]byte, 16+5)...))
 	f.Fuzz(func(t *testing.T, a, b []byte) {
 		var drafts unfinished
 		for _, d := range [][]byte{a, b, a} {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -75,7 +76,7 @@ func TestBadFrameEndsOnlyThatConnection(t *testing.T) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add([]byte("\x85ab\x00\x01c\x00\x05d"))
+	mutate.Add(f, []byte("\x85ab\x00\x01c\x00\x05d"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		m, delivered := new(Mesh), 0
 		c := connInto(m, func(kind wire.Kind, body []byte) { delivered += len(body) })

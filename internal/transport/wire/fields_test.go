@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"testing"
+
+	"tidewater/internal/testing/mutate"
 )
 
 const (
@@ -66,7 +68,7 @@ func TestBadFieldsAreMalformed(t *testing.T) {
 }
 
 func FuzzFields(f *testing.F) {
-	f.Add(AppendBlob(AppendUint(nil, tagCount, 7), tagBody, "body"))
+	mutate.Add(f, AppendBlob(AppendUint(nil, tagCount, 7), tagBody, "body"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s, err := readSample(b)
 		if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
+	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
 
@@ -173,8 +174,8 @@ func TestListMatchesOnlyWholeItems(t *testing.T) {
 func FuzzLayer(f *testing.F) {
 	keys := keysOf("x", summary.Term, 40)
 	l := build(f, keys, 2)
-	f.Add(l.data)
-	f.Add(l.page(0))
+	mutate.Add(f, l.data)
+	mutate.Add(f, l.page(0))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for _, k := range keys {
 			if got := Find(data, owner, k); got < Absent || got > Top {
