@@ -26,9 +26,9 @@ Only winners are checked, each once, and only when the planner is about to act o
 
 A page of ten costs about 50 µs, a quarter of what one ask costs its two ends. The old test of form took 1.4 µs, and ran again at every merge.
 
-Two things are bounded so that the check cannot make a search late. A step checks 1 MiB and then looks at the clock. And comparing two shapes can take
-quadratic time. At first a search checked only boxes after 4 million edges, which let a wrong record pass. Now each edge counts as 40 ns of the time that the search has left,
-and a record that would take longer makes its sender missing as `timeout`, without blame. Its owner did the same work, so a longer deadline cures both.
+The check must not make a search late. A step checks 1 MiB, and matching reads the clock as it goes ([why not count the work](bugs/page-check-ignored-deadline.md)).
+At first a search checked only boxes after 4 million edges, which let a wrong record pass. Now a record that would take too long makes its sender missing as `timeout`,
+without blame. Its owner did the same work, so a longer deadline cures both.
 
 ## Statistics
 

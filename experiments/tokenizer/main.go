@@ -104,7 +104,7 @@ func main() {
 			for i, cell := range cells {
 				for _, match := range kind.pattern.FindAllStringSubmatchIndex(cell, -1) {
 					phrase := string(kind.pattern.ExpandString(nil, kind.phrase, cell, match))
-					if all++; !words.HasPhrase(stored[i], strings.Fields(way.query(phrase))) {
+					if all++; !words.HasPhrase(stored[i], strings.Fields(way.query(phrase)), nil) {
 						missed++
 					}
 				}

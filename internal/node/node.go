@@ -18,6 +18,7 @@ import (
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/logs"
+	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
@@ -119,7 +120,7 @@ func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mes
 	}
 	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Place: place, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
-		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Spare: spare,
+		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 	})

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"unsafe"
+
+	"tidewater/internal/base/work"
 )
 
 // Relation is how a box lies to a region.
@@ -69,7 +71,7 @@ func outlinesBox(e []edge) bool {
 
 // Metered returns a copy of r whose tests end soon after m says stop, and from then on
 // mean nothing. Comparing two shapes with many long edges takes quadratic time.
-func (r *Region) Metered(m Meter) Region {
+func (r *Region) Metered(m work.Meter) Region {
 	metered := *r
 	metered.meter = m
 	return metered

@@ -1,6 +1,10 @@
 package geo
 
-import "iter"
+import (
+	"iter"
+
+	"tidewater/internal/base/work"
+)
 
 type edge struct {
 	segment
@@ -17,14 +21,10 @@ type tree struct {
 	// levels[0] has a box for every fanout edges, and each further level one
 	// for every fanout boxes of the level before.
 	levels [][]Box
-	meter  Meter // may be nil
+	meter  work.Meter
 }
 
-// Meter is told of work as it is done, in edges looked at. Once it has said
-// stop, it must always say so.
-type Meter func(edges int) (stop bool)
-
-func (t *tree) stopped(edges int) bool { return t.meter != nil && t.meter(edges) }
+func (t *tree) stopped(edges int) bool { return t.meter.Stops(edges) }
 
 func newTree(edges []edge) tree {
 	t := tree{edges: edges}

@@ -3,6 +3,8 @@ package property
 import (
 	"strings"
 	"unicode/utf8"
+
+	"tidewater/internal/base/work"
 )
 
 // MaxPattern is the most bytes of a Pattern.
@@ -59,15 +61,15 @@ func literalStart(piece string) string {
 	return piece
 }
 
-// Match reports whether all of s matches.
-func (p *Pattern) Match(s string) bool {
+// Match reports whether all of s matches. Once m says stop, it reports false.
+func (p *Pattern) Match(s string, m work.Meter) bool {
 	s, ok := cutPiece(s, p.pieces[0])
 	if !ok || len(p.pieces) == 1 {
 		return ok && s == ""
 	}
 	last := len(p.pieces) - 1
 	for _, piece := range p.pieces[1:last] {
-		if s, ok = cutThrough(s, piece); !ok {
+		if s, ok = cutThrough(s, piece, m); !ok {
 			return false
 		}
 	}
@@ -98,10 +100,10 @@ func cutPiece(s, piece string) (rest string, ok bool) {
 }
 
 // cutThrough returns what follows the first place where s has the piece.
-func cutThrough(s, piece string) (rest string, ok bool) {
+func cutThrough(s, piece string, m work.Meter) (rest string, ok bool) {
 	for start := literalStart(piece); ; {
 		i := strings.Index(s, start)
-		if i < 0 {
+		if i < 0 || m.Stops(1+len(piece)/4) {
 			return "", false
 		}
 		if rest, ok = cutPiece(s[i:], piece); ok || s == "" {

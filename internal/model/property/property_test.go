@@ -46,8 +46,8 @@ func TestPatternsAgreeWithRegularExpressions(t *testing.T) {
 		}
 		p, want := NewPattern(like), regexp.MustCompile("^"+expression+"$").MatchString(text)
 		edges, exact := p.Edges()
-		if within := (&Test{Edges: edges}).Has(OfText(text)); p.Match(text) != want || want && !within || exact && within != want {
-			t.Fatalf("%q LIKE %q: got %v, want %v; within its edges: %v", text, like, p.Match(text), want, within)
+		if within := (&Test{Edges: edges}).Has(OfText(text)); p.Match(text, nil) != want || want && !within || exact && within != want {
+			t.Fatalf("%q LIKE %q: got %v, want %v; within its edges: %v", text, like, p.Match(text, nil), want, within)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
 )
@@ -39,24 +40,30 @@ type Reader struct {
 	name, value []byte
 	only        string // if not empty, the one property that is wanted
 	visit       Visitor
+	meter       work.Meter
 }
 
 // Extras visits the values of every property but those that record.IsCore names.
 func (r *Reader) Extras(rec *record.Record, visit Visitor) {
 	if rec.HasExtras {
-		r.read(rec.JSON, "", visit)
+		r.read(rec.JSON, "", nil, visit)
 	}
 }
 
-func (r *Reader) read(body []byte, only string, visit Visitor) {
-	r.name, r.only, r.visit = r.name[:0], only, visit
-	r.members(gjson.Get(wire.Lent(body), "properties"))
+func (r *Reader) read(body []byte, only string, m work.Meter, visit Visitor) {
+	const bytesPerUnit = 32
+	if r.name, r.only, r.meter, r.visit = r.name[:0], only, m, visit; !m.Stops(len(body) / bytesPerUnit) {
+		r.members(gjson.Get(wire.Lent(body), "properties"))
+	}
 }
 
 // members reads an object, whose name with a dot is r.name unless it is the record's properties.
 func (r *Reader) members(object gjson.Result) {
 	outer := len(r.name)
 	for key, value := range object.ForEach {
+		if r.meter.Stops(1) {
+			return
+		}
 		if outer+len(key.Str) > MaxName || outer == 0 && (key.Str == "" || r.only == "" && record.IsCore(key.Str)) {
 			continue
 		}
@@ -79,6 +86,9 @@ func (r *Reader) values(v *gjson.Result, with Type) {
 	}
 	empty := true
 	for _, entry := range v.ForEach {
+		if r.meter.Stops(1) {
+			return
+		}
 		r.scalar(&entry, with|List)
 		empty = empty && entry.Type == gjson.Null
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/cases"
 
+	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
 )
@@ -64,13 +65,19 @@ func (t *Test) Ranges() iter.Seq2[Value, Value] {
 }
 
 // Has reports whether a value is in the set.
-func (t *Test) Has(v Value) bool {
+func (t *Test) Has(v Value) bool { return t.HasMetered(v, nil) }
+
+// HasMetered is Has, but ends soon after m says stop. Its result then means nothing.
+func (t *Test) HasMetered(v Value, m work.Meter) bool {
+	if m.Stops(1 + len(v)/4) {
+		return false
+	}
 	if t.Fold && v.Kind() == Text {
 		var room [64]byte
 		v = Value(wire.Lent(appendFolded(room[:0], string(v))))
 	}
 	i, found := slices.BinarySearch(t.Edges, v)
-	return (i%2 == 0) == found && (t.Like == nil || t.Like.Match(string(v[1:])))
+	return (i%2 == 0) == found && (t.Like == nil || t.Like.Match(string(v[1:]), m))
 }
 
 // Touches reports whether the edges hold any value from low to high, both included.
@@ -117,9 +124,9 @@ func (t *Test) Runs() []string {
 	return nil
 }
 
-// Passes reports whether the property of a stored body passes.
-func (t *Test) Passes(r *Reader, body []byte) (passes bool) {
-	r.read(body, t.Name, func(_ string, v Value, _ Type) { passes = passes || t.Has(v) })
+// Passes reports whether the property of a stored body passes. It tells m of its work, as HasMetered does.
+func (t *Test) Passes(r *Reader, body []byte, m work.Meter) (passes bool) {
+	r.read(body, t.Name, m, func(_ string, v Value, _ Type) { passes = passes || t.HasMetered(v, m) })
 	return passes
 }
 

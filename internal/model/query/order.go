@@ -75,8 +75,16 @@ func (w Weights) Part(i int, n uint32, damping float64) int64 {
 func (w Weights) RankRecord(r *record.Record, scored []string, tf []uint32) int64 {
 	clear(tf)
 	length := uint32(0)
+	find := func(word string) int { return slices.Index(scored, word) }
+	if len(scored) > 16 && len(r.Text) > len(scored) { // the product of the two would be too long a pause
+		places := make(map[string]int, len(scored))
+		for i, word := range scored {
+			places[word] = i + 1
+		}
+		find = func(word string) int { return places[word] - 1 }
+	}
 	for word := range r.Words() {
-		if i := slices.Index(scored, word); i >= 0 {
+		if i := find(word); i >= 0 {
 			tf[i]++
 		}
 		length++

@@ -5,6 +5,7 @@ package query
 import (
 	"slices"
 
+	"tidewater/internal/base/work"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/record"
@@ -127,34 +128,42 @@ func unless(needless bool, q Query) *Query {
 
 // Match is the plain meaning of q, which indexes and summaries must agree with.
 // A record does not know its archive, so a query that tests that must go through In first.
-func (q *Query) Match(r *record.Record) bool {
+func (q *Query) Match(r *record.Record) bool { return q.MatchMetered(r, nil) }
+
+// MatchMetered is Match, but ends soon after m says stop. Its result then means nothing.
+func (q *Query) MatchMetered(r *record.Record, m work.Meter) bool {
+	if m.Stops(1) {
+		return false
+	}
 	switch q.Op {
 	case And:
-		return !slices.ContainsFunc(q.Kids, func(k *Query) bool { return !k.Match(r) })
+		return !slices.ContainsFunc(q.Kids, func(k *Query) bool { return !k.MatchMetered(r, m) })
 	case Or:
-		return slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.Match(r) })
+		return slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.MatchMetered(r, m) })
 	case Not:
-		return !q.Kids[0].Match(r)
+		return !q.Kids[0].MatchMetered(r, m)
 	case Word, Phrase:
-		return words.HasPhrase(r.Text, q.Words)
+		return words.HasPhrase(r.Text, q.Words, m)
 	case Sequence:
-		return q.matchSequence(r.Text)
+		return q.matchSequence(r.Text, m)
 	case Prefix:
-		return words.HasPrefix(r.Text, q.Words[0])
+		return words.HasPrefix(r.Text, q.Words[0], m)
 	case Tags:
-		return slices.ContainsFunc(r.Tags, func(tag string) bool { return slices.Contains(q.Words, tag) })
+		return slices.ContainsFunc(r.Tags, func(tag string) bool { return m.Stops(len(q.Words)) || slices.Contains(q.Words, tag) })
 	case IDs:
-		return slices.Contains(q.Words, r.ID)
+		return m.Stops(len(q.Words)) || slices.Contains(q.Words, r.ID)
 	case Intersects:
-		return q.Region.Intersects(r.Shape)
+		region := q.Region.Metered(m)
+		return region.Intersects(r.Shape)
 	case Within:
-		return q.Region.Covers(r.Shape)
+		region := q.Region.Metered(m)
+		return region.Covers(r.Shape)
 	case During:
 		return q.Span.Overlaps(r.Span)
 	case Property:
-		return q.Test.Passes(new(property.Reader), r.JSON)
+		return q.Test.Passes(new(property.Reader), r.JSON, m)
 	case ID:
-		return q.Test.Has(property.OfText(r.ID))
+		return q.Test.HasMetered(property.OfText(r.ID), m)
 	default:
 		panic("query: Match before In")
 	}
@@ -225,20 +234,4 @@ func (q *Query) appendScored(dst []string, negated bool) []string {
 		dst = k.appendScored(dst, negated != (q.Op == Not))
 	}
 	return dst
-}
-
-// Metered returns a copy of q whose tests of areas tell m of their work, as in geo.Region.Metered.
-func (q *Query) Metered(m geo.Meter) *Query {
-	if !q.Has(Intersects, Within) {
-		return q
-	}
-	c := *q
-	if c.Region != nil {
-		c.Region = new(c.Region.Metered(m))
-	}
-	c.Kids = make([]*Query, len(q.Kids))
-	for i, kid := range q.Kids {
-		c.Kids[i] = kid.Metered(m)
-	}
-	return &c
 }

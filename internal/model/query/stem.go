@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 
+	"tidewater/internal/base/work"
 	"tidewater/internal/model/words"
 )
 
@@ -57,7 +58,7 @@ func (q *Query) isChoice() bool {
 	return q.Op == Or
 }
 
-func (q *Query) matchSequence(text string) bool {
+func (q *Query) matchSequence(text string, m work.Meter) bool {
 	var choice []string
 	return words.HasSequence(text, len(q.Kids), func(i int) []string {
 		choice = choice[:0]
@@ -65,5 +66,5 @@ func (q *Query) matchSequence(text string) bool {
 			choice = append(choice, kid.Words[0])
 		}
 		return choice
-	})
+	}, m)
 }

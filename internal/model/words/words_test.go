@@ -74,7 +74,7 @@ func FuzzAppend(f *testing.F) {
 		if slow := string(appendUnicode(nil, 0, text)); slow != string(Append(nil, text)) {
 			t.Fatalf("%q gives %q, but %q without the path for ASCII", text, got, slow)
 		}
-		if phrase := Split(text); slices.Contains(phrase, "") || len(phrase) > 0 && !HasPhrase(string(Append(nil, text)), phrase) {
+		if phrase := Split(text); slices.Contains(phrase, "") || len(phrase) > 0 && !HasPhrase(string(Append(nil, text)), phrase, nil) {
 			t.Fatalf("%q is not found by its own words %q", text, phrase)
 		}
 		if twice := fold(text + " " + text); twice != strings.TrimSpace(got+" "+got) {
@@ -102,12 +102,12 @@ func TestSpellingsFindEachOther(t *testing.T) {
 	} {
 		for _, q := range queries {
 			q, absent := strings.CutPrefix(q, "-")
-			if HasPhrase(string(Append(nil, text)), Split(q)) == absent {
+			if HasPhrase(string(Append(nil, text)), Split(q), nil) == absent {
 				t.Errorf("%q in %q: want %v", q, text, !absent)
 			}
 		}
 	}
-	if text := "a b\x1fc\nd"; HasPhrase(text, []string{"c", "d"}) || HasPhrase(text, []string{"b", "c"}) || !HasPrefix(text, "c") {
+	if text := "a b\x1fc\nd"; HasPhrase(text, []string{"c", "d"}, nil) || HasPhrase(text, []string{"b", "c"}, nil) || !HasPrefix(text, "c", nil) {
 		t.Error("a phrase must stay in one field, and take no word twice")
 	}
 }

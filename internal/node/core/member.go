@@ -61,6 +61,8 @@ type Config struct {
 	About about.About
 	// Cores is how many goroutines can run at once.
 	Cores int
+	// Within is as for a planner.
+	Within func(limit time.Duration, do func()) (finished bool)
 	// Spare is how the store may use idle cores. Each of its Merges needs one more runner of Compacting.
 	Spare store.Spare
 
@@ -166,7 +168,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	m.Planner = planner.New(planner.Config{
 		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
-		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission,
+		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission, Clock: cfg.Clock, Within: cfg.Within,
 	})
 	return m, nil
 }

@@ -57,7 +57,6 @@ type asker struct {
 	firstAwaited int
 
 	work          int  // bytes sent and checked in this step
-	edges         int  // of polygons, that this step may yet compare
 	askedForWorst bool // askForWorst has sent its asks
 	oversize      bool // a reply was discarded for lack of memory
 }
@@ -82,7 +81,6 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		a.net.giveUp(now)
 		return now, true
 	}
-	a.edges = lastEdges + int((a.times.ends-now)/edgeTime)
 	for a.work = 0; a.flush(now); {
 		early := now < a.times.fetchAt()
 		switch floor := a.floor(); {
@@ -92,7 +90,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		case early && !a.queue.offers(floor) && a.awaitsAny():
 			a.leaveLine(now)
 			return a.times.fetchAt(), false
-		case !a.checkPage(&a.page, stepBytes):
+		case !a.checkPage(&a.page, stepBytes, a.times.ends):
 		case a.queue.offers(floor):
 			a.beginWave(now, &a.page, a.times.size(now, a.queue, floor))
 		default:
@@ -226,34 +224,46 @@ func (a *asker) reject(e *exchange) {
 }
 
 // checkPage checks the records on a page that have arrived and are not yet checked, and stops once the step's work
-// reaches bytes. It reports whether all were checked and passed. The sender of one that fails is rejected, and
-// the sender of one whose footprint would take too long is dropped.
-func (a *asker) checkPage(p *page, bytes int) bool {
+// reaches bytes, or the clock until. It reports whether all were checked and passed. The sender of one that fails is
+// rejected, and a sender whose records would take too long is dropped.
+func (a *asker) checkPage(p *page, bytes int, until time.Duration) bool {
 	for _, w := range p.winners {
 		e, hit := w.from, w.hit()
 		if w.index != e.sound || len(hit.Body) == 0 {
 			continue
 		}
-		if a.work >= bytes {
+		now := a.clock().Mono
+		if a.work >= bytes || now >= until {
+			a.work = max(a.work, bytes)
 			return false
 		}
-		if a.work += len(hit.Body); a.checker == nil {
-			a.checker = newChecker(a.Query, &a.Page, &a.edges)
+		if a.checker == nil {
+			a.checker = newChecker(a.job)
 		}
-		edges := a.edges
-		err := a.checker.check(hit, e.archive)
-		switch a.work += (edges - a.edges) / edgesPerByte; {
-		case errors.Is(err, errUnchecked):
+		v := a.checker.check(*hit, e.archive, now, a.timeToCheck(now, e))
+		e.checking += a.clock().Mono - now
+		switch a.work += len(hit.Body) + v.units/unitsPerByte; {
+		case errors.Is(v.err, errUnchecked):
 			a.drop(e, coverage.TimedOut)
 			return false
-		case err != nil:
-			a.net.blame(e.id, err)
+		case v.err != nil:
+			a.net.blame(e.id, v.err)
 			a.reject(e)
 			return false
 		}
 		e.sound++
 	}
 	return true
+}
+
+// timeToCheck returns how long the check of a member's next record may take. If an answer without that member is of any
+// use, all of its records together get no more time than is then left for the others'.
+func (a *asker) timeToCheck(now time.Duration, e *exchange) time.Duration {
+	left := a.deadline + ask.Grace - now
+	if a.MinCoverage < 1 && len(a.exchanges)+a.queue.left() > 1 {
+		return (left - e.checking) / 2
+	}
+	return left
 }
 
 // repair takes the exchanges that flaws returned, and asks each member again, or drops it if it has failed or used up
@@ -286,7 +296,7 @@ func (a *asker) askForWorst(now time.Duration) bool {
 		return false
 	}
 	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)
-	if !a.checkPage(&worst, stepBytes) {
+	if !a.checkPage(&worst, stepBytes, a.times.ends) {
 		return true
 	}
 	a.askedForWorst = true
@@ -305,7 +315,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 			a.drop(e, coverage.TimedOut)
 		}
 	}
-	for a.work, a.edges = 0, lastEdges; a.stale || !a.dropFlaws(); {
+	for a.work = 0; a.stale || !a.dropFlaws(); {
 		a.floor()
 	}
 	floor := a.page.floor()
@@ -322,7 +332,7 @@ func (a *asker) conclude(o *outcome, tooLate bool) {
 
 // dropFlaws drops the members whose replies do not suffice for the page, and reports whether there were none.
 func (a *asker) dropFlaws() bool {
-	if a.checkPage(&a.page, lastBytes); !a.stale {
+	if a.checkPage(&a.page, lastBytes, a.deadline+ask.Grace); !a.stale {
 		for _, e := range a.page.flaws(a.exchanges, answered) {
 			a.drop(e, coverage.TimedOut)
 		}

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/query"
@@ -70,7 +71,7 @@ func pageOf(limit int) Request {
 
 func (g *rig) run(req Request) (r Result, took time.Duration) {
 	g.now, g.open = 0, nil
-	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
+	j := &job{Request: req, encoded: req.Query.Append(nil), deadline: req.Deadline, roster: g.roster, net: g, ticket: ticket{control: admission.New(admission.Nobody, nil), budget: len(g.owners)}, ownLag: func() time.Duration { return 0 }, clock: func() clock.Instant { return clock.Instant{} }, rand: rand.New(rand.NewPCG(1, 1)), stats: new(Stats)}
 	p := &plan{closed: true}
 	for id, o := range g.owners {
 		p.targets, o.asks = append(p.targets, target{id: wire.NodeID(id), archive: o.archive}), 0

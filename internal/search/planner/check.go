@@ -5,69 +5,88 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/base/bug"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
 )
 
-// Comparing two shapes can take quadratic time, and a step cannot look at the clock. So the polygon edges that it
-// compares are counted against the time that the search has left.
 const (
-	// edgeTime is about four times what one edge takes.
-	edgeTime = 40 * time.Nanosecond
-	// lastEdges is how many may still be compared once the time is up.
-	lastEdges = 1 << 21
-	// edgesPerByte is how many take as long as checking one byte of a record.
-	edgesPerByte = 2
+	// pollUnits is how much matching, in the units of a work.Meter, is done between two readings of the clock.
+	pollUnits = 4096
+	// unitsPerByte is how many of those units take as long as checking one byte of an ordinary record.
+	unitsPerByte = 2
+	// smallBody is the largest record that is parsed within a step. Parsing cannot be stopped, and the worst text takes
+	// a third of a microsecond for each byte.
+	smallBody = 32 << 10
 )
 
-var errUnchecked = errors.New("there was no time to check its footprint")
+var errUnchecked = errors.New("there was no time to check it")
 
-// checker verifies that the records which members send match the search, and have the ranks claimed for them.
+// checker verifies that the records which members send match the search, and have the ranks claimed for them. One legal
+// record can take far longer than a search has, so each check has a time limit. A checker does not change.
 type checker struct {
-	query  *query.Query // a copy whose regions take their work from edges
-	page   *query.Page
+	clock  clock.Clock
+	within func(time.Duration, func()) bool
+	query  *query.Query
+	page   query.Page
 	scored []string
-	edges  *int
 }
 
-// newChecker takes the count of the edges that may yet be compared.
-func newChecker(q *query.Query, page *query.Page, edges *int) *checker {
-	c := &checker{page: page, edges: edges}
-	c.query = q.Metered(func(compared int) bool {
-		*edges -= compared
-		return *edges < 0
-	})
-	if page.Order == query.Relevance {
-		c.scored = q.ScoredWords()
+func newChecker(j *job) *checker {
+	c := &checker{clock: j.clock, within: j.within, query: j.Query, page: j.Page}
+	if j.Page.Order == query.Relevance {
+		c.scored = j.Query.ScoredWords()
 	}
 	return c
 }
 
-// check returns an error unless a hit's body is a Feature with that id and rank which matches the search.
-func (c *checker) check(hit *ask.Hit, archive string) error {
-	if err := c.fault(hit, c.query.In(archive)); err != nil {
-		return fmt.Errorf("record %.80q: %w", hit.ID, err)
-	}
-	return nil
+// verdict is the outcome of a check. err is nil, errUnchecked, or what is wrong with the record.
+type verdict struct {
+	units int // of matching
+	err   error
 }
 
-func (c *checker) fault(hit *ask.Hit, q *query.Query) error {
+// check tests that a hit's body is a Feature with that id and rank which matches the search. It gives up after limit.
+func (c *checker) check(hit ask.Hit, archive string, now, limit time.Duration) (v verdict) {
+	if limit <= 0 {
+		v.err = errUnchecked
+	} else if len(hit.Body) <= smallBody || c.within == nil {
+		v = c.judge(hit, archive, now+limit)
+	} else if aside := new(verdict); c.within(limit, func() { *aside = c.judge(hit, archive, now+limit) }) {
+		v = *aside
+	} else {
+		v.err = errUnchecked
+	}
+	if v.err != nil {
+		v.err = fmt.Errorf("record %.80q: %w", hit.ID, v.err)
+	}
+	return v
+}
+
+func (c *checker) judge(hit ask.Hit, archive string, until time.Duration) (v verdict) {
+	defer bug.Contain(&v.err)
 	r, err := record.ParseSent(hit.Body)
 	switch {
 	case err != nil:
-		return err
+		return verdict{err: err}
 	case r.ID != string(hit.ID):
-		return fmt.Errorf("its own id is %.80q", r.ID)
+		return verdict{err: fmt.Errorf("its own id is %.80q", r.ID)}
 	case c.page.Rank(r, c.scored) != hit.Rank:
-		return errors.New("it does not have the rank that was claimed for it")
+		return verdict{err: errors.New("it does not have the rank that was claimed for it")}
 	}
-	before := *c.edges
-	switch matches := q.Match(r); {
-	case *c.edges < min(before, 0): // the comparison was cut short, and its result means nothing
-		return errUnchecked
-	case !matches:
-		return errors.New("it does not match the search")
+	polled, stopped := 0, false
+	matches := c.query.In(archive).MatchMetered(r, func(units int) bool {
+		if v.units += units; v.units-polled >= pollUnits && !stopped {
+			polled, stopped = v.units, c.clock().Mono >= until
+		}
+		return stopped
+	})
+	if stopped {
+		v.err = errUnchecked
+	} else if !matches {
+		v.err = errors.New("it does not match the search")
 	}
-	return nil
+	return v
 }

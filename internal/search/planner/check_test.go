@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -32,6 +33,7 @@ func TestAFootprintThatIsCostlyToCheckNeverPassesUnchecked(t *testing.T) {
 	}
 	for edges, want := range map[int]string{1000: "a0007 error", 20_000: "a0007 timeout"} {
 		w := crowd(t)
+		w.perReading = pollUnits * 40 * time.Nanosecond
 		beside, _ := record.Parse([]byte(feature("x", zigzag(edges, 1), `"title":"dune"`)))
 		w.add(7, "x", 0, "dune")
 		w.owners[7].alter = sends(new(query.Page).Rank(beside, nil), "x", string(beside.JSON))
@@ -40,5 +42,48 @@ func TestAFootprintThatIsCostlyToCheckNeverPassesUnchecked(t *testing.T) {
 		req.After = []Token{{Archive: "a0007"}}
 		r, _ := w.search(req)
 		wantMissing(t, r, coverage.Partial, want)
+	}
+}
+
+func TestAPageThatIsCostlyToCheckEndsAtTheDeadline(t *testing.T) {
+	w := crowd(t)
+	w.perReading = 200 * time.Microsecond
+	for i := range 200 {
+		w.add(7, fmt.Sprint("long", i), 0, "dune "+strings.Repeat("sand ", 4000))
+	}
+	text, err := query.ParseText("dune" + strings.Repeat(" AND -absent", 100))
+	must(t, err)
+	req := w.request("dune", 1000)
+	req.Query, req.Deadline, req.After = text, ask.DefaultDeadline, []Token{{Archive: "a0007"}}
+	r, _ := w.search(req)
+	wantMissing(t, r, coverage.Partial, "a0007 timeout")
+
+	req.MinCoverage = 1
+	began := w.now.Mono
+	r = w.run(req).Finish(w.now)
+	if took := w.now.Mono - began; r.Coverage.Status != coverage.Refused || took < req.Deadline/2 || took > req.Deadline+ask.Grace+5*w.perReading {
+		t.Errorf("%s after %v", r.Coverage.Status, took)
+	}
+}
+
+func TestALargeRecordThatIsNotParsedInTimeCostsOnlyItsArchive(t *testing.T) {
+	for _, inTime := range []bool{true, false} {
+		w := crowd(t)
+		w.planner.cfg.Within = func(limit time.Duration, do func()) bool {
+			if inTime {
+				do()
+			} else {
+				w.now = w.now.Add(limit)
+			}
+			return inTime
+		}
+		w.add(7, "large", 0, "dune "+strings.Repeat("sand ", smallBody))
+		req := w.request("dune", 1000)
+		req.Deadline, req.After = ask.DefaultDeadline, []Token{{Archive: "a0007"}}
+		if r, _ := w.search(req); inTime {
+			wantMissing(t, r, coverage.Complete)
+		} else {
+			wantMissing(t, r, coverage.Partial, "a0007 timeout")
+		}
 	}
 }

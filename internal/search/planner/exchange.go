@@ -3,6 +3,7 @@ package planner
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
@@ -36,7 +37,9 @@ type exchange struct {
 	got   terms // of the ask that hits answers
 	full  bool  // the reply reached its size limit, and lacks records that were asked for
 	sound int   // how many of the first hits have passed their check
-	wins  int   // how many of its hits are on the page, as last counted by flaws
+	// checking is the time that the checks of its records have taken.
+	checking time.Duration
+	wins     int // how many of its hits are on the page, as last counted by flaws
 }
 
 // take parses a reply and makes it the latest. A piece is joined to the hits that were kept.

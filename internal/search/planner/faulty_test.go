@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -192,9 +193,9 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.SetBytes(int64(size / len(hits)))
 	b.ReportAllocs()
-	checker := newChecker(q, page, new(math.MaxInt))
+	checker := newChecker(&job{Request: Request{Query: q, Page: *page}, clock: clock.System()})
 	for i := 0; b.Loop(); i++ {
-		if err := checker.check(&hits[i%len(hits)], "a"); err != nil {
+		if err := checker.check(hits[i%len(hits)], "a", 0, time.Hour).err; err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -53,6 +53,8 @@ type world struct {
 	probes  int
 	lag     time.Duration
 	blamed  []string
+	// perReading is how long the work between two readings of the clock takes, within a step.
+	perReading time.Duration
 }
 
 func newWorld(t *testing.T, n int, seed uint64) *world {
@@ -63,6 +65,10 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	}
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
+		Clock: func() clock.Instant {
+			w.now = w.now.Add(w.perReading)
+			return w.now
+		},
 		Lag:       func() time.Duration { return w.lag },
 		Admission: admission.New(admission.Nobody, func() int { return len(w.owners) }),
 		BadReply:  func(archive string, _ error) { w.blamed = append(w.blamed, archive) },

@@ -56,6 +56,10 @@ type Config struct {
 	// JudgeSelf judges this node by its live summary. It reports false while the
 	// node does not know that its disk is current.
 	JudgeSelf func(*manifest.Pruner) (manifest.Judgement, bool)
+	// Clock is read while records are checked, which can make one step long. All else uses the time that a step is given.
+	Clock clock.Clock
+	// Within is work.Within, by which large records are checked. If it is nil, the planner starts no goroutine.
+	Within func(limit time.Duration, do func()) (finished bool)
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
 	// Admission is told how long searches wait and what members report, and gives the price.

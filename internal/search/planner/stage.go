@@ -39,6 +39,8 @@ type job struct {
 	net    network
 	ticket ticket
 	ownLag func() time.Duration // how long messages wait to be read now
+	clock  clock.Clock          // as in Config, and within too
+	within func(time.Duration, func()) bool
 	rand   *rand.Rand
 	stats  *Stats
 	turns  *turns

@@ -166,13 +166,6 @@ func (t *docTest) mask(leaf uint32, want uint64, exact *searcher) uint64 {
 	return sure | keep(leaf, unsure, func(doc uint32) bool { return !t.poll.step() && t.source.meets(t, doc, exact) })
 }
 
-// passes tests the property in a stored body.
-func (t *docTest) passes(body []byte) bool {
-	const bytesPerStep = 32
-	t.poll.spend(len(body) / bytesPerStep)
-	return t.query.Test.Passes(&t.reader, body)
-}
-
 func (seg *reader) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
 	var sum envelope
 	switch seg.envelope(0, leaf, &sum); {
@@ -203,7 +196,7 @@ func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
 	switch rows := seg.rowsOf(doc >> leafBits); t.query.Op {
 	case query.Property:
 		seg.text = seg.appendBody(seg.text[:0], doc)
-		return t.passes(seg.text)
+		return t.query.Test.Passes(&t.reader, seg.text, s.meter)
 	case query.During:
 		return rows.overlaps(doc, t.query.Span)
 	case query.ID:
@@ -212,7 +205,7 @@ func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
 		s.shape = rows.footprint(s.shape, doc)
 		r.Shape = s.shape
 	}
-	return t.query.Match(&r)
+	return t.query.MatchMetered(&r, s.meter)
 }
 
 // bufferLeaves is the number of leaves in each of a buffer's blocks of columns. The docs after the last whole block are
@@ -248,9 +241,9 @@ func (v *View) sortOf(doc uint32) record.Time { return v.docs[doc].sort }
 
 func (v *View) mayMeet(*query.Query, uint32) bool { return true }
 
-func (v *View) meets(t *docTest, doc uint32, _ *searcher) bool {
+func (v *View) meets(t *docTest, doc uint32, s *searcher) bool {
 	if t.query.Op == query.Property {
-		return t.passes(v.records[doc].JSON)
+		return t.query.Test.Passes(&t.reader, v.records[doc].JSON, s.meter)
 	}
-	return t.query.Match(v.records[doc])
+	return t.query.MatchMetered(v.records[doc], s.meter)
 }

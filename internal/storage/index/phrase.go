@@ -67,13 +67,8 @@ func (seg *reader) holdsPhrase(c *condition, doc uint32, s *searcher) bool {
 	if sure := slices.ContainsFunc(ends, func(end uint32) bool { return end&sharing == 0 }); sure || len(ends) == 0 {
 		return sure
 	}
-	s.poll.spend(parseSteps)
-	r, err := seg.record(doc)
-	if err != nil {
-		s.poll.err = err
-		return false
-	}
-	return c.text.Match(r)
+	r := seg.recordFor(s, doc)
+	return r != nil && c.text.MatchMetered(r, s.meter)
 }
 
 // sharing marks the end of a phrase that has two words at one position.
@@ -82,8 +77,9 @@ const sharing = 1 << 31
 // phraseEnds returns the positions at which a phrase may end in a doc.
 func phraseEnds(c *condition, doc uint32, s *searcher) []uint32 {
 	ends := c.kids[0].appendPositions(s.positions[0][:0], doc)
-	for i := 1; i < len(c.kids) && len(ends) > 0; i++ {
+	for i := 1; i < len(c.kids) && len(ends) > 0 && !s.poll.spend(len(ends)/8); i++ {
 		positions := c.kids[i].appendPositions(s.positions[1][:0], doc)
+		s.poll.spend(len(positions) / 8)
 		kept, rest, last := positions[:0], ends, uint32(sharing)
 		repeats := c.kids[i].op == opTerm && c.kids[i].key == c.kids[i-1].key
 		for _, at := range positions {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 )
 
@@ -77,11 +76,11 @@ func (c *condition) add(kid *condition) {
 }
 
 // compile prepares for the docs that meet all of some conditions.
-func (p *plan) compile(all []*query.Query, meter geo.Meter) {
+func (p *plan) compile(all []*query.Query) {
 	p.used = 0
 	p.root = p.new(opAnd)
 	for _, q := range all {
-		p.root.add(p.compileNode(q.Metered(meter)))
+		p.root.add(p.compileNode(q))
 	}
 	if len(p.root.kids) == 1 {
 		p.root = p.root.kids[0]

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"tidewater/internal/base/work"
 	"tidewater/internal/model/bucket"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
@@ -53,7 +54,7 @@ type searcher struct {
 	groups   grouper
 	// The query's regions, metered by poll.
 	intersects, within geo.Region
-	meter              geo.Meter
+	meter              work.Meter
 	// bounds is the intersection of the regions' bounding boxes. If those are disjoint, its sides cross.
 	bounds geo.Box
 	reach  roughBox // of bounds
@@ -161,7 +162,7 @@ func (s *searcher) begin(req request, read *reading) {
 	}
 	s.top.reset(s.parts, req.archive, req.page)
 	s.groups.counters = countersOf(req.page.Groupings)
-	s.plan.compile(s.query.Rest, s.meter)
+	s.plan.compile(s.query.Rest)
 }
 
 func (s *searcher) searchPart(part int32) error {

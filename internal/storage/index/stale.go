@@ -28,6 +28,19 @@ func (seg *reader) record(doc uint32) (*record.Record, error) {
 	return r, nil
 }
 
+// recordFor is record as a part of a search's work. It returns nil if the search must end.
+func (seg *reader) recordFor(s *searcher, doc uint32) *record.Record {
+	if s.poll.spend(parseSteps) {
+		return nil
+	}
+	r, err := seg.record(doc)
+	if err != nil {
+		s.poll.err = err
+	}
+	s.poll.spend(len(seg.text) / parseSteps)
+	return r
+}
+
 // needsTerms reports whether any condition is decided by postings.
 func (p *plan) needsTerms() bool {
 	return slices.ContainsFunc(p.pool[:p.used], func(c *condition) bool { return c.op == opTerm || c.op == opPrefix || c.op == opTags })
@@ -57,7 +70,7 @@ func (seg *reader) searchRecords(s *searcher, above doubts, except set) {
 		seg.liveDocs(leaf, s.deleted, func(rows *leafRows, doc uint32) {
 			sort := rows.sort(doc)
 			wanted := done&bitOf(doc) == 0 && (s.counting || s.top.wants(s.ranks(record.Span{Start: sort, End: sort})))
-			if wanted && rows.overlaps(doc, s.query.Span) && !s.poll.spend(parseSteps) {
+			if wanted && rows.overlaps(doc, s.query.Span) {
 				seg.searchRecord(s, doc)
 			}
 		})
@@ -65,12 +78,8 @@ func (seg *reader) searchRecords(s *searcher, above doubts, except set) {
 }
 
 func (seg *reader) searchRecord(s *searcher, doc uint32) {
-	r, err := seg.record(doc)
-	if err != nil {
-		s.poll.err = err
-		return
-	}
-	if !s.request.query.Match(r) {
+	r := seg.recordFor(s, doc)
+	if r == nil || !s.request.query.MatchMetered(r, s.meter) {
 		return
 	}
 	s.matched(doc>>leafBits, bitOf(doc))

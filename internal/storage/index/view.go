@@ -202,6 +202,6 @@ func (v *View) bind(c *condition, s *searcher) {
 	c.bindSet(s.sets.finish())
 }
 
-func (v *View) withPhrase(c *condition, leaf uint32, mask uint64, _ *searcher) uint64 {
-	return keep(leaf, mask, func(doc uint32) bool { return c.text.Match(v.records[doc]) })
+func (v *View) withPhrase(c *condition, leaf uint32, mask uint64, s *searcher) uint64 {
+	return keep(leaf, mask, func(doc uint32) bool { return c.text.MatchMetered(v.records[doc], s.meter) })
 }

@@ -129,7 +129,7 @@ func (a *alliance) plan(n int, s *search, req planner.Request) (t trip, err erro
 	own := layers{a, w.self}
 	p := planner.New(planner.Config{
 		Self: w.self, View: a.view, Layers: own, Net: w, Rand: rand.New(rand.NewPCG(uint64(n), 0)),
-		Lag: func() time.Duration { return 0 }, Admission: admission.New(w.self, func() int { return len(a.archives) }),
+		Clock: func() clock.Instant { return w.now }, Lag: func() time.Duration { return 0 }, Admission: admission.New(w.self, func() int { return len(a.archives) }),
 		BadReply: func(archive string, fault error) { err = fmt.Errorf("the reply of %s: %w", archive, fault) },
 		JudgeSelf: func(p *manifest.Pruner) (manifest.Judgement, bool) {
 			return p.Judge(a.archives[w.self].manifest, own), true
