@@ -146,5 +146,6 @@ func (b *builder) finish() error {
 		}
 		b.endSection(d.Name, d.Version)
 	}
+	b.out.writeSpare(&b.layout)
 	return b.out.finish(&b.layout)
 }

@@ -31,6 +31,8 @@ import (
 //	+----------------------+  -+
 //	| other sections       |  sections.go
 //	+----------------------+
+//	| section "spare"      |  spare.go: the checksums and the footer once more; a segment may lack it
+//	+----------------------+
 //	| page checksums       |  u32 for each 4 KiB of the body, which is all above
 //	| parity               |  parity.go
 //	| copy of the footer   |  which is all below
@@ -78,7 +80,7 @@ const (
 type layout struct {
 	Body, Parity uint64 // lengths in bytes
 	copied       bool   // the footer is there twice
-	oneCopy      bool   // only one of those two copies is sound
+	badFooter    bool   // one of those two is damaged, or both
 	ParitySum    uint32
 	recordsHead
 	termsHead
@@ -125,10 +127,11 @@ func (l *layout) section(name string) sectionEntry {
 	return sectionEntry{}
 }
 
-// footer encodes what follows the parity.
+// footer encodes the directory and what follows it.
 func (l *layout) footer() (b []byte, err error) {
 	b = wire.AppendUint(b, tagBody, l.Body)
-	b = wire.AppendUint(wire.AppendUint(b, tagParity, l.Parity), tagParitySum, l.ParitySum)
+	const fixedWidth = 1 << 32 // so that a footer has the same length with any checksum
+	b = wire.AppendUint(wire.AppendUint(b, tagParity, l.Parity), tagParitySum, fixedWidth|uint64(l.ParitySum))
 	b = wire.AppendFlag(b, tagCopied, true)
 	for _, e := range l.sections {
 		entry := wire.AppendUint(wire.AppendBlob(nil, tagName, e.name), tagVersion, e.version)
@@ -143,7 +146,7 @@ func (l *layout) footer() (b []byte, err error) {
 		}
 		b = wire.AppendBlob(b, tagSection, entry)
 	}
-	return bytes.Repeat(appendTail(b, Version), 2), nil
+	return appendTail(b, Version), nil
 }
 
 func appendTail(directory []byte, format uint32) []byte {
@@ -156,49 +159,80 @@ func footerSum(directory []byte, format uint32) uint32 {
 	return checksum(le.AppendUint32(slices.Clip(directory), format))
 }
 
-// readFooter returns a file's layout, and its body with the page checksums and the parity.
+// readFooter returns a file's layout, and its body with the page checksums and the parity. It must run under guard.
 func readFooter(data []byte) (l layout, rest []byte, err error) {
-	if l, rest, err = readLastFooter(data, 1); !errors.Is(err, ErrCorrupt) {
-		return l, rest, err
+	l, start, err := readFooterAt(data, len(data))
+	if err == nil && l.copied {
+		footer := data[start:]
+		l.badFooter = true
+		unlessDamaged(func() { l.badFooter = !bytes.HasSuffix(data[:start], footer) })
+		start -= len(footer)
 	}
-	// The copy ends its own length before the end of the file.
-	for n := 4 + tailBytes; n <= min(len(data)/2, maxFooterBytes); n++ {
-		if end := len(data) - n; string(data[end-len(magic):end]) == magic && int(le.Uint32(data[end-tailBytes-4:])) == n-tailBytes-4 {
-			if copied, rest, err := readLastFooter(data[:end], 0); err == nil && copied.copied {
-				copied.oneCopy = true
-				return copied, rest, nil
-			}
+	if err == nil && (!l.fits(start) || l.footerAt() != uint64(start)) {
+		err = fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		found := false
+		if l, found = findFooterCopy(data); !found {
+			l, found = findSpareFooter(data)
+		}
+		if l.badFooter = true; found {
+			err = nil
 		}
 	}
-	return l, nil, err
+	if err != nil {
+		return layout{}, nil, err
+	}
+	return l, data[:l.footerAt()], nil
 }
 
-// readLastFooter is readFooter for the footer that data ends with. copies, 0 or 1, is how many copies of it precede it
-// in data if it says that it is stored twice.
-func readLastFooter(data []byte, copies int) (l layout, rest []byte, err error) {
-	if len(data) < 4+tailBytes || string(data[len(data)-len(magic):]) != magic {
-		return l, nil, fmt.Errorf("%w: its footer is missing", ErrCorrupt)
+// findFooterCopy returns the layout that the first of a file's two footers gives, if that is sound.
+func findFooterCopy(data []byte) (layout, bool) {
+	// Each page is read once, since a disk may take seconds to give up on one.
+	from := max(len(data)-maxFooterBytes-len(magic), len(data)/2-len(magic), 0)
+	tail := make([]byte, len(data)-from)
+	for at := from; at < len(data); at = at | (pageBytes - 1) + 1 {
+		copyMapped(tail[at-from:], data[at:min(at|(pageBytes-1)+1, len(data))])
 	}
-	rest, tail := data[:len(data)-tailBytes], data[len(data)-tailBytes:]
-	sum, format := le.Uint32(tail), le.Uint32(tail[4:])
-	if format == 2 || format == 3 {
-		rest, err = l.readFixed(rest, sum)
-	} else {
-		rest, err = l.readTagged(rest, sum, format)
+	for at := bytes.LastIndex(tail, []byte(magic)); at >= 0; at = bytes.LastIndex(tail[:at], []byte(magic)) {
+		end := from + at + len(magic)
+		l, start, err := readFooterAt(data, end)
+		if err == nil && l.copied && end-start == len(data)-end && l.fits(start) && l.footerAt() == uint64(start) {
+			return l, true
+		}
 	}
-	if err != nil {
-		return l, nil, err
-	}
-	if footer := data[len(rest):]; l.copied && copies > 0 {
-		l.oneCopy, rest = !bytes.HasSuffix(rest, footer), rest[:max(len(rest)-len(footer), 0)]
-	}
+	return layout{}, false
+}
+
+var errNoFooter = fmt.Errorf("%w: its footer is missing or cannot be read", ErrCorrupt)
+
+// readFooterAt reads the footer that ends at an offset in data, and returns where it starts.
+func readFooterAt(data []byte, end int) (l layout, start int, err error) {
+	err = errNoFooter
+	unlessDamaged(func() {
+		if end < 4+tailBytes || string(data[end-len(magic):end]) != magic {
+			return
+		}
+		rest, tail := data[:end-tailBytes], data[end-tailBytes:]
+		sum, format := le.Uint32(tail), le.Uint32(tail[4:])
+		if format == 2 || format == 3 {
+			rest, err = l.readFixed(rest, sum)
+		} else {
+			rest, err = l.readTagged(rest, sum, format)
+		}
+		start = len(rest)
+	})
+	return l, start, err
+}
+
+// footerAt is where the parity ends.
+func (l *layout) footerAt() uint64 { return l.Body + 4*pageCount(l.Body) + l.Parity }
+
+// fits reports whether the layout is within the limits of the format, and all before its footer within that many bytes.
+func (l *layout) fits(bytes int) bool {
 	outside := func(e sectionEntry) bool { return e.At > l.Body || e.Len > l.Body-e.At }
-	if l.Docs > MaxDocs || l.BookInfo.Phrases > maxPhrases || slices.ContainsFunc(l.sections, outside) ||
-		l.Body > uint64(len(rest)) || l.Parity != 0 && l.Parity != parityLen(l.Body) ||
-		l.Body+4*pageCount(l.Body)+l.Parity != uint64(len(rest)) {
-		return l, nil, fmt.Errorf("%w: its length is not what its footer says", ErrCorrupt)
-	}
-	return l, rest, nil
+	return bytes >= 0 && l.Docs <= MaxDocs && l.BookInfo.Phrases <= maxPhrases && !slices.ContainsFunc(l.sections, outside) &&
+		l.Body <= uint64(bytes) && (l.Parity == 0 || l.Parity == parityLen(l.Body)) && l.footerAt() <= uint64(bytes)
 }
 
 var errFooterSum = fmt.Errorf("%w: its footer fails its checksum", ErrCorrupt)

@@ -49,4 +49,17 @@ func ignoreFault() {
 	}
 }
 
+// unlessDamaged runs read, and reports whether it got to its end without meeting damage. It needs guard too.
+func unlessDamaged(read func()) (done bool) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil, damage, fault:
+		default:
+			panic(cause)
+		}
+	}()
+	read()
+	return true
+}
+
 func trapFaults() bool { return debug.SetPanicOnFault(true) }

@@ -72,13 +72,19 @@ func scanBlock(block *idBlock, n, picks uint64) (has bool, sum uint64) {
 
 // mayHaveID is false only if no doc has the id, whose block is the n'th. It must run under guard.
 func (s *Segment) mayHaveID(id Key, n uint64) bool {
-	block := s.idFilter.block(n)
-	has, sum := scanBlock(block, n, id.picks())
-	if sum != le.Uint64(block[8*idBlockWords:]) {
+	has, sound := s.idFilter.probe(id, n)
+	if !sound {
 		s.body.raiseAlarm()
-		return true
 	}
-	return has
+	return has || !sound
+}
+
+// probe reports whether the n'th block has all of an id's bits, and whether it can be read and has its checksum.
+func (f idFilter) probe(id Key, n uint64) (has, sound bool) {
+	defer ignoreFault()
+	block := f.block(n)
+	has, sum := scanBlock(block, n, id.picks())
+	return has, sum == le.Uint64(block[8*idBlockWords:])
 }
 
 // expectIDs counts the ids that are sought in the segment. Each would bring in one page of the filter from the disk. So

@@ -18,7 +18,7 @@ type leafRows struct {
 
 func (s *reader) rowsOf(leaf uint32) leafRows {
 	doc := leaf << leafBits
-	group := le.Uint64(s.pages.read(&s.pages.groups, s.layout.Groups.At+8*uint64(doc/groupDocs), 8))
+	group := s.groupOffset(doc / groupDocs)
 	return leafRows{&s.pages, &s.pages.entries, group, group + uint64(doc%groupDocs)*entryBytes}
 }
 

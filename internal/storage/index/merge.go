@@ -52,6 +52,9 @@ func merge(w io.Writer, parts []Part, like *Segment, stop func() bool, recordsOn
 		if !ok {
 			return nil, errors.New("only segments can be merged")
 		}
+		if recordsOnly {
+			s.findOffsets()
+		}
 		in := &input{reader: s.scanner(), moved: make([]uint32, s.Len())}
 		in.pages.strict = !recordsOnly // so that the store learns of damage, and reports it
 		for doc := range p.Deleted.All() {

@@ -94,15 +94,20 @@ func (p *pageWriter) flush(n int) {
 	p.buf = p.buf[:copy(p.buf, p.buf[n:])]
 }
 
-// finish ends the body, and writes the checksums, the parity and the footer of l after it.
+// finish ends the body, and writes the checksums, the parity and the footer of l, twice, after it.
 func (p *pageWriter) finish(l *layout) error {
 	p.flush(len(p.buf))
 	l.Body, l.Parity, l.ParitySum = p.written, uint64(len(p.parity)), checksum(p.parity)
-	footer, err := l.footer()
-	if p.fail(err); p.err == nil {
-		_, p.err = p.w.Write(slices.Concat(p.sums, p.parity, footer))
+	if footer := p.footer(l); p.err == nil {
+		_, p.err = p.w.Write(slices.Concat(p.sums, p.parity, footer, footer))
 	}
 	return p.err
+}
+
+func (p *pageWriter) footer(l *layout) []byte {
+	footer, err := l.footer()
+	p.fail(err)
+	return footer
 }
 
 // uvarint reads a number from the front of b and returns the rest.

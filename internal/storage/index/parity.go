@@ -1,8 +1,9 @@
 package index
 
 import (
-	"bytes"
 	"crypto/subtle"
+	"hash/crc32"
+	"maps"
 	"slices"
 )
 
@@ -32,28 +33,66 @@ func addParity(parity []byte, at uint64, page []byte) []byte {
 	return parity
 }
 
-// restore returns what a damaged page held, or nil if the parity cannot tell.
+// restore returns what a page that fails its checksum held, or nil if that cannot be told. The result has always passed
+// a checksum: damage can make a page agree with its parity, as when both are zeroed.
 func (b *body) restore(damaged uint32) []byte {
+	asItLies := make([]byte, len(b.page(damaged)))
+	readable := copyMapped(asItLies, b.page(damaged))
+	if readable && hasSum(b.spareSums, damaged, asItLies) {
+		return asItLies
+	}
+	if page := b.fromParity(damaged); page != nil && (hasSum(b.sums, damaged, page) || hasSum(b.spareSums, damaged, page)) {
+		return page
+	}
+	if readable && b.rebuiltSums != nil && hasSum(b.rebuiltSums(), damaged, asItLies) {
+		return asItLies
+	}
+	return nil
+}
+
+// fromParity returns the XOR of a page's parity and the other pages under it, unchecked, or nil if any cannot be read.
+func (b *body) fromParity(damaged uint32) []byte {
 	if len(b.parity) == 0 {
 		return nil
 	}
+	defer ignoreFault()
 	at := uint64(damaged) * pageBytes
-	page, buf := slices.Clone(b.parity[parityAt(at):][:len(b.page(damaged))]), make([]byte, pageBytes)
+	page := slices.Clone(b.parity[parityAt(at):][:len(b.page(damaged))])
 	block := at / blockBytes * blockBytes
 	for other := block + at%stripBytes; other < min(block+blockBytes, uint64(len(b.bytes))); other += stripBytes {
 		if n := uint32(other / pageBytes); n != damaged {
-			sound := buf[:len(b.page(n))]
-			if !b.copyPage(sound, b.page(n), n) {
-				return nil
-			}
-			subtle.XORBytes(page, page, sound)
+			subtle.XORBytes(page, page, b.page(n))
 		}
 	}
-	// If the parity gives the page as it is, the damage is to its checksum.
-	if checksum(page) != b.sum(damaged) && !bytes.Equal(page, b.page(damaged)) {
+	return page
+}
+
+// rebuildSums is for a body that has no spare checksums. It reads all of it, and returns the checksums of its pages as
+// they lie if that shows the damage to be in the stored checksums, and otherwise nil.
+//
+// The pages must give a parity with the checksum that the footer has. That leaves only changes to pages which cancel
+// out under one parity. A CRC is linear, so the changes to those pages' checksums then cancel out too.
+func (b *body) rebuildSums(paritySum uint32) (sums []byte) {
+	var parity []byte
+	changes := map[uint64]uint32{} // by offset in the parity, where any page differs from its stored checksum
+	buf := make([]byte, pageBytes)
+	for n := range uint32(pageCount(uint64(len(b.bytes)))) {
+		at, page := uint64(n)*pageBytes, buf[:len(b.page(n))]
+		if !copyMapped(page, b.page(n)) {
+			return nil
+		}
+		sum, stored := checksum(page), make([]byte, 4)
+		parity, sums = addParity(parity, at, page), le.AppendUint32(sums, sum)
+		if copyMapped(stored, b.sums[4*uint64(n):]); le.Uint32(stored) != sum {
+			// The last page may be short, and counts as if zeros filled it.
+			table, zeros := crc32.MakeTable(crc32.Castagnoli), make([]byte, pageBytes-len(page))
+			changes[parityAt(at)] ^= crc32.Update(sum, table, zeros) ^ crc32.Update(le.Uint32(stored), table, zeros)
+		}
+	}
+	if checksum(parity) != paritySum || slices.Contains(slices.Collect(maps.Values(changes)), 0) {
 		return nil
 	}
-	return page
+	return sums
 }
 
 // patch raises the alarm for a damaged page, and returns a restored copy, which p uses from then on. It panics if there

@@ -30,7 +30,7 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 	inBody := min(uint64(len(stored)), s.layout.Body-min(at, s.layout.Body))
 	page := uint32(at / pageBytes)
 	for content := range slices.Chunk(stored[:inBody], pageBytes) {
-		if checksum(content) != s.body.sum(page) {
+		if !hasSum(s.body.sums, page, content) {
 			panic(badPage(page))
 		}
 		page++
@@ -41,7 +41,7 @@ func (s *Segment) Scrub(piece int) (_ []byte, err error) {
 	}
 	if piece == s.Pieces()-1 {
 		l, _, err := readFooter(s.mapping.Bytes())
-		if err != nil || l.oneCopy || checksum(s.body.parity) != s.layout.ParitySum {
+		if err != nil || l.badFooter || checksum(s.body.parity) != s.layout.ParitySum {
 			panic(damage("its parity or its footer fails its checksum"))
 		}
 	}

@@ -37,9 +37,11 @@ type SectionWriter interface {
 }
 
 // Outdated reports whether a section is missing, or was derived by other code than this.
-// Such a segment gives the same answers, slowly. Merge writes it anew with every section current.
+// Such a segment gives the same answers, but slowly or with less protection from damage.
+// Merge writes it anew with every section current.
 func (s *Segment) Outdated() bool {
-	return s.staleTerms || slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
+	return s.staleTerms || !s.has(spareSection, spareVersion) ||
+		slices.ContainsFunc(derived, func(d Section) bool { return !s.has(d.Name, d.Version) })
 }
 
 func (s *Segment) has(name string, version uint64) bool {

@@ -23,7 +23,7 @@ func setFor[T any](t *testing.T, variable *T, value T) {
 func withFooter(file []byte, change func(*layout)) []byte {
 	l, rest, _ := readFooter(file)
 	change(&l)
-	return append(slices.Clone(rest), must(l.footer())...)
+	return append(slices.Clone(rest), bytes.Repeat(must(l.footer()), 2)...)
 }
 
 // parsed returns records that their JSON gives again.
@@ -172,7 +172,8 @@ func TestWhatALaterVersionWrote(t *testing.T) {
 		if err != nil || s.Len() != 100 || !errors.Is(s.Verify(), ErrCorrupt) {
 			t.Fatalf("bit %d from the end flipped: %v", bit, err)
 		}
-		flipped[len(file)-1-bit/8-len(must(s.layout.footer()))/2] ^= 1 << (bit % 8) // and in the footer's copy
+		flipped[len(file)-1-bit/8-len(must(s.layout.footer()))] ^= 1 << (bit % 8) // and in the footer's copy
+		flipped[int(s.layout.Body)-gapBytes-1-bit/8] ^= 1 << (bit % 8)            // and in the spare one
 		if _, err := openBytes(flipped); !errors.Is(err, ErrCorrupt) || errors.Is(err, vfs.ErrNewerFormat) {
 			t.Errorf("bit %d from the end flipped: %v", bit, err)
 		}

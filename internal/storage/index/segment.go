@@ -1,6 +1,7 @@
 package index
 
 import (
+	"sync"
 	"sync/atomic"
 	"unique"
 
@@ -16,6 +17,8 @@ import (
 // a byte for every seven docs, its phrase book, its memos and its tallies.
 type Segment struct {
 	root         envelope
+	badRoot      bool                     // the stored one cannot be read, and root rules nothing out
+	foundOffsets atomic.Pointer[[]uint64] // see offsets.go
 	mapping      vfs.Mapping
 	body         body
 	layout       layout
@@ -50,11 +53,16 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
+	if s.body.spareSums = l.spareSums(s.body.bytes); s.body.spareSums == nil && l.Parity > 0 {
+		whole := s.body
+		whole.bytes = m.Bytes()[:l.Body]
+		s.body.rebuiltSums = sync.OnceValue(func() []byte { return whole.rebuildSums(l.ParitySum) })
+	}
 	if e := l.section(idFilterSection); e.version == idFilterVersion {
 		s.idFilter = newIDFilter(s.body.bytes, e.extent)
 	}
-	if l.Docs > 0 {
-		s.wary().envelope(s.levels.top, 0, &s.root)
+	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
+		s.root, s.badRoot = widestEnvelope, true
 	}
 	makeRoomFor(s)
 	return s, nil
@@ -68,7 +76,8 @@ func (s *Segment) Verify() (err error) {
 	for page := range uint32(pageCount(s.layout.Body)) {
 		r.pages.checkedPage(page)
 	}
-	if checksum(s.body.parity) != s.layout.ParitySum || s.layout.oneCopy {
+	sound := false
+	if unlessDamaged(func() { sound = checksum(s.body.parity) == s.layout.ParitySum }); !sound || s.layout.badFooter {
 		s.body.raiseAlarm()
 		panic(damage("its parity or one copy of its footer fails its checksum"))
 	}

@@ -34,6 +34,12 @@ type envelope struct {
 	traits  byte    // 0 only for an envelope of no docs
 }
 
+// widestEnvelope bounds any docs.
+var widestEnvelope = envelope{
+	box:   geo.Box{West: -180, South: -90, East: 180, North: 90},
+	sorts: record.AllTime, spans: record.AllTime, traits: hasShape | hasNull | hasSpan | hasStray,
+}
+
 func envelopeOf(r *row) envelope {
 	s := envelope{sorts: record.Span{Start: r.sort, End: r.sort}, spans: r.span, traits: hasNull}
 	if len(r.shape) > 0 {

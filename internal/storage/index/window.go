@@ -18,6 +18,10 @@ type body struct {
 	bytes  []byte
 	sums   []byte
 	parity []byte // empty in formats 2 and 3
+	// spareSums has the checksums of the pages before it once more (spare.go). A body that lacks it and has parity has
+	// rebuiltSums in its place.
+	spareSums   []byte
+	rebuiltSums func() []byte
 	// origin is the address of the first byte. Addresses number the bytes of all bodies that the process has opened.
 	origin uint64
 	alarm  func() // if not nil, called when a page fails
@@ -34,13 +38,23 @@ func (b *body) page(n uint32) []byte {
 	return rest[:min(len(rest), pageBytes)]
 }
 
-func (b *body) sum(page uint32) uint32 { return le.Uint32(b.sums[uint64(page)*4:]) }
-
 // copyPage fills dst from mapped, which starts with a page, and reports whether the copy has that page's checksum.
 func (b *body) copyPage(dst, mapped []byte, page uint32) (sound bool) {
+	return copyMapped(dst, mapped) && hasSum(b.sums, page, dst)
+}
+
+// copyMapped fills dst, and reports whether the disk could be read.
+func copyMapped(dst, mapped []byte) (read bool) {
 	defer ignoreFault()
 	copy(dst, mapped)
-	return checksum(dst) == b.sum(page)
+	return true
+}
+
+// hasSum reports whether a table of checksums can be read, and has that of content for a page.
+func hasSum(sums []byte, page uint32, content []byte) bool {
+	defer ignoreFault()
+	at := 4 * uint64(page)
+	return at+4 <= uint64(len(sums)) && checksum(content) == le.Uint32(sums[at:])
 }
 
 func (b *body) raiseAlarm() {
@@ -54,7 +68,7 @@ func badPage(page uint32) damage { return damage(fmt.Sprintf("page %d fails its 
 // OnDamage has alarm called, by whichever goroutine is reading, each time that a page
 // fails its checksum. It must be called before s is shared, and alarm must not block.
 func (s *Segment) OnDamage(alarm func()) {
-	if s.body.alarm = alarm; s.layout.oneCopy {
+	if s.body.alarm = alarm; s.layout.badFooter || s.badRoot {
 		alarm()
 	}
 }

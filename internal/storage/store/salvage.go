@@ -103,7 +103,10 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 		return listed, nil
 	}
 	part := index.Part{Source: seg.Segment, Deleted: spilled.With(listed.recent...)}
-	lost := unreadable(part)
+	lost, err := seg.Unreadable(part.Deleted)
+	if err != nil {
+		return listedSegment{}, err
+	}
 	cause = fmt.Errorf("%w; %d of its %d records cannot be read", cause, len(lost), live(part))
 	if len(lost) == 0 {
 		s.damage = append(s.damage, cause)
@@ -123,21 +126,6 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 	defer mended.release()
 	s.made = append(s.made, fileName(mended.file, segmentSuffix))
 	return listedSegment{file: mended.file, size: uint64(mended.Size()), newest: listed.newest}, nil
-}
-
-// unreadable returns the live docs whose records cannot be read.
-func unreadable(part index.Part) (docs []uint32) {
-	var body []byte
-	for doc := range uint32(part.Source.Len()) {
-		if part.Deleted.Has(doc) {
-			continue
-		}
-		var err error
-		if body, err = part.Source.AppendBody(body[:0], doc); errors.Is(err, vfs.ErrCorrupt) {
-			docs = append(docs, doc)
-		}
-	}
-	return docs
 }
 
 // restart saves what the store now shows as segments and an empty log, and sets
