@@ -53,18 +53,18 @@ func noneReached(known *roster.Roster, self string, explain bool) coverage.Repor
 
 // searchDisk has no witnesses to confirm the disk, and goes by the node's own note of its last write.
 func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, req.Deadline)
+	defer cancel()
 	snap := n.member.Store.Snapshot()
 	defer snap.Release()
 	err := n.member.HoldsAcknowledged(snap.Seq())
 	page := req.Page
 	if err == nil && page.Order == query.Relevance && page.After == nil {
-		page.Weights, err = weightsOf(snap, req.Query)
+		page.Weights, err = weightsOf(ctx, snap, req.Query)
 	}
 	if err != nil {
 		return planner.Result{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, req.Deadline)
-	defer cancel()
 	var found store.Result
 	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, func() bool { return ctx.Err() != nil }); err != nil {
 		return planner.Result{}, err
@@ -89,8 +89,8 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 	return result, nil
 }
 
-func weightsOf(snap *store.Snapshot, q *query.Query) (query.Weights, error) {
-	records, words, holders, err := snap.WordStats(q.ScoredWords())
+func weightsOf(ctx context.Context, snap *store.Snapshot, q *query.Query) (query.Weights, error) {
+	records, words, holders, err := snap.WordStats(q.ScoredWords(), func() bool { return ctx.Err() != nil })
 	weights := query.Weights{MeanWords: float32(words) / float32(max(records, 1))}
 	for _, n := range holders {
 		weights.IDF = append(weights.IDF, query.IDF(records, n))

@@ -240,3 +240,24 @@ func TestDamageToAPageInUseIsFoundWithinAMinute(t *testing.T) {
 		t.Errorf("%s came back as %s, with %d segments known to be damaged", first, got, b.store.Stats().Damaged)
 	}
 }
+
+func TestRewrittenAndDeletedRecordsDoNotCountInStatistics(t *testing.T) {
+	b := newBench(t)
+	for _, id := range []string{"kept", "kept", "gone", "kept"} {
+		r, err := record.Parse([]byte(`{"type":"Feature","id":"` + id + `","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":"oil spill"}}`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		b.apply(store.Op{Kind: store.Upsert, ID: id, Record: r})
+	}
+	b.delete("gone")
+	oil := query.Query{Op: query.Word, Words: []string{"oil"}}
+	req := ask.Request{Op: ask.OpStats, Budget: time.Second, Payload: oil.Append(nil)}
+	if err := b.Receive(b.now, 1, req.Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	b.Serve()
+	if got, err := ask.ParseStats(b.replies[0].Payload, 1); err != nil || got.Records != 1 || got.Words != 2 || got.Holding[0] != 1 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}

@@ -19,9 +19,10 @@ type Buffer struct {
 
 // bufferDoc is what a search reads of a candidate before its record.
 type bufferDoc struct {
-	sort record.Time
-	span record.Span
-	box  geo.Box
+	sort  record.Time
+	span  record.Span
+	box   geo.Box
+	words uint32
 }
 
 // NewBuffer returns an empty buffer.
@@ -42,13 +43,14 @@ func (b *Buffer) Add(r *record.Record) (doc uint32) {
 	for _, term := range terms {
 		v.terms = v.terms.add(term, doc)
 	}
-	v.ids, v.words = v.ids.add(id[0], doc), v.words+int64(len(terms)-len(r.Tags))
+	words := len(terms) - len(r.Tags)
+	v.ids, v.words = v.ids.add(id[0], doc), v.words+int64(words)
 
 	sum := envelopeOf(&row{shape: r.Shape, sort: r.Sort, span: r.Span})
 	v.root.add(&sum)
 	box := r.Shape.Bounds()
 	v.records = append(roomy(v.records), r)
-	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box})
+	v.docs = append(roomy(v.docs), bufferDoc{r.Sort, r.Span, box, uint32(words)})
 	v.boxes = append(roomy(v.boxes), roughen(box.West, box.South, box.East, box.North))
 	v.last.add(&sum)
 	for i, order := range leaderOrders {

@@ -85,6 +85,9 @@ type Source interface {
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
 
+	// wordsOf is the total length of some docs, and holdersAmong how many of them hold a word.
+	wordsOf(docs Bitmap) (int64, error)
+	holdersAmong(docs Bitmap, word string) (int64, error)
 	usualSort() record.Time
 	open(*reading) contents
 }

@@ -34,6 +34,8 @@ type tallyKey struct {
 type tallies struct {
 	mu  sync.Mutex
 	all map[tallyKey]tally
+
+	deadWords lastSum // which has a lock of its own
 }
 
 func (ts *tallies) get(key tallyKey) (tally, bool) {

@@ -214,19 +214,22 @@ func (snap *Snapshot) Get(id string) (body []byte, ok bool, err error) {
 	return body, err == nil, err
 }
 
-// WordStats returns what ranking needs. All three figures include the deleted
-// records that no merge has dropped yet, so they agree with one another.
-func (snap *Snapshot) WordStats(words []string) (records, totalWords int64, docFreq []int64, err error) {
+// WordStats returns what ranking needs: how many live records there are, their length in words, and how many hold each
+// of some words. It gives up with ErrStopped once stop says so.
+func (snap *Snapshot) WordStats(words []string, stop func() bool) (records, totalWords int64, docFreq []int64, err error) {
 	docFreq = make([]int64, len(words))
 	for _, part := range snap.parts {
-		records += int64(part.Source.Len())
-		totalWords += part.Source.Words()
-		for i, word := range words {
-			n, err := part.Source.DocFreq(word)
-			if err != nil {
-				return 0, 0, nil, err
+		n, err := part.Words()
+		records, totalWords = records+int64(live(part)), totalWords+n
+		for i := 0; i < len(words) && err == nil; i++ {
+			if part.Deleted.Len() > 0 && stop() { // without deleted records a word takes one look
+				return 0, 0, nil, ErrStopped
 			}
+			n, err = part.DocFreq(words[i])
 			docFreq[i] += n
+		}
+		if err != nil {
+			return 0, 0, nil, err
 		}
 	}
 	return records, totalWords, docFreq, snap.err
