@@ -123,7 +123,11 @@ func (m *Mirror) inquire(s *serving) time.Duration {
 
 // Run does one step of a task, and returns how long until its next step is due.
 func (m *Mirror) Run(task Task) time.Duration {
-	switch s := m.serving.Load(); {
+	s := m.serving.Load()
+	if task != Answering {
+		s.answerer.Sweep(m.cfg.Clock().Mono)
+	}
+	switch {
 	case task == Mirroring:
 		return m.Follower.Tick(m.cfg.Clock())
 	case task == Answering:
@@ -189,7 +193,9 @@ func (h host) Opened(opened *store.Store) {
 		Cores:   cfg.Cores, Lasting: cfg.LastingAsk, Wake: func() { cfg.Wake(Answering) }, Failed: cfg.Failed,
 		Admission: admission.New(admission.Nobody, h.members),
 	})
-	h.serving.Store(s)
+	if old := h.serving.Swap(s); old != nil {
+		old.answerer.Close()
+	}
 	cfg.Wake(Witnessing)
 }
 

@@ -48,6 +48,7 @@ func (m *Member) Run(task Task) time.Duration {
 		more, err := m.Publisher.Maintain(m.cfg.Clock())
 		return m.upkeep.next("summarising", more, errors.Join(err, m.Witness.Maintain()))
 	case Compacting:
+		m.Answerer.Sweep(m.cfg.Clock().Mono)
 		return m.upkeep.compact(m.Store)
 	case Mirroring:
 		if m.Leader == nil {

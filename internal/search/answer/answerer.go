@@ -59,13 +59,14 @@ type Answerer struct {
 	rate  rate
 	Stats Stats
 
-	cfg      Config
-	queries  query.Decoder
-	handouts handouts
-	cache    cache
-	scratch  sync.Pool
-	help     help
-	queue    *admission.Queue[ask.Request]
+	cfg        Config
+	queries    query.Decoder
+	handouts   handouts
+	cache      cache
+	unfinished unfinishedPages
+	scratch    sync.Pool
+	help       help
+	queue      *admission.Queue[ask.Request]
 }
 
 // job is an ask in the queue.

@@ -1,8 +1,11 @@
 package answer
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"tidewater/internal/model/idset"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
 )
@@ -19,64 +22,91 @@ type scratch struct {
 
 // search answers OpSearch. The reply is valid until s is used again.
 func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, error) {
-	for now := start; now < j.Deadline; {
+	for now := start; now < j.Deadline; now = a.cfg.Clock().Mono {
 		seq := a.cfg.Store.Seq()
-		f, cached := a.cache.get(j.Work.Payload, seq)
-		if cached {
-			a.Stats.Cached.Add(1)
-		} else {
-			var err error
-			if seq, err = a.read(j, now, s); err != nil {
-				return nil, err
+		if f, cached := a.cache.get(j.Work.Payload, seq); cached {
+			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j.Deadline) {
+				return f.payload, nil
 			}
-			f = s.found
-		}
-		began := now
-		now = a.cfg.Clock().Mono
-		if !cached && now-began > worthCaching {
-			a.cache.put(j.Work.Payload, seq, f)
-		}
-		if a.handouts.hand(f.handed, seq, now, j.Deadline) {
-			return f.payload, nil
+		} else if handed, err := a.read(j, now, s); handed || err != nil {
+			return s.payload, err
 		}
 	}
 	return nil, store.ErrStopped
 }
 
-// read runs the search into s.found, and returns the write sequence that it saw.
-func (a *Answerer) read(j *job, now time.Duration, s *scratch) (seq uint64, err error) {
+// read runs the search into s.found, and hands its records out. It reports false if one has been deleted meanwhile.
+func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, err error) {
 	req, err := ask.ParseSearch(j.Work.Payload)
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	q, err := a.queries.Decode(req.Query)
 	if err != nil {
-		return 0, err
+		return false, err
 	}
-	snap := a.cfg.Store.Snapshot()
-	defer snap.Release()
-	res, fetch := &s.result, store.Fetch{Hits: req.Bodies, Bytes: req.Room()}
-	if err = snap.Search(res, q, req.Page, fetch, func() bool { return a.stops(j, now) }); err != nil {
-		return 0, err
+	name, now := pageName{j.From, cmp.Or(req.Resumes, j.ID)}, began
+	var page *unfinished
+	if req.Resumes != 0 {
+		page = a.unfinished.take(name, began)
 	}
-	s.payload, s.handed = ask.AppendHits(s.payload[:0], res.More, res.Count), s.handed[:0]
-	bytes := 0
+	keep := page != nil // an ask that yields to others comes back for it
+	if page == nil {
+		page = &unfinished{snap: a.cfg.Store.Snapshot(), ends: j.Deadline}
+	}
+	defer func() {
+		if keep {
+			a.unfinished.keep(name, page, now)
+		} else {
+			page.snap.Release()
+		}
+	}()
+	fetch, seq := store.Fetch{Hits: req.Bodies, Bytes: req.Room()}, page.snap.Seq()
+	if err = page.snap.Search(&s.result, q, req.Page, fetch, func() bool { return a.stops(j, began) }); err != nil {
+		return false, err
+	}
+	more := s.encode(&req, seq, page.held)
+	if now = a.cfg.Clock().Mono; !more && req.Resumes == 0 && now-began > worthCaching {
+		a.cache.put(j.Work.Payload, seq, s.found)
+	}
+	// The records that the page holds already need no check: their deletes are waiting.
+	handed = len(s.handed) == 0 && page.held != nil || a.handouts.hand(s.handed, seq, now, j.Deadline)
+	if keep = handed && more; keep {
+		page.held = idset.Of(slices.Concat(page.held, s.handed))
+	}
+	return handed, nil
+}
+
+// encode makes s.found of s.result, and reports whether the planner may come back for a piece. The records that it
+// hands out are then all of the hits, and otherwise those that are sent; but none that is held already.
+func (s *scratch) encode(req *ask.Search, seq uint64, held idset.Set) (more bool) {
+	res, bytes := &s.result, 0
 	for _, hit := range res.Hits {
 		bytes += len(hit.ID)
 	}
-	for _, hit := range res.Hits {
+	s.payload, s.handed = ask.AppendSeq(ask.AppendHits(s.payload[:0], res.More, res.Count), seq), s.handed[:0]
+	sent := 0 // the hits with records are the first
+	for i, hit := range res.Hits {
 		if bytes += len(hit.Body); !req.Keeps(bytes) {
 			hit.Body = nil
 		}
 		if hit.Body != nil {
-			s.handed = append(s.handed, hashID(hit.ID))
+			sent = i + 1
 		}
 		s.payload = ask.AppendHit(s.payload, hit.Rank, hit.ID, hit.Body)
 	}
 	for _, table := range res.Tables {
 		s.payload = ask.AppendTable(s.payload, table)
 	}
-	return snap.Seq(), nil
+	if more = sent < len(res.Hits) && (sent < req.Bodies || req.Bytes > 0); more {
+		sent = len(res.Hits)
+	}
+	for _, hit := range res.Hits[:sent] {
+		if hash := hashID(hit.ID); !held.HasAny([]uint64{hash}) {
+			s.handed = append(s.handed, hash)
+		}
+	}
+	return more
 }
 
 // wordStats answers OpStats.

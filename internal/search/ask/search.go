@@ -17,8 +17,11 @@ type Search struct {
 	// Bytes cuts those records short: none is added once the reply's ids and records come
 	// to so many. If it is zero, none is added that would take them past FirstBytes.
 	Bytes int
-	Page  query.Page
-	Query []byte // as encoded by query.Query.Append
+	// Resumes, if not zero, is the ID of the request whose reply this one continues. The owner reads the same snapshot
+	// again if it has kept that.
+	Resumes uint64
+	Page    query.Page
+	Query   []byte // as encoded by query.Query.Append
 }
 
 const (
@@ -38,16 +41,18 @@ func (s *Search) Keeps(bytes int) bool { return s.Bytes > 0 || bytes <= FirstByt
 
 // The fields of a Search.
 const (
-	tagBodies = 1*wire.Field | wire.Number | wire.Required
-	tagPage   = 2*wire.Field | wire.Blob | wire.Required
-	tagQuery  = 3*wire.Field | wire.Blob | wire.Required
-	tagBytes  = 4*wire.Field | wire.Number
+	tagBodies  = 1*wire.Field | wire.Number | wire.Required
+	tagPage    = 2*wire.Field | wire.Blob | wire.Required
+	tagQuery   = 3*wire.Field | wire.Blob | wire.Required
+	tagBytes   = 4*wire.Field | wire.Number
+	tagResumes = 5*wire.Field | wire.Number
 )
 
 // Append encodes s.
 func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
-	return wire.AppendBlob(wire.AppendUint(dst, tagBytes, s.Bytes), tagQuery, s.Query)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
+	return wire.AppendBlob(dst, tagQuery, s.Query)
 }
 
 // ParseSearch decodes a search. Its query aliases payload.
@@ -59,6 +64,8 @@ func ParseSearch(payload []byte) (s Search, err error) {
 			s.Bodies = f.Bounded(query.MaxLimit)
 		case tagBytes:
 			s.Bytes = int(min(f.Uint(), MaxBytes))
+		case tagResumes:
+			s.Resumes = f.Uint()
 		case tagPage:
 			s.Page, err = query.ParsePage(f.Blob())
 			f.Check(err)
@@ -87,6 +94,8 @@ type Hits struct {
 	List  []Hit
 	More  bool  // the archive has matches after these, and not below the page's floor
 	Count int64 // all of its matches, if they were counted
+	// Seq is the write sequence of the snapshot that was read, or zero if the owner does not say.
+	Seq uint64
 }
 
 // The fields of Hits. A rank begins a hit, and the fields up to the next rank belong to that hit.
@@ -96,12 +105,16 @@ const (
 	tagRank  = 3*wire.Field | wire.Number | wire.Required
 	tagHitID = 4*wire.Field | wire.Blob | wire.Required
 	tagBody  = 5*wire.Field | wire.Blob | wire.Required
+	tagSeq   = 7*wire.Field | wire.Number
 )
 
 // AppendHits starts the reply to OpSearch, and AppendHit continues it.
 func AppendHits(dst []byte, more bool, count int64) []byte {
 	return wire.AppendUint(wire.AppendFlag(dst, tagMore, more), tagCount, count)
 }
+
+// AppendSeq appends the write sequence of a reply, before its hits.
+func AppendSeq(dst []byte, seq uint64) []byte { return wire.AppendUint(dst, tagSeq, seq) }
 
 // AppendHit appends the next hit of a reply.
 func AppendHit(dst []byte, rank int64, id string, body []byte) []byte {
@@ -125,6 +138,8 @@ func ParseHits(payload []byte, archive string, page *query.Page) (h Hits, err er
 			h.More = f.Flag()
 		case f.Tag == tagCount:
 			h.Count = int64(f.Bounded(maxCount))
+		case f.Tag == tagSeq:
+			h.Seq = f.Uint()
 		case f.Tag == tagRank && len(h.List) == page.Limit, (f.Tag == tagHitID || f.Tag == tagBody) && last < 0:
 			f.Fail()
 		case f.Tag == tagRank:

@@ -163,6 +163,9 @@ func (a *asker) post(e *exchange, t terms) {
 		l.payload = a.outbox[n-1].payload
 	} else {
 		search := ask.Search{Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
+		if t.kept > 0 {
+			search.Resumes = e.first
+		}
 		l.payload = search.Append(nil)
 	}
 	a.outbox = append(a.outbox, l)
@@ -186,9 +189,9 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 		a.Memory.Give(len(reply.Payload))
 		return nil
 	}
-	e.bytes += len(reply.Payload)
 	again := e.answered
-	if err := e.take(reply.Payload, &a.Page); err != nil {
+	freed, err := e.take(reply, &a.Page)
+	if a.Memory.Give(freed); err != nil {
 		if !errors.Is(err, wire.ErrUnsupported) {
 			a.reject(e)
 		}

@@ -66,8 +66,8 @@ type calls struct {
 
 // route returns the route to a member's node, or to its mirror if this search may ask that and it should reply sooner.
 func (cs *calls) route(to wire.NodeID) route {
-	if p, silent := cs.mirrorOf(to); p != nil {
-		to = cs.choose(cs.now, to, silent, 0)
+	if t := cs.mirrored(to); t != nil {
+		to = cs.first(cs.now, t, 0)
 	}
 	return cs.routeTo(to)
 }
@@ -75,8 +75,8 @@ func (cs *calls) route(to wire.NodeID) route {
 func (cs *calls) routeTo(to wire.NodeID) route { return route{cs.cfg.Net.Link(to), cs.peers.get(to)} }
 
 func (cs *calls) send(now time.Duration, to wire.NodeID, subject int, silent bool, req ask.Request) {
-	if p, _ := cs.mirrorOf(to); p != nil && req.Op != ask.OpProve {
-		cs.sendMirrored(now, to, p, subject, silent, req)
+	if t := cs.mirrored(to); t != nil && req.Op != ask.OpProve {
+		cs.sendMirrored(now, t, subject, silent, req)
 	} else {
 		cs.call(now, to, subject, silent, req)
 	}
@@ -166,6 +166,9 @@ func (cs *calls) receive(c *call, reply *ask.Reply) {
 		switch err := cs.stage.onReply(c.subject, reply); {
 		case err == nil:
 			cs.closeAnswered(c)
+			if t := cs.mirrored(c.to.Member()); t != nil && c.request.Op == ask.OpSearch {
+				t.machine = new(c.to)
+			}
 		case errors.Is(err, wire.ErrUnsupported):
 			cs.fail(c, coverage.Unsupported)
 		default:

@@ -22,7 +22,8 @@ type terms struct {
 // A reply carries a page of hits, with records for only as many as are likely to be on the merged page. A member that
 // has more hits on that page is asked again, and so is one that was sent too high a floor. Unless it is a piece, the
 // new reply replaces the old one, count and all, so a record written or deleted meanwhile needs no special case: the
-// page is merged anew.
+// page is merged anew. A piece counts only if it is of the same snapshot as the reply that it continues. So all that a
+// page has of one archive is of one moment.
 type exchange struct {
 	prospect
 	subject int   // its index in asker.exchanges
@@ -33,31 +34,43 @@ type exchange struct {
 	dropped bool  // its replies, past and future, are ignored
 
 	// The rest is valid while the target has answered.
-	hits  ask.Hits
-	got   terms // of the ask that hits answers
-	full  bool  // the reply reached its size limit, and lacks records that were asked for
-	sound int   // how many of the first hits have passed their check
+	hits     ask.Hits
+	got      terms  // of the ask that hits answers
+	first    uint64 // the ID of the ask with which hits began
+	outdated bool   // its owner no longer reads that snapshot, so no piece can continue hits
+	full     bool   // the reply reached its size limit, and lacks records that were asked for
+	sound    int    // how many of the first hits have passed their check
 	// checking is the time that the checks of its records have taken.
 	checking time.Duration
 	wins     int // how many of its hits are on the page, as last counted by flaws
 }
 
-// take parses a reply and makes it the latest. A piece is joined to the hits that were kept.
-func (e *exchange) take(payload []byte, page *query.Page) error {
+// take parses a reply and makes it the latest. A piece is joined to the hits that were kept, or is discarded if it is of
+// another snapshot. It returns how many bytes of replies the exchange no longer holds.
+func (e *exchange) take(reply *ask.Reply, page *query.Page) (freed int, err error) {
+	payload := reply.Payload
+	e.bytes += len(payload)
 	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{floor: noFloor, kept: e.sent.kept})))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// Only a piece that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
 	lacking := slices.IndexFunc(hits.List[:min(len(hits.List), e.sent.bodies)], func(h ask.Hit) bool { return len(h.Body) == 0 })
 	if e.sent.bytes > 0 && (lacking == 0 || lacking > 0 && len(payload) < e.sent.bytes) {
-		return errors.New("a record that was asked for is left out")
+		return 0, errors.New("a record that was asked for is left out")
 	}
-	if e.sent.kept > 0 {
-		hits = e.join(hits, page.Limit)
+	switch e.pending = false; {
+	case e.sent.kept == 0:
+		freed, e.first, e.outdated = e.bytes-len(payload), reply.ID, false
+	case e.continues(&hits):
+		hits = e.join(hits)
+	default:
+		e.outdated, e.full, e.bytes = true, true, e.bytes-len(payload)
+		return len(payload), nil
 	}
-	e.hits, e.got, e.full, e.sound, e.answered, e.pending = hits, e.sent, lacking >= 0, min(e.sound, e.sent.kept), true, false
-	return nil
+	e.hits, e.got, e.full, e.sound, e.answered = hits, e.sent, lacking >= 0, min(e.sound, e.sent.kept), true
+	e.bytes -= freed
+	return freed, nil
 }
 
 // cut reports whether the reply may lack matches that rank at floor or above, because its ask named a higher floor.

@@ -30,6 +30,11 @@ type owner struct {
 	paused   bool
 	delay    time.Duration // beyond the round trip
 	asks     int
+	// seq stands for the state of records, unless the owner is terse and does not say it. Unless it is forgetful, kept
+	// has the owner as it was at each ask, for the pieces that follow.
+	seq              uint64
+	terse, forgetful bool
+	kept             map[uint64]*owner
 	// before runs ahead of each answer, and alter may change the reply.
 	before func(round int)
 	alter  func(op ask.Op, reply *ask.Reply)
@@ -92,7 +97,7 @@ func (o *owner) add(t testing.TB, id string, minute int, text string) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	o.records = append(o.records, r)
+	o.records, o.seq = append(o.records, r), o.seq+1
 }
 
 // publish gives the planner a fresh manifest of every owner.
@@ -158,7 +163,7 @@ func (w *world) answer(l parcel) {
 		}
 		search, err := ask.ParseSearch(req.Payload)
 		must(w.t, err)
-		reply.Payload = o.search(w.decode(search.Query), search)
+		reply.Payload = o.snapshot(req.ID, search.Resumes).search(w.decode(search.Query), search)
 	}
 	if o.alter != nil {
 		o.alter(req.Op, &reply)
@@ -185,6 +190,16 @@ func (o *owner) stats(q *query.Query) []byte {
 	return stats.Append(nil)
 }
 
+func (o *owner) snapshot(id, resumes uint64) *owner {
+	if kept := o.kept[resumes]; kept != nil && !o.forgetful {
+		return kept
+	}
+	if resumes == 0 {
+		o.kept = map[uint64]*owner{id: {archive: o.archive, records: slices.Clone(o.records), seq: o.seq, terse: o.terse}}
+	}
+	return o
+}
+
 func (o *owner) search(q *query.Query, s ask.Search) []byte {
 	hits := scan(q, s.Page, o)
 	var count int64
@@ -192,6 +207,9 @@ func (o *owner) search(q *query.Query, s ask.Search) []byte {
 		count = int64(len(scan(q, query.Page{}, o)))
 	}
 	payload := ask.AppendHits(nil, len(hits) > s.Page.Limit, count)
+	if !o.terse {
+		payload = ask.AppendSeq(payload, o.seq)
+	}
 	hits, bytes := hits[:min(len(hits), s.Page.Limit)], 0
 	for _, h := range hits {
 		bytes += len(h.ID)

@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/transport/wire"
@@ -74,16 +73,24 @@ func (r route) cost(now time.Duration, silent bool) time.Duration {
 	return cost
 }
 
-// mirrorOf returns the pledge under which this search may ask a member's mirror, or nil.
-func (cs *calls) mirrorOf(id wire.NodeID) (p *pledge.Pledge, silent bool) {
+// mirrored returns the member as a target if this search may ask its mirror, and otherwise nil.
+func (cs *calls) mirrored(id wire.NodeID) *target {
 	if !cs.plan.mirrored {
-		return nil, false
+		return nil
 	}
-	i, ok := findTarget(cs.plan.targets, id)
-	if !ok {
-		return nil, false
+	if t := cs.plan.find(id); t != nil && t.mirror != nil {
+		return t
 	}
-	return cs.plan.targets[i].mirror, cs.plan.targets[i].silent
+	return nil
+}
+
+// first returns the machine to ask first. One that has answered this search is asked again, since it keeps the snapshot
+// for the pieces of a page.
+func (cs *calls) first(now time.Duration, t *target, bias float64) wire.NodeID {
+	if t.machine != nil {
+		return *t.machine
+	}
+	return cs.choose(now, t.id, t.silent, bias)
 }
 
 // choose returns the machine to ask first: the member's node or its mirror, whichever costs less. Bias, from -1 to 1,
@@ -114,9 +121,9 @@ func excess(rate, other float64) float64 {
 }
 
 // sendMirrored is send for an archive with two machines.
-func (cs *calls) sendMirrored(now time.Duration, id wire.NodeID, p *pledge.Pledge, subject int, silent bool, req ask.Request) {
-	req.Mirror, req.Pledge = uint64(p.Mirror), p.Number
-	first := cs.choose(now, id, silent, 2*cs.job.rand.Float64()-1)
+func (cs *calls) sendMirrored(now time.Duration, t *target, subject int, silent bool, req ask.Request) {
+	req.Mirror, req.Pledge = uint64(t.mirror.Mirror), t.mirror.Number
+	first := cs.first(now, t, 2*cs.job.rand.Float64()-1)
 	cs.credit.earn()
 	c := cs.call(now, first, subject, silent, req)
 	c.spare, c.silent = true, silent

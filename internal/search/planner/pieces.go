@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -11,7 +12,8 @@ import (
 )
 
 // A member's part of a page comes in pieces if its records are too large for a first reply. Each piece is the member's
-// next page after the last record that has arrived, so no reply holds up a worker or a link for long.
+// next page after the last record that has arrived, so no reply holds up a worker or a link for long. The member keeps its
+// snapshot for them. If it has lost that and has been written to, its part of the page starts again.
 
 // pieceBytes is the size of a piece from a member with a short round trip. It is more than a page's ids can take, so
 // every piece has room for a record.
@@ -56,7 +58,12 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 			e.rounds = 1 // each piece brings a record, so pieces need no other bound
 		}
 		t := terms{kept: e.records(), floor: noFloor, bytes: pieceBytes}
-		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit); a.net.route(e.id).RTT > cheapTrip {
+		// A member that cannot continue its reply, or does not name its snapshot, is asked for as much as can be of one.
+		again := e.outdated || e.hits.Seq == 0 && e.got.bytes == 0
+		if again {
+			t.kept = 0
+		}
+		if t.bodies = min(max(e.wins-t.kept, 0)+spareBodies, a.Page.Limit-t.kept); again || a.net.route(e.id).RTT > cheapTrip {
 			t.bytes = ask.MaxBytes // as much as TCP carries in one round trip
 		}
 		a.post(e, t)
@@ -80,11 +87,11 @@ func (e *exchange) records() int {
 
 // owed estimates the bytes of the winners' records that are yet to come, from the mean size of those that have arrived.
 func (e *exchange) owed() int {
-	here, bytes := e.records(), 0
+	here, size := e.records(), 0
 	for _, hit := range e.hits.List[:here] {
-		bytes += len(hit.Body)
+		size += len(hit.Body)
 	}
-	return cmp.Or(bytes/max(here, 1), record.MaxSize) * max(e.wins-here, 0)
+	return cmp.Or(size/max(here, 1), record.MaxSize) * max(e.wins-here, 0)
 }
 
 // pageOf returns the search's page as an ask with terms t requests it: with the floor and, for a piece, the hit to
@@ -94,19 +101,23 @@ func (e *exchange) pageOf(page query.Page, t terms) query.Page {
 		page.Floor = &t.floor
 	}
 	if t.kept > 0 {
-		page.After, page.Count = new(e.hits.List[t.kept-1].Position(e.archive)), false
+		page.After, page.Count, page.Limit = new(e.hits.List[t.kept-1].Position(e.archive)), false, page.Limit-t.kept
 	}
 	return page
 }
 
-// join puts a piece after the hits that were kept. A record that has been rewritten
-// with a lower rank meanwhile may be in both, and stays where it was first seen.
-func (e *exchange) join(piece ask.Hits, limit int) ask.Hits {
-	kept := e.hits.List[:e.sent.kept]
-	seen := make(map[string]bool, len(kept))
-	for _, hit := range kept {
-		seen[string(hit.ID)] = true
+// continues reports whether a piece is of the snapshot of the last reply: it has its write sequence, and begins with
+// the hits that were listed after those kept.
+func (e *exchange) continues(piece *ask.Hits) bool {
+	listed := e.hits.List[e.sent.kept:]
+	if n := len(piece.List); piece.Seq != e.hits.Seq || n < len(listed) || n > len(listed) && e.got.floor == noFloor {
+		return false
 	}
-	all := slices.Concat(kept, slices.DeleteFunc(piece.List, func(h ask.Hit) bool { return seen[string(h.ID)] }))
-	return ask.Hits{List: all[:min(len(all), limit)], More: piece.More || len(all) > limit, Count: max(e.hits.Count, int64(min(len(all), limit)))}
+	return slices.EqualFunc(listed, piece.List[:len(listed)], func(a, b ask.Hit) bool { return a.Rank == b.Rank && bytes.Equal(a.ID, b.ID) })
+}
+
+// join puts a piece after the hits that were kept.
+func (e *exchange) join(piece ask.Hits) ask.Hits {
+	piece.List, piece.Count = slices.Concat(e.hits.List[:e.sent.kept], piece.List), e.hits.Count
+	return piece
 }

@@ -70,6 +70,44 @@ func TestWritesBetweenPiecesNeitherRepeatARecordNorHoldThePageUp(t *testing.T) {
 	}
 }
 
+// Before each of its first replies, the owner moves one record from one end of the page to the other, and rewrites two
+// more. The page must be that of one of those moments.
+func TestAPageInPiecesIsOfOneMoment(t *testing.T) {
+	for name, c := range map[string]struct {
+		terse, forgetful bool
+		records, writes  int
+	}{
+		"its snapshot is kept":     {records: 40, writes: 1000},
+		"it is lost":               {records: 40, writes: 4, forgetful: true},
+		"it is always lost":        {records: 12, writes: 1000, forgetful: true},
+		"no snapshot is named":     {records: 12, writes: 1000, forgetful: true, terse: true},
+		"nor does one reply do it": {records: 40, writes: 4, forgetful: true, terse: true},
+	} {
+		w := newWorld(t, 2, 1)
+		o := w.owners[1]
+		o.terse, o.forgetful = c.terse, c.forgetful
+		for i := range c.records {
+			o.addLarge(t, fmt.Sprint("r", i), 100, pieceBytes/4)
+		}
+		w.publish()
+		var moments []*owner
+		o.before = func(round int) {
+			if round <= c.writes {
+				o.records = o.records[:c.records]
+				o.addLarge(t, "moving", 50+round%2*100, 10)
+				o.addLarge(t, "first", 200, round)
+				o.addLarge(t, "last", 1, round)
+				moments = append(moments, &owner{archive: o.archive, records: slices.Clone(o.records)})
+			}
+		}
+		req := w.request("dune", 100)
+		r := w.run(req).Finish(w.now)
+		if wantMissing(t, r, coverage.Complete); !slices.ContainsFunc(moments, func(o *owner) bool { return judge(req, r, []*owner{o}) == nil }) {
+			t.Errorf("%s: a page of %d with a count of %d is of no moment", name, len(r.Hits), r.Count)
+		}
+	}
+}
+
 func TestAPageThatMemoryCannotHoldIsGivenUp(t *testing.T) {
 	w := newWorld(t, 3, 1)
 	for i := range 100 {

@@ -33,6 +33,14 @@ type plan struct {
 
 func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
 
+// find returns the target with an id, or nil.
+func (p *plan) find(id wire.NodeID) *target {
+	if i, ok := findTarget(p.targets, id); ok {
+		return &p.targets[i]
+	}
+	return nil
+}
+
 // dropRuledOut removes the targets that keepers' proofs have ruled out.
 func (p *plan) dropRuledOut() {
 	p.targets = slices.DeleteFunc(p.targets, func(t target) bool {
@@ -54,6 +62,7 @@ type target struct {
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
 	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
+	machine   *wire.NodeID   // of those two, the one that last answered, if either has
 	watched   bool           // Request.After has a token for it
 	silent    bool           // it has no live beat
 	vouched   bool           // it is silent, but its witnesses vouch for its manifest
