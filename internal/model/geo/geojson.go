@@ -39,11 +39,17 @@ type Heights struct {
 }
 
 // WithHeights is FromJSON that also gives the range of heights.
-func WithHeights(geometry gjson.Result) (Shape, Heights, error) {
+func WithHeights(geometry gjson.Result) (Shape, Heights, error) { return build(geometry, false) }
+
+// FromStored is WithHeights for the geometry of a stored record. It must accept all that any release has stored, so it
+// does not look at a bbox, on which the shape does not depend.
+func FromStored(geometry gjson.Result) (Shape, Heights, error) { return build(geometry, true) }
+
+func build(geometry gjson.Result, stored bool) (Shape, Heights, error) {
 	if geometry.Type == gjson.Null {
 		return nil, Heights{}, nil
 	}
-	b := builder{shape: make(Shape, 0, 2+positionSize), heights: Heights{math.Inf(1), math.Inf(-1), true}}
+	b := builder{shape: make(Shape, 0, 2+positionSize), heights: Heights{math.Inf(1), math.Inf(-1), true}, stored: stored}
 	if err := b.geometry(geometry, 0); err != nil || b.vertices == 0 {
 		return nil, Heights{}, err
 	}
@@ -57,6 +63,7 @@ type builder struct {
 	shape    Shape
 	heights  Heights
 	vertices int
+	stored   bool // a rule that any release lacked must not apply
 }
 
 func (b *builder) geometry(g gjson.Result, depth int) error {
@@ -93,7 +100,7 @@ func (b *builder) geometry(g gjson.Result, depth int) error {
 	} else {
 		err = b.coordinates(kind.Str, coordinates)
 	}
-	if err != nil || bbox.Type == gjson.Null {
+	if err != nil || b.stored || bbox.Type == gjson.Null {
 		return err
 	}
 	return b.shape[start:].CheckBBox(bbox)

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/geo"
 )
 
 // A stored body is a compact Feature without the members that the node sets.
@@ -123,7 +125,7 @@ func ParseSent(body []byte) (*Record, error) {
 	if err := p.checkJSON(body); err != nil {
 		return nil, err
 	}
-	r, err := p.read()
+	r, err := p.read(geo.FromStored)
 	if err != nil {
 		return nil, err
 	}

@@ -50,7 +50,7 @@ func Parse(data []byte) (*Record, error) {
 	if err != nil {
 		return nil, err
 	}
-	r, err := p.read()
+	r, err := p.read(geo.WithHeights)
 	if err == nil {
 		err = p.writeBody(r)
 	}
@@ -71,7 +71,7 @@ func ParseStored(body []byte) (*Record, error) {
 	if err := p.checkJSON(body); err != nil {
 		return nil, err
 	}
-	r, err := p.read()
+	r, err := p.read(geo.FromStored)
 	if err != nil {
 		return nil, err
 	}
@@ -95,18 +95,21 @@ func (p *parser) checkJSON(data []byte) error {
 }
 
 // read makes a record, all but its JSON, of the text that was scanned. It shares no memory with that.
-func (p *parser) read() (*Record, error) {
+// It serves stored records too, so it may refuse only what every release has refused.
+func (p *parser) read(shapeOf func(gjson.Result) (geo.Shape, geo.Heights, error)) (r *Record, err error) {
 	p.feature, p.others = feature{}, p.others[:0]
 	if err := p.split(wire.Lent(p.text)); err != nil {
 		return nil, err
 	}
-	r := &Record{HasExtras: p.hasExtras, Undated: p.datetime.Type == gjson.Null}
-	for _, step := range [...]func(*parser, *Record) error{
-		(*parser).readID, (*parser).readShape, (*parser).readTime, (*parser).readText,
-	} {
-		if err := step(p, r); err != nil {
-			return nil, err
-		}
+	r = &Record{HasExtras: p.hasExtras, Undated: p.datetime.Type == gjson.Null}
+	if err := p.readID(r); err != nil {
+		return nil, err
+	}
+	if r.Shape, p.heights, err = shapeOf(p.geometry); err != nil {
+		return nil, fmt.Errorf("geometry: %w", err)
+	}
+	if err := cmp.Or(p.readTime(r), p.readText(r)); err != nil {
+		return nil, err
 	}
 	return r, nil
 }
@@ -258,13 +261,6 @@ const replacement = "\ufffd"
 func replacementsWritten(raw string) int {
 	raw = strings.ToLower(strings.ReplaceAll(raw, `\\`, ""))
 	return strings.Count(raw, replacement) + strings.Count(raw, `\ufffd`)
-}
-
-func (p *parser) readShape(r *Record) (err error) {
-	if r.Shape, p.heights, err = geo.WithHeights(p.geometry); err != nil {
-		return fmt.Errorf("geometry: %w", err)
-	}
-	return nil
 }
 
 func (p *parser) readTime(r *Record) error {

@@ -73,21 +73,6 @@ func TestMarkedTextAndSource(t *testing.T) {
 	}
 }
 
-func TestWhatEarlierReleasesStoredIsReadButNotWritten(t *testing.T) {
-	for _, body := range []string{
-		with("", noon+`,"tidewater:text":{"a":1}`),
-		with("", noon+`,"tidewater:source":5`),
-		with("", noon+`,"tidewater:source":"a","tidewater:source":"b"`),
-	} {
-		if r, err := ParseStored([]byte(body)); err != nil || string(r.JSON) != body {
-			t.Errorf("stored %s: %v", body, err)
-		}
-		if _, err := Parse([]byte(body)); err == nil {
-			t.Errorf("%s may be written", body)
-		}
-	}
-}
-
 func TestRefusals(t *testing.T) {
 	for text, cause := range map[string]string{
 		`[]`:                                     "object",

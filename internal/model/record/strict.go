@@ -3,7 +3,6 @@ package record
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -25,13 +24,6 @@ func (p *parser) checkNew(r *Record) error {
 	}
 	if flaws != nil {
 		return errors.New(flaws[0].why)
-	}
-	if strings.Contains(p.geometry.Raw, "bbox") {
-		if own := p.geometry.Get("bbox"); own.Type != gjson.Null {
-			if err := r.Shape.CheckBBox(own); err != nil {
-				return fmt.Errorf("geometry: %w", err)
-			}
-		}
 	}
 	if p.bbox.Type != gjson.Null {
 		return r.Shape.CheckBBox(p.bbox)
