@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"path"
+	"slices"
+	"strings"
+	"syscall"
 )
 
 // ErrCorrupt marks stored bytes that are damaged, or missing where they must exist.
@@ -75,7 +78,8 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 	return ReadAll(f)
 }
 
-// ReadAll returns an open file's whole content, or less if another process is cutting it short.
+// ReadAll returns an open file's whole content, or less if another process is cutting it short. A page that the disk
+// cannot read is damage like any other: it is returned as bytes that are not zero and pass no checksum.
 func ReadAll(f File) ([]byte, error) {
 	size, err := f.Size()
 	if err != nil {
@@ -83,10 +87,32 @@ func ReadAll(f File) ([]byte, error) {
 	}
 	data := make([]byte, size)
 	n, err := f.ReadAt(data, 0)
+	if unreadable(err) {
+		n, err = readByPages(f, data)
+	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return data[:n], nil
+}
+
+// unreadable reports whether err is that of a bad sector, or of a filesystem's own checksum.
+func unreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+func readByPages(f File, data []byte) (done int, _ error) {
+	const pageBytes, filler = 4096, "unreadable page\n"
+	for page := range slices.Chunk(data, pageBytes) {
+		n, err := f.ReadAt(page, int64(done))
+		if unreadable(err) {
+			n, err = copy(page, strings.Repeat(filler, pageBytes/len(filler))), nil
+		}
+		if done += n; err != nil {
+			return done, err
+		}
+	}
+	return done, nil
 }
 
 // DraftSuffix ends the name of a file until Publish has finished it.
