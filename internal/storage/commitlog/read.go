@@ -12,6 +12,7 @@ import (
 // Extent locates the whole frames of a log, in bytes.
 type Extent struct {
 	Last, End int64 // where the last whole frame starts and ends
+	Sealed    bool  // the last thing done to the log was Seal
 }
 
 // Read yields the payload of each whole frame in a log's content, and drops a
@@ -28,6 +29,7 @@ func Read(data []byte, yield func(payload []byte) error) (Extent, error) {
 		}
 		switch {
 		case end == start:
+			extent.Sealed = int64(len(data)) == extent.End+sealBytes
 			return extent, checkTail(data, start)
 		case start > 0:
 			err = yield(payload)

@@ -103,6 +103,12 @@ func (w *Writer) DiscardFailed() error {
 	return err
 }
 
+// sealBytes is how many zeros follow the last frame of a sealed log. They make no whole sector, so they read as its end.
+const sealBytes = 1
+
+// Seal leaves a sign for Read, which Resume removes. It may follow a successful DiscardFailed, and only Close may follow it.
+func (w *Writer) Seal() error { return w.file.Truncate(w.end + sealBytes) }
+
 // Size returns the bytes that the durable frames take.
 func (w *Writer) Size() int64 { return w.end }
 

@@ -57,13 +57,18 @@ type request struct {
 // Apply makes ops happen in order, all or none, and returns the batch's sequence
 // number once it is durable and visible. After an error that is Refused, nothing
 // has changed. After any other error the batch is not visible, but a restart may
-// find it, until a later batch has succeeded or been refused. No ops make no batch.
+// find it, until a later call has succeeded or been refused. No ops change no record.
 func (s *Store) Apply(ops []Op) (seq uint64, err error) {
 	if err := s.enter(); err != nil {
 		return 0, err
 	}
 	defer s.working.RUnlock()
 	if len(ops) == 0 {
+		s.lock()
+		defer s.unlock()
+		if err := s.outnumberFailedLocked(); err != nil {
+			return 0, err
+		}
 		return s.Seq(), nil
 	}
 	bytes, upsertsOnly, err := measure(ops)
@@ -203,10 +208,7 @@ func (s *Store) commitLocked(group []*request) {
 	}
 	var err error
 	if len(frame) == 0 {
-		// A refusal says what the store holds, which a restart must not change by finding a failed batch.
-		if err = s.log.DiscardFailed(); err != nil {
-			err = fmt.Errorf("discard a failed write from the log: %w", err)
-		}
+		err = s.outnumberFailedLocked()
 	} else if err = s.appendLocked(commit{last: plan.seq, frame: frame}); err == nil {
 		s.carryOutLocked(plan)
 	}
@@ -230,27 +232,16 @@ func finish(group []*request, err error) {
 	}
 }
 
-// skipFailedLocked gives the sequence numbers of failed batches to empty ones. A copy of
-// the disk may hold a failed batch, and would pass for holding a later one of the same number.
-func (s *Store) skipFailedLocked() error {
-	plan := newPlan(s.current.Load())
-	var frame []byte
-	for plan.seq < s.offered {
-		plan.seq++
-		frame = appendEntry(frame, plan.seq, nil, nil)
+// appendLocked logs a commit that changes records, or may.
+func (s *Store) appendLocked(c commit) error {
+	err := s.offerLocked(c)
+	if err != nil {
+		s.owed = c.last + 1
 	}
-	if frame == nil {
-		return nil
-	}
-	if err := s.appendLocked(commit{last: plan.seq, frame: frame}); err != nil {
-		return err
-	}
-	s.carryOutLocked(plan)
-	return nil
+	return err
 }
 
-// appendLocked logs a commit.
-func (s *Store) appendLocked(c commit) error {
+func (s *Store) offerLocked(c commit) error {
 	s.offered = c.last
 	if err := s.log.Append(c.frame); err != nil {
 		return fmt.Errorf("append to the log: %w", err)

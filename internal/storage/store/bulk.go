@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/model/idset"
@@ -44,15 +45,22 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg})
 	}
 	if err != nil {
-		if undiscarded := s.log.DiscardFailed(); undiscarded == nil { // otherwise the log may name the file after all
-			s.discard(fileName(seg.file, segmentSuffix))
-		} else if Refused(err) {
-			err = undiscarded
+		if Refused(err) {
+			err = cmp.Or(s.outnumberFailedLocked(), err)
 		}
+		s.discardUnloggedLocked(seg)
 		return 0, err
 	}
 	s.attachLocked(seg, rivals.byPart())
 	return s.Seq(), nil
+}
+
+// discardUnloggedLocked removes the segment of a bulk batch that failed. If the log may still name it, it stays until
+// the next Open or purge.
+func (s *Store) discardUnloggedLocked(seg *segment) {
+	if s.log.DiscardFailed() == nil {
+		s.discard(fileName(seg.file, segmentSuffix))
+	}
 }
 
 // attachLocked publishes seg as the next batch.

@@ -92,8 +92,53 @@ func TestWhatARefusalSaysSurvivesARestart(t *testing.T) {
 		if _, err := s.Apply(remove); !errors.Is(err, ErrNotFound) {
 			t.Fatalf("got %v", err)
 		}
-		m.seq++ // an empty batch has taken the refused one's number
+		m.seq += 2 // empty batches have taken the failed one's number, and the next
 		wantState(t, mustOpen(t, disk), m)
+	}
+}
+
+// Whatever is acknowledged after a failed delete, neither the disk nor a copy made meanwhile may bring that back unseen.
+func TestAReplyThatChangesNothingVoidsAFailedBatch(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	kept, bulk := upserts(r, "r", 1), upserts(r, "r", 30)
+	bulk[0].If = func([]byte) bool { return false }
+	for reply, ops := range map[string][]Op{"no ops": nil, "a refusal": {{Kind: Delete, ID: "absent"}}, "a refused bulk": bulk} {
+		for _, between := range []string{"nothing", "a stop", "a crash", "a crash and a stop"} {
+			disk := vfs.NewMem()
+			s := mustOpen(t, disk)
+			var m model
+			m.apply(t, s, kept)
+			refuseInDoubt(t, disk, s, []Op{{Kind: Delete, ID: "r0"}})
+			copied := mustOpen(t, disk.Clone())
+			if strings.Contains(between, "crash") {
+				must(t, s.log.DiscardFailed())
+				s = mustOpen(t, disk)
+			}
+			if strings.Contains(between, "stop") {
+				must(t, s.Close())
+				s = mustOpen(t, disk)
+			}
+			if _, err := s.Apply(ops); err != nil && !Refused(err) {
+				t.Fatal(err)
+			}
+			// After a restart a number may be used again, since the node then tells its writes apart by its incarnation.
+			if m.seq = s.Seq(); m.seq < copied.Seq() || m.seq == copied.Seq() && between == "nothing" {
+				t.Errorf("%s after %s is acknowledged under batch %d, and the copy has %d", reply, between, m.seq, copied.Seq())
+			}
+			wantState(t, mustOpen(t, disk.Clone()), m)
+			wantState(t, mustOpen(t, disk.Crash(1)), m)
+		}
+	}
+}
+
+func TestAReplyThatChangesNothingSpendsNoNumberAfterACleanStop(t *testing.T) {
+	disk, m := filled(t, 1)
+	for range 2 {
+		s := mustOpen(t, disk)
+		if seq, err := s.Apply(nil); seq != m.seq || err != nil {
+			t.Fatalf("batch %d of %d: %v", seq, m.seq, err)
+		}
+		must(t, s.Close())
 	}
 }
 

@@ -26,6 +26,7 @@ func TestCrashAtEveryStep(t *testing.T) {
 			var copies []model     // what the disk has shown since the last restart or acknowledgement
 			var s *Store
 			var numbers spentNumbers
+			var owed uint64 // the least number that a refusal may have: the next after a failed batch, or after a crash
 			disk.SetHook(func(op vfs.Op, name string) error {
 				copies = append(copies, wantState(t, mustOpen(t, disk.Crash(r.Uint64())), allowed...))
 				numbers.watch(s, op, name)
@@ -40,15 +41,21 @@ func TestCrashAtEveryStep(t *testing.T) {
 					if s, err = open(Config{FS: disk, Archive: "a"}, smallLimits); !errors.Is(err, syscall.EIO) {
 						must(t, err)
 						allowed, copies, numbers = []model{wantState(t, s, allowed...)}, nil, spentNumbers{}
+						if owed = s.Seq() + 1; s.Seq() == 0 {
+							owed = s.owed // which depends on whether an earlier attempt made the first log
+						}
 					}
 				}
 				ops := randomBatch(r)
 				skipped := allowed[0] // once an empty batch has taken the number of a failed one
 				skipped.seq = max(skipped.seq, numbers.spent)
 				next, want := skipped.after(ops)
+				if want != nil {
+					next.seq = max(next.seq, owed)
+				}
 				allowed = append(allowed, skipped, next)
 				switch _, err := s.Apply(ops); {
-				case err == nil && want == nil:
+				case errors.Is(err, want):
 					if slices.ContainsFunc(copies, func(c model) bool { return c.seq >= next.seq && !c.equal(next) }) {
 						t.Fatalf("a copy of the disk would pass for holding batch %d", next.seq)
 					}
@@ -57,8 +64,9 @@ func TestCrashAtEveryStep(t *testing.T) {
 					if s.Seq() == skipped.seq {
 						allowed[0] = skipped
 					}
-				case errors.Is(err, want):
-					allowed = []model{skipped}
+					if want == nil && numbers.spent == next.seq {
+						owed = next.seq + 1
+					}
 				default:
 					t.Fatalf("got %v, want %v", err, want)
 				}
@@ -122,6 +130,55 @@ func TestFullDiskRefusesWritesUntilSpaceReturns(t *testing.T) {
 		settle(t, s)
 		wantState(t, mustOpen(t, disk.Crash(seed)), m)
 	}
+}
+
+// badPage is a disk on which one page of one file cannot be read.
+type badPage struct {
+	vfs.FS
+	name string
+	at   int64
+}
+
+func (d badPage) OpenRead(name string) (vfs.File, error) {
+	f, err := d.FS.OpenRead(name)
+	if err == nil && name == d.name {
+		f = badFile{f, d.at}
+	}
+	return f, err
+}
+
+type badFile struct {
+	vfs.File
+	at int64
+}
+
+func (f badFile) ReadAt(p []byte, at int64) (int, error) {
+	if at < f.at+4096 && f.at < at+int64(len(p)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
+	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
+	s, err := Open(Config{FS: disk})
+	must(t, err)
+	var m, before model
+	for i := range 30 { // a sector each, after the header's
+		if m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 1)); m.seq == 15 {
+			before = m
+		}
+	}
+	bad := badPage{disk, fileName(s.logs[0], logSuffix), 8192}
+	if _, err := Open(Config{FS: bad}); !errors.Is(err, vfs.ErrCorrupt) {
+		t.Fatalf("got %v", err)
+	}
+	if reach, err := ReadReach(bad); reach.Last != m.seq || err != nil {
+		t.Errorf("the log reaches %+v, %v", reach, err)
+	}
+	_, err = Salvage(bad)
+	must(t, err)
+	wantState(t, mustOpen(t, bad), before)
 }
 
 func TestDamageIsAnErrorOrHarmless(t *testing.T) {

@@ -124,9 +124,7 @@ func (f *follower) attach(file []byte) error {
 		err = f.appendLocked(commit{f.seq, appendEntry(nil, f.seq, seg, nil), seg})
 	}
 	if err != nil {
-		if f.log.DiscardFailed() == nil { // otherwise the log may name the file after all
-			f.discard(fileName(seg.file, segmentSuffix))
-		}
+		f.discardUnloggedLocked(seg)
 		return err
 	}
 	f.attachLocked(seg, rivals.byPart())

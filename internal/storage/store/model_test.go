@@ -145,6 +145,9 @@ func wantState(t testing.TB, s *Store, allowed ...model) model {
 func (m *model) apply(t testing.TB, s *Store, ops []Op) {
 	t.Helper()
 	next, want := m.after(ops)
+	if want != nil {
+		next.seq = max(next.seq, s.owed) // the first refusal after a crash logs an empty batch
+	}
 	if seq, err := s.Apply(ops); !errors.Is(err, want) || err == nil && seq != next.seq {
 		t.Fatalf("batch %d: got %d, %v; want %v", next.seq, seq, err, want)
 	}

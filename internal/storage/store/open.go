@@ -157,6 +157,9 @@ func (s *Store) rivalsOf(seg *segment) (*sighting, error) {
 // resume makes what was read from the logs durable, and goes on in the last.
 func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
 	s.logs = logs
+	if len(logs) > 0 && !slices.ContainsFunc(extents, func(e commitlog.Extent) bool { return e.Sealed }) {
+		s.owed = s.Seq() + 1
+	}
 	if len(logs) == 0 {
 		if err := s.prepareLog(); err != nil {
 			return err

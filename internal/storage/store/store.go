@@ -107,6 +107,7 @@ type Store struct {
 	logs    []uint64 // oldest first
 	logEnds []uint64 // for each of logs that takes no more writes, a sequence number that none of its batches exceeds
 	offered uint64   // the last sequence number given to the log, which may have failed to take it
+	owed    uint64   // nothing is acknowledged under a lower sequence number; see failed.go
 	garbage []string // files to remove after the next save of the catalogue
 	long    int      // long merges that are running
 	cutting *cutting
@@ -149,6 +150,7 @@ func (s *Store) Close() error {
 	s.working.Lock()
 	defer s.working.Unlock()
 	s.abandonCut()
+	s.endLog()
 	s.publish(&Snapshot{seq: s.Seq(), err: ErrClosed})
 	s.Shipped(math.MaxUint64, false)
 	var err error

@@ -1,0 +1,46 @@
+package store
+
+// A batch that the log failed to take may still be in its file, and in any copy that was made of that meanwhile. So may
+// one that was under way when the last process crashed. It must never take effect after something later has been
+// acknowledged, even a refusal or a write that changed nothing, since those say what the store holds.
+//
+// Every append first removes a failed frame from the log. A copy is beyond reach, so it is made to look old:
+// whatever is acknowledged next gets a sequence number that the copy lacks.
+
+// skipFailedLocked comes before a batch. It gives the sequence numbers of failed batches to empty ones.
+func (s *Store) skipFailedLocked() error { return s.skipToLocked(s.offered) }
+
+// outnumberFailedLocked comes before any reply that rests on what the store holds, and has no batch of its own.
+// After a failure it logs an empty one in its place.
+func (s *Store) outnumberFailedLocked() error {
+	if err := s.skipFailedLocked(); err != nil {
+		return err
+	}
+	return s.skipToLocked(s.owed)
+}
+
+// skipToLocked logs empty batches up to a sequence number.
+func (s *Store) skipToLocked(seq uint64) error {
+	if s.Seq() >= seq {
+		return nil
+	}
+	plan := newPlan(s.current.Load())
+	var frame []byte
+	for plan.seq < seq {
+		plan.seq++
+		frame = appendEntry(frame, plan.seq, nil, nil)
+	}
+	if err := s.offerLocked(commit{last: plan.seq, frame: frame}); err != nil {
+		return err
+	}
+	s.carryOutLocked(plan)
+	return nil
+}
+
+// endLog removes any failed frame, and tells the next Open if no batch is left to outnumber. If either cannot be done,
+// that Open is like one after a crash.
+func (s *Store) endLog() {
+	if s.log != nil && s.log.DiscardFailed() == nil && s.Seq() >= max(s.offered, s.owed) {
+		_ = s.log.Seal()
+	}
+}
