@@ -78,7 +78,7 @@ func (w *Witness) unconfirmed() (need int, oldest uint64) {
 // members, since other handshakes would delay theirs.
 func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 	if w.sample == nil || w.canvassing() {
-		w.poll(now, oldest, max(need, pollDials), pollDials)
+		w.poll(now, w.showed, oldest, max(need, pollDials), pollDials)
 		return
 	}
 	if now.Mono >= w.nextPoll {
@@ -91,7 +91,7 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 	if now.Mono < w.checkingSince+sampleWait {
 		need = 0
 	}
-	w.poll(now, oldest, need, 0)
+	w.poll(now, w.showed, oldest, need, 0)
 }
 
 // canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.

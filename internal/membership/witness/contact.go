@@ -37,7 +37,9 @@ type contact struct {
 func (c *contact) poke() { c.poked, c.wait = true, 0 }
 
 // lately reports whether the witness's last echo may still count toward a quorum.
-func (c *contact) lately(now clock.Instant) bool { return c.claimed && now.Mono-c.askedAt < quorumTime }
+func (c *contact) lately(now clock.Instant) bool {
+	return c.claimed && !c.last.unsure && now.Mono-c.askedAt < quorumTime
+}
 
 func (w *Witness) contact(id wire.NodeID) *contact {
 	if i := slices.IndexFunc(w.contacts, func(c *contact) bool { return c.id == id }); i >= 0 {
@@ -108,8 +110,8 @@ func (w *Witness) sendTells(now clock.Instant) {
 	}
 	for _, c := range w.contacts {
 		behind := w.header.exists() && (!c.last.confirmed || !c.last.stamps[header].same(w.header))
-		stale := waiting && now.Mono-c.askedAt >= quorumTime-retryMost
-		if c.claimed && !c.poked && !behind && !stale {
+		fading := waiting && (c.last.unsure || now.Mono-c.askedAt >= quorumTime-retryMost)
+		if c.claimed && !c.poked && !behind && !fading {
 			c.wait = 0
 			continue
 		}

@@ -77,13 +77,14 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 }
 
 // hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
-// witnesses that restarted together would wait for each other for ever.
+// witnesses that restarted together would wait for each other for ever. That is safe since one that merges adds its own
+// disk to a read quorum of others. A mirror adds none, so to it a witness that abstains says that it is in doubt.
 func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	owner, member := w.roster.ByID(m.about)
 	if !member || m.about == w.cfg.Self {
 		return
 	}
-	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.state.Amnesia}
+	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.state.Amnesia || from.IsMirror()}
 	i := w.findWard(m.about)
 	if h := m.stamps[header]; (i < 0 || !w.state.Wards[i].Stamps[header].exists()) && slices.Contains(h.Witnesses, w.cfg.Self) {
 		// This node may have no other way to learn that it is a witness.
@@ -94,7 +95,8 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
-		if answer.stamps, answer.doubt = d.Stamps, d.Doubt; from == m.about.Mirror() {
+		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || from.IsMirror() && (!d.confirmed || !d.current)
+		if from == m.about.Mirror() {
 			d.leases.add(lease{m.nonce, now})
 		}
 		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {

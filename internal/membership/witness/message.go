@@ -151,6 +151,7 @@ type message struct {
 	// The rest is set only by a witness.
 	roster uint64 // the version of the witness's roster
 	doubt  bool   // the witness knows that it may have forgotten something
+	unsure bool   // its process does not yet know that it is the only one; see voice
 	leases leases // in a receipt, those that it has lately given to the owner's mirror
 }
 
@@ -173,6 +174,7 @@ const (
 	tagHave      = 15*wire.Field | wire.Blob
 	tagOver      = 16*wire.Field | wire.Number
 	tagJoint     = 17*wire.Field | wire.Number
+	tagUnsure    = 18*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
 )
 
@@ -188,6 +190,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
+	dst = wire.AppendFlag(dst, tagUnsure, m.unsure)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -233,6 +236,8 @@ func decode(body []byte) (m message, err error) {
 			m.over = f.Uint()
 		case tagJoint:
 			m.joint = f.Flag()
+		case tagUnsure:
+			m.unsure = f.Flag()
 		case tagHead:
 			m.head = copyBlob(&f, manifest.MaxHead)
 		case tagDelta:

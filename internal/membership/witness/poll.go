@@ -21,44 +21,58 @@ const (
 
 // poller finds out which roster each member stores. Manifests tell that too, but a recovering member signs none.
 type poller struct {
-	rosters     []uint64      // by ID, the version of the latest that each has echoed to this process
-	sample      []wire.NodeID // see drawSample
+	rosters     []echoedRoster // by ID
+	sample      []wire.NodeID  // see drawSample
 	nextPoll    time.Duration
 	lastPoll    int           // a position in the roster
 	announcedAt time.Duration // zero until enough members have stored the node's admission
 }
 
-// shows returns the version of the latest roster that a member has echoed, or 0.
-func (p *poller) shows(id wire.NodeID) uint64 {
+// echoedRoster is the latest roster that a member has echoed to this process.
+type echoedRoster struct {
+	version uint64
+	sure    bool // the process that echoed it was not unsure; see voice
+}
+
+func (p *poller) shows(id wire.NodeID) echoedRoster {
 	if int(id) >= len(p.rosters) {
-		return 0
+		return echoedRoster{}
 	}
 	return p.rosters[id]
 }
 
 // showed returns the number of the latest roster that a member has echoed, or 0 if that is later than this node's or
 // across a fork.
-func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id)) }
+func (w *Witness) showed(id wire.NodeID) uint64 { return w.roster.Shared(w.shows(id).version) }
+
+// attested is showed for a process that is known to be the member's only one. Another could go on confirming an
+// earlier roster.
+func (w *Witness) attested(id wire.NodeID) uint64 {
+	if !w.shows(id).sure {
+		return 0
+	}
+	return w.showed(id)
+}
 
 // noteRoster records the roster that a member has echoed, if it is later than the one recorded. A recorded roster that
 // is across a fork is always replaced, since new stewards can drop it.
-func (w *Witness) noteRoster(id wire.NodeID, version uint64) {
-	w.rosters = append(w.rosters, make([]uint64, max(int(id)+1-len(w.rosters), 0))...)
-	if version > w.rosters[id] || w.roster.Rivals(w.rosters[id]) {
-		w.rosters[id] = version
+func (w *Witness) noteRoster(id wire.NodeID, version uint64, sure bool) {
+	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
+	if old := w.rosters[id].version; version > old || version == old && sure || w.roster.Rivals(old) {
+		w.rosters[id] = echoedRoster{version, sure}
 	}
 }
 
-// poll asks up to count of the members that have not shown roster oldest or a later one, and
+// poll asks up to count of the members for which known gives a roster before oldest, and
 // up to dials of those whose link is not up. Their echoes also bring whatever stamps they hold.
-func (w *Witness) poll(now clock.Instant, oldest uint64, count, dials int) {
+func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest uint64, count, dials int) {
 	if now.Mono >= w.nextPoll {
 		w.nextPoll = now.Mono + pollEvery
 		members := w.roster.Members
 		for left := len(members); left > 0 && count > 0; left-- {
 			w.lastPoll = (w.lastPoll + 1) % len(members)
 			id := members[(int(w.cfg.Self)+len(members)-w.lastPoll)%len(members)].ID
-			if id == w.cfg.Self || w.showed(id) >= oldest {
+			if id == w.cfg.Self || known(id) >= oldest {
 				continue
 			}
 			if w.contact(id) == nil {
@@ -101,7 +115,7 @@ func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 		stored = w.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
 	})
 	if !stored {
-		w.poll(now, n, pollDials, pollDials)
+		w.poll(now, w.attested, n, pollDials, pollDials)
 	}
 	return stored
 }
@@ -111,7 +125,7 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 	if m.ID == w.cfg.Self {
 		return w.roster.Number
 	}
-	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.showed(m.ID), m.Admitted)
+	return max(w.roster.Shared(entry(v, m.ID).RosterVersion), w.attested(m.ID), m.Admitted)
 }
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
@@ -129,7 +143,7 @@ func (w *Witness) announced(now clock.Instant) bool {
 		lagging = slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return w.stores(v, &m) < admitted })
 	})
 	if lagging {
-		w.poll(now, admitted, pollDials, pollDials)
+		w.poll(now, w.attested, admitted, pollDials, pollDials)
 	}
 	return !lagging
 }

@@ -49,6 +49,7 @@ type owner struct {
 	vetted         bool  // this process has passed a check, and so knows what its key has pledged
 	vettedByOthers bool  // it passed one while there were other members, so Doubt does not clear vetted
 	rival          bool  // another process with this key may be running; see rivalled
+	sole           bool  // this process knows that no other has its key; see voice
 	trustsUnbound  bool  // see vet
 	claim          stamp // this process's
 	header         stamp // of the newest pledge, once this process may tell it
@@ -177,7 +178,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if c != nil && c.shown != rival.name() {
 			c.shown, c.wait = rival.name(), 0 // it may now be sent the claim
 		}
-		w.noteRoster(from, m.roster)
+		w.noteRoster(from, m.roster, !m.unsure)
 	}
 	w.forGood = w.forGood || h.forGood()
 	w.rival = w.rival || c != nil && w.mayStillRun(rival)
@@ -249,7 +250,7 @@ func (w *Witness) sure(c *contact) bool {
 
 func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.doubted.Swap(false) {
-		w.vetted = w.vettedByOthers
+		w.vetted, w.sole = w.vettedByOthers, w.vettedByOthers
 		w.recheck(now)
 	}
 	if w.phase == checking {
@@ -273,6 +274,7 @@ func (w *Witness) check(now clock.Instant) {
 	if (short == 0 && shown && !w.rivalled() || w.vouched) && !w.claimed.Swap(true) {
 		w.meet(now)
 	}
+	w.sole = w.sole || w.vouched || short == 0 && w.Claimed() && !w.rivalled() && w.holdsKey()
 	switch own := w.state.Own.p; {
 	case w.vouched:
 		// Witnesses that hold no claim may list the node as never started. So at its first start a write quorum
@@ -288,7 +290,7 @@ func (w *Witness) check(now clock.Instant) {
 		w.dueBy(w.checkingSince + loneWait)
 	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
 		if now.Mono >= w.checkingSince+askOthersAfter {
-			w.poll(now, w.roster.Number, pollDials, pollDials)
+			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
 		}
 	case !w.awaitStragglers(now):
 		w.forGood = w.forGood || !w.vetted && w.orphaned()
@@ -298,7 +300,7 @@ func (w *Witness) check(now clock.Instant) {
 
 // pass ends the check.
 func (w *Witness) pass(now clock.Instant) {
-	w.phase, w.vetted, w.nextWatch = checked, true, now.Mono
+	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
 	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
 	w.passed, w.place, w.rival = w.incarnation, uint64(w.cfg.Place), false
 }

@@ -195,7 +195,7 @@ func (w *Witness) describeWait() string {
 	}
 	var silent []string
 	short, _ := w.unconfirmed()
-	reached := func(c *contact) bool { return c.claimed || !w.Claimed() && c.shown != 0 }
+	reached := func(c *contact) bool { return c.claimed && !c.last.unsure || !w.Claimed() && c.shown != 0 }
 	switch checks := w.phase == checking; {
 	case checks && len(w.roster.Members) == 1:
 		return "starting: waiting a moment for members that this node's folder may not know of"

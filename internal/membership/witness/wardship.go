@@ -81,6 +81,8 @@ type wardship struct {
 	owed    []request
 	replies []reply
 	relays  []*manifest.Manifest
+	// postponed holds each member's last tell, while the process is unsure.
+	postponed []received
 
 	openedAt, mergeFrom, nextLook time.Duration
 }
@@ -208,8 +210,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 		w.wardship.owe(from, m)
 	}
 	if m.kind == addendum {
-		// If another process with this key may be the real witness, this one sends no receipt.
-		if current && w.phase <= checked && !w.rivalled() {
+		if current {
 			w.hearAddendum(now.Mono, d, m)
 		}
 		return
@@ -250,10 +251,10 @@ func (w *Witness) sendReplies() {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
-		w.cfg.Net.Send(due.owner, wire.Witness, m.encode())
+		w.reply(due.owner, &m)
 	}
 	for _, r := range w.wardship.replies {
-		w.cfg.Net.Send(r.to, wire.Witness, r.encode())
+		w.reply(r.to, &r.message)
 	}
 	for _, m := range w.wardship.relays {
 		w.cfg.Relay(m)

@@ -12,6 +12,7 @@
 //     (recovery.go). It also learns whether an earlier process may still be running (takeover.go).
 //   - An owner has a write quorum store each pledge before it relies on it (pledging.go) and, under the pledge
 //     manifest, an addendum before it acknowledges a write (rounds.go).
+//   - A process counts as a witness only once it knows that no other has its key (voice.go).
 //   - A witness syncs headers and addenda before it replies (wardship.go, addenda.go). In its own manifest it publishes
 //     each ward's pledge number and, for a silent ward, the edition of the highest manifest that it holds. The second
 //     is called listing the ward (listing.go).
@@ -147,19 +148,11 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		if in.at.Mono > now.Mono { // a quorum's age counts up to its last reply
 			now = in.at
 		}
-		switch in.kind {
-		case echo:
-			w.hearEcho(now, in.from, &in.message)
-		case inquiry:
-			w.hearInquiry(now.Mono, in.from, &in.message)
-		case testimony:
-			w.hearTestimony(in.from, &in.message)
-		default:
-			w.hearTell(now, in.from, &in.message)
-		}
+		w.hear(now, &in)
 	}
 	w.due = w.nextWatch
 	w.stepRecovery(now)
+	w.hearPostponed(now)
 	watching := now.Mono >= w.nextWatch
 	if watching {
 		w.watch(now)

@@ -364,7 +364,7 @@ func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
 	confirmedBy := func(ids []wire.NodeID) bool {
 		n.open()
 		for _, id := range ids {
-			n.noteRoster(id, net.alliance.Roster.Version())
+			n.noteRoster(id, net.alliance.Roster.Version(), true)
 		}
 		need, _ := n.unconfirmed()
 		return need == 0

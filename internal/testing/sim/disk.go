@@ -109,3 +109,11 @@ func (n *Node) AcceptLoss() {
 	}
 	n.disk.accepting = true
 }
+
+// Vouch runs the command of that name beside the running node.
+func (n *Node) Vouch() {
+	n.world.logf("the operator of %s vouches for it", n.Archive)
+	if err := witness.Vouch(n.disk.home); err != nil {
+		n.process.failed(err)
+	}
+}

@@ -43,7 +43,7 @@ type Node struct {
 	removed   bool
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
-	loyal                    []*Node // the members that ask this twin of a mirror
+	loyal                    []*Node // the members that reach this twin in place of the original
 	ledger
 }
 

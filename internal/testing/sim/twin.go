@@ -10,9 +10,9 @@ import (
 
 // Twin starts a second process with the node's key, on a copy of a folder. It runs on another machine, or with image on
 // a clone of the node's own, which looks like a reboot. It takes part in the witness protocol alone, and each message
-// for the node reaches both.
-func (n *Node) Twin(d Disk, image bool) *Node {
-	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: -1}
+// for the node reaches both, unless some are loyal: those reach only the twin, and the rest only the node.
+func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: -1, loyal: loyal}
 	if !image {
 		n.twin.host = -1
 	}
@@ -26,18 +26,34 @@ func (n *Node) place() witness.Place {
 }
 
 // Lie makes the node a witness that confirms all that owner sends it, and goes on
-// vouching for what it held before. A twin that talks only to the owner does the confirming.
-func (n *Node) Lie(owner *Node) { n.Twin(n.Copy(), true).deceived = owner }
+// vouching for what it held before. A twin that talks only to the owner does the confirming. It is vouched for,
+// since it would otherwise have no vote.
+func (n *Node) Lie(owner *Node) {
+	n.Twin(n.Copy(), true).deceived = owner
+	n.twin.Vouch()
+}
 
-// hidden reports whether a twin keeps a message from leaving.
+// hidden reports whether a message from a member's twin, or from its original, never leaves.
 func (n *Node) hidden(to *Node, kind wire.Kind) bool {
-	return n.original != nil && (kind != wire.Witness || n.deceived != nil && n.deceived != to)
+	if n.original == nil {
+		return n.parted() && slices.Contains(n.twin.loyal, to)
+	}
+	return kind != wire.Witness || n.deceived != nil && n.deceived != to || n.loyal != nil && !slices.Contains(n.loyal, to)
+}
+
+// parted reports whether a member's twin is running on the other side of a cut.
+func (n *Node) parted() bool {
+	return n.of == nil && n.twin != nil && n.twin.process != nil && n.twin.loyal != nil
 }
 
 // receivers returns the running processes that get a message for the node.
 func (n *Node) receivers(from *Node, kind wire.Kind) []*process {
 	all := []*process{n.process}
 	switch twin := n.twin; {
+	case n.parted():
+		if slices.Contains(twin.loyal, from) {
+			all[0] = twin.process
+		}
 	case twin != nil && kind == wire.Ask && twin.process != nil && slices.Contains(twin.loyal, from):
 		all[0] = twin.process
 	case twin == nil || kind != wire.Witness:

@@ -1,0 +1,97 @@
+package witness
+
+import (
+	"slices"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/transport/wire"
+)
+
+// Quorums overlap in a member, which helps only if that member is one process with one disk. A copy of a witness's
+// folder could store a write on one side of a cut while the original vouches for its absence on the other. So a process
+// votes only once it knows that it is the only one with its key. It learns that from its own witnesses, which may be
+// starting too, so every process may first show what it holds and take a claim.
+
+// voice is how much this process's word counts, as a witness of others.
+type voice uint8
+
+const (
+	// mute: another process has this key, or may have. This one stores nothing for others, and answers nothing.
+	mute voice = iota
+	// unsure: it is not yet known whether another has. It keeps claims and progress, and shows its stamps. That lets a
+	// starting member find a rival, and counts toward no quorum.
+	unsure
+	// stale: its own disk was found old. It does as an unsure one, but a start that hears from all of its witnesses may
+	// count it among them, since there is nobody else to ask.
+	stale
+	// voting: it also stores headers and addenda, and its testimony counts.
+	voting
+)
+
+func (w *Witness) voice() voice {
+	switch {
+	case w.phase == fenced || w.rivalled():
+		return mute
+	case w.phase == lost:
+		return stale
+	case !w.sole:
+		return unsure
+	}
+	return voting
+}
+
+// holdsKey reports whether a read quorum have stored this process's claim. Any two read quorums overlap, so of two
+// processes that could each take over, one has then been shown the other.
+func (w *Witness) holdsKey() bool {
+	return w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed })
+	})
+}
+
+// hear handles one message, as far as the voice allows. A tell that could not be answered in full is kept for
+// hearPostponed, which spares its sender the wait for a retry.
+func (w *Witness) hear(now clock.Instant, in *received) {
+	k := &w.wardship
+	switch v := w.voice(); {
+	case in.kind == echo:
+		w.hearEcho(now, in.from, &in.message)
+	case in.kind == testimony:
+		w.hearTestimony(in.from, &in.message)
+	case v == mute:
+	case in.kind == inquiry:
+		w.hearInquiry(now.Mono, in.from, &in.message)
+	case v == voting:
+		w.hearTell(now, in.from, &in.message)
+	default:
+		if v == unsure && in.kind == tell {
+			k.postponed = append(slices.DeleteFunc(k.postponed, func(old received) bool { return old.from == in.from }), *in)
+		}
+		m := in.message
+		m.stamps[header] = stamp{}
+		if m.kind != addendum {
+			w.hearTell(now, in.from, &m)
+		}
+	}
+}
+
+// hearPostponed handles the tells that came while the process was unsure, once it no longer is.
+func (w *Witness) hearPostponed(now clock.Instant) {
+	if w.voice() == unsure {
+		return
+	}
+	for _, in := range w.wardship.postponed {
+		w.hear(now, &in)
+	}
+	w.wardship.postponed = nil
+}
+
+// reply sends an echo, a receipt or a testimony, marked with the voice that the process has now.
+func (w *Witness) reply(to wire.NodeID, m *message) {
+	v := w.voice()
+	if v == mute || v != voting && m.kind == receipt {
+		return
+	}
+	m.doubt, m.unsure = m.doubt || v != voting, v == unsure
+	w.cfg.Net.Send(to, wire.Witness, m.encode())
+}
