@@ -17,8 +17,8 @@ All figures are from `experiments/writeorder/races.py`: one node on two cores of
 
 ## The design
 
-A request takes a place when the node begins to read it, dated by the kernel (`TCP_INFO`), since after a pause the newest connection is served first.
-It names its ids once it is read whole, and until then holds up nobody. It then waits for overlapping writes that are running or arrived earlier.
+A request takes a place when the node has read its head, with the [earliest and latest](#arrivals-without-a-guess) that it can have arrived, since after a pause the newest connection is served first.
+It names its ids once it is read whole. It then waits for overlapping writes that are running or arrived earlier.
 If one that arrived later has finished already, it is refused whole with a 503. Finished writes are kept as sorted hashes of their ids, 8 bytes each,
 until 15 s before the oldest open request. A request from before what is kept is refused.
 
@@ -31,11 +31,11 @@ The price is that a write to an id in a running bulk waits for it: 0.5 to 1.6 s 
 **Dropping only the overtaken records** (Thomas's write rule) would let a slow upload succeed. It is right only if the later write did not depend on what it found.
 After a `PATCH`, an insert, or a delete that said 404, the earlier write cannot be placed before it, and a bulk would no longer be all or nothing. Not built.
 
-**Order alone**, with no look at the connection, is the middle column. To build it, set `simultaneous` to 0 and drop `hungUp` in `api/order.go`. We had meant to ship it.
+**Order alone**, with no look at the connection, is the middle column. We had meant to ship it.
 But requests that arrive together reach their place in any order, so 44% of the patches were overtaken by a neighbour. The kernel's dates are also only good to 10 ms,
 so it sometimes took the abandoned write for the later one. Nanosecond receive stamps would mend that and not the 503s.
 
-**Order with a tie-break** treats arrivals within 50 ms as simultaneous, and lets either go second if its client is still connected. A client that gave up and
+**Order with a tie-break,** which was released, treats arrivals within 50 ms as simultaneous, and lets either go second if its client is still connected. A client that gave up and
 wrote again within 50 ms has closed the first connection, or else has two writes in flight and can expect no order. So the connection is looked at only when two writes to one id
 overlap in time. A write that nobody contests now happens even if its client has left, and a client may close its sending half again.
 
@@ -67,11 +67,24 @@ The kernel dates a request only to 10 ms, and we allow it 10 more. So a request 
 its hang-up was never looked at. That gap was there before; we did not find which change made it show. A write now also counts as a rival if it finished up to 20 ms
 before that date, and then 0 of 8,000 were undone. A client that closes its sending half, and writes one record twice within 20 ms, gets a 503 for the second.
 
-## Why the tie-break stays
+## Arrivals without a guess
 
-We looked again at doing without it. The look at the connection never makes a write safe that the order would not: it only lets an overtaken write go second where the order alone would refuse it.
-What it leaves is a client that gives up within 50 ms, keeps that connection open, and writes the same record on another. Closing that needs two things, and neither was built:
+That date was the time of the socket's last packet, and testers [found four ways](bugs/earlier-write-undoes-later.md) to make it wrong. A request now has two bounds (`api/inbound.go`):
 
-- **Arrivals to the microsecond,** from `SO_TIMESTAMPNS`. Those are on the wall clock, TCP gives a merged segment its latest time, and macOS has none.
-- **A barrier.** A write must wait until every request that arrived before it has named its records, those in unread sockets and in the listener's queue too. Otherwise the 44% of 503s come back.
-  An unread request may be a search, so each write would wait for the scheduler to reach every new search, and a timeout on that wait brings the 503s back under load.
+- **Earliest:** when its socket, or the listener's queue, was last seen empty. A request that net/http had in its buffer already takes the bound of the one before it.
+- **Latest:** when the node first saw its bytes.
+- On Linux `SO_TIMESTAMPNS` brings the latest forward, and gives both if the head came in one packet. Packets that wait are joined under the last one's stamp, so it is no lower bound otherwise.
+  The stamps are on the wall clock, and are dropped if that has moved against the steady one.
+
+Before a write runs, one `poll` looks at every connection (`api/lookout.go`). That does two things. Whatever is sent after the write's reply is known to be later, on any system.
+And requests that arrived before it are found, so it waits up to 100 ms for them to name their ids or turn out to be searches. That wait is what spares concurrent writers their 503s.
+
+Writes run in the order of their latest bounds, and one that is overtaken in that order is refused, by however little. If the bounds of two overlap, neither is known to be the later,
+and refusing the second would refuse concurrent writers whose head and body are two packets. It may go if its client is connected and the node looked away for 50 ms at most.
+On Linux such a write was still arriving when the other came. On macOS it need not have been.
+
+| `races.py`, on three cores of a shared machine, one run | tie-break | bounds |
+| --- | --- | --- |
+| Never closed, and another sent at once | 32 of 500 undone | 0, and no 503 |
+| Paused, never closed, 1 ms apart | 70 of 100 | 0, and no 503 |
+| 16 clients patch one record, 3,200 times (two runs) | no 503, 2.1 to 2.3 s | no 503, 4.1 to 4.9 s |

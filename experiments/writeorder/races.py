@@ -56,7 +56,7 @@ def abandoned() -> None:
 def race(rounds: int, pause: bool, close: bool, gap: float) -> None:
     statuses, kept = Counter(), []
     for i in range(rounds):
-        id = f"race-{pause}-{close}-{i}"
+        id = f"race-{pause}-{close}-{gap}-{i}"
         if pause:
             os.kill(PID, signal.SIGSTOP)
         older = send("POST", BASE + "/bulk", feature(id, "old"))
@@ -68,7 +68,7 @@ def race(rounds: int, pause: bool, close: bool, gap: float) -> None:
             os.kill(PID, signal.SIGCONT)
         statuses[newer.getresponse().status] += 1
     time.sleep(1)
-    undone = sum(title(f"race-{pause}-{close}-{i}") != "new" for i in range(rounds))
+    undone = sum(title(f"race-{pause}-{close}-{gap}-{i}") != "new" for i in range(rounds))
     print(f"  paused={pause} closed={close} gap={gap}: {undone} of {rounds} undone, replies {dict(statuses)}")
 
 
@@ -76,13 +76,15 @@ def small() -> None:
     race(1000, False, True, 0)
     race(100, True, True, 0)
     race(50, True, False, 0.1)
+    race(100, True, False, 0.001)
+    race(500, False, False, 0)
 
 
 def hot() -> None:
     call("POST", BASE + "/bulk", feature("hot", "hot"))
 
-    def client(c: int) -> Counter:
-        conn = http.client.HTTPConnection("127.0.0.1", PORT)
+    def client(c: int) -> Counter:  # half of them connect anew for each request
+        conn = http.client.HTTPConnection("127.0.0.1", PORT) if c % 2 else None
         return Counter(call("PATCH", BASE + "/items/hot", json.dumps({"properties": {f"k{c}": i}}), conn)[0] for i in range(200))
 
     began = time.time()

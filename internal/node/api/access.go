@@ -13,6 +13,9 @@ import (
 // there are reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
+		if c := clientOf(r); c != nil {
+			c.in.declare()
+		}
 		switch current := s.cfg.Current(); {
 		case s.cfg.Public:
 		case len(current.ReaderTokens) > 0:

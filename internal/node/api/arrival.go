@@ -2,42 +2,77 @@ package api
 
 import (
 	"net/http"
-	"syscall"
 	"time"
 
 	"tidewater/internal/search/planner"
 )
 
-// socketState is what the kernel knows of a socket.
-type socketState struct {
-	// quiet is how long, at least, a connection has received nothing. Setting the machine's clock does not affect it.
-	quiet  time.Duration
-	hungUp bool // the other end has stopped sending
-	closed bool // nor can anything be sent to it
-	queued int  // connections that a listener has yet to accept
+// arrival is what is known of when a request's head, or some other bytes, reached this machine.
+// They may have lain in their socket since, while the process was paused or short of CPU.
+type arrival struct {
+	// They came no sooner than earliest, and no later than latest. Neither is a guess.
+	earliest, latest time.Time
+	// noticed is when the process first saw them.
+	noticed time.Time
 }
 
-func socketOf(r *http.Request) socketState {
-	if conn, ok := r.Context().Value(clientKey{}).(syscall.Conn); ok {
-		return inspect(conn)
+// clientOf returns the connection of a request, or nil if the handler is served by something other than Serve.
+func clientOf(r *http.Request) *client {
+	c, _ := r.Context().Value(clientKey{}).(*client)
+	return c
+}
+
+// arrivalOf returns when the head of a request arrived.
+func arrivalOf(r *http.Request) arrival {
+	c := clientOf(r)
+	if c == nil {
+		now := time.Now()
+		return arrival{now, now, now}
 	}
-	return socketState{}
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	return c.in.head
 }
 
-// arrival returns when a request reached this machine. It may have lain in its
-// socket since, while the process was paused or short of CPU.
-func arrival(r *http.Request) time.Time {
-	now := time.Now() // first, or a pause just after the kernel's answer would be left out
-	return now.Add(-socketOf(r).quiet)
+// receipt dates all that has been read of a request.
+type receipt struct {
+	// whole is when the last of it arrived. A deadline runs from then.
+	whole time.Time
+	// ready is when the node could first have begun on it: it was whole, and the request before it on
+	// its connection had been answered. Only the time since then says that the node is short of CPU.
+	ready time.Time
+	// read is when the node had read it.
+	read time.Time
 }
 
-// shortWait is how long a request may lie in its socket before the node counts as having stood still.
-const shortWait = 100 * time.Millisecond
+func receiptOf(r *http.Request) receipt {
+	c, now := clientOf(r), time.Now()
+	if c == nil {
+		return receipt{now, now, now}
+	}
+	c.in.mu.Lock()
+	defer c.in.mu.Unlock()
+	return receipt{c.in.last, later(c.in.last, c.in.idle), now}
+}
 
 // countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.
-func countFrom(arrived time.Time, req *planner.Request) (expires time.Time) {
+func countFrom(received receipt, req *planner.Request) (expires time.Time) {
 	now := time.Now()
-	req.Waited = now.Sub(arrived)
-	req.Deadline = max(req.Deadline-req.Waited, 0)
+	req.Waited = max(received.read.Sub(received.ready), 0)
+	req.Deadline = max(req.Deadline-now.Sub(received.whole), 0)
 	return now.Add(req.Deadline + leaveWithin)
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+func sooner(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return a
+	}
+	return b
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -24,14 +25,16 @@ const (
 	releaseEvery = 2 * time.Millisecond
 	// releaseBurst is how many are served together by a node that is too busy to keep that pace.
 	releaseBurst = 4
+	// shortWait is how long to wait for a connection that the kernel has said is there.
+	shortWait = 100 * time.Millisecond
 )
 
 // backlog is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
 // A node that wakes from a pause finds hundreds. One goroutine at a time may call Accept.
 type backlog struct {
-	*net.TCPListener
-	fresh, stale []*net.TCPConn // in order of arrival
-	due          time.Time      // for the next stale one
+	*lookout
+	fresh, stale []*client // in order of arrival
+	due          time.Time // for the next stale one
 	// cleared is nil unless there are stale connections, and is closed once there are none.
 	cleared atomic.Pointer[chan struct{}]
 }
@@ -44,7 +47,11 @@ func listenWithBacklog(address string) (*backlog, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &backlog{TCPListener: listener.(*net.TCPListener)}
+	l, err := newLookout(listener.(*net.TCPListener))
+	if err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	b := &backlog{lookout: l}
 	b.reserveDescriptors()
 	return b, nil
 }
@@ -60,14 +67,15 @@ func (b *backlog) Accept() (net.Conn, error) {
 			time.Sleep(time.Until(b.due)) // if descriptors ran out, serving frees some
 		}
 	}
-	var conn *net.TCPConn
+	var conn *client
 	if b.staleIsDue() {
 		conn = b.release()
 	} else {
 		conn, b.fresh[0], b.fresh = b.fresh[0], nil, b.fresh[1:]
 	}
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) // fails only if the client has left
-	return &client{TCPConn: conn, backlog: b}, nil
+	conn.backlog = b
+	return conn, nil
 }
 
 func (b *backlog) staleIsDue() bool { return len(b.stale) > 0 && !time.Now().Before(b.due) }
@@ -75,11 +83,11 @@ func (b *backlog) staleIsDue() bool { return len(b.stale) > 0 && !time.Now().Bef
 // take waits for a connection, and goes on through the queue until it finds a fresh one.
 func (b *backlog) take() error {
 	for left := 1; left > 0; left-- {
-		conn, err := b.AcceptTCP()
+		conn, state, err := b.accept()
 		if err != nil {
 			return err
 		}
-		if len(b.stale) == maxWaiting || inspect(conn).quiet < staleAfter {
+		if len(b.stale) == maxWaiting || state.quiet < staleAfter {
 			b.fresh = append(b.fresh, conn)
 			return nil
 		}
@@ -95,7 +103,7 @@ func (b *backlog) take() error {
 	return nil
 }
 
-func (b *backlog) release() *net.TCPConn {
+func (b *backlog) release() *client {
 	last := len(b.stale) - 1
 	conn := b.stale[last]
 	b.stale[last], b.stale = nil, b.stale[:last]
@@ -111,8 +119,8 @@ func (b *backlog) release() *net.TCPConn {
 
 // awaitBacklog returns once the node has served every stale connection, or the request has ended.
 func awaitBacklog(r *http.Request) {
-	c, ok := r.Context().Value(clientKey{}).(*client)
-	if !ok {
+	c := clientOf(r)
+	if c == nil {
 		return
 	}
 	if cleared := c.backlog.cleared.Load(); cleared != nil {

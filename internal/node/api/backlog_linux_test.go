@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
@@ -11,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/base/memory"
 )
 
 // asleep returns a listener that nobody accepts from yet, as in a paused node.
@@ -25,7 +28,7 @@ func asleep(t *testing.T) *backlog {
 }
 
 func wake(t *testing.T, b *backlog, handler http.Handler) {
-	srv := &http.Server{Handler: handler, ConnContext: withClient}
+	srv := newHTTPServer(handler, memory.NewBudget(transitBudget), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { _ = srv.Close() })
 	go func() { _ = srv.Serve(b) }()
 }
@@ -154,7 +157,7 @@ func sendWrite(t *testing.T, f *fixture, b *backlog, title string) *net.TCPConn 
 // The node wakes to two writes, and reads the older only once the newer is acknowledged.
 func TestAWriteThatLayInItsSocketCannotUndoALaterOne(t *testing.T) {
 	for name, giveUp := range map[string]func(*net.TCPConn){
-		"with no sign": func(*net.TCPConn) { time.Sleep(simultaneous + 3*kernelTick) }, // the kernel's clock cannot be faked
+		"with no sign": func(*net.TCPConn) { time.Sleep(glance + 3*kernelTick) }, // the kernel's clock cannot be faked
 		"at once": func(conn *net.TCPConn) {
 			_ = conn.CloseWrite()
 			awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)

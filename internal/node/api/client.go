@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"syscall"
 	"time"
 
 	"tidewater/internal/search/ask"
@@ -22,8 +23,13 @@ const (
 // client is one client's connection, beneath any TLS.
 type client struct {
 	*net.TCPConn
-	head    head
+	raw     syscall.RawConn
+	fd      uintptr
+	number  uint64 // in the order of accepting, from 1
+	lookout *lookout
 	backlog *backlog
+	in      inbound
+	head    head
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil unless a reply is being gathered
@@ -68,7 +74,13 @@ func startSending(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+func (c *client) Close() error {
+	c.lookout.forget(c)
+	return c.TCPConn.Close()
+}
+
 func (c *client) Write(p []byte) (int, error) {
+	c.in.reply()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.begun && len(p) > 0 {

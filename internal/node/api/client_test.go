@@ -3,7 +3,6 @@ package api
 import (
 	"bytes"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -16,10 +15,9 @@ import (
 
 // fetchRecords gets body through sendRecords, from a server that listens as a node does.
 func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([]byte, error) {
-	srv := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	srv := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		sendRecords(w, r, time.Now().Add(left), func() { send(w, http.StatusOK, geoJSONType, body) })
-	}))
-	srv.Listener, srv.Config.ConnContext = &backlog{TCPListener: srv.Listener.(*net.TCPListener)}, withClient
+	}), memory.NewBudget(transitBudget))
 	if secure {
 		srv.StartTLS()
 	} else {

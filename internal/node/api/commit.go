@@ -24,10 +24,31 @@ func notAcknowledged(err error) error {
 type placeKey struct{}
 
 // withPlace gives a request its place in the order of writes, before its body is read.
+// Its context does not end when its client stops sending, since that client may still listen.
 func (s *server) withPlace(r *http.Request) (_ *http.Request, leave func()) {
-	p := s.order.join(arrival(r), func() bool { return socketOf(r).hungUp })
-	return r.WithContext(context.WithValue(r.Context(), placeKey{}, p)), p.leave
+	var from origin = unwatched{}
+	if c := clientOf(r); c != nil {
+		from = c
+	}
+	p := s.order.join(arrivalOf(r), from)
+	return r.WithContext(context.WithValue(context.WithoutCancel(r.Context()), placeKey{}, p)), p.leave
 }
+
+func (c *client) serial() uint64 { return c.number }
+
+func (c *client) hungUp() bool { return inspect(c).hungUp }
+
+func (c *client) awaitEarlier(arrived time.Time) {
+	c.in.declare()
+	c.lookout.awaitEarlier(arrived)
+}
+
+// unwatched is the origin of a request that did not come through Serve.
+type unwatched struct{}
+
+func (unwatched) serial() uint64         { return 0 }
+func (unwatched) hungUp() bool           { return false }
+func (unwatched) awaitEarlier(time.Time) {}
 
 // placeIn returns the place that withPlace gave a request.
 func placeIn(ctx context.Context) *place {
@@ -74,7 +95,7 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, ops []store.Op, chooser plan) error {
 	var ack core.Ack
 	ctx := r.Context()
-	err := placeIn(ctx).inTurn(ctx, ids, chooser != nil, func(queued func()) (err error) {
+	err := placeIn(ctx).inTurn(ids, chooser != nil, func(queued func()) (err error) {
 		if chooser != nil {
 			if ops, err = s.choose(chooser); err != nil {
 				return err
@@ -86,13 +107,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.S
 		ack, err = s.node.Write(ctx, ops)
 		return err
 	})
-	if ack.Wait > 0 { // after the turn, so that it holds up no other write
-		select {
-		case <-time.After(ack.Wait):
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
+	time.Sleep(ack.Wait) // after the turn, so that it holds up no other write
 	if err != nil {
 		return s.refusal(r, err)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/geo"
@@ -144,10 +145,21 @@ func start(t testing.TB) *fixture {
 	if f.store, err = store.Open(store.Config{FS: vfs.NewMem(), Archive: f.cfg.Archive}); err != nil {
 		t.Fatal(err)
 	}
-	srv := httptest.NewServer(f.handler())
-	t.Cleanup(srv.Close)
+	srv := unstarted(t, f.handler(), memory.NewBudget(transitBudget))
+	srv.Start()
 	f.url = srv.URL
 	return f
+}
+
+// unstarted returns a server that listens as a node does. Until it is started it is like a node that is paused.
+func unstarted(t testing.TB, handler http.Handler, transit *memory.Budget) *httptest.Server {
+	b, err := listenWithBacklog("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	srv := &httptest.Server{Listener: b, Config: newHTTPServer(handler, transit, slog.New(slog.DiscardHandler))}
+	t.Cleanup(srv.Close)
+	return srv
 }
 
 func (f *fixture) handler() http.Handler {

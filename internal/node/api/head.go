@@ -53,7 +53,7 @@ func (h *head) end() {
 
 // Read hangs up on a head that finds no room, since there is no request to reply to yet.
 func (c *client) Read(p []byte) (int, error) {
-	n, err := c.TCPConn.Read(p)
+	n, err := c.receive(p)
 	switch charged, fits := c.chargeHead(n); {
 	case !fits:
 		_ = c.Close()

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *server) item(w http.ResponseWriter, r *http.Request) error {
-	arrived := arrival(r)
+	received := receiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
 		return err
@@ -21,7 +21,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	expires := countFrom(arrived, &req)
+	expires := countFrom(received, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
 	hit, err := s.find(context.WithoutCancel(r.Context()), req, r.PathValue("archive"), r.PathValue("id"))

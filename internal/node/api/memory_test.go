@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -24,11 +23,8 @@ func startWith(t *testing.T, budget int64) (*fixture, *server) {
 	f.cfg.Dir = t.TempDir()
 	s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
 	s.transit = memory.NewBudget(budget)
-	srv := httptest.NewUnstartedServer(s.handler())
-	srv.Listener, srv.Config.ConnContext = &backlog{TCPListener: srv.Listener.(*net.TCPListener)}, withClient
-	chargeHeads(srv.Config, s.transit)
+	srv := unstarted(t, s.handler(), s.transit)
 	srv.Start()
-	t.Cleanup(srv.Close)
 	f.url = srv.URL
 	return f, s
 }

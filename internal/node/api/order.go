@@ -2,7 +2,6 @@ package api
 
 import (
 	linked "container/list"
-	"context"
 	"errors"
 	"iter"
 	"slices"
@@ -13,11 +12,8 @@ import (
 )
 
 const (
-	// simultaneous is how far apart two requests must arrive for their order to be known.
-	// The kernel dates them to 10 ms, and goroutines that start together run in any order.
-	simultaneous = 50 * time.Millisecond
-	// datedLate is how much earlier than its date a request may have arrived: the kernel's step, and as much again that we allow it.
-	datedLate = 20 * time.Millisecond
+	// glance is the longest that the node may have failed to look at a socket, for requests that it found there to count as concurrent.
+	glance = 50 * time.Millisecond
 	// unreadFor is how long a finished write is remembered for the sake of requests that the node has yet to read.
 	unreadFor = 15 * time.Second
 	// maxRemembered bounds the ids of finished writes, at 8 bytes each. A write counts for entryCost more.
@@ -30,22 +26,23 @@ var errOvertaken = errors.New("one of its records was written by another request
 // writeOrder makes the writes to each id take effect in the order of their arrival, so that one which
 // its client gave up on cannot undo the next. The node does not know who gave up, and need not.
 //
-// A write takes a place when its request begins to be read, and names its ids once it is read whole.
-// Until then it holds up nobody. It then waits for the writes that have named one of its ids
-// and are running or arrived earlier. If one that arrived later has gone first, it is refused whole.
+// A write takes a place when its head has been read, and names its ids once it is read whole. It gives the requests
+// that arrived before it a moment to name theirs. It then waits for the writes that have named one of its ids and
+// are running or arrived earlier. If one that may have arrived later has gone first, it is refused whole.
 // A write that reads nothing waits only until they are in the store's queue, and may then share their
 // sync. Otherwise a client that corrects what it has just written would get one write for each sync.
 //
-// Between simultaneous requests the order is unknown. Either may go second, as long as its client is still connected.
+// Concurrent writers send requests whose arrivals overlap, and one of those must go second. It may if it is the last to have
+// been seen arriving, its client is still connected, and the node looked away for no more than a glance.
 type writeOrder struct {
 	mu     sync.Mutex
 	places linked.List // of *place, in the order taken
 	named  linked.List // of *turn: those that are not over
 	turns  uint64      // so far
-	// finished holds, in order, every turn that ran and finished after the moment forgotten.
+	// finished holds, in order, the latest turns that ran.
 	finished   []*turn
-	forgotten  time.Time
-	remembered int // the size of finished, as maxRemembered counts it
+	forgotten  time.Time // all the others arrived by then
+	remembered int       // the size of finished, as maxRemembered counts it
 	recent     recentTurns
 }
 
@@ -53,27 +50,39 @@ type writeOrder struct {
 type place struct {
 	order   *writeOrder
 	element *linked.Element
-	arrived time.Time
-	hungUp  func() bool
+	arrived arrival
+	from    origin
+}
+
+// origin is the connection that a request came by.
+type origin interface {
+	// serial is the same only for requests of one connection, which are served in order. It may be 0, for unknown.
+	serial() uint64
+	hungUp() bool
+	// awaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
+	awaitEarlier(time.Time)
 }
 
 // turn is one write of a request, from when it names its ids. The order's lock guards it.
 type turn struct {
-	by          *linked.Element // tells a request's own earlier turns from those of others
-	number      uint64
-	arrived, at time.Time // at is when it finished, or zero
-	ids         idset.Set
-	reads       bool // its ops depend on what is stored
-	running     bool
-	queued      bool          // no later write can now take effect before it
-	changed     chan struct{} // nil, or closed when it is next queued or over
+	by         *linked.Element // tells a request's own earlier turns from those of others
+	number     uint64
+	connection uint64
+	arrived    time.Time // at the latest
+	earliest   time.Time
+	at         time.Time // when it finished, or zero
+	ids        idset.Set
+	reads      bool // its ops depend on what is stored
+	running    bool
+	queued     bool          // no later write can now take effect before it
+	changed    chan struct{} // nil, or closed when it is next queued or over
 }
 
 // join gives a request a place, which it must leave.
-func (o *writeOrder) join(arrived time.Time, hungUp func() bool) *place {
+func (o *writeOrder) join(arrived arrival, from origin) *place {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p := &place{order: o, arrived: arrived, hungUp: hungUp}
+	p := &place{order: o, arrived: arrived, from: from}
 	p.element = o.places.PushBack(p)
 	return p
 }
@@ -87,26 +96,25 @@ func (p *place) leave() {
 
 // inTurn calls write after the earlier writes to any of ids, unless p has been overtaken. Later ones wait until
 // it returns, or until it calls queued if they read nothing.
-func (p *place) inTurn(ctx context.Context, ids idset.Set, reads bool, write func(queued func()) error) error {
+func (p *place) inTurn(ids idset.Set, reads bool, write func(queued func()) error) error {
 	o := p.order
 	o.mu.Lock()
 	o.turns++
-	t := &turn{by: p.element, number: o.turns, arrived: p.arrived, ids: ids, reads: reads}
+	t := &turn{by: p.element, number: o.turns, connection: p.from.serial(), arrived: p.arrived.latest, earliest: p.arrived.earliest, ids: ids, reads: reads}
 	oldest, _ := o.places.Front().Value.(*place)
-	o.recent.drop(oldest.arrived)
+	o.recent.drop(oldest.arrived.latest)
 	o.recent.add(t)
 	defer o.end(t, o.named.PushBack(t))
+	o.mu.Unlock()
+	p.from.awaitEarlier(t.arrived)
+	o.mu.Lock()
 	for ahead := o.aheadLocked(t); ahead != nil; ahead = o.aheadLocked(t) {
 		if ahead.changed == nil {
 			ahead.changed = make(chan struct{})
 		}
 		changed := ahead.changed
 		o.mu.Unlock()
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+		<-changed
 		o.mu.Lock()
 	}
 	t.running = !p.overtakenLocked(t)
@@ -122,8 +130,10 @@ func (p *place) inTurn(ctx context.Context, ids idset.Set, reads bool, write fun
 	})
 }
 
-// earliest returns the first moment at which t's request may have arrived.
-func (t *turn) earliest() time.Time { return t.arrived.Add(-datedLate) }
+// before is the order in which turns that wait together run.
+func (t *turn) before(other *turn) bool {
+	return t.arrived.Before(other.arrived) || t.arrived.Equal(other.arrived) && t.number < other.number
+}
 
 func (t *turn) announceLocked() {
 	if t.changed != nil {
@@ -134,7 +144,7 @@ func (t *turn) announceLocked() {
 
 // rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it may have arrived.
 func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
-	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.earliest()) {
+	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.earliest) {
 		return o.recent.sharing(t.ids)
 	}
 	return func(yield func(*turn) bool) {
@@ -144,7 +154,7 @@ func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
 			}
 		}
 		for _, other := range slices.Backward(o.finished) {
-			if other.at.Before(t.earliest()) || other.ids.Overlaps(t.ids) && !yield(other) {
+			if other.at.Before(t.earliest) || other.ids.Overlaps(t.ids) && !yield(other) {
 				return
 			}
 		}
@@ -154,28 +164,30 @@ func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
 // aheadLocked returns a turn that t must wait for, or nil. It prefers the last, so that a line wakes one at a time.
 func (o *writeOrder) aheadLocked(t *turn) (ahead *turn) {
 	for other := range o.rivalsLocked(t) {
-		if other.at.IsZero() && (t.reads || !other.queued) && (other.running || other.arrived.Before(t.arrived)) && (ahead == nil || other.number > ahead.number) {
+		if other.at.IsZero() && (t.reads || !other.queued) && (other.running || other.before(t)) && (ahead == nil || other.number > ahead.number) {
 			ahead = other
 		}
 	}
 	return ahead
 }
 
+// overtakenLocked reports whether a write that may have arrived after t has gone before it.
 func (p *place) overtakenLocked(t *turn) bool {
-	if p.arrived.Before(p.order.forgotten) {
+	if len(t.ids) > 0 && t.earliest.Before(p.order.forgotten) {
 		return true
 	}
-	contested := false
+	unsure := false
 	for other := range p.order.rivalsLocked(t) {
-		if underWay := other.queued && other.at.IsZero(); !underWay && other.at.Before(t.earliest()) || other.by == p.element {
+		sameLine := other.by == p.element || other.connection == t.connection && t.connection != 0
+		if !other.running || sameLine || !other.arrived.After(t.earliest) {
 			continue
 		}
-		if other.arrived.Sub(p.arrived) > simultaneous {
+		if other.arrived.After(t.arrived) {
 			return true
 		}
-		contested = true
+		unsure = true
 	}
-	return contested && p.hungUp()
+	return unsure && (later(p.arrived.noticed, t.arrived).Sub(t.earliest) > glance || p.from.hungUp())
 }
 
 // end remembers a turn that ran, whatever came of it: a write that failed may still
@@ -197,9 +209,9 @@ func (o *writeOrder) end(t *turn, named *linked.Element) {
 
 func (o *writeOrder) forgetLocked() {
 	oldest, _ := o.places.Front().Value.(*place)
-	needed := oldest.arrived.Add(-unreadFor)
+	needed := oldest.arrived.latest.Add(-unreadFor)
 	for len(o.finished) > 0 && (o.finished[0].at.Before(needed) || o.remembered > maxRemembered) {
-		o.forgotten = o.finished[0].at
+		o.forgotten = later(o.forgotten, o.finished[0].arrived)
 		o.remembered -= len(o.finished[0].ids) + entryCost
 		o.finished[0] = nil
 		o.finished = o.finished[1:]

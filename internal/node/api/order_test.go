@@ -28,7 +28,6 @@ func TestASlowUploadHoldsUpNoWriteAndUndoesNone(t *testing.T) {
 			return func() int { f.transmit(conn, body); return f.status(conn) }
 		}
 		overlapping, unrelated := begin(titled(1, "old")+"\n"+feature(2)), begin(feature(3))
-		time.Sleep(2 * simultaneous)
 		f.call(status, later+items+"/r1", titled(1, "new"))
 		if got := [2]int{overlapping(), unrelated()}; got != [2]int{503, 200} {
 			t.Errorf("after a %s the uploads got %v", later, got)
@@ -94,10 +93,10 @@ func TestConcurrentPatchesOfOneRecordAllCount(t *testing.T) {
 func TestTheOrderForgetsOnlyWhatNoRequestNeedsAndRefusesWhatIsOlder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var o writeOrder
-		join := func(arrived time.Time) *place { return o.join(arrived, func() bool { return false }) }
+		join := func(at time.Time) *place { return o.join(arrival{at, at, at}, unwatched{}) }
 		write := func(p *place, id uint64) error {
 			defer p.leave()
-			return p.inTurn(t.Context(), idset.Set{id}, false, func(func()) error { return nil })
+			return p.inTurn(idset.Set{id}, false, func(func()) error { return nil })
 		}
 		began := time.Now()
 		clear, overtaken := join(began), join(began)
@@ -124,13 +123,13 @@ func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
 		var o writeOrder
 		var order []string
 		join := func() *place {
-			time.Sleep(2 * simultaneous)
-			return o.join(time.Now(), func() bool { return false })
+			time.Sleep(time.Millisecond)
+			return o.join(arrival{time.Now(), time.Now(), time.Now()}, unwatched{})
 		}
 		write := func(p *place, name string, reads bool, during func(queued func())) {
 			go func() {
 				defer p.leave()
-				if p.inTurn(t.Context(), idset.Set{1}, reads, func(queued func()) error {
+				if p.inTurn(idset.Set{1}, reads, func(queued func()) error {
 					order = append(order, name)
 					during(queued)
 					return nil
@@ -167,22 +166,38 @@ func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
 	})
 }
 
-func TestAnAbandonedWriteThatIsReadLateCannotUndoAQuickOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+// gone is the origin of a request whose client has hung up.
+type gone struct{ unwatched }
+
+func (gone) hungUp() bool { return true }
+
+func TestAWriteThatMayBeTheOlderDoesNotGoSecond(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		earliest, latest, noticed time.Duration // after the arrival of the write that went first
+		from                      origin
+		refused                   bool
+	}{
+		"later":                           {1, time.Hour, time.Hour, gone{}, false},
+		"earlier, however little":         {-1, -1, ms, unwatched{}, true},
+		"concurrent":                      {-ms, ms, ms, unwatched{}, false},
+		"concurrent, and abandoned":       {-ms, ms, ms, gone{}, true},
+		"overlapping, during a pause":     {-ms, ms, 2 * glance, unwatched{}, true},
+		"overlapping, and slow to arrive": {-ms, 2 * glance, 0, unwatched{}, true},
+	} {
 		var o writeOrder
-		write := func(hungUp bool) error {
-			p := o.join(time.Now(), func() bool { return hungUp })
+		write := func(a arrival, from origin) error {
+			p := o.join(a, from)
 			defer p.leave()
-			return p.inTurn(t.Context(), idset.Set{1}, false, func(func()) error { return nil })
+			return p.inTurn(idset.Set{1}, false, func(func()) error { return nil })
 		}
-		first := write(false)
-		time.Sleep(datedLate / 2) // too short for the kernel to show that the next one lay in its socket
-		abandoned, connected := write(true), write(false)
-		time.Sleep(2 * datedLate)
-		if later := write(true); first != nil || !errors.Is(abandoned, errOvertaken) || connected != nil || later != nil {
-			t.Errorf("the writes got %v, %v, %v and %v", first, abandoned, connected, later)
+		at := time.Now()
+		first := write(arrival{at, at, at}, unwatched{})
+		second := write(arrival{at.Add(c.earliest), at.Add(c.latest), at.Add(c.noticed)}, c.from)
+		if first != nil || errors.Is(second, errOvertaken) != c.refused {
+			t.Errorf("%s: the writes got %v and %v", name, first, second)
 		}
-	})
+	}
 }
 
 func TestIfMatch(t *testing.T) {

@@ -25,13 +25,13 @@ type search struct {
 	body        gjson.Result // of a POST
 	fields      *fieldTree   // nil for whole records
 	aggregation *aggregation // nil unless counts are wanted in place of records
-	expires     time.Time    // of the records found
+	received    receipt
+	expires     time.Time // of the records found
 }
 
 func (s *server) search(w http.ResponseWriter, r *http.Request) error {
-	arrived := arrival(r)
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
-		asked.expires = countFrom(arrived, &asked.Request)
+		asked.expires = countFrom(asked.received, &asked.Request)
 		wanted, done := whileWanted(r, asked.Deadline)
 		result := s.node.Search(wanted, asked.Request)
 		done()
@@ -66,11 +66,12 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 		return err
 	}
 	defer returnBuffer(buffer)
+	received := receiptOf(r)
 	asked, err := parseSearch(r, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
 	if err != nil {
 		return err
 	}
-	asked.Memory = account
+	asked.Memory, asked.received = account, received
 	result, err := run(asked)
 	if err != nil {
 		return err

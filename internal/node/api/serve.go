@@ -32,17 +32,7 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 	if err != nil {
 		return err
 	}
-	srv := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 30 * time.Second,
-		ReadTimeout:       time.Minute, // writes extend both of these
-		WriteTimeout:      5 * time.Minute,
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    maxHeaderSize,
-		ConnContext:       withClient,
-		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
-	}
-	chargeHeads(srv, transit)
+	srv := newHTTPServer(handler, transit, log)
 	defer srv.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- srv.Serve(listener) }()
@@ -60,6 +50,22 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 		return fmt.Errorf("serving clients: %w", err)
 	}
 	return nil
+}
+
+// newHTTPServer returns a server for the connections of a backlog.
+func newHTTPServer(handler http.Handler, transit *memory.Budget, log *slog.Logger) *http.Server {
+	srv := &http.Server{
+		Handler:           handler,
+		ReadHeaderTimeout: 30 * time.Second,
+		ReadTimeout:       time.Minute,     // writes extend both of these
+		WriteTimeout:      5 * time.Minute, // client.SetWriteDeadline needs there to be one
+		IdleTimeout:       5 * time.Minute,
+		MaxHeaderBytes:    maxHeaderSize,
+		ConnContext:       withClient,
+		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
+	}
+	chargeHeads(srv, transit)
+	return srv
 }
 
 func listen(cfg *config.Config) (net.Listener, error) {

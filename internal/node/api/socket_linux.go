@@ -1,7 +1,7 @@
 package api
 
 import (
-	"syscall"
+	"encoding/binary"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,23 +10,40 @@ import (
 // kernelTick is the coarsest step in which Linux counts a socket's times.
 const kernelTick = 10 * time.Millisecond
 
-// inspect asks the kernel about a TCP socket. One that is closed has the zero state.
-func inspect(socket syscall.Conn) (state socketState) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return state
-	}
-	_ = raw.Control(func(fd uintptr) {
-		info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-		switch {
-		case err != nil:
-		case info.State == unix.BPF_TCP_LISTEN:
-			state.queued = int(info.Unacked) // the field's other meaning
-		default:
-			state.quiet = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
-			state.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
-			state.closed = info.State == unix.BPF_TCP_CLOSE
+func stateOf(fd int) (state socketState) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil:
+	case info.State == unix.BPF_TCP_LISTEN:
+		state.queued = int(info.Unacked) // the field's other meaning
+	default:
+		state.quiet = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+		if info.Data_segs_in > 0 { // a kernel that keeps no counts keeps no times either
+			state.age = time.Duration(info.Last_data_sent)*time.Millisecond + kernelTick
 		}
-	})
+		state.bytes, state.packets = info.Bytes_received, info.Data_segs_in
+		state.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
+		state.closed = info.State == unix.BPF_TCP_CLOSE
+	}
 	return state
+}
+
+// stampPackets makes the kernel note when each packet arrives for a listener's connections. Without that, arrivals are only known less closely.
+func stampPackets(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }
+
+// readStamped also returns a time on the wall clock by which the bytes had arrived, or zero.
+// Packets that wait in a socket are joined, and take the stamp of the last.
+func readStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
+	var control [64]byte
+	n, size, _, _, err := unix.Recvmsg(fd, p, control[:], 0)
+	if err != nil || size == 0 {
+		return n, stamp, err
+	}
+	var at unix.Timespec
+	if header, data, _, err := unix.ParseOneSocketControlMessage(control[:size]); err == nil && header.Type == unix.SCM_TIMESTAMPNS {
+		if _, err := binary.Decode(data, binary.NativeEndian, &at); err == nil {
+			stamp = time.Unix(at.Unix())
+		}
+	}
+	return n, stamp, nil
 }

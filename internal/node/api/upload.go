@@ -117,7 +117,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
-	if err := s.node.AdmitWrite(r.ContentLength, placeIn(r.Context()).arrived); err != nil {
+	if err := s.node.AdmitWrite(r.ContentLength, receiptOf(r).ready); err != nil {
 		return notAcknowledged(err)
 	}
 	if r.ContentLength >= 0 && r.ContentLength <= memory.Allowance {
@@ -153,8 +153,7 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next
 		if u.spill(); u.failed != nil {
 			return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))
 		}
-		// A client that has only closed its sending half still listens.
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(r.Context()), uploadTime)
+		ctx, cancel := context.WithTimeout(r.Context(), uploadTime)
 		defer cancel()
 		if l.Acquire(ctx, cost) != nil {
 			return notAcknowledged(errNoRoom)

@@ -1,0 +1,209 @@
+package api
+
+import (
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// declareWithin is the longest that a write waits for requests that arrived before it to name their records.
+	declareWithin = 100 * time.Millisecond
+	// For watchFor after a write, the sockets are swept every watchEvery, so that a request's earliest arrival is never long ago.
+	watchEvery, watchFor = 20 * time.Millisecond, time.Minute
+	// acceptPoll is how often a write looks whether the connections that came before it have been accepted.
+	acceptPoll = 100 * time.Microsecond
+)
+
+// lookout accepts a listener's connections, and sweeps them: it asks the kernel which have unread bytes.
+// A sweep comes before each write. So a request that is sent after a write was acknowledged is known
+// to be the later one, and one that arrived before the write is found and can be waited for.
+type lookout struct {
+	*net.TCPListener
+	// queue is a second descriptor of the listener, by which to wait for a connection without taking it.
+	queue    *os.File
+	rawQueue syscall.RawConn
+
+	mu        sync.Mutex
+	clients   map[*client]struct{}
+	accepted  uint64    // so far
+	accepting bool      // a connection may have left the queue, and not be among the clients yet
+	empty     time.Time // all connections in the queue came after it
+	wrote     time.Time // when a write last swept
+	watching  bool
+
+	sweeping sync.Mutex // guards the rest
+	swept    sweep
+}
+
+// sweep is what a look at all connections found.
+type sweep struct {
+	began      time.Time
+	accepted   uint64
+	undeclared []*client
+}
+
+func newLookout(listener *net.TCPListener) (*lookout, error) {
+	queue, err := listener.File()
+	if err != nil {
+		return nil, err
+	}
+	l := &lookout{TCPListener: listener, queue: queue, clients: map[*client]struct{}{}}
+	if l.rawQueue, err = queue.SyscallConn(); err != nil {
+		return nil, err
+	}
+	return l, l.rawQueue.Control(func(fd uintptr) { stampPackets(int(fd)) })
+}
+
+func (l *lookout) SetDeadline(t time.Time) error {
+	_ = l.queue.SetReadDeadline(t) // it fails as the other does
+	return l.TCPListener.SetDeadline(t)
+}
+
+func (l *lookout) Close() error {
+	_ = l.queue.Close()
+	return l.TCPListener.Close()
+}
+
+// accept waits for a connection. One goroutine at a time may call it.
+func (l *lookout) accept() (*client, socketState, error) {
+	_ = l.rawQueue.Read(l.hasQueued) // at a deadline or a Close, AcceptTCP fails too
+	l.mu.Lock()
+	l.accepting = true
+	empty := l.empty
+	l.mu.Unlock()
+	c, state, err := l.next(empty)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.accepting = false; err == nil {
+		l.accepted++
+		c.number, l.clients[c] = l.accepted, struct{}{}
+	}
+	return c, state, err
+}
+
+// next takes a connection that joined the queue after a time.
+func (l *lookout) next(after time.Time) (*client, socketState, error) {
+	conn, err := l.AcceptTCP()
+	if err != nil {
+		return nil, socketState{}, err
+	}
+	c := &client{TCPConn: conn, lookout: l}
+	c.raw, _ = conn.SyscallConn() // neither fails on an open connection
+	_ = c.raw.Control(func(fd uintptr) { c.fd = fd })
+	now, state := time.Now(), inspect(conn)
+	if c.in.empty, c.in.looked = after, after; state.age > 0 {
+		c.in.empty = later(after, now.Add(-state.age))
+	}
+	c.in.head = arrival{c.in.empty, c.in.empty, now}
+	return c, state, nil
+}
+
+// hasQueued reports whether a connection waits to be accepted, and notes if none does.
+func (l *lookout) hasQueued(fd uintptr) bool {
+	now := time.Now()
+	if readable(fd) {
+		return true
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.empty = later(l.empty, now)
+	return false
+}
+
+// unaccepted reports whether a connection has come and is not yet among the clients, and how many have been accepted.
+func (l *lookout) unaccepted() (some bool, accepted uint64) {
+	_ = l.rawQueue.Control(func(fd uintptr) { some = l.hasQueued(fd) }) // a closed listener has none
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return some || l.accepting, l.accepted
+}
+
+func (l *lookout) forget(c *client) {
+	l.mu.Lock()
+	delete(l.clients, c)
+	l.mu.Unlock()
+	c.in.declare()
+}
+
+// awaitEarlier returns once every request that arrived by a time has named its records or is known to be no write,
+// or after declareWithin. One that takes longer is overtaken, so the wait spares refusals and is not needed for safety.
+func (l *lookout) awaitEarlier(arrived time.Time) {
+	limit := time.Now().Add(declareWithin)
+	some, accepted := l.unaccepted()
+	if some {
+		queued := inspect(l.TCPListener).queued
+		some, accepted = l.unaccepted()
+		for all := accepted + uint64(queued) + 1; some && accepted < all && time.Now().Before(limit); some, accepted = l.unaccepted() {
+			time.Sleep(acceptPoll)
+		}
+	}
+	for _, c := range l.sweepSince(arrived, accepted).undeclared {
+		c.in.awaitDeclared(limit)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.wrote = time.Now(); !l.watching {
+		l.watching = true
+		time.AfterFunc(watchEvery, l.watch)
+	}
+}
+
+func (l *lookout) watch() {
+	l.unaccepted()
+	l.sweepSince(time.Now().Add(-watchEvery/2), 0)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.watching = time.Since(l.wrote) < watchFor; l.watching {
+		time.AfterFunc(watchEvery, l.watch)
+	}
+}
+
+// sweepSince returns a sweep that began after a time, when at least so many connections had been accepted.
+func (l *lookout) sweepSince(t time.Time, accepted uint64) sweep {
+	l.sweeping.Lock()
+	defer l.sweeping.Unlock()
+	if l.swept.began.After(t) && l.swept.accepted >= accepted {
+		return l.swept
+	}
+	l.mu.Lock()
+	clients := slices.AppendSeq(make([]*client, 0, len(l.clients)), maps.Keys(l.clients))
+	l.swept = sweep{began: time.Now(), accepted: l.accepted}
+	l.mu.Unlock()
+	// A descriptor may be closed and used again meanwhile. What is learnt then goes to a client that reads no more.
+	sockets, read := make([]unix.PollFd, len(clients)), make([]uint64, len(clients))
+	for i, c := range clients {
+		c.in.mu.Lock()
+		sockets[i], read[i] = forReading(c.fd), c.in.read
+		c.in.mu.Unlock()
+	}
+	poll(sockets)
+	now := time.Now()
+	for i, c := range clients {
+		if c.in.swept(l.swept.began, now, sockets[i].Revents != 0, read[i]) {
+			l.swept.undeclared = append(l.swept.undeclared, c)
+		}
+	}
+	return l.swept
+}
+
+// swept notes whether the socket had unread bytes at some moment between two times, before which so many had been read.
+// It reports whether the connection holds a request that a write should wait for.
+func (in *inbound) swept(from, to time.Time, unread bool, read uint64) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	switch {
+	case !unread:
+		in.emptyLocked(from)
+	case read == in.read && in.noticed.IsZero():
+		in.noticed = to
+		in.suspectLocked(to)
+	}
+	return to.Sub(in.undeclared) < declareWithin
+}
