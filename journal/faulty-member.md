@@ -32,6 +32,9 @@ without blame. Its owner did the same work, so a longer deadline cures both.
 
 ## Statistics
 
+The caps in this section have since been taken out, because they changed the pages of honest alliances; [that entry](bugs/weights-not-of-one-index.md) has the reasons.
+What is left is that a report which is impossible, or contradicts its sender's manifest, has no part in the weights.
+
 Exact weights and safe ones conflict: an archive that holds 99% of the records should decide the weights, and a liar claims the same.
 
 | Option | Why not |

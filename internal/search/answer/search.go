@@ -117,8 +117,7 @@ func (a *Answerer) wordStats(j *job) ([]byte, error) {
 	}
 	snap := a.cfg.Store.Snapshot()
 	defer snap.Release()
-	var stats ask.Stats
-	start := a.cfg.Clock().Mono
+	stats, start := ask.Stats{Seq: snap.Seq()}, a.cfg.Clock().Mono
 	stats.Records, stats.Words, stats.Holding, err = snap.WordStats(q.ScoredWords(), func() bool { return a.stops(j, start) })
 	return stats.Append(nil), err
 }

@@ -13,19 +13,21 @@ type Stats struct {
 	Records int64
 	Words   int64   // in all records together
 	Holding []int64 // records that hold each word
+	Seq     uint64  // the write sequence at which they were read
 }
 
 // The fields of Stats.
 const (
-	tagRecords = 1*wire.Field | wire.Number | wire.Required
-	tagWords   = 2*wire.Field | wire.Number | wire.Required
-	tagHolding = 3*wire.Field | wire.Blob | wire.Required // a uvarint for each word
+	tagRecords  = 1*wire.Field | wire.Number | wire.Required
+	tagWords    = 2*wire.Field | wire.Number | wire.Required
+	tagHolding  = 3*wire.Field | wire.Blob | wire.Required // a uvarint for each word
+	tagStatsSeq = 4*wire.Field | wire.Number
 )
 
 // Append encodes s.
 func (s *Stats) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagRecords, s.Records), tagWords, s.Words)
-	return wire.AppendNested(dst, tagHolding, func(b []byte) []byte {
+	return wire.AppendNested(wire.AppendUint(dst, tagStatsSeq, s.Seq), tagHolding, func(b []byte) []byte {
 		for _, n := range s.Holding {
 			b = binary.AppendUvarint(b, uint64(n))
 		}
@@ -43,6 +45,8 @@ func ParseStats(payload []byte, words int) (Stats, error) {
 			s.Records = int64(f.Bounded(maxCount))
 		case tagWords:
 			s.Words = int64(f.Bounded(maxCount << 10))
+		case tagStatsSeq:
+			s.Seq = f.Uint()
 		case tagHolding:
 			in := wire.NewReader(f.Blob())
 			for i := range s.Holding {

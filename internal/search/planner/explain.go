@@ -15,6 +15,8 @@ type verdicts struct {
 	counts coverage.RuledOut
 	// why has an entry for each member that the request asked about.
 	why map[wire.NodeID]string
+	// counted has the count that includes each member, if a verdict may be revoked.
+	counted map[wire.NodeID]*int
 }
 
 // explain names the archives for which the reason is to be kept as a sentence, as well as counted.
@@ -31,11 +33,21 @@ func (v *verdicts) explain(r *roster.Roster, archives []string) {
 }
 
 func (v *verdicts) note(id wire.NodeID, count *int, text string) {
-	if *count++; v.why == nil {
+	if *count++; v.counted != nil {
+		v.counted[id] = count
+	}
+	if v.why == nil {
 		return
 	}
 	if _, wanted := v.why[id]; wanted {
 		v.why[id] = text
+	}
+}
+
+// revoke takes back the verdict on a member that turns out to be needed.
+func (v *verdicts) revoke(id wire.NodeID) {
+	if count := v.counted[id]; count != nil {
+		*count--
 	}
 }
 
@@ -98,6 +110,8 @@ func explain(c *coverage.Report, j *job, p *plan, probes int) {
 
 func (t *target) whyEligible() string {
 	switch {
+	case t.weighs:
+		return "eligible though it has no match, since the order by relevance depends on its words"
 	case t.silent && !t.vouched:
 		return "eligible, since it has not vouched for a manifest lately and no pledge rules it out"
 	case t.watched:
@@ -106,20 +120,22 @@ func (t *target) whyEligible() string {
 	return "eligible, since its manifest does not rule out a match"
 }
 
-func (f *fate) describe(order query.Order) string {
+func (t *target) describe(order query.Order) string {
 	proof := "outranked: its manifest proves that any match of its own is older than every record on this page"
 	if order == query.Oldest {
 		proof = "outranked: its manifest proves that any match of its own is newer than every record on this page"
 	}
 	switch {
-	case f.answered:
+	case t.weighs:
+		return "its statistics are missing: " + string(t.reason)
+	case t.answered:
 		return "it was asked, and answered"
-	case f.outranked && f.asked:
+	case t.outranked && t.asked:
 		return "it was asked, but its answer was not needed. It is " + proof
-	case f.outranked:
+	case t.outranked:
 		return "it was not asked, since it is " + proof
-	case f.asked:
-		return "it was asked, and is missing: " + string(f.reason)
+	case t.asked:
+		return "it was asked, and is missing: " + string(t.reason)
 	}
-	return "it was not asked: " + string(f.reason)
+	return "it was not asked: " + string(t.reason)
 }

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -103,7 +102,7 @@ func TestAnotherReleaseIsUnsupportedAndNotBlamed(t *testing.T) {
 }
 
 // Member 8 has neither word. In the others, "tern" is far rarer than "dune".
-func TestOneMembersStatisticsCannotRefuseOrSwayASearch(t *testing.T) {
+func TestImpossibleStatisticsNeitherRefuseNorSwayASearch(t *testing.T) {
 	weights := func(liar int, stats *ask.Stats) query.Weights {
 		w := newWorld(t, 9, 1)
 		for m := range w.owners {
@@ -113,48 +112,32 @@ func TestOneMembersStatisticsCannotRefuseOrSwayASearch(t *testing.T) {
 		}
 		w.add(4, "c", 0, "tern")
 		w.publish()
+		stats.Seq = w.owners[liar].manifest.Seq
 		w.owners[liar].alter = func(op ask.Op, r *ask.Reply) {
-			if op == ask.OpStats && stats != nil {
+			if op == ask.OpStats {
 				r.Payload = stats.Append(nil)
 			}
 		}
 		req := w.request("dune OR tern", 5)
 		req.Page.Order, req.MinCoverage = query.Relevance, 1
 		r, _ := w.search(req)
-		if r.Coverage.Status != coverage.Complete || r.Hits[0].ID != "c" || slices.ContainsFunc(w.blamed, func(a string) bool { return a != w.owners[liar].archive }) {
+		if r.Coverage.Status != coverage.Complete || r.Hits[0].ID != "c" || slices.Contains(w.blamed, w.owners[liar].archive) == (stats.Records == 0) || len(w.blamed) > 1 {
 			t.Fatalf("%+v from member %d: blamed %v, %+v", stats, liar, w.blamed, r.Coverage)
 		}
 		return r.Weights
 	}
-	honest := weights(8, nil)
-	for _, stats := range []*ask.Stats{
-		{Records: 1, Words: 1 << 52, Holding: []int64{0, 0}},
-		{Records: 20, Words: 1 << 25, Holding: []int64{0, 20}},
-		{Records: 1 << 42, Words: 1 << 52, Holding: []int64{0, 1 << 42}},
-		{Records: 1 << 42, Words: 1, Holding: []int64{1 << 42, 0}},
-	} {
-		got := weights(8, stats)
-		for i := range got.IDF {
-			if math.Abs(float64(got.IDF[i]-honest.IDF[i])) > math.Ln2 || got.MeanWords > 2*honest.MeanWords || got.MeanWords < honest.MeanWords/2 {
-				t.Errorf("a bystander's %+v turns %+v into %+v", stats, honest, got)
+	for _, liar := range []int{3, 8} {
+		without := weights(liar, &ask.Stats{Holding: []int64{0, 0}})
+		for _, stats := range []*ask.Stats{
+			{Records: 1, Words: 1 << 52, Holding: []int64{0, 0}},
+			{Records: 1 << 42, Words: 1 << 52, Holding: []int64{0, 1 << 42}},
+			{Records: 1 << 42, Words: 1, Holding: []int64{1 << 42, 0}},
+			{Records: 1 << 42, Words: 1 << 52, Holding: []int64{0, 0}},
+		} {
+			if got := weights(liar, stats); got.MeanWords != without.MeanWords || !slices.Equal(got.IDF, without.IDF) {
+				t.Errorf("member %d's %+v turns %+v into %+v", liar, stats, without, got)
 			}
 		}
-	}
-	if got := weights(3, &ask.Stats{Records: 1 << 42, Words: 1 << 52, Holding: []int64{0, 0}}); got.IDF[1] > honest.IDF[1]+1 || got.MeanWords > lengthSlack*honest.MeanWords {
-		t.Errorf("an eligible member turns %+v into %+v", honest, got)
-	}
-}
-
-func TestAPausedBystanderHardlyDelaysASearchByRelevance(t *testing.T) {
-	w := newWorld(t, 4, 1)
-	w.add(1, "a", 0, "dune")
-	w.add(2, "a", 0, "reed")
-	w.publish()
-	w.owners[2].paused = true
-	req := w.request("dune", 5)
-	req.Page.Order, req.Deadline = query.Relevance, ask.MaxDeadline
-	if r, took := w.search(req); r.Coverage.Status != coverage.Complete || took > 2*statsWait {
-		t.Errorf("after %v: %+v", took, r.Coverage)
 	}
 }
 

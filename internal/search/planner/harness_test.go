@@ -180,7 +180,7 @@ func (w *world) decode(b []byte) *query.Query {
 }
 
 func (o *owner) stats(q *query.Query) []byte {
-	stats := ask.Stats{Records: int64(len(o.records))}
+	stats := ask.Stats{Records: int64(len(o.records)), Seq: o.seq}
 	for _, r := range o.records {
 		stats.Words += int64(len(slices.Collect(r.Words())))
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,9 +13,13 @@ import (
 
 // plan says, for one search, which members are eligible and why the others are not. The eliminator fills it in. After
 // that targets are only removed, by dropRuledOut once the prober is done, and later stages record each one's fate.
+// Last, the weigher adds the bystanders that are missing.
 type plan struct {
 	// targets are the eligible members, in order of id.
 	targets []target
+	// bystanders are the other members whose records count towards the weights of words, in order of id. They are listed
+	// only for the weigher.
+	bystanders []target
 	// strangers are searched archives that a write token names and the roster does not.
 	strangers []string
 	ruledOut  verdicts
@@ -33,12 +38,18 @@ type plan struct {
 
 func (p *plan) eligible() int { return len(p.targets) + len(p.strangers) }
 
-// find returns the target with an id, or nil.
+// find returns the target or the bystander with an id, or nil.
 func (p *plan) find(id wire.NodeID) *target {
-	if i, ok := findTarget(p.targets, id); ok {
-		return &p.targets[i]
+	for _, list := range [...][]target{p.targets, p.bystanders} {
+		if i, ok := findTarget(list, id); ok {
+			return &list[i]
+		}
 	}
 	return nil
+}
+
+func findTarget(targets []target, id wire.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(targets, id, func(t target, id wire.NodeID) int { return cmp.Compare(t.id, id) })
 }
 
 // dropRuledOut removes the targets that keepers' proofs have ruled out.
@@ -66,6 +77,7 @@ type target struct {
 	watched   bool           // Request.After has a token for it
 	silent    bool           // it has no live beat
 	vouched   bool           // it is silent, but its witnesses vouch for its manifest
+	weighs    bool           // it holds no match, and is eligible only since the weights of words lack its statistics
 	confirms  bool           // it is counted in plan.confirmed
 
 	watch

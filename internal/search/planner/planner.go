@@ -4,13 +4,14 @@
 //
 //	eliminator  rules members out by the manifests that this node holds, and writes a plan
 //	prober      asks keepers for proofs that rule more of them out
-//	weigher     estimates the weights of the words, for a search by relevance
+//	weigher     fixes the weights of the words, for a search by relevance
 //	asker       asks the members that are left, in waves, until no other reply could change the page
 //	counter     replaces the asker in an aggregation, and adds up the members' counts
 //
 // The comments use these terms:
 //
 //	target     a member that is eligible: nothing has proved that it holds no match
+//	bystander  a member that has records and is no target; a search by relevance needs its word statistics
 //	silent     said of a member with no beat younger than the lease
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs

@@ -24,12 +24,13 @@ type Search struct {
 	calls   calls
 	scratch *scratch
 
-	stage   stage // nil once the search is done
-	prober  *prober
-	queue   *queue // this field and those below are nil until the search reaches their stage
-	weigher *weigher
-	asker   *asker
-	counter *counter // replaces the asker in an aggregation
+	stage      stage // nil once the search is done
+	eliminator eliminator
+	prober     *prober
+	queue      *queue // this field and those below are nil until the search reaches their stage
+	weigher    *weigher
+	asker      *asker
+	counter    *counter // replaces the asker in an aggregation
 }
 
 // scratch holds the lists that have an item for each member. They are pooled, so that a broad search need not allocate
@@ -63,7 +64,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	p.cfg.View.Read(func(state *view.State) {
 		s.job.roster, groups = state.Roster, p.groupsOf(state.Roster)
 		s.job.ticket = ticket{control: p.cfg.Admission, chance: admission.NewTicket(len(state.Roster.Members), s.job.rand.Float64())}
-		e := eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
+		e := &s.eliminator
+		*e = eliminator{job: &s.job, cfg: &p.cfg, state: state, pruner: s.pruner, sieve: &s.scratch.sieve, plan: &s.plan}
 		s.prober = newProber(&s.job, s.pruner, groups, p.cfg.Layers)
 		e.judged = s.prober.learn
 		own = e.run(groups.ids)
@@ -101,7 +103,7 @@ func (s *Search) nextStage(now time.Duration) stage {
 		s.scratch.prospects = s.queue.waiting
 		s.queue.admit(now)
 		if page := &s.job.Page; page.Order == query.Relevance && len(page.Weights.IDF) == 0 {
-			s.weigher = newWeigher(now, &s.job, s.planner.cfg.View, s.plan.targets, s.queue.allowed())
+			s.weigher = newWeigher(now, &s.job, s.queue.allowed(), s.bystanders)
 			return s.weigher
 		}
 	}
@@ -113,10 +115,15 @@ func (s *Search) nextStage(now time.Duration) stage {
 		return s.counter
 	}
 	if s.weigher != nil {
-		s.job.Page.Weights = s.weigher.weights()
+		s.weigher.conclude(s.queue)
 	}
 	s.asker = newAsker(now, &s.job, s.queue)
 	return s.asker
+}
+
+func (s *Search) bystanders() []target {
+	s.planner.cfg.View.Read(s.eliminator.findBystanders)
+	return s.plan.bystanders
 }
 
 // overdue reports whether it is too late to return records. An owner holds back
@@ -138,6 +145,9 @@ func (s *Search) Finish(now clock.Instant) Result {
 		s.counter.conclude(&o, s.overdue(now))
 	} else if s.job.Aggregate {
 		o.counts.Tables = make([]bucket.Table, len(s.job.Page.Groupings))
+	}
+	if s.weigher != nil {
+		o.probes += s.weigher.report(&s.plan, &o)
 	}
 	o.overloaded = o.overloaded || s.plan.refused
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })

@@ -70,6 +70,9 @@ func (s *schedule) hasten() {
 	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.mostMargin()))
 }
 
+// midway is when half of the stage's time has passed.
+func (s *schedule) midway() time.Duration { return s.began + (s.ends-s.began)/2 }
+
 // round is the time allowed for one ask and its reply.
 func (s *schedule) round() time.Duration { return s.slowest + turnaround + 2*s.lag }
 
