@@ -31,6 +31,8 @@ type Listing struct {
 type Version struct {
 	ID   string `json:"id"`
 	ETag string `json:"etag,omitzero"`
+	// Listed stands for the moment of the listing, by which the node knows a record that has since been written with the same content.
+	Listed string `json:"listed,omitzero"`
 }
 
 // Listed is a record's version, with enough for a person to know it by.

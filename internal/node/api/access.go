@@ -38,11 +38,14 @@ func (s *server) forReaders(next handler) handler {
 	}
 }
 
-// forWriter lets in the holder of the write token, for this node's own archive.
-func (s *server) forWriter(next handler) handler {
+// forWriter lets in the holder of the write token, for this node's own archive. The URL may have no parameters but flags.
+func (s *server) forWriter(next handler, flags ...string) handler {
 	return s.forOperator(func(w http.ResponseWriter, r *http.Request) error {
 		if archive := r.PathValue("archive"); archive != s.cfg.Archive {
 			return problemf(http.StatusForbidden, "this node holds %s; writes to %.80q go to that archive's own node", s.cfg.Archive, archive)
+		}
+		if err := checkFlags(r, flags...); err != nil {
+			return err
 		}
 		return s.admitUpload(w, r, next)
 	})

@@ -48,8 +48,9 @@ type server struct {
 	transit *memory.Budget
 	uploads uploads
 	// parsers has a place for each core. More would only stand in line ahead of searches.
-	parsers chan struct{}
-	order   writeOrder
+	parsers  chan struct{}
+	order    writeOrder
+	rewrites rewrites
 
 	unauthorized atomic.Uint64
 }
@@ -97,7 +98,7 @@ func (s *server) routes() map[string]methods {
 		"/collections/{archive}/queryables":   {"GET": read(s.queryables)},
 		"/collections/{archive}/schema":       {"GET": read(s.recordSchema)},
 		"/collections/{archive}/bulk":         {"POST": write(s.bulk)},
-		"/collections/{archive}/import":       {"POST": write(s.importLines)},
+		"/collections/{archive}/import":       {"POST": write(s.importLines, "replace", "dry_run")},
 		"/collections/{archive}/list":         {"POST": write(s.list)},
 		"/collections/{archive}/delete":       {"POST": write(s.deleteListed)},
 		"/collections/{archive}/items":        {"GET": read(s.search), "POST": write(s.create)},

@@ -105,6 +105,10 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.S
 			ops[0].Queued = queued
 		}
 		ack, err = s.node.Write(ctx, ops)
+		// An import with no ops acknowledges records that it found unchanged.
+		if deletes := len(ops) > 0 && ops[0].Kind == store.Delete; !deletes && !store.Refused(err) && len(ids) > 0 {
+			s.rewrites.note(ids)
+		}
 		return err
 	})
 	time.Sleep(ack.Wait) // after the turn, so that it holds up no other write

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -26,20 +25,6 @@ const (
 
 type selection = schema.Selection[json.RawMessage]
 
-// readStrictly refuses a member that into lacks, since a condition that is ignored would select too much.
-func readStrictly(w http.ResponseWriter, r *http.Request, limit int64, into any) error {
-	body, err := readBody(w, r, new(bytes.Buffer), limit)
-	if err != nil {
-		return err
-	}
-	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return badRequest("%.200v", err)
-	}
-	return nil
-}
-
 // list replies with the versions of this archive's records that meet a selection. It asks no other archive.
 func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	var asked selection
@@ -56,11 +41,13 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	mark := s.rewrites.mark()
 	snap, err := s.node.Snapshot()
 	if err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}
 	defer snap.Release()
+	mark.seq = snap.Seq()
 	var found store.Result
 	var fetch store.Fetch
 	if !asked.IDsOnly {
@@ -72,7 +59,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
-	return s.sendLargeJSON(w, r, s.listing(&found, &asked))
+	return s.sendLargeJSON(w, r, s.listing(&found, &asked, mark.String()))
 }
 
 func (s *server) selected(asked *selection) (*query.Query, error) {
@@ -103,7 +90,7 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 	return q, nil
 }
 
-func (s *server) listing(found *store.Result, asked *selection) sources.Listing {
+func (s *server) listing(found *store.Result, asked *selection, mark string) sources.Listing {
 	hits, more := found.Hits, found.More
 	if unread := slices.IndexFunc(hits, func(hit store.Hit) bool { return hit.Body == nil }); unread >= 0 && !asked.IDsOnly {
 		hits, more = hits[:unread], true
@@ -116,7 +103,7 @@ func (s *server) listing(found *store.Result, asked *selection) sources.Listing 
 		}
 		title := []rune(gjson.GetBytes(hit.Body, "properties.title").Str)
 		page.Records[i] = sources.Listed{
-			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body)},
+			Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body), Listed: mark},
 			Datetime: record.Time(hit.Rank).String(), Title: string(title[:min(len(title), listedTitle)]),
 		}
 		if asked.Whole {
@@ -130,7 +117,7 @@ func (s *server) listing(found *store.Result, asked *selection) sources.Listing 
 	return page
 }
 
-// deleteListed deletes, in one write, those of the given records that have not changed since they were listed.
+// deleteListed deletes, in one write, those of the given records that have not been written since they were listed.
 // With no records, it waits until every earlier delete could be acknowledged.
 func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	var asked struct {
@@ -142,6 +129,14 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	if slices.ContainsFunc(asked.Records, func(v sources.Version) bool { return v.ID == "" || v.ETag == "" }) {
 		return badRequest("each of the records needs an id and an etag; nothing was deleted")
 	}
+	marks := map[string]listMark{}
+	for _, v := range asked.Records {
+		if _, ok := marks[v.Listed]; !ok && v.Listed != "" {
+			if marks[v.Listed], ok = parseListMark(v.Listed); !ok {
+				return badRequest("listed: %.80q is not from a listing; nothing was deleted", v.Listed)
+			}
+		}
+	}
 	// One that is gone may have been deleted by an earlier attempt, whose wait for searches this one must share.
 	deletes := make([]store.Op, len(asked.Records))
 	for i, v := range asked.Records {
@@ -150,7 +145,10 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	var result sources.Deletion
 	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {
 		changed := make([]bool, len(deletes))
-		if err := snap.GetAll(deletes, func(i int, stored []byte) { changed[i] = record.ETag(stored) != asked.Records[i].ETag }); err != nil {
+		if err := snap.GetAll(deletes, func(i int, stored []byte) {
+			v := asked.Records[i]
+			changed[i] = record.ETag(stored) != v.ETag || v.Listed != "" && s.rewrites.since(marks[v.Listed], v.ID, snap.Seq())
+		}); err != nil {
 			return nil, err
 		}
 		for i, op := range deletes {

@@ -18,11 +18,6 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err := cmp.Or(errReplace, errDryRun); err != nil {
 		return err
 	}
-	for name := range p {
-		if name != "replace" && name != "dry_run" {
-			return unsupported(name)
-		}
-	}
 	rows, err := s.readLines(r.Body)
 	if err == nil {
 		err = checkImport(rows)

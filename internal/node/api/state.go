@@ -64,6 +64,9 @@ const maxRosterEntrySize = 1 << 20
 
 // extendRoster needs no token: a steward's signature is the authority.
 func (s *server) extendRoster(w http.ResponseWriter, r *http.Request) error {
+	if err := checkFlags(r); err != nil {
+		return err
+	}
 	var entry bytes.Buffer
 	account := s.transit.Open()
 	defer account.Release()

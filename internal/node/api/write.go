@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"net/http"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -43,6 +44,9 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 
 func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) error {
 	collection, err := parseObject(body)
+	if err == nil {
+		err = checkSingle(collection, strings.Clone)
+	}
 	if err != nil {
 		return err
 	}

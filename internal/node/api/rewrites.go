@@ -1,0 +1,74 @@
+package api
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater/internal/model/idset"
+)
+
+// The ids that are written are noted for rewritesFor after a listing, up to maxRewrites of them, in about 40 MiB.
+const rewritesFor, maxRewrites = time.Hour, 1 << 20
+
+// rewrites tells whether a record has been written since it was listed. Its ETag cannot, if it was written with the same content.
+type rewrites struct {
+	mu      sync.Mutex
+	process uint64            // tells this process's counts from those of others; 0 before the first listing
+	count   uint64            // of the writes that have ended
+	known   uint64            // every write with a higher count is in written
+	written map[uint64]uint64 // by the hash of an id, the count of its last write
+	listed  time.Time         // when the last listing began
+}
+
+// listMark is the moment of a listing.
+type listMark struct {
+	process, count uint64
+	seq            uint64 // the store's write sequence
+}
+
+const listMarkFormat = "%x.%x.%x"
+
+func (m listMark) String() string { return fmt.Sprintf(listMarkFormat, m.process, m.count, m.seq) }
+
+func parseListMark(text string) (m listMark, ok bool) {
+	_, err := fmt.Sscanf(text, listMarkFormat, &m.process, &m.count, &m.seq)
+	return m, err == nil
+}
+
+// mark is called before a listing takes its snapshot, whose sequence the caller adds.
+func (r *rewrites) mark() listMark {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.listed = time.Now(); r.process == 0 {
+		r.process = rand.Uint64() | 1 //nolint:gosec // not a secret
+	}
+	return listMark{process: r.process, count: r.count}
+}
+
+// note is called at the end of a write that may have stored records, before its turn is over.
+func (r *rewrites) note(ids idset.Set) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.count++; time.Since(r.listed) > rewritesFor || len(r.written)+len(ids) > maxRewrites {
+		r.written, r.known = nil, r.count
+		return
+	}
+	if r.written == nil {
+		r.written = map[uint64]uint64{}
+	}
+	for _, id := range ids {
+		r.written[id] = r.count
+	}
+}
+
+// since reports whether a record may have been written after a listing. It takes the store's write sequence now.
+func (r *rewrites) since(m listMark, id string, seq uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m.process != r.process || m.count < r.known {
+		return seq != m.seq
+	}
+	return r.written[idset.Hash(id)] > m.count
+}
