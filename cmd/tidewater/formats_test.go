@@ -2,6 +2,7 @@ package main
 
 import (
 	"archive/zip"
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -9,8 +10,11 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/cluster"
@@ -117,7 +121,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, err)
 			defer archive.Close()
 			c := clustertest.Copy(t, archive, releasedSpec)
-			c.Up()
+			upAfterCrashElsewhere(t, c)
 			wantReleasedRecords(t, c)
 
 			_, err = c.Down([]cluster.Node{c.Nodes[0], c.Mirrors("")[0]})
@@ -129,6 +133,24 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			batch{0, 30_000, 30_001, "new"}.write(t, c)
 		})
 	}
+}
+
+// upAfterCrashElsewhere starts a cluster, and vouches for each node that cannot see that its last process has ended.
+func upAfterCrashElsewhere(t *testing.T, c *clustertest.Cluster) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var operator sync.WaitGroup
+	defer operator.Wait()
+	defer cancel()
+	operator.Go(func() {
+		for clock.Sleep(ctx, 100*time.Millisecond) {
+			for i, n := range c.Nodes {
+				if strings.Contains(textAt(n.URL+"/readyz"), "may still be running") {
+					clustertest.Run(t, "vouch", "--dir", c.Folder(i))
+				}
+			}
+		}
+	})
+	c.Up()
 }
 
 func wantReleasedRecords(t *testing.T, c *clustertest.Cluster) {
