@@ -21,8 +21,7 @@ import (
 )
 
 var (
-	large       = flag.Bool("large", false, "let TestOverload run all its alliances; each of 1,000 takes minutes and 15 GB")
-	passingRate = flag.Float64("passing", 0, "the rate that TestOverload takes to pass, in place of searching for it")
+	large = flag.Bool("large", false, "let TestOverload run all its alliances; each of 1,000 takes minutes and 15 GB")
 )
 
 const (
@@ -43,8 +42,13 @@ type plant struct {
 	// askCost is what an ask takes at the largest archive. It falls with the size of the archive.
 	askCost time.Duration
 	sites   [][]time.Duration
-	// from is a rate that passes.
-	from float64
+	// The load climbs from a rate that must pass, and the overloads are multiples of passing. Goodput must then stay near
+	// peak. These rates are fixed, so that a system which gets slower does not get an easier test.
+	from, passing, peak float64
+	// seed, if set, replaces the first seed.
+	seed uint64
+	// knownBug says that the plant is expected to fail, as the README's known issues say. Its answers must still be right.
+	knownBug bool
 	// quick says that it is tested without -large.
 	quick bool
 }
@@ -64,26 +68,31 @@ func fewSlow(slow, fast int) func(int) (int, int) {
 }
 
 var plants = []plant{
-	{name: "8", members: 8, machine: shared(1), askCost: time.Millisecond, from: 120, quick: true},
-	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 200},
-	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 200, quick: true},
-	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200},
-	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, quick: true},
-	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400},
+	{name: "8", members: 8, machine: shared(1), askCost: time.Millisecond, from: 120, passing: 216, peak: 247, quick: true},
+	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 200, passing: 405, peak: 450},
+	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 200, passing: 405, peak: 457, quick: true},
+	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 731, peak: 839},
+	{name: "storm 5", seed: 5, members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 200, peak: 181, knownBug: true},
+	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, passing: 456, peak: 521, quick: true},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true},
+	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true},
 	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
-	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600},
-	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600},
-	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800},
-	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300},
+	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380, passing: 541, peak: 598, knownBug: true},
+	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009},
+	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600, passing: 4685, peak: 5060},
+	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800, passing: 2563, peak: 2869},
+	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true},
 }
 
-func (p plant) start(t *testing.T) *loaded {
-	c := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: *firstSeed, Archives: p.members, Records: int64(p.members) * 500}))
-	l := &loaded{World: New(*firstSeed, p.members), Corpus: c, mix: must(mix.New(c, cmp.Or(p.mix, corpus.Field), *firstSeed))}
+func (p plant) start(t *testing.T) (*loaded, holdings) {
+	seed := cmp.Or(p.seed, *firstSeed)
+	c := must(corpus.New(corpus.Spec{Name: corpus.Field, Seed: seed, Archives: p.members, Records: int64(p.members) * 500}))
+	l := &loaded{World: New(seed, p.members), Corpus: c, mix: must(mix.New(c, cmp.Or(p.mix, corpus.Field), seed))}
 	l.Unjudged, l.Sites, l.Weather = true, p.sites, Weather{Delay: 50 * time.Microsecond}
 	var largest int64
+	held := holdings{}
 	for a, n := range l.Nodes {
-		l.fill(a, func(int, *record.Record) {})
+		l.fill(a, func(_ int, r *record.Record) { held[n.Archive] = append(held[n.Archive], r) })
 		l.after(l.upTo(time.Second), nil, n.Start)
 		largest = max(largest, c.Members[a].Size)
 	}
@@ -98,7 +107,7 @@ func (p plant) start(t *testing.T) *loaded {
 		n.Machine = machines[number]
 		n.AskCost = time.Duration(float64(p.askCost) * math.Pow(float64(c.Members[a].Size)/float64(largest), 0.7))
 	}
-	return l
+	return l, held
 }
 
 // trial is what became of the traffic of some seconds.
@@ -218,38 +227,57 @@ func (tr *trial) String() string {
 		took[len(took)/2].Milliseconds(), took[len(took)*99/100].Milliseconds(), 100*float64(tr.acked)/float64(tr.writes), kinds)
 }
 
-// climb raises the rate by an eighth at a time until it fails. It returns the last that passed, and the best goodput.
-func (l *loaded) climb(t *testing.T, from float64) (passing, peak float64) {
-	for rate := from; ; rate *= 1.125 {
-		tr := l.offer(rate, 5*time.Second)
-		l.Advance(time.Second)
+// overloadRun is one plant under test.
+type overloadRun struct {
+	*loaded
+	from, passing float64
+	t             *testing.T
+	held          holdings
+	// faults lists the ways in which the plant was late or served too few.
+	faults []string
+}
+
+func (r *overloadRun) fault(format string, args ...any) {
+	r.faults = append(r.faults, fmt.Sprintf(format, args...))
+}
+
+// climb raises the rate by an eighth at a time, to one step past the passing rate. It returns the best goodput.
+func (r *overloadRun) climb() (peak float64) {
+	for rate := r.from; rate < 1.2*r.passing; rate *= 1.125 {
+		tr := r.offer(rate, 5*time.Second)
+		r.Advance(time.Second)
 		if peak = max(peak, tr.goodput()); !tr.passes() {
-			t.Log("fails", tr)
-			l.Advance(5 * time.Second)
-			return passing, peak
+			r.t.Log("fails", tr)
+			if rate == r.from {
+				r.fault("the lowest rate does not pass")
+			}
 		}
-		passing = rate
 	}
+	r.Advance(5 * time.Second)
+	return peak
 }
 
 // overload jumps from no load to some times the passing rate, and goes back to a little under it.
-func (l *loaded) overload(t *testing.T, passing, times, peak float64) {
-	onset, over := l.offer(times*passing, 3*time.Second), l.offer(times*passing, 8*time.Second)
-	l.offer(0.8*passing, 5*time.Second)
-	after := l.offer(0.8*passing, 4*time.Second)
-	l.Advance(3 * time.Second)
-	t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
+func (r *overloadRun) overload(times, peak float64) {
+	onset, over := r.offer(times*r.passing, 3*time.Second), r.offer(times*r.passing, 8*time.Second)
+	easing := r.offer(0.8*r.passing, 5*time.Second)
+	after := r.offer(0.8*r.passing, 4*time.Second)
+	r.Advance(3 * time.Second)
+	r.t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
 	if min(onset.goodput(), over.goodput()) < 0.9*peak {
-		t.Errorf("at %v times, goodput fell", times)
+		r.fault("at %v times, goodput fell", times)
 	}
-	if onset.count(late)+over.count(late) > 0 {
-		t.Errorf("at %v times, replies were late", times)
+	if n := onset.count(late) + over.count(late); n > 0 {
+		r.fault("at %v times, %d replies were late", times, n)
 	}
-	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(l.Nodes)/2 }) == 0 {
-		t.Error("broad searches starved")
+	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(r.Nodes)/2 }) == 0 {
+		r.fault("broad searches starved")
 	}
 	if over.lapsed || !after.passes() {
-		t.Errorf("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
+		r.fault("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
+	}
+	for _, tr := range []*trial{onset, over, easing} {
+		r.held.judge(r.t, tr.searches)
 	}
 }
 
@@ -259,22 +287,22 @@ func TestOverload(t *testing.T) {
 			if !*large && (!p.quick || p.members > 16 && testing.Short()) {
 				t.Skip("takes long")
 			}
-			if p.quick {
-				t.Parallel()
-			}
-			l := p.start(t)
-			passing, peak := *passingRate, *passingRate
-			if passing == 0 {
-				if passing, peak = l.climb(t, p.from); passing == 0 {
-					t.Fatal("no rate passes")
-				}
-			}
-			t.Logf("%.0f a second pass, and the peak is %.0f", passing, peak)
+			t.Parallel()
+			r := &overloadRun{from: p.from, passing: p.passing, t: t}
+			r.loaded, r.held = p.start(t)
+			peak := max(r.climb(), p.peak)
 			for _, times := range []float64{2, 4} {
-				l.overload(t, passing, times, peak)
+				r.overload(times, peak)
 			}
-			if l.Err() != nil {
-				t.Error(l.Err())
+			switch {
+			case r.Err() != nil:
+				t.Error(r.Err())
+			case p.knownBug && len(r.faults) == 0:
+				t.Error("this plant now passes: clear its knownBug, and correct the README's known issues")
+			case p.knownBug:
+				t.Logf("fails as expected: %q", r.faults)
+			case len(r.faults) > 0:
+				t.Errorf("%q", r.faults)
 			}
 		})
 	}

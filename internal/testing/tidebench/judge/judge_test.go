@@ -22,6 +22,12 @@ func stall(s *history.Search, done, from, to float64) {
 	s.Done, s.Stalls = at(done), []history.Span{{From: at(from), To: at(to)}}
 }
 
+// pause notes that the planner of the later search was stopped between two moments.
+func (s *story) pause(from, to float64) {
+	planner := s.Archives[s.later.Node : s.later.Node+1]
+	s.Faults = append(s.Faults, &history.Fault{At: at(from), Kind: history.Down, Archives: planner}, &history.Fault{At: at(to), Kind: history.Up, Archives: planner})
+}
+
 // judged fills in the times on the wire that a doctor left alone.
 func (s *story) judged(ownClocks bool) (*Report, error) {
 	for _, c := range calls(&s.History) {
@@ -198,11 +204,14 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"but not the node's own":                      {func(s *story) { s.Polls[1].Versions[0], s.Polls[1].Connection = 4, 9 }, []Check{OwnVersion}},
 		"a reply is late":                             {func(s *story) { stall(s.later, 65.9, 65.76, 65.8) }, []Check{OnTime}},
 		"a planner hangs up late":                     {func(s *story) { s.later.Failure, s.later.Status, s.later.Done = history.Broken, 0, at(65.9) }, []Check{OnTime}},
-		"a stalled one may be":                        {func(s *story) { stall(s.later, 65.9, 65.76, 65.82) }, nil},
-		"but not by a stall in its wait":              {func(s *story) { stall(s.later, 65.9, 65.1, 65.76) }, []Check{OnTime}},
-		"or after the reply had come":                 {func(s *story) { stall(s.later, 67, 65.9, 67); s.later.Arrived = at(65.9) }, []Check{OnTime}},
+		"a stalled one may be":                        {func(s *story) { stall(s.later, 65.9, 65.76, 65.82); s.pause(65.76, 65.82) }, nil},
+		"but not if no fault stalled it":              {func(s *story) { stall(s.later, 65.9, 65.76, 65.82) }, []Check{OnTime}},
+		"nor long after the fault":                    {func(s *story) { stall(s.later, 67, 65.76, 67); s.pause(65.76, 65.82) }, []Check{OnTime}},
+		"nor after a fault before it":                 {func(s *story) { stall(s.later, 65.9, 65.76, 65.82); s.pause(64.9, 64.99) }, []Check{OnTime}},
+		"but not by a stall in its wait":              {func(s *story) { stall(s.later, 65.9, 65.1, 65.76); s.pause(65.1, 65.76) }, []Check{OnTime}},
+		"or after the reply had come":                 {func(s *story) { stall(s.later, 67, 65.9, 67); s.later.Arrived = at(65.9); s.pause(65.9, 67) }, []Check{OnTime}},
 		"a page comes just after a delete":            {func(s *story) { s.racing.Done = at(60.81) }, []Check{DeletedInFlight}},
-		"a planner stalls unnoted and keeps its page": {func(s *story) { stall(s.racing, 63, 60, 63) }, []Check{DeletedInFlight}},
+		"a planner stalls unnoted and keeps its page": {func(s *story) { stall(s.racing, 63, 60, 63) }, []Check{DeletedInFlight, OnTime}},
 		"an owner shows less than a peer did":         {func(s *story) { s.Polls[1].Versions[1], s.Polls[4].Versions[1] = 8, 8 }, []Check{OwnVersion}},
 		"partial lacks nobody":                        {func(s *story) { s.later.Coverage.Status = "partial" }, []Check{TrueCoverage}},
 		"complete is in doubt":                        {func(s *story) { s.later.Coverage.InDoubt = true }, []Check{TrueCoverage}},

@@ -40,7 +40,7 @@ var Checks = []Check{Saved, Deleted, DeletedInFlight, Lease, AsOf, After, TrueCo
 // Tally is the outcome of one check.
 type Tally struct {
 	Judged, Violations int
-	Excused            int      // replies that were late while the client or the node's process stood still
+	Excused            int      // replies that were late because a noted fault had stopped their node
 	Examples           []string `json:",omitempty"` // the first few violations
 }
 

@@ -82,13 +82,14 @@ func (j *judge) onTime(s *history.Search) {
 		stalled += max(0, min(stall.To, s.Arrived)-max(stall.From, due))
 	}
 	late := s.Arrived - due - grace
-	if late > 0 && late <= stalled {
+	// A stall counts only if it was a fault that the history notes. Once that has ended, the node has one deadline more.
+	stopped := slices.ContainsFunc(j.faults.down[s.Node], func(down span) bool {
+		return down.from <= s.Arrived && s.Left <= down.to && s.Arrived-(due-s.Left)-grace <= down.to
+	})
+	if late > 0 && late <= stalled && stopped {
 		j.report.Tallies[OnTime].Excused++
 	} else {
 		j.expect(OnTime, &s.Call, late <= 0, "the reply came %d ms after the deadline, with %d ms of stalls", (late+grace)/history.Millisecond, stalled/history.Millisecond)
-	}
-	if late > 0 && !j.faults.down[s.Node].touch(&s.Call) {
-		j.report.Seen["late replies from a planner that no noted fault had stopped"]++
 	}
 	if s.Coverage != nil && slices.ContainsFunc(s.Coverage.Missing, func(m history.Missing) bool { return m.Reason == "timeout" }) {
 		j.report.Seen["searches that gave up on a node"]++
