@@ -1,6 +1,6 @@
 // Writes ../assets, or with --check fails unless they are what it would write.
 import { mkdirSync, readdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { basename } from "node:path";
+import { basename, dirname } from "node:path";
 import { gunzipSync, gzipSync } from "node:zlib";
 import { buildSync } from "esbuild";
 import { coastline } from "./coastline.js";
@@ -18,9 +18,13 @@ const { outputFiles } = buildSync({
   write: false,
 });
 
-const licences = ["leaflet", "world-atlas"].map(
-  (name) => `${name}\n\n${readFileSync(`node_modules/${name}/LICENSE`, "utf8")}`,
-);
+const licences = [
+  "leaflet/LICENSE",
+  "world-atlas/LICENSE",
+  "polyclip-ts/LICENSE",
+  "splaytree-ts/LICENSE",
+  "bignumber.js/LICENCE.md",
+].map((path) => `${dirname(path)}\n\n${readFileSync(`node_modules/${path}`, "utf8")}`);
 const credit = "The coastline is from Natural Earth (naturalearthdata.com), which is in the public domain.\n";
 
 /** @type {Map<string, Buffer>} */

@@ -1,5 +1,6 @@
 // The node's HTTP API, as docs/api.md describes it.
 import type { Feature, FeatureCollection, Geometry } from "geojson";
+import { needExactNumbers, parseExactly, rounded } from "./exact";
 
 export type Box = [west: number, south: number, east: number, north: number];
 
@@ -22,6 +23,7 @@ export interface Coverage {
   ruled_out?: Record<string, number>;
 }
 
+/** A record. Any of its numbers may be an ExactNumber. */
 export interface Item {
   id: string;
   collection: string;
@@ -91,25 +93,39 @@ export function urlOf(path: string): string {
   return new URL(path, location.origin + location.pathname).href;
 }
 
-export async function request<T>(path: string, init: RequestInit = {}): Promise<T> {
+export async function request<T>(path: string, init: RequestInit = {}, parse = JSON.parse): Promise<T> {
   const signal = AbortSignal.any([AbortSignal.timeout(patienceMs), ...(init.signal ? [init.signal] : [])]);
   const response = await fetch(urlOf(path), { ...init, signal }).catch(() => {
     throw new Error("This node does not answer. Try again, or open the map of another node.");
   });
-  const body = await response.json().catch(() => {
-    throw new Error(`The node's reply to ${path} could not be read (HTTP ${response.status}).`);
-  });
+  const body = await response
+    .text()
+    .then(parse)
+    .catch(() => {
+      throw new Error(`The node's reply to ${path} could not be read (HTTP ${response.status}).`);
+    });
   if (!response.ok && !body.coverage) throw new Error(body.description);
   return body;
 }
 
-function post<T>(path: string, body: object, signal: AbortSignal): Promise<T> {
+function post<T>(path: string, body: object, signal?: AbortSignal, parse = JSON.parse): Promise<T> {
   const headers = { "Content-Type": "application/json" };
-  return request(path, { method: "POST", headers, body: JSON.stringify(body), signal });
+  return request(path, { method: "POST", headers, body: JSON.stringify(body), signal }, parse);
 }
 
-/** A refusal is a page too, since it has coverage. */
-export const search = (body: object, signal: AbortSignal): Promise<Page> => post("../search", body, signal);
+/** Returns a page with its records as they were written. A refusal is a page too, since it has coverage. */
+export async function searchExactly(body: object, signal?: AbortSignal): Promise<Page> {
+  needExactNumbers();
+  const { features = [], ...rest } = await post<Partial<Page>>("../search", body, signal, parseExactly);
+  return { ...(rounded(rest) as Page), features };
+}
+
+/** Like searchExactly, but the geometries have ordinary numbers, so that they can be drawn. */
+export async function search(body: object, signal: AbortSignal): Promise<Page> {
+  const page = await searchExactly(body, signal);
+  for (const item of page.features) item.geometry = rounded(item.geometry);
+  return page;
+}
 
 export async function aggregate(body: object, signal: AbortSignal): Promise<Aggregates> {
   const reply = await post<Aggregates>("../aggregate", body, signal);
@@ -123,6 +139,11 @@ export const nextToken = (links: Page["links"]): string | undefined =>
 export const network = () => request<Network>("../network");
 export const places = () => request<FeatureCollection<Geometry | null> | Feature<Geometry | null>>("../places");
 
+export const queryables = async (): Promise<string[]> =>
+  Object.keys((await request<{ properties: object }>("../queryables")).properties);
+
 export function itemURL({ collection, id }: Item): string {
+  // A browser takes these two ids for steps in the path, however they are escaped.
+  if (id === "." || id === "..") return urlOf(`../search?${new URLSearchParams({ collections: collection, ids: id })}`);
   return urlOf(`../collections/${encodeURIComponent(collection)}/items/${encodeURIComponent(id)}`);
 }

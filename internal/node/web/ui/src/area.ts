@@ -1,10 +1,13 @@
 // The area of a search: a named place, a box or a polygon.
-import type { Geometry, Position } from "geojson";
-import { bounds, point, PolyUtil } from "leaflet";
+import type { Geometry } from "geojson";
+import { intersection } from "polyclip-ts";
 import * as api from "./api";
 import { FieldError } from "./faults";
+import { boxOf } from "./geometry";
 
 export const areaFields = ["place", "bbox", "polygon"] as const;
+/** A wide screen shows several copies of the world, and a polygon may be drawn on any. */
+const farthest = 10 * 360;
 export type AreaField = (typeof areaFields)[number];
 
 /** Keyed by folded name. Places that share a name are joined. */
@@ -44,7 +47,7 @@ export async function areaOf(fields: URLSearchParams, places: () => Promise<Plac
   const flat = numbers(polygon);
   if (flat.length < 6 || flat.length % 2)
     throw new FieldError("place", "The link's polygon is not three or more pairs of numbers.");
-  return splitAtAntimeridian(flat.flatMap((lon, i) => (i % 2 ? [] : [[lon, flat[i + 1]]])));
+  return polygonShape(flat.flatMap((lon, i): Ring => (i % 2 ? [] : [[lon, flat[i + 1]]])));
 }
 
 function named(places: Places, name: string): Geometry {
@@ -58,7 +61,7 @@ function named(places: Places, name: string): Geometry {
 
 function numbers(list: string): number[] {
   const values = list.split(",").map(parseFloat);
-  if (!values.every((v) => Math.abs(v) <= 540))
+  if (!values.every((v) => Math.abs(v) <= farthest))
     throw new FieldError("place", "The link's area is not a list of degrees.");
   return values;
 }
@@ -66,22 +69,41 @@ function numbers(list: string): number[] {
 /** As in the API, a box whose west is greater than its east crosses the antimeridian. */
 export function boxShape([west, south, east, north]: api.Box): Geometry {
   if (east < west) east += 360;
-  return splitAtAntimeridian([
-    [west, south],
-    [east, south],
-    [east, north],
-    [west, north],
-  ]);
+  [south, north] = [south, north].map((lat) => Math.max(-90, Math.min(90, lat)));
+  const parts = shiftsOf(west, east).map((shift) =>
+    boxRing([Math.max(west + shift, -180), south, Math.min(east + shift, 180), north]),
+  );
+  return { type: "MultiPolygon", coordinates: parts.map((ring) => [ring]) };
 }
 
-/** Cuts a ring, which may run onto the copies of the world on either side, into parts within ±180°. */
-function splitAtAntimeridian(ring: Position[]): Geometry {
-  const coordinates = [0, -360, 360].flatMap((shift) => {
-    const shifted = ring.map(([lon, lat]) => point(lon + shift, lat));
-    const part = PolyUtil.clipPolygon(shifted, bounds([-180, -90], [180, 90])).map(({ x, y }) => [x, y]);
-    const onlyTouches = shift !== 0 && part.every(([lon]) => lon === part[0][0]);
-    return part.length < 3 || onlyTouches ? [] : [[[...part, part[0]]]];
+type Ring = [lon: number, lat: number][];
+
+const boxRing = ([west, south, east, north]: api.Box): Ring => [
+  [west, south],
+  [east, south],
+  [east, north],
+  [west, north],
+  [west, south],
+];
+
+/** The multiples of 360° that bring each stretch of some longitudes, which may lie on copies of the world, within ±180°. */
+function shiftsOf(west: number, east: number): number[] {
+  if (west >= -180 && east <= 180) return [0];
+  const first = Math.floor((west + 180) / 360);
+  const last = Math.max(Math.ceil((east - 180) / 360), first);
+  return Array.from({ length: last - first + 1 }, (_, i) => -360 * (first + i));
+}
+
+/** Cuts a polygon, which may run onto the copies of the world on either side, into parts within ±180°. */
+function polygonShape(corners: Ring): Geometry {
+  const [west, south, east, north] = boxOf(corners);
+  const shifts = shiftsOf(west, east);
+  const coordinates = shifts.flatMap((shift) => {
+    const ring: Ring = [...corners, corners[0]].map(([lon, lat]) => [lon + shift, lat]);
+    return shifts.length === 1 && south >= -90 && north <= 90
+      ? [[ring]]
+      : intersection([ring], [boxRing([-180, -90, 180, 90])]);
   });
-  if (coordinates.length === 0) throw new FieldError("place", "The area lies off the map.");
+  if (coordinates.length === 0) throw new FieldError("place", "The area lies off the map, or has no inside.");
   return { type: "MultiPolygon", coordinates };
 }

@@ -40,10 +40,15 @@ export interface Circumstances {
   tookMs: number;
   /** A page on the way to this one was partial, so paging may have passed over records. */
   afterGap: boolean;
+  /** Why the search may not be the one that was meant. */
+  warning?: string;
   retry: () => void;
 }
 
-export function showCoverage({ coverage: c, description }: Page, { tookMs, afterGap, retry }: Circumstances): void {
+export function showCoverage(
+  { coverage: c, description }: Page,
+  { tookMs, afterGap, warning, retry }: Circumstances,
+): void {
   const again = h("button", { type: "button", onclick: retry }, "Ask again and wait longer");
   const gap =
     afterGap && h("p", "", "An earlier page was partial, so records before this page may have been passed over.");
@@ -72,6 +77,7 @@ export function showCoverage({ coverage: c, description }: Page, { tookMs, after
       gap,
     );
   }
+  if (warning) byId("verdict").lastElementChild!.append(h("p", "lead", warning));
   fill(byId("funnel"), ...funnel(c));
 }
 

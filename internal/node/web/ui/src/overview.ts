@@ -5,6 +5,7 @@ import { boxShape } from "./area";
 import { Density, tileBox, zoomFor } from "./density";
 import { byId } from "./dom";
 import { boxText } from "./draw";
+import { andTouching } from "./filter";
 import { counted, messageOf, number } from "./format";
 import { boxOf, enclose, partsOf, positionsOf, shiftTowards } from "./geometry";
 import { map } from "./map";
@@ -21,6 +22,8 @@ export class Overview {
   readonly density = new Density();
   private timeline: Timeline;
   private conditions?: Conditions;
+  /** The count of the matches that have no position, once a view has needed it. */
+  private unplaced?: Promise<api.Aggregates>;
   private counting = new AbortController();
   private tiling = new AbortController();
   private resting = 0;
@@ -35,7 +38,7 @@ export class Overview {
   clear(): void {
     this.counting.abort();
     this.tiling.abort();
-    this.conditions = undefined;
+    this.conditions = this.unplaced = undefined;
     this.density.show([]);
     this.timeline.show([], false);
     byId("scale").hidden = true;
@@ -43,9 +46,7 @@ export class Overview {
 
   /** Counts a new search. It returns roughly where the matches lie, or nothing if that is not known. */
   async show(conditions: Conditions): Promise<Geometry[]> {
-    this.counting.abort();
-    this.tiling.abort();
-    this.density.show([]);
+    this.clear();
     this.conditions = conditions;
     const { signal } = (this.counting = new AbortController());
     this.untiled = true;
@@ -84,38 +85,63 @@ export class Overview {
     const { signal } = (this.tiling = new AbortController());
     const [scale, note] = [byId("scale"), byId("scale-note")];
     try {
-      const body = { ...inView(conditions), aggregations: [byTile], [`${byTile}_precision`]: zoomFor(map.getZoom()) };
-      const { aggregations, coverage } = await api.aggregate(body, signal);
+      const narrowed = inView(conditions);
+      const replies = await Promise.all([
+        countTiles(narrowed, zoomFor(map.getZoom()), signal),
+        // A box leaves out the matches that have no position. Unless the search has an area too, they must be told of.
+        ...(narrowed === conditions || conditions.intersects || conditions.within
+          ? []
+          : [this.countUnplaced(conditions)]),
+      ]);
       signal.throwIfAborted();
-      const { buckets, overflow } = aggregations[0];
+      const { buckets } = replies[0].aggregations[0];
+      const undrawn = replies.reduce((sum, { aggregations }) => sum + aggregations[0].overflow, 0);
+      const partial = replies.find(({ coverage }) => coverage.status !== "complete")?.coverage;
       this.density.show(buckets);
-      scale.hidden = buckets.length === 0;
-      byId("scale-most").textContent = number(buckets[0]?.frequency ?? 0);
+      byId("scale-most").textContent = buckets.length > 0 ? number(buckets[0].frequency) : "";
       note.textContent = [
-        "matches a tile",
-        coverage.status !== "complete" && `partial, with ${counted(coverage.missing.length, "archive")} missing`,
-        overflow > 0 && `${number(overflow)} not drawn`,
+        buckets.length > 0 ? "matches a tile" : "No tiles in sight",
+        partial &&
+          `partial, with ${partial.missing.length > 0 ? `${counted(partial.missing.length, "archive")} missing` : "the roster in doubt"}`,
+        undrawn > 0 && `${number(undrawn)} not drawn`,
       ]
         .filter(Boolean)
         .join(" · ");
+      scale.hidden = buckets.length === 0 && !partial && undrawn === 0;
+      scale.classList.toggle("partial", Boolean(partial));
     } catch (error) {
       if (signal.aborted) return;
       this.density.show([]);
       [scale.hidden, byId("scale-most").textContent] = [false, ""];
       note.textContent = `No density: ${messageOf(error)}`;
+      scale.classList.add("partial");
     }
   }
+
+  /** At zoom 0 there is one tile, so the overflow is the matches with no position. Only a complete count is kept. */
+  private async countUnplaced(conditions: Conditions): Promise<api.Aggregates> {
+    const asked = (this.unplaced ??= countTiles(conditions, 0, this.counting.signal));
+    const complete = await asked.then(
+      ({ coverage }) => coverage.status === "complete",
+      () => false,
+    );
+    if (!complete && this.unplaced === asked) this.unplaced = undefined;
+    return asked;
+  }
 }
+
+const countTiles = (conditions: Conditions, zoom: number, signal: AbortSignal): Promise<api.Aggregates> =>
+  api.aggregate({ ...conditions, aggregations: [byTile], [`${byTile}_precision`]: zoom }, signal);
 
 /** Narrows a search to a little more than the map shows, so that the tiles in sight are whole. */
 function inView(conditions: Conditions): Conditions & { bbox?: number[] } {
   const view = map.getBounds().pad(0.1);
   if (view.getEast() - view.getWest() >= 360) return conditions;
-  const bbox = boxText(view);
+  const bbox = boxText(view).split(",").map(Number) as api.Box;
   const { intersects, filter } = conditions;
-  if (!intersects) return { ...conditions, bbox: bbox.split(",").map(Number) };
+  if (!intersects) return { ...conditions, bbox };
   const area = enclose(partsOf(intersects).map((part) => boxOf(positionsOf(part))));
   const shift = shiftTowards(view.getCenter().lng, area);
   if (view.contains([area[1], area[0] + shift]) && view.contains([area[3], area[2] + shift])) return conditions;
-  return { ...conditions, filter: `S_INTERSECTS(geometry, BBOX(${bbox}))${filter ? ` AND (${filter})` : ""}` };
+  return { ...conditions, filter: andTouching(bbox, filter) };
 }

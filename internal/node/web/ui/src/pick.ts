@@ -15,11 +15,7 @@ export function pick(at: LatLng, records: Listed[], cell: Cell | undefined, list
   const content = h(
     "div",
     "pick",
-    more &&
-      button(
-        cell.count === 1 ? "List the match in this tile" : `List the ${number(cell.count)} matches in this tile`,
-        () => list(cell.box),
-      ),
+    more && button(`Search this tile (${number(cell.count)} centred in it)`, () => list(cell.box)),
     records.length > 1 && h("b", "", `${counted(records.length, "record")} of this page`),
     ...(records.length > 1 ? records.map(({ title, open }) => button(title, open)) : []),
   );

@@ -2,6 +2,7 @@
 import type { Geometry } from "geojson";
 import syntax from "../../../client/syntax.json";
 import { FieldError } from "./faults";
+import { straightened } from "./filter";
 
 // client/plain.go explains these patterns, and uses them as plainWords does.
 const anyOf = (alternatives: Record<string, string>): string => Object.values(alternatives).join("|");
@@ -24,14 +25,17 @@ function plainWords(text: string): string {
   });
 }
 
-/** The first or last instant of a year, month or day in UTC. The node checks what is given as an instant. */
+/** The first or last instant of a year, month or day in UTC. An instant is checked here, since the node would not say which end is wrong. */
 function instant(text: string, field: "since" | "until"): string {
   if (text === "") return "..";
-  if (/^\d{4}-\d\d-\d\dT/i.test(text)) return text;
-  const date = new Date(text);
-  if (!/^\d{4}(-\d\d){0,2}$/.test(text) || !date.toJSON()?.startsWith(text)) {
-    throw new FieldError(field, `“${text}” is not a time such as 2022, 2022-03 or 2022-03-15.`);
+  const day = /^(\d{4}-\d\d-\d\d)T([01]\d|2[0-3]):[0-5]\d:[0-5]\d(\.\d+)?(Z|[+-]([01]\d|2[0-3]):[0-5]\d)$/i.exec(
+    text,
+  )?.[1];
+  const date = new Date(day ?? text);
+  if (!/^(?!0000)\d{4}(-\d\d){0,2}$/.test(day ?? text) || !date.toJSON()?.startsWith(day ?? text)) {
+    throw new FieldError(field, `“${text}” is not a time such as 2022, 2022-03, 2022-03-15 or 2022-03-15T12:00:00Z.`);
   }
+  if (day) return text;
   if (field === "since") return date.toJSON();
   if (text.length === "2022".length) date.setUTCMonth(11, 31);
   if (text.length === "2022-03".length) date.setUTCMonth(date.getUTCMonth() + 1, 0);
@@ -64,7 +68,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
     stem: !fields.has("exact"),
     [fields.has("within") ? "within" : "intersects"]: area,
     datetime: interval === "../.." ? undefined : interval,
-    filter: text("filter").replace(/[‘’]/g, "'").replace(/[“”]/g, '"') || undefined, // phones curl quotes
+    filter: straightened(text("filter")) || undefined,
     instruments: list("instruments"),
     keywords: list("keywords"),
     collections: list("collections"),

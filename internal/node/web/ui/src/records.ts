@@ -12,8 +12,11 @@ const longestText = 2000;
 /** It looks through this much for the words of the search. */
 const longestScan = 20_000;
 
+const spelt = (value: unknown): string =>
+  typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? "");
+
 function text(value: unknown): string {
-  const whole = typeof value === "string" ? value : (JSON.stringify(value ?? undefined) ?? "");
+  const whole = spelt(value);
   return whole.length > longestText ? `${whole.slice(0, longestText)}…` : whole;
 }
 
@@ -29,7 +32,7 @@ function when({ datetime, start_datetime: start, end_datetime: end }: Item["prop
 function context({ properties }: Item, marker: Marker): Child[] {
   const { title, description, "tidewater:text": others } = properties;
   const whole = (value: unknown) =>
-    (Array.isArray(value) ? value.join(", ") : String(value ?? "")).slice(0, longestScan);
+    (Array.isArray(value) ? value.map(spelt).join(", ") : spelt(value)).slice(0, longestScan);
   const names = ["description", ...(marker.has(text(title)) ? [] : ["keywords", ...tagsOf(others, 200)])];
   const name = names.find((name) => marker.has(whole(properties[name])));
   if (!name) return [text(description)];
@@ -66,9 +69,16 @@ function asset(name: string, href: string): HTMLElement {
 
 function particulars(item: Item, about: About): HTMLElement {
   const { title, description, ...others } = item.properties;
-  const rows = Object.entries({ id: item.id, ...others }).slice(0, 200);
+  const properties = Object.entries(others).slice(0, 200);
   const archive = [item.collection, about.description, about.contact].filter(Boolean).join(" · ");
-  rows.push(["archive", archive]);
+  const rows: [string, unknown][] = [
+    ["id", item.id],
+    ...properties.map(([name, value]): [string, unknown] => [
+      name === "id" || name === "archive" ? `properties.${name}` : name,
+      value,
+    ]),
+    ["archive", archive],
+  ];
   const assets = Object.entries(item.assets ?? {}).filter(([, value]) => typeof value?.href === "string");
   const { geometry } = item;
   return h(

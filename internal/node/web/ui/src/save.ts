@@ -1,20 +1,23 @@
 // Saves all the matches of a search as a file.
 import * as api from "./api";
 import { byId, h } from "./dom";
+import { isExactNumber } from "./exact";
 import { counted, messageOf, number } from "./format";
 import type { Conditions } from "./query";
 
 /** A browser holds the whole file in memory. */
 const mostRecords = 100_000;
 const mostCharacters = 400e6;
+const [largestPage, attempts] = [1000, 3];
 const tooMany = "Narrow the search, or use “tidewater export”.";
+const overLimit = `The page saves up to ${number(mostRecords)} records. ${tooMany}`;
 
 type Format = "csv" | "geojson";
 
 /** Quotes a cell, and keeps a spreadsheet from running its text as a formula. */
 function cell(value: unknown): string {
   if (value === null || value === undefined) return "";
-  if (typeof value === "number" || typeof value === "boolean") return `${value}`;
+  if (typeof value === "number" || typeof value === "boolean" || isExactNumber(value)) return JSON.stringify(value);
   const text = typeof value === "string" ? value : JSON.stringify(value);
   return `"${/^[=+\-@\t\r]/.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
@@ -22,12 +25,25 @@ function cell(value: unknown): string {
 function csv(items: api.Item[]): string[] {
   const own = ["archive", "id", "longitude", "latitude", "geometry"];
   const names = [...new Set(items.flatMap((item) => Object.keys(item.properties)))];
-  const rows = items.map(({ collection, id, geometry, properties }) => {
-    const [lon, lat] = geometry?.type === "Point" ? geometry.coordinates : [];
+  const last = items.some(({ assets }) => Object.keys(assets ?? {}).length > 0) ? ["assets"] : [];
+  const rows = items.map(({ collection, id, geometry, properties, assets }) => {
+    const [lon, lat, height] = geometry?.type === "Point" ? geometry.coordinates : [];
     const values = names.map((name) => (Object.hasOwn(properties, name) ? properties[name] : undefined));
-    return [collection, id, lon, lat, lon === undefined ? geometry : undefined, ...values];
+    return [
+      collection,
+      id,
+      lon,
+      lat,
+      lon === undefined || height !== undefined ? geometry : undefined,
+      ...values,
+      ...last.map(() => assets),
+    ];
   });
-  const header = [...own, ...names.map((name) => (own.includes(name) ? `properties.${name}` : name))];
+  const header = [
+    ...own,
+    ...names.map((name) => ([...own, ...last].includes(name) ? `properties.${name}` : name)),
+    ...last,
+  ];
   return ["\ufeff", ...[header, ...rows].map((row) => `${row.map(cell).join()}\r\n`)]; // the mark tells Excel of UTF-8
 }
 
@@ -36,15 +52,27 @@ function geojson(items: api.Item[], missing: Set<string>): string[] {
   return [head, ...items.map((item, i) => (i ? ",\n" : "") + JSON.stringify(item)), "\n]}\n"];
 }
 
-async function save(format: Format, body: object, matched: number, signal: AbortSignal): Promise<string> {
-  if (matched > mostRecords) throw new Error(`The page saves up to ${number(mostRecords)} records. ${tooMany}`);
+/** Asks for a page. If an archive newly goes missing it asks for fewer, since a page of large records may be too much. */
+async function nextPage(body: object, limit: number, missing: Set<string>): Promise<[api.Page, limit: number]> {
+  for (let attempt = 1; ; attempt++, limit = Math.ceil(limit / 16)) {
+    const page = await api.searchExactly({ ...body, limit });
+    const { status, missing: lacking } = page.coverage;
+    if (attempt === attempts || (status !== "refused" && lacking.every(({ archive }) => missing.has(archive))))
+      return [page, limit];
+  }
+}
+
+async function save(format: Format, body: object, matched: number): Promise<string> {
+  if (matched > mostRecords) throw new Error(overLimit);
   const [items, missing] = [new Array<api.Item>(), new Set<string>()];
-  let [token, partial, characters] = ["", false, 0];
+  let [token, partial, characters, limit] = ["", false, 0, largestPage];
   do {
-    byId("saving").textContent = `Fetched ${number(items.length)} of ${number(matched)}…`;
-    const { features, coverage, links, description } = await api.search({ ...body, limit: 1000, token }, signal);
+    byId("saving").textContent = `Fetched ${number(items.length)} of ${number(Math.max(matched, items.length))}…`;
+    const [{ features, coverage, links, description }, sufficed] = await nextPage({ ...body, token }, limit, missing);
+    limit = Math.min(2 * sufficed, largestPage);
     if (coverage.status === "refused") throw new Error(description);
     items.push(...features);
+    if (items.length > mostRecords) throw new Error(overLimit);
     if ((characters += JSON.stringify(features).length) > mostCharacters) {
       throw new Error(`These records are too large for the page to save. ${tooMany}`);
     }
@@ -61,23 +89,22 @@ async function save(format: Format, body: object, matched: number, signal: Abort
   return `Saved ${counted(items.length, "record")}.${partial ? ` The file is partial: ${lacks}.` : ""}`;
 }
 
-/** Offers to save a search's matches, until the signal ends the offer. With none, it withdraws the offer. */
-export function offerToSave(conditions?: Conditions & { sortby?: string }, matched = 0, signal?: AbortSignal): void {
+/** A save is running. It goes on to its end, whatever is searched meanwhile. */
+let saving = false;
+
+/** Offers to save a search's matches. With none, it withdraws the offer. */
+export function offerToSave(conditions?: Conditions & { sortby?: string }, matched = 0): void {
   const [status, buttons] = [byId("saving"), [...byId("save").querySelectorAll("button")]];
-  byId("save").hidden = matched === 0;
-  status.textContent = "";
-  const enable = (enabled: boolean) => buttons.forEach((button) => (button.disabled = !enabled));
-  enable(true);
+  const setSaving = (running: boolean) => buttons.forEach((button) => (button.disabled = saving = running));
+  byId("save").hidden = matched === 0 && !saving;
+  if (!saving) status.textContent = "";
   for (const button of buttons) {
+    button.hidden = matched === 0;
     button.onclick = async () => {
-      enable(false);
+      setSaving(true);
       const body = { ...conditions, deadline_ms: api.longestDeadlineMs };
-      const told = await save(button.value as Format, body, matched, signal!).catch(
-        (e) => `Not saved. ${messageOf(e)}`,
-      );
-      if (signal!.aborted) return;
-      status.textContent = told;
-      enable(true);
+      status.textContent = await save(button.value as Format, body, matched).catch((e) => `Not saved. ${messageOf(e)}`);
+      setSaving(false);
     };
   }
 }

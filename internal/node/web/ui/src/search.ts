@@ -6,6 +6,7 @@ import { showCoverage, showNotice, showVerdict } from "./coverage";
 import { byId, colour, fill, h, painted } from "./dom";
 import { Drawing } from "./draw";
 import { markField, unmarkFields } from "./faults";
+import { andTouching, straightened, warningOf } from "./filter";
 import { counted, number } from "./format";
 import { frame, map } from "./map";
 import { Marker } from "./matched";
@@ -49,7 +50,7 @@ export class SearchView {
       this.submit();
     };
     map.on("click", ({ latlng }) => {
-      const list = (box: api.Box) => this.setArea("bbox", box.join());
+      const list = (box: api.Box) => this.narrowTo(box);
       if (!this.drawing.busy) pick(latlng, recordsAt(latlng), this.overview.density.cellAt(latlng), list);
     });
     for (const name of ["sort", "limit", "within", "exact"]) this.control(name).onchange = () => this.submit();
@@ -126,6 +127,13 @@ export class SearchView {
     this.submit();
   }
 
+  /** Searches a tile. If the search has an area, which may hold only part of the tile, it keeps that too. */
+  private narrowTo(tile: api.Box): void {
+    if (!areaFields.some((name) => this.control(name).value.trim())) return this.setArea("bbox", tile.join());
+    this.control("filter").value = andTouching(tile, straightened(this.control("filter").value.trim()));
+    this.submit();
+  }
+
   private submit(): void {
     if (this.control("place").value.trim()) this.control("bbox").value = this.control("polygon").value = "";
     const fields = new URLSearchParams();
@@ -143,6 +151,7 @@ export class SearchView {
     showVerdict("waiting", "Searching…");
     try {
       const area = await areaOf(fields, () => this.places());
+      signal.throwIfAborted();
       const [began, conditions, wanted] = [performance.now(), conditionsOf(fields, area, deadline), pageOf(fields)];
       const [brushed, turned] = [this.brushed, fields.has("token") && JSON.stringify(conditions) === this.counted];
       [this.brushed, this.counted] = [false, JSON.stringify(conditions)];
@@ -151,13 +160,21 @@ export class SearchView {
         turned ? undefined : this.overview.show(conditions),
       ];
       const named = ["collections", "exclude_collections"].map((field) => checkArchives(fields, field));
-      const [page, about] = await Promise.all([searched, aboutArchives(), ...named]);
+      const [page, about, warning] = await Promise.all([
+        searched,
+        aboutArchives(),
+        warningOf(conditions.filter),
+        ...named,
+      ]);
       signal.throwIfAborted();
-      const retry = () => this.run(fields, trail, api.longestDeadlineMs);
-      showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), retry });
+      const retry = () => {
+        this.counted = ""; // the overview may be partial too
+        void this.run(fields, trail, api.longestDeadlineMs);
+      };
+      showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, new Marker(conditions.q, conditions.stem), about);
-      offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched, signal);
+      offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched);
       this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
       const key = areaFields.map((name) => fields.get(name)).join("|");
       if (area && key !== this.framed) frame([area]);

@@ -117,7 +117,11 @@ export class Timeline {
     const when = [...new Set([brushed[0]?.first, brushed.at(-1)?.last])].join(" to ");
     const advice = `${this.partial ? "Partial. " : ""}Drag across the bars to choose a time`;
     const told = brushed.length ? `${when}: ${this.partial ? "at least " : ""}${count}` : advice;
-    byId("brushed").textContent = this.bars.length ? told : "";
+    byId("brushed").textContent = this.bars.length
+      ? told
+      : this.partial
+        ? "Partial. None in the archives that answered"
+        : "";
   }
 
   private brushed(): Bar[] {

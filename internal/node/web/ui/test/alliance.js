@@ -63,6 +63,19 @@ const holdings = [
       }),
     ),
     record("nowhere", null, "2019-01-01T00:00:00Z", "Ledger"),
+    `{"type":"Feature","id":"big","geometry":{"type":"Point","coordinates":[10.10,54,-35.5]},"assets":{"scan":{"href":"https://example.org/a.pdf"}},` +
+      `"properties":{"datetime":"2020-01-02T00:00:00Z","title":"Cell","h3":617700169958293503,"depth":-1.50,"id":"station-4"}}`,
+    record("..", at(-70.6, 41.4), "2020-01-04T00:00:00Z", "Landing", {
+      site: "Martha’s Vineyard",
+      vessel: "RV “Atlantis”",
+    }),
+    record("odd", at(1, 1), "2020-01-04T00:00:00Z", "Oddity", {
+      "tidewater:text": ["n", "constructor"],
+      n: [{ toString: 1 }, "x"],
+      keywords: ["strange"],
+    }),
+    ...[180, -180, -170].map((lon) => record(`n${lon}`, at(lon, 0), "2020-01-04T00:00:00Z", `Notch ${lon}`)),
+    ...[20, 20.001, 20.002].map((lon) => record(`p${lon}`, at(lon, 10), "2020-01-04T00:00:00Z", "Pier")),
   ],
   Array.from({ length: 1000 }, (_, i) =>
     record(`b${i}`, at(100 + (i % 40), -30 + i / 40), "2001-01-01T00:00:00Z", `Buoy ${i}`),
@@ -96,7 +109,7 @@ export async function start() {
   }
   execFileSync(TIDEWATER, ["cluster", "up", "--dir", CLUSTER]);
   for (const [i, { url, archive, token }] of nodes.entries()) {
-    const body = holdings[i].map((r) => JSON.stringify(r)).join("\n");
+    const body = holdings[i].map((r) => (typeof r === "string" ? r : JSON.stringify(r))).join("\n");
     const reply = await fetch(`${url}/collections/${archive}/bulk`, {
       method: "POST",
       headers: { Authorization: `Bearer ${token}` },

@@ -53,6 +53,26 @@ async function onMap(page, dx = 0, dy = 0) {
   return [box.x + box.width / 2 + dx, box.y + box.height / 2 + dy];
 }
 
+/** @param {Page} page @param {string} name */
+async function saved(page, name) {
+  const download = page.waitForEvent("download");
+  await page.getByRole("button", { name, exact: true }).click();
+  return readFileSync(await (await download).path(), "utf8");
+}
+
+/** Holds back the requests to a path until the returned function is called. @param {Page} page @param {string} glob */
+async function hold(page, glob) {
+  let release = () => {};
+  const released = new Promise((resolve) => (release = () => resolve(0)));
+  await page.route(glob, (route) => released.then(() => route.continue()).catch(() => {}));
+  return release;
+}
+
+/** @param {Page} page @param {Record<string, string>} fields */
+const open = (page, fields) => page.goto(`/map/#${new URLSearchParams(fields)}`);
+
+const lacksOne = { status: "partial", missing: [{ archive: "a0005", reason: "timeout" }] };
+
 scenario("outranked archives are not shown as missing", async (page) => {
   await page.route("**/search*", async (route) => {
     const json = await (await route.fetch()).json();
@@ -223,19 +243,13 @@ scenario("the timeline and the density count every match, and a brush narrows th
 });
 
 scenario("all the matches are saved, as text that a spreadsheet will not run", async (page) => {
-  /** @param {string} name */
-  async function saved(name) {
-    const download = page.waitForEvent("download");
-    await page.getByRole("button", { name, exact: true }).click();
-    return readFileSync(await (await download).path(), "utf8");
-  }
   await page.goto("/map/#q=buoy OR mooring");
   await shows(page, "#tally", "of 1,003");
   assert.equal(
-    new Set(JSON.parse(await saved("GeoJSON")).features.map((/** @type {{id: string}} */ f) => f.id)).size,
+    new Set(JSON.parse(await saved(page, "GeoJSON")).features.map((/** @type {{id: string}} */ f) => f.id)).size,
     1003,
   );
-  const rows = (await saved("CSV")).trim().split("\r\n");
+  const rows = (await saved(page, "CSV")).trim().split("\r\n");
   assert.equal(rows.length, 1004);
   assert.match(rows[1], /^"a0004","First",5,60,,.*"'=First mooring"/);
   await shows(page, "#saving", "Saved 1,003 records.");
@@ -374,6 +388,144 @@ scenario(
   },
   { httpCredentials: { username: "", password: readerToken } },
 );
+
+scenario("tiles and a timeline that are partial say so, even if they are empty", async (page) => {
+  await page.route("**/aggregate", async (route) => {
+    const json = await (await route.fetch()).json();
+    Object.assign(json.coverage, lacksOne);
+    for (const aggregation of json.aggregations) aggregation.buckets = [];
+    await route.fulfill({ json });
+  });
+  await open(page, { q: "reef" });
+  await shows(page, "#scale", "partial, with 1 archive missing");
+  await shows(page, "#brushed", "Partial.");
+});
+
+scenario("numbers, ids, heights and assets are shown and saved as they were written", async (page) => {
+  await open(page, { q: "cell" });
+  await page.locator("#records summary").click();
+  await shows(page, ".particulars dl", /^idbig.*h3617700169958293503depth-1.50properties.idstation-4/);
+  assert.match(await saved(page, "GeoJSON"), /\[10.10,54,-35.5\].*"h3":617700169958293503,"depth":-1.50/);
+  assert.match(await saved(page, "CSV"), /"big",10.10,54,".*-35.5.*,617700169958293503,-1.50,.*example.org.a.pdf/);
+});
+
+scenario("an abandoned search draws nothing, and the last one's timeline goes at once", async (page) => {
+  const placesCome = await hold(page, "**/places");
+  await open(page, { q: "erosion", place: "bahia larga" });
+  await shows(page, "#verdict", "Searching");
+  await open(page, { q: "buoy" });
+  await shows(page, "#earliest", "2001");
+  placesCome();
+  await page.locator("#places option").waitFor({ state: "attached" });
+  await page.waitForTimeout(500);
+  assert.match(await page.locator("#earliest").innerText(), /^2001/);
+
+  await hold(page, "**/aggregate");
+  await open(page, { q: "reef" });
+  await shows(page, "#tally", "1–2 of 2");
+  assert.equal(await page.locator("#bars span").count(), 0);
+});
+
+scenario("a save asks for fewer records when a page is too large, and outlasts a turn of the page", async (page) => {
+  await open(page, { q: "buoy" });
+  await shows(page, "#tally", "1–25 of 1,000");
+  await page.route("**/search", async (route) => {
+    const { limit, count } = route.request().postDataJSON();
+    if (!count) await shows(page, "#tally", "26–50");
+    const json = await (await route.fetch()).json();
+    if (limit > 400) Object.assign(json, { features: [], links: [], coverage: { ...json.coverage, ...lacksOne } });
+    await route.fulfill({ json });
+  });
+  const file = saved(page, "GeoJSON");
+  await shows(page, "#saving", "Fetched");
+  await page.locator("#next").click();
+  assert.equal(JSON.parse(await file).features.length, 1000);
+  await shows(page, "#saving", /^Saved 1,000 records.$/);
+});
+
+scenario("quotes inside a filter's strings stay as they are", async (page) => {
+  for (const filter of ["vessel = 'RV “Atlantis”'", "site = 'Martha’s Vineyard'", "site = ‘Martha’s Vineyard’"]) {
+    await page.goto("about:blank");
+    await open(page, { filter });
+    await shows(page, "#records li:only-child", "Landing");
+  }
+  await page.locator("#records summary").click();
+  const whole = await page.request.get((await page.getByText("Whole record").getAttribute("href")) ?? "");
+  assert.match(await whole.text(), /Landing/);
+});
+
+scenario("a polygon with a notch on the antimeridian leaves the notch out, on any copy of the world", async (page) => {
+  const corners = [
+    [170, 12],
+    [195, 12],
+    [195, -12],
+    [170, -12],
+    [170, -7],
+    [188, -7],
+    [188, 7],
+    [170, 7],
+  ];
+  for (const shift of [0, -360, 720]) {
+    await page.goto("about:blank");
+    await open(page, { q: "notch", polygon: corners.map(([lon, lat]) => [lon + shift, lat]).join() });
+    await shows(page, "#records li:only-child", "Notch -170");
+  }
+});
+
+scenario("a bad instant marks its own field, and a mistyped property is pointed out", async (page) => {
+  for (const until of ["2024-06-01T12:00", "2023-02-30T00:00:00Z"]) {
+    await open(page, { since: "2020-01-01T00:00:00+02:00", until });
+    await shows(page, "#fault", `Until: “${until}”`);
+  }
+  await open(page, { filter: "title <> 'a b' AND Vessel IS NOT NULL" });
+  await shows(page, "#verdict", "No archive lists a property named “Vessel”. Did you mean “vessel”?");
+  await open(page, { filter: "depth < 1e3 AND datetime > TIMESTAMP('2001-01-01T00:00:00Z') AND id IN ('big')" });
+  await shows(page, "#tally", "1–1 of 1");
+  assert.doesNotMatch(await page.locator("#verdict").innerText(), /No archive lists/);
+});
+
+scenario("matches with no position are told of at any zoom, and odd text does not spoil a page", async (page) => {
+  await open(page, { q: "ledger OR pier" });
+  await shows(page, "#scale", "1 not drawn");
+  await open(page, { keywords: "strange" });
+  await shows(page, "#records", "Oddity");
+});
+
+scenario("a tile is searched within the search's area, whichever way the filter is written", async (page) => {
+  const filter = JSON.stringify({ op: "=", args: [{ property: "title" }, "Pier"] });
+  await page.route("**/aggregate", async (route) => {
+    const json = await (await route.fetch()).json();
+    if (json.aggregations?.length === 1 && json.aggregations[0].name.includes("geotile"))
+      json.aggregations[0].buckets = [{ key: "4/8/7", frequency: 2 }];
+    await route.fulfill({ json });
+  });
+  await open(page, { filter, bbox: "19,9,20.0015,11" });
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+  await shows(page, "#scale", "2 matches a tile");
+  await page.mouse.click(...(await onMap(page)));
+  await page.getByRole("button", { name: "Search this tile" }).click();
+  await page.waitForURL(/s_intersects/);
+  await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
+
+  const narrowed = page.waitForResponse((r) => /s_intersects.*s_intersects/i.test(r.request().postData() ?? ""));
+  for (let i = 0; i < 4; i++) await page.locator(".leaflet-control-zoom-in").click({ delay: 300 });
+  assert.equal((await narrowed).status(), 200);
+});
+
+scenario("asking again counts again, on any page", async (page) => {
+  await page.route("**/search", async (route) => {
+    const json = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...json, coverage: { ...json.coverage, ...lacksOne } } });
+  });
+  await open(page, { q: "erosion" });
+  await page.locator("#next").click();
+  for (let i = 0; i < 2; i++) {
+    await shows(page, "[aria-busy=false] #tally", "26–50");
+    const counted = page.waitForRequest((r) => /datetime_frequency/.test(r.postData() ?? ""));
+    await page.getByRole("button", { name: "Ask again" }).click();
+    await counted;
+  }
+});
 
 scenario("a paused node is named, and so is the gap that it left in paging", async (page) => {
   signal(1, "SIGSTOP");

@@ -1,0 +1,40 @@
+// The text of the Filter field, which is CQL2 as text or as JSON. The nodes parse it; this only adds to it.
+import { type Box, queryables } from "./api";
+
+const straight = /'[^']*'|"(?:\\.|[^"\\])*"/u.source;
+const isJSON = (filter: string): boolean => filter.startsWith("{");
+
+/** Straightens the quotes that a phone has curled around a string. Those inside a string are part of it. */
+export function straightened(filter: string): string {
+  const curled = /[‘’](.*?)[‘’'](?![\p{L}\p{N}])|[“”](.*?)[“”"]/u.source;
+  return filter.replace(new RegExp(`${straight}|${curled}`, "gu"), (whole, single?: string, double?: string) =>
+    single !== undefined ? `'${single.replaceAll("'", "''")}'` : double !== undefined ? `"${double}"` : whole,
+  );
+}
+
+/** Adds the condition that a footprint touches a box, in the filter's own encoding. */
+export function andTouching(box: Box, filter = ""): string {
+  if (!isJSON(filter)) return `S_INTERSECTS(geometry, BBOX(${box.join()}))${filter && ` AND (${filter})`}`;
+  const touches = JSON.stringify({ op: "s_intersects", args: [{ property: "geometry" }, { bbox: box }] });
+  return `{"op":"and","args":[${touches},${filter}]}`;
+}
+
+/** The names in a filter that the node has accepted. In text, those are the words that are no keyword or function. */
+function namesIn(filter: string): string[] {
+  if (isJSON(filter)) return [...filter.matchAll(/"property"\s*:\s*"([^"\\]*)"/g)].map(([, name]) => name);
+  const keyword = /^(AND|OR|NOT|IS|NULL|IN|LIKE|BETWEEN|TRUE|FALSE|EMPTY|Z)$/i;
+  return [...filter.matchAll(/'[^']*'|\d[\w.]*|"([^"]*)"|([\p{L}_][\p{L}\p{N}_:.]*)(\s*(?:Z\s*)?\()?/giu)].flatMap(
+    ([, quoted, word, call]) => quoted ?? (word && !call && !keyword.test(word) ? word : []),
+  );
+}
+
+/** Warns of a name that no archive lists, so that a mistyped one does not pass for a search with no matches. */
+export async function warningOf(filter = ""): Promise<string | undefined> {
+  const names = namesIn(filter).filter((name) => !name.startsWith("tidewater:"));
+  const listed = names.length > 0 && (await queryables().catch(() => undefined));
+  if (!listed) return undefined;
+  const unknown = names.map((name) => name.replace(/^properties\./, "")).find((name) => !listed.includes(name));
+  if (unknown === undefined) return undefined;
+  const near = listed.find((name) => name.toLowerCase() === unknown.toLowerCase());
+  return `No archive lists a property named “${unknown}”.${near ? ` Did you mean “${near}”?` : ""}`;
+}
