@@ -50,6 +50,7 @@ type server struct {
 	// parsers has a place for each core. More would only stand in line ahead of searches.
 	parsers  chan struct{}
 	order    writeOrder
+	outlets  outlets
 	rewrites rewrites
 
 	unauthorized atomic.Uint64

@@ -16,7 +16,7 @@ import (
 // fetchRecords gets body through sendRecords, from a server that listens as a node does.
 func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([]byte, error) {
 	srv := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		sendRecords(w, r, time.Now().Add(left), func() { send(w, http.StatusOK, geoJSONType, body) })
+		sendRecords(w, r, &lease{expires: time.Now().Add(left)}, func() { send(w, http.StatusOK, geoJSONType, body) })
 	}), memory.NewBudget(transitBudget))
 	if secure {
 		srv.StartTLS()
@@ -53,7 +53,7 @@ func TestRecordsThatHaveExpiredAreNotSent(t *testing.T) {
 }
 
 func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
-	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil), expires: time.Now().Add(-time.Millisecond)}
+	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil), lease: &lease{expires: time.Now().Add(-time.Millisecond)}}
 	s.Memory = memory.NewBudget(0).Open()
 	found := &planner.Result{Hits: []planner.Hit{{Body: []byte(`{"type":"Feature","id":"gone","geometry":null,"properties":{}}`)}}}
 	s.reply(w, found, new(bytes.Buffer))

@@ -66,7 +66,7 @@ func idsOf(ops []store.Op) idset.Set {
 
 // commit writes ops, and on success sets the header that acknowledges them. Each op must have its ID.
 func (s *server) commit(w http.ResponseWriter, r *http.Request, ops ...store.Op) error {
-	return s.writeInTurn(w, r, idsOf(ops), ops, nil)
+	return s.writeInTurn(w, r, batch{ids: idsOf(ops), ops: ops})
 }
 
 // awaitSafe returns once all that the store holds is as safe as an acknowledged write. It follows any reading from which
@@ -79,7 +79,7 @@ type plan func(*store.Snapshot) ([]store.Op, error)
 // commitChosen is commit for the ops of a plan, which must be among ids and may be none: it is then awaitSafe.
 // No other write to any of ids takes effect between the making of the plan and its ops.
 func (s *server) commitChosen(w http.ResponseWriter, r *http.Request, ids idset.Set, p plan) error {
-	return s.writeInTurn(w, r, ids, nil, p)
+	return s.writeInTurn(w, r, batch{ids: ids, plan: p})
 }
 
 func (s *server) choose(p plan) ([]store.Op, error) {
@@ -91,32 +91,63 @@ func (s *server) choose(p plan) ([]store.Op, error) {
 	return p(snap)
 }
 
-// writeInTurn writes ops, or if there is a plan, those that it chooses.
-func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, ids idset.Set, ops []store.Op, chooser plan) error {
+// batch is one write: its ops, or a plan that chooses them from among ids. Either all are deletes, or none is.
+type batch struct {
+	ids  idset.Set
+	ops  []store.Op
+	plan plan
+	// echo, unless it is nil, is the outlet by which the record will be sent back.
+	echo *outlet
+}
+
+func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) error {
 	var ack core.Ack
+	var endDelete func(removal)
 	ctx := r.Context()
-	err := placeIn(ctx).inTurn(ids, chooser != nil, func(queued func()) (err error) {
-		if chooser != nil {
-			if ops, err = s.choose(chooser); err != nil {
+	err := placeIn(ctx).inTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
+		if b.plan != nil {
+			if b.ops, err = s.choose(b.plan); err != nil {
 				return err
 			}
 		}
-		if len(ops) > 0 {
-			ops[0].Queued = queued
+		if len(b.ops) > 0 {
+			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {
+				endDelete = s.outlets.beginDelete()
+			}
 		}
-		ack, err = s.node.Write(ctx, ops)
+		if b.echo != nil {
+			b.echo.fill(b.ids, 0) // a delete that ends from now on waits for the echo
+		}
+		if ack, err = s.node.Write(ctx, b.ops); b.echo != nil {
+			b.echo.fill(b.ids, ack.Token.Seq)
+		}
 		// An import with no ops acknowledges records that it found unchanged.
-		if deletes := len(ops) > 0 && ops[0].Kind == store.Delete; !deletes && !store.Refused(err) && len(ids) > 0 {
-			s.rewrites.note(ids)
+		if endDelete == nil && !store.Refused(err) && len(b.ids) > 0 {
+			s.rewrites.note(b.ids)
 		}
 		return err
 	})
-	time.Sleep(ack.Wait) // after the turn, so that it holds up no other write
+	held := time.Now().Add(ack.Wait) // it is waited out after the turn, so that it holds up no other write
+	if endDelete != nil {
+		endDelete(removalBy(b.ops, ack, err))
+	}
+	time.Sleep(time.Until(held))
 	if err != nil {
 		return s.refusal(r, err)
 	}
 	w.Header().Set(writeHeader, ack.Token.String())
 	return nil
+}
+
+// removalBy returns what the outcome of some deletes says of their records.
+func removalBy(deletes []store.Op, ack core.Ack, err error) removal {
+	switch {
+	case err == nil, errors.Is(err, store.ErrNotFound):
+		return removal{idsOf(deletes), ack.Token.Seq}
+	case store.Refused(err):
+		return removal{}
+	}
+	return removal{idsOf(deletes), unknownSeq}
 }
 
 // refusal words the failure of a write for its client.

@@ -90,7 +90,8 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 	if n.trouble != nil {
 		return core.Ack{}, n.trouble
 	}
-	if _, err := n.store.Apply(ops); err != nil {
+	seq, err := n.store.Apply(ops)
+	if err != nil {
 		return core.Ack{}, err
 	}
 	for _, op := range ops {
@@ -100,7 +101,7 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 			n.records[op.ID] = op.Record
 		}
 	}
-	return core.Ack{Token: planner.Token{Archive: "a0000", Incarnation: 1, Seq: 2}}, nil
+	return core.Ack{Token: planner.Token{Archive: "a0000", Incarnation: 1, Seq: seq}}, nil
 }
 
 func (n *fakeNode) Snapshot() (*store.Snapshot, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -27,26 +26,28 @@ func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *by
 	buffer.Grow(min(size, maxGathered) + len(result.Coverage.Missing)*coverage.MissingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
 	page, rest := s.appendHits(s.appendHead(buffer.AvailableBuffer(), result), result, result.Hits)
 	switch {
-	case len(result.Hits) > 0 && time.Now().After(s.expires): // a refusal tells more than hanging up would
+	case len(result.Hits) > 0 && s.lease.expired(): // a refusal tells more than hanging up would
 		return s.reply(w, result.Withheld(), buffer)
 	case result.Coverage.Status == coverage.Refused:
 		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
 	case len(page) < largeReply:
-		s.sendUnlessExpired(w, result, func() { send(w, http.StatusOK, geoJSONType, page) })
+		s.sendUnlessExpired(w, result, rest, func() { send(w, http.StatusOK, geoJSONType, page) })
 	default:
-		s.sendUnlessExpired(w, result, func() {
+		s.sendUnlessExpired(w, result, rest, func() {
 			compress(w, s.http, s.Memory, func(w http.ResponseWriter, _ *http.Request) { s.stream(w, result, page, rest) })
 		})
 	}
 	return result
 }
 
-func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result, write func()) {
+func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result, rest []planner.Hit, write func()) {
 	sendSlowly(w, s.Memory, func() {
 		if len(result.Hits) == 0 { // only records expire
 			write()
 		} else {
-			sendRecords(w, s.http, s.expires, write)
+			s.lease.cover(result.Hits)
+			s.lease.advance(s.ends, len(rest))
+			sendRecords(w, s.http, s.lease, write)
 		}
 	})
 }
@@ -58,10 +59,14 @@ func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []by
 		return
 	}
 	w.Header().Set("Content-Type", geoJSONType)
-	_, err := w.Write(part)
-	startSending(w, s.http) // or a page that compresses well would be gathered whole, and expire meanwhile
-	for ; err == nil && len(rest) > 0; _, err = w.Write(part) {
+	for {
+		_, err := w.Write(part)
+		sendSoFar(w, s.http) // so that no buffer keeps bytes of a record for which the lease is no longer renewed
+		if err != nil || len(rest) == 0 {
+			return
+		}
 		part, rest = s.appendHits(append(part[:0], ','), result, rest)
+		s.lease.advance(s.ends, len(rest))
 	}
 }
 
@@ -83,6 +88,7 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 // After the last it ends the page. Only fields makes it parse them.
 func (s *search) appendHits(b []byte, result *planner.Result, hits []planner.Hit) (_ []byte, rest []planner.Hit) {
 	base := baseURL(s.http)
+	s.ends = s.ends[:0]
 	for i, hit := range hits {
 		if i > 0 {
 			if len(b) >= maxGathered {
@@ -91,6 +97,7 @@ func (s *search) appendHits(b []byte, result *planner.Result, hits []planner.Hit
 			b = append(b, ',')
 		}
 		b = s.appendHit(b, hit, base)
+		s.ends = append(s.ends, len(b))
 	}
 	return append(s.appendLinks(append(b, `],"links":[`...), result, base), "]}"...), nil
 }

@@ -21,7 +21,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	expires := countFrom(received, &req)
+	held := s.leaseFor(received, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
 	hit, err := s.find(context.WithoutCancel(r.Context()), req, r.PathValue("archive"), r.PathValue("id"))
@@ -30,8 +30,9 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("ETag", record.ETag(hit.Body))
 	body := record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r))
+	held.cover([]planner.Hit{hit})
 	// It is not compressed, since the ETag is that of these bytes.
-	sendSlowly(w, req.Memory, func() { sendRecords(w, r, expires, func() { send(w, http.StatusOK, geoJSONType, body) }) })
+	sendSlowly(w, req.Memory, func() { sendRecords(w, r, held, func() { send(w, http.StatusOK, geoJSONType, body) }) })
 	return nil
 }
 

@@ -49,19 +49,27 @@ func (s *server) sendDocument(w http.ResponseWriter, r *http.Request, contentTyp
 	if !account.Take(len(body)) {
 		return errNoRoom
 	}
-	sendSlowly(w, account, func() {
-		compress(w, r, account, func(w http.ResponseWriter, _ *http.Request) { send(w, http.StatusOK, contentType, body) })
-	})
+	sendSlowly(w, account, func() { sendCompressed(w, r, account, contentType, body) })
 	return nil
+}
+
+func sendCompressed(w http.ResponseWriter, r *http.Request, account *memory.Account, contentType string, body []byte) {
+	compress(w, r, account, func(w http.ResponseWriter, _ *http.Request) { send(w, http.StatusOK, contentType, body) })
 }
 
 // sendLargeJSON is sendDocument for a value.
 func (s *server) sendLargeJSON(w http.ResponseWriter, r *http.Request, v any) error {
+	body, err := encodeLarge(v)
+	if err != nil {
+		return err
+	}
+	return s.sendDocument(w, r, jsonType, body)
+}
+
+func encodeLarge(v any) ([]byte, error) {
 	var body bytes.Buffer
 	encoder := json.NewEncoder(&body)
 	encoder.SetEscapeHTML(false) // a record in v keeps its spelling
-	if err := encoder.Encode(v); err != nil {
-		return err
-	}
-	return s.sendDocument(w, r, jsonType, body.Bytes())
+	err := encoder.Encode(v)
+	return body.Bytes(), err
 }

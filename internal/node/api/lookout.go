@@ -101,7 +101,7 @@ func (l *lookout) next(after time.Time) (*client, socketState, error) {
 	if c.in.empty, c.in.looked = after, after; state.age > 0 {
 		c.in.empty = later(after, now.Add(-state.age))
 	}
-	c.in.head = arrival{c.in.empty, c.in.empty, now}
+	c.in.head, c.windowKnown = arrival{c.in.empty, c.in.empty, now}, state.window > 0
 	return c, state, nil
 }
 

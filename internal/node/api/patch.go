@@ -29,14 +29,11 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 	}
 	id := r.PathValue("id")
 	var op store.Op
-	err = s.commitChosen(w, r, idset.Set{idset.Hash(id)}, func(snap *store.Snapshot) (_ []store.Op, err error) {
+	plan := func(snap *store.Snapshot) (_ []store.Op, err error) {
 		op, err = s.patched(snap, id, patch, precondition(r))
 		return []store.Op{op}, err
-	})
-	if err == nil {
-		s.sendRecord(w, r, http.StatusOK, op.Record)
 	}
-	return err
+	return s.writeAndEcho(w, r, http.StatusOK, batch{ids: idset.Set{idset.Hash(id)}, plan: plan}, &op)
 }
 
 // patched returns a write of the patched record, on condition that the stored one is still what was patched.

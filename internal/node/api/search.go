@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -26,12 +25,13 @@ type search struct {
 	fields      *fieldTree   // nil for whole records
 	aggregation *aggregation // nil unless counts are wanted in place of records
 	received    receipt
-	expires     time.Time // of the records found
+	ends        []int  // of the hits in the part of the page that was made last
+	lease       *lease // of the records found
 }
 
 func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
-		asked.expires = countFrom(asked.received, &asked.Request)
+		asked.lease = s.leaseFor(asked.received, &asked.Request)
 		wanted, done := whileWanted(r, asked.Deadline)
 		result := s.node.Search(wanted, asked.Request)
 		done()

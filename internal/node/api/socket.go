@@ -18,9 +18,10 @@ type socketState struct {
 	// A connection has received so many bytes, in so many packets.
 	bytes   uint64
 	packets uint32
-	hungUp  bool // the other end has stopped sending
-	closed  bool // nor can anything be sent to it
-	queued  int  // connections that a listener has yet to accept
+	window  uint32 // the bytes that the other end has offered to take
+	hungUp  bool   // the other end has stopped sending
+	closed  bool   // nor can anything be sent to it
+	queued  int    // connections that a listener has yet to accept
 }
 
 // inspect asks the kernel about a TCP socket. One that this process has closed has the zero state.

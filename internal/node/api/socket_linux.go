@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -21,11 +22,28 @@ func stateOf(fd int) (state socketState) {
 		if info.Data_segs_in > 0 { // a kernel that keeps no counts keeps no times either
 			state.age = time.Duration(info.Last_data_sent)*time.Millisecond + kernelTick
 		}
-		state.bytes, state.packets = info.Bytes_received, info.Data_segs_in
+		state.bytes, state.packets, state.window = info.Bytes_received, info.Data_segs_in, info.Snd_wnd
 		state.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
 		state.closed = info.State == unix.BPF_TCP_CLOSE
 	}
 	return state
+}
+
+// queuedIn returns how many bytes have been written to a connection, and not acknowledged.
+func queuedIn(fd int) int {
+	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it fails for no open connection
+	return queued
+}
+
+// roomOf returns how many more bytes both the other end and the network have room for now. A broken connection has room, so that a write fails.
+func roomOf(fd int) int {
+	queued := queuedIn(fd) // first, so that an acknowledgement in between only makes the room seem less
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil || info.State == unix.BPF_TCP_CLOSE {
+		return math.MaxInt
+	}
+	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
+	return min(int(info.Snd_wnd)-queued, (int(info.Snd_cwnd)-inFlight)*int(info.Snd_mss)-int(info.Notsent_bytes))
 }
 
 // stampPackets makes the kernel note when each packet arrives for a listener's connections. Without that, arrivals are only known less closely.

@@ -2,16 +2,20 @@ package api
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/idset"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/core"
 	"tidewater/internal/node/schema"
+	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
 )
 
@@ -41,7 +45,8 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	mark := s.rewrites.mark()
+	mark, out := s.rewrites.mark(), s.outlets.add()
+	defer out.close()
 	snap, err := s.node.Snapshot()
 	if err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
@@ -53,13 +58,59 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 	if !asked.IDsOnly {
 		fetch = store.Fetch{Hits: listRecords, Bytes: listBytes}
 	}
-	if err := snap.Search(&found, q, page, fetch, func() bool { return r.Context().Err() != nil }); err != nil {
+	// A client that has only stopped sending looks like one that has left, so both are given the time of the longest search.
+	began, from := time.Now(), placeIn(r.Context()).from
+	switch err := snap.Search(&found, q, page, fetch, func() bool { return time.Since(began) > ask.MaxDeadline && from.hungUp() }); {
+	case errors.Is(err, store.ErrStopped):
+		return notAcknowledged(err)
+	case err != nil:
 		return err
 	}
 	if err := s.awaitSafe(w, r); err != nil {
 		return err
 	}
-	return s.sendLargeJSON(w, r, s.listing(&found, &asked, mark.String()))
+	listing := s.listing(&found, &asked, mark.String())
+	if listing.Records, err = stillThere(out, listing.Records, mark.seq); err != nil {
+		return err
+	}
+	body, err := encodeLarge(listing)
+	if err != nil {
+		return err
+	}
+	out.locate(func() map[uint64]int { return endsOf(body) })
+	account := s.transit.Open()
+	defer account.Release()
+	if !account.Take(len(body)) {
+		return errNoRoom
+	}
+	sendSlowly(w, account, func() { sendRecords(w, r, out, func() { sendCompressed(w, r, account, jsonType, body) }) })
+	return nil
+}
+
+// endsOf returns where each record ends in an encoded listing, by the hash of its id.
+func endsOf(listing []byte) map[uint64]int {
+	ends := map[uint64]int{}
+	for _, listed := range gjson.GetBytes(listing, "records").ForEach {
+		ends[idset.Hash(listed.Get("id").Str)] = listed.Index + len(listed.Raw)
+	}
+	return ends
+}
+
+// stillThere fills an outlet with records that were read at a write sequence, and returns those that have not been deleted since.
+func stillThere(out *outlet, records []sources.Listed, seq uint64) ([]sources.Listed, error) {
+	hashes := make([]uint64, len(records))
+	for i, listed := range records {
+		hashes[i] = idset.Hash(listed.ID)
+	}
+	var gone []uint64
+	for _, r := range out.fill(idset.Of(hashes), seq) {
+		if r.seq == unknownSeq {
+			return nil, notAcknowledged(errWithdrawn)
+		}
+		gone = append(gone, r.ids...)
+	}
+	deleted := idset.Of(gone)
+	return slices.DeleteFunc(records, func(listed sources.Listed) bool { return deleted.HasAny([]uint64{idset.Hash(listed.ID)}) }), nil
 }
 
 func (s *server) selected(asked *selection) (*query.Query, error) {
@@ -141,6 +192,9 @@ func (s *server) deleteListed(w http.ResponseWriter, r *http.Request) error {
 	deletes := make([]store.Op, len(asked.Records))
 	for i, v := range asked.Records {
 		deletes[i] = store.Op{Kind: store.Delete, ID: v.ID, MayBeAbsent: true}
+	}
+	if len(deletes) == 0 {
+		s.outlets.awaitDeletes()
 	}
 	var result sources.Deletion
 	err := s.commitChosen(w, r, idsOf(deletes), func(snap *store.Snapshot) (ops []store.Op, _ error) {

@@ -4,17 +4,39 @@ import (
 	"bytes"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
 )
 
-// sendRecord replies with a record that has just been written.
-func (s *server) sendRecord(w http.ResponseWriter, r *http.Request, status int, rec *record.Record) {
-	w.Header().Set("ETag", record.ETag(rec.JSON))
-	send(w, status, geoJSONType, record.AppendItem(nil, rec.JSON, s.cfg.Archive, rec.ID, baseURL(r)))
+// writeAndEcho writes one record, and replies with it. The record is read from op once it has been written.
+func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int, b batch, op *store.Op) error {
+	b.echo = s.outlets.add()
+	defer b.echo.close()
+	if err := s.writeInTurn(w, r, b); err != nil {
+		return err
+	}
+	rec := op.Record
+	if w.Header().Set("ETag", record.ETag(rec.JSON)); status == http.StatusCreated {
+		w.Header().Set("Location", collectionURL(baseURL(r), s.cfg.Archive)+"/items/"+record.EscapeID(rec.ID))
+	}
+	body, account := record.AppendItem(nil, rec.JSON, s.cfg.Archive, rec.ID, baseURL(r)), s.transit.Open()
+	defer account.Release()
+	if !account.Take(len(body) + len(rec.JSON)) { // it is too late to refuse
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(memory.Patience))
+	}
+	sendSlowly(w, account, func() { sendRecords(w, r, b.echo, func() { send(w, status, geoJSONType, body) }) })
+	return nil
+}
+
+// putAndEcho is writeAndEcho for an op that reads nothing.
+func (s *server) putAndEcho(w http.ResponseWriter, r *http.Request, status int, op store.Op) error {
+	ops := []store.Op{op}
+	return s.writeAndEcho(w, r, status, batch{ids: idsOf(ops), ops: ops}, &op)
 }
 
 func sendWritten(w http.ResponseWriter, status, records int) error {
@@ -34,12 +56,7 @@ func (s *server) create(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return badRequest("%v", err)
 	}
-	if err := s.commit(w, r, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec}); err != nil {
-		return err
-	}
-	w.Header().Set("Location", collectionURL(baseURL(r), s.cfg.Archive)+"/items/"+record.EscapeID(rec.ID))
-	s.sendRecord(w, r, http.StatusCreated, rec)
-	return nil
+	return s.putAndEcho(w, r, http.StatusCreated, store.Op{Kind: store.Insert, ID: rec.ID, Record: rec})
 }
 
 func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) error {
@@ -81,11 +98,7 @@ func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	op.If = precondition(r)
-	if err := s.commit(w, r, op); err != nil {
-		return err
-	}
-	s.sendRecord(w, r, http.StatusOK, op.Record)
-	return nil
+	return s.putAndEcho(w, r, http.StatusOK, op)
 }
 
 // replacement reads a record that has the given id, or none of its own. Ids repeat between

@@ -12,7 +12,7 @@ import (
 func TestTransactions(t *testing.T) {
 	f := start(t)
 	created := f.call(201, "POST"+items, feature(1))
-	if created.header.Get(writeHeader) != "1.2.a0000" {
+	if created.header.Get(writeHeader) != "1.1.a0000" {
 		t.Errorf("no acknowledgement in %v", created.header)
 	}
 	f.want(f.call(200, "GET "+created.header.Get("Location"), ""), "id", `"r1"`, "collection", `"a0000"`, "bbox", "[1,0,1,0]")

@@ -1,0 +1,126 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/model/query"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
+	"tidewater/internal/search/planner"
+)
+
+const (
+	// leaveWithin is how long after a search's deadline its records may be handed to the kernel.
+	leaveWithin = ask.Hold - 10*time.Millisecond
+	// An owner that does not answer for its records is asked again after renewPause, for up to renewWithin.
+	renewPause, renewWithin = 250 * time.Millisecond, 30 * time.Second
+)
+
+var errUnconfirmed = errors.New("an archive did not answer for its records")
+
+// lease is the permit for what a search found. The owners hold back deletes of those records until it expires.
+// A reply that takes longer searches for them again, a stretch at a time, which makes the owners hold them anew.
+type lease struct {
+	server   *server
+	deadline time.Duration // of each such search
+	hits     []planner.Hit
+	// Bytes of hits[from:to] are being sent. Those before have left, and hits[from:held] are held until expires.
+	from, to, held int
+	expires        time.Time
+	renewedAt      int   // what from was at the last renewal
+	ends           []int // of hits[from:to] in the part that is being sent, if known
+	sent           int   // bytes on the connection since that part began
+	begun          bool
+}
+
+// leaseFor starts a search's clock, and returns the lease of the hits that it will find.
+func (s *server) leaseFor(received receipt, req *planner.Request) *lease {
+	l := &lease{server: s, deadline: max(req.Deadline, ask.DefaultDeadline)}
+	l.expires = countFrom(received, req)
+	return l
+}
+
+func (l *lease) cover(hits []planner.Hit) { l.hits, l.to, l.held = hits, len(hits), len(hits) }
+
+// advance says that all that was written has left. It takes where each hit ends in what is written next, and how many follow those.
+func (l *lease) advance(ends []int, after int) {
+	l.to, l.ends, l.sent = len(l.hits)-after, ends, 0
+	l.from = l.to - len(ends)
+}
+
+// count notes that bytes have left.
+func (l *lease) count(bytes int) {
+	l.sent += bytes
+	for len(l.ends) > 0 && l.ends[0] < surelyLeft(l.sent) {
+		l.from, l.ends = l.from+1, l.ends[1:]
+	}
+}
+
+func (l *lease) expired() bool { return time.Now().After(l.expires) }
+
+func (l *lease) use(send func() int) bool {
+	for began := time.Now(); l.expired() || l.to > l.held; {
+		if !l.begun || time.Since(began) > renewWithin { // a reply that begins so late is of no use
+			return false
+		}
+		switch err := l.renew(); {
+		case errors.Is(err, errWithdrawn):
+			return false
+		case err != nil:
+			time.Sleep(renewPause)
+		}
+	}
+	l.begun = true
+	l.count(send())
+	return true
+}
+
+// renew holds the hits that are being sent, and twice as many more as the client has taken since the last time.
+func (l *lease) renew() error {
+	end := min(l.to+2*(l.from-l.renewedAt), len(l.hits))
+	byArchive := map[string][]planner.Hit{}
+	for _, hit := range l.hits[l.from:end] {
+		byArchive[hit.Archive] = append(byArchive[hit.Archive], hit)
+	}
+	expires := time.Now().Add(l.deadline + leaveWithin)
+	var asking errgroup.Group
+	for archive, hits := range byArchive {
+		asking.Go(func() error { return l.confirm(archive, hits) })
+	}
+	err := asking.Wait()
+	if l.renewedAt = l.from; err == nil {
+		l.held, l.expires = end, expires
+	}
+	return err
+}
+
+// confirm reads hits from their owner. One that differs may have been deleted and written again.
+func (l *lease) confirm(archive string, hits []planner.Hit) error {
+	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
+	for i, hit := range hits {
+		bodies[hit.ID], ids[i] = hit.Body, hit.ID
+	}
+	req := planner.Request{
+		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}},
+		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.server.transit.Open(),
+	}
+	defer req.Memory.Release()
+	result := l.server.node.Search(context.Background(), req)
+	for _, hit := range result.Hits {
+		if bytes.Equal(hit.Body, bodies[hit.ID]) {
+			delete(bodies, hit.ID)
+		}
+	}
+	switch {
+	case len(bodies) == 0:
+		return nil
+	case result.Coverage.Status == coverage.Complete:
+		return errWithdrawn
+	}
+	return errUnconfirmed
+}

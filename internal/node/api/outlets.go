@@ -1,0 +1,160 @@
+package api
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/model/idset"
+	"tidewater/internal/search/ask"
+)
+
+// outletWait is how long a delete waits for a reply that has its record, before it cuts the reply off.
+const outletWait = ask.DefaultDeadline
+
+// unknownSeq is the write sequence of a delete that failed, and may yet have happened.
+const unknownSeq = math.MaxUint64
+
+// outlets are the replies that carry records straight from this node's store: listings, and the echoes of writes.
+// The process that sends them also acknowledges the deletes, so they need no lease.
+type outlets struct {
+	mu       sync.Mutex
+	open     map[*outlet]struct{}
+	deleting map[chan struct{}]struct{} // each is closed when a delete has dealt with the outlets
+}
+
+// outlet is the permit of one such reply. It is opened before its records are read or written.
+type outlet struct {
+	of     *outlets
+	closed chan struct{}
+
+	mu     sync.Mutex
+	filled bool      // the reply's records are known
+	ids    idset.Set // of those
+	seq    uint64    // at which the store held them
+	gone   []removal // the deletes before it was filled
+	// withdrawn is the highest write sequence at which a delete that no longer waits found one of them gone.
+	withdrawn uint64
+	// ends, unless it is nil, returns where each record ends in the reply's body, by the hash of its id.
+	ends func() map[uint64]int
+	sent int // bytes on the connection
+}
+
+// removal says that the store lacked some ids at a write sequence.
+type removal struct {
+	ids idset.Set
+	seq uint64
+}
+
+func (s *outlets) add() *outlet {
+	o := &outlet{of: s, closed: make(chan struct{})}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open == nil {
+		s.open = map[*outlet]struct{}{}
+	}
+	s.open[o] = struct{}{}
+	return o
+}
+
+func (o *outlet) close() {
+	o.of.mu.Lock()
+	defer o.of.mu.Unlock()
+	delete(o.of.open, o)
+	close(o.closed)
+}
+
+// fill names the records of the reply, which the store held at a write sequence. It returns the
+// deletes of any that have come since. Those may have been acknowledged, so the caller leaves their records out.
+func (o *outlet) fill(ids idset.Set, seq uint64) []removal {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	gone := o.gone
+	o.filled, o.ids, o.seq, o.gone = true, ids, seq, nil
+	return slices.DeleteFunc(gone, func(r removal) bool { return !o.losesLocked(r) })
+}
+
+func (o *outlet) losesLocked(r removal) bool { return r.seq > o.seq && r.ids.Overlaps(o.ids) }
+
+// locate lets the reply go on after the delete of a record that has left. ends is called only if there is a delete, and once.
+func (o *outlet) locate(ends func() map[uint64]int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ends = sync.OnceValue(ends)
+}
+
+func (o *outlet) hasYetToSendLocked(ids idset.Set) bool {
+	if o.ends == nil {
+		return true
+	}
+	ends, left := o.ends(), max(surelyLeft(o.sent), 0)
+	return slices.ContainsFunc(ids, func(id uint64) bool { return ends[id] > left })
+}
+
+func (o *outlet) use(send func() int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.withdrawn > o.seq {
+		return false
+	}
+	o.sent += send()
+	return true
+}
+
+// beginDelete is called before a delete is written. The caller calls end before it replies, and after that no outlet sends the records.
+func (s *outlets) beginDelete() (end func(removal)) {
+	done := make(chan struct{})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.deleting == nil {
+		s.deleting = map[chan struct{}]struct{}{}
+	}
+	s.deleting[done] = struct{}{}
+	return func(r removal) {
+		s.withdraw(r)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.deleting, done)
+		close(done)
+	}
+}
+
+// awaitDeletes returns once no outlet sends what any delete that has begun removes.
+func (s *outlets) awaitDeletes() {
+	s.mu.Lock()
+	begun := slices.Collect(maps.Keys(s.deleting))
+	s.mu.Unlock()
+	for _, done := range begun {
+		<-done
+	}
+}
+
+func (s *outlets) withdraw(r removal) {
+	s.mu.Lock()
+	open := slices.Collect(maps.Keys(s.open))
+	s.mu.Unlock()
+	limit := time.Now().Add(outletWait)
+	for _, o := range slices.DeleteFunc(open, func(o *outlet) bool { return !o.tell(r) }) {
+		select {
+		case <-o.closed:
+		case <-time.After(time.Until(limit)):
+			o.mu.Lock()
+			if o.hasYetToSendLocked(r.ids) {
+				o.withdrawn = max(o.withdrawn, r.seq)
+			}
+			o.mu.Unlock()
+		}
+	}
+}
+
+// tell reports whether the reply may be sending a record that was removed.
+func (o *outlet) tell(r removal) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.filled {
+		o.gone = append(o.gone, r)
+	}
+	return o.filled && o.withdrawn < r.seq && o.losesLocked(r) && o.hasYetToSendLocked(r.ids)
+}
