@@ -2,16 +2,15 @@ package main
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
-	"tidewater/internal/storage/datadir"
-	"tidewater/internal/storage/mirror"
+	"tidewater/internal/storage/salvage"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -42,18 +41,14 @@ func runAcceptLoss(dir string, out io.Writer) error {
 	}
 	defer release()
 	data := filepath.Join(dir, config.DataDir)
-	damage, err := datadir.Salvage(vfs.OS(data))
-	if err != nil {
+	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), rand.Reader)
+	if errors.Is(err, vfs.ErrCorrupt) {
 		return fmt.Errorf("%w; restore a backup, or move %s away and run this again to start empty", err, data)
+	} else if err != nil {
+		return fmt.Errorf("%w; run this again once that is put right", err)
 	}
 	for _, cause := range damage {
 		fmt.Fprintln(out, "Set aside:", cause)
-	}
-	if err := mirror.AcceptLoss(vfs.OS(data), rand.Reader); err != nil {
-		return err
-	}
-	if err := witness.AcceptLoss(vfs.OS(dir), len(damage) > 0); err != nil {
-		return err
 	}
 	_, err = fmt.Fprintf(out, "At its next start, %s goes on from what its disk holds.\n", settings.Archive)
 	return err

@@ -32,7 +32,7 @@ and in step with its node. Keys, tokens and settings are not copied.`,
 	}
 	dirFlag(cmd, &o.dir, "the node's folder")
 	requiredFlag(cmd, &o.to, "to", "the folder to make")
-	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up a mirror that is not in touch with its node, and so may lack writes")
+	cmd.Flags().BoolVar(&o.allowStale, "allow-stale", false, "back up data that may lack writes: a mirror that is not in touch with its node, or a node that has lost its mark")
 	return cmd
 }
 
@@ -52,7 +52,10 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 		return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
 			"Back up the node, or pass --allow-stale to save what the mirror has", dir)
 	}
-	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive)
+	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive, o.allowStale || config.IsMirror(dir))
+	if errors.Is(err, backup.ErrUnchecked) {
+		return fmt.Errorf("%w. Back it up once the node is ready, or pass --allow-stale to save what it has", err)
+	}
 	if err != nil {
 		return fmt.Errorf("the backup in %s is unfinished: %w", to, err)
 	}

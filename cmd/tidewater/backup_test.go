@@ -39,6 +39,26 @@ func TestLostDataIsNotBackedUpAndARestoreWithdrawsAcceptLoss(t *testing.T) {
 	l.verify("restoring the current backup")
 }
 
+func TestDataThatNoMarkVouchesForIsNotPassedOffAsWhole(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	dir, to := c.Folder(0), func() string { return filepath.Join(t.TempDir(), "backup") }
+	newLedger(t, c.Nodes[0]).write("r", 3)
+	c.Stop(0)
+	mark := filepath.Join(dir, "mark")
+	for _, harm := range []func() error{
+		func() error { return os.WriteFile(mark, []byte("damaged"), 0o600) },
+		func() error { return os.Remove(mark) },
+	} {
+		check(t, harm())
+		wantFailure(t, exitFailure, "--allow-stale", "backup", "--dir", dir, "--to", to())
+		wantFailure(t, exitPartial, "missing: a0000", "export", "--dir", dir)
+		clustertest.MustRun(t, "backup", "--dir", dir, "--to", to(), "--allow-stale")
+	}
+	check(t, os.RemoveAll(filepath.Join(dir, config.DataDir, "store")))
+	wantFailure(t, exitFailure, "no store", "backup", "--dir", dir, "--to", to(), "--allow-stale")
+}
+
 func TestAMirrorIsBackedUpOnlyWhileInStep(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})

@@ -21,7 +21,14 @@ func claim(dir string) (release func(), err error) {
 		time.Sleep(poll)
 		release, err = config.Claim(dir)
 	}
-	return release, err
+	if err != nil {
+		return nil, err
+	}
+	if err := finishRestore(dir); err != nil {
+		release()
+		return nil, fmt.Errorf("finish a restore that was cut short: %w", err)
+	}
+	return release, nil
 }
 
 // refuseRoot refuses root where the node runs as another user, who could not open the files that root made.

@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -72,6 +73,9 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	if err != nil {
 		return nil, err
 	}
+	if err := mirror.FinishCopy(dataOf(dir)); err != nil {
+		return nil, err
+	}
 	st, err := store.Open(store.Config{FS: vfs.Sub(dataOf(dir), datadir.StoreDir), Archive: settings.Archive, Wake: func() {}})
 	if err != nil {
 		return nil, err
@@ -80,7 +84,7 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	f := &folder{snap: st.Snapshot(), archive: settings.Archive, baseURL: "http://" + settings.Listen}
 	defer f.snap.Release()
 	result, err := exporter.Fetch(ctx, f, client.Search{}, progress)
-	if err == nil && acknowledged.HeldBy(dataOf(dir), f.snap.Seq()) != nil {
+	if err == nil && (!acknowledged.Known() || acknowledged.HeldBy(dataOf(dir), f.snap.Seq()) != nil) {
 		result.Partial, result.Missing = true, []coverage.Missing{{Archive: settings.Archive, Reason: coverage.Recovering}}
 	}
 	return result, err

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
 	"strings"
 	"time"
 
@@ -80,12 +78,12 @@ func runPurge(ctx context.Context, dir string, out io.Writer) error {
 			return errors.New("this mirror has lost its node, and may not finish the purge without it. " + checkPair)
 		}
 	}
-	former, err := fs.Glob(os.DirFS(dir), config.DataDir+formerMark+"*")
+	others, err := foldersNamed(dir, config.DataDir+"?*")
 	if err != nil {
 		return err
 	}
-	if len(former) > 0 {
-		return fmt.Errorf("the records in use are purged, but a restore left %s in %s, which may hold deleted ones: remove that, and run this again", strings.Join(former, ", "), dir)
+	if len(others) > 0 {
+		return fmt.Errorf("the records in use are purged, but a restore left %s in %s, which may hold deleted ones: remove that, and run this again", strings.Join(others, ", "), dir)
 	}
 	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err

@@ -63,7 +63,8 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 		t.Errorf("traces are left in %v", names)
 	}
 	check(t, os.Mkdir(filepath.Join(c.Folder(0), "data"+formerMark+"20270101"), 0o700))
-	wantFailure(t, exitFailure, "a restore left data-until-20270101", "purge", "--dir", c.Folder(0))
+	check(t, os.Mkdir(filepath.Join(c.Folder(0), "data-restoring-17"), 0o700))
+	wantFailure(t, exitFailure, "a restore left data-restoring-17, data-until-20270101", "purge", "--dir", c.Folder(0))
 	c.Stop(0)
 	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", c.Folder(0))
 	c.Stop(c.MirrorOf(0))

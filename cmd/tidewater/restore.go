@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,8 +18,15 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// formerMark is in the name of each data folder that a restore has set aside.
-const formerMark = "-until-"
+// A restore copies the backup into a folder of its own, renames that once it is whole and checked, and then exchanges it
+// for the data folder in two steps. If it is cut short between those, whatever next claims the node's folder takes the
+// second. At any other moment the former data is still in place.
+const (
+	restoringDir = config.DataDir + "-restoring"
+	restoredDir  = config.DataDir + "-restored"
+	// formerMark is in the name of each data folder that a restore has set aside.
+	formerMark = "-until-"
+)
 
 func newRestoreCommand() *cobra.Command {
 	var dir, from string
@@ -45,30 +53,72 @@ func runRestore(dir, from string, out io.Writer) error {
 		return err
 	}
 	defer release()
-	incoming, err := os.MkdirTemp(dir, config.DataDir+"-restoring-")
+	label, err := restoreData(vfs.OS, dir, from, archive, out)
 	if err != nil {
-		return err
-	}
-	label, err := backup.Restore(vfs.OS(incoming), vfs.OS(from), archive)
-	if err != nil {
-		return errors.Join(fmt.Errorf("nothing was changed, since %s cannot be restored: %w", from, err), os.RemoveAll(incoming))
-	}
-
-	home, former := vfs.OS(dir), config.DataDir+formerMark+time.Now().UTC().Format("20060102T150405.000Z")
-	// The loss that was accepted is that of the former data, and the backup may lack more.
-	if withdrawn, err := witness.WithdrawAcceptance(home); err != nil {
-		return errors.Join(err, os.RemoveAll(incoming))
-	} else if withdrawn {
-		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
-	}
-	if err := home.Rename(config.DataDir, former); err == nil {
-		fmt.Fprintf(out, "The former data is in %s. Remove it when you no longer need it.\n", filepath.Join(dir, former))
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := errors.Join(home.Rename(filepath.Base(incoming), config.DataDir), home.SyncDir(".")); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "Restored %s up to write %d. Start it with: tidewater serve --dir %s\n", archive, label.Seq, dir)
 	return err
+}
+
+// restoreData does the work of a restore in a folder that the caller has claimed. Disk opens a real folder.
+func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io.Writer) (label backup.Label, err error) {
+	if err := removeAttempts(dir); err != nil {
+		return label, err
+	}
+	home, former := disk(dir), config.DataDir+formerMark+time.Now().UTC().Format("20060102T150405.000Z")
+	unchanged := func(cause error) error {
+		return errors.Join(fmt.Errorf("nothing was changed, since %s cannot be restored: %w", from, cause), removeAttempts(dir))
+	}
+	if label, err = backup.Restore(disk(filepath.Join(dir, restoringDir)), disk(from), archive); err != nil {
+		return label, unchanged(err)
+	}
+	// The loss that was accepted is that of the former data, and the backup may lack more.
+	if withdrawn, err := witness.WithdrawAcceptance(home); err != nil {
+		return label, unchanged(err)
+	} else if withdrawn {
+		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
+	}
+	if err := errors.Join(home.Rename(restoringDir, restoredDir), home.SyncDir(".")); err != nil {
+		return label, unchanged(err)
+	}
+	if err := home.Rename(config.DataDir, former); err == nil {
+		fmt.Fprintf(out, "The former data is in %s. Remove it when you no longer need it.\n", filepath.Join(dir, former))
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return label, unchanged(err)
+	}
+	return label, errors.Join(home.Rename(restoredDir, config.DataDir), home.SyncDir("."))
+}
+
+// finishRestore takes the last step of a restore that was cut short just before it, in a folder that the caller has claimed.
+func finishRestore(dir string) error {
+	_, dataErr := os.Lstat(filepath.Join(dir, config.DataDir))
+	if _, err := os.Lstat(filepath.Join(dir, restoredDir)); err != nil || !errors.Is(dataErr, fs.ErrNotExist) {
+		return nil
+	}
+	home := vfs.OS(dir)
+	return errors.Join(home.Rename(restoredDir, config.DataDir), home.SyncDir("."))
+}
+
+// removeAttempts removes the copies that unfinished restores have left in dir.
+func removeAttempts(dir string) error {
+	copying, err := foldersNamed(dir, restoringDir+"*")
+	for _, name := range append(copying, restoredDir) {
+		// Without its name, a copy that is half removed cannot pass for a whole one.
+		path := filepath.Join(dir, name)
+		if name == restoredDir && os.Rename(path, filepath.Join(dir, restoringDir)) == nil {
+			path = filepath.Join(dir, restoringDir)
+		}
+		err = errors.Join(err, os.RemoveAll(path))
+	}
+	return err
+}
+
+// foldersNamed returns the names of the folders in dir that match a pattern.
+func foldersNamed(dir, pattern string) ([]string, error) {
+	names, err := fs.Glob(os.DirFS(dir), pattern)
+	return slices.DeleteFunc(names, func(name string) bool {
+		info, err := os.Stat(filepath.Join(dir, name))
+		return err != nil || !info.IsDir()
+	}), err
 }

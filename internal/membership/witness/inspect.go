@@ -26,10 +26,11 @@ func CheckDataFormats(data vfs.FS) error {
 type Acknowledged struct {
 	written, missing position
 	accepting        bool
+	known            bool
 }
 
 // ReadAcknowledged reads the mark of a node that may be running, and changes nothing.
-// A mark that is absent or damaged asks for no write.
+// A mark that is absent or damaged asks for no write, and is not Known.
 func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	if a.accepting, _, err = lossAccepted(home); err != nil {
 		return a, err
@@ -41,8 +42,12 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	var v markValues
 	v.read(values)
 	a.written, a.missing = v.written, v.missing
+	a.known = v.passed > 0 || v.written != position{}
 	return a, nil
 }
+
+// Known reports whether the mark tells what was acknowledged. One that is new does so only once the node has passed its check.
+func (a Acknowledged) Known() bool { return a.known }
 
 // Seq returns the sequence number of the last acknowledged write.
 func (a Acknowledged) Seq() uint64 { return a.written.seq }

@@ -36,7 +36,7 @@ const incarnationBits = 32
 func (e era) fullName() uint64 { return uint64(uint32(e.Nonce)|1)<<incarnationBits | e.Incarnation }
 
 // lineage is a disk's history: the eras in which it was written, oldest first. An era is saved before its first write,
-// and ends at the Start of the next. A write is on the disk if its era is listed and its sequence is not past that
+// and ends at the lowest Start of those after it. A write is on the disk if its era is listed and its sequence is not past that
 // era's end.
 type lineage []era
 
@@ -46,8 +46,8 @@ func (l lineage) find(incarnation, seq uint64) (e era, end uint64, ok bool) {
 	if !ok {
 		return era{}, 0, false
 	}
-	if i+1 < len(l) {
-		seq = min(seq, l[i+1].Start)
+	for _, later := range l[i+1:] {
+		seq = min(seq, later.Start)
 	}
 	return l[i], seq, true
 }

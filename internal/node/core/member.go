@@ -118,6 +118,9 @@ func Open(cfg Config) (_ *Member, err error) {
 
 	m := &Member{Self: *self, View: view.New(cfg.Chain.Current()), cfg: cfg, upkeep: upkeep{data: cfg.Data, clock: cfg.Clock, failed: cfg.Failed}}
 	m.Admission = admission.New(self.ID, func() int { return len(cfg.Chain.Current().Members) })
+	if err := mirror.FinishCopy(cfg.Data); err != nil {
+		return nil, fmt.Errorf("finishing a copy from the mirror: %w", err)
+	}
 	m.Store, err = store.Open(store.Config{
 		FS: vfs.Sub(cfg.Data, datadir.StoreDir), Archive: self.Archive, Wake: waker(Compacting), Mirrored: cfg.Mirror != nil, Spare: cfg.Spare,
 	})

@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -29,20 +30,27 @@ type Label struct {
 	State   []string // the state files that it holds
 }
 
-// Make writes into the empty folder dst a verified backup of the data folder in home, with every
-// write that was acknowledged before the call. It refuses data that home shows to lack such a write.
-func Make(dst, home, data vfs.FS, archive string) (Label, error) {
+// ErrUnchecked means that nothing shows whether a node's data has every write that the node acknowledged.
+var ErrUnchecked = errors.New("the node's mark is missing, damaged or new, so its data may lack acknowledged writes")
+
+// Make writes into the empty folder dst a verified backup of the data folder in home, with every write that was
+// acknowledged before the call. It refuses data that home shows to lack such a write, or that has no store.
+// Unless the caller vouches for the data, home must also show that it lacks none.
+func Make(dst, home, data vfs.FS, archive string, vouched bool) (Label, error) {
 	if err := datadir.CheckFormats(home, data); err != nil {
 		return Label{}, err
-	}
-	if names, err := data.List("."); err != nil || slices.Contains(names, datadir.SwapFile) {
-		return Label{}, cmp.Or(err, errors.New("a copy between the node and its mirror is half in place: let the two connect first"))
 	}
 	acknowledged, err := witness.ReadAcknowledged(home)
 	if err != nil {
 		return Label{}, err
 	}
-	label, err := copyVital(dst, data)
+	if !vouched && !acknowledged.Known() {
+		return Label{}, ErrUnchecked
+	}
+	if !store.Exists(vfs.Sub(data, datadir.StoreDir)) {
+		return Label{}, errors.New("the data folder has no store: it was wiped, or is still being copied")
+	}
+	label, err := copyOneRun(dst, data)
 	if err == nil {
 		err = acknowledged.HeldBy(dst, label.Seq)
 	}
@@ -77,17 +85,46 @@ func Restore(data, src vfs.FS, archive string) (Label, error) {
 	return label, err
 }
 
-// copyVital copies the history first, so that it claims no more than the copy holds,
-// and the pledges last, so that they cover every record that was copied.
-func copyVital(dst, src vfs.FS) (label Label, err error) {
-	if err := label.copyState(dst, src, datadir.HistoryFile); err != nil {
-		return label, err
+var errRestarted = errors.New("the node keeps restarting: try again")
+
+// copyOneRun is copyVital for the folder of a node that may restart meanwhile.
+func copyOneRun(dst, src vfs.FS) (label Label, err error) {
+	const attempts = 3
+	for range attempts {
+		if label, err = copyVital(dst, src); !errors.Is(err, errRestarted) {
+			break
+		}
 	}
-	if label.Seq, err = store.Copy(vfs.Sub(dst, datadir.StoreDir), vfs.Sub(src, datadir.StoreDir)); err != nil {
-		return label, err
-	}
-	err = label.copyState(dst, src, datadir.WitnessFile)
 	return label, err
+}
+
+// copyVital copies the history first, so that it claims no more than the copy holds. It copies the pledges as soon as
+// it is settled which records it copies, so that they cover those. All must be from one run of the node, since each
+// run numbers its writes on from those that it finds.
+func copyVital(dst, src vfs.FS) (label Label, err error) {
+	if err := cmp.Or(refuseSwap(src), label.copyState(dst, src, datadir.HistoryFile)); err != nil {
+		return label, err
+	}
+	label.Seq, err = store.Copy(vfs.Sub(dst, datadir.StoreDir), vfs.Sub(src, datadir.StoreDir), func() error {
+		if err := cmp.Or(label.copyState(dst, src, datadir.WitnessFile), refuseSwap(src)); err != nil {
+			return err
+		}
+		then, thenErr := mirror.LastRun(dst)
+		now, nowErr := mirror.LastRun(src)
+		if err := cmp.Or(thenErr, nowErr); err != nil || then == now {
+			return err
+		}
+		return errRestarted
+	})
+	return label, err
+}
+
+func refuseSwap(data vfs.FS) error {
+	names, err := data.List(".")
+	if slices.Contains(names, datadir.SwapFile) {
+		return errors.New("a copy between the node and its mirror is half in place: try again once the next start has finished that")
+	}
+	return err
 }
 
 func (l *Label) copyState(dst, src vfs.FS, name string) error {

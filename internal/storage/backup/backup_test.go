@@ -1,11 +1,13 @@
 package backup
 
 import (
+	"crypto/rand"
 	"syscall"
 	"testing"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -35,12 +37,14 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 		must(t, vfs.SaveCBOR(data, name, 1, nil))
 	}
 	saved.SetHook(func(vfs.Op, string) error {
-		if label, err := Restore(vfs.NewMem(), saved.Crash(1), "a"); err == nil && label.Seq != 1 {
-			t.Fatal("an unfinished backup was restored")
+		for _, cutShort := range []*vfs.Mem{saved.Crash(1), saved.Clone()} {
+			if label, err := Restore(vfs.NewMem(), cutShort, "a"); err == nil && label.Seq != 1 {
+				t.Fatal("an unfinished backup was restored")
+			}
 		}
 		return nil
 	})
-	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a")
+	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a", true)
 	must(t, err)
 
 	restored := vfs.NewMem()
@@ -57,6 +61,47 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 			if _, err := Restore(vfs.NewMem(), damaged, "a"); err == nil {
 				t.Errorf("damage to %s went unseen", name)
 			}
+		}
+	}
+}
+
+// opening is a disk that calls a function before a file is opened.
+type opening struct {
+	vfs.FS
+	before func(name string)
+}
+
+func (o opening) OpenRead(name string) (vfs.File, error) {
+	o.before(name)
+	return o.FS.OpenRead(name)
+}
+
+// The node takes a write and restarts, at each step of a backup. Its state must not then tell of a run that began after the backup's last write.
+func TestABackupIsOfOneRun(t *testing.T) {
+	r, err := record.Parse([]byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`))
+	must(t, err)
+	for step, restarted := 0, true; restarted; step++ {
+		data, saved, left := vfs.NewMem(), vfs.NewMem(), step
+		s, err := store.Open(store.Config{FS: vfs.Sub(data, datadir.StoreDir)})
+		must(t, err)
+		start := func() {
+			must(t, mirror.RunAlone(data, rand.Reader, s.Seq()))
+			must(t, vfs.SaveCBOR(data, datadir.WitnessFile, 2, map[string]uint64{"Started": s.Seq()}))
+		}
+		start()
+		restarted = false
+		label, err := copyOneRun(saved, opening{data, func(string) {
+			if left--; left == -1 {
+				_, err := s.Apply([]store.Op{{Record: r}})
+				must(t, err)
+				start()
+				restarted = true
+			}
+		}})
+		must(t, err)
+		var state map[string]uint64
+		if must(t, vfs.LoadCBOR(saved, datadir.WitnessFile, 2, &state)); state["Started"] > label.Seq {
+			t.Errorf("step %d: the backup ends at write %d, and tells of a run from write %d", step, label.Seq, state["Started"])
 		}
 	}
 }

@@ -63,17 +63,3 @@ func ReadState(data vfs.FS, name string) ([]byte, error) {
 	}
 	return file, vfs.Check(name, file)
 }
-
-// Salvage makes a damaged folder usable, and returns what was wrong. It removes
-// damaged state files, which a node can go on without, and calls store.Salvage.
-func Salvage(data vfs.FS) (damage []error, err error) {
-	if damage, err = store.Salvage(vfs.Sub(data, StoreDir)); err != nil {
-		return nil, err
-	}
-	for _, name := range StateFiles() {
-		if _, cause := ReadState(data, name); errors.Is(cause, vfs.ErrCorrupt) {
-			damage, err = append(damage, cause), errors.Join(err, data.Remove(name))
-		}
-	}
-	return damage, err
-}

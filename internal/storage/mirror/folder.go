@@ -23,6 +23,8 @@ type Swap struct {
 	Remove []string
 	// Aside, if not empty, keeps each file that is replaced or removed, with this in its new name.
 	Aside string
+	// History is the digest of the history file when the swap began, or zero if there was none. Earlier releases left it out.
+	History *store.Digest
 }
 
 // folder is the data folder on this machine, as one side of a copy. A copy
@@ -71,7 +73,11 @@ func (f folder) dropStaged() {
 // swap puts staged files in place, once each is durable and has passed its check.
 func (f folder) swap(s Swap) error {
 	if len(s.Staged)+len(s.Remove) == 0 {
-		return nil
+		return f.dropSwap() // of a damaged folder that was a copy already
+	}
+	history, _, err := f.historyDigest()
+	if s.History = &history; err != nil {
+		return err
 	}
 	if err := f.syncDirs(); err != nil {
 		return err
@@ -82,11 +88,20 @@ func (f folder) swap(s Swap) error {
 	return f.finishSwap()
 }
 
+// FinishCopy finishes putting a copy in place, if the last process in a data folder was cut short in that.
+// Whatever opens or changes the store calls it first, whether or not there is still a mirror.
+func FinishCopy(data vfs.FS) error { return folder{data}.finishSwap() }
+
 // finishSwap carries out the swap on file, if any. It may be cut short and repeated.
 func (f folder) finishSwap() (err error) {
 	var s Swap
 	if err := vfs.LoadCBOR(f.fs, datadir.SwapFile, datadir.SwapFormat, &s); err != nil {
 		return unlessAbsent(err)
+	}
+	if outlived, err := f.outlived(s); err != nil {
+		return err
+	} else if outlived {
+		return f.dropSwap()
 	}
 	// The process that wrote the list may have died before it was durable.
 	if err := f.syncDirs(); err != nil {
@@ -101,13 +116,43 @@ func (f folder) finishSwap() (err error) {
 	for _, name := range s.Remove {
 		err = errors.Join(err, unlessAbsent(f.fs.Remove(name)))
 	}
-	if err = errors.Join(err, f.syncDirs()); err == nil {
-		err = f.fs.Remove(datadir.SwapFile)
-	}
-	if err != nil {
+	if err = errors.Join(err, f.syncDirs()); err != nil {
 		return err
 	}
+	return f.dropSwap()
+}
+
+// dropSwap durably removes the swap on file, if any.
+func (f folder) dropSwap() error {
+	if err := f.fs.Remove(datadir.SwapFile); err != nil {
+		return unlessAbsent(err)
+	}
 	return f.syncDirs()
+}
+
+// outlived reports whether a node may have run in the folder since a swap began, as earlier releases did if they had no
+// mirror. The swap would then replace newer records. Every start changes the history, and so does accept-loss.
+func (f folder) outlived(s Swap) (bool, error) {
+	now, exists, err := f.historyDigest()
+	next, replaced := s.Staged[datadir.HistoryFile]
+	switch {
+	case err != nil || !exists || replaced && now == next:
+		return false, err
+	case s.History != nil:
+		return now != *s.History, nil
+	case replaced: // or else no file has been put in place yet, since the history comes first
+		return true, nil
+	}
+	h, err := loadHistory(f.fs)
+	return h.Mirror == nil, err
+}
+
+func (f folder) historyDigest() (_ store.Digest, exists bool, _ error) {
+	content, err := vfs.ReadFile(f.fs, datadir.HistoryFile)
+	if err != nil {
+		return store.Digest{}, false, unlessAbsent(err)
+	}
+	return store.DigestOf(datadir.HistoryFile, content), true, nil
 }
 
 // setAside durably renames the files that s has yet to replace or remove, if it keeps them.

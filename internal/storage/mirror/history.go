@@ -130,6 +130,12 @@ func RunAlone(data vfs.FS, entropy io.Reader, seq uint64) error {
 	return err
 }
 
+// LastRun names the latest start of a node that a data folder knows of, or is empty.
+func LastRun(data vfs.FS) (string, error) {
+	h, err := loadHistory(data)
+	return h.last().ID, err
+}
+
 // AcceptLoss starts a new history for a folder that may have given up records.
 // It then fills an empty mirror, but never overwrites one that has any.
 func AcceptLoss(data vfs.FS, entropy io.Reader) error {

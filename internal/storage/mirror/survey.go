@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,11 +42,11 @@ func (f folder) survey() (*survey, error) {
 	if err := datadir.CheckDataFormats(f.fs); err != nil {
 		return nil, err
 	}
-	if err := f.finishSwap(); err != nil {
-		return nil, err
-	}
 	s := new(survey)
-	err := f.verify(s)
+	err := f.finishSwap()
+	if err == nil || errors.Is(err, vfs.ErrCorrupt) {
+		err = cmp.Or(err, f.verify(s))
+	}
 	if errors.Is(err, vfs.ErrCorrupt) {
 		s.Damage = err.Error()
 		s.Reach, err = store.ReadReach(vfs.Sub(f.fs, datadir.StoreDir))

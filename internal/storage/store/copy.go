@@ -32,10 +32,14 @@ func VerifyUpTo(dir vfs.FS, limit int64) (seq uint64, err error) {
 
 // Copy writes into the empty directory dst a verified copy of the store in src,
 // which another process may be writing. The copy has every batch that was
-// acknowledged before the call, and ends at the returned one.
-func Copy(dst, src vfs.FS) (seq uint64, err error) {
+// acknowledged before the call, and ends at the returned one. Once it is settled what
+// the copy will hold, and before the long work of writing it, Copy calls settled unless that is nil.
+func Copy(dst, src vfs.FS, settled func() error) (seq uint64, err error) {
 	p, err := pinLive(src)
 	defer p.release()
+	if err == nil && settled != nil {
+		err = settled()
+	}
 	if err == nil && p.c != nil {
 		err = p.writeTo(dst)
 	}

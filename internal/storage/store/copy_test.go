@@ -31,7 +31,7 @@ func TestCopyOfABusyStoreIsOneOfItsStates(t *testing.T) {
 	}}
 	for seed := range uint64(40) {
 		before, backup := m.seq, vfs.NewMem()
-		seq, err := Copy(backup, busy)
+		seq, err := Copy(backup, busy, nil)
 		if err != nil || seq < before {
 			t.Fatalf("copied up to batch %d of %d: %v", seq, before, err)
 		}
@@ -41,7 +41,7 @@ func TestCopyOfABusyStoreIsOneOfItsStates(t *testing.T) {
 
 func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 	disk, want := filled(t, 4)
-	if damage, err := Salvage(disk); damage != nil || err != nil {
+	if damage, err := Salvage(disk, nil); damage != nil || err != nil {
 		t.Fatalf("a sound store: %v, %v", damage, err)
 	}
 	for _, name := range disk.Names() {
@@ -50,7 +50,7 @@ func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 		if _, err := Verify(rotten); !errors.Is(err, vfs.ErrCorrupt) {
 			t.Fatalf("%s: %v", name, err)
 		}
-		damage, err := Salvage(rotten)
+		damage, err := Salvage(rotten, nil)
 		if name == catalogueName && errors.Is(err, vfs.ErrCorrupt) {
 			continue
 		}
@@ -80,7 +80,7 @@ func TestCopyOutlastsAWriterThatOutrunsIt(t *testing.T) {
 		rounds--
 	}}
 	backup := vfs.NewMem()
-	_, err := Copy(backup, busy)
+	_, err := Copy(backup, busy, nil)
 	must(t, err)
 	wantState(t, mustOpen(t, backup), m)
 }
@@ -130,7 +130,7 @@ func TestCopyBesideAFailedWriteIsAStateThatExisted(t *testing.T) {
 			history = append(history, m)
 		})}
 		backup := vfs.NewMem()
-		_, err := Copy(backup, slow)
+		_, err := Copy(backup, slow, nil)
 		must(t, err)
 		wantState(t, mustOpen(t, backup), history...)
 	}

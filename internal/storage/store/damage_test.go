@@ -178,7 +178,7 @@ func TestSalvageGivesUpOnlyTheRecordsOfDamagedPages(t *testing.T) {
 				if !errors.Is(mendErr, vfs.ErrCorrupt) || !slices.Equal(before, disk.Names()) {
 					t.Fatalf("byte %d: %v left %v", at, mendErr, disk.Names())
 				}
-				_, err := Salvage(disk)
+				_, err := Salvage(disk, nil)
 				must(t, err)
 			}
 			got, err := contents(mustOpen(t, disk.Crash(at)))

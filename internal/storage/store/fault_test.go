@@ -176,7 +176,7 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 	if reach, err := ReadReach(bad); reach.Last != m.seq || err != nil {
 		t.Errorf("the log reaches %+v, %v", reach, err)
 	}
-	_, err = Salvage(bad)
+	_, err = Salvage(bad, nil)
 	must(t, err)
 	wantState(t, mustOpen(t, bad), before)
 }

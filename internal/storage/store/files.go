@@ -44,8 +44,6 @@ func mustExist(err error) error {
 // discard removes files that nothing names. The next Open or purge gets those that it cannot.
 func (s *Store) discard(names ...string) {
 	for _, name := range names {
-		if unlessAbsent(s.cfg.FS.Remove(name)) != nil {
-			s.leftovers.Store(name, nil)
-		}
+		_ = s.cfg.FS.Remove(name)
 	}
 }

@@ -96,8 +96,10 @@ func (image *Image) Close() (err error) {
 	return err
 }
 
-// IsMarker reports whether a file in a store's directory only says how a purge stands there.
-func IsMarker(name string) bool { return name == purgeAsked || name == purgeBegun || name == purgeDone }
+// IsMarker reports whether a file in a store's directory only says how a purge or a salvage stands there.
+func IsMarker(name string) bool {
+	return name == purgeAsked || name == purgeBegun || name == purgeDone || name == salvaging
+}
 
 // Digest identifies the content of a file that passes CheckFile.
 type Digest struct {

@@ -24,6 +24,12 @@ func CheckFormats(dir vfs.FS) error {
 	return nil
 }
 
+// Exists reports whether a directory has any file of a store, sound or not. Open would otherwise make an empty one.
+func Exists(dir vfs.FS) bool {
+	c, _, err := findCatalogue(dir)
+	return c != nil || err != nil
+}
+
 // readFormat reads as much of a file as shows its format.
 func readFormat(dir vfs.FS, name string) error {
 	switch suffix := path.Ext(name); {

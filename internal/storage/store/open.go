@@ -58,14 +58,25 @@ func (s *Store) recover() error {
 	if err := s.resume(c.logs, extents); err != nil {
 		return err
 	}
-	needed := c.files()
+	unused := s.unusedLocked(names)
+	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
+		return err
+	} else if cutShort {
+		return s.setAside(unused)
+	}
+	s.discard(unused...)
+	return nil
+}
+
+// unusedLocked returns those of names that the store does not need as it is now, reusing their memory.
+func (s *Store) unusedLocked(names []string) []string {
+	needed := append(s.catalogueLocked().files(), catalogueName)
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
 	slices.Sort(needed)
-	s.discard(slices.DeleteFunc(names, func(name string) bool {
+	return slices.DeleteFunc(names, func(name string) bool {
 		_, found := slices.BinarySearch(needed, name)
 		return found
-	})...)
-	return nil
+	})
 }
 
 // numberAfter has new files numbered after those in names.

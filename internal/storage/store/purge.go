@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
@@ -26,8 +25,10 @@ const (
 )
 
 // RequestPurge asks the store in dir, whether it is open or not, to rid its files of all that has been deleted or replaced so far.
-func RequestPurge(dir vfs.FS) error {
-	f, err := dir.Create(purgeAsked)
+func RequestPurge(dir vfs.FS) error { return createMarker(dir, purgeAsked) }
+
+func createMarker(dir vfs.FS, name string) error {
+	f, err := dir.Create(name)
 	if err != nil {
 		return err
 	}
@@ -77,10 +78,9 @@ func (s *Store) followPurge(p *patrol) error {
 	case err != nil:
 		return err
 	case asked:
-		s.beginEra()
-		p.purging, p.resumed = true, true
+		p.purging, p.resumed, p.lastOldFile = true, true, s.beginEra()
 	case p.purging:
-		if done, err := s.finishPurge(); !done {
+		if done, err := s.finishPurge(p.lastOldFile); !done {
 			return err
 		}
 		p.purging = false
@@ -88,7 +88,8 @@ func (s *Store) followPurge(p *patrol) error {
 	return nil
 }
 
-func (s *Store) beginEra() {
+// beginEra returns the number of the last file that was begun in an earlier era.
+func (s *Store) beginEra() (lastOldFile uint64) {
 	s.bulking.Lock() // no batch that has borrowed an old book may arrive after the purge
 	defer s.bulking.Unlock()
 	s.lock()
@@ -97,6 +98,7 @@ func (s *Store) beginEra() {
 	next.era++
 	s.publish(next)
 	s.retireLogsLocked()
+	return s.lastFile.Load()
 }
 
 // retireLogsLocked has Maintain replace every log that there is now.
@@ -126,8 +128,9 @@ func (c *claim) merger() merger {
 	return index.Merge
 }
 
-// finishPurge reports whether no file of an earlier era is left. It removes those that the store does not use.
-func (s *Store) finishPurge() (done bool, err error) {
+// finishPurge reports whether no file of an earlier era is left. It removes every file in the directory that the
+// store does not use, whatever left it there, but for those that it may be writing.
+func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	// A segment of an earlier era can only come of a flush or a merge of others, so once there is none there will be none.
 	flushed := s.retireUpTo.Load() == 0
 	snap := s.Snapshot()
@@ -144,23 +147,27 @@ func (s *Store) finishPurge() (done bool, err error) {
 	if err := s.save(); err != nil { // which removes the files that were replaced
 		return false, err
 	}
-	names, err := dir.List(".")
-	for _, name := range names {
-		if strings.HasPrefix(name, AsidePrefix) || s.isLeftover(name) {
-			err = errors.Join(err, unlessAbsent(dir.Remove(name)))
-		}
+	if err = s.removeUnused(lastOldFile); err != nil {
+		return false, err
 	}
-	if err == nil {
-		err = dir.SyncDir(".")
-	}
-	if err == nil {
-		err = dir.Rename(purgeBegun, purgeDone)
-	}
+	err = dir.Rename(purgeBegun, purgeDone)
 	return err == nil, err
 }
 
-// isLeftover reports whether the store has failed to remove a file that nothing names.
-func (s *Store) isLeftover(name string) bool {
-	_, failed := s.leftovers.Load(name)
-	return failed
+// removeUnused durably removes the files that are not needed, except those numbered after lastOldFile. No file up to that
+// number may be on its way into use.
+func (s *Store) removeUnused(lastOldFile uint64) error {
+	s.saving.Lock() // so that no catalogue is being written
+	defer s.saving.Unlock()
+	dir := s.cfg.FS
+	names, err := dir.List(".")
+	s.lock()
+	names = slices.DeleteFunc(s.unusedLocked(names), func(name string) bool {
+		return IsMarker(name) || fileNumber(name) > lastOldFile || slices.Contains(s.garbage, name)
+	})
+	s.unlock()
+	for _, name := range names {
+		err = errors.Join(err, unlessAbsent(dir.Remove(name)))
+	}
+	return errors.Join(err, dir.SyncDir("."))
 }

@@ -113,6 +113,45 @@ func TestAPurgeLeavesNoTrace(t *testing.T) {
 	}
 }
 
+// A bulk that failed leaves its segment, and a copy from a mirror that was cut short leaves what had arrived.
+func TestAPurgeRemovesWhatNothingNames(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 0))
+	s, disk, m := withDeletedSecrets(t, r)
+	writes, _ := secrets(r, "failed", 20)
+	settle(t, s)
+	refuseInDoubt(t, disk, s, writes)
+	m.seq++
+	m.apply(t, s, upserts(r, "later", 1))
+	must(t, vfs.WriteFile(disk, "incoming-00000099.seg", []byte("ZQNAME")))
+	must(t, RequestPurge(disk))
+	awaitPurge(t, s, disk, new(patrolClock))
+	if names := traces(t, disk); names != nil {
+		t.Errorf("traces are left in %v", names)
+	}
+	wantState(t, mustOpen(t, disk), m)
+}
+
+func TestAPurgeMayBeCutShortAtAnyStep(t *testing.T) {
+	clock := new(patrolClock)
+	s, disk, m := withDeletedSecrets(t, rand.New(rand.NewPCG(1, 0)))
+	must(t, RequestPurge(disk))
+	var cutShort []*vfs.Mem
+	disk.SetHook(func(vfs.Op, string) error {
+		cutShort = append(cutShort, disk.Crash(uint64(len(cutShort))))
+		return nil
+	})
+	awaitPurge(t, s, disk, clock)
+	disk.SetHook(nil)
+	for step, disk := range cutShort {
+		s := mustOpen(t, disk)
+		awaitPurge(t, s, disk, clock)
+		wantState(t, s, m)
+		if names := traces(t, disk); names != nil {
+			t.Fatalf("step %d: traces are left in %v", step, names)
+		}
+	}
+}
+
 // Merges alone hand a book on, so this is what a purge is for.
 func TestAPhraseBookOutlivesItsRecordsUntilAPurge(t *testing.T) {
 	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()

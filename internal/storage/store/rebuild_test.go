@@ -90,7 +90,7 @@ func TestRebuildIsRightAtEveryStep(t *testing.T) {
 	r, s, steps := rand.New(rand.NewPCG(1, 0)), mustOpen(t, disk), 0
 	disk.SetHook(func(vfs.Op, string) error {
 		backup := vfs.NewMem()
-		_, err := Copy(backup, disk.Clone())
+		_, err := Copy(backup, disk.Clone(), nil)
 		must(t, errors.Join(err, checkWords(s)))
 		for _, other := range []*Store{mustOpen(t, disk.Crash(r.Uint64())), mustOpen(t, backup)} {
 			settle(t, other)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"slices"
 
 	"tidewater/internal/storage/index"
@@ -16,10 +15,14 @@ import (
 // logged there. It returns what was wrong, and touches a sound store not at all. The files that
 // it gives up are kept, with AsidePrefix before their names. A store that lacks its catalogue,
 // or has a file of a newer format, is refused.
-func Salvage(dir vfs.FS) (damage []error, err error) { return salvage(dir, true) }
+//
+// Before it changes what a damaged store holds it calls announce, unless that is nil, and goes on only if that succeeds.
+func Salvage(dir vfs.FS, announce func() error) (damage []error, err error) {
+	return salvage(dir, true, announce)
+}
 
 // Mend is Salvage for damage that costs no record. Any other is vfs.ErrCorrupt, and changes nothing.
-func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false) }
+func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false, nil) }
 
 // salvager is a store that is being opened from what can be read of its files.
 type salvager struct {
@@ -29,7 +32,7 @@ type salvager struct {
 	made    []string // new segments, which nothing names yet
 }
 
-func salvage(dir vfs.FS, mayLose bool) (damage []error, err error) {
+func salvage(dir vfs.FS, mayLose bool, announce func() error) (damage []error, err error) {
 	if err := CheckFormats(dir); err != nil {
 		return nil, err
 	}
@@ -44,7 +47,10 @@ func salvage(dir vfs.FS, mayLose bool) (damage []error, err error) {
 	defer func() { err = errors.Join(err, s.Close()) }()
 	names = append(names, c.files()...) // a lost file's number is not used again
 	s.numberAfter(names)
-	if err := s.read(c); err != nil {
+	if err = s.read(c); err == nil && announce != nil {
+		err = announce()
+	}
+	if err != nil {
 		s.discard(s.made...)
 		return nil, err
 	}
@@ -135,16 +141,30 @@ func (s *Store) restart(names []string) error {
 	if err := s.flushFrozen(); err != nil {
 		return err
 	}
+	if err := createMarker(s.cfg.FS, salvaging); err != nil {
+		return err
+	}
 	if err := s.prepareLog(); err != nil {
 		return err
 	}
 	needed := s.catalogueLocked().files()
+	return s.setAside(slices.DeleteFunc(names, func(name string) bool { return slices.Contains(needed, name) }))
+}
+
+// salvaging is an empty file that exists while a salvage may have given up files that it has not yet set aside.
+// Open then sets aside the files that nothing names, which it would otherwise remove.
+const salvaging = "salvaging"
+
+// setAside ends a salvage.
+func (s *Store) setAside(names []string) error {
+	dir := s.cfg.FS
 	for _, name := range names {
-		if !slices.Contains(needed, name) {
-			if err := s.cfg.FS.Rename(name, AsidePrefix+name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
+		if err := unlessAbsent(dir.Rename(name, AsidePrefix+name)); err != nil {
+			return err
 		}
 	}
-	return s.cfg.FS.SyncDir(".")
+	if err := dir.SyncDir("."); err != nil {
+		return err
+	}
+	return unlessAbsent(dir.Remove(salvaging))
 }

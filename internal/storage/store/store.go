@@ -81,7 +81,6 @@ type Store struct {
 	loading  atomic.Bool              // a bulk batch has come since small ones last filled a buffer
 	// retireUpTo is the number of the last log that must be replaced however small it is, or zero.
 	retireUpTo atomic.Uint64
-	leftovers  sync.Map // the names of the files that could not be removed
 
 	// working is shared by every call that touches the disk, so that Close can wait.
 	working sync.RWMutex

@@ -208,7 +208,7 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 	})
 	run(1, 30*time.Millisecond, func(r *rand.Rand) {
 		start, least, dst := l.clock.Add(1), l.s.Seq(), vfs.NewMem()
-		if _, err := Copy(dst, strictFS{dir, &l.mapped}); err != nil {
+		if _, err := Copy(dst, strictFS{dir, &l.mapped}, nil); err != nil {
 			l.t.Errorf("Copy: %v", err)
 			return
 		}

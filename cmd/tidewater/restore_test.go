@@ -1,0 +1,102 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/store"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
+)
+
+// watchedFS calls step before each change to a name, and each sync of a folder.
+type watchedFS struct {
+	vfs.FS
+	step func()
+}
+
+func (w watchedFS) Create(name string) (vfs.File, error) { w.step(); return w.FS.Create(name) }
+func (w watchedFS) Rename(from, to string) error         { w.step(); return w.FS.Rename(from, to) }
+func (w watchedFS) Remove(name string) error             { w.step(); return w.FS.Remove(name) }
+func (w watchedFS) SyncDir(dir string) error             { w.step(); return w.FS.SyncDir(dir) }
+
+func copyOfFolder(t *testing.T, dir string) string {
+	to := filepath.Join(t.TempDir(), "copy")
+	check(t, os.CopyFS(to, os.DirFS(dir)))
+	return to
+}
+
+func TestRestoreMayBeKilledAtAnyStep(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	l, dir, saved := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "saved")
+	l.write("early", 3)
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", saved)
+	l.write("late", 3)
+	c.Stop(0)
+	check(t, os.Remove(filepath.Join(dir, config.DataDir, datadir.ReserveFile))) // which is slow to copy
+	lastWrite := func(data string) uint64 {
+		seq, err := store.Verify(vfs.OS(filepath.Join(data, datadir.StoreDir)))
+		check(t, err)
+		return seq
+	}
+	before, after := lastWrite(filepath.Join(dir, config.DataDir)), lastWrite(saved)
+
+	var killed []string
+	disk := func(path string) vfs.FS {
+		return watchedFS{vfs.OS(path), func() { killed = append(killed, copyOfFolder(t, dir)) }}
+	}
+	_, err := restoreData(disk, dir, saved, c.Nodes[0].Archive, io.Discard)
+	check(t, err)
+	for step, dir := range killed {
+		// A start claims the folder as accept-loss does.
+		accepted := copyOfFolder(t, dir)
+		check(t, runAcceptLoss(accepted, io.Discard))
+		if seq := lastWrite(filepath.Join(accepted, config.DataDir)); seq != before && seq != after {
+			t.Errorf("step %d: the data ends at write %d, which is neither %d nor %d", step, seq, before, after)
+		}
+		check(t, runRestore(dir, saved, io.Discard))
+		attempts, _ := foldersNamed(dir, "data-rest*")
+		former, _ := foldersNamed(dir, "data"+formerMark+"*")
+		if lastWrite(filepath.Join(dir, config.DataDir)) != after || len(attempts) > 0 ||
+			!slices.ContainsFunc(former, func(name string) bool { return lastWrite(filepath.Join(dir, name)) == before }) {
+			t.Errorf("step %d: a second restore left %v and %v", step, attempts, former)
+		}
+	}
+}
+
+// The node's copy from its mirror is cut short while it is being put in place, and then the mirror is lost.
+func TestACopyThatWasCutShortIsFinishedWithoutTheMirror(t *testing.T) {
+	t.Parallel()
+	for _, next := range []string{"serve", "accept-loss", "export"} {
+		t.Run(next, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.New(t, cluster.Spec{Nodes: 1})
+			c.Up()
+			l, data := newLedger(t, c.Nodes[0]), dataOf(c.Folder(0))
+			l.write("r", 3)
+			c.Stop(0)
+			names, err := data.List(datadir.StoreDir)
+			check(t, err)
+			staged := map[string]store.Digest{}
+			for _, name := range names {
+				check(t, data.Rename("store/"+name, "store/incoming-"+name))
+				staged["store/"+name] = store.Digest{}
+			}
+			check(t, data.Remove(datadir.HistoryFile))
+			check(t, vfs.SaveCBOR(data, datadir.SwapFile, datadir.SwapFormat, map[string]any{"Staged": staged}))
+			if next != "serve" {
+				clustertest.MustRun(t, next, "--dir", c.Folder(0))
+			}
+			c.Up()
+			l.verify(fmt.Sprint("going on with ", next))
+		})
+	}
+}
