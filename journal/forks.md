@@ -53,8 +53,6 @@ A node with 1,000 members merges a stale step under 500 later ones in 76 ms, and
 
 `TestForks` adds stewards who sign on the two sides of a partition to the simulation's other faults. Seeds 1 to 3,000 pass with forks, and without.
 
-## What is left
+## Later
 
-- A newcomer's admission is held against the rosters of the merged order. A third step, signed on one side while that side is cut off for a second time, makes a roster that is not among those,
-  so the newcomer's count can fall one short for it. We found this by reasoning, and no seed has shown it.
-- A newcomer that is renumbered has other first witnesses. If its whole folder is later lost, only the members that it polls can tell it so.
+Two holes were left here, and are closed: [a newcomer hidden by the roster's quorums](bugs/newcomer-hidden.md), and [a renumbered newcomer with an empty disk](bugs/silence-passed-for-proof.md).

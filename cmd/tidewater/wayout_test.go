@@ -140,7 +140,13 @@ func TestRemovingALostMemberFreesAStuckAdmission(t *testing.T) {
 	c.Launch(0)
 	l.waitsFor("a0001")
 
-	clustertest.MustRun(t, "steward", "remove", "--dir", c.Dir, "a0001", "--url", url)
+	// The lost member may have been alone in knowing of a write, so the two that are starting need their operators.
+	wantFailure(t, exitFailure, "are ready", "steward", "remove", "--dir", c.Dir, "a0001", "--url", url, "--wait", "0s")
+	for dir, l := range map[string]*ledger{c.Folder(0): l, x.dir: x.ledger} {
+		l.waitsFor("nobody can confirm")
+		clustertest.MustRun(t, "vouch", "--dir", dir)
+	}
+	clustertest.MustRun(t, "steward", "submit", "--dir", c.Dir, "--url", url)
 	x.write("r", 1)
 	wantComplete(t, url, "a0000", "x")
 	l.verify("the removal")

@@ -6,9 +6,11 @@ import (
 	"net"
 	"os"
 	"runtime"
+	"strings"
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
 )
 
 // findPlace says where this process runs, so that a later one can tell whether it has ended. The caller has claimed
@@ -24,12 +26,22 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func
 	}
 	// A name that cannot be read proves less, which can only make a start wait for its operator.
 	host, _ := os.Hostname()
-	machine, _ := os.ReadFile("/etc/machine-id")
+	id, _ := os.ReadFile("/etc/machine-id")
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	var namespace string
 	if lock, err := net.ListenUnixgram("unixgram", &net.UnixAddr{Name: fmt.Sprintf("@tidewater/%x", key.Public())}); err == nil {
 		unlock = func() { _ = lock.Close() }
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
-	return witness.NewPlace(host+" "+string(machine), "boot "+string(boot), namespace, device+inode), unlock
+	return witness.NewPlace(machineName(host, string(id), vfs.Birth(config.LockPath(dir))), "boot "+string(boot), namespace, device+inode), unlock
+}
+
+// machineName returns what stays the same when a machine reboots, and differs between machines, or "" if nothing is known to.
+// A host name alone does not, since all containers of one service share it, and most have no machine id. For those the
+// birth of the folder's lock stands in: it is the same on the same volume, and another in every copy.
+func machineName(host, id, lockBirth string) string {
+	if known := strings.TrimSpace(id); known == "" || known == "uninitialized" {
+		return lockBirth
+	}
+	return host + " " + id
 }

@@ -34,7 +34,7 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 	chain, err := roster.OpenChain(vfs.OS(dir), cfg.Roster)
 	r := &Restorer{cfg: cfg, woken: make(chan struct{}, 1)}
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Mend: mend, Background: background,
+		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Chain: chain, Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
 		Wake:      func() { notify(r.woken) }, Log: log,
 	})

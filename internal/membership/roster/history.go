@@ -217,6 +217,14 @@ func (r *Roster) after(e *entry) *Roster {
 		next.forks++
 	}
 	next.heads = append(next.heads, e.digest)
+	if e.number < next.Number { // entries that its steward lacked come before it
+		next.contested = append(slices.Clip(r.contested), [2]uint64{e.number, next.Number})
+		next.Members = slices.Clone(r.Members)
+		for i := range next.Members {
+			m := &next.Members[i]
+			m.Contested = m.Contested || m.Admitted >= e.number
+		}
+	}
 	if len(next.heads) == 1 {
 		next.trunk = e.number - 1
 	}

@@ -38,6 +38,8 @@ type Member struct {
 	Mirror      Mirror
 	// EverMirrored says that this roster or an earlier one gives it a mirror.
 	EverMirrored bool
+	// Contested says that it was admitted on one side of a fork, and so may have run under another ID or number.
+	Contested bool
 }
 
 // Roster is the membership at one point of the chain. It is immutable.
@@ -60,8 +62,10 @@ type Roster struct {
 	handover Digest   // the last entry that set the stewards
 	trunk    uint64   // the roster on which the last step of the longest branch was signed, or 0 for the charter
 	forks    int
-	removed  []removal
-	sizes    []int32 // of each earlier roster, from the first
+	// contested has the first and the last number of each run of rosters that one side of a merged fork knew as others.
+	contested [][2]uint64
+	removed   []removal
+	sizes     []int32 // of each earlier roster, from the first
 
 	// Indexes into Members. They hold no pointers, so the collector skips them.
 	byID      []int32 // -1 for a removed member

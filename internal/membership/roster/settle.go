@@ -1,46 +1,73 @@
 package roster
 
-import "errors"
+import (
+	"errors"
+	"slices"
+)
 
 // ErrUnsettled refuses a step while too few members are known to store the one before.
 var ErrUnsettled = errors.New("is not yet known to be stored by more than half of the members")
 
-// Tally says whether another roster may follow r, and who is not yet known to store it.
+// Tally says whether another roster may follow r, and who is not yet known to store it. Shows gives the version of the
+// roster that a member is known to store.
 //
 // A planner trusts its roster while half of the members show no other one. So once more
 // than half of those before store r, no planner can miss it, and no rival of it can settle. A
 // removed member cannot be heard from, and an alliance of two would never
 // settle its removal; but when all who remain store r, no planner lags either.
-func (r *Roster) Tally(stores func(*Member) bool) (lagging []string, settled bool) {
-	if r.Number == 1 {
-		return nil, true
+func (r *Roster) Tally(shows func(*Member) uint64) (lagging []string, settled bool) {
+	for base := range r.openBases {
+		if lagging, settled = r.tallyFrom(base, shows); !settled {
+			return lagging, false
+		}
 	}
-	storing := 0
+	return lagging, true
+}
+
+// openBases yields each earlier roster on which a rival of r could have been signed and settled, newest first. That is the
+// one before the last step, and one more for each step that did not have to wait until the roster before it was settled.
+func (r *Roster) openBases(yield func(uint64) bool) {
+	for base := r.trunk; base > 0 && yield(base) && !r.entries[base].step.Action.Waits(); base-- {
+	}
+}
+
+// tallyFrom is Tally for the members of one earlier roster.
+func (r *Roster) tallyFrom(base uint64, shows func(*Member) uint64) (lagging []string, settled bool) {
+	storing, next := 0, base+1
+	if base == r.trunk {
+		next = r.Number
+	}
 	for i := range r.Members {
 		switch m := &r.Members[i]; {
-		case m.Admitted > r.trunk:
-		case stores(m):
+		case m.Admitted > base:
+		case r.Shared(shows(m)) >= next:
 			storing++
 		default:
 			lagging = append(lagging, m.Archive)
 		}
 	}
-	return lagging, superseded(int(r.sizes[r.trunk-1]), storing, len(lagging))
+	return lagging, superseded(int(r.sizes[base-1]), storing, len(lagging))
 }
 
-// Unrivalled reports whether half of the members before r's last step show no other roster, so that no
-// step signed beside it can have settled. Half of r's own members do not prove that: the step has changed who counts.
-func (r *Roster) Unrivalled(confirms func(*Member) bool) bool {
-	if r.Number == 1 {
-		return true
-	}
-	need := Half(int(r.sizes[r.trunk-1]))
-	for i := 0; i < len(r.Members) && need > 0; i++ {
-		if m := &r.Members[i]; m.Admitted <= r.trunk && confirms(m) {
-			need--
+// Unrivalled reports whether no step signed beside one of r's can have settled: each roster on which one could have been signed is
+// either left by most of its members, or half of them confirm that they have no other. Half of r's own members do not
+// prove that, since the steps have changed who counts.
+func (r *Roster) Unrivalled(shows func(*Member) uint64, confirms func(*Member) bool) bool {
+	for base := range r.openBases {
+		need := Half(int(r.sizes[base-1]))
+		for i := 0; i < len(r.Members) && need > 0; i++ {
+			if m := &r.Members[i]; m.Admitted <= base && confirms(m) {
+				need--
+			}
+		}
+		if need == 0 {
+			continue
+		}
+		if _, settled := r.tallyFrom(base, shows); !settled {
+			return false
 		}
 	}
-	return need == 0
+	return true
 }
 
 // Half returns how many members of a roster confirm it: to a planner, which counts itself, or to a node that starts.
@@ -48,10 +75,15 @@ func Half(size int) int { return (size + 1) / 2 }
 
 func superseded(size, ahead, lagging int) bool { return size-ahead < Half(size) || lagging == 0 }
 
+// bearsLiar is the size from which a roster's quorums overlap in two members, as those of a node's witnesses do.
+const bearsLiar = 7
+
 // Supersedes reports whether, for each roster from first up to, but not including, end, too few
 // members are left to confirm it, or all that remain have moved on. stores gives the highest
 // roster that a member is known to store. Each roster is held to its own size, since
 // members removed later may run on, unaware, and confirm it to a planner that lags.
+// From bearsLiar members on, one that says it has moved on may still confirm it too. A planner on one side of a merged
+// fork can hold a roster that is none of these, so there all must have moved on, and past the merge.
 func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool {
 	// By roster: how many of r's members it admitted, and how many are known to store no later one.
 	type count struct{ admitted, stopped int }
@@ -61,10 +93,20 @@ func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool
 		counts[m.Admitted].admitted++
 		counts[min(max(stores(m), m.Admitted), r.Number)].stopped++
 	}
+	for _, run := range r.contested {
+		if end >= run[0] {
+			end = max(end, run[1])
+		}
+	}
 	var remain, lagging int
 	for n := uint64(1); n < end; n++ {
 		remain, lagging = remain+counts[n].admitted, lagging+counts[n].stopped
-		if n >= first && !superseded(int(r.sizes[n-1]), remain-lagging, lagging) {
+		size, ahead := int(r.sizes[n-1]), remain-lagging
+		if size >= bearsLiar {
+			ahead--
+		}
+		contested := slices.ContainsFunc(r.contested, func(run [2]uint64) bool { return run[0] <= n && n < run[1] })
+		if n >= first && (!superseded(size, ahead, lagging) || contested && lagging > 0) {
 			return false
 		}
 	}

@@ -142,7 +142,7 @@ func (r *Roster) apply(e *entry) error {
 	}
 	r.Members = slices.Clone(r.Members)
 	if s.Action == Admit {
-		return r.admit(Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Addr: s.Addr, Admitted: r.Number})
+		return r.admit(Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Addr: s.Addr, Admitted: r.Number, Contested: e.number < r.Number})
 	}
 	m, ok := r.ByArchive(s.Archive)
 	if !ok || !m.Key.Equal(e.subject) {

@@ -52,11 +52,11 @@ func (b *Book) tally(ctx context.Context, node Node) error {
 	if err != nil {
 		return err
 	}
-	lagging, settled := b.Roster.Tally(func(m *roster.Member) bool { return versions[m.Archive] == b.Roster.Version() })
+	lagging, settled := b.Roster.Tally(func(m *roster.Member) uint64 { return versions[m.Archive] })
 	if settled {
 		return nil
 	}
-	return fmt.Errorf("the node has roster %d, but it %w: submit again when more of these %d are running, or remove those that are gone for good: %.300s",
+	return fmt.Errorf("the node has roster %d, but it %w: submit again when more of these %d are ready, or remove those that are gone for good: %.300s",
 		b.Roster.Number, roster.ErrUnsettled, len(lagging), strings.Join(lagging, ", "))
 }
 

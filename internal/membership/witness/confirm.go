@@ -96,10 +96,12 @@ func (w *Witness) seekConfirmers(now clock.Instant, need int, oldest uint64) {
 
 // canvassing reports whether the check needs every other member to have the node's roster, and to say what it holds.
 // Once a write quorum of a pledge's witnesses are removed, or if it has none, a later pledge or write may be known to none of the rest.
+// So it may if the disk knows only the first witnesses, and a merged fork may have changed who those are.
 func (w *Witness) canvassing() bool {
-	return !w.jointly(func(witnesses []wire.NodeID) bool {
-		return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.WriteQuorum(len(witnesses))
-	})
+	return w.self().Contested && w.state.Own.p.Number == 0 ||
+		!w.jointly(func(witnesses []wire.NodeID) bool {
+			return len(witnesses) > 0 && len(witnesses)-w.remaining(witnesses) < pledge.WriteQuorum(len(witnesses))
+		})
 }
 
 // remaining counts the witnesses that are still members.

@@ -24,8 +24,11 @@ const (
 // neverStarted reports whether no process is known to have claimed the ward's key.
 func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
 
-// mayBeEmpty reports whether a member holds no record if it has never started. A new key can inherit data.
-func mayBeEmpty(m *roster.Member) bool { return m.WitnessReset == 0 && m.EarlierKeys == 0 }
+// mayBeEmpty reports whether a member holds no record if its first witnesses have never seen it start. A new key can
+// inherit data, a founder can bring it from an earlier charter, and a merged fork can change the first witnesses.
+func mayBeEmpty(m *roster.Member) bool {
+	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested
+}
 
 // unlist withdraws a ward's listing. It takes effect before any reply leaves.
 func (w *Witness) unlist(d *ward) {
@@ -101,7 +104,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
-		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && (!w.state.Reseated || member.Admitted > 1):
+		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated:
 			d.listed, k.change = true, k.change || !d.listed
 		}
 	}

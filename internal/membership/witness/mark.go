@@ -36,8 +36,9 @@ type markValues struct {
 	generation uint64   // of the state file
 	written    position // the last write acknowledged
 	// keyed is 1 if the folder has only ever been run by releases that save state.Writer.
-	keyed  uint64
-	logged uint64 // the generation of the log of addenda
+	keyed   uint64
+	logged  uint64 // the generation of the log of addenda
+	pledged uint64 // the highest number that a pledge had when the node's disk was known to be current
 }
 
 // reservation is the part of the mark that is synced before it is relied on.
@@ -61,12 +62,12 @@ func openMark(home vfs.FS) (*mark, error) {
 }
 
 // fields gives the layout of the mark's one slot, each a little-endian u64.
-func (v *markValues) fields() [13]*uint64 {
+func (v *markValues) fields() [14]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
 		&v.written.incarnation, &v.written.nonce, &v.written.seq,
 		&v.missing.incarnation, &v.missing.nonce, &v.missing.seq,
-		&v.unbound, &v.keyed, &v.logged, &v.passed, &v.place,
+		&v.unbound, &v.keyed, &v.logged, &v.passed, &v.place, &v.pledged,
 	}
 }
 
@@ -101,8 +102,9 @@ func (m *mark) reserve(want reservation) error {
 	return nil
 }
 
-func (m *mark) noteGeneration(generation uint64) error {
-	return m.update(func(v *markValues) { v.generation = generation })
+// noteState records a save of the state file, and the number of a pledge, without a sync.
+func (m *mark) noteState(generation, pledged uint64) error {
+	return m.update(func(v *markValues) { v.generation, v.pledged = generation, max(v.pledged, pledged) })
 }
 
 // noteWrite records p as acknowledged, without a sync. It skips the lock and the file if the mark holds p already, as

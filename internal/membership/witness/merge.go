@@ -96,7 +96,7 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	if i >= 0 {
 		d := w.state.Wards[i]
 		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || from.IsMirror() && (!d.confirmed || !d.current)
-		if from == m.about.Mirror() {
+		if answer.joint = d.joint; from == m.about.Mirror() {
 			d.leases.add(lease{m.nonce, now})
 		}
 		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {

@@ -40,10 +40,25 @@ func (w *Witness) wantedMirror(now clock.Instant) pledge.MirrorName {
 	case name == w.state.Own.p.Mirror:
 		return name
 	// Once enough members store the roster, every later start of this node knows that it has had a mirror.
-	case w.mayName() && w.cfg.MirrorLevel() && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
+	case w.mayName() && w.mirrorLevel() && (w.roster.Number == 1 || w.stored(now, w.roster.Number)):
 		return name
 	}
 	return 0
+}
+
+func (w *Witness) mirrorLevel() bool {
+	level, _ := w.cfg.MirrorLevel()
+	return level
+}
+
+// mirrorLacksPending reports whether the named mirror is about to store the pending pledge. Once a manifest shows that pledge,
+// a mirror that lacks it gets no lease until the node sends it, so the node waits. It never waits for one that is away.
+func (w *Witness) mirrorLacksPending() bool {
+	if w.state.Own.p.Mirror == 0 {
+		return false
+	}
+	level, saves := w.cfg.MirrorLevel()
+	return level && saves < w.proposedIn
 }
 
 // mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.

@@ -39,6 +39,7 @@ type pledger struct {
 	calmAt     time.Duration  // when the debt reaches zero
 	loading    bool           // the last write that enlarged the area took the debt above mostDebt
 	paidUntil  time.Duration  // when the allowance is full again
+	proposedIn uint64         // Stats.Saves once the pending pledge is saved, if this process proposed it
 	proposedAt time.Duration  // of a pending pledge that a write waits for, or else 0
 	// forGood keeps the pledge at anything for the life of the key. Under that setting a node writes without waiting
 	// for its check. An old copy of its folder could do so at any time, out of reach, and would never hear of a
@@ -112,6 +113,9 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		return
 	}
 	if w.handsOver() {
+		if w.mirrorLacksPending() {
+			return
+		}
 		w.chosen = w.state.Pending.p
 		told := func(c *contact) bool { return stored(c) && w.rounds.shown(c, w.chosen) }
 		if !w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, told) || !w.released(now, told) {
@@ -208,7 +212,7 @@ func (w *Witness) propose(now clock.Instant) {
 	if w.proposedAt = 0; area.outgrown {
 		w.proposedAt = now.Mono
 	}
-	w.state.Pending.p, w.dirty, w.wishedAt = next, true, 0
+	w.state.Pending.p, w.dirty, w.wishedAt, w.proposedIn = next, true, 0, w.counts.saves.Load()+1
 	w.signHeader(now)
 	if len(w.contacts) == 0 {
 		w.dueBy(now.Mono) // no echo will come to prompt the commit

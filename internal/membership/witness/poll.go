@@ -115,7 +115,7 @@ func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
 		stored = w.roster.Supersedes(first, n, func(m *roster.Member) uint64 { return w.stores(v, m) })
 	})
 	if !stored {
-		w.poll(now, w.attested, n, pollDials, pollDials)
+		w.poll(now, w.attested, w.roster.Number, pollDials, pollDials)
 	}
 	return stored
 }

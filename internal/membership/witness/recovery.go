@@ -50,6 +50,8 @@ type owner struct {
 	vettedByOthers bool  // it passed one while there were other members, so Doubt does not clear vetted
 	rival          bool  // another process with this key may be running; see rivalled
 	sole           bool  // this process knows that no other has its key; see voice
+	forgotNewest   bool  // the highest header shows that the whole folder is an earlier copy
+	wentBack       bool  // see Status.WentBack
 	trustsUnbound  bool  // see vet
 	claim          stamp // this process's
 	header         stamp // of the newest pledge, once this process may tell it
@@ -220,7 +222,8 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	if h.Major >= pledge.First(w.self().WitnessReset+1) {
 		return // made after a reset that is not in our roster yet
 	}
-	w.newest = h
+	w.newest, w.forgotNewest = h, w.forgot(h)
+	w.wentBack = w.wentBack || w.forgotNewest
 	if h.Major >= pledge.First(w.self().WitnessReset) {
 		w.settle(w.origin()) // no header is told before that
 	}
@@ -292,6 +295,7 @@ func (w *Witness) check(now clock.Instant) {
 		if now.Mono >= w.checkingSince+askOthersAfter {
 			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
 		}
+	case w.unproven() != "":
 	case !w.awaitStragglers(now):
 		w.forGood = w.forGood || !w.vetted && w.orphaned()
 		w.pass(now)
@@ -302,7 +306,7 @@ func (w *Witness) check(now clock.Instant) {
 func (w *Witness) pass(now clock.Instant) {
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
 	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
-	w.passed, w.place, w.rival = w.incarnation, uint64(w.cfg.Place), false
+	w.passed, w.place, w.rival, w.forgotNewest = w.incarnation, uint64(w.cfg.Place), false, false
 }
 
 // orphaned reports whether the witnesses that knew the node's past were reset or mostly

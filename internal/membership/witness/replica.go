@@ -23,6 +23,7 @@ const MirrorTime = quorumTime
 type Replica struct {
 	lineage lineage
 	pledge  *pledge.Pledge // the committed one, if its content is known
+	next    *pledge.Pledge // the pending one, if it only changes the witnesses of a pledge manifest
 }
 
 // ReadReplica reads the state file in a mirror's data folder.
@@ -31,6 +32,9 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 	r := &Replica{lineage: s.Lineage}
 	if s.Own.p != nil && s.Own.p.Number >= s.TrustedFrom {
 		r.pledge = s.Own.p
+		if next := s.Pending.p; next != nil && next.Kind == pledge.Manifest && r.pledge.Kind == pledge.Manifest && next.Mirror == r.pledge.Mirror {
+			r.next = next
+		}
 	}
 	return r, err
 }
@@ -53,7 +57,12 @@ const (
 //
 // They also check a disk whose node is away. Under the pledge manifest, a write quorum of witnesses stored each
 // acknowledged write within MirrorTime of the mirror. So mergeWait after the mirror starts, any read quorum knows of
-// every such write that an earlier process of the mirror had. An Inquirer is safe for concurrent use.
+// every such write that an earlier process of the mirror had.
+//
+// A node may stop while it changes witnesses. As long as a read quorum of the old ones say that the handover has not
+// ended, they give the lease. After that it takes a mirror that knows the pending pledge, and a read quorum of both sets.
+//
+// An Inquirer is safe for concurrent use.
 type Inquirer struct {
 	net     wire.Net
 	name    pledge.MirrorName
@@ -65,11 +74,11 @@ type Inquirer struct {
 	mu    sync.Mutex
 	rand  *rand.Rand
 	owner wire.NodeID
-	// pledge is the one whose witnesses are asked, and standings has an entry for each of them.
-	pledge    *pledge.Pledge
-	standings []standing
-	asked     []sentInquiry // those of the last leaseTime
-	due       time.Duration
+	// pledge and next are the replica's, and standings has an entry for each witness of either.
+	pledge, next *pledge.Pledge
+	standings    []standing
+	asked        []sentInquiry // those of the last leaseTime
+	due          time.Duration
 }
 
 // sentInquiry is one round of inquiries. Those that ask for a lease name themselves by nonce, and the others by nonce+1.
@@ -80,17 +89,20 @@ type sentInquiry struct {
 
 // standing is what one witness has told a mirror.
 type standing struct {
-	leased   bool
-	leasedAt clock.Instant // when the inquiry was sent that gave the latest lease
+	id wire.NodeID
+	// leasedAt is when the inquiry was sent that gave the latest lease, or nil. inForceAt is the same for the latest that
+	// also showed the committed pledge to be still in force.
+	leasedAt, inForceAt *clock.Instant
 	// ahead says that it last knew of something that the disk lacks. It is then asked for no lease, which would only delay writes.
 	ahead bool
 }
 
 // Grant is what the witnesses allow a process of a mirror.
 type Grant struct {
-	// Pledge is the number of the pledge whose witnesses gave the lease, or zero if there has been none.
-	Pledge uint64
-	from   clock.Instant
+	// Pledge is the number of the newest pledge for which the lease holds, or zero if there has been none.
+	// Committed is that of the oldest, and is lower only while the node changes witnesses.
+	Pledge, Committed uint64
+	from              clock.Instant
 	// Checked says that the disk holds every acknowledged write, as long as that pledge is vouched for.
 	Checked bool
 	// Outdated says that too many witnesses know of something that the disk lacks.
@@ -126,18 +138,23 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, inStep
 	if !r.Names(q.name) {
 		return renewEvery
 	}
-	if q.pledge == nil || q.pledge.Number != r.pledge.Number || q.owner != owner {
-		q.owner, q.pledge, q.standings, q.asked, q.due = owner, r.pledge, make([]standing, len(r.pledge.Witnesses)), nil, 0
+	if q.pledge == nil || q.pledge.Number != r.pledge.Number || (q.next == nil) != (r.next == nil) || q.owner != owner {
+		q.owner, q.pledge, q.next, q.standings, q.asked, q.due = owner, r.pledge, r.next, nil, nil, 0
+		for _, id := range slices.Concat(q.pledge.Witnesses, q.newest().Witnesses) {
+			if q.standing(id) == nil {
+				q.standings = append(q.standings, standing{id: id})
+			}
+		}
 	}
 	if now.Mono >= q.due {
 		next := sentInquiry{q.rand.Uint64() &^ 1, now}
 		q.asked = append(slices.DeleteFunc(q.asked, func(s sentInquiry) bool { return now.Age(s.at) >= leaseTime }), next)
-		for i, id := range q.pledge.Witnesses {
+		for _, s := range q.standings {
 			m := message{kind: inquiry, about: owner, asker: next.nonce, nonce: q.process}
-			if q.standings[i].ahead && !inStep {
+			if s.ahead && !inStep {
 				m.asker, m.nonce = next.nonce+1, 0
 			}
-			q.net.Send(id, wire.Witness, m.encode())
+			q.net.Send(s.id, wire.Witness, m.encode())
 		}
 		if q.due = now.Mono + renewEvery; inStep && !q.Grant().Leased(now) {
 			q.due = now.Mono + retryFirst
@@ -156,33 +173,75 @@ func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached ui
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	at := slices.IndexFunc(q.asked, func(s sentInquiry) bool { return s.nonce == m.asker&^1 })
-	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || !slices.Contains(q.pledge.Witnesses, from) {
+	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || q.standing(from) == nil {
 		return err
 	}
-	s, h, sent := &q.standings[slices.Index(q.pledge.Witnesses, from)], m.stamps[header], q.asked[at]
-	s.ahead = h.Major > q.pledge.Number || !r.lineage.explains(m.stamps[progress].position(), reached)
-	if !s.ahead && !m.doubt && h.exists() && m.asker == sent.nonce && (!s.leased || sent.at.Mono > s.leasedAt.Mono) {
-		s.leased, s.leasedAt = true, sent.at
+	s, h, sent := q.standing(from), m.stamps[header], q.asked[at]
+	inForce := h.Major <= q.pledge.Number || m.joint && h.Major == q.pledge.Number+1 && q.pledge.Kind == pledge.Manifest
+	pending := q.next != nil && h.Major == q.next.Number && h.Tag|1 == digest(q.next)
+	s.ahead = !inForce && !pending || !r.lineage.explains(m.stamps[progress].position(), reached)
+	if !s.ahead && !m.doubt && h.exists() && m.asker == sent.nonce {
+		if s.leasedAt = later(s.leasedAt, &sent.at); inForce {
+			s.inForceAt = later(s.inForceAt, &sent.at)
+		}
 	}
 	q.tally()
 	return nil
 }
 
-// tally publishes the grant that the standings give.
-func (q *Inquirer) tally() {
-	var leased []clock.Instant
-	grant, ahead, quorum := *q.Grant(), 0, pledge.ReadQuorum(len(q.standings))
-	for _, s := range q.standings {
-		if s.leased {
-			leased = append(leased, s.leasedAt)
-		}
-		if s.ahead {
-			ahead++
+func (q *Inquirer) newest() *pledge.Pledge { return cmp.Or(q.next, q.pledge) }
+
+func (q *Inquirer) standing(id wire.NodeID) *standing {
+	if i := slices.IndexFunc(q.standings, func(s standing) bool { return s.id == id }); i >= 0 {
+		return &q.standings[i]
+	}
+	return nil
+}
+
+// later returns the later of two moments. Nil stands for one before all others.
+func later(a, b *clock.Instant) *clock.Instant {
+	if a == nil || b != nil && b.Mono > a.Mono {
+		return b
+	}
+	return a
+}
+
+// quorumSince returns the latest moment that a read quorum of a pledge's witnesses have reached, or nil.
+func (q *Inquirer) quorumSince(p *pledge.Pledge, moment func(*standing) *clock.Instant) *clock.Instant {
+	var moments []*clock.Instant
+	for _, id := range p.Witnesses {
+		if at := moment(q.standing(id)); at != nil {
+			moments = append(moments, at)
 		}
 	}
-	if grant.Outdated = len(q.standings)-ahead < quorum; len(leased) >= quorum {
-		slices.SortFunc(leased, func(a, b clock.Instant) int { return cmp.Compare(b.Mono, a.Mono) })
-		grant.Pledge, grant.from = q.pledge.Number, leased[quorum-1]
+	quorum := pledge.ReadQuorum(len(p.Witnesses))
+	if len(moments) < quorum {
+		return nil
+	}
+	slices.SortFunc(moments, func(a, b *clock.Instant) int { return cmp.Compare(b.Mono, a.Mono) })
+	return moments[quorum-1]
+}
+
+// tally publishes the grant that the standings give.
+func (q *Inquirer) tally() {
+	grant, level := *q.Grant(), 0
+	for _, id := range q.pledge.Witnesses {
+		if !q.standing(id).ahead {
+			level++
+		}
+	}
+	grant.Outdated = level < pledge.ReadQuorum(len(q.pledge.Witnesses))
+
+	leased := func(s *standing) *clock.Instant { return s.leasedAt }
+	from := q.quorumSince(q.pledge, func(s *standing) *clock.Instant { return s.inForceAt })
+	if old, next := q.quorumSince(q.pledge, leased), q.quorumSince(q.newest(), leased); old != nil && next != nil {
+		if next.Mono < old.Mono {
+			old = next
+		}
+		from = later(from, old)
+	}
+	if from != nil {
+		grant.Pledge, grant.Committed, grant.from = q.newest().Number, q.pledge.Number, *from
 		grant.Checked = q.pledge.Kind == pledge.Manifest && grant.from.Mono >= q.checkFrom
 	}
 	q.grant.Store(&grant)

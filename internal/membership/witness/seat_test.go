@@ -178,6 +178,29 @@ func TestANewCharterKeepsKeysAndRecords(t *testing.T) {
 	}
 }
 
+func TestAMemberThatMayBringRecordsIsNeverListedAsEmpty(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		member   roster.Member
+		reseated bool
+		listed   bool
+	}{
+		{"a newcomer", roster.Member{Admitted: 2}, false, true},
+		{"a founder", roster.Member{Admitted: 1}, false, false},
+		{"a newcomer across a fork", roster.Member{Admitted: 2, Contested: true}, false, false},
+		{"a newcomer after a new charter", roster.Member{Admitted: 2}, true, false},
+	} {
+		net := newNet(t, 3)
+		n := net.nodes[0]
+		n.state.Reseated, n.roster.Members[2].Admitted, n.roster.Members[2].Contested = c.reseated, c.member.Admitted, c.member.Contested
+		*n.ward(2) = ward{Owner: 2, confirmed: true, current: true}
+		n.wardship.nextLook = 0
+		if n.lookAtWards(net.now); n.ward(2).listed != c.listed {
+			t.Errorf("%s: listed is %v", c.name, !c.listed)
+		}
+	}
+}
+
 func TestMessagesOfALaterReleaseAreSkipped(t *testing.T) {
 	net := newNet(t, 2)
 	poll := (&message{kind: tell, asker: 7}).encode()

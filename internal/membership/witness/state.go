@@ -46,7 +46,7 @@ type state struct {
 	Writer ed25519.PublicKey
 	// Dropped names a mirror that an earlier pledge named, until planners have stopped asking it.
 	Dropped pledge.MirrorName
-	// Reseated is set if the disk has been in another alliance. Its founders may then bring records with them.
+	// Reseated is set if the disk has been in another alliance. Any member that has yet to start may then bring records from there.
 	Reseated bool
 }
 

@@ -25,6 +25,8 @@ type Status struct {
 	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it
 	// once it has every write.
 	MirrorNamed, MirrorDue bool
+	// WentBack says that this process has found its data to be an earlier copy, which may have forgotten a mirror.
+	WentBack bool
 }
 
 // Loss is what accept-loss gave up, once it has taken effect in this process.
@@ -136,7 +138,7 @@ func (w *Witness) showStanding() {
 
 // judge gives the status, and the error for a write if the node takes none.
 func (w *Witness) judge() (Status, error) {
-	s := Status{Incarnation: w.incarnation, Loss: w.loss}
+	s := Status{Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack}
 	if w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
 			"while it is down, every search needs it. A narrower pledge needs a new key"
@@ -197,8 +199,10 @@ func (w *Witness) describeWait() string {
 	short, _ := w.unconfirmed()
 	reached := func(c *contact) bool { return c.claimed && !c.last.unsure || !w.Claimed() && c.shown != 0 }
 	switch checks := w.phase == checking; {
-	case checks && len(w.roster.Members) == 1:
+	case checks && len(w.roster.Members) == 1 && w.unproven() == "":
 		return "starting: waiting a moment for members that this node's folder may not know of"
+	case checks && short == 0 && w.unproven() != "":
+		return "recovering: nobody can confirm that this node's disk is current, since " + w.unproven() + vouch
 	case checks && w.canvassing():
 		for i := range w.roster.Members {
 			if m := &w.roster.Members[i]; m.ID != w.cfg.Self && w.showed(m.ID) != w.roster.Number {
@@ -206,7 +210,7 @@ func (w *Witness) describeWait() string {
 			}
 		}
 		if len(silent) > 0 {
-			return fmt.Sprintf("recovering: too few of this node's witnesses are members, so it is waiting for every member to confirm that its disk is current; "+
+			return fmt.Sprintf("recovering: this node's own witnesses are too few, or not known for sure, so it is waiting for every member to confirm that its disk is current; "+
 				"%d not heard yet, such as %s", len(silent), strings.Join(silent[:min(len(silent), pledge.MaxWitnesses)], ", ")) + remedy
 		}
 	case checks && short > 0 && w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.ReadQuorum, ids, reached) }):

@@ -130,7 +130,8 @@ func (w *Witness) openWardship(now clock.Instant) (err error) {
 		}
 	}
 	whole, err := w.openAddenda()
-	old := !whole || w.state.Generation < w.mark.generation
+	w.wentBack = w.state.Generation < w.mark.generation
+	old := !whole || w.wentBack
 	if old {
 		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
 		w.dirty, w.wardship.unlogged = true, !whole

@@ -66,9 +66,9 @@ type Config struct {
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
-	// so far, and later writes will wait for it.
+	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey
-	MirrorLevel func() bool
+	MirrorLevel func() (level bool, saves uint64)
 	// Data lies in the data folder. Home is the node's folder, which holds the key and stays when the data is replaced.
 	Data, Home vfs.FS
 	Store      *store.Store
@@ -210,7 +210,11 @@ func (w *Witness) saveState() error {
 		}
 		w.accepting = false
 	}
-	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
+	var pledged uint64
+	if w.phase == checked {
+		pledged = w.newestPledge().Number
+	}
+	if err := w.mark.noteState(w.state.Generation, pledged); err != nil {
 		return err
 	}
 	w.dirty = false

@@ -51,11 +51,14 @@ func Claim(dir string) (release func(), err error) {
 	}, nil
 }
 
+// LockPath returns the path of the file by which a folder is claimed.
+func LockPath(dir string) string { return filepath.Join(dir, lockFile) }
+
 // LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.
 // Both are "" if the folder has none.
 func LockName(dir string) (device, inode string) {
 	var stat unix.Stat_t
-	if unix.Stat(filepath.Join(dir, lockFile), &stat) != nil {
+	if unix.Stat(LockPath(dir), &stat) != nil {
 		return "", ""
 	}
 	return fmt.Sprint(stat.Dev, ":"), fmt.Sprint(stat.Ino)
@@ -78,7 +81,7 @@ func Running(dir string) (pid int, err error) {
 // Owner returns the user who first ran a node in the folder or, if none has, whose folder it is.
 func Owner(dir string) (uid uint32, known bool) {
 	var stat unix.Stat_t
-	known = unix.Stat(filepath.Join(dir, lockFile), &stat) == nil || unix.Stat(dir, &stat) == nil
+	known = unix.Stat(LockPath(dir), &stat) == nil || unix.Stat(dir, &stat) == nil
 	return stat.Uid, known
 }
 

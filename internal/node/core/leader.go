@@ -35,7 +35,15 @@ func (m *Member) openLeader() error {
 
 func (m *Member) standing() mirror.Standing {
 	status := m.Witness.Status()
-	return mirror.Standing{Checked: status.Answers, Named: status.MirrorNamed, Saves: m.Witness.Stats().Saves}
+	return mirror.Standing{Checked: status.Answers, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
+}
+
+func (m *Member) mirrorLevel() (level bool, saves uint64) {
+	if m.Leader == nil {
+		return false, 0
+	}
+	s := m.Leader.Status()
+	return s.Level, s.Saves
 }
 
 // wakeLeader has the Leader look at a standing or a roster that has changed. Only the Witnessing task calls it.

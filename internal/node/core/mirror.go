@@ -168,7 +168,7 @@ func (m *Mirror) holds(s *serving, req *ask.Request) bool {
 	if s.store == nil || req.Mirror != uint64(m.name) || req.Pledge > grant.Pledge || !grant.Leased(m.cfg.Clock()) {
 		return false
 	}
-	if !m.Follower.Current() && (!grant.Checked || req.Pledge != grant.Pledge) {
+	if !m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed) {
 		return false
 	}
 	reached, replica := s.store.Seq(), m.replica.Load()
@@ -219,11 +219,11 @@ func (h host) Deleted(seq uint64, ids []string) time.Duration {
 	return h.serving.Load().answerer.Deleted(h.cfg.Clock(), seq, ids...)
 }
 
-func (h host) RosterVersion() uint64 {
+func (h host) Roster() *roster.Roster {
 	if chain := h.Chain(); chain != nil {
-		return chain.Current().Version()
+		return chain.Current()
 	}
-	return 0
+	return nil
 }
 
 // TakeRoster trusts the node as a node trusts its operator, so it also follows a takeover by new stewards.

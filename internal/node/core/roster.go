@@ -57,12 +57,14 @@ func (m *Member) CatchUp(entry []byte) error {
 func (m *Member) settled(r *roster.Roster) (settled bool) {
 	heard := m.Gossip.Heard()
 	m.View.Read(func(v *view.State) {
-		_, settled = r.Tally(func(other *roster.Member) bool {
-			if other.ID == m.Self.ID || int(other.ID) >= len(v.Entries) {
-				return other.ID == m.Self.ID
+		_, settled = r.Tally(func(other *roster.Member) uint64 {
+			switch {
+			case int(other.ID) >= len(v.Entries):
+				return 0
+			case other.ID == m.Self.ID || v.Entries[other.ID].Manifest == nil && heard:
+				return r.Version()
 			}
-			e := &v.Entries[other.ID]
-			return e.RosterVersion == r.Version() || e.Manifest == nil && heard
+			return v.Entries[other.ID].RosterVersion
 		})
 	})
 	return settled

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/store"
@@ -25,8 +26,8 @@ type Host interface {
 	StateSaved() error
 	// Deleted registers that the store lacks ids since batch seq, and returns how long searches may still return them.
 	Deleted(seq uint64, ids []string) time.Duration
-	// RosterVersion returns zero if there is no roster yet, and TakeRoster stores a roster file.
-	RosterVersion() uint64
+	// Roster returns nil if there is no roster yet, and TakeRoster stores a roster file.
+	Roster() *roster.Roster
 	TakeRoster(file []byte) error
 }
 
@@ -236,7 +237,13 @@ func (f *Follower) welcome(now clock.Instant) error {
 	f.found.Current = f.Current()
 	f.cfg.Log.Info("the node has connected", "write", f.found.Seq, "damage", f.found.Damage)
 	f.report(errors.New("waiting until the node knows its disk to be current, and has sent what this one lacks"))
-	send(f.conn, message{Welcome: &welcome{Survey: *f.found, Roster: f.cfg.Host.RosterVersion(), Process: f.cfg.Process}})
+	w := &welcome{Survey: *f.found, Process: f.cfg.Process}
+	if known := f.cfg.Host.Roster(); known != nil {
+		if w.Roster = known.Version(); f.run == "" {
+			w.RosterFile = known.File()
+		}
+	}
+	send(f.conn, message{Welcome: w})
 	return nil
 }
 

@@ -111,7 +111,7 @@ type plainHost struct {
 func (h *plainHost) Opened(s *store.Store)                  { h.store.Store(s) }
 func (h *plainHost) StateSaved() error                      { return nil }
 func (h *plainHost) Deleted(uint64, []string) time.Duration { return 0 }
-func (h *plainHost) RosterVersion() uint64                  { return alliance.Version() }
+func (h *plainHost) Roster() *roster.Roster                 { return alliance }
 func (h *plainHost) TakeRoster([]byte) error                { return nil }
 
 func (h *plainHost) maintain(clock.Instant) time.Duration {

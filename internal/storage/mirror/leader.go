@@ -3,6 +3,7 @@ package mirror
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -22,6 +23,8 @@ type Standing struct {
 	Checked bool
 	// Named says that the pledge names the mirror, or is about to.
 	Named bool
+	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
+	WentBack bool
 	// Saves changes after each save of the witness file, before any write that rests on it.
 	Saves uint64
 }
@@ -51,6 +54,8 @@ type Status struct {
 	Awaited bool
 	// Level says that the mirror has also been told that it holds every acknowledged write.
 	Level bool
+	// Saves is the Standing's, as of the last state that the mirror has stored.
+	Saves uint64
 	// Problem says why the mirror is not storing writes as they come, or is nil.
 	Problem error
 }
@@ -84,7 +89,27 @@ func NewLeader(cfg LeaderConfig) (*Leader, error) {
 	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
 	l.room.Store(math.MaxInt64)
 	cfg.Store.Shipped(0, l.status.Awaited)
+	if err == nil {
+		err = l.recallMirror()
+	}
 	return l, err
+}
+
+// recallMirror has writes wait for the mirror from now on, and after any restart, if the data may have forgotten that they did.
+func (l *Leader) recallMirror() error {
+	if l.history.Mirror != nil || !l.cfg.Standing().WentBack {
+		return nil
+	}
+	l.mu.Lock()
+	l.status.Awaited = true
+	l.mu.Unlock()
+	h := l.history
+	h.Mirror = l.cfg.Mirror
+	if err := h.save(l.cfg.Data); err != nil {
+		return err
+	}
+	l.history = h
+	return nil
 }
 
 // Status returns the present status without waiting.
@@ -107,6 +132,9 @@ func (l *Leader) update(change func(*Status)) {
 
 // Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
 func (l *Leader) Tick(now clock.Instant) time.Duration {
+	if err := l.recallMirror(); err != nil {
+		l.end(err)
+	}
 	for _, e := range l.take() {
 		if err := l.handle(now, e); err != nil {
 			l.end(err)
@@ -164,6 +192,8 @@ func (l *Leader) compare(w *welcome) error {
 	switch {
 	case err != nil:
 		return err
+	case theirs.Damage != "" && !l.cfg.Standing().Checked: // the damage may hide how much newer the mirror is
+		return fmt.Errorf("the mirror's data is damaged (%s), and is replaced only once this node's is known to be current", theirs.Damage)
 	case behind && ours.holds(theirs):
 		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file
 	case behind && l.met:

@@ -35,6 +35,8 @@ type welcome struct {
 	Superseded bool
 	Survey     survey
 	Roster     uint64 // the version of the mirror's roster, or zero
+	// RosterFile is that roster, for a Restorer. A mirror of an earlier release sends none.
+	RosterFile []byte `cbor:",omitempty"`
 	Process    uint64 // names the mirror's process
 }
 

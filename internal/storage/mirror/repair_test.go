@@ -102,3 +102,22 @@ func TestANewerFormatIsNotRepaired(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldNodeKeepsAMirrorWhoseCatalogueIsDamagedAndWhoseLogIsEmpty(t *testing.T) {
+	withPair(t, func(t *testing.T, p *pair) {
+		old, current, _ := twoAges(t, p, 4)
+		for _, name := range current[1].Names() {
+			if strings.HasSuffix(name, ".log") {
+				must(t, current[1].Remove(name))
+			}
+		}
+		must(t, current[1].FlipBit("store/catalogue", 8*20))
+		ours, err := folder{old[0]}.survey()
+		must(t, err)
+		theirs, err := folder{current[1]}.survey()
+		must(t, err)
+		if _, err := mirrorLeads(ours, theirs, ours.Seq+4); err == nil {
+			t.Errorf("a node at write %d may replace %+v", ours.Seq, theirs)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -22,6 +25,8 @@ type RestorerConfig struct {
 	// Witnessed says that the node's witnesses know of every acknowledged write. A disk that
 	// looks sound may then be opened while the mirror is away, since they would find it out.
 	Witnessed bool
+	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
+	Chain *roster.Chain
 	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
 	Mend func() bool
 	// Background is as for a Follower.
@@ -126,6 +131,9 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 		return e.err
 	case m.Welcome != nil && r.fetcher == nil:
 		r.answered = true
+		if err := r.learnRoster(m.Welcome); err != nil {
+			return err
+		}
 		return r.compare(now, &m.Welcome.Survey)
 	case r.fetcher == nil:
 		return errOutOfTurn
@@ -139,6 +147,35 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 		r.report(fmt.Errorf("copying from the mirror, with %s", r.fetcher.progress()))
 	}
 	return err
+}
+
+// learnRoster takes the steps that the mirror has and the node lacks. A node whose folder is from when it was alone has
+// nobody else to ask, and would take itself for the whole alliance.
+func (r *Restorer) learnRoster(w *welcome) error {
+	if r.cfg.Chain == nil || w.Roster == 0 || r.cfg.Chain.Current().Includes(w.Roster) {
+		return nil
+	}
+	ours := r.cfg.Chain.Current()
+	errLater := fmt.Errorf("the mirror has roster %d, which this node lacks: copy the steward's current roster.pem into the node's folder, and restart it",
+		roster.NumberOf(w.Roster))
+	entries, err := roster.SplitFile(w.RosterFile)
+	if err != nil {
+		if roster.NumberOf(w.Roster) > ours.Number && len(ours.Members) <= pledge.MinWitnesses {
+			return errLater
+		}
+		return nil
+	}
+	if !bytes.Equal(entries[0], ours.Entries(0)[0]) {
+		return nil // the operator has moved the node to another charter
+	}
+	switch _, err := r.cfg.Chain.Extend(entries...); {
+	case errors.Is(err, roster.ErrFork): // the node's new stewards have dropped those steps
+		return nil
+	case errors.Is(err, roster.ErrForged): // only the operator may bring a takeover
+		return errLater
+	default:
+		return err
+	}
 }
 
 func (r *Restorer) compare(now clock.Instant, theirs *survey) error {

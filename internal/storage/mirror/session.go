@@ -23,7 +23,7 @@ type session struct {
 	sent             uint64
 	runs             []Run
 	state            *state
-	roster           uint64
+	roster, saves    uint64
 	current, unasked bool
 
 	// pollAt is when to ask an idle mirror for its room again, or zero if it reports none or has been asked.
@@ -37,7 +37,8 @@ type session struct {
 // round brings the mirror level with the node as it was at one moment. All the writes that waited by then share it.
 type round struct {
 	seq     uint64
-	last    ship // what goes with its last commits
+	saves   uint64 // the Standing's
+	last    ship   // what goes with its last commits
 	tickets []*Ticket
 }
 
@@ -96,6 +97,7 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	if err := l.note(standing, awaited, len(r.tickets) > 0); err != nil {
 		return r, err // its writes are told when the session ends
 	}
+	r.saves = standing.Saves
 	r.last = ship{Current: standing.Checked && awaited, Unasked: standing.Checked && !standing.Named}
 	if l.state != s.state {
 		r.last.State = l.state
@@ -109,12 +111,12 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 		}
 	}
 	r.seq = l.cfg.Store.Seq()
-	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked
+	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked && r.saves == s.saves
 	polling := s.pollAt != 0 && now.Mono >= s.pollAt
 	if same && !polling && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
 		return nil, nil
 	}
-	s.state, s.current, s.unasked, s.pollAt = l.state, r.last.Current, r.last.Unasked, 0
+	s.state, s.saves, s.current, s.unasked, s.pollAt = l.state, r.saves, r.last.Current, r.last.Unasked, 0
 	return r, nil
 }
 
@@ -195,5 +197,6 @@ func (l *Leader) advance(r *round) {
 	}
 	l.update(func(s *Status) {
 		s.Awaited, s.Level, s.Problem = s.Awaited || backlog <= shipSize, s.Level || r.last.Current, nil
+		s.Saves = r.saves
 	})
 }

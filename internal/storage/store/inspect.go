@@ -60,13 +60,14 @@ func readFormat(dir vfs.FS, name string) error {
 type Reach struct {
 	// Settled is a batch up to which every commit had ended. The commit that follows may have been cut short.
 	Settled uint64
-	// Last is the last batch, or the largest number if a log's end cannot be read.
+	// Last is the last batch, or the largest number if a log's end cannot be read, or nothing tells how far the segments go.
 	Last uint64
 }
 
 // ReadReach reads the catalogue and every log in dir, passing over whatever is damaged or missing.
 func ReadReach(dir vfs.FS) (r Reach, err error) {
-	if c, _, _ := findCatalogue(dir); c != nil {
+	c, _, _ := findCatalogue(dir)
+	if c != nil {
 		r = Reach{c.seq, c.seq}
 	}
 	names, err := dir.List(".")
@@ -81,6 +82,9 @@ func ReadReach(dir vfs.FS) (r Reach, err error) {
 		if !commitlog.Remains(log, r.addFrame) {
 			r.Last = math.MaxUint64
 		}
+	}
+	if c == nil && r.Last == 0 {
+		r.Last = math.MaxUint64
 	}
 	return r, err
 }

@@ -12,11 +12,12 @@ func (s *State) Disputed(now clock.Instant) bool {
 	if s.Outdated || s.settled.Load() == r || len(r.Members) == 1 {
 		return s.Outdated
 	}
-	if _, settled := r.Tally(func(m *roster.Member) bool { return s.Entries[m.ID].RosterVersion == r.Version() }); settled {
+	shows := func(m *roster.Member) uint64 { return s.Entries[m.ID].RosterVersion }
+	if _, settled := r.Tally(shows); settled {
 		s.settled.Store(r)
 		return false
 	}
-	return !r.Unrivalled(func(m *roster.Member) bool {
+	return !r.Unrivalled(shows, func(m *roster.Member) bool {
 		e := &s.Entries[m.ID]
 		return e.Fresh(now) && r.Includes(e.RosterVersion)
 	})

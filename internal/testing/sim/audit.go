@@ -52,12 +52,17 @@ func (n *Node) lostWitnesses() bool {
 	return n.unheard || 2*(len(w.Nodes)-len(w.members())) > min(w.founders-1, pledge.MaxWitnesses)
 }
 
+// lacks reports whether a write was acknowledged, is not on the node's disk, and has not been given up.
+func (n *Node) lacks(write *Write) bool {
+	return write.acked != never && !write.forgiven && !slices.Contains(n.disk.writes, write)
+}
+
 // auditCurrent checks a node that has just begun to answer. If it lacks acknowledged
 // writes with good reason, the model goes on from its disk, as from a new write.
 func (n *Node) auditCurrent(incarnation uint64) {
 	w, alone := n.world, len(n.process.chain.Current().Members) == 1
 	for _, write := range n.writes {
-		if write.acked == never || write.forgiven || slices.Contains(n.disk.writes, write) {
+		if !n.lacks(write) {
 			continue
 		}
 		if !n.disk.accepting && (write.marked || (write.settled || write.witnessed && !alone) && !n.unheard && !w.othersRestored(n)) {

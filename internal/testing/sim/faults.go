@@ -204,6 +204,9 @@ func (f *faults) attend(n *Node) {
 		n.Restore(taken.Disk, false)
 	case lost:
 		n.AcceptLoss()
+	case strings.Contains(problem, "nobody can confirm"):
+		f.vouchIfTrue(n, problem)
+		return
 	case strings.Contains(problem, "newer process"):
 		if !n.rolledBack {
 			f.violate("%s is fenced with no rival", n.Archive)
@@ -214,6 +217,20 @@ func (f *faults) attend(n *Node) {
 	}
 	delete(f.current, n)
 	n.Start()
+}
+
+// vouchIfTrue plays an operator who knows what the node has acknowledged, and so accepts a loss if there is one.
+func (f *faults) vouchIfTrue(n *Node, problem string) {
+	switch {
+	case !n.rolledBack && len(f.members()) == len(f.Nodes):
+		f.violate("%s needs its operator, though its machine was never rolled back and no member removed: %s", n.Archive, problem)
+	case !slices.ContainsFunc(n.writes, n.lacks):
+		n.Vouch()
+	case n.Mirror == nil:
+		n.AcceptLoss()
+		delete(f.current, n)
+		n.Start()
+	}
 }
 
 func (f *faults) join(via *Node) {

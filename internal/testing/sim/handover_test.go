@@ -63,3 +63,45 @@ func TestANodeThatStopsWhileItChangesWitnessesIsJudged(t *testing.T) {
 		})
 	}
 }
+
+// Seed 31008267 of TestMirrors paused a node in mid-change. Here it pauses at each step of the change in turn.
+func TestAMirrorAnswersForANodeThatStopsWhileItChangesWitnesses(t *testing.T) {
+	const far = 80 * time.Millisecond
+	for name, c := range map[string]struct {
+		sites [][]time.Duration
+		step  time.Duration
+	}{
+		"near":       {nil, 2 * time.Millisecond},
+		"far mirror": {[][]time.Duration{{0, far, 0}, {far, 0, far}, {0, far, 0}}, 20 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			change := func() (*World, *Node) {
+				w := NewMirrored(1, 8, func(i int) bool { return i == 0 })
+				w.Sites = c.sites
+				for _, machine := range w.Machines() {
+					machine.Start()
+				}
+				w.AwaitReady(20 * time.Second)
+				n := w.Nodes[0]
+				n.Write(Put("a", "erosion", nil, 1))
+				w.Advance(6 * time.Second)
+				w.Remove(w.Nodes[witness.First(w.alliance.Roster, n.ID)[0]], n)
+				return w, n
+			}
+			w, n := change()
+			began, before := w.now, n.process.Witness.Stats().Pledges
+			if !w.Await(time.Minute, func() bool { return n.process.Witness.Stats().Pledges > before }) {
+				t.Fatal("the witnesses did not change")
+			}
+			for stop, committed := max(began, w.now-24*c.step), w.now; stop < committed+4*c.step; stop += c.step {
+				w, n := change()
+				w.Advance(stop - w.now)
+				n.Pause()
+				if w.checkMirrorAnswers(n); w.Err() != nil {
+					t.Errorf("paused %v before the commit: %v", committed-stop, w.Err())
+				}
+			}
+		})
+	}
+}

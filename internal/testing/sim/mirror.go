@@ -117,7 +117,7 @@ func (n *Node) restore() {
 		return
 	}
 	r := restorer{process: p, Restorer: mirror.NewRestorer(mirror.RestorerConfig{
-		Data: n.disk.data, Acknowledged: acknowledged.Seq(), Log: noLog, Wake: func() { p.wake(core.Mirroring) },
+		Data: n.disk.data, Acknowledged: acknowledged.Seq(), Chain: chain, Log: noLog, Wake: func() { p.wake(core.Mirroring) },
 		Witnessed: n.Setting == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
 	})}
 	n.restoring, p.core = p, r

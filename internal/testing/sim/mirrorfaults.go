@@ -140,6 +140,11 @@ func (w *World) checkMirrors() {
 	w.Advance(20 * time.Second)
 	n := pick(w, mirrored)
 	pick(w, []func(){n.Kill, n.Pause})()
+	w.checkMirrorAnswers(n)
+}
+
+// checkMirrorAnswers requires that searches of a node which has just stopped are complete.
+func (w *World) checkMirrorAnswers(n *Node) {
 	for _, wait := range []time.Duration{2 * time.Second, time.Minute} {
 		w.Advance(wait)
 		req := Ask("", nil, 0)

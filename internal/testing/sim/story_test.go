@@ -190,11 +190,12 @@ func (s *story) do(c command) {
 	}
 }
 
-// step has a steward admit a node through the first of nodes, or remove the second if there is one.
+// step has a steward admit a node through the first of nodes, or remove the others if there are any.
 func (s *story) step(nodes []*Node) {
-	if len(nodes) > 1 {
-		s.Remove(nodes[1], nodes[0])
-	} else {
+	for _, n := range nodes[1:] {
+		s.Remove(n, nodes[0])
+	}
+	if len(nodes) == 1 {
 		s.Admit(nodes[0]).Start()
 	}
 }

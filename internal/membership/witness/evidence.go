@@ -1,0 +1,58 @@
+package witness
+
+import (
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/transport/wire"
+)
+
+// The check passes when a read quorum of witnesses show no write that the disk lacks. That is proof only if a write quorum
+// stored every write, and enough of those are left to ask. This file finds the cases in which it is not. The node then
+// waits for its mirror to bring a newer copy, or for its operator's word.
+
+// unproven says why the witnesses' silence does not show the disk to be current, or returns "" if it does, or if the
+// operator has given their word.
+func (w *Witness) unproven() string {
+	switch {
+	case w.vouched || w.accepting:
+		return ""
+	case w.forgotNewest && !w.pledgesManifest(w.newest):
+		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
+	case !w.vetted && !w.jointly(w.keptWriteHolder):
+		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
+	}
+	return ""
+}
+
+// keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.
+func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
+	removed := 0
+	for _, id := range witnesses {
+		if _, member := w.roster.ByID(id); !member && int(id) < w.roster.Slots() {
+			removed++
+		}
+	}
+	return removed < pledge.WriteQuorum(len(witnesses))
+}
+
+// forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.
+func (w *Witness) forgot(h stamp) bool {
+	incarnation, number := w.passed, w.mark.pledged
+	if l := w.state.Lineage; len(l) > 0 {
+		incarnation = max(incarnation, l[len(l)-1].Incarnation)
+	}
+	if p := w.newestPledge(); p.Number >= w.state.TrustedFrom {
+		number = max(number, p.Number)
+	}
+	return h.Minor > incarnation || h.Major > number
+}
+
+// pledgesManifest reports whether a header is that of the pledge manifest, with a mirror that this node knows of or with none.
+// Such a pledge has no cells, so its digest can be worked out from the header.
+func (w *Witness) pledgesManifest(h stamp) bool {
+	for _, mirror := range []pledge.MirrorName{0, pledge.NameOf(w.cfg.Mirror), pledge.NameOf(w.self().Mirror.Key)} {
+		if h.Tag == digest(&pledge.Pledge{Number: h.Major, Kind: pledge.Manifest, Witnesses: h.Witnesses, Mirror: mirror}) {
+			return true
+		}
+	}
+	return false
+}

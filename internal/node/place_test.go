@@ -1,0 +1,28 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"tidewater/internal/storage/vfs"
+)
+
+func TestContainersWithOneHostNameAndNoMachineIDAreNotOneMachine(t *testing.T) {
+	var births [2]string
+	for i := range births {
+		path := filepath.Join(t.TempDir(), "lock")
+		if err := os.WriteFile(path, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		births[i] = vfs.Birth(path)
+	}
+	for _, id := range []string{"", "\n", "uninitialized\n"} {
+		if first := machineName("tidewater", id, births[0]); first != "" && first == machineName("tidewater", id, births[1]) {
+			t.Errorf("with the machine id %q, two volumes are both on %q", id, first)
+		}
+		if machineName("before", id, "a volume") != machineName("after", id, "a volume") {
+			t.Errorf("with the machine id %q, a new container on the same volume is another machine", id)
+		}
+	}
+}
