@@ -16,6 +16,7 @@ import (
 	"github.com/VictoriaMetrics/metrics"
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/work"
@@ -211,6 +212,7 @@ func (n *Node) Chain() *roster.Chain { return n.chain }
 // SubmitRoster stores and spreads a steward's signed step. It waits a little for
 // the one before to settle, which the steward may have seen first at another node.
 func (n *Node) SubmitRoster(entry []byte) error {
+	defer bug.Fatal()
 	const patience, poll = 3 * time.Second, 100 * time.Millisecond
 	for began := time.Now(); ; time.Sleep(poll) {
 		if err := n.member.Submit(entry); !errors.Is(err, roster.ErrUnsettled) || time.Since(began) > patience {

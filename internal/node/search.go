@@ -8,7 +8,7 @@ import (
 )
 
 // Search plans and runs a search on the caller's goroutine. If ctx ends first, it gives up on whoever has not answered.
-func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
+func (n *Node) Search(ctx context.Context, req planner.Request) (result planner.Result) {
 	defer n.meters.searchSeconds.UpdateDuration(time.Now())
 	if known := n.chain.Current(); known.Removed(n.member.Self.Key) {
 		return n.searchRemoved(ctx, req, known)
@@ -16,6 +16,7 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 	wake := make(chan struct{}, 1)
 	start := n.clock()
 	search := n.member.Planner.Start(start, req, func() { notify(wake) })
+	defer func() { result = search.Finish(n.clock()) }() // after a panic too, so that the search keeps no turn
 	n.meters.planSeconds.Update((n.clock().Mono - start.Mono).Seconds())
 	n.lendIfStarved()
 	timer := time.NewTimer(req.Deadline)
@@ -35,8 +36,8 @@ func (n *Node) Search(ctx context.Context, req planner.Request) planner.Result {
 		case <-timer.C:
 			due = 0
 		case <-ctx.Done():
-			return search.Finish(n.clock())
+			return result
 		}
 	}
-	return search.Finish(n.clock())
+	return result
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/mirror"
@@ -23,6 +24,7 @@ const (
 
 // Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
 func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err error) {
+	defer bug.Fatal()
 	began, long := time.Now(), len(ops) >= longWrite
 	for {
 		changed := n.nextChange()

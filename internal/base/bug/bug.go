@@ -17,3 +17,13 @@ func Contain(err *error) {
 		*err = fmt.Errorf("%w: %v\n%s", ErrPanic, cause, debug.Stack())
 	}
 }
+
+// Fatal, when deferred, makes a panic end the process even if a caller contains panics, as net/http does.
+// It is for work that may have left shared state half changed.
+func Fatal() {
+	if cause := recover(); cause != nil {
+		err := fmt.Errorf("%w: %v\n%s", ErrPanic, cause, debug.Stack())
+		go func() { panic(err) }()
+		select {}
+	}
+}

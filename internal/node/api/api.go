@@ -14,6 +14,7 @@ import (
 
 	"github.com/VictoriaMetrics/metrics"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
@@ -56,8 +57,14 @@ type server struct {
 	unauthorized atomic.Uint64
 }
 
-// A handler that returns an error has written nothing.
+// A handler that returns an error has written nothing, unless it panicked.
 type handler func(http.ResponseWriter, *http.Request) error
+
+// contained turns a panic into an error. What a handler does to shared state either cannot panic, or is under bug.Fatal.
+func (h handler) contained(w http.ResponseWriter, r *http.Request) (err error) {
+	defer bug.Contain(&err)
+	return h(w, r)
+}
 
 type methods map[string]handler
 
@@ -129,7 +136,7 @@ func (s *server) dispatch(m methods) http.HandlerFunc {
 		case strings.ContainsFunc(r.Host, needsEscape): // links repeat it as it is
 			err = badRequest("the host name is not valid")
 		case h != nil:
-			err = h(w, r)
+			err = h.contained(w, r)
 		case m == nil:
 			err = problemf(http.StatusNotFound, "there is nothing at %.200q; the links at / show what there is", r.URL.Path)
 		default:

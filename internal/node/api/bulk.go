@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
 )
@@ -93,7 +94,8 @@ func readChunk(in *bufio.Reader, text *bytes.Buffer) error {
 	return nil
 }
 
-func (c *chunk) parse(text []byte) error {
+func (c *chunk) parse(text []byte) (err error) {
+	defer bug.Contain(&err)
 	number := c.firstLine - 1
 	for line := range bytes.Lines(text) {
 		number++

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
@@ -71,6 +72,9 @@ func (l *lease) use(send func() int) bool {
 		switch err := l.renew(); {
 		case errors.Is(err, errWithdrawn):
 			return false
+		case errors.Is(err, bug.ErrPanic):
+			l.server.log.Error("request failed", "error", err)
+			return false
 		case err != nil:
 			time.Sleep(renewPause)
 		}
@@ -100,7 +104,8 @@ func (l *lease) renew() error {
 }
 
 // confirm reads hits from their owner. One that differs may have been deleted and written again.
-func (l *lease) confirm(archive string, hits []planner.Hit) error {
+func (l *lease) confirm(archive string, hits []planner.Hit) (err error) {
+	defer bug.Contain(&err)
 	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
 	for i, hit := range hits {
 		bodies[hit.ID], ids[i] = hit.Body, hit.ID

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -58,6 +59,10 @@ func (missing missingLog) LogValue() slog.Value {
 type connectionLog struct{ log *slog.Logger }
 
 func (c connectionLog) Write(line []byte) (int, error) {
+	if strings.HasPrefix(string(line), "http: panic serving") { // outside any route
+		c.log.Error("request failed", "error", fmt.Errorf("%w: %s", bug.ErrPanic, line))
+		return len(line), nil
+	}
 	c.log.Warn("a client's connection failed", "error", strings.TrimSpace(string(line)))
 	return len(line), nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/base/bug"
 	"tidewater/internal/model/idset"
 )
 
@@ -98,16 +99,38 @@ func (p *place) leave() {
 // it returns, or until it calls queued if they read nothing.
 func (p *place) inTurn(ids idset.Set, reads bool, write func(queued func()) error) error {
 	o := p.order
+	t, named := p.name(ids, reads)
+	defer o.end(t, named)
+	if p.from.awaitEarlier(t.arrived); !p.await(t) {
+		return errOvertaken
+	}
+	return write(func() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		t.queued = true
+		t.announceLocked()
+	})
+}
+
+func (p *place) name(ids idset.Set, reads bool) (*turn, *linked.Element) {
+	defer bug.Fatal()
+	o := p.order
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.turns++
 	t := &turn{by: p.element, number: o.turns, connection: p.from.serial(), arrived: p.arrived.latest, earliest: p.arrived.earliest, ids: ids, reads: reads}
 	oldest, _ := o.places.Front().Value.(*place)
 	o.recent.drop(oldest.arrived.latest)
 	o.recent.add(t)
-	defer o.end(t, o.named.PushBack(t))
-	o.mu.Unlock()
-	p.from.awaitEarlier(t.arrived)
+	return t, o.named.PushBack(t)
+}
+
+// await returns once no turn is ahead of t, and reports whether t may run.
+func (p *place) await(t *turn) bool {
+	defer bug.Fatal()
+	o := p.order
 	o.mu.Lock()
+	defer o.mu.Unlock()
 	for ahead := o.aheadLocked(t); ahead != nil; ahead = o.aheadLocked(t) {
 		if ahead.changed == nil {
 			ahead.changed = make(chan struct{})
@@ -118,16 +141,7 @@ func (p *place) inTurn(ids idset.Set, reads bool, write func(queued func()) erro
 		o.mu.Lock()
 	}
 	t.running = !p.overtakenLocked(t)
-	o.mu.Unlock()
-	if !t.running {
-		return errOvertaken
-	}
-	return write(func() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		t.queued = true
-		t.announceLocked()
-	})
+	return t.running
 }
 
 // before is the order in which turns that wait together run.
@@ -193,6 +207,7 @@ func (p *place) overtakenLocked(t *turn) bool {
 // end remembers a turn that ran, whatever came of it: a write that failed may still
 // have happened, and a delete that found nothing has told its client so.
 func (o *writeOrder) end(t *turn, named *linked.Element) {
+	defer bug.Fatal()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.named.Remove(named)

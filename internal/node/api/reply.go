@@ -39,6 +39,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 	p, ok := errors.AsType[*problem](err)
 	if !ok {
 		s.log.Error("request failed", "method", r.Method, "path", r.URL.Path, "error", err)
+		if w.Header().Get("Content-Type") != "" { // its reply had begun
+			panic(http.ErrAbortHandler)
+		}
 		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
 	}
 	s.logProblem(r, p)
