@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -49,6 +50,8 @@ type Node struct {
 	threads threads
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
+	// gaveUp is when a write last ended its wait for the mirror or the witnesses in vain.
+	gaveUp atomic.Pointer[time.Time]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced whenever turned-away writes may succeed

@@ -22,10 +22,27 @@ const (
 	linkPoll = 100 * time.Millisecond
 )
 
+type sinceKey struct{}
+
+// WaitingSince tells Write when a write began to wait for its turn behind others.
+func WaitingSince(ctx context.Context, since time.Time) context.Context {
+	return context.WithValue(ctx, sinceKey{}, since)
+}
+
+// waitBegan returns from when a write's wait for its witnesses counts. If another has waited
+// in vain since this one stood in line, the time in line was such a wait too.
+func (n *Node) waitBegan(ctx context.Context) time.Time {
+	since, ok := ctx.Value(sinceKey{}).(time.Time)
+	if gaveUp := n.gaveUp.Load(); ok && gaveUp != nil && since.Before(*gaveUp) {
+		return since
+	}
+	return time.Now()
+}
+
 // Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
 func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err error) {
 	defer bug.Fatal()
-	began, long := time.Now(), len(ops) >= longWrite
+	began, long := n.waitBegan(ctx), len(ops) >= longWrite
 	for {
 		changed := n.nextChange()
 		if ack, err = n.apply(ops); !errors.Is(err, witness.ErrPending) && !errors.Is(err, witness.ErrCutOff) || !n.mayWait(ctx, began, long) {
@@ -58,14 +75,20 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 }
 
 func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error {
-	began, woken := time.Now(), make(chan struct{}, 1)
+	began, woken := n.waitBegan(ctx), make(chan struct{}, 1)
 	for {
 		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
 		if done {
+			if err != nil {
+				n.gaveUp.Store(new(time.Now()))
+			}
 			return err
 		}
 		if !n.mayWait(ctx, began, long) {
 			return ticket.Abandon()
+		}
+		if left := witnessWait - time.Since(began); left > 0 {
+			next = min(next, left)
 		}
 		wait(ctx, woken, next)
 	}
@@ -74,7 +97,11 @@ func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error 
 // mayWait reports whether a write that has waited for its witnesses since began may go on waiting.
 func (n *Node) mayWait(ctx context.Context, began time.Time, long bool) bool {
 	waited := time.Since(began)
-	return ctx.Err() == nil && (waited < witnessWait || long && waited < longWitnessWait && n.member.Witness.InTouch(n.clock()))
+	if waited < witnessWait || long && waited < longWitnessWait && n.member.Witness.InTouch(n.clock()) {
+		return ctx.Err() == nil
+	}
+	n.gaveUp.Store(new(time.Now()))
+	return false
 }
 
 // longWrite is how many records take about one of Go's turns to write.

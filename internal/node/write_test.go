@@ -46,6 +46,26 @@ func TestAWriteThatNoWitnessHearsOfIsRefusedInTime(t *testing.T) {
 	})
 }
 
+func TestWritesThatStoodInLineDoNotEachWaitForTheWitnessesAnew(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		n, began := a.machines[0].node(), time.Now()
+		time.Sleep(2 * witnessWait)
+		if _, err := write(WaitingSince(t.Context(), began), n, put("dune", "r")); err != nil {
+			t.Errorf("after a long line with nothing wrong: %v", err)
+		}
+		a.isolate(0)
+		began = time.Now()
+		for range 10 {
+			if _, err := write(WaitingSince(t.Context(), began), n, put("dune", "r")); err == nil {
+				t.Fatal("a write was acknowledged")
+			}
+		}
+		if took := time.Since(began); took < witnessWait || took > witnessWait+time.Second {
+			t.Errorf("ten refusals took %v", took)
+		}
+	})
+}
+
 func TestAWriteOutlastsAShortCut(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		a.isolate(0)

@@ -237,3 +237,16 @@ func TestAWriteGoesOnWaitingWhenItsClientStopsSending(t *testing.T) {
 		t.Error(status)
 	}
 }
+
+func TestAnEarlyErrorReachesAClientThatIsClosingAndStillSends(t *testing.T) {
+	const pieces, size = 10, 10_000
+	f := start(t)
+	conn := f.begin(bulk, fmt.Sprint("Connection: close\r\nContent-Length: ", pieces*size))
+	for range pieces {
+		time.Sleep(5 * time.Millisecond)
+		f.transmit(conn, strings.Repeat(" ", size))
+	}
+	if status := f.status(conn); status != http.StatusUnauthorized {
+		t.Error(status)
+	}
+}

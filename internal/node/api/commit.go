@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
@@ -103,7 +104,7 @@ type batch struct {
 func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) error {
 	var ack core.Ack
 	var endDelete func(removal)
-	ctx := r.Context()
+	ctx := node.WaitingSince(r.Context(), time.Now())
 	err := placeIn(ctx).inTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
 		if b.plan != nil {
 			if b.ops, err = s.choose(b.plan); err != nil {

@@ -130,3 +130,14 @@ func TestAnEchoIsNotSentAfterTheDeleteOfItsRecord(t *testing.T) {
 		t.Errorf("after the delete was acknowledged came %s", text)
 	}
 }
+
+func TestAClientThatDoesNotReadItsEchoHoldsUpNoLargeWrite(t *testing.T) {
+	f, s := startWith(t, transitBudget)
+	s.uploads.large = newLine(1)
+	large := padded(1, 3*mib)
+	f.call(200, bulk, feature(1))
+	f.slowly("PUT"+items+"/r1", large)
+	if !s.uploads.large.TryAcquire(1) {
+		t.Error("the write still has its place in the line")
+	}
+}

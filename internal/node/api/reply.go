@@ -51,7 +51,7 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 
 // sendEarly replies to a request that may not have been read to its end.
 func sendEarly(w http.ResponseWriter, r *http.Request, status int, contentType string, body []byte) {
-	if r.ContentLength >= 0 && r.ContentLength < drainedByServer {
+	if r.ContentLength == 0 || r.ContentLength > 0 && r.ContentLength < drainedByServer && !r.Close {
 		send(w, status, contentType, body)
 		return
 	}
@@ -65,7 +65,7 @@ func sendEarly(w http.ResponseWriter, r *http.Request, status int, contentType s
 	_, _ = io.Copy(io.Discard, r.Body)
 }
 
-// drainedByServer is how much of an unread request net/http discards by itself.
+// drainedByServer is how much of an unread request net/http discards by itself, unless the connection is closing.
 const drainedByServer = 256 << 10
 
 func send(w http.ResponseWriter, status int, contentType string, body []byte) {

@@ -38,7 +38,7 @@ func (s *server) importLines(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return sendJSON(w, http.StatusOK, result)
+	return s.sendLargeJSON(w, r, result)
 }
 
 func checkImport(rows []store.Op) error {

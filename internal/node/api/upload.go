@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -91,6 +92,7 @@ func (u *upload) reader() io.Reader {
 }
 
 func (u *upload) close() {
+	u.held = bytes.Buffer{}
 	if u.account.Release(); u.file != nil {
 		_ = u.file.Close() // it has no name, and is not read again
 	}
@@ -126,7 +128,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	return s.inLine(w, r, most, next)
 }
 
-// inLine receives the whole of a write, and runs next on it once its line has memory for it. The request is a copy that may be changed.
+// inLine receives the whole of a write, and runs next on it once its line has memory for it, which it keeps until its reply begins. The request is a copy that may be changed.
 func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next handler) error {
 	u := &upload{account: s.transit.Open(), dir: s.cfg.Dir}
 	defer u.close()
@@ -159,8 +161,25 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next
 			return notAcknowledged(errNoRoom)
 		}
 	}
-	defer l.Release(cost)
+	leave := sync.OnceFunc(func() {
+		u.close()
+		l.Release(cost)
+	})
+	defer leave()
 	u.account.Release()
 	r.Body, r.ContentLength = io.NopCloser(u.reader()), u.size
-	return next(w, r)
+	return next(beforeReply{w, leave}, r)
 }
+
+// beforeReply calls a function when a reply begins, since from then on the client sets the pace.
+type beforeReply struct {
+	http.ResponseWriter
+	call func()
+}
+
+func (w beforeReply) WriteHeader(status int) {
+	w.call()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w beforeReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }
