@@ -19,6 +19,8 @@ The figures are for the 246,738 plain words of three letters or more in Debian's
 A word has 5.8 forms on average and 11 at most; many are no real words, and cost only a look-up. Of 94,735 pairs in the list that differ by a plain
 `s`, `es`, `d`, `ed` or `ing` and share a stem, 955 (1.0%) are not joined. Of 320,456 joins between listed words, 48 go one way only.
 
+Those figures are from before the rules [took in more British spellings](bugs/stem-misses.md).
+
 ## Phrases
 
 As an OR of phrases, four words would be about a thousand phrases. So there is one new kind of node, `Sequence`, with a choice of words at each place.

@@ -23,8 +23,9 @@ import (
 const (
 	// PlaceVersion covers the geometry, the grid and the reading of times.
 	PlaceVersion = uint64(geo.Version)<<8 | 2
-	// WordVersion covers the tokenizer, what a key is, and that an outline has a census of properties.
-	WordVersion = uint64(words.Version)<<8 | 6
+	// WordVersion covers the tokenizer, what a key is, and that an outline has a census of properties. Summaries of
+	// one version may differ in the keys of text that is words.Recased, so nothing is ruled out by those.
+	WordVersion = uint64(words.Alike)<<8 | 6
 )
 
 // Gaps says what a summary does not cover. Nothing may be ruled out by those things.

@@ -203,7 +203,7 @@ func (s subject) among(literals []node, narrow bool) *query.Query {
 		}
 		ranges = append(ranges, property.Range{From: literal.value, To: literal.end()})
 	}
-	if s.op == query.ID && !s.fold && len(texts) > 0 {
+	if s.op == query.ID && !s.fold && len(texts) == len(literals) {
 		return query.AnyID(slices.Compact(slices.Sorted(slices.Values(texts)))...)
 	}
 	q := s.passes(property.Test{Edges: property.EdgesOf(ranges)})

@@ -110,6 +110,36 @@ func TestFiltersHaveThreeValues(t *testing.T) {
 }
 
 // sent returns q as a peer reads it.
+func TestAnIDAndAnArchiveCompareLikeAnyString(t *testing.T) {
+	for _, filter := range []string{
+		"%s = 17", "%s <> 17", "%s IN (5, 17)", "%s IN ('x', 17)", "%s NOT IN ('x', 17)", "%s > 10", "%s = '17'", "NOT %s BETWEEN 6 AND 17.5",
+		"%s >= DATE('2021-03-04')", "%s = 9926595690882924545", "CASEI(%s) = CASEI('ᏣᎳᎩ')",
+	} {
+		found := 0
+		for _, text := range []string{"5", "17", "017", "17.0", "120", "x", "1e2", "2021-03-04", "9926595690882924545", "9926595690882924547", "Ꮳꮃꭹ"} {
+			r, err := record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","p":%[1]q}}`, text))
+			if err != nil {
+				t.Fatal(err)
+			}
+			matches := func(name string) bool {
+				q, err := Text(fmt.Sprintf(filter, name))
+				if err != nil {
+					t.Fatal(err)
+				}
+				return !q.Excludes(text) && sent(t, q).In(text).Match(r)
+			}
+			if want := matches("p"); matches("id") != want || matches("collection") != want {
+				t.Errorf("%s of %q: a property gives %v, the id %v and the archive %v", filter, text, want, matches("id"), matches("collection"))
+			} else if want {
+				found++
+			}
+		}
+		if found == 0 || found > 1 && strings.Contains(filter, "545") {
+			t.Errorf("%s finds %d", filter, found)
+		}
+	}
+}
+
 func sent(t *testing.T, q *query.Query) *query.Query {
 	encoded := q.Append(nil)
 	read, err := new(query.Decoder).Decode(encoded)

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/text/cases"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
@@ -63,7 +64,11 @@ func binPrefix(k Kind, bin uint32) []byte {
 	return b
 }
 
-// hashText takes a Text that has been through Fold, so that one hash serves with CASEI and without.
+// censusFold is the folding of the texts in a census. It is Fold, except that it keeps apart the cases of text that is
+// words.Recased. Members that run different releases must agree on it.
+func censusFold(s string) string { return cases.Fold().String(s) }
+
+// hashText takes a Text that has been through censusFold, so that one hash serves with CASEI and without.
 func hashText(folded string) uint16 { return uint16(xxh3.HashString(folded)) }
 
 // compareNames puts the members of objects last, since those are what can be many.
@@ -117,7 +122,7 @@ func CensusOf(records []*record.Record) Census {
 		e := &c.Listed[at]
 		e.Types |= t
 		if e.widen(v.Kind(), v.bin(), v.bin()); v.Kind() == Text && !e.manyTexts {
-			folded = appendFolded(folded[:0], string(v))
+			folded = appendFolded(folded[:0], string(v), censusFold)
 			e.addText(hashText(wire.Lent(folded)))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/transport/wire"
 )
 
@@ -114,12 +115,12 @@ func Seek(t *Test) *Sought {
 	for from, to := range t.Ranges() {
 		switch {
 		case to <= Text.First() || from >= Text.End():
-		case to != from.Next():
+		case to != from.Next(), t.Fold && words.Recased(string(from)):
 			s.anyText = true
 		case t.Fold:
 			s.texts = append(s.texts, hashText(string(from)))
 		default:
-			s.texts = append(s.texts, hashText(Fold(string(from))))
+			s.texts = append(s.texts, hashText(censusFold(string(from))))
 		}
 	}
 	slices.Sort(s.texts)

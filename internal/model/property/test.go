@@ -8,10 +8,9 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
-
 	"tidewater/internal/base/work"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/transport/wire"
 )
 
@@ -74,10 +73,41 @@ func (t *Test) HasMetered(v Value, m work.Meter) bool {
 	}
 	if t.Fold && v.Kind() == Text {
 		var room [64]byte
-		v = Value(wire.Lent(appendFolded(room[:0], string(v))))
+		v = Value(wire.Lent(appendFolded(room[:0], string(v), words.FoldCase)))
 	}
 	i, found := slices.BinarySearch(t.Edges, v)
 	return (i%2 == 0) == found && (t.Like == nil || t.Like.Match(string(v[1:]), m))
+}
+
+// HasString is HasMetered for the values of a string: its text, and the time or the number that it spells.
+func (t *Test) HasString(s string, m work.Meter) bool {
+	if t.HasMetered(OfText(s), m) {
+		return true
+	}
+	if !t.BeyondText() {
+		return false
+	}
+	if at, typ := ParseTime(s); typ != 0 {
+		return t.Has(OfTime(at))
+	}
+	return spellsNumber(s) && t.Has(OfNumber(s))
+}
+
+// BeyondText reports whether the set has values that are not Text.
+func (t *Test) BeyondText() bool {
+	return t.Edges[0] < Text.First() || t.Edges[len(t.Edges)-1] > Text.End()
+}
+
+// NeedsUnsigned reports whether t may tell apart numbers from 2⁶³ to 2⁶⁴ that are the same as a float64.
+func (t *Test) NeedsUnsigned() bool {
+	i, _ := slices.BinarySearch(t.Edges, unsigned.From)
+	return i < len(t.Edges) && t.Edges[i] < unsigned.To
+}
+
+// Recased reports whether t folds the case of text that is words.Recased.
+func (t *Test) Recased() bool {
+	return t.Fold && (t.Like != nil && words.Recased(t.Like.String()) ||
+		slices.ContainsFunc(t.Edges, func(edge Value) bool { return edge.Kind() == Text && words.Recased(string(edge)) }))
 }
 
 // Touches reports whether the edges hold any value from low to high, both included.
@@ -135,14 +165,15 @@ func (t *Test) String() string {
 	return fmt.Sprintf("%s in %q like %v fold %v", t.Name, t.Edges, t.Like, t.Fold)
 }
 
-// Fold returns s under Unicode's full case folding.
-func Fold(s string) string { return string(appendFolded(nil, s)) }
+// Fold returns s under words.FoldCase.
+func Fold(s string) string { return string(appendFolded(nil, s, words.FoldCase)) }
 
-func appendFolded(dst []byte, s string) []byte {
+// appendFolded folds ASCII itself, and passes the rest to fold.
+func appendFolded(dst []byte, s string, fold func(string) string) []byte {
 	for i := range len(s) {
 		switch c := s[i]; {
 		case c >= utf8.RuneSelf:
-			return append(dst, cases.Fold().String(strings.Clone(s[i:]))...) // the clone lets a caller keep s on its stack
+			return append(dst, fold(strings.Clone(s[i:]))...) // the clone lets a caller keep s on its stack
 		case 'A' <= c && c <= 'Z':
 			dst = append(dst, c+'a'-'A')
 		default:

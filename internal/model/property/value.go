@@ -15,7 +15,7 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// Version changes whenever some record would have other values.
+// Version changes whenever some record would have another census.
 const Version = 2
 
 // Value is a Kind followed by bytes, such that values of one kind compare as Go strings do.
@@ -73,17 +73,13 @@ func appendTime(dst []byte, t record.Time) []byte {
 	return binary.BigEndian.AppendUint64(append(dst, byte(Time)), uint64(t)^signBit)
 }
 
-// appendNumber appends f, the nearest float64, without trailing zeros. A whole number that
-// fits an int64 is kept exactly: as the float64 below it, and then the difference.
+// appendNumber appends f, the nearest float64, without trailing zeros. A whole number of 64 bits is kept exactly.
+// One that fits an int64 is the float64 below it, and then the difference. A number in the range unsigned is f, and
+// then its distance from f plus a half of 2¹⁶, so that f alone decides its bin in a census.
 func appendNumber(dst []byte, text string, f float64) []byte {
 	var rest int64
 	if math.Abs(f) >= 1<<53 {
-		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
-			if f >= 1<<63 || int64(f) > n {
-				f = math.Nextafter(f, math.Inf(-1))
-			}
-			rest = n - int64(f)
-		}
+		f, rest = splitLarge(text, f)
 	}
 	bits := math.Float64bits(f) | signBit // as -0 has it too
 	if f < 0 {
@@ -95,6 +91,25 @@ func appendNumber(dst []byte, text string, f float64) []byte {
 	}
 	return dst
 }
+
+func splitLarge(text string, f float64) (_ float64, rest int64) {
+	if n, err := strconv.ParseInt(text, 10, 64); err == nil {
+		if f >= 1<<63 || int64(f) > n {
+			f = math.Nextafter(f, math.Inf(-1))
+		}
+		return f, n - int64(f)
+	}
+	if f < 1<<63 || f > 1<<64 {
+		return f, 0
+	}
+	if n, err := strconv.ParseUint(strings.TrimPrefix(text, "+"), 10, 64); err == nil {
+		rest = int64(n - 2*uint64(f/2)) // 2⁶⁴ itself wraps to 0
+	}
+	return f, 1<<15 + rest
+}
+
+// unsigned is the numbers whose nearest float64 is from 2⁶³ to 2⁶⁴, but for the whole ones that fit an int64.
+var unsigned = Range{Number.First() + "\xc3\xe0", Number.First() + "\xc3\xf0\x00\x00\x00\x00\x00\x01"}
 
 // spellsNumber reports whether s is digits, perhaps with a sign and a point. An exponent is left out, since codes look like that.
 func spellsNumber(s string) bool {
@@ -109,7 +124,7 @@ func spellsNumber(s string) bool {
 	return len(whole)+len(fraction) > 0 && strings.Trim(whole, "0123456789")+strings.Trim(fraction, "0123456789") == ""
 }
 
-// Float returns a Number, or the float64 just below it.
+// Float returns a Number, or a float64 next to it.
 func (v Value) Float() float64 {
 	bits := v.word()
 	if bits&signBit == 0 {

@@ -3,8 +3,6 @@ package query
 import (
 	"maps"
 	"slices"
-
-	"tidewater/internal/model/property"
 )
 
 // Archives says which archives a search covers. The zero value covers all.
@@ -35,7 +33,7 @@ func (a Archives) Among(set map[string]bool) []string {
 func (q *Query) In(archive string) *Query {
 	switch {
 	case q.Op == Archive:
-		return Constant(q.Test.Has(property.OfText(archive)))
+		return Constant(q.Test.HasString(archive, nil))
 	case !q.Has(Archive):
 		return q
 	}
@@ -47,13 +45,13 @@ func (q *Query) In(archive string) *Query {
 }
 
 // Excludes reports whether the name of an archive proves that none of its records matches q.
-func (q *Query) Excludes(archive string) bool { return !q.mayGive(true, property.OfText(archive)) }
+func (q *Query) Excludes(archive string) bool { return !q.mayGive(true, archive) }
 
 // mayGive reports whether Match may give that result for some record of an archive.
-func (q *Query) mayGive(result bool, archive property.Value) bool {
+func (q *Query) mayGive(result bool, archive string) bool {
 	switch q.Op {
 	case Archive:
-		return q.Test.Has(archive) == result
+		return q.Test.HasString(archive, nil) == result
 	case Not:
 		return q.Kids[0].mayGive(!result, archive)
 	case And, Or:

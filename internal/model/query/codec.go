@@ -15,10 +15,11 @@ import (
 
 // The fields of a query. All are required, since a condition is never skipped.
 //
-//	query: tokenizer | geometry | node
+//	query: tokenizer | geometry | reading | node
 //	node:  a field with the tag of its Op, which holds  word... | shape | start | end | name | edge... | pattern | fold | node...
 //
-// The versions of the tokenizer and of the geometry are there if a node depends on them.
+// The versions of the tokenizer, of the geometry and of the reading of values are there if a node depends on them. Each
+// is the earliest under which the query means what it does now, so that other releases answer all that they can.
 const (
 	tagTokenizer = 1*wire.Field | wire.Number | wire.Required
 	tagGeometry  = 2*wire.Field | wire.Number | wire.Required
@@ -30,6 +31,7 @@ const (
 	tagEdge      = 8*wire.Field | wire.Blob | wire.Required
 	tagPattern   = 9*wire.Field | wire.Blob | wire.Required
 	tagFold      = 10*wire.Field | wire.Number | wire.Required
+	tagReading   = 11*wire.Field | wire.Number | wire.Required
 	tagFirstOp   = 12*wire.Field | wire.Blob | wire.Required
 )
 
@@ -52,17 +54,42 @@ const (
 
 func (q *Query) needsTokenizer() bool { return q.Has(Word, Phrase, Prefix, Tags) }
 
+// Tokenizer returns the earliest version of the tokenizer under which the words and tags of q match what they do now.
+func (q *Query) Tokenizer() uint64 {
+	if q.anywhere(func(q *Query) bool { return q.Op != IDs && slices.ContainsFunc(q.Words, words.Recased) }) {
+		return words.Version
+	}
+	return words.Alike
+}
+
+// newestReading is the reading in which all whole numbers of 64 bits are exact, an id and the name of an archive have
+// the values of any string, and the case of Cherokee folds. The one before is 0.
+const newestReading = 1
+
+func (q *Query) reading() uint64 {
+	if q.anywhere(func(q *Query) bool {
+		return q.Test != nil && (q.Test.NeedsUnsigned() || q.Test.Recased() || q.Op != Property && q.Test.BeyondText())
+	}) {
+		return newestReading
+	}
+	return 0
+}
+
+func (q *Query) anywhere(holds func(*Query) bool) bool {
+	return holds(q) || slices.ContainsFunc(q.Kids, func(k *Query) bool { return k.anywhere(holds) })
+}
+
 func (q *Query) needsGeometry() bool { return q.Has(Intersects, Within) }
 
 // Append appends q for a Decoder.
 func (q *Query) Append(dst []byte) []byte {
 	if q.needsTokenizer() {
-		dst = wire.AppendUint(dst, tagTokenizer, int(words.Version))
+		dst = wire.AppendUint(dst, tagTokenizer, q.Tokenizer())
 	}
 	if q.needsGeometry() {
 		dst = wire.AppendUint(dst, tagGeometry, int(geo.Version))
 	}
-	return q.appendNode(dst)
+	return q.appendNode(wire.AppendUint(dst, tagReading, q.reading()))
 }
 
 func (q *Query) appendNode(dst []byte) []byte {
@@ -102,13 +129,13 @@ func appendTest(dst []byte, t *property.Test) []byte {
 type Decoder struct{ regions regionCache }
 
 // Decode reads what Append wrote. The query shares no memory with data. The error is wire.ErrUnsupported
-// if this build lacks one of its conditions, or would read its words or its areas in another way.
+// if this build lacks one of its conditions, or would read its words, its areas or its values in another way.
 func (d *Decoder) Decode(data []byte) (*Query, error) {
 	var (
-		tokenizer, geometry uint64
-		root                Op
-		node                []byte
-		nodes               int
+		tokenizer, geometry, reading uint64
+		root                         Op
+		node                         []byte
+		nodes                        int
 	)
 	f := wire.NewFields(data)
 	for f.Next() {
@@ -117,6 +144,8 @@ func (d *Decoder) Decode(data []byte) (*Query, error) {
 			root, node, nodes = op, f.Blob(), nodes+1
 		case f.Tag == tagTokenizer:
 			tokenizer = f.Uint()
+		case f.Tag == tagReading:
+			reading = f.Uint()
 		case f.Tag == tagGeometry:
 			geometry = f.Uint()
 		default:
@@ -126,17 +155,22 @@ func (d *Decoder) Decode(data []byte) (*Query, error) {
 	switch {
 	case f.Err() != nil:
 		return nil, f.Err()
-	case tokenizer != 0 && tokenizer != words.Version, geometry != 0 && geometry != geo.Version:
-		return nil, fmt.Errorf("a query for tokenizer %d and geometry %d: %w", tokenizer, geometry, wire.ErrUnsupported)
+	case tokenizer != 0 && (tokenizer < words.Alike || tokenizer > words.Version), geometry != 0 && geometry != geo.Version, reading > newestReading:
+		return nil, fmt.Errorf("a query for tokenizer %d, geometry %d and reading %d: %w", tokenizer, geometry, reading, wire.ErrUnsupported)
 	case nodes != 1:
 		return nil, wire.ErrMalformed
 	}
 	r := treeReader{cache: &d.regions}
 	q, err := r.read(root, node, maxDepth)
-	if err == nil && (tokenizer == 0 && q.needsTokenizer() || geometry == 0 && q.needsGeometry()) {
+	switch {
+	case err != nil:
+		return nil, err
+	case tokenizer == 0 && q.needsTokenizer(), geometry == 0 && q.needsGeometry():
 		return nil, wire.ErrMalformed
+	case tokenizer != 0 && tokenizer < q.Tokenizer(), reading < q.reading():
+		return nil, fmt.Errorf("a query that an earlier release means in another way: %w", wire.ErrUnsupported)
 	}
-	return q, err
+	return q, nil
 }
 
 // treeReader reads the nodes of one query, and counts what is limited for the whole tree.

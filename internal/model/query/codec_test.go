@@ -68,6 +68,31 @@ func TestALaterReleasesConditionIsNeverSkipped(t *testing.T) {
 	}
 }
 
+// A release with tokenizer 2 and no reading answers unless the query names another. Its own name none.
+func TestReleasesAnswerEachOtherUnlessAQueryMeansSomethingElse(t *testing.T) {
+	equal := func(op Op, fold bool, v property.Value) *Query {
+		name := map[Op]string{Property: "p"}[op]
+		return &Query{Op: op, Test: &property.Test{Name: name, Fold: fold, Edges: []property.Value{v, v.Next()}}}
+	}
+	cherokee := property.OfText("ꮳꮃꭹ")
+	for q, differs := range map[*Query]bool{
+		{Op: Word, Words: []string{"вода"}}: false, {Op: Word, Words: []string{"ꮳꮃꭹ"}}: true, Negated(AnyTag("\x02ꮳ")): true, AnyID("ꮳ"): false,
+		equal(Property, false, cherokee): false, equal(Property, true, cherokee): true,
+		equal(Property, false, property.OfNumber("9223372036854775807")): false, equal(Property, false, property.OfNumber("9223372036854775808")): true,
+		equal(ID, false, property.OfText("17")): false, equal(ID, false, property.OfNumber("17")): true, equal(Archive, false, property.OfTime(0)): true,
+	} {
+		var earlier []byte
+		if q.needsTokenizer() {
+			earlier = wire.AppendUint(nil, tagTokenizer, 2)
+		}
+		earlier = q.appendNode(earlier)
+		_, errNow := new(Decoder).Decode(q.Append(nil))
+		if _, err := new(Decoder).Decode(earlier); errNow != nil || errors.Is(err, wire.ErrUnsupported) != differs || (string(earlier) != string(q.Append(nil))) != differs {
+			t.Errorf("%v: %v, and as an earlier release sends it %v", q, errNow, err)
+		}
+	}
+}
+
 func TestSplitKeepsEveryCondition(t *testing.T) {
 	early, late := Overlapping(record.Span{End: 1}), Overlapping(record.Span{Start: 5, End: 6})
 	parts := All(example(), early, &Query{Op: Not, Kids: []*Query{late}}).Split()

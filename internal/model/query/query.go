@@ -163,7 +163,7 @@ func (q *Query) MatchMetered(r *record.Record, m work.Meter) bool {
 	case Property:
 		return q.Test.Passes(new(property.Reader), r.JSON, m)
 	case ID:
-		return q.Test.HasMetered(property.OfText(r.ID), m)
+		return q.Test.HasString(r.ID, m)
 	default:
 		panic("query: Match before In")
 	}

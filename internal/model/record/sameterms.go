@@ -3,11 +3,17 @@ package record
 import (
 	"bytes"
 	"encoding/binary"
+
+	"tidewater/internal/model/words"
 )
 
 // SameTerms reports whether a body is sure to have the text and tags now that it had under an earlier
 // version of the tokenizer. The first differs only beyond ASCII, at apostrophes, and in our own properties.
+// The second differs only in text that is words.Recased.
 func SameTerms(tokenizer uint64, body []byte) bool {
+	if tokenizer == words.Alike {
+		return !bytes.Contains(body, []byte(`\u`)) && !words.Recased(string(body))
+	}
 	for _, odd := range [...]string{"'", "`", `\u`, "tidewater:"} {
 		if tokenizer != 1 || bytes.Contains(body, []byte(odd)) {
 			return false

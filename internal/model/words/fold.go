@@ -6,7 +6,6 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
 	"golang.org/x/text/unicode/rangetable"
 )
@@ -61,7 +60,7 @@ func foldRune(r rune) string {
 		b = append(b, ' ')
 	}
 	// A symbol is sifted out first: decomposing "™" would add "tm" to the word before it.
-	for _, r := range cases.Fold().String(norm.NFKD.String(string(sift(r)))) {
+	for _, r := range FoldCase(norm.NFKD.String(string(sift(r)))) {
 		switch {
 		case unicode.Is(ignored, r):
 		case plain[r] != "":
@@ -142,7 +141,7 @@ func FoldTag(tag string) string {
 			end = len(tag)
 		}
 		_, n := utf8.DecodeRuneInString(tag[end:]) // a later character stays as it is
-		folded = append(folded, norm.NFC.String(cases.Fold().String(norm.NFD.String(tag[:end])))...)
+		folded = append(folded, norm.NFC.String(FoldCase(norm.NFD.String(tag[:end])))...)
 		folded, tag = append(folded, tag[end:end+n]...), tag[end+n:]
 	}
 	return string(folded)

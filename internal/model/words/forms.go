@@ -71,19 +71,19 @@ func inflections(base string) []string {
 	participles := func(root string) []string { return []string{root + "ed", root + "ing", root + "ings"} }
 	switch {
 	case strings.HasSuffix(base, "ie"):
-		return []string{base, base + "s", base + "d", base[:n-2] + "ying"}
-	case last == 'e' && isVowel(n-2):
-		return append(participles(root), base, base+"s", base+"ing")
+		return []string{base, base + "s", base + "d", base[:n-2] + "ying", base + "ing"}
+	case last == 'e' && strings.IndexByte("aeiouywgt", base[n-2]) >= 0: // agreeing, eyeing, ageing, routeing
+		return append(participles(root), base, base+"s", base+"ing", base+"ings")
 	case last == 'e':
 		return append(participles(root), base, base+"s")
 	case last == 'y' && !isVowel(n-2):
-		return []string{base, root + "ies", root + "ied", base + "ing", base + "s"}
+		return []string{base, root + "ies", root + "ied", base + "ing", base + "ings", base + "s"}
 	}
 	list := append(participles(base), base, base+"s")
 	if strings.IndexByte("sxzho", last) >= 0 {
 		list = append(list, base+"es")
 	}
-	if !isVowel(n-1) && isVowel(n-2) && (!isVowel(n-3) || strings.HasSuffix(base[:n-2], "qu")) {
+	if !isVowel(n-1) && (isVowel(n-2) || base[n-2] == 'y') && (!isVowel(n-3) || last == 'l' || strings.HasSuffix(base[:n-2], "qu")) {
 		list = append(list, participles(base+string(last))...)
 	}
 	return list

@@ -14,6 +14,8 @@ func TestFormsFindEachOther(t *testing.T) {
 		"map maps mapped mapping", "marsh marshes", "survey surveys surveyed surveying", "die dies died dying",
 		"spill spills spilled spilling", "bay bays", "erosion erosions", "glass glasses", "volcano volcanoes",
 		"channel channels channeled channelled", "agree agrees agreed agreeing", "herring herrings",
+		"refuel refuels refueled refuelled refuelling", "age ages aged aging ageing", "route routes routed routing routeing",
+		"birdie birdies birdied birdieing", "worry worries worrying worryings", "gyp gyps gypped gypping",
 	} {
 		for _, word := range strings.Fields(family) {
 			forms := Forms(word)

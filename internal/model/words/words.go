@@ -10,7 +10,11 @@ import (
 
 // Version changes whenever some text would give different words or tags. Stored
 // segments name it, and are rebuilt if theirs is another.
-const Version = 2
+const Version = 3
+
+// Alike is the earliest version that gives the same words and tags as this one for all text that is not Recased. Between
+// the two, only such text needs stored terms to be rebuilt, or members to run the same release.
+const Alike = 2
 
 // Also and Then stand between words that share one position in a text: a word with apostrophes,
 // written without them, any shorter runs of its parts, and the parts themselves, which Then puts in order.

@@ -112,19 +112,38 @@ func TestSpellingsFindEachOther(t *testing.T) {
 	}
 }
 
+func TestCaseNeverCounts(t *testing.T) {
+	for r := range rune(0x1f000) {
+		c, other := string(r), string(unicode.SimpleFold(r))
+		if !unicode.Is(known, r) || !unicode.Is(known, unicode.SimpleFold(r)) || !unicode.IsLetter(r) || !unicode.IsLetter(unicode.SimpleFold(r)) {
+			continue
+		}
+		if FoldCase(c) != FoldCase(other) || FoldTag(c) != FoldTag(other) || !slices.Equal(Split(c), Split(other)) {
+			t.Errorf("%U and %s differ", r, other)
+		}
+	}
+}
+
 // Stored segments and other members rely on one Version giving the same words for good. If this
 // fails after a change here, or an upgrade of Go or a library, raise Version and add its digest.
 func TestVersionPinsEveryCharacter(t *testing.T) {
-	digests := map[int]string{2: "a30ea7b9fa7da7cb1ff88f0af46ab632"}
-	sum := sha256.New()
+	digests := map[int]string{3: "b048d1810dd1cda834fbdc70efe33c97"}
+	const unrecased = "bd2da04c5aae7e535e749c89a50964c9" // as version Alike gave it
+	sum, alike := sha256.New(), sha256.New()
 	for r := range rune(unicode.MaxRune + 1) {
 		if r < 0x40000 || 0xe0000 <= r && r < 0xe1000 { // the planes in use
 			c := string(r)
-			sum.Write(append(Append(nil, c+c+" a"+c+"b 1"+c+"2 a'"+c), FoldTag("A"+c)...))
+			terms := append(Append(nil, c+c+" a"+c+"b 1"+c+"2 a'"+c), FoldTag("A"+c)...)
+			if sum.Write(terms); !Recased(c) {
+				alike.Write(terms)
+			}
 		}
 	}
 	if got := fmt.Sprintf("%x", sum.Sum(nil)[:16]); got != digests[Version] {
 		t.Errorf("version %d now has the digest %s", Version, got)
+	}
+	if got := fmt.Sprintf("%x", alike.Sum(nil)[:16]); got != unrecased {
+		t.Errorf("the text that is not recased now has the digest %s, so Alike must be raised too", got)
 	}
 }
 

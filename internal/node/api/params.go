@@ -92,7 +92,9 @@ func urlParams(u *url.URL) (params, error) {
 				return nil, badRequest("%s is not valid UTF-8", name)
 			case value == "":
 			case kind == list:
-				p[name] = append(p[name], strings.Split(value, ",")...)
+				if entries := withoutBlanks(strings.Split(value, ",")); len(entries) > 0 {
+					p[name] = append(p[name], entries...)
+				}
 			case kind > list:
 				err = p.set(name, strings.Split(value, ","))
 			case kind == geometry && !json.Valid([]byte(value)):
@@ -135,6 +137,9 @@ func (p params) addBody(object gjson.Result) error {
 		if !ok {
 			return unsupported(key.Str)
 		}
+		if isBlank(value) {
+			continue
+		}
 		values, err := kind.read(value)
 		if err != nil {
 			return badRequest("%s %v", key.Str, err)
@@ -147,6 +152,15 @@ func (p params) addBody(object gjson.Result) error {
 		}
 	}
 	return nil
+}
+
+// isBlank reports whether a value in a body is an empty string or an empty list, which any parameter may be.
+func isBlank(v gjson.Result) bool {
+	return v.Type == gjson.String && v.Str == "" || v.IsArray() && !v.Get("0").Exists()
+}
+
+func withoutBlanks(entries []string) []string {
+	return slices.DeleteFunc(entries, func(entry string) bool { return entry == "" })
 }
 
 func (f form) read(v gjson.Result) ([]string, error) {
@@ -163,12 +177,10 @@ func (f form) read(v gjson.Result) ([]string, error) {
 		}
 		return []string{query.AnyPhrase(entries)}, nil
 	case f == texts || f == list:
-		return readStrings(v, "")
+		entries, err := readStrings(v, "")
+		return withoutBlanks(entries), err
 	case f == numbers && v.IsArray():
-		values, err := readList(v, func(n gjson.Result) (string, error) { return n.Raw, nil })
-		if len(values) > 0 || err != nil {
-			return values, err
-		}
+		return readList(v, func(n gjson.Result) (string, error) { return n.Raw, nil })
 	case f == sortKeys:
 		return readList(v, readSortKey)
 	case f == fieldSets && v.IsObject():
@@ -187,7 +199,7 @@ func (f form) read(v gjson.Result) ([]string, error) {
 // entries of a long list take many times the memory of its text.
 func readList(v gjson.Result, read func(gjson.Result) (string, error)) (values []string, err error) {
 	switch {
-	case v.Type == gjson.Null:
+	case v.Type == gjson.Null, isBlank(v):
 		return nil, nil
 	case !v.IsArray():
 		value, err := read(v)

@@ -81,14 +81,14 @@ func TestBadSearchesNameTheirCause(t *testing.T) {
 		"limit=0", "limit=1.5", "limit=NaN", "deadline_ms=10001", "max_fanout=-1", "min_coverage=NaN", "min_coverage=2", "count=maybe",
 		"sortby=title", "sortby=%2Brelevance&q=a", "sortby=-datetime,-collection", "datetime=0000-01-01T00:00:00Z",
 		"sortby=relevance", "sortby=-datetime,id", "after=x", "token=AAAA", "filter=a=b", "filter-lang=sql", "filter-crs=EPSG:3857", "fields=,", "f=html",
-		"ids=" + strings.Repeat("a,", 10_000),
+		"ids=" + strings.Repeat("a,", 10_000) + "a",
 	} {
 		name, _, _ := strings.Cut(bad, "=")
 		if got := f.call(400, "GET /search?"+bad, "").Get("description").Str; !strings.Contains(got, name) {
 			t.Errorf("%.80s: %s", bad, got)
 		}
 	}
-	for _, bad := range []string{`{`, `[]`, `{"q":5}`, `{"limit":"5"}`, `{"ids":[1]}`, `{"bbox":[]}`, `{"query":{}}`, `{"q":"other"}`, `{"sortby":[1]}`} {
+	for _, bad := range []string{`{`, `[]`, `{"q":5}`, `{"limit":"5"}`, `{"ids":[1]}`, `{"bbox":[1]}`, `{"query":{}}`, `{"q":"other"}`, `{"sortby":[1]}`} {
 		f.call(400, "POST /search?q=a", bad)
 	}
 }
@@ -114,6 +114,27 @@ func TestPagingKeepsOptions(t *testing.T) {
 	next := f.call(200, "GET /search?limit=1", "").Get(`links.#(rel=="next").href`).Str
 	f.call(400, "GET "+next+"&sortby=oldest", "")
 	f.call(400, "GET "+next[:len(next)-1], "")
+}
+
+func TestABlankValueSetsNoCondition(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, lines(3))
+	want := ids(f.call(200, "GET /search?limit=2", ""))
+	for name, kind := range forms {
+		blanks := []string{`""`, `[]`, `null`}
+		if kind == list {
+			blanks = append(blanks, `[""]`)
+			if got := ids(f.call(200, "GET /search?limit=2&"+name+"=,", "")); got != want {
+				t.Errorf("%s of blank entries in a URL finds %q", name, got)
+			}
+		}
+		for _, blank := range blanks {
+			if got := ids(f.call(200, "POST /search?limit=2", `{"`+name+`":`+blank+`}`)); got != want {
+				t.Errorf("%s of %s finds %q", name, blank, got)
+			}
+		}
+	}
+	f.call(400, "POST /search", `{"query":""}`)
 }
 
 func TestFields(t *testing.T) {

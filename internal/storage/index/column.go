@@ -22,7 +22,10 @@ import (
 // restart. Its last field says how many of the column's docs are its own; 0 means that it has the next bitmap instead.
 // Docs and bitmaps are in the order of the entries, so those of a range of values lie together.
 const (
-	columnsName, columnsVersion = "columns", property.Version<<8 | 1
+	columnsName, columnsVersion = "columns", property.Version<<8 | 2
+	// roundedColumns is the version before, which has whole numbers from 2⁶³ as their nearest float64. It serves every
+	// other test until it is rebuilt.
+	roundedColumns = columnsVersion - 1
 
 	columnBits    = 14
 	columnLeaves  = 1 << (columnBits - leafBits)
@@ -244,10 +247,10 @@ func blockExtent(ends []byte, block uint32) (from, to uint64) {
 }
 
 // columnsAt implements testable.
-func (seg *reader) columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool) {
+func (seg *reader) columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool) {
 	e := seg.layout.section(columnsName)
-	if e.Len == 0 || e.version != columnsVersion {
-		return b, 0, exhausted, e.version == columnsVersion
+	if ok = e.version == columnsVersion || e.version == roundedColumns && !t.NeedsUnsigned(); e.Len == 0 || !ok {
+		return b, 0, exhausted, ok
 	}
 	section, block := stretch{pages: &seg.pages, window: &seg.pages.brief, extent: e.extent}, leaf/columnLeaves
 	ends := section.read(e.Len-8*uint64(columnBlocks(seg.layout.Docs)), e.Len)

@@ -35,8 +35,8 @@ type docTest struct {
 // testable is what a docTest needs from a source.
 type testable interface {
 	// columnsAt returns the block of columns that includes leaf, and the leaves [first, end) that it covers. It reports
-	// false if no columns were built for those leaves.
-	columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool)
+	// false if no columns that serve t were built for those leaves.
+	columnsAt(leaf uint32, t *property.Test) (b columnBlock, first, end uint32, ok bool)
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
 	sortOf(doc uint32) record.Time
@@ -101,7 +101,7 @@ func (t *docTest) inColumns() bool {
 // For a test by time, sure has the docs with no datetime.
 func (t *docTest) load(leaf uint32) uint32 {
 	if leaf < t.first || leaf >= t.end {
-		b, first, end, ok := t.source.columnsAt(leaf)
+		b, first, end, ok := t.source.columnsAt(leaf, t.query.Test)
 		t.first, t.end, t.whole = first, end, !ok || b.count == 0
 		t.sure, t.unsure = blockMasks{}, blockMasks{}
 		switch {
@@ -215,7 +215,7 @@ const bufferLeaves = 8
 // bufferColumns is the columns of a Buffer. The first search that needs a block builds it.
 type bufferColumns struct{ blocks sync.Map }
 
-func (v *View) columnsAt(leaf uint32) (b columnBlock, first, end uint32, ok bool) {
+func (v *View) columnsAt(leaf uint32, _ *property.Test) (b columnBlock, first, end uint32, ok bool) {
 	first = leaf - leaf%bufferLeaves
 	if end = first + bufferLeaves; end<<leafBits > v.size() {
 		return b, first, end, false

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 )
 
 // A segment's terms are stale if another version of the tokenizer derived them. Until a merge has rebuilt them, a
@@ -39,6 +40,15 @@ func (seg *reader) recordFor(s *searcher, doc uint32) *record.Record {
 	}
 	s.poll.spend(len(seg.text) / parseSteps)
 	return r
+}
+
+// staleFor reports whether the segment's terms may differ from today's in a way that matters to q.
+func (seg *reader) staleFor(q *query.Query) bool {
+	if !seg.staleTerms {
+		return false
+	}
+	stored := seg.layout.section(termsSection).version
+	return stored < q.Tokenizer() || stored > words.Version
 }
 
 // needsTerms reports whether any condition is decided by postings.

@@ -20,7 +20,7 @@ const sparseDocs = 16
 // The cheapest tests come first.
 func (seg *reader) search(s *searcher) {
 	d, ok := s.screen(&seg.root, s.allDoubts())
-	if ok && seg.staleTerms && s.plan.needsTerms() {
+	if ok && seg.staleFor(s.request.query) && s.plan.needsTerms() {
 		seg.searchStale(s, d)
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
@@ -171,5 +172,25 @@ func TestArchivesWithTheSameWordsErrApart(t *testing.T) {
 		if passed > 2 {
 			t.Fatalf("absent word %d passes %d of %d archives", i, passed, archives)
 		}
+	}
+}
+
+// Summaries that are stored, or that an earlier release made, have Cherokee in either case.
+func TestNothingIsRuledOutByTheCaseOfCherokee(t *testing.T) {
+	o := newOwner()
+	r := must(record.Parse([]byte(`{"type":"Feature","id":"r","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","name":"ꮳꮃꭹ"}}`)))
+	r.Text, r.Tags = "dune ᏣᎳᎩ", []string{record.KeywordTerm("") + "ᏣᎳᎩ"}
+	o.write([]*record.Record{r})
+	m := o.settle()
+	for _, q := range []*query.Query{
+		textQuery("ꮳꮃꭹ"), textQuery(`"dune ᏣᎳᎩ"`), textQuery("ᏣᎳ*"), query.AnyTag(record.KeywordTerm("ᏣᎳᎩ")),
+		must(cql2.Text("CASEI(name) = CASEI('ᏣᎳᎩ')")), must(cql2.Text("name = 'ꮳꮃꭹ'")),
+	} {
+		if ruledOut(t, q, m, o) {
+			t.Errorf("%v is ruled out", q)
+		}
+	}
+	if !ruledOut(t, textQuery("ᏣᎳᎩ AND kelp"), m, o) {
+		t.Error("the other words rule nothing out")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/model/words"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 )
@@ -121,7 +122,7 @@ func (p *Pruner) needOf(q *query.Query, negated bool) (n need) {
 			kids[i] = p.needOf(kid, negated)
 		}
 		return join((q.Op == query.Or) != negated, kids...)
-	case negated:
+	case negated, q.Op != query.IDs && slices.ContainsFunc(q.Words, words.Recased): // see summary.WordVersion
 	case q.Op == query.Tags:
 		return p.addList(q.Words, summary.TermKey)
 	case q.Op == query.IDs:
