@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/summary/manifest/filter"
 	"tidewater/internal/testing/mutate"
 	"tidewater/internal/transport/wire"
 )
@@ -164,6 +165,18 @@ func TestAProofFromAnotherSliceIsRefused(t *testing.T) {
 	}
 	if refused != summary.Slices-1 {
 		t.Errorf("the proofs of %d slices were refused", refused)
+	}
+}
+
+func TestALayerWithAHugePageIsNotCopiedIntoProofs(t *testing.T) {
+	_, m := harbour()
+	b := filter.NewBuilder(m.Owner, 1)
+	for i := range 100_000 {
+		b.Add(summary.Key(i)<<(64-summary.PositionBits), filter.Top, nil)
+	}
+	huge := b.Finish()[0]
+	if reply := answer(prunerOf(textQuery("kelp")), m, oneLayer{huge}); huge.Ref().Size() < 100_000 || len(reply) > 100 {
+		t.Errorf("a layer of %d bytes gave a reply of %d", huge.Ref().Size(), len(reply))
 	}
 }
 

@@ -196,7 +196,7 @@ func (p *Pruner) weigh(c *cover, j *Judgement, key int, layers Layers) {
 }
 
 func layerOf(layers Layers, owner wire.NodeID, ref LayerRef) *Layer {
-	if l := layers.Layer(owner, ref.Root); l != nil && l.Ref() == ref {
+	if l := layers.Layer(owner, ref.Root); l.Usable() && l.Ref() == ref {
 		return l
 	}
 	return nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/base/cpu"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/cells"
 	"tidewater/internal/summary/manifest/filter"
@@ -141,8 +140,8 @@ func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
 		if u.overall = u.overall || u.masks[i]&1 != 0; u.masks[i] != 0 || i < u.folded {
 			var root Digest
 			copy(root[:], r.Take(len(root)))
-			if u.layers[i] = layers.Layer(u.owner, root); u.layers[i] != nil {
-				cpu.PrefetchAt(u.layers[i])
+			if l := layers.Layer(u.owner, root); l.Usable() {
+				u.layers[i] = l
 			}
 		}
 	}

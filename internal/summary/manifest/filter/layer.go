@@ -27,6 +27,9 @@ const (
 	// MaxBytes is the largest size of a layer.
 	MaxBytes = 1 << 30
 
+	// maxUsedPage is the largest page of a layer that searches use, which is several hundred times the average.
+	maxUsedPage = 64 << 10
+
 	offsetSize = 4
 	blockSize  = 4096
 	warmBytes  = 512
@@ -67,6 +70,7 @@ type Layer struct {
 	data                []byte // may fault, and be unmapped once the Layer is garbage: use it under read
 	pageSums, blockSums []uint32
 	leaves              []byte // level 1, or nil; see maxLeaves
+	largestPage         int
 	damaged             atomic.Bool
 }
 
@@ -81,7 +85,7 @@ func Open(ref Ref, data []byte, release func()) (*Layer, bool) {
 
 // Moved is Open for a copy of l's bytes. It checks them against l's checksums, in a fraction of the time.
 func (l *Layer) Moved(data []byte, release func()) (*Layer, bool) {
-	moved := &Layer{ref: l.ref, data: data, pageSums: l.pageSums, blockSums: l.blockSums, leaves: l.leaves}
+	moved := &Layer{ref: l.ref, data: data, pageSums: l.pageSums, blockSums: l.blockSums, leaves: l.leaves, largestPage: l.largestPage}
 	return moved.opened(len(data) == len(l.data) && moved.read(func() bool { return moved.soundBlocks(0, len(data)) }), release)
 }
 
@@ -120,7 +124,7 @@ func (l *Layer) check() bool {
 func (l *Layer) sum() {
 	sums := make([]uint32, l.ref.Pages, int(l.ref.Pages)+len(l.data)/blockSize+1)
 	for i := range sums {
-		sums[i] = checksum(l.page(i))
+		sums[i], l.largestPage = checksum(l.page(i)), max(l.largestPage, len(l.page(i)))
 	}
 	for block := range slices.Chunk(l.data, blockSize) {
 		sums = append(sums, checksum(block))
@@ -154,6 +158,10 @@ func (l *Layer) read(check func() bool) (sound bool) {
 
 // Ref returns the layer's name.
 func (l *Layer) Ref() Ref { return l.ref }
+
+// Usable reports whether a search may consult l, which may be nil. A look-up or a proof copies and hashes whole pages,
+// outside any deadline. So a layer with a huge page proves nothing, and its owner is asked.
+func (l *Layer) Usable() bool { return l != nil && l.largestPage <= maxUsedPage }
 
 // Damaged reports whether a read has found the layer changed since it was opened.
 // Its holder should then replace it. Its sound pages still answer.
