@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/testing/seeded"
 	"tidewater/internal/transport/wire"
 )
 
@@ -35,20 +36,23 @@ type ledger struct {
 // and one node after another loses power. The simulation cannot do this, since it runs no goroutines.
 func TestStress(t *testing.T) {
 	inAlliance(t, 5, func(t *testing.T, a *alliance) {
+		dice, report := seeded.Roll(t)
+		defer report()
 		l := &ledger{saved: map[string]string{}, deleted: map[string]bool{}, last: map[string]planner.Token{}}
 		for round := range *rounds {
 			a.lose(func(_, _ wire.NodeID, _ wire.Kind, _ []byte) bool { return rand.IntN(50) == 0 })
 			victim := a.machines[round%len(a.machines)]
 			var others, own sync.WaitGroup
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-			ownCtx, cut := context.WithTimeout(ctx, rand.N(time.Second))
+			ownCtx, cut := context.WithTimeout(ctx, dice.Under(time.Second))
 			for _, m := range a.machines {
 				n, clients, ctx := m.node(), &others, ctx
 				if m == victim {
 					clients, ctx = &own, ownCtx
 				}
 				for writer := range 2 {
-					clients.Go(func() { l.keepWriting(ctx, n, fmt.Sprint(round, "/", m.id, "/", writer, "/")) })
+					draws := seeded.Dice{Rand: dice.Fork()}
+					clients.Go(func() { l.keepWriting(ctx, draws, n, fmt.Sprint(round, "/", m.id, "/", writer, "/")) })
 				}
 				clients.Go(func() {
 					for ; ctx.Err() == nil; time.Sleep(rand.N(200 * time.Millisecond)) {
@@ -84,12 +88,12 @@ func TestStress(t *testing.T) {
 }
 
 // keepWriting writes records with the word "dune", some in long batches of others, and deletes most of them again.
-func (l *ledger) keepWriting(ctx context.Context, n *Node, prefix string) {
+func (l *ledger) keepWriting(ctx context.Context, dice seeded.Dice, n *Node, prefix string) {
 	for i := 0; ctx.Err() == nil; i++ {
-		time.Sleep(rand.N(200 * time.Millisecond))
+		time.Sleep(dice.Under(200 * time.Millisecond))
 		id := fmt.Sprint(prefix, i)
 		ops := put("dune", id)
-		if rand.IntN(20) == 0 {
+		if dice.IntN(20) == 0 {
 			ops = append(ops, put(fmt.Sprint("sand", i), numbered("long", longWrite)...)...)
 		}
 		if n.AdmitWrite(-1, time.Now()) != nil {
@@ -100,7 +104,7 @@ func (l *ledger) keepWriting(ctx context.Context, n *Node, prefix string) {
 			continue
 		}
 		l.note(token, func() { l.saved[id], l.written = token.Archive, l.written+1 })
-		if time.Sleep(rand.N(100 * time.Millisecond)); rand.IntN(3) > 0 || l.crowded() {
+		if time.Sleep(dice.Under(100 * time.Millisecond)); dice.IntN(3) > 0 || l.crowded() {
 			l.note(token, func() { delete(l.saved, id) })
 			if token, err = write(ctx, n, []store.Op{{Kind: store.Delete, ID: id}}); err == nil {
 				l.note(token, func() { l.deleted[id] = true })

@@ -14,12 +14,13 @@ import (
 	"time"
 
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/seeded"
 )
 
 var stressFor = flag.Duration("stress", time.Second, "how long the stress test runs")
 
 // Real goroutines write while the link breaks, the mirror's disk fails and the mirror loses power. Then one disk is
-// wiped, the node's, and the mirror must hold every acknowledged write. No seed could replay it.
+// wiped, the node's, and the mirror must hold every acknowledged write.
 func TestStressPair(t *testing.T) {
 	for end := time.Now().Add(*stressFor); time.Now().Before(end) && !t.Failed(); {
 		stressOnce(t, newPair(t))
@@ -28,6 +29,8 @@ func TestStressPair(t *testing.T) {
 
 func stressOnce(t *testing.T, p *pair) {
 	const writers = 6
+	dice, report := seeded.Roll(t)
+	defer report()
 	data, mirrored := vfs.NewMem(), vfs.NewMem()
 	p.startMirror(mirrored)
 	cfg := p.config(data)
@@ -65,20 +68,20 @@ func stressOnce(t *testing.T, p *pair) {
 		}
 	})
 	for range 2 {
-		time.Sleep(rand.N(300 * time.Millisecond))
+		time.Sleep(dice.Under(300 * time.Millisecond))
 		mirrored.SetHook(func(vfs.Op, string) error { return []error{syscall.EIO, nil}[min(rand.IntN(30), 1)] })
-		time.Sleep(rand.N(100 * time.Millisecond))
+		time.Sleep(dice.Under(100 * time.Millisecond))
 		p.stopMirror()
-		mirrored = mirrored.Crash(rand.Uint64())
+		mirrored = mirrored.Crash(dice.Uint64())
 		p.startMirror(mirrored)
 	}
-	time.Sleep(rand.N(500 * time.Millisecond))
+	time.Sleep(dice.Under(500 * time.Millisecond))
 	over.Store(true)
 	n.stop()
 	working.Wait()
 
 	p.stopMirror()
-	p.startMirror(mirrored.Crash(rand.Uint64()))
+	p.startMirror(mirrored.Crash(dice.Uint64()))
 	n = p.startNode(vfs.NewMem())
 	defer n.stop()
 	for writer, want := range acknowledged {

@@ -15,9 +15,10 @@ import (
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/seeded"
 )
 
-// The stress tests run real goroutines, so no seed could replay them. A failure names the limits and the batch.
+// The stress tests run real goroutines, so a seed repeats only their draws. A failure names it, the limits and the batch.
 var stressFor = flag.Duration("stress", time.Second, "how long each stress test runs")
 
 // rig says what a stress test runs on.
@@ -38,21 +39,28 @@ func stress(t *testing.T, rig rig) {
 	counts := map[string]int{}
 	defer func() { t.Log(counts) }()
 	for end := time.Now().Add(*stressFor); time.Now().Before(end) && !t.Failed(); {
-		last := sight{found: state{}, disks: []*vfs.Mem{vfs.NewMem()}}
-		for i := 0; i < 8 && time.Now().Before(end) && !t.Failed(); i++ {
-			l := &life{t: t, rig: rig, base: last, faulty: rand.IntN(2) == 0, limits: tinyLimits(rig.ids)}
-			l.live()
-			last = l.judge(counts)
-		}
+		rig.round(t, end, counts)
+	}
+}
+
+// round is some lives of one store.
+func (rig rig) round(t *testing.T, end time.Time, counts map[string]int) {
+	dice, report := seeded.Roll(t)
+	defer report()
+	last := sight{found: state{}, disks: []*vfs.Mem{vfs.NewMem()}}
+	for i := 0; i < 8 && time.Now().Before(end) && !t.Failed(); i++ {
+		l := &life{t: t, dice: dice, rig: rig, base: last, faulty: dice.IntN(2) == 0, limits: tinyLimits(dice, rig.ids)}
+		l.live()
+		last = l.judge(counts)
 	}
 }
 
 // tinyLimits draws limits under which every few writes need a flush, a merge or a wait.
-func tinyLimits(ids int) limits {
-	buffer := 1 << (10 + rand.IntN(4))
+func tinyLimits(dice seeded.Dice, ids int) limits {
+	buffer := 1 << (10 + dice.IntN(4))
 	return limits{
-		buffer: buffer, backlog: buffer << rand.IntN(3), bulk: 512 << rand.IntN(4), spill: 1 + rand.IntN(8),
-		segment: max(ids*(1+rand.IntN(8))/2>>(3*rand.IntN(2)), 4), bytes: 64 << (10 + rand.IntN(10)), tiny: 4, tail: 1 << (10 + rand.IntN(8)),
+		buffer: buffer, backlog: buffer << dice.IntN(3), bulk: 512 << dice.IntN(4), spill: 1 + dice.IntN(8),
+		segment: max(ids*(1+dice.IntN(8))/2>>(3*dice.IntN(2)), 4), bytes: 64 << (10 + dice.IntN(10)), tiny: 4, tail: 1 << (10 + dice.IntN(8)),
 	}
 }
 
@@ -80,6 +88,7 @@ type sight struct {
 
 // life is one store from its opening to its Close, with all that was seen of it.
 type life struct {
+	dice seeded.Dice // only for the goroutine of the test
 	rig
 	copy         copyOf
 	t            *testing.T
@@ -141,27 +150,28 @@ func (l *life) live() {
 		l.t.Fatalf("a second opening finds other records, at batch %d after %d", seq, l.base.seq)
 	}
 	if l.base.seq == 0 && l.ids > 1000 {
-		l.apply(upserts(newRand(), "r", l.ids/2))
+		l.apply(upserts(l.dice.Fork(), "r", l.ids/2))
 	}
 	defer l.hookDisks()()
 	var workers sync.WaitGroup
 	var over atomic.Bool
 	l.startWork(dir, func(n int, gap time.Duration, step func(*rand.Rand)) {
 		for range n {
+			r := l.dice.Fork()
 			workers.Go(func() {
-				for r := newRand(); !over.Load(); time.Sleep(rand.N(gap)) {
+				for ; !over.Load(); time.Sleep(rand.N(gap)) {
 					step(r)
 				}
 			})
 		}
 	})
-	time.Sleep(rand.N(300 * time.Millisecond))
-	if rand.IntN(2) == 0 { // otherwise Close meets the store at work
+	time.Sleep(l.dice.Under(300 * time.Millisecond))
+	if l.dice.IntN(2) == 0 { // otherwise Close meets the store at work
 		over.Store(true)
 		workers.Wait()
 		l.heal()
 		l.faulty = false // a store must recover without a restart
-		l.apply(upserts(newRand(), "r", 1))
+		l.apply(upserts(l.dice.Fork(), "r", 1))
 		stuck := time.AfterFunc(15*time.Second, func() { panic("Maintain never runs out of work") })
 		settle(l.t, l.s)
 		stuck.Stop()
@@ -177,11 +187,9 @@ func (l *life) live() {
 	}
 }
 
-func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), 0)) }
-
 // hookDisks makes steps of I/O slow, and fail at the life's odds: all of them, or those of one kind.
 func (l *life) hookDisks() (unhook func()) {
-	only := []vfs.Op{"", "", "", vfs.OpSync, vfs.OpRename, vfs.OpSyncDir, vfs.OpWrite}[rand.IntN(7)]
+	only := []vfs.Op{"", "", "", vfs.OpSync, vfs.OpRename, vfs.OpSyncDir, vfs.OpWrite}[l.dice.IntN(7)]
 	for _, disk := range l.base.disks {
 		disk.SetHook(func(op vfs.Op, _ string) error {
 			if pause(); rand.Int64N(100) < l.odds.Load() && (only == "" || only == op) {
@@ -199,9 +207,9 @@ func (l *life) hookDisks() (unhook func()) {
 
 // startWork calls run for each kind of worker, with how many there are and the longest pause between their steps.
 func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step func(*rand.Rand))) {
-	run(2+rand.IntN(7), 200*time.Microsecond, func(r *rand.Rand) { l.apply(l.batch(r)) })
-	run(rand.IntN(3), time.Millisecond, func(*rand.Rand) { _, err := l.s.Maintain(); l.allow("Maintain", err) })
-	run(rand.IntN(2), 5*time.Millisecond, func(*rand.Rand) { _, err := l.s.Tidy(); l.allow("Tidy", err) })
+	run(2+l.dice.IntN(7), 200*time.Microsecond, func(r *rand.Rand) { l.apply(l.batch(r)) })
+	run(l.dice.IntN(3), time.Millisecond, func(*rand.Rand) { _, err := l.s.Maintain(); l.allow("Maintain", err) })
+	run(l.dice.IntN(2), 5*time.Millisecond, func(*rand.Rand) { _, err := l.s.Tidy(); l.allow("Tidy", err) })
 	run(3, 4*time.Millisecond, l.read)
 	run(1, 40*time.Millisecond, func(*rand.Rand) {
 		l.sights.add(sight{what: "crash", start: l.clock.Add(1), least: l.s.Seq(), disks: crashed(l.base.disks)})
@@ -231,7 +239,7 @@ func (l *life) startWork(dir vfs.FS, run func(n int, gap time.Duration, step fun
 }
 
 func (l *life) open(dir vfs.FS, what string) *Store {
-	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed, Spare: Spare{rand.IntN(3), pause}}, l.limits)
+	s, err := open(Config{FS: dir, Archive: "a", Wake: pause, Mirrored: l.followed, Spare: Spare{l.dice.IntN(3), pause}}, l.limits)
 	if err != nil {
 		l.t.Fatalf("%s: %v", what, err)
 	}

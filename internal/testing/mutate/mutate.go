@@ -41,7 +41,7 @@ func Of(random *rand.Rand, b []byte) []byte {
 
 // Add adds one example to the corpus of a fuzz test whose arguments are all byte slices, and damaged copies of it.
 func Add(f *testing.F, example ...[]byte) {
-	random := rand.New(rand.NewPCG(1, uint64(len(example[0])))) //nolint:gosec // not a secret
+	random := rand.New(rand.NewPCG(1, uint64(len(example[0]))))
 	for i := range 1 + copies {
 		args := make([]any, len(example))
 		for j, b := range example {
