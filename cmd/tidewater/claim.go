@@ -48,7 +48,13 @@ func claimToRepair(dir string) (release func(), err error) {
 }
 
 // claimToServe also waits for the ports, which a killed process gives up last.
+// It lets root be the first to run a node in another user's folder, as is usual in a container.
 func claimToServe(dir string) (release func(), err error) {
+	if device, _ := config.LockName(dir); device != "" {
+		if err := refuseRoot(dir); err != nil {
+			return nil, err
+		}
+	}
 	if release, err = claim(dir); err == nil {
 		_ = cluster.AwaitFreePorts(dir) // listening reports a port that stays taken
 	}

@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -36,4 +38,7 @@ func TestRootDoesNotRepairAnotherUsersNode(t *testing.T) {
 	}
 	wantFailure(t, exitFailure, "sudo -u '#4321'", "accept-loss", "--dir", dir)
 	wantFailure(t, exitFailure, "sudo -u '#4321'", "restore", "--dir", dir, "--from", t.TempDir())
+	lock := filepath.Join(dir, "lock") // whose owner has run the node
+	check(t, errors.Join(os.WriteFile(lock, nil, 0o600), os.Chown(lock, 4321, 4321)))
+	wantFailure(t, exitFailure, "sudo -u '#4321'", "serve", "--dir", dir)
 }

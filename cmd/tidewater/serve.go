@@ -172,7 +172,7 @@ func openNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Log
 			problem = fmt.Errorf("%w. Restart the node, and it repairs itself from its mirror", problem)
 		case errors.Is(problem, vfs.ErrCorrupt):
 			problem = fmt.Errorf("%w. Stop the node and restore a backup, or run `tidewater accept-loss`", problem)
-		case errors.Is(problem, syscall.ENOSPC):
+		case vfs.NoRoom(problem):
 			retry = make(chan struct{})
 			time.AfterFunc(retryAfter, func() { close(retry) })
 		default:

@@ -124,7 +124,11 @@ func (w *Witness) saveAddenda() error {
 	if afresh {
 		err = log.rewrite(w.cfg.Data, frame)
 	} else if len(frame) > empty {
-		err = log.writer.Append(frame)
+		// On a full disk the log does not grow. It is written afresh, which gives back the room that it borrows.
+		if err = log.writer.AppendIfRoom(frame); vfs.NoRoom(err) {
+			_ = log.close() // all that counts is synced
+			return w.saveAddenda()
+		}
 	} else {
 		w.wardship.unlogged = false
 		return nil

@@ -101,6 +101,25 @@ func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 	}
 }
 
+// The log may not grow into the room that a full disk keeps for deletes. Only a new log, which replaces it, may borrow that.
+func TestAFullWitnessWritesItsLogAfresh(t *testing.T) {
+	net, n := witnessedNet(t, 4)
+	for _, w := range net.nodes[1:] {
+		drafting := false
+		w.data.SetHook(func(op vfs.Op, name string) error {
+			if drafting = op == vfs.OpCreate || drafting && op != vfs.OpRename; op == vfs.OpWrite && !drafting && name == addendaFile+vfs.DraftSuffix {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+	}
+	ticket := n.mustBegin("a")
+	net.done(ticket)
+	if net.run(10 * time.Millisecond); !net.done(ticket) || net.holders("a", 1) < 2 {
+		t.Errorf("%d witnesses hold the write", net.holders("a", 1))
+	}
+}
+
 func TestAQuorumCountsOnlyRecentReplies(t *testing.T) {
 	net, n := witnessedNet(t, 4)
 	ticket := n.mustBegin("a")

@@ -65,7 +65,12 @@ func Resume(fs vfs.FS, name string, extent Extent) (*Writer, error) {
 
 // Append makes a non-empty payload durable. After an error the frame may yet be
 // read back, until a later Append or DiscardFailed succeeds.
-func (w *Writer) Append(payload []byte) error {
+func (w *Writer) Append(payload []byte) error { return w.append(w.file, payload) }
+
+// AppendIfRoom is Append for a payload that may not draw on the disk's reserve.
+func (w *Writer) AppendIfRoom(payload []byte) error { return w.append(vfs.Unbacked(w.file), payload) }
+
+func (w *Writer) append(file vfs.File, payload []byte) error {
 	if err := w.DiscardFailed(); err != nil {
 		return err
 	}
@@ -77,7 +82,7 @@ func (w *Writer) Append(payload []byte) error {
 	if end > w.size && len(data) < largeFrame {
 		data = append(data, make([]byte, min(max(4*end, minRoom), maxRoom))...)
 	}
-	_, err := w.file.WriteAt(data, w.end)
+	_, err := file.WriteAt(data, w.end)
 	if err == nil {
 		err = w.file.Sync()
 	}

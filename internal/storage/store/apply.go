@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/model/record"
+	"tidewater/internal/storage/vfs"
 )
 
 // OpKind says what an Op does, and what it needs to find.
@@ -194,25 +195,43 @@ func (s *Store) takeGroup() []*request {
 }
 
 func (s *Store) commitLocked(group []*request) {
-	if err := s.skipFailedLocked(); err != nil {
-		finish(group, err)
-		return
+	adds := func(req *request) bool { return !deletesOnly(req.ops) }
+	if slices.ContainsFunc(group, adds) {
+		err := s.tryLocked(group, freeRoom)
+		if !vfs.NoRoom(err) {
+			finish(group, err)
+			return
+		}
+		finish(slices.DeleteFunc(slices.Clone(group), func(req *request) bool { return !adds(req) }), err)
+		group = slices.DeleteFunc(group, adds)
+	}
+	if len(group) > 0 {
+		finish(group, s.tryLocked(group, reserveToo))
+	}
+}
+
+// tryLocked logs and publishes those batches of a group that are not refused. Its error is that of them all.
+func (s *Store) tryLocked(group []*request, in room) error {
+	if err := s.skipFailedLocked(in); err != nil {
+		return err
 	}
 	plan := newPlan(s.current.Load())
 	frame := slices.Grow([]byte(nil), frameSize(group))
 	for _, req := range group {
+		req.seq = 0
 		if req.err = plan.add(req.ops, req.ids); req.err == nil {
 			req.seq = plan.seq
 			frame = appendEntry(frame, req.seq, nil, req.ops)
 		}
 	}
-	var err error
 	if len(frame) == 0 {
-		err = s.outnumberFailedLocked()
-	} else if err = s.appendLocked(commit{last: plan.seq, frame: frame}); err == nil {
+		return s.outnumberFailedLocked()
+	}
+	err := s.appendLocked(commit{last: plan.seq, frame: frame}, in)
+	if err == nil {
 		s.carryOutLocked(plan)
 	}
-	finish(group, err)
+	return err
 }
 
 // frameSize returns about how many bytes the entries of a group take.
@@ -233,17 +252,17 @@ func finish(group []*request, err error) {
 }
 
 // appendLocked logs a commit that changes records, or may.
-func (s *Store) appendLocked(c commit) error {
-	err := s.offerLocked(c)
+func (s *Store) appendLocked(c commit, in room) error {
+	err := s.offerLocked(c, in)
 	if err != nil {
 		s.owed = c.last + 1
 	}
 	return err
 }
 
-func (s *Store) offerLocked(c commit) error {
+func (s *Store) offerLocked(c commit, in room) error {
 	s.offered = c.last
-	if err := s.log.Append(c.frame); err != nil {
+	if err := in(s.log, c.frame); err != nil {
 		return fmt.Errorf("append to the log: %w", err)
 	}
 	s.keep(c)

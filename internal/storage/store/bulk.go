@@ -33,7 +33,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 	s.lock()
 	defer s.unlock()
 	if err == nil {
-		err = s.skipFailedLocked()
+		err = s.skipFailedLocked(freeRoom)
 	}
 	if err == nil {
 		err = rivals.moveTo(s.current.Load())
@@ -42,7 +42,7 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 		err = rivals.checkAll(ops)
 	}
 	if err == nil {
-		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg})
+		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg}, freeRoom)
 	}
 	if err != nil {
 		if Refused(err) {

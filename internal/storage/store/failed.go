@@ -8,19 +8,19 @@ package store
 // whatever is acknowledged next gets a sequence number that the copy lacks.
 
 // skipFailedLocked comes before a batch. It gives the sequence numbers of failed batches to empty ones.
-func (s *Store) skipFailedLocked() error { return s.skipToLocked(s.offered) }
+func (s *Store) skipFailedLocked(in room) error { return s.skipToLocked(s.offered, in) }
 
 // outnumberFailedLocked comes before any reply that rests on what the store holds, and has no batch of its own.
 // After a failure it logs an empty one in its place.
 func (s *Store) outnumberFailedLocked() error {
-	if err := s.skipFailedLocked(); err != nil {
+	if err := s.skipFailedLocked(reserveToo); err != nil {
 		return err
 	}
-	return s.skipToLocked(s.owed)
+	return s.skipToLocked(s.owed, reserveToo)
 }
 
 // skipToLocked logs empty batches up to a sequence number.
-func (s *Store) skipToLocked(seq uint64) error {
+func (s *Store) skipToLocked(seq uint64, in room) error {
 	if s.Seq() >= seq {
 		return nil
 	}
@@ -30,7 +30,7 @@ func (s *Store) skipToLocked(seq uint64) error {
 		plan.seq++
 		frame = appendEntry(frame, plan.seq, nil, nil)
 	}
-	if err := s.offerLocked(commit{last: plan.seq, frame: frame}); err != nil {
+	if err := s.offerLocked(commit{last: plan.seq, frame: frame}, in); err != nil {
 		return err
 	}
 	s.carryOutLocked(plan)

@@ -31,7 +31,7 @@ func (s *Store) Follow(commits []byte) error {
 	return f.commit()
 }
 
-// follower gathers shipped batches, so that they share a sync.
+// follower gathers shipped batches, so that they share a sync. Any may draw on the reserve, since no delete can pass it.
 type follower struct {
 	*Store
 	seq     uint64 // of the last batch taken
@@ -77,7 +77,7 @@ func (f *follower) commit() error {
 			return err
 		}
 	}
-	if err := f.appendLocked(commit{last: plan.seq, frame: f.frame}); err != nil {
+	if err := f.appendLocked(commit{last: plan.seq, frame: f.frame}, reserveToo); err != nil {
 		return err
 	}
 	f.carryOutLocked(plan)
@@ -121,7 +121,7 @@ func (f *follower) attach(file []byte) error {
 		err = rivals.moveTo(f.current.Load())
 	}
 	if err == nil {
-		err = f.appendLocked(commit{f.seq, appendEntry(nil, f.seq, seg, nil), seg})
+		err = f.appendLocked(commit{f.seq, appendEntry(nil, f.seq, seg, nil), seg}, reserveToo)
 	}
 	if err != nil {
 		f.discardUnloggedLocked(seg)

@@ -1,17 +1,24 @@
 package store
 
 import (
-	"errors"
 	"path"
 	"slices"
 	"strings"
-	"syscall"
 
+	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/vfs"
 )
 
 // Writers wait for flushes and merges that are behind, and fail with them. While the disk is full,
 // deletes do neither: they add nothing to flush, and may be the cure.
+
+// room is how a frame is appended to the log. The disk's reserve is for deletes, so new records must do without it.
+type room func(log *commitlog.Writer, frame []byte) error
+
+var (
+	freeRoom   room = (*commitlog.Writer).AppendIfRoom
+	reserveToo room = (*commitlog.Writer).Append
+)
 
 // TakesDeletes reports whether a file of a store is one of those that deleting records writes.
 func TakesDeletes(name string) bool {
@@ -31,7 +38,7 @@ func (s *Store) onlyDeletesWait() bool {
 
 // unlessFullFor returns the error of a flush or a merge that a batch waited for, if the batch must fail with it.
 func unlessFullFor(ops []Op, err error) error {
-	if errors.Is(err, syscall.ENOSPC) && deletesOnly(ops) {
+	if vfs.NoRoom(err) && deletesOnly(ops) {
 		return nil
 	}
 	return err

@@ -2,7 +2,9 @@ package store
 
 import (
 	"errors"
-	"syscall"
+	"slices"
+
+	"tidewater/internal/storage/vfs"
 )
 
 const (
@@ -34,39 +36,62 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		return false, nil
 	}
 	defer s.working.RUnlock()
-	defer func() {
-		if errors.Is(err, syscall.ENOSPC) {
-			s.abandonCut()
-		}
-	}()
-	if s.flushDue() && !s.awaitsMirror() && s.flushing.TryLock() {
-		defer s.flushing.Unlock()
-		if err = s.freeze(); err == nil && !s.awaitsMirror() {
-			err = s.flush()
-		}
-		return err == nil, err
-	}
-	if s.unsaved.Load() {
-		if err := s.save(); err != nil {
+	// A step that fails holds up no other. On a full disk, a later one may be what frees the room for it.
+	for _, step := range []func() (bool, error){
+		s.flushIfDue,
+		s.saveIfDue,
+		s.dropEmpty,
+		func() (bool, error) { return false, s.mend() },
+		func() (bool, error) {
+			return s.merge(func(idle []candidate) []candidate { return s.pickTier(idle, factor) })
+		},
+		func() (bool, error) { return s.merge(s.pickWasteful) },
+		s.purge,
+		s.rebuild,
+		func() (bool, error) {
+			if vfs.NoRoom(err) { // a cut only takes room
+				return false, nil
+			}
+			return s.cut()
+		},
+	} {
+		did, failure := step()
+		if errors.Is(failure, ErrStopped) {
 			return false, err
 		}
+		if vfs.NoRoom(failure) {
+			s.abandonCut()
+		}
+		if err = errors.Join(err, failure); did && failure == nil {
+			return true, err
+		}
 	}
-	if err = s.mend(); err == nil {
-		more, err = s.merge(func(idle []candidate) []candidate { return s.pickDue(idle, factor) })
-	}
-	if !more && err == nil {
-		more, err = s.purge()
-	}
-	if !more && err == nil {
-		more, err = s.rebuild()
-	}
-	if !more && err == nil {
-		more, err = s.cut()
-	}
-	if errors.Is(err, ErrStopped) {
+	return false, err
+}
+
+func (s *Store) flushIfDue() (bool, error) {
+	if !s.flushDue() || s.awaitsMirror() || !s.flushing.TryLock() {
 		return false, nil
 	}
-	return more, err
+	defer s.flushing.Unlock()
+	if err := s.freeze(); err != nil || s.awaitsMirror() {
+		return true, err
+	}
+	return true, s.flush()
+}
+
+func (s *Store) saveIfDue() (bool, error) {
+	if !s.unsaved.Load() {
+		return false, nil
+	}
+	return false, s.save()
+}
+
+// dropEmpty removes the segments whose records are all deleted, which needs no room, and reports whether it did.
+func (s *Store) dropEmpty() (bool, error) {
+	return s.merge(func(idle []candidate) []candidate {
+		return slices.DeleteFunc(idle, func(c candidate) bool { return c.live > 0 })
+	})
 }
 
 // bufferSize returns the bytes of heap that call for a flush. A large archive has a larger buffer, since it tends

@@ -129,6 +129,10 @@ func (s *Store) redo(e entry) error {
 	if err != nil {
 		return err
 	}
+	// A buffer becomes one segment, and the logs may hold what the last process had in two buffers.
+	if held := s.current.Load().openBuffer().Len(); held > 0 && held+len(ops) > s.limits.segment {
+		s.freezeBufferLocked()
+	}
 	plan := newPlan(s.current.Load())
 	plan.lenient = true
 	if err := plan.add(ops, sightingOf(ops)); err != nil {

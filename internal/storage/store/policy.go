@@ -70,14 +70,15 @@ func totalSize(chosen []candidate) (sum int) {
 	return sum
 }
 
-func (s *Store) pickDue(idle []candidate, factor float64) []candidate {
+func (s *Store) pickTier(idle []candidate, factor float64) []candidate {
 	most := s.limits.segment
 	if !s.mayStartLongLocked() {
 		most = s.longMerge()
 	}
-	if chosen := s.limits.tier(idle, most, factor); len(chosen) > 0 {
-		return chosen
-	}
+	return s.limits.tier(idle, most, factor)
+}
+
+func (s *Store) pickWasteful(idle []candidate) []candidate {
 	for i, c := range idle {
 		if c.wasteful && s.mayStartLocked(c) {
 			return idle[i : i+1]

@@ -13,12 +13,16 @@ import (
 // brings its inputs up to date, so a rebuild is a merge of one segment: it survives a crash,
 // and reaches mirrors and backups, as every merge does.
 
-// rebuild rewrites the smallest outdated segment, and reports whether it did.
+// rebuild rewrites the smallest outdated segment that there is room for, and reports whether it did.
 func (s *Store) rebuild() (bool, error) {
 	if s.Outdated() == 0 {
 		return false, nil
 	}
-	return s.mergeOne(func(snap *Snapshot, part int) bool { return outdated(snap.parts[part]) })
+	// An attempt that cannot fit would fill the disk, and fail the writes beside it.
+	free := s.cfg.FS.Room()
+	return s.mergeOne(func(snap *Snapshot, part int) bool {
+		return outdated(snap.parts[part]) && snap.origins[part].segment.Size()/2*3 <= free
+	})
 }
 
 // Outdated returns how many live records are in segments that wait for their rebuild.

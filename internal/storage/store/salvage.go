@@ -137,9 +137,10 @@ func (s *salvager) rescue(listed listedSegment) (listedSegment, error) {
 // restart saves what the store now shows as segments and an empty log, and sets
 // aside whichever of names that leaves out.
 func (s *Store) restart(names []string) error {
-	s.freezeBufferLocked()
-	if err := s.flushFrozen(); err != nil {
-		return err
+	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0; {
+		if err := s.flushFrozen(); err != nil {
+			return err
+		}
 	}
 	if err := createMarker(s.cfg.FS, salvaging); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"sync/atomic"
-	"syscall"
 
 	"tidewater/internal/storage/index"
 	"tidewater/internal/storage/vfs"
@@ -97,7 +96,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 		defer out.close()
 		return fill(&out, like)
 	})
-	s.full.Store(errors.Is(err, syscall.ENOSPC))
+	s.full.Store(vfs.NoRoom(err))
 	var seg *segment
 	if err == nil {
 		seg, err = openSegment(s.cfg.FS, file, size)

@@ -5,69 +5,123 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
 )
 
-// Reserve is a file that holds disk space back, and gives it up to the writes that a full disk must still take.
+// NoRoom reports whether err says that the disk, or the user's share of it, has no more bytes or no more files.
+func NoRoom(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// Reserve holds disk space back, and gives it up to the writes that a full disk must still take. The bytes are in one
+// file. A disk can also run out of files, so a folder beside that has some empty ones.
 type Reserve struct {
 	fs   FS
 	name string
-	mu   sync.Mutex   // held while the file changes
-	size atomic.Int64 // what the file is known to have
+	// mu is held while the files change, and until the call that has been given room has used it.
+	mu     sync.Mutex
+	whole  atomic.Int64 // the bytes that it is known to have, or 0 if it may lack any empty file
+	wanted atomic.Int64 // the bytes that Fill was last asked for
 }
 
-// reserveStep is how much a Reserve takes or gives at a time.
-const reserveStep = 32 << 10
+const (
+	// reserveStep is how much a Reserve takes or gives at a time.
+	reserveStep = 32 << 10
+	// reservedFiles is more than a start and a flush's new log create at once.
+	reservedFiles = 8
+)
 
 // NewReserve returns the reserve in a file, which need not exist.
 func NewReserve(fs FS, name string) *Reserve { return &Reserve{fs: fs, name: name} }
 
+func (r *Reserve) filesDir() string { return r.name + "-files" }
+
 // Fill grows the reserve to at least that many bytes, or as far as the disk allows.
 func (r *Reserve) Fill(bytes int64) error {
-	if r.size.Load() >= bytes {
+	if r.wanted.Store(bytes); r.whole.Load() >= bytes {
 		return nil
 	}
-	err := r.change(func(f File, size int64) (int64, error) {
-		noise := make([]byte, reserveStep) // which no filesystem can compress
-		for ; size < bytes; size += reserveStep {
-			_, _ = rand.Read(noise) // never fails
-			if _, err := f.WriteAt(noise, size); err != nil {
-				return size, err
-			}
-		}
-		return size, nil
-	})
-	if err != nil {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err := errors.Join(r.takeFiles(), r.resize(func(f File, size int64) error { return grow(f, size, bytes) })); err != nil {
 		return fmt.Errorf("keep room for deletes: %w", err)
+	}
+	r.whole.Store(bytes)
+	return nil
+}
+
+func grow(f File, size, bytes int64) error {
+	for noise := make([]byte, reserveStep); size < bytes; size += reserveStep {
+		_, _ = rand.Read(noise) // which no filesystem can compress; it never fails
+		if _, err := f.WriteAt(noise[:min(reserveStep, bytes-size)], size); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// Insist repeats a call for as long as it lacks room, and the reserve has more than leave to give.
-func (r *Reserve) Insist(leave int64, call func() error) error {
-	for {
-		if err := call(); !errors.Is(err, syscall.ENOSPC) || !r.give(leave) {
-			return err
+func (r *Reserve) takeFiles() error {
+	held, err := r.fs.List(r.filesDir())
+	for i := 0; i < reservedFiles && err == nil; i++ {
+		if name := strconv.Itoa(i); !slices.Contains(held, name) {
+			var f File
+			if f, err = r.fs.Create(path.Join(r.filesDir(), name)); err == nil {
+				err = f.Close()
+			}
 		}
+	}
+	return err
+}
+
+// takeBack follows the removal of a file, whose room may have come from the reserve, before another program takes that.
+func (r *Reserve) takeBack() {
+	if r.whole.Load() < r.wanted.Load() {
+		_ = r.Fill(r.wanted.Load())
 	}
 }
 
-// give frees some space unless that would leave less than floor, and reports whether it did.
-func (r *Reserve) give(floor int64) bool {
-	return r.change(func(f File, size int64) (int64, error) {
-		if size <= floor {
-			return size, syscall.ENOSPC
+// Insist repeats a call for as long as it lacks room, and the reserve has more than leave to give.
+// A call that cannot create a file gets one of the empty files, and bytes only while the disk has none.
+func (r *Reserve) Insist(leave int64, call func() error) error {
+	err := call()
+	if !NoRoom(err) {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.whole.Store(0)
+	for gaveFile := false; NoRoom(err); err = call() {
+		failed, _ := errors.AsType[*fs.PathError](err)
+		switch creating := failed != nil && failed.Op != "write"; {
+		case creating && !gaveFile && r.giveFile():
+			gaveFile = true
+		case creating && r.fs.Room() >= reserveStep, !r.giveBytes(leave):
+			return err
 		}
-		size = max(size-reserveStep, floor)
-		return size, errors.Join(f.Truncate(size), f.Sync())
+	}
+	return err
+}
+
+// giveBytes frees some space unless that would leave less than floor, and reports whether it did.
+func (r *Reserve) giveBytes(floor int64) bool {
+	return r.resize(func(f File, size int64) error {
+		if size <= floor {
+			return syscall.ENOSPC
+		}
+		return errors.Join(f.Truncate(max(size-reserveStep, floor)), f.Sync())
 	}) == nil
 }
 
-func (r *Reserve) change(resize func(f File, size int64) (int64, error)) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// giveFile removes one of the empty files, and reports whether it did.
+func (r *Reserve) giveFile() bool {
+	held, _ := r.fs.List(r.filesDir())
+	return len(held) > 0 && r.fs.Remove(path.Join(r.filesDir(), held[0])) == nil
+}
+
+func (r *Reserve) resize(change func(f File, size int64) error) error {
 	f, err := r.fs.Open(r.name)
 	if errors.Is(err, fs.ErrNotExist) {
 		f, err = r.fs.Create(r.name)
@@ -77,9 +131,8 @@ func (r *Reserve) change(resize func(f File, size int64) (int64, error)) error {
 	}
 	size, err := f.Size()
 	if err == nil {
-		size, err = resize(f, size)
+		err = change(f, size)
 	}
-	r.size.Store(size)
 	return errors.Join(err, f.Close())
 }
 
@@ -97,6 +150,24 @@ type backedFS struct {
 
 func (b backedFS) Create(name string) (File, error) { return b.open(name, b.FS.Create) }
 func (b backedFS) Open(name string) (File, error)   { return b.open(name, b.FS.Open) }
+
+func (b backedFS) Rename(oldName, newName string) error {
+	defer b.reserve.takeBack()
+	return b.FS.Rename(oldName, newName)
+}
+
+func (b backedFS) Remove(name string) error {
+	defer b.reserve.takeBack()
+	return b.FS.Remove(name)
+}
+
+// Unbacked returns f as a file whose writes never draw on a reserve.
+func Unbacked(f File) File {
+	if backed, ok := f.(*backedFile); ok {
+		return backed.File
+	}
+	return f
+}
 
 func (b backedFS) open(name string, open func(string) (File, error)) (File, error) {
 	leave, may := b.share(name)

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tidewater/internal/storage/vfs"
+)
+
+func TestAnEmptiedSegmentGoesThoughNoOtherWorkFits(t *testing.T) {
+	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
+	s := mustOpen(t, disk)
+	var m model
+	old := upserts(r, "old", 100)
+	m.apply(t, s, old)
+	settle(t, s)
+	emptied := fileName(s.current.Load().shelf.segments[0].file, segmentSuffix)
+	for !s.flushDue() {
+		m.apply(t, s, upserts(r, fmt.Sprint(m.seq, "-"), 3))
+	}
+	disk.SetHook(func(op vfs.Op, name string) error {
+		if op == vfs.OpWrite && strings.HasSuffix(name, segmentSuffix) && slices.Contains(disk.Names(), emptied) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for i, op := range old {
+		old[i] = Op{Kind: Delete, ID: op.Record.ID}
+	}
+	m.apply(t, s, old)
+	if more, err := s.Maintain(); !more || !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("more: %v; %v", more, err)
+	}
+	settle(t, s)
+	if wantState(t, s, m); s.flushDue() {
+		t.Error("the buffer was not flushed")
+	}
+}
+
+func TestADeleteOutlivesTheRecordsThatShareItsCommit(t *testing.T) {
+	disk, s, m, r := dueForFlush(t)
+	var group []*request
+	for _, ops := range [][]Op{upserts(r, "new", 400), {{Kind: Delete, ID: "r0"}}} {
+		group = append(group, &request{ops: ops, ids: sightingOf(ops), done: make(chan struct{})})
+	}
+	disk.SetCapacity(disk.Used() + 16<<10)
+	remove := group[1]
+	s.commitLocked(slices.Clone(group))
+	if !errors.Is(group[0].err, syscall.ENOSPC) || remove.err != nil {
+		t.Fatalf("the records got %v, and the delete %v", group[0].err, remove.err)
+	}
+	m, _ = m.after(remove.ops)
+	m.seq = remove.seq
+	wantState(t, mustOpen(t, disk.Crash(1)), m)
+}
+
+// Two buffers were waiting for their flush, and are too large for one segment together.
+func TestAReplayMakesNoBufferTooLargeToFlush(t *testing.T) {
+	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
+	s := mustOpen(t, disk)
+	var m model
+	for _, prefix := range []string{"a", "b"} {
+		inserts := upserts(r, prefix, smallLimits.segment*2/3)
+		for i := range inserts {
+			inserts[i].Kind = Insert
+		}
+		m.apply(t, s, inserts)
+	}
+	s = mustOpen(t, disk)
+	settle(t, s)
+	wantState(t, mustOpen(t, disk), m)
+	for _, seg := range s.current.Load().shelf.segments {
+		if seg.Len() > smallLimits.segment {
+			t.Errorf("a segment has %d records", seg.Len())
+		}
+	}
+}
