@@ -84,9 +84,9 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 	for a.work = 0; a.flush(now); {
 		early := now < a.times.fetchAt()
 		switch floor := a.floor(); {
-		case now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
+		case early && now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
 			a.leaveLine(now)
-			return min(a.waveEnds, a.times.ends), false
+			return min(a.waveEnds, a.times.fetchAt()), false
 		case early && !a.queue.offers(floor) && a.awaitsAny():
 			a.leaveLine(now)
 			return a.times.fetchAt(), false
@@ -278,7 +278,7 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 		case e.pending:
 		case e.reason != "" || e.rounds >= maxRounds && !e.full:
 			a.drop(e, coverage.Failed)
-		case lacks && (e.full || e.got.bytes > 0):
+		case lacks && inPieces(e):
 			large = append(large, e)
 		case e.rounds == 1 && lacks:
 			a.stats.Refetches.Add(1)
@@ -291,23 +291,26 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 	return large
 }
 
-// askForWorst prepares for the case that every open ask fails. Once, at worstCaseAt, it merges a page from the final replies
-// alone, and asks for the records and the targets that this page needs, while there is still time for them to come. It
-// reports false if that is not yet due or is already done.
+// askForWorst prepares for the case that every open ask fails. At worstCaseAt it merges a page from the final replies
+// alone, and asks for the records and the targets that this page needs, while there is still time for them to come. That
+// is done once, or for as long as records come in pieces. It reports whether it has done anything.
 func (a *asker) askForWorst(now time.Duration) bool {
-	if a.askedForWorst || now < a.times.worstCaseAt() {
+	if now < a.times.worstCaseAt() || a.askedForWorst && !slices.ContainsFunc(a.exchanges, inPieces) {
 		return false
 	}
 	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)
 	if !a.checkPage(&worst, stepBytes, a.times.ends) {
 		return true
 	}
+	first := !a.askedForWorst
 	a.askedForWorst = true
-	a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, isFinal), func(e *exchange) bool { return e.reason != "" }))
-	if a.queue.offers(worst.floor()) {
+	if large := a.repair(slices.DeleteFunc(worst.flaws(a.exchanges, isFinal), func(e *exchange) bool { return e.reason != "" })); len(large) > 0 {
+		a.fetchPieces(now, large)
+	}
+	if first && a.queue.offers(worst.floor()) {
 		a.beginWave(now, &worst, a.queue.left())
 	}
-	return true
+	return a.stale || len(a.outbox) > 0
 }
 
 // conclude makes the final page from the replies that have arrived, and gives every target its fate. If it is too late

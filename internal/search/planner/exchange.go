@@ -26,12 +26,13 @@ type terms struct {
 // page has of one archive is of one moment.
 type exchange struct {
 	prospect
-	subject int   // its index in asker.exchanges
-	rounds  int   // asks so far
-	pending bool  // the last ask has had neither a reply nor a failure
-	sent    terms // of the last ask
-	bytes   int   // of memory charged for its replies
-	dropped bool  // its replies, past and future, are ignored
+	subject  int           // its index in asker.exchanges
+	rounds   int           // asks so far
+	pending  bool          // the last ask has had neither a reply nor a failure
+	sent     terms         // of the last ask
+	bytes    int           // of memory charged for its replies
+	turnEnds time.Duration // when the turn lapses in which its last piece was asked for
+	dropped  bool          // its replies, past and future, are ignored
 
 	// The rest is valid while the target has answered.
 	hits     ask.Hits
@@ -96,6 +97,9 @@ func (p *page) flaws(exchanges []*exchange, pass func(*exchange) bool) (flawed [
 }
 
 func answered(e *exchange) bool { return e.answered }
+
+// inPieces reports whether the records that an exchange lacks must come in pieces.
+func inPieces(e *exchange) bool { return e.full || e.got.bytes > 0 }
 
 // isFinal reports whether an exchange has a reply, and no pending ask that could replace it.
 func isFinal(e *exchange) bool { return e.answered && !e.pending }

@@ -32,29 +32,28 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 	if len(exchanges) == 0 && !a.inLine {
 		return
 	}
-	inFlight := slices.ContainsFunc(a.exchanges, func(e *exchange) bool { return e.pending && e.sent.bytes > 0 })
+	// A piece that has outlasted its turn holds up neither this search's other members nor other searches.
+	inTurn := slices.ContainsFunc(a.exchanges, func(e *exchange) bool { return e.pending && now < e.turnEnds })
 	switch {
 	case len(exchanges) == 0:
-		if a.turnAt = never; !inFlight || now >= a.turnEnds {
+		if a.turnAt = never; !inTurn {
 			a.leaveLine(now)
 		}
 		return
-	case inFlight && now < a.turnEnds:
+	case inTurn:
 		a.turnAt = a.turnEnds
 		return
 	}
-	owed, lasts := 0, longestTurn
+	owed, lasts := 0, min(shortestTurn+6*a.ownLag(), longestTurn)
 	for _, e := range exchanges {
-		if owed += e.owed(); a.net.route(e.id).RTT > cheapTrip {
-			lasts = distantTurn
-		}
+		owed += e.owed()
 	}
-	if a.turnAt, a.inLine = now+distantTurn, true; !a.turns.take(now, &a.turn, owed, lasts) {
+	if a.turnAt, a.inLine = now+shortestTurn, true; !a.turns.take(now, &a.turn, owed, lasts) {
 		return
 	}
 	a.turnAt, a.turnEnds = never, now+lasts
 	for _, e := range exchanges {
-		if e.full {
+		if e.turnEnds = a.turnEnds; e.full {
 			e.rounds = 1 // each piece brings a record, so pieces need no other bound
 		}
 		t := terms{kept: e.records(), floor: noFloor, bytes: pieceBytes}

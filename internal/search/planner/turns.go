@@ -7,10 +7,10 @@ import (
 	"time"
 )
 
-// distantTurn and longestTurn limit a turn, which otherwise lasts until its pieces have come and are checked. A search
-// costs this node nothing while it waits for a member that is distant or paused, so a turn that asks a distant member
-// lapses after distantTurn, and any other after longestTurn.
-const distantTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond
+// shortestTurn and longestTurn limit a turn, which otherwise lasts until its pieces have come and are checked. A search
+// costs this node nothing while it waits for a member that is distant, slow or paused, so a turn lapses after
+// shortestTurn. Only if this node is itself slow to read messages does it last longer.
+const shortestTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond
 
 // turns limits how many searches fetch pieces at once, so that large pages cannot take all the CPU from other searches.
 // A turn is the right to ask for one round of pieces. The search with the fewest bytes left to fetch goes first, so a

@@ -77,9 +77,10 @@ func (s *schedule) midway() time.Duration { return s.began + (s.ends-s.began)/2 
 func (s *schedule) round() time.Duration { return s.slowest + turnaround + 2*s.lag }
 
 // fetchAt is when to stop waiting for slow first replies before asking for what the page still lacks. It and worstCaseAt
-// are as late as the deadline allows, since a slow reply may yet make those asks needless.
+// are as late as the deadline allows, since a slow reply may yet make those asks needless. But however distant one
+// member is, half of the time is left for the others.
 func (s *schedule) fetchAt() time.Duration {
-	return min(max(s.ends-2*s.round(), min(s.began+s.round(), s.ends-s.round()), s.began+s.slowest), s.ends)
+	return min(max(s.ends-2*s.round(), min(s.began+s.round(), s.ends-s.round()), min(s.began+s.slowest, s.midway())), s.ends)
 }
 
 // worstCaseAt is when to ask for all that the page would need if every open ask failed.

@@ -1,0 +1,14 @@
+# One member's slow pieces held back everybody else's
+
+**Found by** the independent tester of faulty members (faulty-2, faulty-3).
+
+**How it showed.** With one uplink at 8 Mbit/s, a sound archive's 4 MB were missing from 18 of 20 pages. With one at 30 Mbit/s, 17 of 60 large searches that did not ask that member at all were refused.
+
+**Cause.** A turn to fetch pieces lasted until every open piece had come, or 300 ms, and each new turn waited for the same open piece again. Meanwhile the search kept one of the planner's few places.
+Also, the page that is prepared in case every open ask fails never fetched pieces, so a slow member took with it any whose large records were needed in its place.
+
+**Fix.** A turn lapses after 50 ms, or later only if the planner itself is slow to read messages. A piece that has outlasted its turn holds nobody up. The page for the worst case fetches pieces too.
+
+**Cost.** More large pages can be in flight at once where owners are slow. The memory budget still bounds them.
+
+**Test.** `planner.TestASlowPieceHoldsBackNoOtherMembers`, `planner.TestASearchThatWaitsForASlowPieceSoonGivesUpItsTurn`.
