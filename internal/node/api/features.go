@@ -3,7 +3,9 @@ package api
 import (
 	"bytes"
 	"net/http"
+	"net/url"
 	"strconv"
+	"strings"
 
 	"github.com/tidwall/gjson"
 
@@ -144,19 +146,26 @@ func (s *search) appendLinks(b []byte, result *planner.Result, base string) []by
 	return append(append(append(b, `"`+cursorParam+`":"`...), cursor...), `"}}`...)
 }
 
-// withCursor is the URL of r with another cursor, or with none.
+// withCursor is the URL of r with another cursor, or with none. The other parameters stay as the client spelled them,
+// since escaping them anew could make a link too long to follow.
 func withCursor(r *http.Request, cursor string) string {
-	values := r.URL.Query()
-	for name := range values { // clients add their standing parameters to every link again
-		values[name] = distinct(values[name])
+	var pairs []string
+	seen := map[[2]string]bool{} // clients add their standing parameters to every link again
+	for pair := range strings.SplitSeq(r.URL.RawQuery, "&") {
+		name, value, _ := strings.Cut(pair, "=")
+		name, _ = url.QueryUnescape(name) // urlParams has checked both
+		value, _ = url.QueryUnescape(value)
+		if key := [2]string{name, value}; pair != "" && name != cursorParam && !seen[key] {
+			pairs, seen[key] = append(pairs, pair), true
+		}
 	}
-	if values.Del(cursorParam); cursor != "" {
-		values.Set(cursorParam, cursor)
+	if cursor != "" {
+		pairs = append(pairs, cursorParam+"="+url.QueryEscape(cursor))
 	}
-	if len(values) == 0 {
+	if len(pairs) == 0 {
 		return baseURL(r) + r.URL.EscapedPath()
 	}
-	return baseURL(r) + r.URL.EscapedPath() + "?" + values.Encode()
+	return baseURL(r) + r.URL.EscapedPath() + "?" + strings.Join(pairs, "&")
 }
 
 func appendString(b []byte, s string) []byte { return gjson.AppendJSONString(b, s) }

@@ -137,6 +137,20 @@ func TestABlankValueSetsNoCondition(t *testing.T) {
 	f.call(400, "POST /search", `{"query":""}`)
 }
 
+func TestANextLinkIsLongerThanItsRequestOnlyByTheToken(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, lines(9))
+	link := "/search?limit=2&ids=r1,r2,r3,r4,r5,r6,r7" + strings.Repeat(",[a:b]", 5000)
+	const token = 100
+	most := len(f.url) + len(link) + token
+	for _, want := range []string{"r7,r6", "r5,r4", "r3,r2"} {
+		page := f.call(200, "GET "+link+"&limit=%32", "") // a standing parameter, in another spelling
+		if link = page.Get(`links.#(rel=="next").href`).Str; ids(page) != want || len(link) > most || strings.Count(link, "limit=") != 1 {
+			t.Fatalf("the page %s has a link of %d bytes, with %d limits", ids(page), len(link), strings.Count(link, "limit="))
+		}
+	}
+}
+
 func TestFields(t *testing.T) {
 	f := start(t)
 	f.call(200, bulk, lines(1))
