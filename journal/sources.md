@@ -57,11 +57,12 @@ The rule is that every row must be accounted for by an id. Keeping only the ids 
 - A stray comma before the id column shifts the id, so there every cell of the bad row counts as an id.
 
 In the first three cases nothing is deleted. The cost is that a file with one such row for good can never be synced. A limit on the share deleted
-was rejected: it would refuse honest large changes, and pass a file cut near its end.
+was rejected at first: it would refuse honest large changes, and pass a file cut near its end. That rule was not enough, since it trusted the importer's guesses about
+which lines are rows. [bugs/sync-trusted-guesses.md](bugs/sync-trusted-guesses.md) has the rule that replaced it, and the limit is now its backstop.
 
 ## A file cut between rows
 
-It is a valid shorter file, and a sync followed it. Syncs of files that really lost rows, even nearly all, must work without a flag. So we looked for evidence, and made the rest undoable.
+It is a valid shorter file, and a sync followed it. At first, syncs of files that really lost rows, even nearly all, had to work without a flag. So we looked for evidence, and made the rest undoable.
 
 | Idea | Verdict |
 | --- | --- |

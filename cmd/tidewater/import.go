@@ -44,6 +44,7 @@ loaded, and the exit code is 1.`,
 				if err := o.nameSource(args[0], o.Sheet, cmd.Flags().Changed("source")); err != nil {
 					return err
 				}
+				defer o.load.Begin(o.node.Node.URL)()
 			}
 			return runImport(cmd.Context(), &o, args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},

@@ -57,6 +57,7 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
 	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
+	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it deletes (default ~/.local/state/tidewater, for 30 days)")
 	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it deletes")
 	cmd.MarkFlagsMutuallyExclusive("backup-dir", "no-backup")
@@ -96,6 +97,9 @@ func printLeaving(out io.Writer, held sources.Listed) {
 
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
+	if r.Refusal != nil {
+		return printableError{fmt.Errorf("the sync loads and deletes nothing: %w", r.Refusal)}
+	}
 	done := "Loaded"
 	if o.load.DryRun {
 		printFirst(out, r.First)
@@ -107,6 +111,7 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		{r.Adopted, "unchanged, and given this source"},
 		{r.Foreign, "unchanged, and left with another source; --replace gives them this one"},
 		{r.Changed, "not deleted, since they were written again meanwhile"},
+		{r.Outlived, "of the source's records are not in the file. If their rows were edited, they are now there twice; --sync deletes the old ones"},
 	})
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}

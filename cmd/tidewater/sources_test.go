@@ -136,8 +136,12 @@ func TestSyncKeepsWhatItCouldNotRead(t *testing.T) {
 		{`{"type":"FeatureCollection","features":[` + feature("a") + ",", "--sync kept", "a,b,c"},
 		{feature("a") + "\n" + feature("b")[:40], "--sync kept", "a,b,c"},
 	} {
-		o.expect(0, "", "import", "--source", "s", "--sync", o.file("whole", header+a+b+c))
-		o.expect(exitFailure, r.says, "import", "--source", "s", "--sync", o.file("broken", r.text))
+		whole := header + a + b + c
+		if strings.HasPrefix(r.text, "{") {
+			whole = feature("a") + "\n" + feature("b") + "\n" + feature("c")
+		}
+		o.expect(0, "", "import", "--source", "s", o.file("whole", whole))
+		o.expect(exitFailure, r.says, "import", "--source", "s", "--sync", "--delete-many", o.file("broken", r.text))
 		o.holds("id", r.left)
 	}
 }
@@ -166,13 +170,13 @@ func TestASyncOfACutFileCanBeUndone(t *testing.T) {
 	o.expect(0, "4 added", "import", "--source", "s", "--text", "Notes", whole)
 	before := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson")
 
-	o.expect(exitFailure, "could not be saved", "import", "--source", "s", "--text", "Notes", "--sync", "--backup-dir", whole, o.file("cut", kept))
-	said := strings.Fields(o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", o.file("cut", kept)))
+	o.expect(exitFailure, "could not be saved", "import", "--source", "s", "--text", "Notes", "--sync", "--delete-many", "--backup-dir", whole, o.file("cut", kept))
+	said := strings.Fields(o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", "--delete-many", o.file("cut", kept)))
 	o.expect(0, "3 added", "import", "--source", "s", said[len(said)-1])
 	if after := o.expect(0, "", "export", "--archive", o.archive, "--format", "ndjson"); after != before {
 		t.Errorf("the records were\n%s\nand are now\n%s", before, after)
 	}
-	if out := o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", "--no-backup", o.file("cut", kept)); strings.Contains(out, "bring") {
+	if out := o.expect(0, "3 deleted", "import", "--source", "s", "--text", "Notes", "--sync", "--delete-many", "--no-backup", o.file("cut", kept)); strings.Contains(out, "bring") {
 		t.Error(out)
 	}
 }
@@ -181,8 +185,9 @@ func TestSyncOfAFileThatItsWriterHasNotFinished(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	const start, rest = "id,date,title\na,2020-01-01,A\n", "b,2020-01-02,B\n"
-	o.expect(0, "2 added", "import", "--source", "s", o.file("log", start+rest))
-	o.expect(exitFailure, "disk blocks", "import", "--source", "s", "--sync", o.file("log", (start + "c,2020-01-03," + strings.Repeat("x", 4096))[:4096]))
+	block := (start + "c,2020-01-03," + strings.Repeat("x", 4096))[:4096]
+	o.expect(0, "3 added", "import", "--source", "s", o.file("log", block+"\n"+rest))
+	o.expect(exitFailure, "disk blocks", "import", "--source", "s", "--sync", o.file("log", block))
 	o.holds("id", "a,b,c")
 	if runtime.GOOS != "linux" {
 		return

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +26,17 @@ type collector struct {
 	prefix string
 	// mark, if not nil, is a further property and the two braces that end a record.
 	mark []byte
-	// checkLast, if not nil, may refuse the record of a table's last row.
-	checkLast func(ctx context.Context, line []byte, lastCell string) error
-	ids       seen
-	roll      roll
-	summary   Summary
-	first     []byte
+	// renamed gives the stored ids of rows that have another in the file.
+	renamed map[string]string
+	// cutLine, if not 0, is that of a last row to refuse.
+	cutLine int
+	// visit, if not nil, is shown every row.
+	visit   func(*row, *feature)
+	claims  claims
+	ids     seen
+	roll    roll
+	summary Summary
+	first   []byte
 }
 
 func (im *Import) newCollector(out Output) *collector {
@@ -40,7 +46,7 @@ func (im *Import) newCollector(out Output) *collector {
 func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches chan<- *batch) error {
 	b := new(batch)
 	for chunk := range chunks {
-		if len(b.lines) >= batchBytes && len(chunk.rows) > 0 { // so the last row is in the last batch
+		if len(b.lines) >= batchBytes {
 			next := &batch{lines: make([]byte, 0, batchBytes+batchBytes/4), rows: make([]BadRow, 0, len(b.rows))}
 			if err := send(ctx, batches, b); err != nil {
 				return err
@@ -55,8 +61,8 @@ func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches c
 		}
 		c.out.Progress(chunk.bytesRead)
 	}
-	if err := c.dropIfCut(ctx, b); err != nil || len(b.lines) == 0 {
-		return err
+	if len(b.lines) == 0 {
+		return nil
 	}
 	return send(ctx, batches, b)
 }
@@ -71,8 +77,14 @@ func (c *collector) take(b *batch, r *row, f *feature) error {
 			return err
 		}
 	}
-	if f.err == nil {
+	if f.err == nil && r.line == c.cutLine {
+		f.err = errCutRow
+	} else if f.err == nil {
+		f.id = cmp.Or(c.renamed[f.id], f.id)
 		f.err = c.appendTo(b, r, f)
+	}
+	if c.visit != nil {
+		c.visit(r, f)
 	}
 	c.count(r, f)
 	c.roll.noteRow(r, f)
@@ -82,11 +94,15 @@ func (c *collector) take(b *batch, r *row, f *feature) error {
 	return nil
 }
 
-func (c *collector) appendTo(b *batch, r *row, f *feature) error {
-	lines := appendRecord(b.lines, f.id, f.rest)
-	if c.mark != nil {
+func (c *collector) appendLine(lines []byte, id string, rest []byte) []byte {
+	if lines = appendRecord(lines, id, rest); c.mark != nil {
 		lines = append(lines[:len(lines)-len("}}")], c.mark...)
 	}
+	return lines
+}
+
+func (c *collector) appendTo(b *batch, r *row, f *feature) error {
+	lines := c.appendLine(b.lines, f.id, f.rest)
 	// The prefix and the mark may have taken it past a limit, and a node would refuse the whole batch.
 	if line := lines[len(b.lines):]; len(line) > record.MaxSize/2 || len(f.id) > record.MaxIDSize {
 		if _, err := record.Parse(line); err != nil {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/tidwall/gjson"
+
 	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/record"
 )
@@ -14,6 +16,7 @@ import (
 type feature struct {
 	id         string
 	derived    bool   // the id is a hash of the row
+	guessed    bool   // the id is from a column that was chosen by its values
 	collection string // where an exported record came from
 	rest       []byte // the JSON after the id
 	undated    bool
@@ -24,6 +27,8 @@ type feature struct {
 func appendRecord(dst []byte, id string, rest []byte) []byte {
 	return append(appendString(append(dst, `{"id":`...), id), rest...)
 }
+
+func (f *feature) parsed() gjson.Result { return gjson.ParseBytes(appendRecord(nil, f.id, f.rest)) }
 
 // converter turns rows into features. Each goroutine has its own.
 type converter struct {

@@ -17,33 +17,15 @@ const (
 // detectTable chooses the delimiter and the row that give the most known
 // column names. Failing those, the first row that is as wide as most wins.
 func detectTable(head string, o *Options) *table {
-	var best *table
+	best := newTable(',', row{}, nil, 0)
 	var bestScore []int
+	var readings [][]row
 	for _, delimiter := range []byte(delimiters) {
-		var rows []row
-		widths := map[int]int{}
-		usual := 0
-		for r := range (&table{delimiter: delimiter}).rows(bufio.NewReader(strings.NewReader(head))) {
-			n := len(r.cells)
-			if widths[n]++; n > 1 && widths[n] >= widths[usual] {
-				usual = n
-			}
-			if rows = append(rows, r); len(rows) == headerRows {
-				break
-			}
+		rows, usual := firstRows(head, delimiter)
+		readings = append(readings, rows)
+		if at, score := o.findHeader(rows, usual); slices.Compare(score, bestScore) > 0 {
+			best, bestScore = newTable(delimiter, rows[at], rows[at+1:], usual), score
 		}
-		for i, r := range rows {
-			wide := 0
-			if filled(r.cells) > max(1, usual/2) {
-				wide = widths[usual]
-			}
-			if score := []int{o.knownNames(r.cells), wide}; slices.Compare(score, bestScore) > 0 {
-				best, bestScore = newTable(delimiter, r, rows[i+1:], usual), score
-			}
-		}
-	}
-	if best == nil {
-		best = newTable(',', row{}, nil, 0)
 	}
 	best.looseQuotes = o.LooseQuotes
 	text, header := bufio.NewReader(strings.NewReader(head)), ""
@@ -52,7 +34,67 @@ func detectTable(head string, o *Options) *table {
 	}
 	best.mayNotQuote = (best.delimiter == '\t' || best.delimiter == '|') && best.most > 1 && !strings.Contains(header, `"`)
 	best.findUnits(head)
+	best.findStrays(readings)
 	return best
+}
+
+// firstRows returns the rows among which the header is sought, and their usual number of cells.
+func firstRows(head string, delimiter byte) (rows []row, usual int) {
+	widths := map[int]int{}
+	for r := range (&table{delimiter: delimiter}).rows(bufio.NewReader(strings.NewReader(head))) {
+		n := len(r.cells)
+		if widths[n]++; n > 1 && widths[n] >= widths[usual] {
+			usual = n
+		}
+		if rows = append(rows, r); len(rows) == headerRows {
+			break
+		}
+	}
+	return rows, usual
+}
+
+// findHeader returns the row that is likeliest to be the header, and a score to compare with those of other delimiters.
+func (o *Options) findHeader(rows []row, usual int) (best int, bestScore []int) {
+	asWide := 0
+	for _, r := range rows {
+		if len(r.cells) == usual && usual > 1 {
+			asWide++
+		}
+	}
+	for i, r := range rows {
+		known, wide := o.knownNames(r.cells, nil), 0
+		if known > 0 && i+1 < len(rows) {
+			below := usualPattern(rows[i+1:], len(r.cells))
+			if known = o.knownNames(r.cells, below); i > 0 && isData(r.cells, below) { // whatever words it has
+				known = 0
+			}
+		}
+		if filled(r.cells) > max(1, usual/2) {
+			wide = asWide
+		}
+		if score := []int{known, wide}; slices.Compare(score, bestScore) > 0 {
+			best, bestScore = i, score
+		}
+	}
+	// Of two versions of one header, each with rows under it, the first is the table's.
+	for i := 0; i+1 < best; i++ {
+		if cells := rows[i].cells; isHeaderOfRecords(cells) && sharesNames(cells, rows[best].cells) &&
+			slices.ContainsFunc(rows[i+1:best], func(r row) bool { return slices.ContainsFunc(r.cells, startsAsNumber) }) {
+			return i, bestScore
+		}
+	}
+	return best, bestScore
+}
+
+// isData holds for a row that is like those below it. Years may be names of columns, so they show nothing.
+func isData(cells []string, below pattern) bool {
+	p := patternOf(cells)
+	for i, cell := range cells {
+		if len(cell) == len("2020") && allDigits(cell) {
+			p[i] = blankCell
+		}
+	}
+	return p.resembles(below)
 }
 
 func newTable(delimiter byte, header row, below []row, usual int) *table {
@@ -86,12 +128,20 @@ func newTable(delimiter byte, header row, below []row, usual int) *table {
 	return t
 }
 
-// checkHeader refuses a table whose header is a row of data, which would be lost: it has a date above a column of dates.
-func (t *table) checkHeader(s *sample) error {
+// checkHeader refuses a table whose header is a row of data, which would be lost. It has a date
+// above a column of dates, or it is like the rows below and names nothing that is known.
+func (t *table) checkHeader(s *sample, o *Options) error {
+	noHeader := func(why string) error {
+		return fmt.Errorf("the table seems to have no header, since line %d %s; add a first line that names the columns", t.headerLine, why)
+	}
+	isDated := func(cell string) bool { return kindOf(cell) == dateCell }
 	for i, cell := range t.header {
-		if isDate(cell) && s.share(t.names[i], isDate) > 0.5 {
-			return fmt.Errorf("the table seems to have no header, since line %d has the date %.60q; add a first line that names the columns", t.headerLine, cell)
+		if isDated(cell) && s.share(t.names[i], isDated) > 0.5 {
+			return noHeader(fmt.Sprintf("has the date %.60q", cell))
 		}
+	}
+	if o.knownNames(t.header, t.data) == 0 && isData(t.header, t.data) {
+		return noHeader("is like the rows below it")
 	}
 	return nil
 }

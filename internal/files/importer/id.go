@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -20,6 +22,8 @@ func (c *converter) readID(f *feature) error {
 	id := it.columns.get(l.id)
 	if own := it.members.get("id"); own.text != "" && !l.idNamed {
 		id = own
+	} else {
+		f.guessed = !l.idNamed && l.id != "" && l.id != "id"
 	}
 	if f.collection = it.members.get("collection").text; f.collection == "" {
 		f.collection = it.columns.get("collection").text
@@ -61,14 +65,67 @@ func (c *converter) appendMeaning(b []byte, f field) []byte {
 			return strconv.AppendInt(b, int64(span.Start), 10)
 		}
 	}
-	if number := strings.Replace(f.text, ",", ".", 1); isPlainNumber(number) {
-		if strings.Contains(number, ".") {
-			number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
-		}
+	if number, ok := plainNumber(f.text); ok {
 		return append(b, number...)
 	}
 	if strings.IndexAny(f.json, "{[") == 0 {
 		return append(b, gjson.Get(f.text, "@ugly").Raw...)
 	}
 	return append(b, strings.ReplaceAll(f.text, "\r\n", "\n")...)
+}
+
+// plainNumber writes a number with a decimal point, and without zeros at the end of its fraction.
+func plainNumber(text string) (number string, ok bool) {
+	if number = strings.Replace(text, ",", ".", 1); !isPlainNumber(number) {
+		return "", false
+	}
+	if strings.Contains(number, ".") {
+		number = strings.TrimSuffix(strings.TrimRight(number, "0"), ".")
+	}
+	return number, true
+}
+
+// chooseID takes a column named id, or else the best one with a usual name whose values mostly differ.
+// It judges by the whole file, so that the order of the rows does not matter.
+func (im *Import) chooseID(ctx context.Context, s *sample) (string, error) {
+	if name := cmp.Or(im.options.ID, s.find("id", nil)); name != "" || s.isTable && s.find(idNames, nil) == "" {
+		return name, nil
+	}
+	if len(s.items) > 0 && s.find(idNames, nil) == "" && !slices.ContainsFunc(s.items, func(it item) bool { return it.members.get("id").text == "" }) {
+		return "", nil // each feature has its own
+	}
+	var values seen
+	defer values.close()
+	all, filled, distinct := sample{}, map[string]int{}, map[string]int{}
+	suits := map[string]bool{}
+	var it item
+	p := im.newPass()
+	for r := range p.rows(im.format) {
+		if ctx.Err() != nil {
+			return "", ctx.Err()
+		}
+		if it.read(&r, im.format) != nil {
+			continue
+		}
+		for _, f := range it.columns {
+			suited, known := suits[f.name]
+			if !known {
+				if suited = isOneOf(key(f.name), idNames); len(suits) < maxTraits {
+					suits[strings.Clone(f.name)] = suited
+				}
+			}
+			if !suited || it.columns.value(f.name) == "" {
+				continue
+			}
+			if filled[f.name]++; filled[f.name] == 1 {
+				all.names = append(all.names, strings.Clone(f.name))
+			}
+			if before, err := values.add(f.name+"\x00"+f.text, 1, 0); err != nil {
+				return "", err
+			} else if before == 0 {
+				distinct[f.name]++
+			}
+		}
+	}
+	return all.find(idNames, func(name string) bool { return key(name) == "id" || distinct[name]*2 > filled[name] }), p.err
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 
@@ -31,8 +32,9 @@ type Import struct {
 	encoding encoding.Encoding
 	format   format
 	layout   layout
-	// copied is set if file is a scratch file, which holds all of a pipe or of something that was unpacked.
-	copied bool
+	// original is the file at the path, and opened its state at first. File is another if it was unpacked. Both are nil for a pipe.
+	original *os.File
+	opened   fs.FileInfo
 	// isBackup is set for a file that a sync has written. It has no layout.
 	isBackup bool
 	// worksheet is set if the text is a sheet of a workbook.
@@ -64,7 +66,12 @@ func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 func (im *Import) Size() int64 { return im.size }
 
 // Close releases the file.
-func (im *Import) Close() error { return im.file.Close() }
+func (im *Import) Close() error {
+	if im.original != nil && im.original != im.file {
+		im.original.Close()
+	}
+	return im.file.Close()
+}
 
 // openSeekable copies a pipe to disk, since the file is read more than once.
 func (im *Import) openSeekable(path string) error {
@@ -73,14 +80,13 @@ func (im *Import) openSeekable(path string) error {
 		return err
 	}
 	if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
-		im.file, im.size = f, info.Size()
+		im.file, im.size, im.original, im.opened = f, info.Size(), f, info
 		return nil
 	}
 	defer f.Close()
 	if im.file, err = vfs.ScratchFile(); err != nil {
 		return err
 	}
-	im.copied = true
 	if im.size, err = io.Copy(im.file, struct{ io.Reader }{f}); err != nil { // the struct makes a failure to read name the file
 		return errors.Join(err, im.Close())
 	}

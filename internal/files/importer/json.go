@@ -3,8 +3,11 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
+	"fmt"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -46,10 +49,12 @@ func detectJSON(head string, assumeWGS84 bool) format {
 	if gjson.Get(head, "collections.0.extent").Exists() { // a STAC API's list of Collections
 		return jsonDocuments{"collections", assumeWGS84}
 	}
-	if head[0] != '[' && !gjson.Get(head, "features").IsArray() && hasObjectLine(head) {
+	d := jsonDocuments{"features", assumeWGS84}
+	list := gjson.Get(head, d.listKey)
+	if head[0] != '[' && hasObjectLine(head) && (!list.IsArray() || gjson.Get(head, "type").Str != "FeatureCollection" && !d.holdsRecords(head[:list.Index], list.Raw)) {
 		return jsonLines{}
 	}
-	return jsonDocuments{"features", assumeWGS84}
+	return d
 }
 
 // jsonLines has one object a line, so that a broken one costs only its line.
@@ -102,6 +107,9 @@ type jsonScanner struct {
 	text     *bufio.Reader
 	line     int
 	yield    func(row) bool
+	records  int // yielded so far
+	// isCollection is set if the text is known to be one FeatureCollection.
+	isCollection bool
 }
 
 // skip returns the first byte of the next value, and leaves it unread.
@@ -141,7 +149,7 @@ func (s *jsonScanner) record(ordinal int) bool {
 	r := row{line: s.line, ordinal: ordinal, err: s.otherCRS}
 	var value []byte
 	var b brackets
-	collection := false
+	collection, before := false, s.records
 	for ended := false; !ended; {
 		if _, err := s.text.Peek(1); err != nil {
 			r.lastLine, r.err = s.line, errCutShort
@@ -157,11 +165,11 @@ func (s *jsonScanner) record(ordinal int) bool {
 		atList := !ended && n < len(chunk)
 		_, _ = s.text.Discard(n)
 		switch {
-		case atList && s.endsWithListKey(value):
+		case atList && s.endsWithListKey(value) && (s.isCollection || s.holdsRecords(string(value), s.peek())):
 			if !s.assumeWGS84 {
 				s.otherCRS = checkCRS(gjson.GetBytes(value, "crs"))
 			}
-			if collection, value = true, value[:0]; !s.list() {
+			if collection, value = true, append(value, "[]"...); !s.list() {
 				return false
 			}
 			s.otherCRS = nil
@@ -174,7 +182,50 @@ func (s *jsonScanner) record(ordinal int) bool {
 	if r.lastLine, r.json, r.size = s.line, string(value), len(value); r.size > maxRow {
 		r.json, r.err = "", errTooLong
 	}
-	return collection || s.yield(r)
+	switch {
+	case collection && r.err == nil && !isRecordItself(r.json):
+		return s.yield(row{line: r.line, lastLine: r.lastLine, envelope: &envelope{r.json, s.records - before}})
+	case collection:
+		r.err = cmp.Or(r.err, fmt.Errorf("the object has values of its own beside its list of %s, which were read as the records; "+
+			`rename the list, or give the object the type "FeatureCollection"`, s.listKey))
+	case ordinal == 0 && !s.isCollection && gjson.Get(r.json, "type").Str == "FeatureCollection" && gjson.Get(r.json, s.listKey).IsArray():
+		// It named its type only after a list that showed nothing.
+		again := jsonScanner{jsonDocuments: s.jsonDocuments, isCollection: true, text: bufio.NewReader(strings.NewReader(r.json)), line: r.line, yield: s.yield}
+		return again.record(0)
+	}
+	s.records++
+	return s.yield(r)
+}
+
+// peek returns the start of what is still unread.
+func (s *jsonScanner) peek() string {
+	next, _ := s.text.Peek(min(s.text.Size(), 1<<16)) // less will do at the end of the file
+	return string(next)
+}
+
+// holdsRecords reports whether an object is a collection, by its members before its list and by the start of that list.
+// The list's name proves nothing, since a record may have one of that name.
+func (d jsonDocuments) holdsRecords(before, list string) bool {
+	if kind := gjson.Get(before, "type").Str; kind == "FeatureCollection" || isRecordItself(before) {
+		return kind == "FeatureCollection"
+	}
+	first := gjson.Get(list, "0")
+	return first.IsObject() && (first.Get("type").Str == "Feature" || slices.ContainsFunc([]string{"geometry", "properties", "attributes", "extent", "stac_version"},
+		func(name string) bool { return first.Get(name).Exists() }) || isRecordItself(first.Raw))
+}
+
+// isRecordItself holds for an object, or the start of one, that is no FeatureCollection and has an id, a time or a position.
+// A timestamp does not count, since servers put one on a list.
+func isRecordItself(object string) bool {
+	if kind := gjson.Get(object, "type").Str; kind == "FeatureCollection" || kind == "Feature" {
+		return kind == "Feature"
+	}
+	for name := range gjson.Parse(object).ForEach {
+		if k := key(name.Str); isOneOf(k, idNames+" "+timeNames+" "+latNames+" "+shapeNames) && !isOneOf(k, "timestamp start time") {
+			return true
+		}
+	}
+	return false
 }
 
 func (d jsonDocuments) endsWithListKey(value []byte) bool {

@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"strings"
 	"unicode"
@@ -25,24 +26,27 @@ type layout struct {
 	keywords    string
 	instruments string
 
+	// hasTimeColumn says which of stacTimeNames the file has as columns.
+	hasTimeColumn [len(stacTimeNames)]bool
+	// order is that of day and month, as far as the flags and the first rows show it in any column.
+	order dates.Order
+
 	decimalComma bool
 	exported     bool // the table is one that export wrote
 }
 
-func (im *Import) chooseLayout(s *sample) error {
+func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	o, l := &im.options, &im.layout
 	t, isTable := im.format.(*table)
 	if isTable {
-		if err := t.checkHeader(s); err != nil {
+		if err := t.checkHeader(s, o); err != nil {
 			return err
 		}
 	}
 	l.idNamed, l.textNamed = o.ID != "", len(o.Text) > 0
-	l.id = cmp.Or(o.ID, s.find(idNames, func(name string) bool {
-		values := s.values(name)
-		slices.Sort(values)
-		return key(name) == "id" || len(slices.Compact(values))*2 > len(values)
-	}))
+	if l.id, err = im.chooseID(ctx, s); err != nil {
+		return err
+	}
 	if err := l.times.choose(s, o, func() *dates.Evidence { return &im.survey().times }); err != nil {
 		return err
 	}
@@ -51,6 +55,16 @@ func (im *Import) chooseLayout(s *sample) error {
 	}
 	l.exported = isTable && len(s.names) > len(spreadsheet.FeatureColumns) && slices.Equal(s.names[:len(spreadsheet.FeatureColumns)], spreadsheet.FeatureColumns)
 	l.chooseText(s, o, isTable)
+	for i, name := range stacTimeNames {
+		l.hasTimeColumn[i] = slices.Contains(s.names, name)
+	}
+	var proof orderProof
+	for _, it := range s.items {
+		for _, f := range it.columns {
+			proof.addText(f.text)
+		}
+	}
+	l.order = cmp.Or(o.Order, proof.Order)
 	l.zoneColumns = map[string]bool{}
 	for _, name := range s.filter(namesZones) {
 		l.zoneColumns[name] = true

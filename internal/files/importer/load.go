@@ -27,6 +27,8 @@ type Load struct {
 	Replace bool
 	// Sync deletes the source's records that the file lacks.
 	Sync bool
+	// DeleteMany lets Sync delete a large share of them.
+	DeleteMany bool
 	// Sync first saves those records in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
@@ -38,6 +40,15 @@ type Load struct {
 	Progress func(bytes int64)
 	// Leaving is told of each record that Sync is about to delete.
 	Leaving func(sources.Listed)
+
+	// sign is the file that Begin made for a sync, or else errSign says why there is none.
+	sign    *os.File
+	errSign error
+}
+
+// mark returns the last property of each record, and the two braces that end it.
+func (l *Load) mark() []byte {
+	return append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
 }
 
 // Report says what a load did. Records counts the rows that were read, conflicts included.
@@ -54,6 +65,11 @@ type Report struct {
 	// why the file may have rows that were not seen.
 	Spared int
 	Doubt  error
+	// Refusal says why Sync changed nothing, or in a dry run why it would not.
+	Refusal error
+	// Outlived counts the source's records with derived ids that the file lacks, if it has new rows and there is no Sync.
+	// They may be what those rows were before an edit.
+	Outlived int
 	// Backup is the path of the file that holds the deleted records, if there is one.
 	Backup string
 }
@@ -98,11 +114,21 @@ func CheckSource(name string) error {
 	return nil
 }
 
-// Load writes the whole file to a node, and only then deletes. After an error, the report says how far it came.
+// Load compares the whole file with its source, then writes it to a node, and only then deletes. After an error, the report says how far it came.
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
-	before, err := im.file.Stat()
-	if err != nil {
-		return report, err
+	p := &plan{Import: im, to: to, load: &l}
+	defer p.close()
+	if l.Sync || !im.layout.idNamed && !im.isBackup {
+		if err := p.make(ctx); err != nil {
+			return report, err
+		}
+	}
+	if l.Sync {
+		report.Refusal, err = p.refusal(ctx)
+		// A dry run goes on to list what a large delete would take.
+		if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
+			return report, err
+		}
 	}
 	var mu sync.Mutex // guards report and l.Reject while rows are read and written
 	reject := func(bad BadRow) {
@@ -112,9 +138,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
 	defer c.ids.close()
-	c.mark = append(appendString(appendKey(nil, record.SourceProperty), l.Source), "}}"...)
-	if l.Sync && !im.endsInLineBreak() {
-		c.checkLast = to.checkWhole
+	c.mark, c.renamed = l.mark(), p.renamed
+	if p.cut {
+		c.cutLine = p.last.line
 	}
 	err = im.run(ctx, c, func(ctx context.Context, b *batch) error {
 		result, err := to.Import(ctx, b.lines, l.Replace, l.DryRun)
@@ -128,7 +154,13 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 		return nil
 	})
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
-		err = l.sync(ctx, to, &c.ids, func() error { return im.doubt(ctx, c, before) }, &report)
+		err = p.sync(ctx, &report)
+	} else if report.Added > 0 && p.span != nil {
+		for _, id := range p.lacking {
+			if isDerived(id, im.options.IDPrefix) {
+				report.Outlived++
+			}
+		}
 	}
 	return report, err
 }

@@ -76,19 +76,24 @@ func isOneOf(word, names string) bool {
 	return false
 }
 
-// knownNames counts the cells that name a column, by a flag or by custom. A
-// row with a date in it is data, whatever else it says.
-func (o *Options) knownNames(cells []string) (n int) {
+// knownNames counts the distinct cells that name a column, by a flag or by custom. A row with a date in it is data,
+// whatever else it says. Since x and y are also marks for yes, they count only above numbers, or where below is nil.
+func (o *Options) knownNames(cells []string, below pattern) int {
 	const longestName = 100
 	named := o.columns()
-	for _, cell := range cells {
-		if cell != "" && len(cell) <= longestName && (isOneOf(key(cell), allNames) ||
-			slices.ContainsFunc(named, func(c namedColumn) bool { return strings.EqualFold(*c.name, cell) })) {
-			n++
+	var known []string
+	for i, cell := range cells {
+		if cell == "" || len(cell) > longestName {
+			continue
+		}
+		k := key(cell)
+		usual := isOneOf(k, allNames) && (len(k) > 1 || below == nil || below[i] == numberCell)
+		if (usual || slices.ContainsFunc(named, func(c namedColumn) bool { return strings.EqualFold(*c.name, cell) })) && !slices.Contains(known, k) {
+			known = append(known, k)
 		}
 	}
-	if n > 0 && slices.ContainsFunc(cells, isDate) {
+	if len(known) > 0 && slices.ContainsFunc(cells, isDate) {
 		return 0
 	}
-	return n
+	return len(known)
 }

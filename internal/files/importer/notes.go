@@ -12,12 +12,15 @@ import (
 // notes are the lines above a table's header. They may say how its columns are written.
 type notes []string
 
-var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system *regexp.Regexp }) {
+var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system, part *regexp.Regexp }) {
 	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
 	forms.breaks = regexp.MustCompile(`[;,\t|]|\. | and `)
 	forms.epoch = regexp.MustCompile(`(?i)(?:time|date|epoch|unit)[^\d]* (?:since|from|after) `)
 	forms.hemisphere = regexp.MustCompile(`(?i)^\D*(?:(?:deg(?:rees?)?[ _.]+|°)(?:west|south|w|s)\b|positive)\D*$`)
 	forms.system = regexp.MustCompile(`(?i)datum|coordinate|projection|\bcrs\b|epsg`)
+	forms.part = regexp.MustCompile(`(?i)\b(?:page (\d[\d,]*) of (\d[\d,]*)|(?:showing|first|(?:rows|records|results) 1 ?(?:-|–|to)) ?(?:1 ?(?:-|–|to) ?)?(\d[\d,]*)(?: \w+)? of (\d[\d,]*)|` +
+		`(?:results?|output|export|download|list|file|rows)(?: (?:is|are|was|were|has been|have been))? (?:truncated|incomplete|limited to)|` +
+		`(?:partial|incomplete|truncated) (?:results?|output|export|download|list|file))`)
 	return forms
 })
 
@@ -66,4 +69,14 @@ func (n notes) otherSystem() string {
 		return ""
 	}
 	return n.clause(func(text string) bool { return noteForms().system.MatchString(text) && isOtherSystem(text) })
+}
+
+// part finds words such as "page 1 of 3" and "results were truncated".
+func (n notes) part() string {
+	for _, line := range n {
+		if said := noteForms().part.FindStringSubmatch(line); said != nil && said[2] != "1" && (said[3] == "" || said[3] != said[4]) {
+			return said[0]
+		}
+	}
+	return ""
 }

@@ -79,7 +79,7 @@ func (im *Import) run(ctx context.Context, c *collector, write func(context.Cont
 	chunks, batches := make(chan *chunk, min(converters, runtime.GOMAXPROCS(0))), make(chan *batch)
 	group.Go(func() error {
 		defer close(chunks)
-		return im.readChunks(ctx, group, chunks)
+		return im.readChunks(ctx, group, chunks, &c.claims)
 	})
 	group.Go(func() error {
 		defer close(batches)
@@ -107,7 +107,7 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 	}
 }
 
-func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk) error {
+func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, said *claims) error {
 	p := im.newPass()
 	var rows []row
 	size := 0
@@ -131,7 +131,7 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 			}
 		}
 	}
-	if p.err != nil {
+	if *said = p.claims; p.err != nil {
 		return p.err
 	}
 	return flush()

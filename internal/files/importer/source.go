@@ -34,6 +34,8 @@ type row struct {
 	json           string
 	size           int
 	err            error
+	// envelope is set if this is no record, but the end of a collection of them.
+	envelope *envelope
 }
 
 // format splits a file's text into rows. A failure to read ends the rows, and
@@ -50,6 +52,7 @@ type pass struct {
 	err       error
 	text      *bufio.Reader
 	worksheet *spreadsheet.Worksheet
+	claims    claims
 }
 
 func (im *Import) newPass() *pass {
@@ -71,6 +74,10 @@ func (p *pass) Read(b []byte) (int, error) {
 func (p *pass) rows(f format) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		for r := range f.rows(p.text) {
+			if r.envelope != nil {
+				p.claims.add(r.envelope)
+				continue
+			}
 			if p.worksheet != nil { // its rows are known by their numbers
 				r.line, r.lastLine = p.worksheet.Row(r.line), p.worksheet.Row(r.lastLine)
 				r.err = cmp.Or(r.err, p.worksheet.Fault(r.line))

@@ -39,7 +39,7 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 		}
 	}
 	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx) })
-	if err := im.chooseLayout(s); err != nil {
+	if err := im.chooseLayout(ctx, s); err != nil {
 		return err
 	}
 	times := &im.layout.times

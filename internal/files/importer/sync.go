@@ -1,22 +1,15 @@
 package importer
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
-
-	"github.com/tidwall/gjson"
+	"os"
 
 	"tidewater/internal/model/sources"
 	"tidewater/internal/node/client"
 )
-
-// idsPerSearch keeps a list of the longest ids within the 1 MiB that a search allows.
-const idsPerSearch = 1000
 
 // roll is what the rows of a file say about which records it still has, beyond the ids that were loaded.
 // A sync deletes only when every row is accounted for by an id.
@@ -27,67 +20,18 @@ type roll struct {
 	lastInDoubt bool
 	// cells is the most that any row has had.
 	cells int
-	// lastCell ends the last row so far, if that is a table's and gave a record.
-	lastCell string
 }
 
 func (l *roll) noteRow(r *row, f *feature) {
 	l.lastInDoubt = r.cells != nil && (f.err != nil || len(r.cells) < l.cells)
 	l.cells = max(l.cells, len(r.cells))
-	if l.lastCell = ""; f.err == nil && len(r.cells) > 0 {
-		l.lastCell = strings.TrimSpace(r.cells[len(r.cells)-1])
-	}
-}
-
-var errCutCell = errors.New("the file seems cut short, since it ends without a line break in the middle of a stored value; add a line break if that is meant")
-
-// dropIfCut makes a bad row of the last, which ends b, if the file was cut inside its last cell.
-func (c *collector) dropIfCut(ctx context.Context, b *batch) error {
-	if c.checkLast == nil || c.roll.lastCell == "" {
-		return nil
-	}
-	start := bytes.LastIndexByte(b.lines[:len(b.lines)-1], '\n') + 1
-	err := c.checkLast(ctx, b.lines[start:], c.roll.lastCell)
-	if !errors.Is(err, errCutCell) {
-		return err
-	}
-	bad := b.rows[len(b.rows)-1]
-	b.lines, b.rows = b.lines[:start], b.rows[:len(b.rows)-1]
-	bad.Cause, c.roll.doubt = err, cmp.Or(c.roll.doubt, err)
-	c.summary.Records--
-	c.summary.Bad++
-	c.out.Reject(bad)
-	return nil
-}
-
-// checkWhole returns errCutCell if the stored record has a longer value, with the same start, where a row has its last cell.
-func (u *Uploader) checkWhole(ctx context.Context, line []byte, lastCell string) error {
-	row := gjson.ParseBytes(line)
-	var stored []byte
-	err := u.retry(ctx, true, func(ctx context.Context) (err error) {
-		stored, err = u.Node.Get(ctx, u.Archive, row.Get("id").String())
-		return err
-	})
-	if err == nil && cuts(row, gjson.ParseBytes(stored), lastCell) {
-		return errCutCell
-	}
-	return err
-}
-
-func cuts(row, stored gjson.Result, cell string) bool {
-	if row.Type != gjson.JSON {
-		return strings.HasSuffix(row.String(), strings.TrimSuffix(cell, ".")) && stored.String() != row.String() && strings.HasPrefix(stored.String(), row.String())
-	}
-	for key, value := range row.ForEach {
-		if cuts(value, stored.Get(gjson.Escape(key.String())), cell) {
-			return true
-		}
-	}
-	return false
 }
 
 // unreadKey is the key in seen of a bad row's id. No id holds its first byte.
 func unreadKey(id string) string { return "\xfe" + id }
+
+// standsFor reports whether a row so far, good or bad, may be that of the record with an id.
+func (c *collector) standsFor(id string) bool { return c.ids.has(id) || c.ids.has(unreadKey(id)) }
 
 // noteBad protects the record of a bad row.
 func (c *collector) noteBad(r *row, f *feature) error {
@@ -120,32 +64,68 @@ func (c *collector) noteBad(r *row, f *feature) error {
 	return nil
 }
 
-// sync deletes the records of the source that no row of the file stands for, unless doubt returns an error.
-func (l *Load) sync(ctx context.Context, to *Uploader, ids *seen, doubt func() error, report *Report) error {
-	var lacking []string
-	err := to.List(ctx, client.Selection{Source: l.Source, IDsOnly: true}, func(held sources.Listed) {
-		if !ids.has(held.ID) && !ids.has(unreadKey(held.ID)) {
-			lacking = append(lacking, held.ID)
-		}
-	})
-	if err != nil {
-		return err
+// isLargeShare holds for over half of a source's records, or for over a quarter if those are more than ten. It never does for one or two.
+func isLargeShare(part, whole int) bool {
+	return part > 2 && (part*2 > whole || part > 10 && part*4 > whole)
+}
+
+// refusal says why a sync must change nothing at all, if it must not.
+func (p *plan) refusal(ctx context.Context) (why, err error) {
+	if errors.Is(p.changed(), errReplaced) { // its rows would undo newer ones
+		return errReplaced, nil
 	}
+	if err := p.checkLastRow(ctx); err != nil || len(p.lacking) == 0 || p.rows.summary.Records == 0 {
+		return nil, err
+	}
+	difference, err := p.otherLayout(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case difference != "":
+		return fmt.Errorf("the file seems to be another table, since %s. If its layout was meant to change, import it once without --sync", difference), nil
+	case !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil:
+		return &LargeDelete{len(p.lacking), p.held}, nil
+	}
+	return nil, nil
+}
+
+// LargeDelete is the refusal of a sync that would delete a large share of its source.
+type LargeDelete struct{ Lacking, Held int }
+
+func (d *LargeDelete) Error() string {
+	return fmt.Sprintf("it would delete %d of the source's %d records. If the file is whole and that is meant, add --delete-many", d.Lacking, d.Held)
+}
+
+// sync deletes the records that the file lacks, if nothing casts doubt on that. It looks at the file again after each
+// wait, since only a version of a record that was read while the file was still current is known to be out of date.
+func (p *plan) sync(ctx context.Context, report *Report) (err error) {
+	outdated := func() error { return cmp.Or(p.changed(), p.load.rivalled()) }
 	var leaving []sources.Version
-	if len(lacking) > 0 {
-		if report.Doubt = doubt(); report.Doubt != nil {
-			report.Spared = len(lacking)
+	if len(p.lacking) > 0 {
+		if report.Doubt = p.doubt(); report.Doubt == nil {
+			report.Doubt = p.awaitRest(ctx)
+		}
+		if report.Doubt == nil {
+			if leaving, report.Backup, err = p.load.prepareDelete(ctx, p.to, p.lacking); err != nil {
+				return err
+			}
+			report.Doubt = outdated()
+		}
+		if report.Doubt != nil {
+			if report.Backup != "" {
+				_ = os.Remove(report.Backup) // one that stays expires
+			}
+			report.Spared, report.Backup = len(p.lacking), ""
 			return ctx.Err()
 		}
-		if leaving, report.Backup, err = l.prepareDelete(ctx, to, lacking); err != nil {
-			return err
-		}
 	}
-	if l.DryRun {
+	if p.load.DryRun {
 		report.Deleted = len(leaving)
 		return nil
 	}
-	report.Deletion, err = to.Delete(ctx, leaving)
+	if report.Deletion, err = p.to.Delete(ctx, leaving); err == nil && len(leaving) > 0 && p.changed() != nil {
+		return errors.New("the file changed while records were being deleted, and may have their rows again")
+	}
 	return err
 }
 
@@ -158,21 +138,16 @@ func (l *Load) prepareDelete(ctx context.Context, to *Uploader, ids []string) (v
 		}
 		defer saved.file.Close()
 	}
-	for part := range slices.Chunk(ids, idsPerSearch) {
-		err := to.List(ctx, client.Selection{Source: l.Source, Search: client.Search{IDs: part}, Whole: saved != nil}, func(held sources.Listed) {
-			if slices.Contains(part, held.ID) { // a search takes a blank id for no condition
-				l.Leaving(held)
-				if versions = append(versions, held.Version); saved != nil {
-					saved.add(held.Record)
-				}
+	err = to.fetch(ctx, client.Selection{Source: l.Source, Whole: saved != nil}, ids, func(part []sources.Listed) {
+		for _, held := range part {
+			l.Leaving(held)
+			if versions = append(versions, held.Version); saved != nil {
+				saved.add(held.Record)
 			}
-		})
-		if err != nil {
-			return nil, "", err
 		}
-	}
-	if saved == nil {
-		return versions, "", nil
+	})
+	if err != nil || saved == nil {
+		return versions, "", err
 	}
 	if err := saved.finish(); err != nil {
 		return nil, "", notSaved(err)

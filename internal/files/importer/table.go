@@ -11,7 +11,7 @@ import (
 
 var (
 	errOpenQuote  = errors.New("a quoted cell is never closed")
-	errJoinedRows = errors.New("a quote joins lines that are each a row with a date; remove or double the stray quotes")
+	errJoinedRows = errors.New("a quote joins lines that are each a whole row; remove or double the stray quotes")
 	errStrayQuote = errors.New(`a quote inside a quoted cell is not doubled (""); --loose-quotes takes such quotes as text`)
 )
 
@@ -23,15 +23,22 @@ type table struct {
 	names       []string          // distinct and not empty
 	units       map[string]string // by name
 	unitRows    [][]string        // the rows under the header that give them
+	unitsLine   int               // the last of them
+	data        pattern           // of the first rows of data
 	notes       notes
-	least, most int // cells in a row; most is 0 while the header is sought
+	strays      []row // the lines above the header that could be records, as bad rows
+	least, most int   // cells in a row; most is 0 while the header is sought
 	looseQuotes bool
 	// mayNotQuote is set for tabs and bars under a header with no quotes. Many programs write those with no quoting at all.
 	mayNotQuote bool
 }
 
 func (t *table) String() string {
-	return fmt.Sprintf("a table separated by %q, with its header on line %d", t.delimiter, t.headerLine)
+	text := fmt.Sprintf("a table separated by %q, with its header on line %d", t.delimiter, t.headerLine)
+	if t.unitsLine > 0 {
+		text += fmt.Sprintf(", and units down to line %d", t.unitsLine)
+	}
+	return text
 }
 
 func (t *table) fits(cells []string) bool {
@@ -44,15 +51,30 @@ func (t *table) rows(text *bufio.Reader) iter.Seq[row] {
 		for range t.headerLine {
 			readLine(text)
 		}
+		for _, r := range t.strays {
+			if !yield(r) {
+				return
+			}
+		}
+		var misplaced error // while rows lie under another header
 		for line := t.headerLine + 1; s.line(0) != ""; {
 			r, lines := s.next()
 			r.line, r.lastLine = line, line+lines-1
 			line += lines
 			s.ahead = s.ahead[lines:]
-			if filled(r.cells) == 0 && r.err == nil || t.isHeading(r.cells) {
+			switch {
+			case r.err != nil:
+			case t.isHeader(r.cells):
+				misplaced = nil
 				continue
-			}
-			if r.err == nil && !t.fits(r.cells) {
+			case filled(r.cells) == 0 || t.isUnits(r.cells):
+				continue
+			case t.isOtherHeader(r.cells):
+				r.err = fmt.Errorf("it is a header unlike that on line %d; import it and its rows as a file of their own, or give the whole table one header", t.headerLine)
+				misplaced = errors.New("it lies under a second header, which names other columns")
+			case misplaced != nil:
+				r.err = misplaced
+			case !t.fits(r.cells):
 				r.err = fmt.Errorf("the row has %d cells and the header has %d", len(r.cells), len(t.header))
 			}
 			if !yield(r) {
@@ -62,10 +84,16 @@ func (t *table) rows(text *bufio.Reader) iter.Seq[row] {
 	}
 }
 
-// isHeading holds for a repeat of the header, and for a row of units.
-func (t *table) isHeading(cells []string) bool {
-	return t.most > 0 && slices.Equal(cells, t.header) ||
-		slices.ContainsFunc(t.unitRows, func(units []string) bool { return slices.Equal(cells, units) })
+// isHeader holds for a repeat of the header. Joining files leaves a byte order mark before it.
+func (t *table) isHeader(cells []string) bool {
+	return t.header != nil && t.least > 0 && len(cells) >= t.least && filled(cells[t.least:]) == 0 &&
+		slices.EqualFunc(cells[:t.least], t.header[:t.least], func(cell, name string) bool {
+			return strings.EqualFold(strings.TrimPrefix(cell, "\ufeff"), name)
+		})
+}
+
+func (t *table) isUnits(cells []string) bool {
+	return slices.ContainsFunc(t.unitRows, func(units []string) bool { return slices.Equal(cells, units) })
 }
 
 func filled(cells []string) (n int) {
@@ -137,21 +165,20 @@ func (s *tableScanner) isUnquoted() bool {
 	return s.line(next) == "" || whole(s.line(next))
 }
 
-// joinsRows reports whether the next lines are valid CSV only by the chance of two stray quotes.
-// Without quoting, the first and the last are then whole rows, with a date in the same column.
+// joinsRows reports whether the next lines are valid CSV only by the chance of two stray quotes. Without
+// those two, the first and the last line are then whole rows that resemble each other.
 func (s *tableScanner) joinsRows(lines int) bool {
-	if s.names == nil || strings.Count(s.line(0), string(s.delimiter)) >= s.most {
+	if s.names == nil {
 		return false
 	}
-	first, last := s.splitUnquoted(s.line(0)), s.splitUnquoted(s.line(lines-1))
-	if s.fits(first) && s.fits(last) {
-		for i := range min(len(first), len(last)) {
-			if isDate(strings.Trim(first[i], `"`)) && isDate(strings.Trim(last[i], `"`)) {
-				return true
-			}
-		}
+	opened, closed := splitter{delimiter: s.delimiter}, splitter{delimiter: s.delimiter}
+	opened.feed(s.line(0))
+	first := append(opened.cells, s.splitUnquoted(string(opened.quoted))...)
+	if !s.fits(first) {
+		return false
 	}
-	return false
+	closed.feed(strings.Replace(s.line(lines-1), `"`, "", 1))
+	return s.valid(&closed) && patternOf(first).resembles(patternOf(closed.cells))
 }
 
 func (t *table) splitUnquoted(line string) []string {

@@ -12,32 +12,50 @@ import (
 // maxUnitRows allows for loggers, which write a row of units and a row of methods.
 const maxUnitRows = 2
 
+// noUnit is what a row of units says of a column that has none.
+const noUnit = "- -- n/a na none text string unitless name id #"
+
 var unitForm = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^(?:[(\[][^()\[\]]{1,24}[)\]]|%|°.{0,12}|deg(?:rees?)?(?:[ _.]?(?:[cfknsewt]|north|south|east|west|true|celsius))?|` +
+	return regexp.MustCompile(`(?i)^(?:%|°.{0,12}|deg(?:rees?)?(?:[ _.]?(?:[cfknsewt]|north|south|east|west|true|celsius))?|` +
 		`(?:[kcmµun]?[mglsv]|[hk]?pa|mbar|dbar|mb|ft|feet|met(?:er|re)s?|psu|ppt|ppm|ntu|knots?|kts?|[µum]?mol|sec|unitless|ts|rn|avg|smp)` +
 		`(?:\^?-?\d)?(?:[ /.][a-zµ]{1,4}(?:\^?-?\d)?)*|hh:?mm(?::?ss)?|\d{1,2}[sdn])$`)
 })
 
+// isUnit holds for a known unit, with or without brackets. Brackets alone make none, since catalogues put them around whatever is in doubt.
 func isUnit(cell string) bool {
+	cell = unbracketed(cell)
 	_, isEpoch := dates.ParseEpoch(cell)
 	return isEpoch || unitForm().MatchString(cell) || len(cell) <= 32 && dates.ParseFormat(cell) != "" || !isPlainNumber(cell) && isZone(cell)
 }
 
-// isUnitRow holds for a row with no date and no measurement. It must have a unit where a time or
-// a coordinate should be, or little but units, or words only where the row of data below has numbers.
-func (t *table) isUnitRow(cells, below []string) bool {
+func unbracketed(cell string) string {
+	if len(cell) > 2 && (cell[0] == '(' && cell[len(cell)-1] == ')' || cell[0] == '[' && cell[len(cell)-1] == ']') {
+		return cell[1 : len(cell)-1]
+	}
+	return cell
+}
+
+// isUnitRow holds for a row in which no cell could be a value of its column. It must also have a unit where a time or
+// a coordinate should be, or little but units, or words only where the rows of data have numbers.
+func (t *table) isUnitRow(cells []string, data pattern) bool {
 	units, overNumbers, placed := 0, 0, false
 	for i, cell := range cells {
-		switch {
-		case isUnit(cell):
-			units++
-			placed = placed || isOneOf(key(t.names[i]), timeNames+" "+lonNames+" "+latNames)
-		case isTime(cell) || isPlainNumber(cell) && cell != "1" && cell != "0.001": // CF's units for a ratio and for salinity
+		name, plain := key(t.names[i]), strings.ToLower(unbracketed(cell))
+		places := isOneOf(name, timeNames+" "+lonNames+" "+latNames)
+		switch kind := kindOf(cell); {
+		case cell == "" || isOneOf(plain, noUnit) && !isUnit(cell):
+		case isUnit(cell) || places && dates.ZoneIn(cell) != "" && kind == textCell:
+			units, placed = units+1, placed || places
+		case cell == "1" || cell == "0.001": // CF's units for a ratio and for salinity
+		case kind == numberCell || kind == dateCell || isTime(cell) || places && dates.Undated(plain):
 			return false
-		case cell != "" && cell != "-" && isOneOf(key(t.names[i]), "id title description"): // a row of data that lacks its time
+		case !places && data[i] == textCell && !dates.IsClock(cell) && plain == strings.ToLower(cell) && !strings.Contains(name, "time"),
+			isOneOf(name, idNames+" "+titleNames+" "+textNames):
 			return false
+		case data[i] == numberCell && plain != strings.ToLower(cell):
+			units, placed = units+1, placed || places
 		}
-		if cell == "-" || cell != "" && strings.IndexAny(cell, "0123456789<>+-.") != 0 && i < len(below) && below[i] != "" && isQuantity(below[i]) {
+		if cell == "-" || cell != "" && strings.IndexAny(cell, "0123456789<>+-.") != 0 && data[i] == numberCell {
 			overNumbers++
 		}
 	}
@@ -48,16 +66,16 @@ func (t *table) isUnitRow(cells, below []string) bool {
 func (t *table) findUnits(head string) {
 	var rows []row
 	for r := range t.rows(bufio.NewReader(strings.NewReader(head))) {
-		if rows = append(rows, r); len(rows) > maxUnitRows {
+		if rows = append(rows, r); len(rows) > maxUnitRows+patternRows {
 			break
 		}
 	}
 	t.units = map[string]string{}
-	for _, r := range rows[:min(len(rows), maxUnitRows)] {
-		if r.err != nil || !t.isUnitRow(r.cells, rows[len(rows)-1].cells) {
+	for i, r := range rows[:min(len(rows), maxUnitRows)] {
+		if r.err != nil || !t.isUnitRow(r.cells, usualPattern(rows[i+1:], t.most)) {
 			return
 		}
-		t.unitRows = append(t.unitRows, r.cells)
+		t.unitRows, t.unitsLine = append(t.unitRows, r.cells), r.lastLine
 		for i, unit := range r.cells {
 			if unit != "-" {
 				t.units[t.names[i]] = join(" ", t.units[t.names[i]], unit)

@@ -73,8 +73,9 @@ func (im *Import) replace(ctx context.Context, convert func(io.Writer, *io.Secti
 		return err
 	}
 	packed := im.file
-	defer packed.Close()
-	im.file, im.copied = scratch, true
+	if im.file = scratch; packed != im.original { // a sync watches that one
+		defer packed.Close()
+	}
 	// Closing the file ends a conversion that was interrupted.
 	defer context.AfterFunc(ctx, func() { _ = packed.Close() })()
 	out := bufio.NewWriterSize(scratch, 1<<18)

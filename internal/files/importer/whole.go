@@ -1,9 +1,11 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io/fs"
+	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -17,42 +19,83 @@ const (
 	blockSize = 4096
 )
 
-// doubt says why a file that has been read to its end may have rows that were not seen.
-// Before is the file's state from before that reading.
-func (im *Import) doubt(ctx context.Context, c *collector, before fs.FileInfo) error {
-	switch {
-	case c.roll.doubt != nil:
-		return c.roll.doubt
-	case c.summary.Records+c.summary.Bad == 0:
-		return errors.New("the file has no rows; 'tidewater delete' empties a source")
-	case c.roll.lastInDoubt && !im.endsInLineBreak():
-		return errors.New("the file seems cut short, since its last row is incomplete and has no line break")
-	case im.size%blockSize == 0 && !im.endsInLineBreak():
-		return errors.New("the file seems cut short, since it ends without a line break at a whole number of disk blocks; add a line break if it is whole")
-	}
-	return im.awaitRest(ctx, before)
-}
+var (
+	errCutRow   = errors.New("the file seems cut short, since it ends without a line break in a row that the archive does not hold; add a line break if it is whole")
+	errReplaced = errors.New("the file was replaced or removed after it was opened; sync it again")
+)
 
-// awaitRest returns once the file's writer seems to have finished, or an error if the file has changed since before.
-func (im *Import) awaitRest(ctx context.Context, before fs.FileInfo) error {
-	if im.copied {
+// checkLastRow sets cut if a table ends without a line break, in a row that may be the start of a longer one. Only
+// an equal stored record shows that such a row is whole. It is taken without that if it displaces nothing.
+func (p *plan) checkLastRow(ctx context.Context) error {
+	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() {
 		return nil
 	}
-	written := before.ModTime()
+	line := p.rows.appendLine(nil, cmp.Or(p.renamed[p.lastFeature.id], p.lastFeature.id), p.lastFeature.rest)
+	would, err := p.to.Import(ctx, line, p.load.Replace, true)
+	p.cut = would.Unchanged == 0 && (would.Replaced > 0 || len(p.lacking) > 0)
+	return err
+}
+
+// doubt says why the text of the file does not prove that it has all its table's rows, or returns nil.
+func (p *plan) doubt() error {
+	c := p.rows
+	t, isTable := p.format.(*table)
+	open := !p.endsInLineBreak()
+	switch {
+	case p.cut:
+		return errCutRow
+	case c.roll.doubt != nil:
+		return c.roll.doubt
+	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, func(id string) bool { return isDerived(id, p.options.IDPrefix) }):
+		return fmt.Errorf("the bad row on line %d may be stored under a derived id", p.unmatched)
+	case c.claims.partial() != nil:
+		return c.claims.partial()
+	case isTable && t.notes.part() != "":
+		return fmt.Errorf("a line above the header says %.60q", t.notes.part())
+	case c.summary.Records+c.summary.Bad == 0:
+		return errors.New("the file has no rows; 'tidewater delete' empties a source")
+	case open && c.roll.lastInDoubt:
+		return errors.New("the file seems cut short, since its last row is incomplete and has no line break")
+	case open && p.size%blockSize == 0:
+		return errors.New("the file seems cut short, since it ends without a line break at a whole number of disk blocks; add a line break if it is whole")
+	case open && isTable && isLargeShare(len(p.lacking), p.held):
+		return errors.New("the file seems cut short, since it lacks many rows and ends without a line break; add a line break if it is whole")
+	}
+	return nil
+}
+
+// changed returns an error if the file at the path is no longer what was opened. A pipe cannot change.
+func (im *Import) changed() error {
+	if im.original == nil {
+		return nil
+	}
+	switch info, err := im.original.Stat(); {
+	case err != nil:
+		return err
+	case !isAt(im.original, im.original.Name()):
+		return errReplaced
+	case info.Size() != im.opened.Size() || !info.ModTime().Equal(im.opened.ModTime()):
+		return errors.New("the file is still being written; sync it again when it is whole")
+	}
+	return nil
+}
+
+// awaitRest returns once the file's writer seems to have finished, or an error if the file has changed.
+func (im *Import) awaitRest(ctx context.Context) error {
+	if im.original == nil {
+		return nil
+	}
+	written := im.opened.ModTime()
 	if now := time.Now(); written.After(now) { // by the clock of a file server
 		written = now
 	}
 	for {
 		rested := time.Since(written)
-		done := rested >= restOpen || rested >= restClosed && !openForWriting(im.file)
-		switch info, err := im.file.Stat(); {
-		case err != nil:
+		done := rested >= restOpen || rested >= restClosed && !openForWriting(im.original)
+		if err := im.changed(); err != nil || done {
 			return err
-		case info.Size() != im.size || !info.ModTime().Equal(before.ModTime()):
-			return errors.New("the file is still being written; sync it again when it is whole")
-		case done:
-			return nil
-		case !clock.Sleep(ctx, restPoll):
+		}
+		if !clock.Sleep(ctx, restPoll) {
 			return ctx.Err()
 		}
 	}

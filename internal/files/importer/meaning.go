@@ -1,0 +1,151 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/files/dates"
+	"tidewater/internal/model/record"
+)
+
+const microsPerDay = 86400e6
+
+// meaningOf hashes what the row behind a record said, whatever its spelling, and whichever of its columns gave the id and
+// the time. Unlike a derived id it is never stored, so it may change. The order is that of the day and the month in the row's table.
+func (l *layout) meaningOf(rec gjson.Result, order dates.Order) xxh3.Uint128 {
+	properties := rec.Get("properties")
+	var own orderProof
+	own.addRecord(rec)
+	reader := dates.Reader{FirstYear: cmp.Or(l.times.starts.FirstYear, 1950), Order: func() dates.Order { return cmp.Or(own.Order, order) }}
+	values := l.timeColumnsOf(properties)
+	for name, value := range properties.ForEach {
+		if !slices.Contains(stacTimeNames[:], strings.TrimPrefix(name.Str, "source_")) && name.Str != record.SourceProperty && name.Str != record.TextProperty {
+			values[name.Str] = value
+		}
+	}
+	for name, value := range rec.ForEach {
+		if !isOneOf(name.Str, "id type bbox links stac_version collection properties") && value.Raw != "{}" {
+			values["\x00"+name.Str] = value
+		}
+	}
+	var said []string
+	for name, value := range values {
+		if text := plainly(value, reader); text != "" {
+			said = append(said, strings.ToLower(name)+"\x00"+text)
+		}
+	}
+	slices.Sort(said)
+	return xxh3.HashString128(strings.Join(said, "\x00\x00"))
+}
+
+// timeColumnsOf returns what a row had in its columns of stacTimeNames. A record has such properties even where
+// its row had none, and those are left out, since they only show how its other columns were read.
+func (l *layout) timeColumnsOf(properties gjson.Result) map[string]gjson.Result {
+	instant, start, end := properties.Get("datetime"), properties.Get("start_datetime"), properties.Get("end_datetime")
+	values := map[string]gjson.Result{}
+	hasSpan := l.hasTimeColumn[1] || l.hasTimeColumn[2]
+	if hasSpan {
+		values["start_datetime"], values["end_datetime"] = start, end
+	} else if start.Str != "" {
+		instant.Type, instant.Str = gjson.String, start.Str+"/"+end.Str
+	}
+	kept := false // the column that gave the time
+	for name := range properties.ForEach {
+		kept = kept || strings.EqualFold(name.Str, l.times.start)
+	}
+	if l.hasTimeColumn[0] || l.times.start == "start_datetime" || !kept {
+		values["datetime"] = instant
+	}
+	for _, name := range stacTimeNames {
+		if displaced := properties.Get("source_" + name); displaced.Exists() {
+			values[name] = displaced
+		}
+	}
+	return values
+}
+
+// plainly writes a value in one spelling of all those that a spreadsheet may give it.
+func plainly(value gjson.Result, reader dates.Reader) string {
+	text := value.Raw
+	switch value.Type {
+	case gjson.Null:
+		return ""
+	case gjson.JSON:
+		sorted, _ := json.Marshal(value.Value()) // it was read from JSON
+		return string(sorted)
+	case gjson.String:
+		text = strings.TrimSpace(value.Str)
+	}
+	if number, ok := plainNumber(text); ok {
+		return number
+	}
+	switch {
+	case allDigits(text):
+		return cmp.Or(strings.TrimLeft(text, "0"), "0")
+	case strings.EqualFold(text, "true") || strings.EqualFold(text, "false"):
+		return strings.ToLower(text)
+	case len(text) > 80 || !strings.ContainsAny(text, "0123456789"):
+	case dates.IsClock(text):
+		if span, err := reader.Read("2000-01-01", text); err == nil {
+			return fmt.Sprint("\x01", int64(span.Start))
+		}
+	default:
+		if span, err := reader.Read(text, ""); err == nil {
+			if span.End-span.Start == microsPerDay-1 { // a day may be written as its midnight
+				span.End = span.Start
+			}
+			return fmt.Sprint("\x02", int64(span.Start), int64(span.End))
+		}
+	}
+	return strings.ReplaceAll(text, "\r\n", "\n")
+}
+
+// orderProof gathers what values show about the order of day and month.
+type orderProof struct{ dates.Evidence }
+
+func (o *orderProof) addText(text string) {
+	if mayBeUnordered(text) {
+		o.Add(text)
+	}
+}
+
+// addRecord also takes the order in which a date is the record's own time.
+func (o *orderProof) addRecord(rec gjson.Result) {
+	for _, value := range rec.Get("properties").ForEach {
+		if !mayBeUnordered(value.Str) {
+			continue
+		}
+		o.Add(value.Str)
+		var fitting dates.Order
+		for _, order := range []dates.Order{dates.DayFirst, dates.MonthFirst} {
+			span, err := dates.Reader{FirstYear: 1950, Order: func() dates.Order { return order }}.Read(value.Str, "")
+			if off := span.Start - spanOf(rec).Start; err == nil && -2*microsPerDay < off && off < 2*microsPerDay {
+				fitting |= order
+			}
+		}
+		if fitting != dates.DayFirst|dates.MonthFirst {
+			o.Order |= fitting
+		}
+	}
+}
+
+// mayBeUnordered holds for text that begins as 3/4/21 does.
+func mayBeUnordered(text string) bool {
+	at := strings.IndexAny(text, "/.-")
+	return len(text) <= 32 && (at == 1 || at == 2) && allDigits(text[:at]) && strings.Count(text, text[at:at+1]) >= 2
+}
+
+// spanOf returns the time of a valid record.
+func spanOf(rec gjson.Result) record.Span {
+	properties := rec.Get("properties")
+	instant := properties.Get("datetime").Str
+	start, _ := record.ParseTime(cmp.Or(properties.Get("start_datetime").Str, instant))
+	end, _ := record.ParseTime(cmp.Or(properties.Get("end_datetime").Str, instant))
+	return record.Span{Start: min(start, end), End: max(start, end)}
+}

@@ -1,0 +1,136 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+)
+
+// idsPerSearch keeps a list of the longest ids within the 1 MiB that a search allows.
+const idsPerSearch = 1000
+
+// plan compares a whole file with its source, before anything is written.
+type plan struct {
+	*Import
+	to   *Uploader
+	load *Load
+
+	// stored has the ids that the source had before the file was read, and held is their number.
+	stored seen
+	held   int
+	// examples are ids from all over the source.
+	examples []string
+	// lacking are the ids of the source's records that no row stands for.
+	lacking []string
+	// renamed gives the stored id of each row that the archive holds under another.
+	renamed map[string]string
+
+	// rows has read the file once, and written nothing.
+	rows *collector
+	// shared counts the rows whose id the source has. Of the others, strangers counts those whose id was not given to them.
+	shared, strangers int
+	// span holds the times of the strangers with a derived id, if there are any.
+	span   *record.Span
+	traits traits
+	// unmatched is the line of the first bad row that may have a twin, or 0.
+	unmatched int
+	// last is the last row, and lastFeature what became of it.
+	last        row
+	lastFeature feature
+	// cut is set if that row is not to be loaded, since it may be only the start of one.
+	cut bool
+}
+
+func (p *plan) close() {
+	_ = p.stored.close() // nothing is left to lose
+	if p.rows != nil {
+		_ = p.rows.ids.close()
+	}
+}
+
+// make lists the source first, so that a record which is added while the file is read is not taken for one that it lacks.
+func (p *plan) make(ctx context.Context) (err error) {
+	own := client.Selection{Source: p.load.Source, IDsOnly: true}
+	var errStored error
+	err = p.to.List(ctx, own, func(held sources.Listed) {
+		_, err := p.stored.add(held.ID, 1, 0)
+		p.held, errStored = p.held+1, cmp.Or(errStored, err)
+	})
+	if err = cmp.Or(err, errStored); err != nil {
+		return err
+	}
+	p.traits = traits{}
+	if p.rows, err = p.read(ctx, p.note); err != nil {
+		return err
+	}
+	if p.held > 0 {
+		listed := 0
+		err = p.to.List(ctx, own, func(held sources.Listed) {
+			if !p.stored.has(held.ID) {
+				return
+			}
+			if listed++; listed%(p.held/idsPerSearch+1) == 0 {
+				p.examples = append(p.examples, held.ID)
+			}
+			if !p.rows.standsFor(held.ID) {
+				p.lacking = append(p.lacking, held.ID)
+			}
+		})
+	}
+	if err != nil || p.strangers == 0 {
+		return err
+	}
+	return p.findTwins(ctx)
+}
+
+// read shows every row to visit, with the id that the file gives it.
+func (p *plan) read(ctx context.Context, visit func(*row, *feature)) (*collector, error) {
+	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
+	c.mark, c.visit = p.load.mark(), visit
+	return c, p.run(ctx, c, func(context.Context, *batch) error { return nil })
+}
+
+func (p *plan) note(r *row, f *feature) {
+	if p.last, p.lastFeature = *r, *f; f.err != nil {
+		if f.guessed && !p.stored.has(f.id) && p.unmatched == 0 {
+			p.unmatched = r.line
+		}
+		return
+	}
+	if p.load.Sync && (r.cells == nil || r.line <= headerRows+sampleRows) { // a table's header shows the rest
+		p.traits.add(f.parsed(), p.options.IDPrefix)
+	}
+	switch {
+	case p.stored.has(f.id):
+		p.shared++
+	case f.derived:
+		span := spanOf(f.parsed())
+		if p.strangers++; p.span != nil {
+			span = span.Union(*p.span)
+		}
+		p.span = &span
+	case f.guessed:
+		p.strangers++
+	}
+}
+
+// fetch visits the whole records with some ids, in parts.
+func (u *Uploader) fetch(ctx context.Context, s client.Selection, ids []string, visit func(part []sources.Listed)) error {
+	for s.Search.IDs = range slices.Chunk(ids, idsPerSearch) {
+		var part []sources.Listed
+		err := u.List(ctx, s, func(held sources.Listed) {
+			if slices.Contains(s.Search.IDs, held.ID) { // a search takes a blank id for no condition
+				part = append(part, held)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		visit(part)
+	}
+	return nil
+}

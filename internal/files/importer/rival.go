@@ -1,0 +1,49 @@
+package importer
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+var errRival = errors.New("another import of this source began after this one, perhaps with newer rows")
+
+// Begin is called before the file is opened, and end once the load is over. A sync that has been held up may know
+// older rows than an import that began later, and must not take that one's records for rows that are gone. So a sync keeps an empty
+// file in the temporary folder, each later import of that source to that node removes it, and the sync deletes only while it is there.
+func (l *Load) Begin(url string) (end func()) {
+	if l.DryRun {
+		return func() {}
+	}
+	path := filepath.Join(os.TempDir(), fmt.Sprintf("tidewater-sync-%d-%.8x", os.Getuid(), sha256.Sum256([]byte(url+"\x00"+l.Source))))
+	_ = os.Remove(path) // there is seldom one
+	if !l.Sync {
+		return func() {}
+	}
+	if l.sign, l.errSign = os.OpenFile(path, os.O_RDONLY|os.O_CREATE|os.O_EXCL, 0o600); l.errSign != nil {
+		return func() {}
+	}
+	return func() {
+		if l.rivalled() == nil {
+			_ = os.Remove(path) // the next import would
+		}
+		l.sign.Close()
+	}
+}
+
+// rivalled returns an error if an import may have begun since Begin. A temporary folder that cannot be written shows nothing.
+func (l *Load) rivalled() error {
+	if errors.Is(l.errSign, os.ErrExist) || l.sign != nil && !isAt(l.sign, l.sign.Name()) {
+		return errRival
+	}
+	return nil
+}
+
+// isAt reports whether a path still names an open file.
+func isAt(file *os.File, path string) bool {
+	open, errOpen := file.Stat()
+	named, errNamed := os.Stat(path)
+	return errOpen == nil && errNamed == nil && os.SameFile(open, named)
+}

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+)
+
+// The traits that are no columns. No column's key has a space.
+const (
+	hasPosition = "a position"
+	hasID       = "an id"
+)
+
+// maxTraits bounds the memory for JSON whose every record has properties of its own.
+const maxTraits = 1 << 16
+
+// traits is the layout of some records. For each column, and for a position and an id, it counts those that have it.
+type traits map[string]int
+
+func traitOf(column string) string {
+	column = strings.TrimPrefix(column, "source_")
+	return cmp.Or(key(column), strconv.Quote(column))
+}
+
+// add counts a record. It leaves out what an import makes of other columns, which flags may change.
+func (t traits) add(rec gjson.Result, prefix string) {
+	if rec.Get("geometry").IsObject() {
+		t[hasPosition]++
+	}
+	if !isChosen(rec, prefix) {
+		t[hasID]++
+	}
+	properties := rec.Get("properties")
+	for name, value := range properties.ForEach {
+		made := strings.HasPrefix(name.Str, "tidewater:") || isOneOf(name.Str, "datetime start_datetime end_datetime keywords instruments")
+		if name.Str == "title" || name.Str == "description" {
+			for other, part := range properties.ForEach {
+				made = made || other.Str != "title" && other.Str != "description" && part.String() != "" && hasParagraph(value.Str, part.String())
+			}
+		}
+		if trait := traitOf(name.Str); !made && value.Type != gjson.Null && (len(t) < maxTraits || t[trait] > 0) {
+			t[trait]++
+		}
+	}
+}
+
+// otherLayout says how the file differs from the table that its source came from, or returns "". It must have all that
+// nearly every stored record has. If it also shares no record with the source, it must not be mostly new columns.
+func (p *plan) otherLayout(ctx context.Context) (string, error) {
+	stored, examples := traits{}, 0
+	err := p.to.fetch(ctx, client.Selection{Source: p.load.Source, Whole: true}, p.examples, func(part []sources.Listed) {
+		for _, held := range part {
+			stored.add(gjson.ParseBytes(held.Record), p.options.IDPrefix)
+		}
+		examples += len(part)
+	})
+	if err != nil || examples == 0 {
+		return "", err
+	}
+	offered := maps.Clone(p.traits)
+	if t, ok := p.format.(*table); ok { // its columns may be blank
+		for _, name := range t.names {
+			offered[traitOf(name)]++
+		}
+		if p.layout.position.String() != "" {
+			offered[hasPosition]++
+		}
+	}
+	if p.layout.id != "" || p.shared > 0 {
+		offered[hasID]++
+	}
+	var lost, gained []string
+	for trait, n := range stored {
+		if n*10 >= examples*9 && offered[trait] == 0 {
+			lost = append(lost, trait)
+		}
+	}
+	for trait := range p.traits {
+		if stored[trait] == 0 {
+			gained = append(gained, trait)
+		}
+	}
+	list := func(traits []string) string { return strings.Join(slices.Sorted(slices.Values(traits)), ", ") }
+	switch {
+	case len(lost) > 0:
+		return fmt.Sprintf("it lacks what the source's records have (%.200s)", list(lost)), nil
+	case p.shared == 0 && len(gained)*2 > len(p.traits):
+		return fmt.Sprintf("it has none of the source's records, and mostly other columns (%.200s)", list(gained)), nil
+	}
+	return "", nil
+}
