@@ -39,13 +39,14 @@ func (j *Job[T]) Long() bool { return j.long.Load() }
 type flow[T any] struct {
 	jobs  []*Job[T]
 	bytes int
+	long  int // its long jobs, running or waiting
 	// used is the service that the member has had, on the queue's virtual clock.
 	used time.Duration
 }
 
 // Queue shares a node's workers fairly between members: the one that has used least goes next, so a
 // greedy one delays mainly itself. Only some of the workers may be on long jobs, so short ones never
-// wait for those. It is safe for concurrent use.
+// wait for those, and members share those places too (long.go). It is safe for concurrent use.
 type Queue[T any] struct {
 	cores int
 
@@ -56,6 +57,7 @@ type Queue[T any] struct {
 	bytes   int
 	long    []*Job[T] // those that wait for a place, the earliest deadline first
 	placed  int
+	rivals  int // members that have long jobs
 	running []*Job[T]
 
 	// newest is the latest arrival among the short jobs that have been started, and waited is how long that job waited.
@@ -124,8 +126,9 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 	defer q.mu.Unlock()
 	switch {
 	case q.longMayStart():
-		j = q.long[0]
-		q.long = slices.Delete(q.long, 0, 1)
+		at, _ := q.nextLong(now)
+		j = q.long[at]
+		q.long = slices.Delete(q.long, at, at+1)
 		j.placed, j.yields, q.placed = true, false, q.placed+1
 	case q.jobs > 0:
 		j = q.popShort(now)
@@ -158,7 +161,7 @@ func (q *Queue[T]) popShort(now time.Duration) (j *Job[T]) {
 }
 
 // Stops reports whether a running job must stop. Those who work on it ask often. A job stops at its deadline and when it is
-// cancelled. A long one also yields if there is no place for it, or if a more urgent one waits for its place.
+// cancelled. A long one also yields if there is no place for it, or if one that waits has a better claim to its place.
 func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	if now >= j.Deadline || j.cancelled.Load() {
 		return true
@@ -168,17 +171,14 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if j.long.Store(true); !j.placed && q.placed < longPlaces(q.cores) {
+	if !j.long.Swap(true) {
+		q.countLong(j.From, 1)
+	}
+	if !j.placed && q.placed < longPlaces(q.cores) {
 		j.placed, q.placed = true, q.placed+1
 	}
-	j.yields = j.yields || !j.placed || q.displaces(j)
+	j.yields = j.yields || !j.placed || q.displaces(now, j)
 	return j.yields
-}
-
-// displaces reports whether a job is the least urgent of those with a place, and one that waits has under half of its time.
-func (q *Queue[T]) displaces(j *Job[T]) bool {
-	return len(q.long) > 0 && !q.longMayStart() && q.long[0].Deadline-j.started < (j.Deadline-j.started)/2 &&
-		!slices.ContainsFunc(q.running, func(other *Job[T]) bool { return other.placed && other.Deadline > j.Deadline })
 }
 
 // Yields reports whether a job was stopped only to be run again. Its worker then sends no reply.
@@ -198,6 +198,9 @@ func (q *Queue[T]) Done(now time.Duration, j *Job[T], again bool) (more bool) {
 		q.long = slices.Insert(q.long, placeOf(q.long, j), j)
 	} else {
 		f.bytes, q.bytes = f.bytes-j.Bytes-jobBytes, q.bytes-j.Bytes-jobBytes
+		if j.Long() {
+			q.countLong(j.From, -1)
+		}
 	}
 	// One slow job, or a pause of the process, must not make the node look busy for long.
 	q.cost += (min(now-j.started, 4*q.cost+time.Millisecond) - q.cost) / 16

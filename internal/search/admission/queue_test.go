@@ -68,6 +68,58 @@ func TestTheLeastUrgentLongJobGivesItsPlaceToAnUrgentOne(t *testing.T) {
 	}
 }
 
+// makeLong runs the next job past its slice, and returns it if it keeps its place.
+func makeLong(q *Queue[struct{}]) *job {
+	j := q.Pop(0)
+	if q.Stops(slice, j) {
+		q.Done(slice, j, true)
+		return nil
+	}
+	return j
+}
+
+func TestOneMembersLongJobsLeaveOthersTheirShareOfThePlaces(t *testing.T) {
+	q := NewQueue[struct{}](2)
+	var placed []*job
+	for id := range uint64(40) {
+		push(t, q, 1, id, 700*ms+time.Duration(id))
+		if j := makeLong(q); j != nil {
+			placed = append(placed, j)
+		}
+	}
+	modest := push(t, q, 2, 1, 750*ms)
+	makeLong(q)
+	if len(placed) != 3 || q.Stops(slice, placed[0]) || !q.Stops(slice, placed[2]) || !placed[2].Yields() {
+		t.Fatal("the greedy member's last job does not yield")
+	}
+	if q.Done(slice, placed[2], true); q.Pop(slice) != modest {
+		t.Fatal("the other member does not get the place")
+	}
+	for _, j := range []*job{placed[0], placed[1], modest} {
+		if q.Stops(3*slice, j) {
+			t.Errorf("job %d of member %d yields, though each has its share", j.ID, j.From)
+		}
+	}
+}
+
+func TestAMembersPatientJobDoesNotKeepItsUrgentOneWaiting(t *testing.T) {
+	q := NewQueue[struct{}](1)
+	push(t, q, 1, 1, 9*time.Second)
+	own := makeLong(q)
+	push(t, q, 2, 1, 10*time.Second)
+	other := makeLong(q)
+	push(t, q, 3, 1, 10*time.Second)
+	makeLong(q)
+	urgent := push(t, q, 1, 2, 750*ms)
+	makeLong(q)
+	if q.Stops(slice, own) || !q.Stops(slice, other) {
+		t.Fatal("the least urgent job does not yield")
+	}
+	if q.Done(slice, other, true); q.Pop(slice) != urgent {
+		t.Error("the urgent job does not get the place")
+	}
+}
+
 func TestOnlyItsOwnMemberCancelsAJob(t *testing.T) {
 	q := NewQueue[struct{}](1)
 	running, waiting := push(t, q, 1, 1, time.Second), push(t, q, 1, 2, time.Second)
@@ -105,7 +157,7 @@ func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
 			}
 		})
 	}
-	if group.Wait(); q.bytes != 0 || q.placed != 0 || q.jobs+len(q.waiting)+len(q.running)+len(q.long) != 0 {
+	if group.Wait(); q.bytes != 0 || q.placed != 0 || q.rivals != 0 || q.jobs+len(q.waiting)+len(q.running)+len(q.long) != 0 {
 		t.Errorf("left over: %+v", q)
 	}
 }

@@ -136,3 +136,43 @@ func FuzzSignedParts(f *testing.F) {
 		}
 	})
 }
+
+// heldLayers is a keeper that finds layers by their roots.
+type heldLayers []*Layer
+
+func (held heldLayers) Layer(_ wire.NodeID, root Digest) *Layer {
+	for _, l := range held {
+		if l.Ref().Root == root {
+			return l
+		}
+	}
+	return nil
+}
+
+func TestAWrongCountOfPagesSpoilsOnlyTheProofsAboutItsOwner(t *testing.T) {
+	layers := filter.NewBuilder(0, 3000).Finish()
+	right := newTier(layers, 0, 1<<64-1)
+	wrong := *right
+	wrong[0] += 4
+	p := NewPruner(&query.Query{Op: query.Word, Words: []string{"kelp"}}, query.Page{Count: true})
+	for _, listed := range [][]byte{wrong[:], append(right[:], wrong[:]...)} {
+		var claims []Claim
+		for _, folded := range [][]byte{listed, right[:]} {
+			h := ours()
+			h.Records, h.signedGaps = 1, summary.AnyPlace
+			m, err := signParts(h, nil, nil, content{partFolded, folded})
+			if err != nil {
+				t.Fatal(err)
+			}
+			j := p.Judge(m, noLayers{})
+			claims = append(claims, Claim{m, &j, 0})
+		}
+		reply, err := Prove(nil, p.AppendRequest(nil, claims), heldLayers(layers[:]))
+		if err == nil {
+			err = p.Check(claims, reply)
+		}
+		if err != nil || claims[0].Judgement.RuledOut() || !claims[1].Judgement.RuledOut() {
+			t.Errorf("%v; of the faulty owner %+v, and of the next %+v", err, claims[0].Judgement, claims[1].Judgement)
+		}
+	}
+}

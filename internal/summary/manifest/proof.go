@@ -34,9 +34,14 @@ type Claim struct {
 //	keys:    8 bytes each
 //	claims:  for each: owner | index of the key | folded tiers | all tiers | places | each place
 //	         for each tier: mask | root of its layer for the key (16), unless it is fresh and the mask is empty
+//	pages:   for each of those roots, the pages of its layer by the owner's manifest
+//
+// A root does not fix its layer's pages, and a proof can be read only with the right number. So a keeper says nothing of
+// a layer that has another number than the manifest gives. Without that field it goes by the root alone.
 const (
 	tagKeys = (iota+1)*wire.Field | wire.Blob | wire.Required
 	tagClaims
+	tagPages = 3*wire.Field | wire.Blob
 )
 
 // AppendRequest asks a keeper for the pages that would decide some claims.
@@ -48,7 +53,8 @@ func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
 		}
 		return dst
 	})
-	return wire.AppendNested(dst, tagClaims, func(dst []byte) []byte {
+	pages := make([]byte, 0, 4*len(claims))
+	dst = wire.AppendNested(dst, tagClaims, func(dst []byte) []byte {
 		var u lookUp
 		for _, c := range claims {
 			p.plan(&u, &c.Manifest.cover, c.Judgement, c.Key)
@@ -59,12 +65,13 @@ func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
 			for i, mask := range u.masks[:u.tiers] {
 				if dst = binary.AppendUvarint(dst, uint64(mask)); mask != 0 || i < u.folded {
 					ref := c.Manifest.tier(i).layer(u.key.Slice())
-					dst = append(dst, ref.Root[:]...)
+					dst, pages = append(dst, ref.Root[:]...), binary.AppendUvarint(pages, uint64(ref.Pages))
 				}
 			}
 		}
 		return dst
 	})
+	return wire.AppendBlob(dst, tagPages, pages)
 }
 
 // Prove is a keeper's side: it appends the reply to a request. For each claim:
@@ -72,6 +79,7 @@ func (p *Pruner) AppendRequest(dst []byte, claims []Claim) []byte {
 //	the depth to which it looked (1) | a proof of each page on the way
 func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 	var keys, claims []byte
+	var pages wire.Reader
 	f := wire.NewFields(request)
 	for f.Next() {
 		switch f.Tag {
@@ -79,6 +87,8 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 			keys = f.Blob()
 		case tagClaims:
 			claims = f.Blob()
+		case tagPages:
+			pages = wire.NewReader(f.Blob())
 		default:
 			f.Unknown()
 		}
@@ -90,7 +100,7 @@ func Prove(dst, request []byte, layers Layers) ([]byte, error) {
 	for read := 0; r.Len() > 0 && f.Err() == nil; {
 		n := 0
 		for ; n < proofRun && r.Len() > 0; n++ {
-			run[n].read(&r, keys, layers)
+			run[n].read(&r, &pages, keys, layers)
 		}
 		if read += n; read > maxClaims || r.Err() != nil {
 			f.Fail()
@@ -123,7 +133,7 @@ type keptLookUp struct {
 	layers    [maxTiers]*Layer // nil for one that is not held
 }
 
-func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
+func (u *keptLookUp) read(r, pages *wire.Reader, keys []byte, layers Layers) {
 	u.owner = r.NodeID()
 	if key := r.Int(maxKeys); 8*key+8 <= len(keys) {
 		u.key = summary.Key(binary.LittleEndian.Uint64(keys[8*key:]))
@@ -140,7 +150,8 @@ func (u *keptLookUp) read(r *wire.Reader, keys []byte, layers Layers) {
 		if u.overall = u.overall || u.masks[i]&1 != 0; u.masks[i] != 0 || i < u.folded {
 			var root Digest
 			copy(root[:], r.Take(len(root)))
-			if l := layers.Layer(u.owner, root); l.Usable() {
+			named, listed := pages.Len() > 0, pages.Uvarint()
+			if l := layers.Layer(u.owner, root); l.Usable() && (!named || uint64(l.Ref().Pages) == listed) {
 				u.layers[i] = l
 			}
 		}
