@@ -19,3 +19,4 @@ That ends where more than 32 archives are not eligible, since a sample stands fo
 Every eligible archive is now asked for statistics, where 32 were. A paused member delays the first such search by two thirds of its deadline.
 
 **Test.** `planner.TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing`, `planner.TestABystanderIsNotNeededWhereItsWordsCannotMatter`.
+`planner.TestTheWeightsAreExactAmongManyBystanders` shows what the sample leaves, and is expected to fail.
