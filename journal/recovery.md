@@ -181,7 +181,9 @@ So one of three things must go: a lone node that writes, ruling out a silent fou
 | Notice the restore by the folder's inode or the machine's boot | A wiped machine and a snapshot look like a first start and a reboot. |
 | **State the bound** | It takes an alliance that was once of one member, a folder from that time with no later `roster.pem`, and a cut from every member. |
 
-The judge's exemption is that case alone. A write is *secluded* if its machine was restored to a roster of one that the steward had already left, and no member has yet changed that process's status or pledge.
+We later took the second option after all, and dropped the exemption below; see [the bug](bugs/founder-once-alone.md).
+
+The judge's exemption was that case alone. A write is *secluded* if its machine was restored to a roster of one that the steward had already left, and no member has yet changed that process's status or pledge.
 Members that do not ask the node may overlook such a write until the node next answers among others. An earlier exemption, which was taken back, excused every value of the record's id, after any rollback, until a lease after that.
 
 ## Newcomers

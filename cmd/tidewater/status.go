@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/schema"
 )
@@ -60,7 +61,7 @@ func printNetwork(out io.Writer, network schema.Network) {
 	table := newTable(out)
 	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
-	var apart, unsearched []string
+	var apart, unsearched, onceAlone []string
 	for _, m := range network.Members {
 		state, vouched := "SILENT", "never"
 		switch {
@@ -84,6 +85,9 @@ func printNetwork(out io.Writer, network schema.Network) {
 				unsearched = append(unsearched, printable(m.Archive))
 			}
 		}
+		if m.OnceAlone && len(network.Members) > pledge.MinWitnesses && describeMirror(m.Mirror) != "answers" {
+			onceAlone = append(onceAlone, printable(m.Archive))
+		}
 		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, describeMirror(m.Mirror), m.Version, vouched)
 	}
 	table.Flush()
@@ -93,6 +97,10 @@ func printNetwork(out io.Writer, network schema.Network) {
 	}
 	if len(unsearched) > 0 {
 		fmt.Fprintf(out, "It cannot search %s. Open the peer port at either end, or give the member a mirror.\n", strings.Join(unsearched, ", "))
+	}
+	for _, archive := range onceAlone {
+		fmt.Fprintf(out, "While %s is down, no search is complete: it was once alone, or its only partner has left, and a snapshot from then would take writes unseen.\n"+
+			"To end that, give it a new key: stop it, have a steward remove it, make a new node with its name, move `data` there, run `tidewater accept-loss`, and join again.\n", archive)
 	}
 	if forked > 0 {
 		fmt.Fprintf(out, "The roster has forked: %d members hold steps that conflict with this node's. Nodes merge a fork within seconds.\n"+

@@ -46,6 +46,8 @@ type Member struct {
 	// Unreachable says that the member has vouched for its manifest since the link went down, so both ends are running.
 	Unreachable bool
 
+	OnceAlone bool // see roster.Member
+
 	Mirror *MemberMirror // nil unless the roster gives it one
 }
 
@@ -66,7 +68,7 @@ func (n *Node) Members() []Member {
 		for i, rm := range state.Roster.Members {
 			e := &state.Entries[rm.ID]
 			m := Member{
-				Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere,
+				Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
 				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
 			}
 			if held := e.Manifest; held != nil {

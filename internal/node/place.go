@@ -33,7 +33,7 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func
 		unlock = func() { _ = lock.Close() }
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
-	return witness.NewPlace(machineName(host, string(id), vfs.Birth(config.LockPath(dir))), "boot "+string(boot), namespace, device+inode), unlock
+	return witness.NewPlace(machineName(host, string(id), vfs.OS(dir).Birth(config.LockFile)), "boot "+string(boot), namespace, device+inode), unlock
 }
 
 // machineName returns what stays the same when a machine reboots, and differs between machines, or "" if nothing is known to.

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"tidewater/internal/storage/vfs"
@@ -11,11 +9,11 @@ import (
 func TestContainersWithOneHostNameAndNoMachineIDAreNotOneMachine(t *testing.T) {
 	var births [2]string
 	for i := range births {
-		path := filepath.Join(t.TempDir(), "lock")
-		if err := os.WriteFile(path, nil, 0o600); err != nil {
+		dir := vfs.OS(t.TempDir())
+		if err := vfs.WriteFile(dir, "lock", nil); err != nil {
 			t.Fatal(err)
 		}
-		births[i] = vfs.Birth(path)
+		births[i] = dir.Birth("lock")
 	}
 	for _, id := range []string{"", "\n", "uninitialized\n"} {
 		if first := machineName("tidewater", id, births[0]); first != "" && first == machineName("tidewater", id, births[1]) {

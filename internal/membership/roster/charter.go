@@ -63,7 +63,7 @@ func found(signed []byte) (*Roster, error) {
 	}
 	r.Members = make([]Member, in.Count(ed25519.PublicKeySize))
 	for i := range r.Members {
-		r.Members[i] = Member{ID: wire.NodeID(i), Archive: in.Text(), Key: in.Bytes(), Addr: in.Text(), Admitted: 1}
+		r.Members[i] = Member{ID: wire.NodeID(i), Archive: in.Text(), Key: in.Bytes(), Addr: in.Text(), Admitted: 1, OnceAlone: len(r.Members) == 1}
 	}
 	for in.Len() > 0 && in.Err() == nil && len(r.Members) > 0 {
 		m := &r.Members[in.Int(len(r.Members)-1)]

@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+
+	"tidewater/internal/transport/wire"
 )
 
 // A roster follows from a set of entries, whatever the order in which they came. Each step names
@@ -208,6 +210,9 @@ func (r *Roster) rebuild(order []*entry) *Roster {
 func (r *Roster) after(e *entry) *Roster {
 	next := *r
 	next.Number++
+	if len(r.Members) == 2 {
+		next.pairs = append(slices.Clip(r.pairs), [2]wire.NodeID{r.Members[0].ID, r.Members[1].ID})
+	}
 	next.entries = append(slices.Clip(r.entries), e)
 	next.hash ^= e.hash()
 	next.hashes = append(slices.Clip(r.hashes), next.hash)

@@ -40,6 +40,9 @@ type Member struct {
 	EverMirrored bool
 	// Contested says that it was admitted on one side of a fork, and so may have run under another ID or number.
 	Contested bool
+	// OnceAlone says that a roster had it alone, or with one other member that has since been removed. A snapshot from
+	// then takes writes without any of today's members.
+	OnceAlone bool
 }
 
 // Roster is the membership at one point of the chain. It is immutable.
@@ -64,6 +67,7 @@ type Roster struct {
 	forks    int
 	// contested has the first and the last number of each run of rosters that one side of a merged fork knew as others.
 	contested [][2]uint64
+	pairs     [][2]wire.NodeID // the members of each earlier roster of two
 	removed   []removal
 	sizes     []int32 // of each earlier roster, from the first
 

@@ -161,6 +161,13 @@ func (r *Roster) apply(e *entry) error {
 			return errors.New("the last member cannot be removed")
 		}
 		r.removed = append(slices.Clip(r.removed), removal{m.Archive, m.Key, r.Number})
+		for _, pair := range r.pairs {
+			if i := slices.Index(pair[:], m.ID); i >= 0 {
+				if partner, stays := r.ByID(pair[1-i]); stays {
+					partner.OnceAlone = true
+				}
+			}
+		}
 		at := int(r.byID[m.ID])
 		r.Members = slices.Delete(r.Members, at, at+1)
 		r.index(r.Slots())

@@ -13,14 +13,24 @@ import (
 // operator has given their word.
 func (w *Witness) unproven() string {
 	switch {
-	case w.vouched || w.accepting:
+	case w.vouched || w.waives(w.newest.Minor):
 		return ""
+	case w.copied && !w.vetted && !w.writesKnownElsewhere():
+		return "this folder was copied, moved or restored, and the node takes writes that no other member need hear of"
 	case w.forgotNewest && !w.pledgesManifest(w.newest):
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
 	}
 	return ""
+}
+
+// writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
+// witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.
+func (w *Witness) writesKnownElsewhere() bool {
+	own := w.state.Own.p
+	witnessed := own.Kind == pledge.Manifest || own.Kind == pledge.Anything && w.cfg.Setting == pledge.Manifest && !w.forGood
+	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
 }
 
 // keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.
@@ -36,7 +46,7 @@ func (w *Witness) keptWriteHolder(witnesses []wire.NodeID) bool {
 
 // forgot reports whether a header was signed after everything that the folder remembers, in its data or in its mark.
 func (w *Witness) forgot(h stamp) bool {
-	incarnation, number := w.passed, w.mark.pledged
+	incarnation, number := w.passed, w.pledged
 	if l := w.state.Lineage; len(l) > 0 {
 		incarnation = max(incarnation, l[len(l)-1].Incarnation)
 	}

@@ -32,16 +32,15 @@ type Acknowledged struct {
 // ReadAcknowledged reads the mark of a node that may be running, and changes nothing.
 // A mark that is absent or damaged asks for no write, and is not Known.
 func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
-	if a.accepting, _, err = lossAccepted(home); err != nil {
+	request, err := readAcceptance(home)
+	if err != nil {
 		return a, err
 	}
-	values, err := readSlots(home, markFile)
+	v, err := readMark(home)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return a, err
 	}
-	var v markValues
-	v.read(values)
-	a.written, a.missing = v.written, v.missing
+	a.accepting, a.written, a.missing = request.accepting, v.written, v.missing
 	a.known = v.passed > 0 || v.written != position{}
 	return a, nil
 }
@@ -71,10 +70,17 @@ func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {
 
 // WithdrawAcceptance undoes an AcceptLoss that has not taken effect, and reports whether there was one.
 func WithdrawAcceptance(home vfs.FS) (withdrawn bool, err error) {
-	if withdrawn, _, err = lossAccepted(home); !withdrawn {
+	if request, err := readAcceptance(home); !request.accepting {
 		return false, err
 	}
 	return true, clearAcceptance(home)
+}
+
+// readMark changes nothing, and gives zeros for a mark that is damaged.
+func readMark(home vfs.FS) (v markValues, err error) {
+	slots, err := readSlots(home, markFile)
+	v.read(slots)
+	return v, err
 }
 
 // read fills v from the slots of a mark.

@@ -2,19 +2,14 @@ package witness
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io/fs"
 	"sync"
 	"sync/atomic"
 
 	"tidewater/internal/storage/vfs"
 )
 
-const (
-	markFile   = "mark"
-	acceptFile = "accept-loss"
-)
+const markFile = "mark"
 
 // mark is a small file that records how far the data folder has come: the last acknowledged write, and the generations
 // of the state file and the addenda log. It lies beside the key, outside that folder, so a data folder that is behind
@@ -36,9 +31,8 @@ type markValues struct {
 	generation uint64   // of the state file
 	written    position // the last write acknowledged
 	// keyed is 1 if the folder has only ever been run by releases that save state.Writer.
-	keyed   uint64
-	logged  uint64 // the generation of the log of addenda
-	pledged uint64 // the highest number that a pledge had when the node's disk was known to be current
+	keyed  uint64
+	logged uint64 // the generation of the log of addenda
 }
 
 // reservation is the part of the mark that is synced before it is relied on.
@@ -48,6 +42,7 @@ type reservation struct {
 	unbound     uint64   // 1 once the witnesses have stored that the pledge is anything for good
 	passed      uint64   // the last incarnation that passed its check
 	place       uint64   // the Place of the last process that could write, or 0 once it has stopped cleanly
+	pledged     uint64   // the highest number that a pledge had while the disk was known to be current
 }
 
 // openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.
@@ -95,16 +90,24 @@ func (m *mark) reserve(want reservation) error {
 	if err := m.update(func(v *markValues) { v.reservation = want }); err != nil {
 		return err
 	}
-	if err := m.file.sync(); err != nil {
-		return fmt.Errorf("sync the mark: %w", err)
+	if err := m.sync(); err != nil {
+		return err
 	}
 	m.reserved = want
 	return nil
 }
 
-// noteState records a save of the state file, and the number of a pledge, without a sync.
-func (m *mark) noteState(generation, pledged uint64) error {
-	return m.update(func(v *markValues) { v.generation, v.pledged = generation, max(v.pledged, pledged) })
+func (m *mark) noteGeneration(generation uint64) error {
+	return m.update(func(v *markValues) { v.generation = generation })
+}
+
+// sync makes durable whatever the mark has taken so far. After a failure the values must be written again.
+func (m *mark) sync() error {
+	if err := m.file.sync(); err != nil {
+		m.saved.Store(nil)
+		return fmt.Errorf("sync the mark: %w", err)
+	}
+	return nil
 }
 
 // noteWrite records p as acknowledged, without a sync. It skips the lock and the file if the mark holds p already, as
@@ -118,34 +121,4 @@ func (m *mark) noteWrite(p position) error {
 			v.written = p
 		}
 	})
-}
-
-// AcceptLoss has the next start of a stopped node go on from whatever its disk holds. With
-// gaps, records are missing from before the disk's last write too, so no earlier write counts as held.
-// The request is a file that is empty, or with gaps holds that word.
-func AcceptLoss(home vfs.FS, gaps bool) error {
-	_, already, err := lossAccepted(home)
-	if err != nil {
-		return err
-	}
-	var text []byte
-	if gaps || already {
-		text = []byte("gaps\n")
-	}
-	return vfs.WriteFile(home, acceptFile, text)
-}
-
-func lossAccepted(home vfs.FS) (accepted, gaps bool, err error) {
-	text, err := vfs.ReadFile(home, acceptFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, false, nil
-	}
-	return err == nil, len(text) > 0, err
-}
-
-func clearAcceptance(home vfs.FS) error {
-	if err := home.Remove(acceptFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return home.SyncDir(".")
 }

@@ -42,20 +42,21 @@ const (
 type owner struct {
 	phase phase
 	reservation
-	accepting      bool // the operator has accepted a loss
-	gaps           bool // that loss includes earlier writes, and not only the latest
+	acceptance
+	copied         bool // the folder is not the one that the node last ran in; see original.go
 	loss           Loss
-	ranBefore      bool  // set only by Open
-	vetted         bool  // this process has passed a check, and so knows what its key has pledged
-	vettedByOthers bool  // it passed one while there were other members, so Doubt does not clear vetted
-	rival          bool  // another process with this key may be running; see rivalled
-	sole           bool  // this process knows that no other has its key; see voice
-	forgotNewest   bool  // the highest header shows that the whole folder is an earlier copy
-	wentBack       bool  // see Status.WentBack
-	trustsUnbound  bool  // see vet
-	claim          stamp // this process's
-	header         stamp // of the newest pledge, once this process may tell it
-	newest         stamp // the highest header signed by any process, as far as is known
+	ranBefore      bool   // set only by Open
+	vetted         bool   // this process has passed a check, and so knows what its key has pledged
+	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
+	rival          bool   // another process with this key may be running; see rivalled
+	lastRival      uint64 // the highest incarnation that such a process has claimed
+	sole           bool   // this process knows that no other has its key; see voice
+	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
+	wentBack       bool   // see Status.WentBack
+	trustsUnbound  bool   // see vet
+	claim          stamp  // this process's
+	header         stamp  // of the newest pledge, once this process may tell it
+	newest         stamp  // the highest header signed by any process, as far as is known
 	contacts       []*contact
 
 	checkingSince time.Duration
@@ -70,7 +71,10 @@ type owner struct {
 }
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
-	if w.accepting, w.gaps, err = lossAccepted(w.cfg.Home); err != nil {
+	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
+		return err
+	}
+	if w.copied, err = folderCopied(w.cfg.Home); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -81,18 +85,23 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	}
 	w.trustsUnbound = w.state.Writer == nil
 	w.ranBefore = used > 0 || w.accepting
-	byClock := min(max(now.Wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2)
-	w.claimIncarnation(now, max(used+1, uint64(byClock)))
+	w.claimIncarnation(now, max(used+1, w.upTo+1, incarnationAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
+	w.pledged = w.mark.pledged
 	w.rival = !w.cfg.Place.outlives(Place(w.place))
 	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
 	w.expect(w.mark.missing)
 	w.expect(w.mark.written)
-	if !w.accepting && w.inherited() {
+	if !w.waives(0) && w.inherited() {
 		w.phase = lost
 	}
 	w.openPledger(now)
 	return w.mark.reserve(w.reservation)
+}
+
+// incarnationAt returns the incarnation of a process that starts at a time, in microseconds, unless its key has used that.
+func incarnationAt(wall int64) uint64 {
+	return uint64(min(max(wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2))
 }
 
 // RanBefore reports whether the folder shows an earlier process, even if the store is empty.
@@ -123,7 +132,7 @@ func (w *Witness) recheck(now clock.Instant) {
 func (w *Witness) expect(p position) {
 	switch {
 	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
-	case w.accepting:
+	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	default:
 		w.phase, w.missing = lost, p
@@ -183,7 +192,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.noteRoster(from, m.roster, !m.unsure)
 	}
 	w.forGood = w.forGood || h.forGood()
-	w.rival = w.rival || c != nil && w.mayStillRun(rival)
+	if c != nil && w.mayStillRun(rival) {
+		w.rival, w.lastRival = true, max(w.lastRival, rival.Major)
+	}
 	if w.outclaims(rival) {
 		// If this witness had stored our claim, a higher one is from a process that started after ours. Any other may
 		// be from a process that has ended, so we outrank it.
@@ -289,7 +300,7 @@ func (w *Witness) check(now clock.Instant) {
 	case w.rivalled():
 	case short > 0:
 		w.seekConfirmers(now, short, oldest)
-	case w.cfg.Dialable && len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
+	case len(w.roster.Members) == 1 && now.Mono < w.checkingSince+loneWait:
 		w.dueBy(w.checkingSince + loneWait)
 	case !w.jointly(func(ids []wire.NodeID) bool { return w.answered(now, ids) }):
 		if now.Mono >= w.checkingSince+askOthersAfter {
@@ -336,7 +347,7 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 // writesUnchecked reports whether the node may take writes although no quorum has answered yet.
 // The setting alone is not enough: an old or empty disk does not know what was pledged under another.
 func (w *Witness) writesUnchecked() bool {
-	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && !w.rival && w.trusted()
+	return w.phase == checking && w.cfg.Setting == pledge.Anything && w.unbound != 0 && !w.accepting && !w.rival && !w.copied && w.trusted()
 }
 
 // begun reports whether the lineage has an era for this incarnation.
@@ -352,7 +363,8 @@ func (w *Witness) begin(now clock.Instant) {
 		w.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
-	w.place = uint64(w.cfg.Place)
+	w.place, w.copied = uint64(w.cfg.Place), false
+	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
 	if e.Loss {

@@ -24,7 +24,8 @@ type reporter struct {
 }
 
 // Committed records a durable write in the mark. If writes are witnessed, it returns the ticket that the reply
-// must wait for. Otherwise it tells the witnesses: at once if the node was quiet, and else shortly.
+// must wait for. Otherwise only the mark can show that the data lacks the write, so it syncs that. It then tells the witnesses:
+// at once if the node was quiet, and else shortly.
 // After an error the write must not be acknowledged.
 func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
 	r := &w.reporter
@@ -41,8 +42,11 @@ func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
 	if !w.Status().Writes {
 		return nil, ErrRecovering
 	}
-	if t := w.rounds.join(); t != nil || !moved {
+	if t := w.rounds.join(); t != nil {
 		return t, nil
+	}
+	if err := w.mark.sync(); err != nil || !moved {
+		return nil, err
 	}
 	r.mu.Lock()
 	waiting := r.unsent

@@ -136,7 +136,7 @@ func TestDataOfAnotherKeyNeedsAcceptLoss(t *testing.T) {
 				t.Fatalf("%s: %+v", name, n.Status())
 			}
 		}
-		must(t, AcceptLoss(n.home, false))
+		must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
 		for range 2 {
 			n.open()
 			if net.run(2 * time.Second); !n.Status().Writes || n.Holds(incarnation, 1) && n.Status().Incarnation != incarnation {

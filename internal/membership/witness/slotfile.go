@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -24,6 +25,8 @@ const (
 type slotFile struct {
 	file     vfs.File
 	unsynced atomic.Bool
+	syncing  sync.Mutex // makes a caller of sync wait for one that is under way, which may cover its values
+	failed   error      // of the last sync; the values that it covered are durable only once they are put and synced again
 }
 
 // openSlots opens or makes a slot file, and returns its values as readSlots does.
@@ -71,10 +74,12 @@ func (f *slotFile) put(index int, value []byte) error {
 }
 
 func (f *slotFile) sync() error {
-	if !f.unsynced.Swap(false) {
-		return nil
+	f.syncing.Lock()
+	defer f.syncing.Unlock()
+	if f.unsynced.Swap(false) {
+		f.failed = f.file.Sync()
 	}
-	return f.file.Sync()
+	return f.failed
 }
 
 // close does nothing to a file that was never opened.

@@ -56,10 +56,11 @@ func (ps Pledges) older(a, b clock.Instant) clock.Instant {
 // is inside it. Under Sealed and Manifest, the view's manifest of the node covers those writes too.
 // That holds while a read quorum of the pledge's witnesses are fresh and hold nothing newer,
 // since any write quorum that stored something newer shares a witness with them.
+// It never holds for a member that was once alone, which a snapshot could take back to writing without witnesses.
 func (ps Pledges) Of(id wire.NodeID) (p *pledge.Pledge, asOf clock.Instant, ok bool) {
 	member, ok := ps.view.Roster.ByID(id)
 	m := entry(ps.view, id).Manifest
-	if !ok || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
+	if !ok || member.OnceAlone || m == nil || m.Standing.Own == nil || m.Standing.Own.Number < pledge.First(member.WitnessReset) {
 		return nil, asOf, false
 	}
 	p = m.Standing.Own

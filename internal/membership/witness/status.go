@@ -99,14 +99,15 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 }
 
 // witnessing returns the sets of witnesses that must each store an addendum before a write is acknowledged.
-// The setting counts before it is pledged, so that the first writes too outlast a rollback.
+// The setting counts even where it is not pledged, so that the first writes too outlast a rollback, as do those of
+// an alliance of two.
 func (w *Witness) witnessing() [][]wire.NodeID {
 	own, pending := w.state.Own.p, w.state.Pending.p
 	var sets [][]wire.NodeID
-	if own.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(own.Witnesses) >= pledge.MinWitnesses {
+	if own.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(own.Witnesses) > 0 {
 		sets = append(sets, own.Witnesses)
 	}
-	if pending != nil && (pending.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(pending.Witnesses) >= pledge.MinWitnesses) {
+	if pending != nil && (pending.Kind == pledge.Manifest || w.cfg.Setting == pledge.Manifest && len(pending.Witnesses) > 0) {
 		sets = append(sets, pending.Witnesses)
 	}
 	return sets

@@ -48,7 +48,7 @@ func (w *Witness) mayStillRun(s stamp) bool {
 
 // rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the
 // operator's word too.
-func (w *Witness) rivalled() bool { return w.rival && !w.vouched && !w.accepting }
+func (w *Witness) rivalled() bool { return w.rival && !w.vouched && !w.waives(w.lastRival) }
 
 // noteStop records in the mark that no process runs from this folder, so that a copy of it may start anywhere.
 func (w *Witness) noteStop() error {

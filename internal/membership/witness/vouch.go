@@ -16,12 +16,10 @@ const vouchFile = "vouched"
 // Vouch gives the operator's word, for the node that is running in home, that its disk is
 // current and that no other copy of it runs. Its check then ends without its witnesses.
 func Vouch(home vfs.FS) error {
-	slots, err := readSlots(home, markFile)
+	v, err := readMark(home)
 	if err != nil {
 		return fmt.Errorf("read the mark: %w", err)
 	}
-	var v markValues
-	v.read(slots)
 	return vfs.WriteFile(home, vouchFile, strconv.AppendUint(nil, v.incarnation, 10))
 }
 

@@ -61,8 +61,6 @@ type Config struct {
 	Key   ed25519.PrivateKey
 	Chain *roster.Chain
 	Place Place
-	// Dialable says that other machines can reach the node at its address in the roster.
-	Dialable bool
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
@@ -90,7 +88,7 @@ type Config struct {
 // Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
 // only then sends. Writes do not wait for a Tick: they call Admit, then Committed, then Ticket.Step.
 //
-// It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync.
+// It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync, and Committed if writes are not witnessed.
 type Witness struct {
 	cfg       Config
 	signer    signer
@@ -184,6 +182,9 @@ func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 
 // save writes the mark, the addenda log and the state file, as far as they have changed.
 func (w *Witness) save() error {
+	if w.phase == checked {
+		w.pledged = max(w.pledged, w.newestPledge().Number)
+	}
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
@@ -210,11 +211,7 @@ func (w *Witness) saveState() error {
 		}
 		w.accepting = false
 	}
-	var pledged uint64
-	if w.phase == checked {
-		pledged = w.newestPledge().Number
-	}
-	if err := w.mark.noteState(w.state.Generation, pledged); err != nil {
+	if err := w.mark.noteGeneration(w.state.Generation); err != nil {
 		return err
 	}
 	w.dirty = false
@@ -239,6 +236,9 @@ func (w *Witness) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
+	if w.begun() {
+		w.noteOriginal()
+	}
 	return errors.Join(w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
 }
 

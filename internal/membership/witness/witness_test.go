@@ -314,7 +314,7 @@ func TestLossWithGapsHoldsNoEarlierWrite(t *testing.T) {
 		n := net.nodes[0]
 		n.insist("first", 0, 0)
 		incarnation := n.Status().Incarnation
-		must(t, AcceptLoss(n.home, gaps))
+		must(t, AcceptLoss(n.home, gaps, time.UnixMicro(net.now.Wall)))
 		n.open()
 		if net.run(time.Second); !n.Status().Writes || n.Holds(incarnation, 1) == gaps {
 			t.Errorf("gaps %v: status %+v, holds the write %v", gaps, n.Status(), n.Holds(incarnation, 1))
@@ -389,12 +389,14 @@ func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
 	}
 }
 
-// One that they can dial waits: see the story roster-growth in package sim.
-func TestALoneNodeThatNoOtherMachineCanDialIsReadyAtOnce(t *testing.T) {
+func TestALoneNodeWaitsToBeDialled(t *testing.T) {
 	net := newNet(t, 1)
 	n := net.nodes[0]
 	n.open()
-	if n.Tick(net.now); !n.Status().Answers || !n.Status().Writes {
-		t.Errorf("after its first tick it is %+v", n.Status())
+	if net.run(loneWait - 100*time.Millisecond); n.Status().Answers {
+		t.Errorf("it has not waited: %+v", n.Status())
+	}
+	if net.run(200 * time.Millisecond); !n.Status().Answers || !n.Status().Writes {
+		t.Errorf("after the wait it is %+v", n.Status())
 	}
 }

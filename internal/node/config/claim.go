@@ -13,10 +13,10 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// lockFile is locked by the process that runs in a node's folder. The kernel
+// LockFile is locked by the process that runs in a node's folder. The kernel
 // names the holder of such a lock and drops it with the process, so unlike the
 // pid file it is never stale, and a copy of the folder does not inherit it.
-const lockFile = "lock"
+const LockFile = "lock"
 
 // ErrClaimed reports a folder that another process has.
 var ErrClaimed = errors.New("a node is already running")
@@ -24,7 +24,7 @@ var ErrClaimed = errors.New("a node is already running")
 // Claim takes a node's folder for this process and writes its pid file. It
 // fails if another process has the folder.
 func Claim(dir string) (release func(), err error) {
-	lock, err := os.OpenFile(filepath.Join(dir, lockFile), os.O_RDWR|os.O_CREATE, 0o600)
+	lock, err := os.OpenFile(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, fmt.Errorf("lock the node's folder: %w", err)
 	}
@@ -51,14 +51,11 @@ func Claim(dir string) (release func(), err error) {
 	}, nil
 }
 
-// LockPath returns the path of the file by which a folder is claimed.
-func LockPath(dir string) string { return filepath.Join(dir, lockFile) }
-
 // LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.
 // Both are "" if the folder has none.
 func LockName(dir string) (device, inode string) {
 	var stat unix.Stat_t
-	if unix.Stat(LockPath(dir), &stat) != nil {
+	if unix.Stat(filepath.Join(dir, LockFile), &stat) != nil {
 		return "", ""
 	}
 	return fmt.Sprint(stat.Dev, ":"), fmt.Sprint(stat.Ino)
@@ -67,7 +64,7 @@ func LockName(dir string) (device, inode string) {
 // Running returns the process that has claimed a node's folder, or 0.
 // The claimant itself must not call it: closing the file would drop its lock.
 func Running(dir string) (pid int, err error) {
-	lock, err := os.Open(filepath.Join(dir, lockFile))
+	lock, err := os.Open(filepath.Join(dir, LockFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return 0, nil
 	}
@@ -81,7 +78,7 @@ func Running(dir string) (pid int, err error) {
 // Owner returns the user who first ran a node in the folder or, if none has, whose folder it is.
 func Owner(dir string) (uid uint32, known bool) {
 	var stat unix.Stat_t
-	known = unix.Stat(LockPath(dir), &stat) == nil || unix.Stat(dir, &stat) == nil
+	known = unix.Stat(filepath.Join(dir, LockFile), &stat) == nil || unix.Stat(dir, &stat) == nil
 	return stat.Uid, known
 }
 

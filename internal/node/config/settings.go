@@ -60,7 +60,6 @@ func (s *Settings) PledgeKind() pledge.Kind {
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
-	s.Pledge = pledge.Area.String() // a file that names none is from before there was a better
 	err := decode(path, &s, func() error { return cmp.Or(s.check(), s.checkName(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)

@@ -19,7 +19,6 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
-	"tidewater/internal/node/config"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/ask"
@@ -147,7 +146,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
 	}
 	m.Witness, err = witness.Open(witness.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Dialable: !config.IsLoopback(self.Addr), Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,

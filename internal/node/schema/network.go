@@ -23,20 +23,22 @@ func (n Network) Has(archive string) bool {
 // Member is one member as a node sees it. What only a manifest can tell is
 // left out until the node holds one.
 type Member struct {
-	Archive         string    `json:"archive"`
-	ManifestVersion uint64    `json:"manifest_version"`
-	Fresh           bool      `json:"fresh"`
-	Synced          bool      `json:"synced"`
-	Roster          uint64    `json:"roster"`
-	RosterVersion   uint64    `json:"roster_version,string"`
-	Forked          bool      `json:"forked,omitzero"`
-	Records         int64     `json:"records"`
-	BBox            []float64 `json:"bbox,omitzero"`
-	Interval        []string  `json:"interval,omitzero"`
-	AgeMS           *int64    `json:"age_ms,omitzero"`
-	Pledge          string    `json:"pledge,omitzero"`
-	Version         string    `json:"version,omitzero"` // of its program
-	Link            string    `json:"link"`
+	Archive         string `json:"archive"`
+	ManifestVersion uint64 `json:"manifest_version"`
+	Fresh           bool   `json:"fresh"`
+	Synced          bool   `json:"synced"`
+	Roster          uint64 `json:"roster"`
+	RosterVersion   uint64 `json:"roster_version,string"`
+	Forked          bool   `json:"forked,omitzero"`
+	// OnceAlone says that no search can rule the member out while it is silent, since it was once the only one.
+	OnceAlone bool      `json:"once_alone,omitzero"`
+	Records   int64     `json:"records"`
+	BBox      []float64 `json:"bbox,omitzero"`
+	Interval  []string  `json:"interval,omitzero"`
+	AgeMS     *int64    `json:"age_ms,omitzero"`
+	Pledge    string    `json:"pledge,omitzero"`
+	Version   string    `json:"version,omitzero"` // of its program
+	Link      string    `json:"link"`
 	// Unsupported says that the link is down because the two programs share no version of it.
 	Unsupported bool    `json:"unsupported,omitzero"`
 	RoundTripMS float64 `json:"round_trip_ms,omitzero"`

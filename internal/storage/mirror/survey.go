@@ -138,7 +138,9 @@ func mirrorLeads(node, mirror *survey, acknowledged uint64) (bool, error) {
 	switch nodeHolds, mirrorHolds := node.holds(mirror), mirror.holds(node); {
 	case nodeHolds && mirrorHolds:
 		return mirror.History.Saves > node.History.Saves, nil
-	case nodeHolds || mirrorHolds || mirror.supersedes(node):
+	case mirror.supersedes(node): // what the node has beyond the mirror has failed, and later writes may contradict it
+		return true, nil
+	case nodeHolds || mirrorHolds && !node.supersedes(mirror):
 		return !nodeHolds, nil
 	}
 	return false, fmt.Errorf("the node is at write %d and the mirror at write %d: %w", node.Seq, mirror.Seq, ErrDiverged)

@@ -4,6 +4,7 @@ package salvage
 import (
 	"errors"
 	"io"
+	"time"
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/datadir"
@@ -31,7 +32,7 @@ func AcceptLoss(home, data vfs.FS, entropy io.Reader) (damage []error, err error
 		if err := mirror.AcceptLoss(data, entropy); err != nil {
 			return err
 		}
-		return witness.AcceptLoss(home, gaps)
+		return witness.AcceptLoss(home, gaps, time.Now())
 	}
 	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), func() error { return announce(true) })
 	if err == nil && len(inStore) == 0 {

@@ -67,7 +67,7 @@ func TestAcceptLossMayBeCutShortAtAnyStep(t *testing.T) {
 			return left
 		}
 		request, _ := vfs.ReadFile(disk, "accept-loss")
-		if !strings.HasPrefix(string(request), "gaps") || must(mirror.LastRun(data)) == firstRun {
+		if !strings.Contains(string(request), "\ntrue ") || must(mirror.LastRun(data)) == firstRun {
 			t.Fatalf("step %d: records were given up, and the node or its mirror would not know", step)
 		}
 		if aside := path.Join(path.Dir(segment), store.AsidePrefix+path.Base(segment)); !slices.Contains(disk.Names(), aside) {

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strconv"
 	"sync"
 )
 
@@ -32,6 +33,7 @@ type Mem struct {
 	files    map[string]*inode // the names as a running program sees them
 	durable  map[string]*inode // the names as of each directory's last sync
 	pending  []nameChange      // what turns durable into files, in order
+	births   uint64            // the last that a file was given
 	capacity int64             // zero means no limit
 	hook     func(Op, string) error
 	rand     *rand.Rand // decides what a failed sync saves
@@ -73,19 +75,40 @@ func (m *Mem) Crash(seed uint64) *Mem {
 	return m.image(names, func(n *inode) []byte { return n.afterCrash(r) })
 }
 
-// Clone returns a fully synced copy of what a program now sees, as a backup would.
+// Clone returns a fully synced copy of what a program now sees, as a snapshot of the disk would.
 func (m *Mem) Clone() *Mem {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.image(m.files, func(n *inode) []byte { return slices.Clone(n.data) })
 }
 
+// Copy is Clone for a copy that is made file by file, so that each has another Birth.
+func (m *Mem) Copy() *Mem {
+	out := m.Clone()
+	for _, n := range out.files {
+		n.birth += out.births
+	}
+	out.births *= 2
+	return out
+}
+
+// Birth implements FS.
+func (m *Mem) Birth(name string) string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n, err := m.findLocked(name)
+	if err != nil {
+		return ""
+	}
+	return strconv.FormatUint(n.birth, 10)
+}
+
 func (m *Mem) image(names map[string]*inode, content func(*inode) []byte) *Mem {
 	out := NewMem()
-	out.capacity = m.capacity
+	out.capacity, out.births = m.capacity, m.births
 	for _, name := range slices.Sorted(maps.Keys(names)) {
 		data := content(names[name])
-		out.files[name] = &inode{data: data, disk: slices.Clone(data)}
+		out.files[name] = &inode{data: data, disk: slices.Clone(data), birth: names[name].birth}
 	}
 	out.durable = maps.Clone(out.files)
 	return out
@@ -189,7 +212,8 @@ func (m *Mem) Create(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &inode{}
+	m.births++
+	n := &inode{birth: m.births}
 	m.changeLocked(nameChange{to: path.Clean(name), node: n})
 	return &memFile{mem: m, name: name, node: n}, nil
 }

@@ -13,6 +13,7 @@ const SectorSize = 512
 
 // inode is a file's content, guarded by its Mem's lock.
 type inode struct {
+	birth uint64
 	data  []byte // what reads return
 	disk  []byte // what is sure to survive a crash
 	dirty []bool // by sector: written since the last sync

@@ -65,7 +65,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		if !n.lacks(write) {
 			continue
 		}
-		if !n.disk.accepting && (write.marked || (write.settled || write.witnessed && !alone) && !n.unheard && !w.othersRestored(n)) {
+		if !n.disk.accepting && (write.marked || (write.settled || write.witnessed && !alone) && !n.unheard && !w.tooManyOld(n)) {
 			w.violate("%s answers from a disk that lacks write %v", n.Archive, write.Token)
 		}
 		write.forgiven, write.forgivenAt = true, w.now
@@ -112,6 +112,21 @@ func (n *Node) amnesic() bool {
 // ambiguous reports whether another write may have the same token: one that names only an incarnation, of an amnesic node.
 func (write *Write) ambiguous() bool { return write.Token.Incarnation>>32 == 0 && write.Node.amnesic() }
 
+// tooManyOld reports whether more of the other members have had old disks than the node's quorums bear beside its own:
+// one if it has always had six witnesses, and otherwise none.
+func (w *World) tooManyOld(n *Node) bool {
+	borne := 0
+	if w.founders-(len(w.Nodes)-len(w.members())) > pledge.MaxWitnesses {
+		borne = 1
+	}
+	for _, other := range w.Nodes {
+		if other != n && other.restored {
+			borne--
+		}
+	}
+	return borne < 0
+}
+
 func (w *World) othersRestored(n *Node) bool {
 	return slices.ContainsFunc(w.Nodes, func(other *Node) bool { return other != n && (other.restored || other.removed) })
 }
@@ -142,7 +157,7 @@ func (n *Node) auditPledges() {
 			}
 			for _, id := range owner.ids {
 				allowed := func(r *record.Record) bool { return r == nil || allows(r) }
-				if !slices.ContainsFunc(owner.vouchable(id, w.now-now.Age(asOf), nil), allowed) {
+				if !slices.ContainsFunc(owner.possible(id, w.now-now.Age(asOf), nil), allowed) {
 					w.violate("%s trusts a pledge of %s which does not cover %s", n.Archive, owner.Archive, id)
 				}
 			}

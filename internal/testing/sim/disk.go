@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/vfs"
 )
@@ -67,6 +66,12 @@ func (n *Node) Copy() Disk {
 	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting}
 }
 
+// ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
+func (d Disk) ByFiles() Disk {
+	d.home = d.home.Copy()
+	return d
+}
+
 // EmptyDisk returns the folder of a node that has never run.
 func EmptyDisk() Disk { return Disk{home: vfs.NewMem(), data: vfs.NewMem()} }
 
@@ -81,22 +86,6 @@ func (n *Node) Restore(d Disk, whole bool) {
 		for _, write := range n.writes {
 			write.marked = false
 		}
-		chain, err := roster.OpenChain(d.home.Clone(), n.seed)
-		n.backToAlone = err == nil && len(chain.Current().Members) == 1 && chain.Current().Number < n.world.alliance.Roster.Number
-	}
-}
-
-// secluded reports the one case in which a member may be ruled out for a write that it has acknowledged: its whole
-// machine went back to when it was the only member, and no other has reached it since. It cannot know that there are any.
-func (p *process) secluded() bool { return p.node.backToAlone && p.alone }
-
-// endSeclusion makes the node's secluded writes count from a time on.
-func (n *Node) endSeclusion(at time.Duration) {
-	n.backToAlone = false
-	for _, values := range n.values {
-		for _, v := range values {
-			v.write.secludedUntil = min(v.write.secludedUntil, at)
-		}
 	}
 }
 
@@ -104,7 +93,7 @@ func (n *Node) endSeclusion(at time.Duration) {
 func (n *Node) AcceptLoss() {
 	n.Kill()
 	n.world.logf("the operator of %s accepts a loss", n.Archive)
-	if err := witness.AcceptLoss(n.disk.home, false); err != nil {
+	if err := witness.AcceptLoss(n.disk.home, false, time.UnixMicro(epoch).Add(n.world.now+n.Skew)); err != nil {
 		panic(err)
 	}
 	n.disk.accepting = true

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/manifest"
@@ -111,11 +112,17 @@ func holdsPledge(v *view.State, owner wire.NodeID, p *pledge.Pledge) bool {
 	})
 }
 
+// onceAlone reports whether a member is one that no planner may rule out while it is silent.
+func onceAlone(r *roster.Roster, id wire.NodeID) bool {
+	m, ok := r.ByID(id)
+	return ok && m.OnceAlone
+}
+
 // checkAbsence stops a member, and requires that its witnesses then let the others judge it.
 func (w *World) checkAbsence(n *Node) {
 	id, _ := n.idIn(n.process.chain.Current())
 	others := slices.DeleteFunc(w.members(), func(other *Node) bool { return other == n })
-	if len(others) < pledge.MinWitnesses {
+	if len(others) < pledge.MinWitnesses || onceAlone(n.process.chain.Current(), id) {
 		return
 	}
 	n.Pause()
@@ -156,10 +163,10 @@ func (w *World) unvouched(planner *Node) (reason string) {
 		pledges := witness.ReadPledges(v, planner.process.clock())
 		for _, n := range members {
 			want := n.Setting
-			if len(members) <= pledge.MinWitnesses {
+			id, _ := n.idIn(v.Roster)
+			if len(members) <= pledge.MinWitnesses || onceAlone(v.Roster, id) {
 				continue
 			}
-			id, _ := n.idIn(v.Roster)
 			p, _, ok := pledges.Of(id)
 			if m := v.Entries[id].Manifest; m != nil && m.Standing.Own != nil && m.Standing.Own.Kind == pledge.Manifest {
 				p, ok = m.Standing.Own, holdsPledge(v, id, m.Standing.Own) // witnesses list no owner that is running

@@ -111,9 +111,6 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	}
 	for _, id := range n.ids {
 		possible := n.possible(id, since, s.after)
-		if !answered && s.planner != n {
-			possible = n.vouchable(id, since, s.after)
-		}
 		if !returned[id] && !slices.ContainsFunc(possible, func(r *record.Record) bool { return !s.belongs(n, r) }) {
 			fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
 		}

@@ -20,7 +20,6 @@ type ledger struct {
 
 	restored       bool   // its data folder was replaced at some time
 	rolledBack     bool   // so was its whole machine
-	backToAlone    bool   // its folder is a copy from when it was the only member, and others have joined since
 	roamed         bool   // it has run with the setting anything
 	orphaned       bool   // it began to answer after a reset of its witnesses, or once so many were removed as could be most of them
 	unheard        bool   // its witnesses were reset
@@ -52,8 +51,6 @@ type Write struct {
 	settled      bool          // every witness has had time to store it
 	forgiven     bool          // it is lost, and that broke no promise
 	forgivenAt   time.Duration
-	// secludedUntil is when the other members could first know of it, if its node took it in seclusion; see process.secluded.
-	secludedUntil time.Duration
 }
 
 type idValue struct {
@@ -75,19 +72,9 @@ func (l *ledger) add(write *Write) {
 
 // possible returns the records that an id may have had since a time, with nil for none.
 // The write seen counts as acknowledged by then.
-func (l *ledger) possible(id string, since time.Duration, seen *Write) []*record.Record {
-	return l.backTo(id, func(write *Write) bool { return write.acked < since || write == seen })
-}
-
-// vouchable is possible for a member that judges the archive without asking it.
-func (l *ledger) vouchable(id string, since time.Duration, seen *Write) []*record.Record {
-	return l.backTo(id, func(write *Write) bool { return max(write.acked, write.secludedUntil) < since || write == seen })
-}
-
-// backTo returns the records of an id, from the newest to that of the last write which is certain.
-func (l *ledger) backTo(id string, certain func(*Write) bool) (records []*record.Record) {
+func (l *ledger) possible(id string, since time.Duration, seen *Write) (records []*record.Record) {
 	for _, v := range slices.Backward(l.values[id]) {
-		if records = append(records, v.record); certain(v.write) {
+		if records = append(records, v.record); v.write.acked < since || v.write == seen {
 			return records
 		}
 	}

@@ -234,13 +234,8 @@ func (p *process) changed() {
 		p.answered = true
 		p.node.auditCurrent(status.Incarnation)
 	}
-	if n := p.node; status.Answers && len(p.chain.Current().Members) > 1 {
-		if p.alone { // this is its first check by others, as at a start
-			p.alone, n.orphaned = false, n.orphaned || n.lostWitnesses()
-		}
-		n.endSeclusion(w.now)
-	} else if len(p.chain.Current().Members) > 1 { // a member has reached it, and what its witnesses said lasts a lease
-		n.endSeclusion(w.now + manifest.Lease)
+	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
+		p.alone, n.orphaned = false, n.orphaned || n.lostWitnesses()
 	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)

@@ -231,6 +231,7 @@ func (s *story) doAt(n *Node, c command) {
 	simple := map[string]func(){
 		"start": n.Start, "stop": n.Stop, "kill": n.Kill, "crash": n.Crash, "pause": n.Pause, "resume": n.Resume, "accept-loss": n.AcceptLoss,
 		"copy":         func() { s.copies[n] = n.Copy() },
+		"copy-files":   func() { s.copies[n] = n.Copy().ByFiles() },
 		"rollback":     func() { n.Restore(s.copies[n], c.has("machine")) },
 		"wipe":         func() { n.Restore(EmptyDisk(), c.has("machine")) },
 		"move":         func() { n.host++ },
@@ -372,6 +373,10 @@ func (s *story) status(n *Node, why bool) {
 func (s *story) pledge(n, planner *Node) {
 	planner.process.View.Read(func(v *view.State) {
 		p, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(n.ID)
+		if m := v.Entries[n.ID].Manifest; !ok && onceAlone(v.Roster, n.ID) && m != nil && m.Standing.Own != nil {
+			s.printf("pledge n%d: %v, witnesses %v, but it was once alone", n.ID, m.Standing.Own.Kind, m.Standing.Own.Witnesses)
+			return
+		}
 		if !ok {
 			s.printf("pledge n%d: none usable", n.ID)
 			return

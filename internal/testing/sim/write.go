@@ -66,9 +66,6 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	}
 	n, w := p.node, p.node.world
 	checked := p.Witness.Status().Answers
-	if write.secludedUntil = 0; p.secluded() {
-		write.secludedUntil = never
-	}
 	ack, err := p.Write(ops)
 	write.Token, write.Err = ack.Token, err
 	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
