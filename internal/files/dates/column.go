@@ -34,6 +34,9 @@ type Column struct {
 	Head *Evidence
 	// Starts is set if the column says when records start. An end may be 9999-12-31, for never.
 	Starts bool
+	// ClockInHours is set if the times of day in another column have no minutes. ClockEnds is set if
+	// they say when a record ends, and so take the place of any that is written with the date.
+	ClockInHours, ClockEnds bool
 }
 
 func (c Column) evidence(text string) *Evidence {
@@ -138,7 +141,7 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 		return record.Span{}, fmt.Errorf("%.60q %w", text, ErrPlaceholder)
 	}
 	if len(text) > len(time.DateTime) && text[4] == '-' {
-		if t, err := record.ParseTime(text); err == nil {
+		if t, err := record.ParseTime(text); err == nil && clock == "" {
 			return record.Span{Start: t, End: t}, nil
 		}
 	}
@@ -153,7 +156,7 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 	if err != nil {
 		return record.Span{}, err
 	}
-	return c.at(d, cmp.Or(ownClock, clock), text)
+	return c.atEither(d, ownClock, clock, text)
 }
 
 // isPlaceholderDate holds for the zero of a database and of a spreadsheet, and for 99/99/9999.

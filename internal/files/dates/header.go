@@ -3,8 +3,10 @@ package dates
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"unicode"
 )
 
 var headerForms = sync.OnceValue(func() (forms struct{ offset, place, joined, word, named, noPlace, epoch *regexp.Regexp }) {
@@ -75,4 +77,22 @@ func (c Column) WithHeader(header string) Column {
 		c.Uncounted = Question(fmt.Sprintf(`the header %.80q names an epoch that is not understood; give it, as in --epoch "days since 1950-01-01"`, header))
 	}
 	return c
+}
+
+// plainTimeWords may stand in brackets in the header of a time, and say nothing of its zone.
+const plainTimeWords = " date time datetime timestamp stamp day days hour hours hr hrs minute minutes min mins second seconds sec secs ms us ns milliseconds microseconds " +
+	"nanoseconds year month am pm clock military iso rfc format unix posix epoch excel serial since of in the and or as start end begin approx approximate est estimated " +
+	"optional required text string ts decimal observed sampled sampling sample collected collection recorded measured gps universal coordinated standard event "
+
+// UnknownIn returns the words in the brackets of a header that are not understood, or "". They may name a zone, as Ortszeit and heure locale do.
+func UnknownIn(header string) string {
+	at := strings.IndexAny(header, "([")
+	if _, isEpoch := ParseEpoch(header); at < 0 || isEpoch {
+		return ""
+	}
+	words := strings.FieldsFunc(header[at:], func(r rune) bool { return !unicode.IsLetter(r) })
+	return strings.Join(slices.DeleteFunc(words, func(word string) bool {
+		word = strings.ToLower(word)
+		return strings.Contains(plainTimeWords, " "+word+" ") || strings.Trim(word, "ymdhstfjazn") == ""
+	}), " ")
 }

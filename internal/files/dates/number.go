@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewater/internal/model/record"
 )
@@ -94,7 +95,14 @@ func (c Column) readCount(epoch Epoch, text string, count float64, clock string)
 		return record.Span{}, c.Unzoned
 	}
 	t, err := epoch.moment(count, c.zone(), text)
-	return record.Span{Start: t, End: t}, err
+	if err != nil || clock == "" {
+		return record.Span{Start: t, End: t}, err
+	}
+	zone := time.UTC
+	if epoch.local {
+		zone = c.zone()
+	}
+	return c.withClock(time.UnixMicro(int64(t)).In(zone), !epoch.local, clock, text)
 }
 
 // formatsOf returns the formats that a number fits. Of several, it keeps those
@@ -138,8 +146,5 @@ func (c Column) readDigits(f Format, digits, clock string) (record.Span, error) 
 	if err != nil {
 		return record.Span{}, err
 	}
-	if ownClock != "" {
-		clock = ownClock
-	}
-	return c.at(d, clock, digits)
+	return c.atEither(d, ownClock, clock, digits)
 }

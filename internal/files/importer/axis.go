@@ -13,9 +13,11 @@ import (
 type axis struct {
 	axisKind
 	degrees, minutes, seconds, hemispheres string
-	reversed                               bool // the header says west or south
-	signed                                 bool // it also says that the other hemisphere is negative
-	packed                                 int  // parts after the degrees in one number, as in 4131.5; -1 if they follow the point
+	reversed                               bool   // the header says west or south
+	signed                                 bool   // it also says that the other hemisphere is negative
+	oneSided                               bool   // it names one hemisphere, so that degrees east may run to 360
+	doubtful                               string // a column that may give hemispheres, or something else
+	packed                                 int    // parts after the degrees in one number, as in 4131.5; -1 if they follow the point
 	to360                                  func() bool
 	signs                                  func() signs
 }
@@ -101,6 +103,9 @@ func (a *axis) applyHemisphere(d *degrees, text string, columns fields) error {
 			return fmt.Errorf("%s is %.60q, but %s is %.60q", a.degrees, text, a.hemispheres, cell)
 		}
 		d.sign = sign
+	case d.sign == 0 && d.size > 0 && !a.reversed && a.hemisphere(columns.get(a.doubtful).text) < 0:
+		return dates.Question(fmt.Sprintf("is %.60q in %s the hemisphere of %s? If so, name that column %s_hem; if not, give --lon and --lat",
+			columns.get(a.doubtful).text, a.doubtful, a.degrees, a.name[:3]))
 	case !a.reversed || d.lettered:
 	case d.sign >= 0:
 		d.sign = -1

@@ -75,7 +75,7 @@ func (b *backup) finish() error {
 	return errors.Join(b.lines.Flush(), b.file.Sync(), vfs.OS(filepath.Dir(b.file.Name())).SyncDir("."))
 }
 
-// restore makes a feature of a record from a backup, less its source, which the import adds.
+// restore makes a feature of a record from a backup or an export, less its source, which the import adds.
 func (it *item) restore(f *feature) {
 	f.id = gjson.Parse(it.members.get("id").json).String()
 	for _, m := range it.members {

@@ -34,6 +34,7 @@ func (f *feature) parsed() gjson.Result { return gjson.ParseBytes(appendRecord(n
 type converter struct {
 	*Import
 	item    item
+	parts   textParts // of the row
 	scratch []byte
 	// written is the title and the description of the row, and marked the names of its other text.
 	written [2]string
@@ -46,6 +47,9 @@ func (c *converter) convert(r *row) (f feature) {
 	}
 	if c.isBackup {
 		c.item.restore(&f)
+	} else if c.takesAsItIs(&c.item) {
+		c.item.restore(&f)
+		f.collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.err = c.readID(&f); f.err == nil {
 		f.err = c.writeRest(&f, r.size)
 	}
@@ -76,7 +80,7 @@ func (c *converter) writeRest(f *feature, size int) error {
 	if err != nil {
 		return err
 	}
-	if err := l.times.checkZone(it.columns, geometry); err != nil {
+	if err := l.times.checkZone(it.columns, geometry); err != nil && !times.stand {
 		return err
 	}
 	f.undated, f.unplaced = times.undated, geometry == ""
@@ -104,16 +108,17 @@ func (c *converter) writeRest(f *feature, size int) error {
 			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
 		}
 	}
+	c.parts = l.textParts.of(it, &c.options)
 	b = c.appendText(b)
 	c.marked = c.marked[:0]
-	b = c.appendTags(b, "keywords", l.keywords)
-	b = c.appendTags(b, "instruments", l.instruments)
+	b = c.appendTags(b, "keywords", c.parts.keywords)
+	b = c.appendTags(b, "instruments", c.parts.instruments)
 	f.rest = append(c.appendMarks(c.appendColumns(b, geometryFrom, times.stand)), "}}"...)
 	return nil
 }
 
 func (c *converter) appendText(b []byte) []byte {
-	columns, l := c.item.columns, &c.layout
+	columns, l := c.item.columns, &c.parts
 	title := columns.prose(cmp.Or(l.title, "title"))
 	b = appendProse(b, "title", title)
 	var text field
@@ -171,13 +176,13 @@ func (c *converter) appendColumns(b []byte, geometryFrom [2]string, timesStand b
 			c.marked = append(c.marked, spreadsheet.SplitList(f.text)...)
 			continue
 		case "title":
-			held = name == cmp.Or(l.title, name)
+			held = name == cmp.Or(c.parts.title, name)
 		case "description":
-			held = len(l.text) == 0 || slices.Contains(l.text, name)
+			held = len(c.parts.text) == 0 || slices.Contains(c.parts.text, name)
 		case "keywords":
-			held = name == cmp.Or(l.keywords, name)
+			held = name == cmp.Or(c.parts.keywords, name)
 		case "instruments":
-			if held = name == cmp.Or(l.instruments, name); held {
+			if held = name == cmp.Or(c.parts.instruments, name); held {
 				c.mark(name, f)
 			}
 		default:

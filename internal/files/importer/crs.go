@@ -4,37 +4,15 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
-	"sync"
 
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/files/dates"
 )
 
-// likeWGS84 has the EPSG codes of WGS 84, and of the systems in degrees that lie within about 2 m of it:
-// NAD83, ETRS89, GDA94, GDA2020, NZGD2000, SIRGAS 2000, RGF93, SWEREF99, JGD2000, JGD2011 and CGCS2000.
-const likeWGS84 = "4326 4979 4269 4617 4152 4759 6318 4258 4937 4283 7844 4167 4674 4171 4619 4612 6668 4490"
-
-var systemForms = sync.OnceValue(func() (forms struct{ code, like, other *regexp.Regexp }) {
-	forms.code = regexp.MustCompile(`(?i)(?:^|(?:epsg|esri|srid)(?:.*[^\d.])?)(\d{4,6})\)?$`)
-	forms.like = regexp.MustCompile(`(?i)crs[ :]?8[34]|wgs[ _-]?(?:19)?84|nad[ _-]?(?:19)?83|etrs`)
-	forms.other = regexp.MustCompile(`(?i)(?:^|[^a-z])(?:nad[ _-]?(?:19)?27|crs27|north american (?:datum )?(?:of )?1927|ed[ _-]?50|european (?:datum )?1950|` +
-		`osgb|agd|nzgd[ _-]?(?:19)?49|sad[ _-]?69|tokyo|pulkovo|ntf|old hawaiian|gcj|utm|mercator|lambert|state ?plane|rad(?:ians?)?|grads?|gon)(?:$|[^a-z])`)
-	return forms
-})
-
-// isOtherSystem holds for text that names a coordinate system, unless that is like WGS 84.
-func isOtherSystem(text string) bool {
-	if code := systemForms().code.FindStringSubmatch(text); code != nil {
-		return !isOneOf(code[1], likeWGS84)
-	}
-	return systemForms().other.MatchString(text)
-}
-
 func otherSystem(where, name string) error {
-	return dates.Question(fmt.Sprintf("%s names the coordinate system %.80q, which is not WGS 84; convert the file with "+
+	return dates.Question(fmt.Sprintf("%s names the coordinate system %.80q, which is not known to be WGS 84; convert the file with "+
 		"ogr2ogr -t_srs EPSG:4326, or give --assume-wgs84 to take its numbers as they are", where, name))
 }
 
@@ -44,7 +22,7 @@ func checkCRS(crs gjson.Result) error {
 		return nil
 	}
 	name := cmp.Or(crs.Str, crs.Get("properties.name").Str, crs.Get("properties.code").String(), crs.Get("properties.href").Str, crs.Raw)
-	if forms := systemForms(); !isOtherSystem(name) && (forms.code.MatchString(name) || forms.like.MatchString(name)) {
+	if isWGS84(name) {
 		return nil
 	}
 	return otherSystem("crs", name)

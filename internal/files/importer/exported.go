@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/files/spreadsheet"
+	"tidewater/internal/model/record"
 )
 
 // restoreExported turns the cells of an exported row back into a Feature's
@@ -32,3 +33,31 @@ func (it *item) restoreExported() {
 	}
 	it.columns = properties
 }
+
+// takesAsItIs holds for a record as a node has served it, in an export or a page, so long as no flag names a column and its times are
+// still valid. Each such row shows it by itself, by its link to its own place in its archive, so no other row can change how it is read.
+func (im *Import) takesAsItIs(it *item) bool {
+	links := it.members.get("links").json
+	if links == "" || it.members.get("stac_version").text == "" || im.namesColumns {
+		return false
+	}
+	var self string
+	var navigation []string
+	for _, link := range gjson.Parse(links).ForEach {
+		if navigation = append(navigation, link.Get("rel").Str); self == "" {
+			self = link.Get("href").Str
+		}
+		if len(navigation) == len(servedLinks) {
+			break
+		}
+	}
+	id := gjson.Parse(it.members.get("id").json).String()
+	if !slices.Equal(navigation, servedLinks) || !strings.HasSuffix(self, "/collections/"+it.members.get("collection").text+"/items/"+record.EscapeID(id)) {
+		return false
+	}
+	times, err := (&timeLayout{stac: true}).read(it.columns)
+	return err == nil && times.stand
+}
+
+// servedLinks begin the links of each record that a node serves.
+var servedLinks = []string{"self", "parent", "collection", "root"}

@@ -27,7 +27,7 @@ const (
 	degreeWords     = "d deg degs degree degrees"
 	minuteWords     = "m min mins minute minutes decmin arcmin arcminutes"
 	secondWords     = "s sec secs second seconds decsec arcsec arcseconds"
-	hemisphereWords = "h hem hemi hemis hemisphere ns ew nors eorw quadrant n s e w north south east west " + southWords + " " + westWords
+	hemisphereWords = "h " + sureHemisphereWords + " " + sideWords
 	southWords      = "sud sur sul zuid"
 	westWords       = "oeste ouest ovest"
 	neutralWords    = "dd dec decimal wgs84 dir direction ref sign ind indicator cardinal or column"
@@ -133,19 +133,26 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 	if a.minutes != "" {
 		a.seconds = part(at+2, func(other string, h heading) bool { return h.has(secondWords) && !k.holdsHemispheres(s, other) })
 	}
-	a.hemispheres = s.first(func(other string) bool {
-		switch h := k.heading(other); {
-		case other == name:
-			return false
-		case h.ofAxis && h.stem == own.stem && h.has("hem hemi hemisphere ns ew dir sign"):
-			return s.share(other, func(v string) bool { return k.signOf(v) != 0 }) > 0.5 || k.holdsHemispheres(s, other) || s.isUnseen(name) && s.isUnseen(other)
-		default:
-			return (h.ofAxis && (h.stem == own.stem || h.stemIsLast && strings.HasPrefix(h.stem, own.stem)) || h.stem == "" && h.has(hemisphereWords)) &&
-				k.holdsHemispheres(s, other)
-		}
-	})
-	a.reversed, a.signed = k.isReversed(s, name)
-	switch header := strings.ToLower(s.header(name)); {
+	a.hemispheres, a.doubtful = a.findHemispheres(s, own)
+	a.readHeader(s, s.header(name), true)
+	return a
+}
+
+// wholeAxis is newAxis for one side of a box or half of a pair, which has no further columns of minutes or seconds.
+func (k axisKind) wholeAxis(s *sample, name, header string) axis {
+	a := axis{axisKind: k, degrees: name}
+	if name != "" {
+		a.hemispheres, _ = a.findHemispheres(s, heading{})
+		a.readHeader(s, header, false)
+	}
+	return a
+}
+
+// readHeader takes what a header, or else a line above it, says of the signs and the form of the degrees.
+// If the column may be one side of a box, its name alone does not give a hemisphere.
+func (a *axis) readHeader(s *sample, header string, mayBeSide bool) {
+	a.reversed, a.signed, a.oneSided = a.isReversed(s, a.degrees, header, mayBeSide)
+	switch header := strings.ToLower(header); {
 	case strings.Contains(header, "ddmmss"):
 		a.packed = 2
 	case strings.Contains(header, "ddmm"):
@@ -153,7 +160,6 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 	case strings.Contains(header, "dd.mm"):
 		a.packed = -1
 	}
-	return a
 }
 
 var signForm = sync.OnceValue(func() *regexp.Regexp {
@@ -161,8 +167,8 @@ var signForm = sync.OnceValue(func() *regexp.Regexp {
 })
 
 // isReversed holds for "Longitude (°W)" and "positive west". It does not for "E/W" or "negative west",
-// nor for west_lon beside east_lon. It also reports whether the header says what a sign means.
-func (k axisKind) isReversed(s *sample, name string) (reversed, signed bool) {
+// nor for west_lon beside east_lon. It also reports whether the header says what a sign means, and whether it names just one hemisphere.
+func (k axisKind) isReversed(s *sample, name, said string, mayBeSide bool) (reversed, signed, oneSided bool) {
 	hemispheres := func(header string) (signs []float64) {
 		for _, word := range wordsOf(header) {
 			for prefix := range strings.FieldsSeq(k.words + " degrees degree deg") {
@@ -174,18 +180,18 @@ func (k axisKind) isReversed(s *sample, name string) (reversed, signed bool) {
 		}
 		return signs
 	}
-	said := s.header(name)
 	if len(hemispheres(said)) == 0 {
 		said = s.notes.hemisphere(k)
 	}
 	own, named := k.heading(name), hemispheres(said)
 	if sign := signForm().FindStringSubmatch(said); sign != nil && len(named) > 0 { // the first sign goes with the first hemisphere
-		return (sign[1]+sign[2] != "") == (named[0] < 0), true
+		return (sign[1]+sign[2] != "") == (named[0] < 0), true, false
 	}
-	return len(named) > 0 && !slices.Contains(named, 1) && !slices.ContainsFunc(s.names, func(other string) bool {
+	oneSided = len(named) > 0 && !slices.Contains(named, -named[0]) && (!mayBeSide || !slices.ContainsFunc(s.names, func(other string) bool {
 		h := k.heading(other)
-		return h.ofAxis == own.ofAxis && h.stem == own.stem && slices.Contains(hemispheres(other), 1) && !k.holdsHemispheres(s, other)
-	}), false
+		return h.ofAxis == own.ofAxis && h.stem == own.stem && slices.Contains(hemispheres(other), -named[0]) && !k.holdsHemispheres(s, other)
+	}))
+	return oneSided && named[0] < 0, false, oneSided
 }
 
 // hasUnnamedMinutes holds for whole degrees before a column of minutes with no name, as under a merged header.

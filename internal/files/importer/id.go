@@ -91,7 +91,7 @@ func (im *Import) chooseID(ctx context.Context, s *sample) (string, error) {
 	if name := cmp.Or(im.options.ID, s.find("id", nil)); name != "" || s.isTable && s.find(idNames, nil) == "" {
 		return name, nil
 	}
-	if len(s.items) > 0 && s.find(idNames, nil) == "" && !slices.ContainsFunc(s.items, func(it item) bool { return it.members.get("id").text == "" }) {
+	if len(s.items)+s.served > 0 && s.find(idNames, nil) == "" && !slices.ContainsFunc(s.items, func(it item) bool { return it.members.get("id").text == "" }) {
 		return "", nil // each feature has its own
 	}
 	var values seen

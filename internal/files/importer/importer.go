@@ -35,6 +35,8 @@ type Import struct {
 	// original is the file at the path, and opened its state at first. File is another if it was unpacked. Both are nil for a pipe.
 	original *os.File
 	opened   fs.FileInfo
+	// namesColumns is set if any flag does.
+	namesColumns bool
 	// isBackup is set for a file that a sync has written. It has no layout.
 	isBackup bool
 	// worksheet is set if the text is a sheet of a workbook.
@@ -48,6 +50,7 @@ type Import struct {
 func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 	o.Text = slices.Clone(o.Text)
 	im := &Import{options: o, encoding: encoding.Nop}
+	im.namesColumns = slices.ContainsFunc(o.columns(), func(c namedColumn) bool { return *c.name != "" })
 	if o.Encoding != "" {
 		if im.encoding, err = htmlindex.Get(o.Encoding); err != nil {
 			return nil, fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)

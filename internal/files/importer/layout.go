@@ -8,23 +8,19 @@ import (
 	"unicode"
 
 	"tidewater/internal/files/dates"
-	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/record"
 )
 
 // layout says which columns give each part of a record. An empty name means none.
 type layout struct {
-	id        string
-	idNamed   bool // by a flag: it beats a Feature's own, and every row needs one
-	times     timeLayout
-	position  positionLayout
-	title     string
-	text      []string
+	id       string
+	idNamed  bool // by a flag: it beats a Feature's own, and every row needs one
+	times    timeLayout
+	position positionLayout
+	textParts
 	textNamed bool // by a flag: no other column is marked as text
 	// zoneColumns are no text, or "new york" would find every row in that zone.
 	zoneColumns map[string]bool
-	keywords    string
-	instruments string
 
 	// hasTimeColumn says which of stacTimeNames the file has as columns.
 	hasTimeColumn [len(stacTimeNames)]bool
@@ -33,6 +29,30 @@ type layout struct {
 
 	decimalComma bool
 	exported     bool // the table is one that export wrote
+}
+
+// textParts are the columns that give a record's text and tags.
+type textParts struct {
+	title, keywords, instruments string
+	text                         []string
+}
+
+// of returns the parts of one row. An object's own title, description and tags beat those that were chosen by other rows, unless a flag names them.
+func (p textParts) of(it *item, o *Options) textParts {
+	has := func(name string) bool { f := it.columns.get(name); return f.json != "" && f.text != "" }
+	if o.Title == "" && p.title != "title" && has("title") {
+		p.title = "title"
+	}
+	if o.Keywords == "" && p.keywords != "keywords" && has("keywords") {
+		p.keywords = "keywords"
+	}
+	if o.Instruments == "" && p.instruments != "instruments" && has("instruments") {
+		p.instruments = "instruments"
+	}
+	if len(o.Text) == 0 && !slices.Contains(p.text, "description") && has("description") {
+		p.text = []string{"description"}
+	}
+	return p
 }
 
 func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
@@ -53,7 +73,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	if err := l.position.choose(s, o, im.survey); err != nil {
 		return err
 	}
-	l.exported = isTable && len(s.names) > len(spreadsheet.FeatureColumns) && slices.Equal(s.names[:len(spreadsheet.FeatureColumns)], spreadsheet.FeatureColumns)
+	l.exported = s.isExported()
 	l.chooseText(s, o, isTable)
 	for i, name := range stacTimeNames {
 		l.hasTimeColumn[i] = slices.Contains(s.names, name)
@@ -114,6 +134,9 @@ type Choice struct{ Part, Source string }
 
 func (im *Import) describe(s *sample) []Choice {
 	l := &im.layout
+	if len(s.items) == 0 && s.served > 0 {
+		return []Choice{{"format", im.format.String() + "; records that a node has served, taken as they are"}}
+	}
 	id, position := cmp.Or(l.id, "made from each row's content (--id names a column)"), l.position.String()
 	if s.hasMember("id") && !l.idNamed {
 		id = "each feature's own"

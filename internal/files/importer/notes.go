@@ -12,12 +12,14 @@ import (
 // notes are the lines above a table's header. They may say how its columns are written.
 type notes []string
 
-var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system, part *regexp.Regexp }) {
+var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system, label, part *regexp.Regexp }) {
 	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
 	forms.breaks = regexp.MustCompile(`[;,\t|]|\. | and `)
 	forms.epoch = regexp.MustCompile(`(?i)(?:time|date|epoch|unit)[^\d]* (?:since|from|after) `)
 	forms.hemisphere = regexp.MustCompile(`(?i)^\D*(?:(?:deg(?:rees?)?[ _.]+|°)(?:west|south|w|s)\b|positive)\D*$`)
 	forms.system = regexp.MustCompile(`(?i)datum|coordinate|projection|\bcrs\b|epsg`)
+	forms.label = regexp.MustCompile(`(?i)(?:^[#/*"\s]*|[;,.] +)((?:(?:horizontal|geodetic|map|gps|coordinate|position)[ _])?datum|crs|srs|projection|coordinate (?:reference )?system)` +
+		`"?(?: *[:=,;\t|]| is )["\s,;|]*([^,;\t|]+)`)
 	forms.part = regexp.MustCompile(`(?i)\b(?:page (\d[\d,]*) of (\d[\d,]*)|(?:showing|first|(?:rows|records|results) 1 ?(?:-|–|to)) ?(?:1 ?(?:-|–|to) ?)?(\d[\d,]*)(?: \w+)? of (\d[\d,]*)|` +
 		`(?:results?|output|export|download|list|file|rows)(?: (?:is|are|was|were|has been|have been))? (?:truncated|incomplete|limited to)|` +
 		`(?:partial|incomplete|truncated) (?:results?|output|export|download|list|file))`)
@@ -63,12 +65,28 @@ func (n notes) hemisphere(k axisKind) string {
 	})
 }
 
-// otherSystem finds words such as "Datum: NAD27", unless some line also names a system like WGS 84.
+// otherSystem finds a label such as "Datum:" before anything that is not known to be like WGS 84. It also
+// finds the name of another system in a sentence about coordinates, unless some line names one like WGS 84.
 func (n notes) otherSystem() string {
-	if slices.ContainsFunc(n, systemForms().like.MatchString) {
+	named := false
+	for _, line := range n {
+		_, like := beyondWGS84(line, "")
+		named = named || like
+		said := noteForms().label.FindStringSubmatch(line)
+		if said == nil || like && !systemForms().other.MatchString(line) {
+			continue
+		}
+		if value := strings.Trim(said[2], "\" .\r\n"); isOtherDatum(value) || !strings.EqualFold(said[1], "datum") && !mayBeWGS84(value) {
+			return value
+		}
+	}
+	if named {
 		return ""
 	}
-	return n.clause(func(text string) bool { return noteForms().system.MatchString(text) && isOtherSystem(text) })
+	return n.clause(func(text string) bool {
+		code := systemForms().code.FindStringSubmatch(text)
+		return noteForms().system.MatchString(text) && (code != nil || systemForms().other.MatchString(text))
+	})
 }
 
 // part finds words such as "page 1 of 3" and "results were truncated".

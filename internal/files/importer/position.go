@@ -1,11 +1,12 @@
 package importer
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"tidewater/internal/files/dates"
 )
 
 // positionLayout says which columns give a record's geometry.
@@ -13,17 +14,23 @@ type positionLayout struct {
 	lon, lat   axis
 	pointNamed bool // by flags: it beats a Feature's geometry
 	shape      string
-	box        [4]string // west, south, east and north
-	pair       string    // one column with both coordinates
-	latFirst   bool      // in pair
-	system     string    // the column that names each row's coordinate system
-	late       bool      // later rows may have properties that the first lack
+	box        [4]axis  // west, south, east and north
+	pair       string   // one column with both coordinates
+	paired     [2]axis  // its longitude and its latitude
+	latFirst   bool     // in pair
+	systems    []string // the columns that name each row's coordinate system
+	datum      string   // a column that may, or that is about heights
+	late       bool     // later rows may have properties that the first lack
 	// assumeWGS84 lets pass whatever system a row names.
 	assumeWGS84 bool
 }
 
 func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) error {
 	p.pointNamed, p.assumeWGS84 = o.Lon != "", o.AssumeWGS84
+	if s.isExported() && !p.pointNamed { // its other columns are properties, which say nothing of these
+		p.lon, p.lat, p.shape = axis{axisKind: longitude, degrees: "longitude"}, axis{axisKind: latitude, degrees: "latitude"}, "geometry"
+		return nil
+	}
 	lon, lat := o.Lon, o.Lat
 	if !p.pointNamed {
 		lon, lat = findPoint(s)
@@ -38,12 +45,16 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	if !p.pointNamed && seemSwapped(s, lon, lat) {
 		return fmt.Errorf("most of %s is beyond 90°, and none of %s, so the two seem swapped; say which is which with --lon and --lat", lat, lon)
 	}
+	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
 	if lon == "" {
 		p.late = s.cut && !s.isTable
 		p.box = findBox(s)
 		p.pair, p.latFirst = findPair(s)
+		p.paired = [2]axis{longitude.wholeAxis(s, p.pair, s.header(p.pair)), latitude.wholeAxis(s, p.pair, s.header(p.pair))}
 	}
-	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
+	if p.pointNamed {
+		p.lon.doubtful, p.lat.doubtful = "", ""
+	}
 	if p.lon.hasUnnamedMinutes(s) && p.lat.hasUnnamedMinutes(s) {
 		p.lon.minutes, p.lat.minutes = p.lon.next(s), p.lat.next(s)
 		if x, y := p.lon.next(s), p.lat.next(s); strings.HasPrefix(x, "column_") && strings.HasPrefix(y, "column_") && s.share(x, isQuantity) > 0.5 {
@@ -54,26 +65,67 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	if x, y := p.lon.next(s), p.lat.next(s); longitude.holdsHemispheres(s, x) && latitude.holdsHemispheres(s, y) {
 		p.lon.hemispheres, p.lat.hemispheres = x, y
 	}
-	p.lon.signs, p.lat.signs = func() signs { return survey().lon }, func() signs { return survey().lat }
-	isX, stated := key(lon) == "x", o.Lon360 || strings.Contains(s.header(lon), "360")
-	p.lon.to360 = func() bool { return stated || (p.pointNamed || !isX) && survey().lon.runTo360() }
+	isX := key(lon) == "x"
+	for _, a := range p.axes() {
+		if a.signs = func() signs { return survey().lat }; a.axisKind == longitude {
+			stated := o.Lon360 || strings.Contains(s.header(a.degrees), "360") || a.oneSided
+			a.signs = func() signs { return survey().lon }
+			a.to360 = func() bool { return stated || (p.pointNamed || !isX) && survey().lon.runTo360() }
+		}
+	}
 	if o.AssumeWGS84 {
 		return nil
 	}
-	for _, name := range []string{lon, lat} {
-		if header := s.header(name); name != "" && isOtherSystem(header) && (p.pointNamed || !s.hasMember("geometry")) {
-			return otherSystem("a header", header)
+	return p.chooseSystem(s, isX || lon == "")
+}
+
+// axes returns all that read a column.
+func (p *positionLayout) axes() []*axis {
+	all := []*axis{&p.lon, &p.lat, &p.paired[0], &p.paired[1], &p.box[0], &p.box[1], &p.box[2], &p.box[3]}
+	return slices.DeleteFunc(all, func(a *axis) bool { return a.degrees == "" })
+}
+
+// chooseSystem refuses a header that is not known to be of WGS 84, and finds the columns that name the system of each row.
+// Plain is set unless the position is in columns that are named for latitude and longitude.
+func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
+	names := []string{p.shape}
+	for _, a := range p.axes() {
+		names = append(names, a.degrees)
+	}
+	if join("", slices.Clone(names)...) != "" && (p.pointNamed || !s.hasMember("geometry")) {
+		for _, name := range names {
+			if said := unknownInHeader(s.header(name)); said != "" && (name != p.shape || !isOneOf(said, "wkt geojson json")) {
+				return dates.Question(fmt.Sprintf("%q in the header %.80q is not known to mean degrees of WGS 84. If it means west or south, write that; if it names another system, "+
+					"convert the file with ogr2ogr -t_srs EPSG:4326; or give --assume-wgs84 to take the numbers as they are", said, s.header(name)))
+			}
+		}
+		if said := s.notes.otherSystem(); said != "" {
+			return otherSystem("a line above the header", said)
 		}
 	}
-	if said := s.notes.otherSystem(); said != "" && lon != "" {
-		return otherSystem("a line above the header", said)
+	// Beside latitude and longitude, a column such as epsg is about the easting and the northing, if there are any.
+	projected := !plain && s.first(func(name string) bool {
+		return slices.ContainsFunc(wordsOf(name), func(word string) bool { return isOneOf(word, "easting eastings northing utm x xcoord") })
+	}) != ""
+	p.systems = s.filter(func(name string) bool {
+		return namesSystems(name) || !projected && isOneOf(key(name), "crs srs srid epsg epsgcode coordinatesystem coordinatereferencesystem spatialreference") &&
+			s.share(name, func(v string) bool { return strings.HasPrefix(v, "{") }) == 0 // checkOwnCRS reads those
+	})
+	if len(p.systems) == 0 {
+		p.datum = s.find("datum", nil)
 	}
-	// Beside latitude and longitude, a column such as epsg is likely about an easting and a northing.
-	if p.system = s.find("geodeticdatum horizontaldatum", nil); isX || lon == "" {
-		p.system = cmp.Or(s.find("crs srs srid epsg coordinatesystem", nil), p.system)
+	return nil
+}
+
+// checkSystem refuses a row unless the system that it names is known to be like WGS 84.
+func (p *positionLayout) checkSystem(columns fields) error {
+	for _, name := range p.systems {
+		if system := columns.value(name); system != "" && !mayBeWGS84(system) {
+			return otherSystem(name, system)
+		}
 	}
-	if p.system == "" { // this may also be the datum of heights, or German for a date
-		p.system = s.find("datum", func(name string) bool { return s.share(name, isTime) == 0 })
+	if datum := columns.value(p.datum); datum != "" && isOtherDatum(datum) {
+		return otherSystem(p.datum, datum)
 	}
 	return nil
 }
@@ -145,20 +197,24 @@ func cutPair(text string) (first, second string) {
 	return "", ""
 }
 
-func (p *positionLayout) readPair(columns fields) (string, error) {
-	lon, lat := cutPair(columns.value(p.pair))
-	if p.latFirst {
-		lon, lat = lat, lon
+func (p *positionLayout) splitPair(columns fields) (lon, lat string) {
+	if lon, lat = cutPair(columns.value(p.pair)); p.latFirst {
+		return lat, lon
 	}
+	return lon, lat
+}
+
+func (p *positionLayout) readPair(columns fields) (string, error) {
+	lon, lat := p.splitPair(columns)
 	if lon == "" || lat == "" {
 		return "", fmt.Errorf("%s: %.60q is not two coordinates", p.pair, columns.value(p.pair))
 	}
-	both := positionLayout{lon: axis{axisKind: longitude, degrees: p.pair}, lat: axis{axisKind: latitude, degrees: p.pair}}
+	both := positionLayout{lon: p.paired[0], lat: p.paired[1]}
 	return both.point(lon, lat, columns)
 }
 
 // findBox looks for four columns of degrees such as west, min_lon and westBoundLongitude.
-func findBox(s *sample) (box [4]string) {
+func findBox(s *sample) (box [4]axis) {
 	for i, side := range []string{"west min", "south min", "east max", "north max"} {
 		k := [...]axisKind{longitude, latitude}[i%2]
 		var names []string
@@ -167,12 +223,18 @@ func findBox(s *sample) (box [4]string) {
 				names = append(names, word+name, name+word, word+"bound"+name)
 			}
 		}
-		box[i] = s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
+		name := s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
 			return s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
 		})
-		if box[i] == "" {
-			return [4]string{}
+		if name == "" {
+			return [4]axis{}
 		}
+		// The name says which side it is, so only what follows in brackets can give a hemisphere.
+		unit := ""
+		if header := s.header(name); strings.ContainsAny(header, "([") {
+			unit = header[strings.IndexAny(header, "(["):]
+		}
+		box[i] = k.wholeAxis(s, name, unit)
 	}
 	return box
 }
@@ -181,8 +243,8 @@ func (p *positionLayout) String() string {
 	point := p.pair
 	if p.lon.degrees != "" {
 		point = p.lon.String() + ", " + p.lat.String()
-	} else if p.box[0] != "" {
-		point = "the box " + strings.Join(p.box[:], ", ")
+	} else if p.box[0].degrees != "" {
+		point = "the box " + join(", ", p.box[0].degrees, p.box[1].degrees, p.box[2].degrees, p.box[3].degrees)
 	}
 	return join(", or ", p.shape, point)
 }
@@ -191,10 +253,10 @@ func (p *positionLayout) String() string {
 // columns that it then stands for.
 func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, err error) {
 	lon, lat := it.columns.value(p.lon.degrees), it.columns.value(p.lat.degrees)
-	hasPoint, system := lon != "" && lat != "", it.columns.value(p.system)
+	hasPoint, inColumns := lon != "" && lat != "", true
 	switch own, shape := it.members.get("geometry"), it.columns.value(p.shape); {
 	case own.text != "" && (!p.pointNamed || !hasPoint):
-		geometry, system = own.json, ""
+		geometry, inColumns = own.json, false
 	case shape != "":
 		if geometry, err = readShape(shape); err != nil {
 			return "", from, fmt.Errorf("%s: %w", p.shape, err)
@@ -205,7 +267,7 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 		from = [2]string{p.lon.degrees, p.lat.degrees}
 	case it.columns.value(p.pair) != "":
 		geometry, err = p.readPair(it.columns)
-	case p.box[0] != "":
+	case p.box[0].degrees != "":
 		geometry, err = p.readBox(it.columns)
 	default:
 		if geometry, from = it.bareGeometry(); geometry == "" && p.late {
@@ -214,8 +276,8 @@ func (p *positionLayout) geometry(it *item) (geometry string, from [2]string, er
 	}
 	switch {
 	case p.assumeWGS84 || geometry == "" && err == nil:
-	case system != "" && system != "WGS84" && isOtherSystem(system):
-		err = otherSystem(p.system, system)
+	case inColumns && p.checkSystem(it.columns) != nil:
+		err = p.checkSystem(it.columns)
 	case err == nil:
 		err = it.checkOwnCRS(geometry)
 	}
@@ -248,17 +310,22 @@ func (p *positionLayout) point(lon, lat string, columns fields) (string, error) 
 
 func (p *positionLayout) readBox(columns fields) (geometry string, err error) {
 	var sides [4]float64
-	for i, name := range p.box {
-		a := axis{axisKind: [...]axisKind{longitude, latitude}[i%2], degrees: name}
-		if columns.value(name) == "" {
+	for i := range p.box {
+		text := columns.value(p.box[i].degrees)
+		if text == "" {
 			return "", nil
 		}
-		if sides[i], err = a.read(columns.value(name), columns); err != nil {
+		if sides[i], err = p.box[i].read(text, columns); err != nil {
 			return "", err
 		}
 	}
+	for i, a := range p.box[:2] { // the least of degrees west is the eastern side
+		if (a.reversed || a.hemispheres != "") && sides[i] > sides[i+2] && sides[i] <= 0 && strings.Contains(key(a.degrees), "min") {
+			sides[i], sides[i+2] = sides[i+2], sides[i]
+		}
+	}
 	if sides[0] > sides[2] && sides[0]*sides[2] > 0 && sides[0]-sides[2] < 90 { // likelier swapped or unsigned than most of the globe
-		return "", fmt.Errorf("%s is east of %s; longitudes west of Greenwich are negative", p.box[0], p.box[2])
+		return "", fmt.Errorf("%s is east of %s; longitudes west of Greenwich are negative", p.box[0].degrees, p.box[2].degrees)
 	}
 	return boxGeometry(sides[0], sides[1], sides[2], sides[3])
 }

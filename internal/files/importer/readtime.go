@@ -51,7 +51,7 @@ func (t *timeLayout) read(columns fields) (rowTimes, error) {
 			if !t.instantNamed {
 				return rowTimes{}, conflict(columns, span)
 			}
-		case hasSpan || values[0] != "":
+		case hasSpan || values[0] != "" && (!t.clockCounts || columns.value(t.startClock) == ""):
 			return rowTimes{values: values, stand: true}, nil
 		}
 		if slices.Contains(stacTimeNames[:], name) && columns.value(name) == "" && columns.value("datetime") != "" {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"tidewater/internal/files/spreadsheet"
 )
 
 // Columns are chosen by the first rows, up to either limit.
@@ -21,6 +23,7 @@ type sample struct {
 	isTable bool
 	cut     bool // the file has more rows
 	notes   notes
+	served  int // rows that are left out, since they are taken as they are
 }
 
 // readSample reads on past the limits while a property that a flag names is unseen.
@@ -38,6 +41,13 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 		}
 		var it item
 		if it.read(&r, im.format) != nil {
+			continue
+		}
+		if im.takesAsItIs(&it) { // it needs no layout, so it has no say in that of the others
+			if s.served++; s.served > sampleRows && len(s.items) == 0 {
+				s.cut = true
+				break
+			}
 			continue
 		}
 		if !full {
@@ -84,6 +94,12 @@ func (s *sample) header(name string) string {
 		return name + " (" + strings.Trim(unit, "()[]") + ")"
 	}
 	return name
+}
+
+// isExported holds for a table that export wrote.
+func (s *sample) isExported() bool {
+	n := len(spreadsheet.FeatureColumns)
+	return s.isTable && len(s.names) > n && slices.Equal(s.names[:n], spreadsheet.FeatureColumns)
 }
 
 func (s *sample) hasMember(name string) bool {

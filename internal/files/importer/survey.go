@@ -69,8 +69,12 @@ func (im *Import) gather(ctx context.Context) *evidence {
 		if it.read(&r, im.format) == nil {
 			e.times.Add(it.columns.value(l.times.start))
 			e.times.Add(it.columns.value(l.times.end))
-			e.lon.add(it.columns.value(l.position.lon.degrees))
-			e.lat.add(it.columns.value(l.position.lat.degrees))
+			lon, lat := l.position.splitPair(it.columns)
+			e.lon.add(lon)
+			e.lat.add(lat)
+			for i, a := range append([]axis{l.position.lon, l.position.lat}, l.position.box[:]...) {
+				[...]*signs{&e.lon, &e.lat}[i%2].add(it.columns.value(a.degrees))
+			}
 		}
 	}
 	if p.err != nil {

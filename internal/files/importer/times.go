@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +22,11 @@ type timeLayout struct {
 	startsInHours     bool
 	end, endClock     string
 	zone              string
+	zoneInHours       bool // a number in that column is an offset
 	// stac lets valid datetime, start_datetime and end_datetime columns stand as they are.
 	stac bool
+	// clockCounts is set if startClock has a say even then, as it has not for a Feature or an exported row.
+	clockCounts bool
 	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
 	instantNamed bool
 	inParts      bool // start is a column of years
@@ -61,11 +65,12 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		if err := t.findStart(s); err != nil {
 			return err
 		}
+		if err := t.findParts(s); err != nil {
+			return err
+		}
 		t.findCompanions(s)
 	}
-	if t.inParts = isOneOf(key(t.start), yearNames); t.inParts && o.Time == "" && t.month == "" {
-		t.dayOfYear = s.find(dayOfYearNames, nil)
-	}
+	t.inParts = isOneOf(key(t.start), yearNames)
 	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
 		t.startClock, t.minute, t.second = "", "", ""
 	}
@@ -78,6 +83,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 			t.zone, t.zoneUnseen = s.find(zoneNames, s.isUnseen), true
 		}
 	}
+	t.zoneInHours = countsHours(t.zone)
 	t.half = s.find("ampm meridiem", nil)
 
 	column.Survey, column.Head = survey, new(dates.Evidence)
@@ -99,6 +105,8 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		t.starts.Epoch = t.starts.WithHeader(s.notes.epoch()).Epoch
 	}
 	t.ends, t.starts.Starts = t.starts, true
+	t.starts.ClockInHours, t.ends.ClockEnds = t.startsInHours && t.minute == "", t.end == ""
+	t.clockCounts = o.TimeOfDay != "" || t.start == "datetime" && !s.isExported() && !s.hasMember("properties")
 	if _, ownEpoch := dates.ParseEpoch(s.header(t.end)); ownEpoch || dates.ParseFormat(s.header(t.end)) != "" {
 		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
 	}
@@ -120,7 +128,13 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
 		c.clockDigits = len("150405")
 	}
-	return c.zonedBy(s.header(date)).zonedBy(s.header(clock))
+	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))
+	for _, header := range []string{s.header(date), s.header(clock)} {
+		if said := dates.UnknownIn(header); said != "" && c.zoneName == "" && c.Unzoned == nil {
+			c.Unzoned = dates.Question(fmt.Sprintf("does %q in the header %.80q name a time zone? Give the zone, as in --timezone UTC", said, header))
+		}
+	}
+	return c
 }
 
 func isQuestion(err error) bool {
@@ -151,7 +165,7 @@ func (t *timeLayout) findStart(s *sample) error {
 	year, month := s.find("year", nil), s.find("month", nil)
 	switch {
 	case year != "" && (month != "" || len(named) == 0):
-		t.start, t.month, t.day = year, s.find(monthNames, nil), s.find(dayNames, nil)
+		t.start = year
 	case len(named) == 1:
 		t.start = named[0]
 	case len(named) > 1:
@@ -162,11 +176,45 @@ func (t *timeLayout) findStart(s *sample) error {
 			return ok
 		}))
 		if t.start == "" { // such as yr, mo and dy
-			t.start, t.month, t.day = s.find(yearNames, nil), s.find(monthNames, nil), s.find(dayNames, nil)
+			t.start = s.find(yearNames, nil)
 		}
 	}
-	if t.start == "" && t.undated == nil && len(s.items) > 0 {
+	if len(s.items) == 0 {
+		t.start = cmp.Or(t.start, "datetime")
+	}
+	if t.start == "" && t.undated == nil {
 		return errors.New("no column holds a time: name one with --time, or date every row, as in --undated 1990/2020; " + s.listNames())
+	}
+	return nil
+}
+
+// findParts looks for the month and the day that go with a column of years. A short name such as mm
+// counts only among the other parts, and over numbers that suit it, since it may also be for minutes or millimetres.
+func (t *timeLayout) findParts(s *sample) error {
+	if !isOneOf(key(t.start), yearNames) {
+		return nil
+	}
+	upTo := func(name string, limit float64) bool {
+		return s.share(name, func(v string) bool {
+			n, err := strconv.ParseFloat(v, 64)
+			return err == nil && n >= 0 && n <= limit && n == math.Trunc(n) || limit == 12 && isDate("1 "+v+" 2000")
+		}) > 0.5
+	}
+	beside := func(limit float64, parts ...string) func(string) bool {
+		return func(name string) bool {
+			at := slices.Index(s.names, name)
+			return upTo(name, limit) && slices.ContainsFunc(s.names[max(at-1, 0):min(at+2, len(s.names))], func(next string) bool { return slices.Contains(parts, next) })
+		}
+	}
+	t.day = s.find(dayNames, nil)
+	t.month = cmp.Or(s.find(monthNames, nil), s.find(shortMonthNames, beside(12, t.start, t.day)))
+	if t.month != "" {
+		t.day = cmp.Or(t.day, s.find(shortDayNames, beside(31, t.start, t.month)))
+		return nil
+	}
+	day := t.day
+	if t.day, t.dayOfYear = "", s.find(dayOfYearNames, nil); t.dayOfYear == "" && upTo(day, 366) {
+		return fmt.Errorf("%s and %s have no month to go with them: name its column month, or a day of the year doy, or give --time %[1]s for the year alone; %[3]s", t.start, day, s.listNames())
 	}
 	return nil
 }
@@ -212,16 +260,19 @@ func (t *timeLayout) findCompanions(s *sample) {
 func (t *timeLayout) findHours(s *sample) {
 	below := func(limit int) func(name string) bool {
 		return func(name string) bool {
-			return s.share(name, func(v string) bool { n, err := strconv.Atoi(v); return err == nil && n >= 0 && n < limit }) > 0.9
+			return name != t.month && s.share(name, func(v string) bool { n, err := strconv.Atoi(v); return err == nil && n >= 0 && n < limit }) > 0.9
 		}
 	}
 	hours := s.find("hour hh", below(25))
-	if minutes := s.find("minute min mi mm", below(60)); hours == "" && minutes != "" {
+	if minutes := s.find(minuteNames, below(60)); hours == "" && minutes != "" {
 		hours = s.find("hr", below(25)) // alone, this may be a heart rate or a duration
 	}
 	if hours != "" {
 		t.startClock, t.startsInHours = hours, true
-		if t.minute = s.find("minute min mi mm", below(60)); t.minute != "" && slices.Index(s.names, t.minute) == slices.Index(s.names, hours)+1 {
+		next := s.names[min(slices.Index(s.names, hours)+1, len(s.names)-1)]
+		// A repeated name has gained its column's number, as in YY,mm,dd,hh,mm_5.
+		if isOneOf(strings.TrimRight(key(next), "0123456789"), minuteNames) && below(60)(next) {
+			t.minute = next
 			t.second = s.find("second sec ss", below(61))
 		} else {
 			t.minute = s.find("minute", below(60))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -31,11 +32,18 @@ func (c timeColumn) zonedBy(header string) timeColumn {
 
 func hasColon(text string) bool { return strings.Contains(text, ":") }
 
-// namesZones holds for a name such as station_timezone, tz_cd or gmt_offset.
+// namesZones holds for a name such as station_timezone, tz_cd or gmt_offset. It goes by whole words, which quartz is not.
 func namesZones(name string) bool {
+	k, words := key(name), wordsOf(name)
+	at := slices.Index(words, "tz")
+	return strings.Contains(k, "timezone") || strings.Contains(k, "utcoffset") || strings.Contains(k, "gmtoffset") ||
+		isOneOf(k, "tz tzid tzname tzinfo tzoffset tzcd tzcode") || at >= 0 && (at == len(words)-1 || isOneOf(words[at+1], "cd code id name offset abbr abbrev hours database"))
+}
+
+// countsHours holds for a column of zones whose numbers are hours. Under timezone_id or count_tz they may be anything.
+func countsHours(name string) bool {
 	k := key(name)
-	return strings.Contains(k, "timezone") || strings.HasPrefix(k, "tz") || strings.HasSuffix(k, "tz") ||
-		strings.Contains(k, "utcoffset") || strings.Contains(k, "gmtoffset")
+	return strings.Contains(k, "offset") || strings.HasSuffix(k, "timezone") || strings.HasSuffix(k, "hours") || k == "tz"
 }
 
 // readZone also takes a number of hours east of Greenwich, such as 8 or -3.5.
@@ -60,7 +68,11 @@ func (t *timeLayout) zoned(c *timeColumn, columns fields) dates.Column {
 		return column
 	}
 	var err error
-	if column.Zone, err = readZone(columns.value(t.zone)); err != nil {
+	read := dates.Zone
+	if t.zoneInHours {
+		read = readZone
+	}
+	if column.Zone, err = read(columns.value(t.zone)); err != nil {
 		err = dates.Question(fmt.Sprintf("%s: %v; mend it, or give one --timezone for all rows", t.zone, err))
 	}
 	column.Unzoned = err

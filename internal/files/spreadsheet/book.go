@@ -24,9 +24,18 @@ type book struct {
 		Calculation struct {
 			// Pending is set by programs that write formulas and cannot calculate them.
 			Pending bool `xml:"fullCalcOnLoad,attr"`
+			// Either is false if the workbook was saved without being calculated. Nil means true.
+			OnSave    *bool `xml:"calcOnSave,attr"`
+			Completed *bool `xml:"calcCompleted,attr"`
 		} `xml:"calcPr"`
 		Sheets []sheetEntry `xml:"sheets>sheet"`
 	}
+}
+
+// isPending reports whether the results of formulas may be only the zeros that their writer put in.
+func (b *book) isPending() bool {
+	c := b.main.Calculation
+	return c.Pending || c.OnSave != nil && !*c.OnSave || c.Completed != nil && !*c.Completed
 }
 
 type sheetEntry struct {

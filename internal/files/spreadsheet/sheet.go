@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
+	"unicode"
 )
 
 // The size of a sheet, by ECMA-376.
@@ -29,6 +31,14 @@ type sheetWriter struct {
 	kind          []byte
 	formula       bool
 	value         []byte
+	// arrays are the formulas that fill several cells, and that reach the row being read. Only the first cell of each has the formula.
+	arrays []array
+}
+
+// array is the columns and the last row of such a formula.
+type array struct {
+	left, right, bottom int
+	uncalculated        bool // its first cell is
 }
 
 func (w *sheetWriter) start(name, attributes []byte) (wanted bool, _ error) {
@@ -39,6 +49,7 @@ func (w *sheetWriter) start(name, attributes []byte) (wanted bool, _ error) {
 		return false, w.startCell(attributes)
 	case "f":
 		w.formula = true
+		return false, w.startFormula(attributes)
 	}
 	return string(name) == "v" || string(name) == "t", nil
 }
@@ -69,7 +80,38 @@ func (w *sheetWriter) startRow(attributes []byte) error {
 	return err
 }
 
+func (w *sheetWriter) startFormula(attributes []byte) error {
+	var kind, cells []byte
+	err := eachAttribute(attributes, func(name, value []byte) {
+		switch string(name) {
+		case "t":
+			kind = value
+		case "ref":
+			cells = value
+		}
+	})
+	if _, last, ok := bytes.Cut(bytes.ReplaceAll(cells, []byte("$"), nil), []byte(":")); ok && string(kind) != "shared" && len(w.arrays) < maxColumns {
+		bottom, _ := strconv.Atoi(string(bytes.TrimLeftFunc(last, unicode.IsLetter))) // 0 reaches no other row
+		w.arrays = append(w.arrays, array{left: w.column, right: columnOf(last), bottom: bottom})
+	}
+	return err
+}
+
+// columnOf returns the column of a cell such as AB12, from 1.
+func columnOf(cell []byte) (column int) {
+	for i := 0; i < min(len(cell), 4) && cell[i] > '9'; i++ {
+		column = 26*column + int(cell[i]&0x1f) // a letter's place in the alphabet
+	}
+	return column
+}
+
 func (w *sheetWriter) endRow() error {
+	for _, a := range w.arrays {
+		if a.uncalculated && w.here.cells > 0 { // its other cells may not be stored at all
+			w.here.uncalculated = a.left
+		}
+	}
+	w.arrays = slices.DeleteFunc(w.arrays, func(a array) bool { return a.bottom <= len(w.rows)+1 })
 	if w.size += len(w.row); w.size > maxCSV {
 		return errTooLarge
 	}
@@ -87,10 +129,7 @@ func (w *sheetWriter) startCell(attributes []byte) error {
 	err := eachAttribute(attributes, func(name, value []byte) {
 		switch string(name) {
 		case "r":
-			w.column = 0
-			for i := 0; i < min(len(value), 4) && value[i] > '9'; i++ {
-				w.column = 26*w.column + int(value[i]&0x1f) // a letter's place in the alphabet
-			}
+			w.column = columnOf(value)
 		case "s":
 			w.style, _ = strconv.Atoi(string(value)) // 0 is the default style
 		case "t":
@@ -105,9 +144,12 @@ func (w *sheetWriter) startCell(attributes []byte) error {
 
 func (w *sheetWriter) endCell(stored []byte) error {
 	value := w.value[:0]
+	in := slices.IndexFunc(w.arrays, func(a array) bool { return a.left <= w.column && w.column <= a.right })
 	switch kind := string(w.kind); {
-	case w.formula && (len(stored) == 0 && kind != "str" || w.pending && string(stored) == "0"):
-		value, w.here.uncalculated = append(value, "#N/A"...), w.column
+	case (w.formula || in >= 0 && kind != "s") && (len(stored) == 0 && kind != "str" || w.pending && string(stored) == "0"):
+		if value, w.here.uncalculated = append(value, "#N/A"...), w.column; w.formula && in >= 0 {
+			w.arrays[in].uncalculated = true
+		}
 	case len(stored) == 0:
 	case kind == "s":
 		i, err := strconv.Atoi(string(bytes.TrimSpace(stored)))

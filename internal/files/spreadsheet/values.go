@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf16"
 	"unicode/utf8"
 )
 
@@ -31,6 +32,9 @@ type format struct {
 	kind kind
 	// padding is the zeros and hyphens of a format such as 00000, which marks a code.
 	padding string
+	// local is set for a built-in format that shows a month, a day or a time of day, by a language that the workbook does not name.
+	// It counts as a month's until a cell has another day than the first. first and later say which days its cells have had.
+	local, first, later bool
 }
 
 // values gives the numbers of a workbook as text.
@@ -64,7 +68,7 @@ func (b *book) readFormats() (*values, error) {
 		if !ok {
 			code = builtIn(style.ID)
 		}
-		f := format{kind: kindOf(code, literals)}
+		f := format{kind: kindOf(code, literals), local: !ok && slices.Contains(localFormats, style.ID)}
 		if strings.HasPrefix(code, "00") && strings.Trim(code, `0\-`) == "" {
 			f.padding = strings.ReplaceAll(code, `\`, "")
 		}
@@ -80,18 +84,45 @@ func (v *values) format(style int) format {
 	return v.formats[style]
 }
 
+// localFormats are the ids that show a year and a month, or a time of day, in some of the languages of East Asia, and a whole date in others.
+var localFormats = []int{27, 34, 35, 36, 50, 52, 55, 56, 57}
+
+// localKind returns the kind of a cell under a local format, and notes its day.
+func (v *values) localKind(style int, days float64) kind {
+	f := &v.formats[style]
+	if days >= 0 && days < 1 {
+		return clock
+	}
+	if v.time(days).Day() == 1 {
+		f.first = true
+	} else {
+		f.later = true
+	}
+	return f.kind
+}
+
+// settleMonths makes days of the local formats whose cells have shown that they are. It reports whether any cell was written as a month by mistake.
+func (v *values) settleMonths() (mistaken bool) {
+	for i := range v.formats {
+		if f := &v.formats[i]; f.local && f.later && f.kind == month {
+			f.kind, mistaken = day, mistaken || f.first
+		}
+	}
+	return mistaken
+}
+
 // builtIn returns a format of the same kind as one that ECMA-376 defines by id.
 func builtIn(id int) string {
 	switch {
-	case id == 17:
+	case id == 17, id == 74, slices.Contains(localFormats, id):
 		return "my"
-	case id == 22:
+	case id == 22, id == 77:
 		return "dmy h"
-	case id == 46:
+	case id == 46, id == 79:
 		return "[h]"
-	case id >= 18 && id <= 21, id == 32, id == 33, id == 45, id == 47:
+	case id >= 18 && id <= 21, id == 32, id == 33, id == 45, id == 47, id == 75, id == 76, id == 78, id == 80:
 		return "h"
-	case id >= 14 && id <= 16, id >= 27 && id <= 36, id >= 50 && id <= 58:
+	case id >= 14 && id <= 16, id >= 27 && id <= 36, id >= 50 && id <= 58, id >= 71 && id <= 73, id == 81:
 		return "dmy"
 	}
 	return ""
@@ -124,7 +155,11 @@ func (v *values) appendNumber(dst, stored []byte, style int) []byte {
 		return append(dst, stored...)
 	}
 	const lastDay = 2958465 // 9999-12-31
-	switch f := v.format(style); {
+	f := v.format(style)
+	if f.local && math.Abs(x) < lastDay+1 {
+		f.kind = v.localKind(style, x)
+	}
+	switch {
 	case f.padding != "" && x >= 0 && x < 1e15 && x == math.Trunc(x):
 		return appendPadded(dst, strconv.FormatFloat(x, 'f', 0, 64), f.padding)
 	case f.kind == number, math.Abs(x) >= lastDay+1: // such as 20230402 in a column of dates
@@ -195,18 +230,33 @@ func formatDate(t time.Time, k kind) string {
 	return t.Format(time.DateOnly)
 }
 
-// appendText appends stored text, in which a character that XML cannot hold is spelt like _x000D_.
+// appendText appends stored text, in which a character that XML cannot hold is spelt like _x000D_. One beyond U+FFFF may be two such halves.
 func appendText(dst, stored []byte) []byte {
+	const size = len("_x000D_")
 	for {
-		before, rest, found := bytes.Cut(stored, []byte("_x"))
-		if dst = append(dst, before...); !found {
-			return dst
+		at := bytes.Index(stored, []byte("_x"))
+		if at < 0 {
+			return append(dst, stored...)
 		}
-		code, err := strconv.ParseUint(string(rest[:min(len(rest), 4)]), 16, 16)
-		if err != nil || len(rest) < 5 || rest[4] != '_' {
-			dst, stored = append(dst, "_x"...), rest
-		} else {
-			dst, stored = utf8.AppendRune(dst, rune(code)), rest[5:]
+		dst, stored = append(dst, stored[:at]...), stored[at:]
+		r, ok := escaped(stored)
+		if !ok {
+			dst, stored = append(dst, "_x"...), stored[len("_x"):]
+			continue
 		}
+		stored = stored[size:]
+		if low, ok := escaped(stored); ok && utf16.DecodeRune(r, low) != utf8.RuneError {
+			r, stored = utf16.DecodeRune(r, low), stored[size:]
+		}
+		dst = utf8.AppendRune(dst, r)
 	}
+}
+
+// escaped reads the _x000D_ with which text begins, if it does.
+func escaped(text []byte) (r rune, ok bool) {
+	if len(text) < len("_x000D_") || !bytes.HasPrefix(text, []byte("_x")) || text[6] != '_' {
+		return 0, false
+	}
+	code, err := strconv.ParseUint(string(text[2:6]), 16, 16)
+	return rune(code), err == nil
 }

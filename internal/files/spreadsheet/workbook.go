@@ -65,11 +65,12 @@ func WriteAsCSV(ctx context.Context, w io.Writer, file *io.SectionReader, name s
 	if err != nil {
 		return nil, err
 	}
-	rows := sheetWriter{Worksheet: s, pending: b.main.Calculation.Pending, here: extent{line: 1}}
-	if rows.values, err = b.readFormats(); err != nil {
+	values, err := b.readFormats()
+	if err != nil {
 		return nil, err
 	}
-	if rows.texts, err = b.readTexts(ctx); err != nil {
+	texts, err := b.readTexts(ctx)
+	if err != nil {
 		return nil, err
 	}
 	unpadded, err := vfs.ScratchFile()
@@ -77,9 +78,13 @@ func WriteAsCSV(ctx context.Context, w io.Writer, file *io.SectionReader, name s
 		return nil, err
 	}
 	defer unpadded.Close()
-	rows.out = bufio.NewWriterSize(unpadded, 1<<16)
-	if err := errors.Join(streamPart(ctx, part, &rows), rows.out.Flush()); err != nil {
-		return nil, err
+	for again := true; again; again = values.settleMonths() {
+		s.rows = nil
+		rows := sheetWriter{Worksheet: s, values: values, texts: texts, pending: b.isPending(), here: extent{line: 1}}
+		rows.out = bufio.NewWriterSize(io.NewOffsetWriter(unpadded, 0), 1<<16)
+		if err := errors.Join(streamPart(ctx, part, &rows), rows.out.Flush()); err != nil {
+			return nil, err
+		}
 	}
 	return s, s.pad(w, unpadded)
 }

@@ -1,0 +1,123 @@
+package importer
+
+import (
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
+)
+
+func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
+	london, newYork := Options{Zone: "Europe/London"}, Options{Zone: "America/New_York"}
+	checkReadings(t, showTime, []reading{
+		// A date with a time of its own, beside a column of times.
+		{"date,time\n2023-04-02 00:00:00,14:30\n4/13/2023 0:00,14:30\n2023-04-02T00:00:00.000Z,14:30\n4/13/2023 12:00:00 AM,2:30 PM\n2023-04-02 14:30:20,14:30\n", Options{},
+			"2023-04-02T14:30|2023-04-13T14:30|2023-04-02T14:30|2023-04-13T14:30|2023-04-02T14:30:20Z", ""},
+		{"datetime,time\n2023-04-02T00:00:00Z,14:30\n", Options{}, "2023-04-02T14:30", ""},
+		{"date,time\n20230402000000,14:30\n", Options{}, "2023-04-02T14:30", ""},
+		{"date,time\n1680393600000,14:30\n", Options{}, "2023-04-02T14:30", ""},
+		{"date,time\n2023-04-02 00:00,14:30\n", newYork, "2023-04-02T18:30", ""},
+		{"date,time\n2023-04-02T00:00:00Z,14:30\n", newYork, "", "disagree"},
+		{"date,time\n2023-04-02 12:00,14:30\n", Options{}, "", "disagree"},
+		{"date,time\n2023-04-02 12:00,14:30\n", Options{Time: "date"}, "2023-04-02T12:00", ""},
+		{"datetime,time\n2023-04-02T01:30:00Z,21:30\n", newYork, "2023-04-02T01:30", ""},
+		{"datetime,local_time\n2023-04-02T01:30:00Z,21:30\n", Options{}, "2023-04-02T01:30", ""},
+		{"timestamp,hour\n2023-04-02 09:40,9\n", Options{}, "2023-04-02T09:40", ""},
+		{"date,time,end_time\n2023-04-02 09:30,9:30,11:00\n", Options{}, "2023-04-02T09:30..2023-04-02T11:00", ""},
+		// Ranges and offsets.
+		{"date,time\n2023-01-02,09:30-11:00\n", london, "", "a range"},
+		{"date,time\n2023-01-02,0930-1100\n", Options{}, "", "a range"},
+		{"date,time\n2023-01-02,9-11\n", Options{}, "", "a range"},
+		{"date,time\n2023-01-02,9:30am-11:00\n", Options{}, "", "a range"},
+		{"date\n2023-01-02 22:00-02:00\n", Options{}, "", "a range"},
+		{"date,time\n2023-01-02,09:30-05:00\n", newYork, "2023-01-02T14:30", ""},
+		{"date,time\n2023-01-02,09:30-0500\n2023-01-02,09:30:00-05:00\n2023-01-02T09:30-05:00,\n2023-01-02,15:30+01:00\n", Options{},
+			"2023-01-02T14:30|2023-01-02T14:30|2023-01-02T14:30|2023-01-02T14:30", ""},
+		// Columns and headers that may name zones.
+		{"datetime,Liegeplatz,quartz,tzar,tz_depth\n2023-04-02 09:30,7,11,3,2\n", Options{}, "2023-04-02T09:30", ""},
+		{"datetime,stationTZ\n2023-04-02 09:30,EST\n", Options{}, "2023-04-02T14:30", ""},
+		{"datetime,timezone_id\n2023-04-02 09:30,7\n", Options{}, "", "--timezone"},
+		{"date,time (Ortszeit)\n2023-04-02,09:30\n", Options{}, "", "Ortszeit"},
+		{"date,time (Ortszeit)\n2023-04-02,09:30\n", london, "2023-04-02T08:30", ""},
+		{"date (of survey),time (24 hr clock)\n2023-04-02,\n", Options{}, "2023-04-02", ""},
+		// Parts of a date.
+		{"year,mm,dd\n2023,04,02\n", Options{}, "2023-04-02", ""},
+		{"YYYY,MM,DD,hh,mm\n2023,04,02,09,30\n", Options{}, "2023-04-02T09:30", ""},
+		{"yyyy,mm,dd,hh,mm\n2023,04,02,09,30\n", Options{}, "2023-04-02T09:30", ""},
+		{"d,m,yr\n2,4,2023\n", Options{}, "2023-04-02", ""},
+		{"year,mm\n2023,640\n", Options{}, "2023-01-01..2023-12-31", ""},
+		{"year,kuu,day\n2023,4,2\n", Options{}, "", "no month"},
+	})
+}
+
+func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
+	named := Options{Lon: "lon", Lat: "lat"}
+	const box = "[[[-71.7,-33.1],[-71.5,-33.1],[-71.5,-32.9],[-71.7,-32.9],[-71.7,-33.1]]]"
+	readings := []reading{
+		{"date,lat,lon,quadrant\n2020,54,7,SW\n", Options{}, "[7,54]", ""},
+		{"date,lat,lat_band,lon\n2020,35,S,7\n", Options{}, "[7,35]", ""},
+		{"date,lat,lon,Direction (N/S)\n2020,54,7,S\n", Options{}, "", "lat_hem"},
+		{"date,lat,lon,Direction (N/S)\n2020,54,7,S\n", named, "[7,54]", ""},
+		{"date,lat,lon,site,E/W\n2020,54,7,a,W\n", Options{}, "", "lon_hem"},
+		{"date,lat,lon,lon_hem\n2020,54,7,W\n", named, "[-7,54]", ""},
+		{"id,collection,longitude,latitude,geometry,assets,datetime,hemisphere,lon_min,geodeticDatum\na,b,7,54,,,2020-01-01T00:00:00Z,S,30,NAD27\n", Options{}, "[7,54]", ""},
+		{"date,min_lon (°W),min_lat (°S),max_lon (°W),max_lat (°S)\n2020,71.5,32.9,71.7,33.1\n", Options{}, box, ""},
+		{"date,west,south,east,north\n,degrees_west,degrees_south,degrees_west,degrees_south\n2020,71.7,33.1,71.5,32.9\n", Options{}, box, ""},
+		{"Longitudes are in degrees west\ndate,lat_lon\n2020,\"-33.0, 71.6\"\n", Options{}, "[-71.6,-33]", ""},
+		{"date,\"lat_lon (°S, °W)\"\n2020,33.0 71.6\n", Options{}, "[-71.6,-33]", ""},
+		{"date,lat,lon (degrees_east)\n2020,1,351.5\n2020,1,20\n2020,1,21\n", Options{}, "[-8.5,1]|[20,1]|[21,1]", ""},
+		{"date,lat,lon (西经)\n2020,1,2\n", Options{}, "", "西经"},
+		{"date,lat (Bogota 1975),lon (Bogota 1975)\n2020,1,2\n", Options{}, "", "bogota"},
+		{"date,\"Latitude (decimal degrees, WGS84)\",Longitude [deg E]\n2020,1,2\n", Options{}, "[2,1]", ""},
+		{"Datum: Hu Tzu Shan\ndate,west,south,east,north\n2020,1,2,3,4\n", Options{}, "", "Hu Tzu Shan"},
+		{"Datum: 12.03.2021\nDatum: MLLW\nHorizontal datum: WGS 84 (from the GPS)\ndate,lat,lon\n2020,1,2\n", Options{}, "[2,1]", ""},
+		{"date,lat,lon,epsg\n2020,1,2,4230\n", Options{}, "", "4230"},
+	}
+	for _, column := range []string{"geodeticDatum", "datum", "dec_coord_datum_cd"} {
+		for _, datum := range []string{"GCS_North_American_1927", "ED1950", "PSAD56", "DHDN", "Arc 1960", "TWD67", "WGS72", "Kertau", "WGS 84 / UTM zone 18N"} {
+			readings = append(readings, reading{"date,lat,lon," + column + "\n2020,1,2," + datum + "\n", Options{}, "", datum})
+		}
+		for _, datum := range []string{"WGS 84", "GCS_WGS_1984", "World Geodetic System 1984", "epsg:4326", "WGS84 (EPSG:4326)", "NAD83(2011)", "D_North_American_1983", "GDA94", "not recorded"} {
+			readings = append(readings, reading{"date,lat,lon," + column + "\n2020,1,2," + datum + "\n", Options{}, "[2,1]", ""})
+		}
+	}
+	checkReadings(t, func(r gjson.Result) string { return r.Get("geometry.coordinates").Raw }, readings)
+}
+
+func TestServedRecordsAreTakenAsTheyAre(t *testing.T) {
+	var export string
+	var want []string
+	for _, text := range []string{
+		`{"type":"Feature","id":"a",` + point + `,"properties":{"datetime":"2020-01-01T00:00:00Z","name":"Tern","tags":"gauge","sensor":"radar","notes":"n","lat":3}}`,
+		`{"type":"Feature","id":"NA","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":" NA","wkt":"POINT(1 2)","keywords":["a|b"]}}`,
+		`{"type":"Feature","id":"c/d","geometry":{"type":"Point","coordinates":[122,31]},"properties":{"datetime":"2020-01-01T00:00:00Z","timezone":"CST"}}`,
+	} {
+		rec, err := record.Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		export, want = export+string(record.AppendItem(nil, rec.JSON, "harbor", rec.ID, "http://node"))+"\n", append(want, string(rec.JSON))
+	}
+	r := load(t, export, Options{})
+	if len(r.records) != len(want) {
+		t.Fatal(r.problems())
+	}
+	for i, line := range r.records {
+		const shown = "[id,geometry,properties]"
+		if gjson.Get(line, shown).Raw != gjson.Get(want[i], shown).Raw {
+			t.Errorf("%s came back as %s", want[i], line)
+		}
+	}
+}
+
+func TestAnObjectKeepsItsOwnTitleAndTags(t *testing.T) {
+	var text string
+	for range sampleRows {
+		text += `{"date":"2020","name":"Tern","tags":"gauge","sensor":"radar","notes":"n"}` + "\n"
+	}
+	r := load(t, text+`{"date":"2020","title":"t","description":"d","keywords":["k"],"instruments":["i"]}`, Options{})
+	if got := gjson.Get(r.records[sampleRows], "properties.[title,description,keywords,instruments]").Raw; got != `["t","d",["k"],["i"]]` {
+		t.Error(got)
+	}
+}
