@@ -48,11 +48,14 @@ func runBackup(ctx context.Context, o backupOptions, out io.Writer) error {
 	if _, err := os.Stat(filepath.Join(dir, config.DataDir)); err != nil {
 		return errors.Join(errors.New("there is no data to back up"), err)
 	}
-	if config.IsMirror(dir) && !o.allowStale && !awaitInStep(ctx, dir) {
-		return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
-			"Back up the node, or pass --allow-stale to save what the mirror has", dir)
+	word := backup.Word{Given: o.allowStale}
+	if config.IsMirror(dir) && !o.allowStale {
+		if word.LastWrite, word.Given = awaitInStep(ctx, dir); !word.Given {
+			return fmt.Errorf("the mirror in %s is stopped or not in step with a ready node, so it may lack acknowledged writes. "+
+				"Back up the node, or pass --allow-stale to save what the mirror has", dir)
+		}
 	}
-	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive, o.allowStale || config.IsMirror(dir))
+	label, err := backup.Make(vfs.OS(to), vfs.OS(dir), dataOf(dir), archive, word)
 	if errors.Is(err, backup.ErrUnchecked) {
 		return fmt.Errorf("%w. Back it up once the node is ready, or pass --allow-stale to save what it has", err)
 	}

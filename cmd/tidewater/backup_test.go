@@ -66,6 +66,13 @@ func TestAMirrorIsBackedUpOnlyWhileInStep(t *testing.T) {
 	l, mirror := newLedger(t, c.Nodes[0]), c.NodeDir(c.Mirrors("")[0])
 	l.write("r", 3)
 	clustertest.MustRun(t, "backup", "--dir", mirror, "--to", filepath.Join(t.TempDir(), "live"))
+	logs, err := filepath.Glob(filepath.Join(mirror, config.DataDir, "store", "*.log"))
+	check(t, err)
+	sound, err := os.ReadFile(logs[0])
+	check(t, err)
+	check(t, os.Truncate(logs[0], 512)) // which leaves its header, as if the write had been torn
+	wantFailure(t, exitFailure, "though it has held write", "backup", "--dir", mirror, "--to", filepath.Join(t.TempDir(), "short"))
+	check(t, os.WriteFile(logs[0], sound, 0o600))
 	c.Kill(0)
 	stale := filepath.Join(t.TempDir(), "stale")
 	wantFailure(t, exitFailure, "--allow-stale", "backup", "--dir", mirror, "--to", stale)

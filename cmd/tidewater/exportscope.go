@@ -15,7 +15,6 @@ import (
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -76,7 +75,7 @@ func fetchFolder(ctx context.Context, dir string, progress func(int)) (*exporter
 	if err := mirror.FinishCopy(dataOf(dir)); err != nil {
 		return nil, err
 	}
-	st, err := store.Open(store.Config{FS: vfs.Sub(dataOf(dir), datadir.StoreDir), Archive: settings.Archive, Wake: func() {}})
+	st, err := store.Open(store.Config{FS: storeOf(dir), Archive: settings.Archive, Wake: func() {}})
 	if err != nil {
 		return nil, err
 	}

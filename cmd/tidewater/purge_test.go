@@ -32,12 +32,12 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
 	lines := func(prefix string, n int) (ndjson []byte, secretIDs []string) {
 		for i := range n {
-			id, title := fmt.Sprint(prefix, i), "an ordinary survey of the northern shore"
+			id, title, name := fmt.Sprint(prefix, i), "an ordinary survey of the northern shore", "depth"
 			if i%50 == 0 {
-				id, title = id+"-zqwitness", "statement of ZQWITNESS, signed ZQWITNESS"
+				id, title, name = id+"-zqwitness", "statement of ZQWITNESS, signed ZQWITNESS", "signed_by_zqinformant"
 				secretIDs = append(secretIDs, id)
 			}
-			ndjson = fmt.Appendf(ndjson, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":%q}}`+"\n", id, title)
+			ndjson = fmt.Appendf(ndjson, `{"type":"Feature","id":%q,"geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":%q,%q:1}}`+"\n", id, title, name)
 		}
 		return ndjson, secretIDs
 	}
@@ -62,13 +62,39 @@ func TestATakedownLeavesNoTraceInAnyMembersFiles(t *testing.T) {
 	if names := filesWith(t, c.Dir, "zqwitness"); names != nil {
 		t.Errorf("traces are left in %v", names)
 	}
+	clustertest.Eventually(t, "no witness keeps the name of a property", func() bool { return filesWith(t, c.Dir, "zqinformant") == nil })
 	check(t, os.Mkdir(filepath.Join(c.Folder(0), "data"+formerMark+"20270101"), 0o700))
 	check(t, os.Mkdir(filepath.Join(c.Folder(0), "data-restoring-17"), 0o700))
 	wantFailure(t, exitFailure, "a restore left data-restoring-17, data-until-20270101", "purge", "--dir", c.Folder(0))
 	c.Stop(0)
-	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", c.Folder(0))
 	c.Stop(c.MirrorOf(0))
+	wantFailure(t, exitFailure, "at its next start", "purge", "--dir", mirror)
 	c.Launch(c.MirrorOf(0))
 	clustertest.Eventually(t, "the mirror runs", func() bool { pid, _ := config.Running(mirror); return pid != 0 })
 	wantFailure(t, exitFailure, "not in step with its node", "purge", "--dir", mirror)
+}
+
+func TestAStoppedNodeIsPurgedUnlessItsDataIsOld(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	l, dir, old := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "old")
+	l.write("kept", 3000)
+	l.write("zqwitness", 1)
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", old)
+	l.delete("zqwitness0")
+	c.Stop(0)
+	clustertest.MustRun(t, "purge", "--dir", dir)
+	if names := filesWith(t, dir, "zqwitness"); names != nil {
+		t.Errorf("traces are left in %v", names)
+	}
+	c.Up()
+	l.verify("a purge of the stopped node")
+
+	c.Stop(0)
+	check(t, os.RemoveAll(filepath.Join(dir, config.DataDir)))
+	clustertest.MustRun(t, "restore", "--dir", dir, "--from", old)
+	wantFailure(t, exitFailure, "has acknowledged", "purge", "--dir", dir)
+	c.Launch(0)
+	l.waitsFor("accept-loss")
+	wantFailure(t, exitFailure, "has acknowledged", "purge", "--dir", dir)
 }

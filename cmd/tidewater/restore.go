@@ -84,6 +84,9 @@ func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io
 	}
 	if err := home.Rename(config.DataDir, former); err == nil {
 		fmt.Fprintf(out, "The former data is in %s. Remove it when you no longer need it.\n", filepath.Join(dir, former))
+		if target, err := os.Readlink(filepath.Join(dir, former)); err == nil {
+			fmt.Fprintf(out, "That is a link to %s. The restored data is not there, but in %s itself: move it if that disk is too small.\n", target, dir)
+		}
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return label, unchanged(err)
 	}

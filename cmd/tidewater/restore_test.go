@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -99,4 +100,24 @@ func TestACopyThatWasCutShortIsFinishedWithoutTheMirror(t *testing.T) {
 			l.verify(fmt.Sprint("going on with ", next))
 		})
 	}
+}
+
+// Only the mark could tell that the node's last commit was acknowledged, and not cut short by a crash.
+func TestWithoutAMarkADamagedNodeIsNotRepairedFromAnOlderMirror(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	c.Up()
+	l, mirrorData := newLedger(t, c.Nodes[0]), filepath.Join(c.Folder(c.MirrorOf(0)), config.DataDir)
+	l.write("early", 1)
+	c.Pause(c.MirrorOf(0))
+	old := copyOfFolder(t, mirrorData)
+	c.Resume(c.MirrorOf(0))
+	l.write("late", 1)
+	c.Stop(0)
+	c.Stop(c.MirrorOf(0))
+	check(t, errors.Join(os.RemoveAll(mirrorData), os.CopyFS(mirrorData, os.DirFS(old)), os.Remove(filepath.Join(c.Folder(0), "mark"))))
+	check(t, os.WriteFile(filepath.Join(c.Folder(0), config.DataDir, datadir.StoreDir, "catalogue"), []byte("damaged"), 0o600))
+	c.Launch(c.MirrorOf(0))
+	c.Launch(0)
+	l.waitsFor("neither was changed")
 }

@@ -33,7 +33,9 @@ func loadMirror(dir string, logTo io.Writer) (run func(context.Context) error, e
 		}
 		log.Info("started", "listen", cfg.Listen)
 		defer log.Info("stopped")
-		return serveOver(ctx, func(ctx context.Context) error { return m.Run(ctx, func() { noteInStep(dir) }) },
+		return serveOver(ctx, func(ctx context.Context) error {
+			return m.Run(ctx, func(lastWrite uint64) { noteInStep(dir, lastWrite) })
+		},
 			func(ctx context.Context) error { return serveMirrorStatus(ctx, cfg.StatusListen, m) })
 	}, nil
 }

@@ -67,7 +67,7 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 }
 
 // Run works until ctx ends. InStep is called about once a second while a node says that the mirror holds every acknowledged write.
-func (m *Mirror) Run(ctx context.Context, inStep func()) error {
+func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	var running sync.WaitGroup
 	follower, noting := m.core.Follower, make(chan struct{}, 1)
 	server := mirror.Server{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, Port: &follower.Port, Alive: func() { notify(noting) }}
@@ -81,7 +81,7 @@ func (m *Mirror) Run(ctx context.Context, inStep func()) error {
 	running.Go(func() {
 		for ctx.Err() == nil {
 			if wait(ctx, noting, core.Idle) && follower.InStep() {
-				inStep()
+				inStep(follower.Confirmed())
 			}
 		}
 	})

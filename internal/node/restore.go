@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"math"
 	"net"
 	"path/filepath"
 	"sync"
@@ -32,9 +33,13 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 		return nil, err
 	}
 	chain, err := roster.OpenChain(vfs.OS(dir), cfg.Roster)
+	lastWrite := acknowledged.Seq()
+	if !acknowledged.Known() { // so any write that either disk shows may have been acknowledged
+		lastWrite = math.MaxUint64
+	}
 	r := &Restorer{cfg: cfg, woken: make(chan struct{}, 1)}
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: acknowledged.Seq(), Chain: chain, Mend: mend, Background: background,
+		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
 		Wake:      func() { notify(r.woken) }, Log: log,
 	})

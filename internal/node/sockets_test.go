@@ -31,7 +31,7 @@ func TestAMirrorAnswersForItsNodeAndThenRestoresIt(t *testing.T) {
 		must(t, err)
 		mirror, err := OpenMirror(c.NodeDir(m), cfg, cannotMend, logOf(t, m.Archive))
 		must(t, err)
-		inBackground(t, func(ctx context.Context) error { return mirror.Run(ctx, func() {}) })
+		inBackground(t, func(ctx context.Context) error { return mirror.Run(ctx, func(uint64) {}) })
 	}
 	nodes, stops := make([]*Node, len(c.Nodes)), make([]func(), len(c.Nodes))
 	for i, n := range c.Nodes {

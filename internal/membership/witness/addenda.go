@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"slices"
 	"time"
 
+	"tidewater/internal/model/property"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
@@ -108,7 +110,7 @@ func (w *Witness) saveAddenda() error {
 	if !w.wardship.unlogged {
 		return nil
 	}
-	afresh := log.writer == nil || log.writer.Size() > log.limit
+	afresh := log.writer == nil || log.writer.Size() > log.limit || slices.ContainsFunc(w.state.Wards, (*ward).droppedAName)
 	frame := wire.AppendUint(make([]byte, 0, 2<<10), logGeneration, log.generation+1)
 	empty := len(frame)
 	for _, d := range w.state.Wards {
@@ -142,6 +144,19 @@ func (w *Witness) saveAddenda() error {
 	log.generation, w.wardship.unlogged = log.generation+1, false
 	w.counts.syncs.Add(1)
 	return w.mark.update(func(v *markValues) { v.logged = log.generation })
+}
+
+// droppedAName reports whether the log has the name of a property that the ward's manifest no longer has.
+// Its records may have been taken down, so the log must not keep it.
+func (d *ward) droppedAName() bool {
+	if d.logged == nil || d.manifest == nil || slices.Equal(d.logged.Properties(), d.manifest.Properties()) {
+		return false
+	}
+	before, _ := d.logged.Properties().Unpack() // one of a later release lists nothing
+	now, _ := d.manifest.Properties().Unpack()
+	return slices.ContainsFunc(before.Listed, func(old property.Entry) bool {
+		return !slices.ContainsFunc(now.Listed, func(e property.Entry) bool { return e.Name == old.Name })
+	})
 }
 
 // rewrite replaces the log with one that holds only frame.

@@ -33,10 +33,16 @@ type Label struct {
 // ErrUnchecked means that nothing shows whether a node's data has every write that the node acknowledged.
 var ErrUnchecked = errors.New("the node's mark is missing, damaged or new, so its data may lack acknowledged writes")
 
+// Word is what the caller knows of data that no mark vouches for: that it is new enough if it reaches LastWrite.
+type Word struct {
+	Given     bool
+	LastWrite uint64
+}
+
 // Make writes into the empty folder dst a verified backup of the data folder in home, with every write that was
 // acknowledged before the call. It refuses data that home shows to lack such a write, or that has no store.
-// Unless the caller vouches for the data, home must also show that it lacks none.
-func Make(dst, home, data vfs.FS, archive string, vouched bool) (Label, error) {
+// Unless the caller gives its word, home must also show that it lacks none.
+func Make(dst, home, data vfs.FS, archive string, word Word) (Label, error) {
 	if err := datadir.CheckFormats(home, data); err != nil {
 		return Label{}, err
 	}
@@ -44,13 +50,16 @@ func Make(dst, home, data vfs.FS, archive string, vouched bool) (Label, error) {
 	if err != nil {
 		return Label{}, err
 	}
-	if !vouched && !acknowledged.Known() {
+	if !word.Given && !acknowledged.Known() {
 		return Label{}, ErrUnchecked
 	}
 	if !store.Exists(vfs.Sub(data, datadir.StoreDir)) {
 		return Label{}, errors.New("the data folder has no store: it was wiped, or is still being copied")
 	}
 	label, err := copyOneRun(dst, data)
+	if err == nil && label.Seq < word.LastWrite {
+		err = fmt.Errorf("the log ends at write %d, though it has held write %d: %w", label.Seq, word.LastWrite, vfs.ErrCorrupt)
+	}
 	if err == nil {
 		err = acknowledged.HeldBy(dst, label.Seq)
 	}

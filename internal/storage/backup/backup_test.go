@@ -44,7 +44,7 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 		}
 		return nil
 	})
-	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a", true)
+	_, err = Make(saved, readOnly{vfs.NewMem()}, readOnly{data}, "a", Word{Given: true})
 	must(t, err)
 
 	restored := vfs.NewMem()

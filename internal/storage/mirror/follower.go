@@ -58,6 +58,7 @@ type Follower struct {
 	// the node of the present session says so, and following once it has been shipped to.
 	current, inStep, following atomic.Bool
 	problem                    atomic.Pointer[error]
+	confirmed                  atomic.Uint64
 
 	found *survey      // nil until the folder has been checked
 	store *store.Store // nil while the folder is blank, damaged or being replaced
@@ -83,6 +84,9 @@ func (f *Follower) Current() bool { return f.current.Load() }
 
 // InStep reports whether a node is connected that acknowledges nothing without this mirror. It is safe for concurrent use.
 func (f *Follower) InStep() bool { return f.inStep.Load() }
+
+// Confirmed returns the last write that the node has been told the store holds. It is safe for concurrent use.
+func (f *Follower) Confirmed() uint64 { return f.confirmed.Load() }
 
 // Following reports whether the store's files may be merged: another copy would have to bring them all again. It is safe for concurrent use.
 func (f *Follower) Following() bool { return f.following.Load() }
@@ -330,6 +334,7 @@ func (f *Follower) saveState(s *state) error {
 // confirm replies to ships that the store holds.
 func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 	f.found.Seq = f.store.Seq()
+	f.confirmed.Store(f.found.Seq)
 	reply := stored{Ships: len(ships), Seq: f.found.Seq}
 	for _, s := range ships {
 		if s.Roster != nil {

@@ -20,7 +20,7 @@ const mirrorWait = 2 * time.Second
 // RestorerConfig is what a Restorer works with.
 type RestorerConfig struct {
 	Data vfs.FS
-	// Acknowledged is the last write that an earlier process is known to have acknowledged, or zero.
+	// Acknowledged is the last write that an earlier process acknowledged, or the largest number if that is not known.
 	Acknowledged uint64
 	// Witnessed says that the node's witnesses know of every acknowledged write. A disk that
 	// looks sound may then be opened while the mirror is away, since they would find it out.

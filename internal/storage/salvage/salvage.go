@@ -28,15 +28,15 @@ func AcceptLoss(home, data vfs.FS, entropy io.Reader) (damage []error, err error
 			damage, broken = append(damage, cause), append(broken, name)
 		}
 	}
-	announce := func(gaps bool) error {
+	announce := func(loses bool) error {
 		if err := mirror.AcceptLoss(data, entropy); err != nil {
 			return err
 		}
-		return witness.AcceptLoss(home, gaps, time.Now())
+		return witness.AcceptLoss(home, loses || len(broken) > 0, time.Now())
 	}
-	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), func() error { return announce(true) })
+	inStore, err := store.Salvage(vfs.Sub(data, datadir.StoreDir), announce)
 	if err == nil && len(inStore) == 0 {
-		err = announce(len(damage) > 0)
+		err = announce(false)
 	}
 	for _, name := range broken {
 		if err == nil && name != datadir.HistoryFile { // which is new by now

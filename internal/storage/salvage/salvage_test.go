@@ -28,8 +28,8 @@ func check(err error) {
 
 const records = 1500
 
-// damagedFolder returns a node's folder, in which one segment has damage beyond its parity, and that segment's name.
-func damagedFolder() (home *vfs.Mem, segment string) {
+// damagedFolder returns a node's folder, in which one segment has that many zeroed pages in a row, and that segment's name.
+func damagedFolder(pages int) (home *vfs.Mem, segment string) {
 	home = vfs.NewMem()
 	data := vfs.Sub(home, "data")
 	s := must(store.Open(store.Config{FS: vfs.Sub(data, datadir.StoreDir)}))
@@ -43,12 +43,12 @@ func damagedFolder() (home *vfs.Mem, segment string) {
 	must(s.Maintain())
 	check(s.Close())
 	segment = home.Names()[slices.IndexFunc(home.Names(), func(name string) bool { return path.Ext(name) == ".seg" })]
-	must(must(home.Open(segment)).WriteAt(make([]byte, 6*4096), 20*4096))
+	must(must(home.Open(segment)).WriteAt(make([]byte, pages*4096), 20*4096))
 	return home.Clone(), segment
 }
 
 func TestAcceptLossMayBeCutShortAtAnyStep(t *testing.T) {
-	home, segment := damagedFolder()
+	home, segment := damagedFolder(6)
 	firstRun := must(mirror.LastRun(vfs.Sub(home, "data")))
 	var cutShort []*vfs.Mem
 	home.SetHook(func(vfs.Op, string) error {
@@ -93,5 +93,13 @@ func TestAcceptLossGivesUpADamagedSwap(t *testing.T) {
 	check(vfs.WriteFile(data, datadir.SwapFile, []byte("damaged")))
 	if damage := must(AcceptLoss(home, data, rand.Reader)); len(damage) != 1 || mirror.FinishCopy(data) != nil {
 		t.Errorf("it found %v, and left %v", damage, data.Names())
+	}
+}
+
+func TestDamageThatCostsNoRecordLeavesEarlierTokensValid(t *testing.T) {
+	home, segment := damagedFolder(1)
+	damage := must(AcceptLoss(home, vfs.Sub(home, "data"), rand.Reader))
+	if request := must(vfs.ReadFile(home, "accept-loss")); len(damage) != 1 || strings.Contains(string(request), "gaps") {
+		t.Errorf("after %v in %s, the request is %q", damage, segment, request)
 	}
 }

@@ -46,6 +46,13 @@ func Copy(dst, src vfs.FS, settled func() error) (seq uint64, err error) {
 	return p.seq, err
 }
 
+// LastWrite returns the last sequence number of a store that another process may be writing. It changes nothing.
+func LastWrite(dir vfs.FS) (seq uint64, err error) {
+	p, err := pinLive(dir)
+	defer p.release()
+	return p.seq, err
+}
+
 // pinLive is pin for a store that is being written. A writer may remove a file before it is
 // opened, which looks like damage. But it never brings one back, so only real damage repeats.
 func pinLive(dir vfs.FS) (*pinned, error) {

@@ -52,5 +52,7 @@ func (s *Store) mend() error {
 	case err != nil:
 		return fmt.Errorf("mend segment %s: %w", name, err)
 	}
-	return fmt.Errorf("segment %s was written anew from its records, and nothing was lost, but check the disk: %w", name, vfs.ErrCorrupt)
+	return fmt.Errorf("segment %s %w", name, errMended)
 }
+
+var errMended = fmt.Errorf("was written anew from its records, and nothing was lost, but check the disk: %w", vfs.ErrCorrupt)

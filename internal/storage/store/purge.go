@@ -61,6 +61,22 @@ func unlessAbsent(err error) error {
 	return err
 }
 
+// Purge does a whole purge of a store that nothing else is using or maintaining, unless stop ends it early.
+func (s *Store) Purge(stop func() bool) error {
+	if err := RequestPurge(s.cfg.FS); err != nil {
+		return err
+	}
+	for p := new(patrol); !stop(); {
+		if err := s.followPurge(p); err != nil || !p.purging {
+			return err
+		}
+		if _, err := s.Maintain(); err != nil && !errors.Is(err, errMended) {
+			return err
+		}
+	}
+	return ErrStopped
+}
+
 // followPurge begins a purge that was asked for, or ends one that Maintain has carried out.
 func (s *Store) followPurge(p *patrol) error {
 	dir := s.cfg.FS
@@ -150,6 +166,11 @@ func (s *Store) finishPurge(lastOldFile uint64) (done bool, err error) {
 	if err = s.removeUnused(lastOldFile); err != nil {
 		return false, err
 	}
+	s.lock()
+	next := s.revision()
+	next.purges++
+	s.publish(next)
+	s.unlock()
 	err = dir.Rename(purgeBegun, purgeDone)
 	return err == nil, err
 }

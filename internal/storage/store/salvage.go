@@ -17,7 +17,7 @@ import (
 // or has a file of a newer format, is refused.
 //
 // Before it changes what a damaged store holds it calls announce, unless that is nil, and goes on only if that succeeds.
-func Salvage(dir vfs.FS, announce func() error) (damage []error, err error) {
+func Salvage(dir vfs.FS, announce func(loses bool) error) (damage []error, err error) {
 	return salvage(dir, true, announce)
 }
 
@@ -28,11 +28,12 @@ func Mend(dir vfs.FS) (damage []error, err error) { return salvage(dir, false, n
 type salvager struct {
 	*Store
 	mayLose bool
+	loses   bool // some of the damage costs records
 	damage  []error
 	made    []string // new segments, which nothing names yet
 }
 
-func salvage(dir vfs.FS, mayLose bool, announce func() error) (damage []error, err error) {
+func salvage(dir vfs.FS, mayLose bool, announce func(loses bool) error) (damage []error, err error) {
 	if err := CheckFormats(dir); err != nil {
 		return nil, err
 	}
@@ -48,7 +49,7 @@ func salvage(dir vfs.FS, mayLose bool, announce func() error) (damage []error, e
 	names = append(names, c.files()...) // a lost file's number is not used again
 	s.numberAfter(names)
 	if err = s.read(c); err == nil && announce != nil {
-		err = announce()
+		err = announce(s.loses)
 	}
 	if err != nil {
 		s.discard(s.made...)
@@ -92,7 +93,7 @@ func (s *salvager) lose(cause error) error {
 	if !s.mayLose || !errors.Is(cause, vfs.ErrCorrupt) {
 		return cause
 	}
-	s.damage = append(s.damage, cause)
+	s.damage, s.loses = append(s.damage, cause), true
 	return nil
 }
 

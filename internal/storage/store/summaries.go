@@ -30,3 +30,6 @@ func (snap *Snapshot) Purged() uint64 {
 
 // Rewritten counts the records that merges and cuts have written since the store was opened.
 func (snap *Snapshot) Rewritten() uint64 { return snap.rewritten }
+
+// Purges counts the purges that have ended since the store was opened.
+func (snap *Snapshot) Purges() int { return snap.purges }

@@ -45,10 +45,11 @@ const (
 type storeSize struct {
 	seq, purged, rewritten uint64
 	records                int64
+	purges                 int
 }
 
 func measure(s Snapshot) storeSize {
-	return storeSize{seq: s.Seq(), purged: s.Purged(), rewritten: s.Rewritten(), records: s.Records()}
+	return storeSize{seq: s.Seq(), purged: s.Purged(), rewritten: s.Rewritten(), records: s.Records(), purges: s.Purges()}
 }
 
 // built records when the keys or the outline were last built from nothing.
@@ -158,6 +159,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return buildOutline, 0
 	case slices.ContainsFunc(v.folded.stack, (*ownTier).damaged):
 		return rebuildKeys, 0
+	case store.purges > p.outlineBuilt.store.purges: // it has the names of properties in plain text
+		return buildOutline, 0
 	case grown || p.outline.cells.Full():
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost():

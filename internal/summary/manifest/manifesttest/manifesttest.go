@@ -137,6 +137,7 @@ func (s *Store) Config(self wire.NodeID, key ed25519.PrivateKey) manifest.Config
 func (s snapshot) Seq() uint64       { return s.seq }
 func (s snapshot) Purged() uint64    { return s.purged }
 func (s snapshot) Rewritten() uint64 { return s.rewritten }
+func (s snapshot) Purges() int       { return 0 }
 func (s snapshot) Release()          {}
 
 func (s snapshot) Records() (n int64) {

@@ -191,6 +191,7 @@ func (st store) Records() int64 { return st.records }
 func (st store) Purged() uint64 { return 0 }
 
 func (st store) Rewritten() uint64 { return 0 }
+func (st store) Purges() int       { return 0 }
 func (st store) Release()          {}
 
 func (st store) Summaries() []summary.Source {
