@@ -25,6 +25,7 @@ so the test now makes the racing writer's calls itself, in milliseconds. The str
 | Let such a write go on, and shadow the old record | Rejected. A mirror's sound copy of the segment would then hold the id twice |
 | Correct one bit from the page's CRC | Rejected. Disks lose sectors, not bits |
 | Parity | Kept, and added last. Writing anew from rows left one damaged page of rows fatal, and in a segment of a few records that page also holds the ids, so every write failed. The XOR of 256 strips of 16 KiB costs 0.4% of a large segment, and up to 16 KiB for a small one. Readers restore the page as they meet it, so nothing fails while the segment waits to be written anew |
+| Spare checksums and a spare footer | Kept. The parity alone [left those unguarded](bugs/damage-beside-the-records.md), and trusting it in their place [let zeros pass](bugs/zeroed-pages-passed-for-sound.md) |
 | Write the segment anew from its rows | Kept. It is the merge that a new tokenizer needed, with every derived section taken as missing |
 
 The same merge lets `accept-loss` drop only the rows that cannot be read. With one bit flipped at three places among the rows of a segment of 30,000 short records,
@@ -37,8 +38,7 @@ So a start now tries the repair that loses nothing before it gives up. Damaged r
 
 A damaged side reported write 0, so any sound copy from the same session passed for as new. It now reports how far its catalogue and the readable frames of
 its logs reach, looking past the damage. The hard case is a sound side that lacks only the last commit. After a crash that is normal, and refusing would turn
-a crash and one bad bit into an outage. After a rollback it is a loss, and the two disks look the same. The node's mark tells them apart. Without a mark the repair goes ahead,
-the replaced files are kept, and the witnesses judge the result.
+a crash and one bad bit into an outage. After a rollback it is a loss, and the two disks look the same. The node's mark tells them apart. Without a mark the repair [is refused](bugs/repair-without-a-mark.md).
 
 We considered mending file by file, taking only the damaged file from the older side. It would save an operator's step after two faults at once, but file numbers are
 unique only within a session, so a file of the right name may be another file. It was not built.

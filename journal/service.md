@@ -16,7 +16,7 @@ reboot and remove. Peers on other machines, name lookups, TLS for clients, mirro
 | Refuse root for every command | `serve` as root on a volume with another owner is usual in containers, and works. |
 | **Refuse root for those two, and name the user** | Chosen. The user is the owner of `lock`, who first ran the node, or else of the folder. |
 
-`sudo tidewater serve` on the service's folder can still leave root's files there.
+`serve` [refuses root](bugs/serve-as-root.md) only once another user has run the node.
 
 ## Confinement
 

@@ -22,7 +22,7 @@ One purge of 4 million `field` records took 27 s of CPU for each, at a load of 1
 
 The request is an empty file that the store renames from `purge` to `purging` to `purged`. That needs no route and no token, works on a mirror, and survives a restart.
 An entry in the log would have reached the mirror by itself, but the node could not have said when the mirror had finished.
-Eras are not stored, so a restart begins the purge again.
+Eras are not stored, so a restart begins the purge again. For a stopped node the command [does the work itself](bugs/purge-of-old-or-stopped-node.md).
 
 The tests search every file for the records' ids, words, tags and bodies, after crashes and beside writers. One shows the book keeping them without a purge.
 
@@ -43,7 +43,7 @@ It now copies the pieces that the scrub's code has just checked.
 ## A full disk
 
 A delete needs a sector of the log, and a start must save the node's new incarnation. `data/reserve` holds space back, and a wrapper of the filesystem
-shortens it by 32 KiB at a time when one of those files meets `ENOSPC`. Segments and caches never draw on it. New records are refused until it is whole again,
+shortens it by 32 KiB at a time when one of those files meets `ENOSPC`. Segments, caches and [frames with records](bugs/reserve-used-up.md) never draw on it. New records are refused until it is whole again,
 and the store's files must leave the last 256 KiB to a start.
 
 On a tmpfs that another process kept full, three nodes took 200 deletes, were killed, started, answered completely and took another delete. Two things failed first:

@@ -1,0 +1,13 @@
+# A purged record's property names stayed in plain text
+
+**Found by** the independent tester of the operator's tools (tools-6).
+
+**How it showed.** Long after the purge, every member's `/queryables` had the name, and so had the witnesses' logs.
+
+**Cause.** A manifest narrows only when enough has been deleted, and a witness only appends to its log.
+
+**Fix.** The end of a purge makes the node build its outline anew. A witness writes its log afresh when a manifest no longer has a name that the logged one has.
+
+**Cost.** One new version of the manifest for each purge. A witness that is off keeps the name until it hears from the node.
+
+**Test.** `TestATakedownLeavesNoTraceInAnyMembersFiles`.
