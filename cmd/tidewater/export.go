@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+	"golang.org/x/text/runes"
+	"golang.org/x/text/transform"
 
 	"tidewater/internal/files/exporter"
 )
@@ -40,7 +44,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	}
 	o.add(cmd)
 	f := cmd.Flags()
-	f.StringVarP(&o.output, "output", "o", "", "write this `file` instead of standard output")
+	f.VarP(&outputFlag{&o.output, os.Args}, "output", "o", "write this `file` instead of standard output")
 	f.StringVar(&o.format, "format", "", "geojson, ndjson, csv or parquet (default by the name of the file, or geojson)")
 	f.StringVar(&o.search.SortBy, "sort", "newest", "the `order`: newest, oldest or relevance")
 	f.StringVar(&o.dir, "dir", "", "save every record in this `folder` of a stopped node, which need not be a member")
@@ -54,6 +58,26 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 	f.Lookup("min-coverage").DefValue, f.Lookup("deadline").DefValue = "1", "10s"
 	f.Lookup("deadline").Usage = "wait this long for archives to answer each page"
 	return cmd
+}
+
+// outputFlag is --output. It refuses -oil, which is likelier a word to leave out than the file il.
+type outputFlag struct {
+	path *string
+	args []string // of the command line
+}
+
+func (f *outputFlag) String() string { return *f.path }
+func (f *outputFlag) Type() string   { return "string" }
+
+func (f *outputFlag) Set(path string) error {
+	switch joined := slices.Contains(f.args, "-o"+path) && path != ""; {
+	case joined && !strings.ContainsAny(path, "./"):
+		return fmt.Errorf("write NOT o%s to leave out that word, or -o %[1]s to name a file", path)
+	case *f.path != "":
+		return fmt.Errorf("the output is already %s; write NOT before a word to leave it out", *f.path)
+	}
+	*f.path = path
+	return nil
 }
 
 func runExport(ctx context.Context, o *exportOptions, words []string, out, errOut io.Writer) error {
@@ -77,10 +101,21 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		}
 		return errors.Join(write(result, w), result.Close())
 	}
-	if o.output == "" {
-		err = export(out)
-	} else {
+	switch {
+	case o.output != "":
 		err = replaceFile(o.output, export)
+	case !isTerminal(out):
+		err = export(out)
+	case o.format == "parquet":
+		err = errors.New("a terminal cannot show Parquet; name a file with -o")
+	default:
+		shown := transform.NewWriter(out, runes.Map(func(r rune) rune {
+			if r != '\n' && steersTerminal(r) {
+				return ' '
+			}
+			return r
+		}))
+		err = errors.Join(export(shown), shown.Close())
 	}
 	if err != nil {
 		return err
@@ -90,20 +125,4 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 		return printableError{fmt.Errorf("%w%s", errPartial, exporter.ListMissing(result.Missing))}
 	}
 	return nil
-}
-
-// replaceFile leaves the file as it was unless write succeeds.
-func replaceFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("%s is not a regular file; leave out --output to write to standard output", path)
-	}
-	f, err := os.OpenFile(fmt.Sprintf("%s.%d.part", path, os.Getpid()), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(write(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
 }

@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/term"
 )
 
 // Exit codes.
@@ -65,7 +68,12 @@ func main() {
 		understood = err == nil
 		return err
 	}
+	out := &watchedOutput{file: os.Stdout}
+	root.SetOut(out)
 	cmd, err := root.ExecuteContextC(ctx)
+	if failed := out.failure.Load(); failed != nil && (err == nil || errors.Is(err, errPartial)) {
+		err = *failed
+	}
 	if err == nil {
 		return
 	}
@@ -86,4 +94,26 @@ func exitCode(err error) int {
 	default:
 		return exitFailure
 	}
+}
+
+// watchedOutput remembers the first failure to write, so that no command succeeds whose output was lost, as on a full disk.
+type watchedOutput struct {
+	file    *os.File
+	failure atomic.Pointer[error]
+}
+
+func (w *watchedOutput) Write(b []byte) (int, error) {
+	n, err := w.file.Write(b)
+	if err != nil {
+		w.failure.CompareAndSwap(nil, &err)
+	}
+	return n, err
+}
+
+func isTerminal(w io.Writer) bool {
+	if watched, ok := w.(*watchedOutput); ok {
+		w = watched.file
+	}
+	file, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(file.Fd()))
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/tidwall/gjson"
-	"golang.org/x/term"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
@@ -153,8 +151,7 @@ func (e printableError) Unwrap() error { return e.error }
 
 // newBar returns a progress bar that shows only on a terminal. A total of -1 is unknown.
 func newBar(w io.Writer, total int64, options ...progressbar.Option) *progressbar.ProgressBar {
-	file, ok := w.(*os.File)
-	if !ok || !term.IsTerminal(int(file.Fd())) {
+	if !isTerminal(w) {
 		w = io.Discard
 	}
 	return progressbar.NewOptions64(total, append(options, progressbar.OptionSetWriter(w),

@@ -297,7 +297,7 @@ func TestDelete(t *testing.T) {
 
 	listed, err := o.node.List(t.Context(), o.archive, client.Selection{Source: "log"})
 	check(t, err)
-	o.expect(0, "1 replaced", "import", "--source", "log", sourcesCase("log-v2"))
+	o.expect(0, "1 replaced", "import", "--source", "log", o.file("edited", "id,date,title\n1,2024-06-01,Bluff\n"))
 	var versions []sources.Version
 	for _, held := range listed.Records {
 		versions = append(versions, held.Version)

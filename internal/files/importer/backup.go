@@ -33,11 +33,11 @@ type backup struct {
 // the state of programs, or for a user with no home in the temporary folder, and older ones there expire.
 func newBackup(dir, archive string) (*backup, error) {
 	if dir == "" {
-		if dir = stateDir(); os.MkdirAll(dir, 0o700) != nil {
+		if dir = stateDir(); vfs.MakeDir(dir) != nil {
 			dir = os.TempDir()
 		}
 		expireBackups(dir)
-	} else if err := os.MkdirAll(dir, 0o700); err != nil {
+	} else if err := vfs.MakeDir(dir); err != nil {
 		return nil, err
 	}
 	file, err := os.CreateTemp(dir, fmt.Sprintf("%s%s-%s-*.ndjson", backupPrefix, archive, time.Now().Format("20060102-150405")))

@@ -3,10 +3,13 @@ package steward
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/storage/vfs"
 )
 
 // CardFile is the name of a node's card in its folder.
@@ -21,13 +24,18 @@ type Card struct {
 	Mirror roster.Mirror `json:"mirror,omitzero"`
 }
 
-// Write stores the card at path.
+// Write stores the card at path, durably.
 func (c Card) Write(path string) error {
 	file, err := json.MarshalIndent(c, "", "  ")
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(file, '\n'), 0o644)
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(append(file, '\n'))
+	return errors.Join(err, f.Sync(), f.Close(), vfs.OS(filepath.Dir(path)).SyncDir("."))
 }
 
 // ReadCard reads what Write stored.

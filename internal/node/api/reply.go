@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+
+	"tidewater/internal/storage/vfs"
 )
 
 const (
@@ -43,6 +45,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, err error) {
 			panic(http.ErrAbortHandler)
 		}
 		p = &problem{http.StatusInternalServerError, "InternalServerError", "the node failed; its log has the cause"}
+		if errors.Is(err, vfs.ErrCorrupt) {
+			p = &problem{http.StatusServiceUnavailable, "ServiceUnavailable", "the node's disk is damaged where this request reads; try again once it is repaired"}
+		}
 	}
 	s.logProblem(r, p)
 	body, _ := json.Marshal(p) // strings always encode

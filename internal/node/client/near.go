@@ -86,13 +86,25 @@ func appendBand(parts []geom.Geometry, path geom.Sequence, angle float64) ([]geo
 		if math.Abs(at.Y)+angle*180/math.Pi >= 89 {
 			return nil, errors.New("the area comes within a degree of a pole; give it as a --bbox")
 		}
-		ring := circle(at, angle)
-		if i > 0 || path.Length() == 1 {
-			parts = append(parts, geom.NewLineString(geom.NewSequence(append(before, ring...), geom.DimXY)).ConvexHull())
+		from := path.GetXY(max(i-1, 0))
+		// A circle is wider on the map the nearer it is to a pole, so a hull is too wide unless its step is short.
+		steps := max(1, math.Ceil(math.Abs(at.Y-from.Y)/stepAt(max(math.Abs(at.Y), math.Abs(from.Y))+angle*180/math.Pi)))
+		for step := 1.0; step <= steps; step++ {
+			ring := circle(at.Add(from.Sub(at).Scale(1-step/steps)), angle)
+			if i > 0 || path.Length() == 1 {
+				parts = append(parts, geom.NewLineString(geom.NewSequence(append(before, ring...), geom.DimXY)).ConvexHull())
+			}
+			before = ring
 		}
-		before = ring
 	}
 	return parts, nil
+}
+
+// stepAt returns the degrees of latitude over which the width of a circle is straight to within 0.1%, up to some latitude.
+func stepAt(latitude float64) float64 {
+	const tolerance = 0.001
+	tan := math.Tan(latitude * math.Pi / 180)
+	return math.Sqrt(8*tolerance/(1+2*tan*tan)) * 180 / math.Pi
 }
 
 // circle returns longitudes and latitudes, in turn, of a polygon that just holds the points at an angle from a centre.

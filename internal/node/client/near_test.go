@@ -55,6 +55,16 @@ func TestAroundAnAreaHoldsItAndItsBorder(t *testing.T) {
 	}
 }
 
+func TestAroundALongEdgeIsNoWiderInItsMiddle(t *testing.T) {
+	region := regionAround(t, []Place{{Geometry: []byte(`{"type":"LineString","coordinates":[[5,-30],[5,80]]}`)}}, 20e3)
+	for lat := -30.0; lat <= 80; lat++ {
+		east := 20e3 / earthRadius * 180 / math.Pi / math.Cos(lat*math.Pi/180)
+		if !region.Intersects(geo.Point(5+0.995*east, lat)) || region.Intersects(geo.Point(5+1.005*east, lat)) {
+			t.Errorf("the band is not 20 km wide at %v°", lat)
+		}
+	}
+}
+
 func TestRadiiAndPoints(t *testing.T) {
 	for text, want := range map[string]float64{"20km": 20e3, "1.5 KM": 1500, "2nmi": 3704, "20": 0, "km": 0, "-1km": 0, "NaN km": 0, "2000km": 0, "5ft": 0} {
 		if got, err := ParseRadius(text); got != want || (err != nil) != (want == 0) {

@@ -24,7 +24,7 @@ func (root osFS) Create(name string) (File, error) {
 	if err := os.Remove(full); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if err := makeDir(filepath.Dir(full)); err != nil {
+	if err := MakeDir(filepath.Dir(full)); err != nil {
 		return nil, err
 	}
 	return openFile(full, os.O_RDWR|os.O_CREATE|os.O_EXCL)
@@ -33,7 +33,7 @@ func (root osFS) Create(name string) (File, error) {
 // CreateOnce writes a real file that must not exist, and makes it, its name and its directories durable.
 func CreateOnce(path string, content []byte) error {
 	dir := filepath.Dir(path)
-	if err := makeDir(dir); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return err
 	}
 	f, err := openFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL)
@@ -59,13 +59,13 @@ func ScratchFileIn(dir string) (*os.File, error) {
 	return f, nil
 }
 
-// makeDir is os.MkdirAll with each new directory's name made durable.
-func makeDir(dir string) error {
+// MakeDir is os.MkdirAll with each new directory's name made durable.
+func MakeDir(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	parent := filepath.Dir(dir)
-	if err := makeDir(parent); err != nil {
+	if err := MakeDir(parent); err != nil {
 		return err
 	}
 	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
