@@ -6,7 +6,7 @@
 
 **Cause.** A manifest narrows only when enough has been deleted, and a witness only appends to its log.
 
-**Fix.** The end of a purge makes the node build its outline anew. A witness writes its log afresh when a manifest no longer has a name that the logged one has.
+**Fix.** The end of a purge makes the node build its outline anew. A witness is sent a manifest that has dropped a name at the next watch, and then writes its log afresh.
 
 **Cost.** One new version of the manifest for each purge. A witness that is off keeps the name until it hears from the node.
 

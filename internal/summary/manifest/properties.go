@@ -79,3 +79,16 @@ func (c *cover) Properties() property.Packed {
 
 // Properties is as for a Manifest, and covers every write at once.
 func (p *Publisher) Properties() property.Packed { return p.live.Load().Properties() }
+
+// DropsAName reports whether an earlier manifest of the same owner names a property that m does not. Its records may
+// have been taken down, so nobody should keep that manifest.
+func (m *Manifest) DropsAName(earlier *Manifest) bool {
+	if slices.Equal(earlier.Properties(), m.Properties()) {
+		return false
+	}
+	before, _ := earlier.Properties().Unpack() // one of a later release lists nothing
+	now, _ := m.Properties().Unpack()
+	return slices.ContainsFunc(before.Listed, func(old property.Entry) bool {
+		return !slices.ContainsFunc(now.Listed, func(e property.Entry) bool { return e.Name == old.Name })
+	})
+}
