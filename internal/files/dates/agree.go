@@ -14,7 +14,7 @@ import (
 // at is Reader.at, but refuses a time of day whose offset may be the end of a range.
 func (c Column) at(d date, clock, text string) (record.Span, error) {
 	span, err := c.Reader.at(d, clock, text)
-	if err != nil || !strings.Contains(clock, "-") || !rangeForm().MatchString(clock) || strings.HasSuffix(text, "T"+clock) {
+	if err != nil || !strings.Contains(clock, "-") || offsetForm().MatchString(clock) || strings.HasSuffix(text, "T"+clock) {
 		return span, err
 	}
 	if c.Zone != nil { // the offset is that of the zone which was given, so it is no chance
@@ -28,11 +28,9 @@ func (c Column) at(d date, clock, text string) (record.Span, error) {
 	return record.Span{}, Question(fmt.Sprintf("is %.60q a range of times, or a time and its zone? Put the end in a column of its own, or give that zone with --timezone", clock))
 }
 
-// rangeForm matches a time and an offset that are written alike. A zone's name, seconds before the offset
-// alone, and the 14:07-0600 of Darwin Core each show that it is no range.
-var rangeForm = sync.OnceValue(func() *regexp.Regexp {
-	const unit = `(?: ?(?:[ap]\.?m\.?|h|hrs?|uhr))? ?`
-	return regexp.MustCompile(`(?i)^(?:\d\d?(?::\d\d)?` + unit + `-\d\d?(?::\d\d)?|\d{1,4}` + unit + `-\d{1,4})$`)
+// offsetForm matches a time whose hyphen is known to begin no range: it has seconds, a zone's name, or the form 14:07-0600 of Darwin Core.
+var offsetForm = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:(?::\d\d:\d\d|^\d{6})(?:[.,]\d+)?(?: ?[ap]m)?|utc|[a-z]{1,3}t) ?-[\d:]+$|^(?:\d\d:\d\d|[\d:]+:\d\d(?: ?[ap]m)? )-\d{4}$|/`)
 })
 
 // atEither is at for a date that may have a time of day of its own, and another in a second column.

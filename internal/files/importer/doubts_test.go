@@ -30,6 +30,8 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,time\n2023-01-02,0930-1100\n", Options{}, "", "a range"},
 		{"date,time\n2023-01-02,9-11\n", Options{}, "", "a range"},
 		{"date,time\n2023-01-02,9:30am-11:00\n", Options{}, "", "a range"},
+		{"date,time\n2023-01-02,930-11:00\n2023-01-02,9:30-1100\n2023-01-02,9 to-11\n", Options{}, "", "a range"},
+		{"date,time\n2023-01-02,9:30 EST-5\n2023-01-02,9:30 AM -0500\n", Options{}, "2023-01-02T14:30|2023-01-02T14:30", ""},
 		{"date\n2023-01-02 22:00-02:00\n", Options{}, "", "a range"},
 		{"date,time\n2023-01-02,09:30-05:00\n", newYork, "2023-01-02T14:30", ""},
 		{"date,time\n2023-01-02,09:30-0500\n2023-01-02,09:30:00-05:00\n2023-01-02T09:30-05:00,\n2023-01-02,15:30+01:00\n", Options{},
@@ -45,6 +47,7 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"year,mm,dd\n2023,04,02\n", Options{}, "2023-04-02", ""},
 		{"YYYY,MM,DD,hh,mm\n2023,04,02,09,30\n", Options{}, "2023-04-02T09:30", ""},
 		{"yyyy,mm,dd,hh,mm\n2023,04,02,09,30\n", Options{}, "2023-04-02T09:30", ""},
+		{"#YY,MM,DD,hh,mm,WSPD\n#yr,mo,dy,hr,mn,m/s\n2023,04,02,09,30,4.5\n", Options{}, "2023-04-02T09:30", ""},
 		{"d,m,yr\n2,4,2023\n", Options{}, "2023-04-02", ""},
 		{"year,mm\n2023,640\n", Options{}, "2023-01-01..2023-12-31", ""},
 		{"year,kuu,day\n2023,4,2\n", Options{}, "", "no month"},
@@ -60,6 +63,12 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,lat,lon,Direction (N/S)\n2020,54,7,S\n", Options{}, "", "lat_hem"},
 		{"date,lat,lon,Direction (N/S)\n2020,54,7,S\n", named, "[7,54]", ""},
 		{"date,lat,lon,site,E/W\n2020,54,7,a,W\n", Options{}, "", "lon_hem"},
+		{"date,lat,wind,lon,bank\n2020,54,S,7,W\n", Options{}, "", "lon_hem"},
+		{"date,lat,direction,lon,direction\n2020,54,S,7,W\n", Options{}, "[-7,-54]", ""},
+		{"date,min_lon_w,min_lat_s,max_lon_w,max_lat_s\n2020,71.5,32.9,71.7,33.1\n", Options{}, box, ""},
+		{"date,wkt (°W)\n2020,POINT(71 33)\n", Options{}, "", "change their signs"},
+		{"Coordinates are in Kertau 1948\ndate,lat,lon\n2020,1,2\n", Options{}, "", "Kertau"},
+		{"Coordinates are in Decimal Degrees\ndate,lat,lon\n2020,1,2\n", Options{}, "[2,1]", ""},
 		{"date,lat,lon,lon_hem\n2020,54,7,W\n", named, "[-7,54]", ""},
 		{"id,collection,longitude,latitude,geometry,assets,datetime,hemisphere,lon_min,geodeticDatum\na,b,7,54,,,2020-01-01T00:00:00Z,S,30,NAD27\n", Options{}, "[7,54]", ""},
 		{"date,min_lon (°W),min_lat (°S),max_lon (°W),max_lat (°S)\n2020,71.5,32.9,71.7,33.1\n", Options{}, box, ""},
@@ -75,10 +84,10 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,lat,lon,epsg\n2020,1,2,4230\n", Options{}, "", "4230"},
 	}
 	for _, column := range []string{"geodeticDatum", "datum", "dec_coord_datum_cd"} {
-		for _, datum := range []string{"GCS_North_American_1927", "ED1950", "PSAD56", "DHDN", "Arc 1960", "TWD67", "WGS72", "Kertau", "WGS 84 / UTM zone 18N"} {
+		for _, datum := range []string{"GCS_North_American_1927", "ED1950", "PSAD56", "DHDN", "Arc 1960", "TWD67", "WGS72", "4267", "Ordnance Survey 1936", "Kertau", "WGS 84 / UTM zone 18N"} {
 			readings = append(readings, reading{"date,lat,lon," + column + "\n2020,1,2," + datum + "\n", Options{}, "", datum})
 		}
-		for _, datum := range []string{"WGS 84", "GCS_WGS_1984", "World Geodetic System 1984", "epsg:4326", "WGS84 (EPSG:4326)", "NAD83(2011)", "D_North_American_1983", "GDA94", "not recorded"} {
+		for _, datum := range []string{"WGS 84", "GCS_WGS_1984", "World Geodetic System 1984", "epsg:4326", "WGS84 (EPSG:4326)", "NAD83(2011)", "D_North_American_1983", "GDA94", "not recorded (forced WGS84)", "not recorded"} {
 			readings = append(readings, reading{"date,lat,lon," + column + "\n2020,1,2," + datum + "\n", Options{}, "[2,1]", ""})
 		}
 	}

@@ -215,13 +215,15 @@ func (d jsonDocuments) holdsRecords(before, list string) bool {
 }
 
 // isRecordItself holds for an object, or the start of one, that is no FeatureCollection and has an id, a time or a position.
-// A timestamp does not count, since servers put one on a list.
+// A timestamp and its kin do not count, since servers put one on a list.
 func isRecordItself(object string) bool {
 	if kind := gjson.Get(object, "type").Str; kind == "FeatureCollection" || kind == "Feature" {
 		return kind == "Feature"
 	}
-	for name := range gjson.Parse(object).ForEach {
-		if k := key(name.Str); isOneOf(k, idNames+" "+timeNames+" "+latNames+" "+shapeNames) && !isOneOf(k, "timestamp start time") {
+	for name, value := range gjson.Parse(object).ForEach {
+		k := key(name.Str)
+		stamps := isOneOf(strings.TrimSuffix(strings.TrimPrefix(k, "last"), "at"), "timestamp start time generated created updated modified exported")
+		if !stamps && (isOneOf(k, idNames+" "+timeNames+" "+latNames+" "+shapeNames) || isDate(value.Str)) {
 			return true
 		}
 	}

@@ -22,7 +22,7 @@ func TestNoLineThatCouldBeARecordIsPassedOver(t *testing.T) {
 		{"uuid;time;kind\nx;2019-01-01;c\n" + header + b, Options{}, "b", "line 2 (x)"},
 		{"1,Ramp,41.5,-70.6\n2,Dune,41.6,-70.7\n", undated, "", "no header"},
 		// Titles are none.
-		{"Harbor log\nExported,2024-01-05\nFrom:,2020-01-01,To:,2020-12-31\nMade on March 3, 2024, by Ann\nDepth,12,m\n,Time,Position,\n" + header + a + b, Options{}, "a|b", ""},
+		{"Harbor log,2023-05-01\nExported,2024-01-05\nFrom:,2020-01-01,To:,2020-12-31\nMade on March 3, 2024, by Ann\nDepth,12,m\n,Time,Position,\n" + header + a + b, Options{}, "a|b", ""},
 		{"Counts,by year\nid,2019,2020\na,1,2\n", undated, "a", ""},
 		// Rows of data that have the words of a header.
 		{"id,name,ramp,fuel,ice\na,A,Y,N,N\nb,B,Y,x,Y\nc,C,N,N,N\n", undated, "a|b|c", ""},
@@ -33,6 +33,7 @@ func TestNoLineThatCouldBeARecordIsPassedOver(t *testing.T) {
 		{"id,date,who\n,[n.d.],[Unknown]\nb,1931,Ann\n", Options{ID: "id"}, "b", "line 2"},
 		{"ref,date,who\nPH-1,(Spring),Ann\nb,1931,Ann\n", Options{ID: "ref"}, "b", "line 2 (PH-1)"},
 		{"id,time,temp,flux\n,(UTC),(°C),[W/m²]\na,2020-01-01,1,2\n", Options{}, "a", ""},
+		{"id,time,lat,lon,notes\ncode,UTC,degrees_north,degrees_east,free text\na,2020-01-01,1,2,calm\n", Options{}, "a", ""},
 		// Two stray quotes.
 		{"id,title,year,n\na,\"Big rock,1931,\n" + "b,pipe of 3\",1932,\"1,5\"\nc,Pier,1933,1\n", Options{}, "c", "line 2 to 3 (a): a quote joins"},
 	})
@@ -46,6 +47,7 @@ func TestAListNamedFeaturesMakesNoCollection(t *testing.T) {
 		{row("a", "[]") + row("b", `["ramp"]`) + row("c", `[{"name":"ramp"}]`), Options{}, "a|b|c", ""},
 		{gjson.Get(row("a", "[]"), "@pretty").Raw + gjson.Get(row("b", "[1]"), "@pretty").Raw, Options{}, "a|b", ""},
 		{`{"id":"a","date":"2020","features":[` + feature1("x") + "]}\n", Options{}, "a", ""},
+		{`{"ref":"a","when":"2020-01-01","features":[{"id":1}]}` + "\n", Options{ID: "ref"}, "a", ""},
 		{row("a", "["+feature1("x")+"]"), Options{}, "x", "values of its own"},
 		{`{"features":[null,` + feature1("a") + `],"type":"FeatureCollection"}` + "\n", Options{}, "a", "record 1"},
 		{`{"features":[],"type":"FeatureCollection"}` + "\n", Options{}, "", ""},

@@ -12,7 +12,7 @@ import (
 // notes are the lines above a table's header. They may say how its columns are written.
 type notes []string
 
-var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system, label, part *regexp.Regexp }) {
+var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisphere, system, label, sentence, part *regexp.Regexp }) {
 	forms.zone = regexp.MustCompile(`(?i)\b(?:time[ _]?zone|all times|times (?:are|in))\b`)
 	forms.breaks = regexp.MustCompile(`[;,\t|]|\. | and `)
 	forms.epoch = regexp.MustCompile(`(?i)(?:time|date|epoch|unit)[^\d]* (?:since|from|after) `)
@@ -20,6 +20,7 @@ var noteForms = sync.OnceValue(func() (forms struct{ zone, breaks, epoch, hemisp
 	forms.system = regexp.MustCompile(`(?i)datum|coordinate|projection|\bcrs\b|epsg`)
 	forms.label = regexp.MustCompile(`(?i)(?:^[#/*"\s]*|[;,.] +)((?:(?:horizontal|geodetic|map|gps|coordinate|position)[ _])?datum|crs|srs|projection|coordinate (?:reference )?system)` +
 		`"?(?: *[:=,;\t|]| is )["\s,;|]*([^,;\t|]+)`)
+	forms.sentence = regexp.MustCompile(`(?i:coordinates|positions)(?: are)?(?: given)? (?:in|on) (?:the )?(\p{Lu}[\p{L}\d -]*)`)
 	forms.part = regexp.MustCompile(`(?i)\b(?:page (\d[\d,]*) of (\d[\d,]*)|(?:showing|first|(?:rows|records|results) 1 ?(?:-|–|to)) ?(?:1 ?(?:-|–|to) ?)?(\d[\d,]*)(?: \w+)? of (\d[\d,]*)|` +
 		`(?:results?|output|export|download|list|file|rows)(?: (?:is|are|was|were|has been|have been))? (?:truncated|incomplete|limited to)|` +
 		`(?:partial|incomplete|truncated) (?:results?|output|export|download|list|file))`)
@@ -65,13 +66,16 @@ func (n notes) hemisphere(k axisKind) string {
 	})
 }
 
-// otherSystem finds a label such as "Datum:" before anything that is not known to be like WGS 84. It also
+// otherSystem finds a label such as "Datum:" or "Coordinates are in" before anything that is not known to be like WGS 84. It also
 // finds the name of another system in a sentence about coordinates, unless some line names one like WGS 84.
 func (n notes) otherSystem() string {
 	named := false
 	for _, line := range n {
 		_, like := beyondWGS84(line, "")
 		named = named || like
+		if said := noteForms().sentence.FindStringSubmatch(line); said != nil && !like && unknownInHeader("("+said[1]) != "" {
+			return said[1]
+		}
 		said := noteForms().label.FindStringSubmatch(line)
 		if said == nil || like && !systemForms().other.MatchString(line) {
 			continue

@@ -35,6 +35,9 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	if !p.pointNamed {
 		lon, lat = findPoint(s)
 		p.shape = s.find(shapeNames, nil)
+		if box := findBox(s); lon != "" && (lon == box[0].degrees || lon == box[2].degrees) { // that is only a corner
+			lon, lat = "", ""
+		}
 	}
 	if (lon == "") != (lat == "") {
 		if lone := lon + lat; !isOneOf(key(lone), "x y long") && !s.hasMember("geometry") && p.shape == "" {
@@ -52,18 +55,24 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 		p.pair, p.latFirst = findPair(s)
 		p.paired = [2]axis{longitude.wholeAxis(s, p.pair, s.header(p.pair)), latitude.wholeAxis(s, p.pair, s.header(p.pair))}
 	}
-	if p.pointNamed {
-		p.lon.doubtful, p.lat.doubtful = "", ""
-	}
 	if p.lon.hasUnnamedMinutes(s) && p.lat.hasUnnamedMinutes(s) {
 		p.lon.minutes, p.lat.minutes = p.lon.next(s), p.lat.next(s)
 		if x, y := p.lon.next(s), p.lat.next(s); strings.HasPrefix(x, "column_") && strings.HasPrefix(y, "column_") && s.share(x, isQuantity) > 0.5 {
 			p.lon.seconds, p.lat.seconds = x, y
 		}
 	}
-	// Whatever their names, two columns of hemispheres belong to the coordinates that they follow.
+	// Two columns of hemispheres belong to the coordinates that they follow, unless their names may say otherwise.
 	if x, y := p.lon.next(s), p.lat.next(s); longitude.holdsHemispheres(s, x) && latitude.holdsHemispheres(s, y) {
-		p.lon.hemispheres, p.lat.hemispheres = x, y
+		for a, name := range map[*axis]string{&p.lon: x, &p.lat: y} {
+			if h := a.heading(name); h.ofAxis || len(h.stem) <= 2 || strings.HasPrefix(name, "column_") {
+				a.hemispheres = name
+			} else {
+				a.doubtful = name
+			}
+		}
+	}
+	if p.pointNamed {
+		p.lon.doubtful, p.lat.doubtful = "", ""
 	}
 	isX := key(lon) == "x"
 	for _, a := range p.axes() {
@@ -97,6 +106,11 @@ func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
 			if said := unknownInHeader(s.header(name)); said != "" && (name != p.shape || !isOneOf(said, "wkt geojson json")) {
 				return dates.Question(fmt.Sprintf("%q in the header %.80q is not known to mean degrees of WGS 84. If it means west or south, write that; if it names another system, "+
 					"convert the file with ogr2ogr -t_srs EPSG:4326; or give --assume-wgs84 to take the numbers as they are", said, s.header(name)))
+			}
+		}
+		for _, k := range []axisKind{longitude, latitude} {
+			if reversed, _, _ := k.isReversed(s, p.shape, s.header(p.shape), false); reversed && p.shape != "" && p.lon.degrees == "" {
+				return fmt.Errorf("the file gives each %s in degrees %s, which the shapes in %s cannot be; change their signs, or give --assume-wgs84 to take them as they are", k.name, k.letters[1:], p.shape)
 			}
 		}
 		if said := s.notes.otherSystem(); said != "" {
@@ -221,6 +235,9 @@ func findBox(s *sample) (box [4]axis) {
 		for word := range strings.FieldsSeq(side) {
 			for name := range strings.FieldsSeq(k.words + " " + "xy"[i%2:i%2+1]) {
 				names = append(names, word+name, name+word, word+"bound"+name)
+				for _, letter := range strings.ToLower(k.letters) {
+					names = append(names, word+name+string(letter), name+word+string(letter))
+				}
 			}
 		}
 		name := s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
@@ -229,10 +246,12 @@ func findBox(s *sample) (box [4]axis) {
 		if name == "" {
 			return [4]axis{}
 		}
-		// The name says which side it is, so only what follows in brackets can give a hemisphere.
-		unit := ""
+		// The name says which side it is, so only a last letter, or what follows in brackets, can give a hemisphere.
+		words, unit := wordsOf(name), ""
 		if header := s.header(name); strings.ContainsAny(header, "([") {
 			unit = header[strings.IndexAny(header, "(["):]
+		} else if last := words[len(words)-1]; len(last) == 1 {
+			unit = last
 		}
 		box[i] = k.wholeAxis(s, name, unit)
 	}

@@ -50,9 +50,11 @@ func couldBeRecord(cells, header []string, data pattern) bool {
 	}
 	same, differing := p.compare(data)
 	switch {
+	case len(cells) == len(header) && p.filled()*2 > filled(header):
+	case p.filled() == 2 && data.filled() > 2 && strings.Contains(cells[0], " "): // a title with its date
+		return false
 	case p.filled()*2 >= data.filled() && p.resembles(data):
 	case len(data) >= 3 && differing == 0 && len(same) == data.filled() && len(same) > 0: // in a table of nothing but text
-	case len(cells) == len(header) && p.filled()*2 > filled(header):
 	case p.count(dateCell) > 0 && p.count(numberCell) >= 2:
 	default:
 		return false

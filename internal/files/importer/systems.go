@@ -15,11 +15,11 @@ const likeWGS84 = "4326 4979 4269 4617 4152 4759 6318 4258 4937 4283 7844 4167 4
 const (
 	systemWords = "gcs d datum geodetic geographic geographical geo coordinates coordinate coords system reference horizontal map gps lat lon long lng latitude longitude " +
 		"latlon latlong lonlat longlat dd deg degree degrees decimal in of is are the and 2d 3d urn ogc def crs http https www opengis net epsg srid " +
-		"proj ellps no defs type init ensemble grs80 harn csrs nsrs2007 2011 ellipsoid assumed 0 1 3"
+		"proj ellps no defs type init ensemble grs80 harn csrs nsrs2007 2011 ellipsoid assumed forced 0 1 3"
 	unknownSystem = "unknown unkwn unk notrecorded notavailable notapplicable notspecified unspecified notprovided notreported unavailable undefined missing none"
 	// verticalWords name a datum of heights or depths.
 	verticalWords = "mllw mlw mhw mhhw msl mtl mwl mlws mhws lat hat cd chart stnd station navd navd88 ngvd ngvd29 odn ahd nap nhn nn igld igld85 lwd egm96 egm2008 " +
-		"cgvd28 cgvd2013 dvr90 nzvd2016 prvd02 taw tidal vertical ordnance sea water tide"
+		"cgvd28 cgvd2013 dvr90 nzvd2016 prvd02 taw tidal vertical newlyn sea water tide"
 	// coordinateWords may stand in brackets in the header of a coordinate, besides partWords and systemWords.
 	coordinateWords = "positive negative pos neg plus minus ve for to from with x y 90 180 360 n s e w nord norte est este ost grad grados graus gradi decimales decimaux decimais " +
 		"dezimal dezimalgrad dms ddm dm ddmm dddmm ddmmss dddmmss mm ss mmm mmmm approx approximate approximately estimated start end begin centre center centroid mean " +
@@ -55,7 +55,7 @@ func isWGS84(text string) bool {
 	if name := forms.wkt.FindStringSubmatch(text); name != nil {
 		text = name[1]
 	}
-	rest, named := beyondWGS84(text, systemWords)
+	rest, named := beyondWGS84(strings.TrimPrefix(text, "not recorded"), systemWords)
 	return named && len(rest) == 0
 }
 
@@ -68,7 +68,7 @@ func mayBeWGS84(text string) bool {
 // isOtherDatum is for what a file gives as just its "datum". That may also be one of heights, a height, or German for a date.
 func isOtherDatum(text string) bool {
 	words := wordsOf(strings.ToLower(text))
-	return !mayBeWGS84(text) && (systemForms().other.MatchString(text) || kindOf(text) == textCell && len(words) > 0 && !startsAsNumber(text) &&
+	return !mayBeWGS84(text) && (systemForms().other.MatchString(text) || len(text) == len("1927") && allDigits(text) || kindOf(text) == textCell && len(words) > 0 && !startsAsNumber(text) &&
 		!slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, verticalWords) }))
 }
 

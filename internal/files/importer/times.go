@@ -198,7 +198,7 @@ func (t *timeLayout) findParts(s *sample) error {
 		return s.share(name, func(v string) bool {
 			n, err := strconv.ParseFloat(v, 64)
 			return err == nil && n >= 0 && n <= limit && n == math.Trunc(n) || limit == 12 && isDate("1 "+v+" 2000")
-		}) > 0.5
+		}) >= 0.5
 	}
 	beside := func(limit float64, parts ...string) func(string) bool {
 		return func(name string) bool {

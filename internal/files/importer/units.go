@@ -18,7 +18,7 @@ const noUnit = "- -- n/a na none text string unitless name id #"
 var unitForm = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`(?i)^(?:%|°.{0,12}|deg(?:rees?)?(?:[ _.]?(?:[cfknsewt]|north|south|east|west|true|celsius))?|` +
 		`(?:[kcmµun]?[mglsv]|[hk]?pa|mbar|dbar|mb|ft|feet|met(?:er|re)s?|psu|ppt|ppm|ntu|knots?|kts?|[µum]?mol|sec|unitless|ts|rn|avg|smp)` +
-		`(?:\^?-?\d)?(?:[ /.][a-zµ]{1,4}(?:\^?-?\d)?)*|hh:?mm(?::?ss)?|\d{1,2}[sdn])$`)
+		`(?:\^?-?\d)?(?:[ /.][a-zµ]{1,4}(?:\^?-?\d)?)*|#?yr|mo|dy|hr|mn|hh:?mm(?::?ss)?|\d{1,2}[sdn])$`)
 })
 
 // isUnit holds for a known unit, with or without brackets. Brackets alone make none, since catalogues put them around whatever is in doubt.
@@ -36,30 +36,36 @@ func unbracketed(cell string) string {
 }
 
 // isUnitRow holds for a row in which no cell could be a value of its column. It must also have a unit where a time or
-// a coordinate should be, or little but units, or words only where the rows of data have numbers.
+// a coordinate should be, or little but units, or words only where the rows of data have numbers. Other words could be values, unless two
+// of the time and the coordinates have units.
 func (t *table) isUnitRow(cells []string, data pattern) bool {
-	units, overNumbers, placed := 0, 0, false
+	units, overNumbers, placed, worded := 0, 0, 0, false
 	for i, cell := range cells {
 		name, plain := key(t.names[i]), strings.ToLower(unbracketed(cell))
 		places := isOneOf(name, timeNames+" "+lonNames+" "+latNames)
 		switch kind := kindOf(cell); {
 		case cell == "" || isOneOf(plain, noUnit) && !isUnit(cell):
 		case isUnit(cell) || places && dates.ZoneIn(cell) != "" && kind == textCell:
-			units, placed = units+1, placed || places
+			if units++; places {
+				placed++
+			}
 		case cell == "1" || cell == "0.001": // CF's units for a ratio and for salinity
 		case kind == numberCell || kind == dateCell || isTime(cell) || places && dates.Undated(plain):
 			return false
 		case !places && data[i] == textCell && !dates.IsClock(cell) && plain == strings.ToLower(cell) && !strings.Contains(name, "time"),
 			isOneOf(name, idNames+" "+titleNames+" "+textNames):
-			return false
+			worded = true
 		case data[i] == numberCell && plain != strings.ToLower(cell):
-			units, placed = units+1, placed || places
+			units++
 		}
 		if cell == "-" || cell != "" && strings.IndexAny(cell, "0123456789<>+-.") != 0 && data[i] == numberCell {
 			overNumbers++
 		}
 	}
-	return placed || overNumbers == filled(cells) || units+len(t.unitRows) >= 2 && units*3 > filled(cells)*2
+	if worded {
+		return placed >= 2
+	}
+	return placed > 0 || overNumbers == filled(cells) || units+len(t.unitRows) >= 2 && units*3 > filled(cells)*2
 }
 
 // findUnits takes the rows of units that follow the header.
