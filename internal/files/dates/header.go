@@ -81,7 +81,7 @@ func (c Column) WithHeader(header string) Column {
 
 // plainTimeWords may stand in brackets in the header of a time, and say nothing of its zone.
 const plainTimeWords = " date time datetime timestamp stamp day days hour hours hr hrs minute minutes min mins second seconds sec secs ms us ns milliseconds microseconds " +
-	"nanoseconds year month am pm clock military iso rfc format unix posix epoch excel serial since of in the and or as start end begin approx approximate est estimated " +
+	"nanoseconds year yr month mo dy am pm clock military iso rfc format unix posix epoch excel serial since of in the and or as start end begin approx approximate est estimated " +
 	"optional required text string ts decimal observed sampled sampling sample collected collection recorded measured gps universal coordinated standard event "
 
 // UnknownIn returns the words in the brackets of a header that are not understood, or "". They may name a zone, as Ortszeit and heure locale do.
