@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"runtime/debug"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
@@ -57,6 +59,14 @@ type MemberMirror struct {
 	Named bool
 	Link  wire.Link
 	Load  time.Duration
+}
+
+// AwaitOwnVersion returns once Members may be shown to a client, or ctx has ended. That is up to 4 s after a start: the node's
+// own version could otherwise fall, if its machine went back to a snapshot within that time.
+func (n *Node) AwaitOwnVersion(ctx context.Context) {
+	if left := n.member.Witness.ShownFrom() - n.clock().Mono; left > 0 {
+		clock.Sleep(ctx, left)
+	}
 }
 
 // Members lists the roster.

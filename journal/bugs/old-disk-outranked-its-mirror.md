@@ -10,4 +10,4 @@
 
 **Cost.** The second case needs an operator.
 
-**Test.** The story `mirror-outranks-a-failed-write`.
+**Test.** `mirror.TestBatchesThatALaterRunWentOnWithoutDoNotMakeADiskTheNewer`.

@@ -64,6 +64,7 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 	switch {
 	case errors.Is(err, manifest.ErrMissing):
 		answer.have = manifest.AppendHave([]byte{}, d.manifest)
+		d.hear(now, m)
 	case err != nil:
 		w.counts.forged.Add(1)
 		return
@@ -90,6 +91,9 @@ func (w *Witness) hold(d *ward, head *manifest.Head, delta []byte) error {
 		d.manifest, w.wardship.unlogged = m, true
 		if d.joint && committed(d.Stamps[header], m) {
 			d.joint, w.wardship.change = false, true
+		}
+		if d.listed {
+			w.wardship.nextLook = 0 // a manifest that the network held back is listed in its turn, with no gap
 		}
 		w.unlist(d)
 	}

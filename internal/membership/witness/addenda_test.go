@@ -96,7 +96,7 @@ func TestWritesThatWaitTogetherShareOneAddendum(t *testing.T) {
 	}
 	net.run(10 * time.Millisecond)
 	waits := func(ticket *Ticket) bool { return !net.done(ticket) }
-	if sent := n.Stats().Addenda - before.Addenda; slices.ContainsFunc(tickets, waits) || sent != 4 || net.holders("49", 50) != 4 {
+	if sent := n.Stats().Addenda - before.Addenda; slices.ContainsFunc(tickets, waits) || sent != 6 || net.holders("49", 50) != 6 {
 		t.Errorf("50 writes sent %d addenda, and %d witnesses hold them", sent, net.holders("49", 50))
 	}
 }

@@ -178,10 +178,12 @@ func (p *pairing) set(now time.Duration, own *pledge.Pledge, named bool) {
 	p.own, p.named = own, named
 }
 
-// delays reports whether a receipt with these leases would hold a write back.
-func (p *pairing) delays(now time.Duration, ls *leases) bool {
+// rivalAt returns when the latest of these leases was given to a process other than the one to which the node ships.
+func (p *pairing) rivalAt(ls *leases) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := ls.other(p.process)
-	return p.named && l.process != 0 && now < l.at+leaseReach
+	if l := ls.other(p.process); l.process != 0 {
+		return l.at
+	}
+	return math.MinInt64
 }

@@ -3,8 +3,6 @@ package witness
 import (
 	"cmp"
 	"slices"
-
-	"tidewater/internal/membership/pledge"
 )
 
 // position names a write. A sequence number alone does not, since a node restored from an old copy uses the same
@@ -29,7 +27,7 @@ type era struct {
 	Loss bool
 }
 
-// incarnationBits is the lower part of an era's name in a token. The rest is zero, or comes from its nonce.
+// incarnationBits is the lower part of an era's name in a token. The rest comes from its nonce, or is zero in a token of an earlier release.
 const incarnationBits = 32
 
 // fullName tells an era from others with the same incarnation.
@@ -78,19 +76,13 @@ func (l lineage) position(seq uint64) position {
 	return position{}
 }
 
-// EraName returns what stands for the incarnation in the token of an admitted write. A node that pledges anything may
-// write before a witness has told it which incarnations are used, so its tokens have the full name. That matches no
-// manifest's version, so a search with such a token always asks the node.
+// EraName returns what stands for the incarnation in the token of an admitted write. It is the full name, since a machine
+// that was rolled back may use an incarnation again. That matches no manifest's version, so a search with a token always
+// asks the node.
 func (w *Witness) EraName() uint64 {
-	w.gate.mu.Lock()
-	kind := w.gate.own.Kind
-	w.gate.mu.Unlock()
 	w.reporter.mu.Lock()
 	defer w.reporter.mu.Unlock()
-	if kind == pledge.Anything {
-		return w.reporter.era.fullName()
-	}
-	return w.reporter.era.Incarnation
+	return w.reporter.era.fullName()
 }
 
 // Holds reports whether this disk holds the write that was acknowledged with this EraName and sequence.

@@ -132,12 +132,16 @@ func (w *Witness) watch(now clock.Instant) {
 	w.considerScan()
 }
 
+// gossiped returns the highest version under this node's key that it has signed or heard of.
+func (w *Witness) gossiped() (newest manifest.Version) {
+	w.cfg.View.Read(func(v *view.State) { newest = entry(v, w.cfg.Self).Newest })
+	return newest
+}
+
 // outversioned reports whether gossip has brought a manifest under this node's key that is newer than this process's
 // own, so that members would ignore the latter. If so, it fences this process or takes a higher incarnation.
 func (w *Witness) outversioned(now clock.Instant) bool {
-	var newest manifest.Version
-	w.cfg.View.Read(func(v *view.State) { newest = entry(v, w.cfg.Self).Newest })
-	switch {
+	switch newest := w.gossiped(); {
 	case newest.Incarnation() > w.incarnation:
 		w.fence(newest.Incarnation())
 	case newest.Incarnation() == w.incarnation && newest > w.cfg.Publisher.Version():

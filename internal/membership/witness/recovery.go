@@ -88,6 +88,8 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.claimIncarnation(now, max(used+1, w.upTo+1, incarnationAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
+	tickBegins := time.Duration((incarnationEpoch+int64(w.incarnation)*incarnationEvery)*1e6-now.Wall) * time.Microsecond
+	w.shownFrom = now.Mono + min(tickBegins, incarnationEvery*time.Second)
 	w.rival = !w.cfg.Place.outlives(Place(w.place))
 	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
 	w.expect(w.mark.missing)
@@ -100,9 +102,13 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 }
 
 // incarnationAt returns the incarnation of a process that starts at a time, in microseconds, unless its key has used that.
+// It is the clock's next tick, and is shown only once that has begun. So it is above all that a forgotten process has shown.
 func incarnationAt(wall int64) uint64 {
-	return uint64(min(max(wall/1e6-incarnationEpoch, 0)/incarnationEvery, maxIncarnation/2))
+	return uint64(min(max(wall/1e6-incarnationEpoch, 0)/incarnationEvery+1, maxIncarnation/2))
 }
+
+// ShownFrom returns when, on the monotonic clock, clients may first be shown a version of this process; see incarnationAt.
+func (w *Witness) ShownFrom() time.Duration { return w.shownFrom }
 
 // RanBefore reports whether the folder shows an earlier process, even if the store is empty.
 func (w *Witness) RanBefore() bool { return w.ranBefore }
@@ -281,6 +287,9 @@ func (w *Witness) check(now clock.Instant) {
 		w.vouched, w.nextVouch = w.takeVouch() || w.vouched, now.Mono+pollEvery
 	}
 	w.dueBy(w.nextVouch)
+	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() {
+		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
+	}
 	short, oldest := w.unconfirmed()
 	shown := w.jointly(func(ids []wire.NodeID) bool {
 		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.shown != 0 })

@@ -18,11 +18,14 @@ const (
 	quorumTime = 3 * time.Second
 	// While a round is unanswered, the next starts after an eighth of the usual wait, but no sooner than minRoundGap.
 	minRoundGap = 5 * time.Millisecond
+	// mostLinger is the longest that a write which a quorum has stored waits for the other witnesses.
+	mostLinger = 250 * time.Millisecond
 )
 
 // rounds has witnesses store addenda, so that writes can be acknowledged. A round is one signed addendum, and covers
-// every write that was durable when it began. It goes to the quickest write quorum, and to other witnesses if one of
-// those is overdue. It is complete once a write quorum of each set has stored it or a later round, within quorumTime.
+// every write that was durable when it began. It is complete once a write quorum of each set has stored it or a later
+// round, within quorumTime. A write then lingers for the other witnesses that are answering, so that it rests on a bare
+// quorum, which one more old disk could undo, only while those really are off.
 //
 // A write takes a ticket for the next round (join). The waiting writers begin and send rounds (Ticket.Step), so rounds
 // needs no timer. Receipts complete rounds and end their tickets (hear). Its lock is never held over disk I/O.
@@ -43,8 +46,9 @@ type rounds struct {
 	beganAt  time.Duration
 	usual    time.Duration // how long a round takes, smoothed
 
-	complete uint64    // the latest round that a write quorum has stored
-	tickets  []*Ticket // those that wait, oldest first
+	complete  uint64    // the latest round that a write quorum has stored
+	tickets   []*Ticket // those that wait, oldest first
+	lingering []*Ticket // those whose round is complete, and which wait for further receipts
 }
 
 // Ticket is one write's wait for its witnesses.
@@ -54,7 +58,9 @@ type Ticket struct {
 	wake   func()
 	done   bool
 	err    error
-	leases leases // that the witnesses which stored it have given to the mirror
+	leases leases // that a write quorum of the witnesses which stored it have given to the mirror
+	// lingersTo is when it stops waiting for further receipts, or zero until a Step has found it done.
+	lingersTo time.Duration
 }
 
 // join returns a ticket for all writes so far, or nil if they are not witnessed.
@@ -79,8 +85,12 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 	r := t.rounds
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if t.wake = wake; t.done {
+	if t.wake = wake; t.err != nil {
 		return 0, true, t.err
+	}
+	if t.done {
+		wait = r.linger(now, t)
+		return wait, wait == 0, nil
 	}
 	if r.round < t.round {
 		if wait := r.beganAt + max(r.usual/8, minRoundGap) - now.Mono; r.complete < r.round && wait > 0 {
@@ -98,12 +108,79 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 	return max(due-now.Mono, time.Millisecond), false, nil
 }
 
+// linger returns how much longer a ticket that is done waits for witnesses, or zero if it does not.
+func (r *rounds) linger(now clock.Instant, t *Ticket) time.Duration {
+	if t.lingersTo == 0 {
+		t.lingersTo, r.lingering = now.Mono+mostLinger, append(r.lingering, t)
+	}
+	for _, h := range r.holders {
+		if h.sent < t.round && !r.late(now, h) { // it could not apply the delta
+			r.send(now, h)
+		}
+	}
+	if until := r.awaitedUntil(now, t); until > now.Mono {
+		return until - now.Mono
+	}
+	r.lingering = slices.DeleteFunc(r.lingering, func(other *Ticket) bool { return other == t })
+	if fewer, ok := r.fewestLeases(now, t.round); ok {
+		t.leases = fewer
+	}
+	return 0
+}
+
+// awaitedUntil returns when the last witness that is answering, and lacks a ticket's write, will be overdue.
+func (r *rounds) awaitedUntil(now clock.Instant, t *Ticket) (until time.Duration) {
+	for _, h := range r.holders {
+		if h.stored < t.round && h.sent >= t.round && !r.late(now, h) {
+			until = max(until, h.overdueAt())
+		}
+	}
+	return min(until, t.lingersTo)
+}
+
+func (r *rounds) wakeLingering(now clock.Instant) {
+	for _, t := range r.lingering {
+		if r.awaitedUntil(now, t) <= now.Mono {
+			t.wake()
+		}
+	}
+}
+
+func (r *rounds) late(now clock.Instant, h *holder) bool {
+	return h.owes && now.Mono >= h.overdueAt() || r.w.cfg.Net.Link(h.id).State == wire.Down
+}
+
+// fewestLeases returns the leases of that write quorum of each set which holds a round and delays it least. Any quorum
+// tells of every lease that counts, so one witness that has restarted, or lies, holds no write back.
+func (r *rounds) fewestLeases(now clock.Instant, round uint64) (given leases, ok bool) {
+	for _, set := range r.sets {
+		var buf [pledge.MaxWitnesses]*holder
+		stored := buf[:0]
+		for _, h := range r.holders {
+			if slices.Contains(set, h.id) && h.holds(now, round) {
+				stored = append(stored, h)
+			}
+		}
+		if len(stored) < pledge.WriteQuorum(len(set)) {
+			return given, false
+		}
+		slices.SortStableFunc(stored, func(a, b *holder) int {
+			return cmp.Compare(r.w.pairing.rivalAt(&a.leases), r.w.pairing.rivalAt(&b.leases))
+		})
+		for _, h := range stored[:pledge.WriteQuorum(len(set))] {
+			given.merge(h.leases, 0)
+		}
+	}
+	return given, len(r.sets) > 0
+}
+
 // Abandon ends a wait that is not done.
 func (t *Ticket) Abandon() {
 	r := t.rounds
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.tickets = slices.DeleteFunc(r.tickets, func(other *Ticket) bool { return other == t })
+	same := func(other *Ticket) bool { return other == t }
+	r.tickets, r.lingering = slices.DeleteFunc(r.tickets, same), slices.DeleteFunc(r.lingering, same)
 }
 
 // begin starts a round. The position is read first, so the manifest covers all that it names.
@@ -117,40 +194,28 @@ func (r *rounds) begin(now clock.Instant) error {
 	return nil
 }
 
-// press sends the latest round to enough witnesses of a set that a write quorum can be expected to store it, quickest
-// first. It returns when to call it again, at the latest when one of them will be overdue.
+// press sends the latest round to each witness of a set that is answering, and to the others now and then, or at once if those are no
+// write quorum. It returns when to call it again, at the latest when one of them will be overdue.
 func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration) {
 	var buf [pledge.MaxWitnesses]*holder
 	due, short, spare := now.Mono+retryFirst, pledge.WriteQuorum(len(set)), buf[:0]
-	late := func(h *holder) bool {
-		return h.owes && now.Mono >= h.overdueAt() || r.w.cfg.Net.Link(h.id).State == wire.Down
-	}
 	for _, h := range r.holders {
 		switch {
 		case !slices.Contains(set, h.id):
 		case h.holds(now, r.round):
 			short--
-		case h.sent == r.round && h.owes && !late(h):
-			short, due = short-1, min(due, h.overdueAt())
-		default:
+		case r.late(now, h):
 			spare = append(spare, h)
-		}
-	}
-	cost := func(h *holder) time.Duration {
-		if r.w.pairing.delays(now.Mono, &h.leases) {
-			return h.usual + leaseTime
-		}
-		return h.usual
-	}
-	slices.SortFunc(spare, func(a, b *holder) int { return cmp.Or(cmp.Compare(cost(a), cost(b)), cmp.Compare(a.id, b.id)) })
-	for _, h := range spare {
-		if short > 0 && !late(h) {
-			r.send(now, h)
+		default:
+			if h.sent < r.round || !h.owes {
+				r.send(now, h)
+			}
 			short, due = short-1, min(due, h.overdueAt())
 		}
 	}
 	for _, h := range spare {
-		if short > 0 && (h.sent < r.round || now.Mono >= h.sentAt+retryFirst+h.usual) {
+		needed, unsent, rested := short > 0, h.sent < r.round, now.Mono >= h.sentAt+retryFirst+h.usual
+		if needed && (unsent || rested) || unsent && rested && r.w.cfg.Net.Link(h.id).State != wire.Down {
 			r.send(now, h)
 		}
 	}
@@ -168,10 +233,12 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 	if !h.current || h.stored < h.pledgedIn {
 		defer r.w.cfg.Wake() // a commit may be waiting for this
 	}
+	defer r.wakeLingering(now)
 	h.nonce, h.current = m.nonce, m.confirmed
 	if m.have != nil {
 		if m.sent >= h.repairedAt { // the deltas that were already on their way do not fit either
 			h.base, h.have, h.sent, h.repairedAt, h.retry = nil, m.have, 0, now.Mono, min(h.retry, retryFirst)
+			h.owedSince = now.Mono // it is answering
 			r.prompt()
 		}
 		return

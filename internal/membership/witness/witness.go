@@ -100,6 +100,7 @@ type Witness struct {
 	rounds    rounds
 	pairing   pairing
 	mark      *mark
+	shownFrom time.Duration // set only by Open
 	counts    counters
 	doubted   atomic.Bool            // set by Doubt, and cleared by the next Tick
 	claimed   atomic.Bool            // see Claimed

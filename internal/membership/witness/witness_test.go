@@ -400,3 +400,21 @@ func TestALoneNodeWaitsToBeDialled(t *testing.T) {
 		t.Errorf("after the wait it is %+v", n.Status())
 	}
 }
+
+func TestAMachineThatGoesBackWithinOneTickShowsNoLowerIncarnation(t *testing.T) {
+	net := newNet(t, 1)
+	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	n := net.nodes[0]
+	home, data := n.home.Clone(), n.data.Clone()
+	for range 3 {
+		n.open()
+		before := n.Status().Incarnation
+		net.run(n.ShownFrom() - net.now.Mono)
+		n.home, n.data = home.Clone(), data.Clone()
+		if n.open(); n.Status().Incarnation <= before {
+			t.Fatalf("incarnation %d was shown, and is followed by %d", before, n.Status().Incarnation)
+		}
+		n.home, n.data = home.Clone(), data.Clone()
+		net.run(1300 * time.Millisecond)
+	}
+}

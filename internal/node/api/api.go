@@ -33,6 +33,7 @@ type Node interface {
 	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
+	AwaitOwnVersion(context.Context)
 	Chain() *roster.Chain
 	SubmitRoster(entry []byte) error
 	Metrics() *metrics.Set

@@ -111,6 +111,8 @@ func (n *fakeNode) Snapshot() (*store.Snapshot, error) {
 	return n.store.Snapshot(), nil
 }
 
+func (n *fakeNode) AwaitOwnVersion(context.Context) {}
+
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {
 		members = append(members, node.Member{Archive: m.Archive, Known: true, Box: geo.World, Span: record.AllTime})

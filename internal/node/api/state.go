@@ -23,6 +23,7 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
+	s.node.AwaitOwnVersion(r.Context())
 	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
 	for _, m := range s.node.Members() {
 		out := schema.Member{

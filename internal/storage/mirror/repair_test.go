@@ -121,3 +121,15 @@ func TestAnOldNodeKeepsAMirrorWhoseCatalogueIsDamagedAndWhoseLogIsEmpty(t *testi
 		}
 	})
 }
+
+func TestBatchesThatALaterRunWentOnWithoutDoNotMakeADiskTheNewer(t *testing.T) {
+	first := Run{ID: "first", Sessions: 1}
+	withFailed := &survey{History: History{Runs: []Run{first}}, Seq: 2}
+	wentOn := &survey{History: History{Runs: []Run{first, {ID: "second", Start: 1, Sessions: 1}}}, Seq: 1}
+	if leads, err := mirrorLeads(withFailed, wentOn, 1); !leads || err != nil {
+		t.Errorf("the node keeps its failed write: %v", err)
+	}
+	if leads, _ := mirrorLeads(wentOn, withFailed, 1); leads {
+		t.Error("the node takes the mirror's failed write")
+	}
+}

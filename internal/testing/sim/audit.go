@@ -77,7 +77,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	n.orphaned, n.process.alone = n.lostWitnesses(), alone
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
-		if write.acked != never && held != slices.Contains(n.disk.writes, write) && !write.ambiguous() {
+		if write.acked != never && held != slices.Contains(n.disk.writes, write) {
 			w.violate("%s says %v of holding write %v", n.Archive, held, write.Token)
 		}
 	}
@@ -108,9 +108,6 @@ func (n *Node) rebase() {
 func (n *Node) amnesic() bool {
 	return n.rolledBack && (n.unheard || n.wroteUnchecked || n.world.founders == 1 || n.world.othersRestored(n))
 }
-
-// ambiguous reports whether another write may have the same token: one that names only an incarnation, of an amnesic node.
-func (write *Write) ambiguous() bool { return write.Token.Incarnation>>32 == 0 && write.Node.amnesic() }
 
 // tooManyOld reports whether more of the other members have had old disks than the node's quorums bear beside its own:
 // one if it has always had six witnesses, and otherwise none.
