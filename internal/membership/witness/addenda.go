@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/model/property"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
@@ -151,16 +150,8 @@ func (w *Witness) saveAddenda() error {
 }
 
 // droppedAName reports whether the log has the name of a property that the ward's manifest no longer has.
-// Its records may have been taken down, so the log must not keep it.
 func (d *ward) droppedAName() bool {
-	if d.logged == nil || d.manifest == nil || slices.Equal(d.logged.Properties(), d.manifest.Properties()) {
-		return false
-	}
-	before, _ := d.logged.Properties().Unpack() // one of a later release lists nothing
-	now, _ := d.manifest.Properties().Unpack()
-	return slices.ContainsFunc(before.Listed, func(old property.Entry) bool {
-		return !slices.ContainsFunc(now.Listed, func(e property.Entry) bool { return e.Name == old.Name })
-	})
+	return d.logged != nil && d.manifest != nil && d.manifest.DropsAName(d.logged)
 }
 
 // rewrite replaces the log with one that holds only frame.
