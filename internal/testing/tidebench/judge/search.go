@@ -83,8 +83,14 @@ func (j *judge) onTime(s *history.Search) {
 	}
 	late := s.Arrived - due - grace
 	// A stall counts only if it was a fault that the history notes. Once that has ended, the node has one deadline more.
+	// A search that expired during the fault may wait its turn among all others that did, which go after fresh ones.
+	const backlog = 10 * history.Second
 	stopped := slices.ContainsFunc(j.faults.down[s.Node], func(down span) bool {
-		return down.from <= s.Arrived && s.Left <= down.to && s.Arrived-(due-s.Left)-grace <= down.to
+		allowed := due - s.Left + grace
+		if due <= down.to {
+			allowed = backlog
+		}
+		return down.from <= s.Arrived && s.Left <= down.to && s.Arrived-allowed <= down.to
 	})
 	if late > 0 && late <= stalled && stopped {
 		j.report.Tallies[OnTime].Excused++
