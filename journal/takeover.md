@@ -41,7 +41,7 @@ A witness replaces only the claim that it showed. Without that, two processes fr
 
 ## What remains
 
-This is how it stood at first. [Two members now witness each other, and a copy of a folder is noticed](bugs/unwitnessed-rollback.md).
+This is how it stood at first. [Two members now witness each other, and a copy of a folder is noticed](bugs/unwitnessed-rollback.md), and [the lease was added after all](bugs/clone-and-original.md).
 
 A clone of a whole machine that keeps its host name and machine id reads exactly what a reboot would. Network cards' addresses would tell most clones apart, but change with
 containers, docking stations and replaced virtual machines, and each false alarm keeps a node down after a power cut. The earlier fencing by claims stays for such clones.

@@ -22,7 +22,10 @@ with its key may still be running, as on a machine that failed. Run this beside
 it to give your word instead: that its folder is the newest, and that no other
 process runs with its key. If that is untrue, acknowledged writes are lost and
 deleted records come back. It counts for this start alone, and overrules no loss
-that the node or a witness knows of.`,
+that the node or a witness knows of.
+
+A running node that has lost touch with its witnesses stops answering too. This
+command lets it answer, and export, until it hears from them again.`,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runVouch(dir, cmd.OutOrStdout()) },
 	}
 	dirFlag(cmd, &dir, "the node's folder")

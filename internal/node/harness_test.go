@@ -137,7 +137,7 @@ func (m *machine) open() (*process, error) {
 		return links{p}, nil
 	}
 	var err error
-	p.Node, err = open(m.disk, vfs.Sub(m.disk, config.DataDir), 0, connect, cfg, slog.New(slog.NewTextHandler(m, nil)))
+	p.Node, err = open(m.disk, vfs.Sub(m.disk, config.DataDir), whereabouts{}, connect, cfg, slog.New(slog.NewTextHandler(m, nil)))
 	return p, err
 }
 

@@ -22,7 +22,6 @@ import (
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
@@ -97,7 +96,7 @@ func listen(cfg peer.Config) (mesh, error) {
 }
 
 // open is Open on any disk and network.
-func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
+func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping = make(chan error, 1)
 	n.noisy = logs.Bounded(log)
@@ -123,7 +122,7 @@ func open(home, data vfs.FS, place witness.Place, connect func(peer.Config) (mes
 		return nil, err
 	}
 	n.member, err = core.Open(core.Config{
-		Key: cfg.Key, Chain: n.chain, Place: place, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
+		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,

@@ -11,18 +11,25 @@ import (
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
 )
+
+// whereabouts holds the Place and the Machine of a witness.Config.
+type whereabouts struct {
+	place   witness.Place
+	machine wire.NodeID
+}
 
 // findPlace says where this process runs, so that a later one can tell whether it has ended. The caller has claimed
 // dir, and calls unlock once the node has stopped.
 //
 // The lock on the key is an abstract socket, which nothing reads. Only Linux has those, and they are of one network
 // namespace. Elsewhere, and if another process has that lock, the lock on the folder is the only proof.
-func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func()) {
+func findPlace(dir string, key ed25519.PrivateKey) (_ whereabouts, unlock func()) {
 	device, inode := config.LockName(dir)
 	unlock = func() {}
 	if runtime.GOOS != "linux" { // all boots count as one, and a device's number can change with each
-		return witness.NewPlace("", runtime.GOOS, "", inode), unlock
+		return whereabouts{place: witness.NewPlace("", runtime.GOOS, "", inode)}, unlock
 	}
 	// A name that cannot be read proves less, which can only make a start wait for its operator.
 	host, _ := os.Hostname()
@@ -33,7 +40,8 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ witness.Place, unlock func
 		unlock = func() { _ = lock.Close() }
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
-	return witness.NewPlace(machineName(host, string(id), vfs.OS(dir).Birth(config.LockFile)), "boot "+string(boot), namespace, device+inode), unlock
+	machine := machineName(host, string(id), vfs.OS(dir).Birth(config.LockFile))
+	return whereabouts{witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), witness.MachineOf(machine)}, unlock
 }
 
 // machineName returns what stays the same when a machine reboots, and differs between machines, or "" if nothing is known to.

@@ -20,11 +20,12 @@ type contact struct {
 	id wire.NodeID
 	// claimed is set once the witness has echoed this process's claim. Until then it is sent no progress or header,
 	// since they would overwrite the stamps by which the disk is checked.
-	claimed bool
-	shown   uint64        // names the claim in its latest echo
-	last    message       // its latest echo with that claim
-	heardAt time.Duration // when last arrived
-	askedAt time.Duration // when the tell that last answers was sent
+	claimed  bool
+	shown    uint64        // names the claim in its latest echo
+	last     message       // its latest echo with that claim
+	heardAt  time.Duration // when last arrived
+	askedAt  time.Duration // when the tell that last answers was sent
+	leasedAt clock.Instant // the same for the latest echo of a process that was sure to be the witness, or zero
 
 	poked       bool // send a tell even if the witness seems up to date
 	sentAt      time.Duration

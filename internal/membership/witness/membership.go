@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// watchEvery is the interval between watches (see watch), and the only timer of an idle node.
+	// watchEvery is the interval between watches (see watch).
 	watchEvery = 10 * time.Second
 	// replaceAfter is how long a witness may stay silent, on top of the lease.
 	replaceAfter = 30 * time.Second

@@ -33,7 +33,8 @@ const (
 type stamp struct {
 	_                 struct{} `cbor:",toarray"`
 	Major, Minor, Tag uint64
-	// Witnesses are those of a header's pledge, and Before those of the committed pledge before it.
+	// Witnesses are those of a header's pledge, and Before those of the committed pledge before it. In a claim, Before
+	// holds the Config's Machine.
 	Witnesses, Before []wire.NodeID
 	Signature         []byte
 }

@@ -49,6 +49,7 @@ type owner struct {
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
 	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
 	rival          bool   // another process with this key may be running; see rivalled
+	crashed        uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
 	lastRival      uint64 // the highest incarnation that such a process has claimed
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
@@ -65,6 +66,7 @@ type owner struct {
 	stragglersBy  time.Duration // zero until a quorum has answered
 
 	due, nextWatch time.Duration
+	lessee
 	poller
 	pledger
 	placer
@@ -90,6 +92,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.pledged = w.mark.pledged
 	tickBegins := time.Duration((incarnationEpoch+int64(w.incarnation)*incarnationEvery)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + min(tickBegins, incarnationEvery*time.Second)
+	if w.place != 0 {
+		w.crashed = w.passed
+	}
 	w.rival = !w.cfg.Place.outlives(Place(w.place))
 	w.forGood = w.unbound != 0 || w.cfg.Setting == pledge.Anything
 	w.expect(w.mark.missing)
@@ -98,6 +103,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 		w.phase = lost
 	}
 	w.openPledger(now)
+	if err := w.openLessee(); err != nil {
+		return err
+	}
 	return w.mark.reserve(w.reservation)
 }
 
@@ -116,7 +124,7 @@ func (w *Witness) RanBefore() bool { return w.ranBefore }
 // claimIncarnation starts the check afresh under a new incarnation.
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
-	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: w.cfg.Rand.Uint64()})
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: w.cfg.Rand.Uint64(), Before: w.cfg.machineField()})
 	for _, c := range w.contacts {
 		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
 	}
@@ -157,7 +165,7 @@ func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !
 func (w *Witness) isNews(slot int, s stamp) bool {
 	switch slot {
 	case claim:
-		return w.outclaims(s) || w.mayStillRun(s)
+		return w.outclaims(s) || w.isStranger(s) && !w.cfg.Place.sawEnd(s.Minor) && w.phase == checking || w.mayStillRun(s)
 	case progress:
 		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
 	}
@@ -198,6 +206,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.noteRoster(from, m.roster, !m.unsure)
 	}
 	w.forGood = w.forGood || h.forGood()
+	if c != nil && w.isStranger(rival) && !w.cfg.Place.sawEnd(rival.Minor) && w.phase == checking {
+		w.takingOver, w.takeoverEnds = true, 0
+	}
 	if c != nil && w.mayStillRun(rival) {
 		w.rival, w.lastRival = true, max(w.lastRival, rival.Major)
 	}
@@ -227,6 +238,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
 		if m.asker == w.wardship.nonce {
 			c.askedAt = min(m.sent, now.Mono)
+			if !m.unsure && c.askedAt >= c.leasedAt.Mono {
+				c.leasedAt = now.Add(c.askedAt - now.Mono)
+			}
 		}
 	}
 }
@@ -283,10 +297,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 
 // check ends the check of the disk if it can, and otherwise asks those that it lacks.
 func (w *Witness) check(now clock.Instant) {
-	if now.Mono >= w.nextVouch {
-		w.vouched, w.nextVouch = w.takeVouch() || w.vouched, now.Mono+pollEvery
-	}
-	w.dueBy(w.nextVouch)
+	w.vouched = w.pollVouch(now) || w.vouched
 	if newest := w.gossiped().Incarnation(); newest >= w.incarnation && !w.begun() {
 		w.claimIncarnation(now, newest+1) // witnesses that were reset cannot say that it has been used
 	}
@@ -325,7 +336,7 @@ func (w *Witness) check(now clock.Instant) {
 // pass ends the check.
 func (w *Witness) pass(now clock.Instant) {
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
-	w.vettedByOthers = w.vettedByOthers || len(w.roster.Members) > 1
+	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
 	w.passed, w.place, w.rival, w.forgotNewest = w.incarnation, uint64(w.cfg.Place), false, false
 }
 

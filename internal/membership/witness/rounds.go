@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -31,6 +32,8 @@ const (
 // needs no timer. Receipts complete rounds and end their tickets (hear). Its lock is never held over disk I/O.
 type rounds struct {
 	w *Witness
+	// provenAt is no later than when a write quorum were last asked, and held this process's claim. That renews its lease.
+	provenAt atomic.Pointer[clock.Instant]
 
 	mu sync.Mutex
 	// sets holds the witnesses of the committed pledge and of a pending one, or nothing if writes are not witnessed.
@@ -288,6 +291,7 @@ func (r *rounds) tally(now clock.Instant, last uint64) {
 		r.usual = smooth(r.usual, now.Mono-r.beganAt)
 	}
 	r.w.counts.rounds.Add(1)
+	r.provenAt.Store(new(now.Add(-quorumTime)))
 	r.finish(last, nil)
 	if len(r.tickets) > 0 && last == r.round {
 		r.tickets[0].wake() // to begin the next

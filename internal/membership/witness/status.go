@@ -168,6 +168,9 @@ func (w *Witness) judge() (Status, error) {
 		s.Problem = fmt.Sprintf("waiting until enough members have stored roster %d, which admits this node or resets its witnesses. "+
 			"Check that a steward has handed it to a running member, and has removed the members that are gone for good", w.origin())
 		return s, ErrNotAdmitted
+	case w.takingOver:
+		s.Answers, s.Problem = true, "starting: taking no writes for about 20 s, until any other process with this node's key has stopped answering"
+		return s, errTakingOver
 	default:
 		s.Answers, s.Writes = true, true
 		return s, nil

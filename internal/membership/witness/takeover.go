@@ -1,9 +1,13 @@
 package witness
 
-import "github.com/zeebo/xxh3"
+import (
+	"github.com/zeebo/xxh3"
 
-// A process that is paused or cut off cannot be told that another has taken over its key. It would go on answering
-// from its disk and, unless its writes are witnessed, acknowledging. Its witnesses cannot tell it from one that has
+	"tidewater/internal/transport/wire"
+)
+
+// A process that is paused or cut off cannot be told that another has taken over its key. Unless its writes are
+// witnessed, it would go on answering from its disk, and acknowledging. Its witnesses cannot tell it from one that has
 // ended. So a process takes over only from those that it knows to have ended, or on the operator's word. It knows that
 // if the mark records a clean stop, or by their Place, which each claim carries.
 
@@ -40,10 +44,39 @@ func (p Place) outlives(earlier Place) bool {
 	return earlier == 0 || same(placeMachine)
 }
 
-// mayStillRun reports whether a claim is that of another process which is not known to have ended. Those before the
-// last that passed its check in this folder have, since that one made sure of it.
+// sawEnd is outlives, but for a reboot, which a clone of the machine looks like. earlier is a Place.
+func (p Place) sawEnd(earlier uint64) bool {
+	return earlier == 0 || p&placeBoot == Place(earlier)&placeBoot && p.outlives(Place(earlier))
+}
+
+// MachineOf returns 31 more bits of a machine's name, which a claim carries beside its Place, or 0 for no name.
+func MachineOf(machine string) wire.NodeID {
+	if machine == "" {
+		return 0
+	}
+	return wire.NodeID(xxh3.HashString(machine)>>33) | 1
+}
+
+// machineField returns the Before of a claim. Earlier releases leave that empty, and store and echo it unread.
+func (c *Config) machineField() []wire.NodeID {
+	if c.Machine == 0 {
+		return nil
+	}
+	return []wire.NodeID{c.Machine}
+}
+
+// isStranger reports whether a claim is that of another process which this folder does not know to have ended. Those
+// before the last that passed its check here have, since that one made sure of it.
+func (w *Witness) isStranger(s stamp) bool {
+	return (s.Major > w.passed || s.Major == w.crashed && !w.vetted) && !s.same(w.claim)
+}
+
+// mayStillRun reports whether a claim is that of another process which is not known to have ended.
 func (w *Witness) mayStillRun(s stamp) bool {
-	return s.Major > w.passed && !s.same(w.claim) && !w.cfg.Place.outlives(Place(s.Minor))
+	if !w.isStranger(s) || w.cfg.Place.sawEnd(s.Minor) {
+		return false
+	}
+	return !w.cfg.Place.outlives(Place(s.Minor)) || len(s.Before) > 0 && s.Before[0] != w.cfg.Machine
 }
 
 // rivalled reports whether this process must wait, because another with its key may be running. accept-loss gives the

@@ -46,3 +46,14 @@ func TestOfTwoCopiesThatLookTogetherOnlyOnePasses(t *testing.T) {
 		t.Errorf("the first is %+v, and the second %+v", a, b)
 	}
 }
+
+func TestMachinesThatShareAPlaceByChanceAreToldApart(t *testing.T) {
+	n := newNet(t, 2).nodes[0]
+	n.cfg.Place, n.cfg.Machine = NewPlace("harbor", "boot 2", "", ""), MachineOf("harbor")
+	earlier := stamp{Major: n.passed + 1, Minor: uint64(NewPlace("harbor", "boot 1", "", ""))}
+	for machine, runs := range map[string]bool{"harbor": false, "spare": true, "": false} {
+		if earlier.Before = (&Config{Machine: MachineOf(machine)}).machineField(); n.mayStillRun(earlier) != runs {
+			t.Errorf("after a claim from %q: got %v", machine, !runs)
+		}
+	}
+}

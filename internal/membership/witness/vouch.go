@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"strconv"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -21,6 +22,15 @@ func Vouch(home vfs.FS) error {
 		return fmt.Errorf("read the mark: %w", err)
 	}
 	return vfs.WriteFile(home, vouchFile, strconv.AppendUint(nil, v.incarnation, 10))
+}
+
+// pollVouch is takeVouch, at most once in pollEvery. It has Tick called again by then.
+func (w *Witness) pollVouch(now clock.Instant) (vouched bool) {
+	if now.Mono >= w.nextVouch {
+		vouched, w.nextVouch = w.takeVouch(), now.Mono+pollEvery
+	}
+	w.dueBy(w.nextVouch)
+	return vouched
 }
 
 // takeVouch reports whether the operator has vouched for this check, and uses that up.

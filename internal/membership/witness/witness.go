@@ -18,6 +18,8 @@
 //     is called listing the ward (listing.go).
 //   - A witness that has just started may have an old disk too. So it abstains, which means that it publishes nothing
 //     about a ward, until the ward or a read quorum of its other witnesses has brought it up to date (merge.go).
+//   - An owner whose writes are witnessed reads its records only for a moment after its witnesses have shown that no
+//     other process has taken over (ownlease.go).
 //   - A process of the owner's mirror answers only for a moment after it has asked a read quorum, and no write is
 //     acknowledged while one that lacks it may be answering (lease.go).
 //   - A planner judges a silent node by a pledge only if a read quorum of its witnesses publish nothing newer
@@ -61,6 +63,8 @@ type Config struct {
 	Key   ed25519.PrivateKey
 	Chain *roster.Chain
 	Place Place
+	// Machine is a further hash of the machine's name in Place, or 0; see MachineOf.
+	Machine wire.NodeID
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
@@ -90,21 +94,22 @@ type Config struct {
 //
 // It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync, and Committed if writes are not witnessed.
 type Witness struct {
-	cfg       Config
-	signer    signer
-	status    atomic.Pointer[Status]
-	lineage   atomic.Pointer[lineage] // as saved
-	inbox     inbox
-	gate      gate
-	reporter  reporter
-	rounds    rounds
-	pairing   pairing
-	mark      *mark
-	shownFrom time.Duration // set only by Open
-	counts    counters
-	doubted   atomic.Bool            // set by Doubt, and cleared by the next Tick
-	claimed   atomic.Bool            // see Claimed
-	warmingUp atomic.Pointer[string] // see WarmingUp
+	cfg        Config
+	signer     signer
+	status     atomic.Pointer[Status]
+	lineage    atomic.Pointer[lineage] // as saved
+	inbox      inbox
+	gate       gate
+	reporter   reporter
+	rounds     rounds
+	pairing    pairing
+	mark       *mark
+	leasedFrom atomic.Pointer[clock.Instant] // when the node's own lease began, or nil if it needs none
+	shownFrom  time.Duration                 // set only by Open
+	counts     counters
+	doubted    atomic.Bool            // set by Doubt, and cleared by the next Tick
+	claimed    atomic.Bool            // see Claimed
+	warmingUp  atomic.Pointer[string] // see WarmingUp
 
 	// mu serialises Tick and Close, and guards all below. Nothing that Tick decides
 	// leaves this process until state is saved.
@@ -158,6 +163,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 	}
 	w.stepPledge(now)
 	w.stepDrop(now)
+	w.stepLease(now)
 	if w.lookAtWards(now); w.phase == checked {
 		w.dueBy(w.wardship.nextLook)
 	}
@@ -170,6 +176,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		return retryMost
 	}
 	w.sendReplies()
+	w.sendRenewals(now)
 	w.sendTells(now)
 	w.dueBy(w.rounds.tend(now, w.shown.standing.Own, watching))
 	if at, waiting := w.sendReport(now); waiting {
@@ -185,6 +192,9 @@ func (w *Witness) dueBy(at time.Duration) { w.due = min(w.due, at) }
 func (w *Witness) save() error {
 	if w.phase == checked {
 		w.pledged = max(w.pledged, w.newestPledge().Number)
+	}
+	if err := w.saveTakeover(); err != nil {
+		return err
 	}
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err

@@ -40,7 +40,9 @@ type Config struct {
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS
-	Place      witness.Place
+	// Place and Machine are as for a witness.Config.
+	Place   witness.Place
+	Machine wire.NodeID
 	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
 	Reserve *vfs.Reserve
 	Net     wire.Net
@@ -146,7 +148,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
 	}
 	m.Witness, err = witness.Open(witness.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
@@ -193,10 +195,13 @@ func (m *Member) Close() error {
 	return errors.Join(m.Witness.Close(), m.Store.Close())
 }
 
+// Reads returns nil while the member may read its own records.
+func (m *Member) Reads() error { return m.Witness.Reads(m.cfg.Clock()) }
+
 // Ready returns nil once the member answers for its records and has heard from the network.
 func (m *Member) Ready() error {
-	if status := m.Witness.Status(); !status.Answers {
-		return errors.New(status.Problem)
+	if err := m.Reads(); err != nil {
+		return err
 	}
 	if !m.Gossip.Heard() {
 		return errors.New("waiting to hear from the other members")
@@ -241,11 +246,11 @@ func (m *Member) holds(req *ask.Request) bool {
 			return false
 		}
 	}
-	return m.Witness.Status().Answers
+	return m.Reads() == nil
 }
 
 func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {
-	if !m.Witness.Status().Answers {
+	if m.Reads() != nil {
 		return manifest.Judgement{}, false
 	}
 	return m.Publisher.JudgeSelf(p), true

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -103,7 +105,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
 	return core.Config{
-		Key: key, Chain: p.chain, Place: n.place(), Home: n.disk.home, Data: n.disk.data,
+		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(fmt.Sprint(n.host)), Home: n.disk.home, Data: n.disk.data,
 		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: func(*roster.Roster) {}, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },

@@ -1,0 +1,160 @@
+package witness
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/wire"
+)
+
+// A clone of a machine looks like a reboot, and takes over while its original is paused or cut off. Witnessed writes stop
+// the original from acknowledging anything, and a lease stops it from answering: a process reads its own records only within
+// ownLease of asking so many witnesses, which then still held its claim, that every read quorum has one of them. A process that
+// cannot see that its predecessor has ended takes no write until that lease, and any search under it, is over.
+//
+// Beats and echoes need no lease, since a joint restart would then never end.
+const (
+	ownLease      = 10 * time.Second
+	ownLeaseRenew = 4 * time.Second
+	takeoverWait  = ownLease + ask.MaxDeadline + ask.Hold
+
+	// takeoverFile is empty, and lies beside the mark during that wait, so that a restart does not cut it short.
+	takeoverFile = "taking-over"
+)
+
+var (
+	errTakingOver = fmt.Errorf("%w, and takes no writes for about 20 s after a reboot or vouch, until any other process with its key has stopped answering", ErrRecovering)
+	errNoLease    = errors.New("this node has heard from none or too few of its witnesses for 10 s, so a copy of it may have taken over. " +
+		"Check that they are up, and the peer port both ways. If you know that no copy is running, `tidewater vouch --dir NODE_DIR` lets it answer until they are back")
+)
+
+// lessee is the owner's state of its own lease, and of its wait for a predecessor's.
+type lessee struct {
+	// leaseWaived is set from when the operator vouches until the witnesses give a lease.
+	leaseWaived bool
+	renewing    bool // the witnesses are to be asked at the end of this Tick
+	nextRenewal time.Duration
+	// takingOver is set while a predecessor may still be answering, and takeoverNoted while takeoverFile exists.
+	takingOver, takeoverNoted bool
+	takeoverEnds              time.Duration // zero until the check has passed
+}
+
+// Reads returns nil if the node may read its own records now, and otherwise says why not.
+func (w *Witness) Reads(now clock.Instant) error {
+	if status := w.status.Load(); !status.Answers {
+		return errors.New(status.Problem)
+	}
+	if from := w.leasedFrom.Load(); from != nil && !leased(now, from) && !leased(now, w.rounds.provenAt.Load()) {
+		w.cfg.Wake() // a pause or a step of the clock may have made the renewal due
+		return errNoLease
+	}
+	return nil
+}
+
+func leased(now clock.Instant, from *clock.Instant) bool {
+	return from != nil && now.Age(*from) < ownLease-leaseMargin
+}
+
+func (w *Witness) openLessee() error {
+	_, err := vfs.ReadFile(w.cfg.Home, takeoverFile)
+	if w.takeoverNoted = err == nil; errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	w.takingOver = w.takeoverNoted || !w.cfg.Place.sawEnd(w.place)
+	return err
+}
+
+// stepLease renews the node's lease, and ends the wait for a predecessor's.
+func (w *Witness) stepLease(now clock.Instant) {
+	if w.phase != checked {
+		return
+	}
+	witnessed := len(w.witnessing()) > 0
+	if w.takingOver && w.takeoverEnds == 0 {
+		w.takeoverEnds = now.Mono + takeoverWait
+	}
+	if w.takingOver = w.takingOver && witnessed && now.Mono < w.takeoverEnds; w.takingOver {
+		w.dueBy(w.takeoverEnds)
+	} else {
+		w.takeoverEnds = 0
+	}
+
+	from, needed := w.leaseBegan(now)
+	if !witnessed || !needed {
+		w.leasedFrom.Store(nil)
+		return
+	}
+	left := ownLeaseRenew - now.Age(from)
+	vouched := left <= 0 && w.pollVouch(now) // one that comes while there is a lease is used up
+	if w.leaseWaived = (w.leaseWaived || vouched) && !leased(now, &from); w.leaseWaived {
+		w.leasedFrom.Store(nil)
+	} else {
+		w.leasedFrom.Store(&from)
+	}
+	if left > 0 {
+		w.dueBy(now.Mono + left)
+		return
+	}
+	if now.Mono >= w.nextRenewal {
+		w.nextRenewal, w.renewing = now.Mono+retryMost, true
+	}
+	w.dueBy(w.nextRenewal)
+}
+
+// sendRenewals asks the witnesses which claim they hold. The tell has no stamp, so none takes it for a sign that this
+// node can be searched.
+func (w *Witness) sendRenewals(now clock.Instant) {
+	if !w.renewing {
+		return
+	}
+	w.renewing = false
+	poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
+	for _, c := range w.contacts {
+		w.cfg.Net.Send(c.id, wire.Witness, poll)
+	}
+}
+
+// leaseBegan returns when the latest lease began, which may be long ago. None is needed if no witness is left.
+func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool) {
+	witnesses := w.state.Own.p.Witnesses
+	var ages []time.Duration
+	for _, id := range witnesses {
+		if c := w.contact(id); c != nil && c.leasedAt == (clock.Instant{}) {
+			ages = append(ages, ownLease)
+		} else if c != nil {
+			ages = append(ages, now.Age(c.leasedAt))
+		}
+	}
+	if len(ages) == 0 {
+		return from, false
+	}
+	slices.Sort(ages)
+	enough := min(len(witnesses)-pledge.ReadQuorum(len(witnesses))+1, len(ages))
+	return now.Add(-ages[enough-1]), true
+}
+
+// saveTakeover makes takeoverFile agree with takingOver, once the check has passed. It comes before the mark takes this
+// process's Place, after which a restart would see nothing to wait for.
+func (w *Witness) saveTakeover() (err error) {
+	switch {
+	case w.phase != checked || w.takingOver == w.takeoverNoted:
+		return nil
+	case w.takingOver:
+		err = vfs.WriteFile(w.cfg.Home, takeoverFile, nil)
+	default:
+		if err = w.cfg.Home.Remove(takeoverFile); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	if err == nil {
+		w.takeoverNoted = w.takingOver
+	}
+	return err
+}
