@@ -10,7 +10,7 @@ import (
 // ErrPanic marks the error that a panic was turned into. It is always a fault of this program, whatever the input.
 var ErrPanic = errors.New("a bug in Tidewater; please report it")
 
-// Contain, when deferred, turns a panic into an error with the stack. It is only for work that changes nothing that
+// Contain is deferred. It turns a panic into an error with the stack. It is only for work that changes nothing that
 // others share, and holds no lock without a deferred release. Any other panic must end the process.
 func Contain(err *error) {
 	if cause := recover(); cause != nil {
@@ -18,7 +18,7 @@ func Contain(err *error) {
 	}
 }
 
-// Fatal, when deferred, makes a panic end the process even if a caller contains panics, as net/http does.
+// Fatal is deferred. It makes a panic end the process even if a caller contains panics, as net/http does.
 // It is for work that may have left shared state half changed.
 func Fatal() {
 	if cause := recover(); cause != nil {
