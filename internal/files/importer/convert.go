@@ -108,7 +108,7 @@ func (c *converter) writeRest(f *feature, size int) error {
 			b = appendString(appendKey(b, stacTimeNames[i+1]), t)
 		}
 	}
-	c.parts = l.textParts.of(it, &c.options)
+	c.parts = l.partsOf(it, &c.options)
 	b = c.appendText(b)
 	c.marked = c.marked[:0]
 	b = c.appendTags(b, "keywords", c.parts.keywords)

@@ -37,8 +37,8 @@ type textParts struct {
 	text                         []string
 }
 
-// of returns the parts of one row. An object's own title, description and tags beat those that were chosen by other rows, unless a flag names them.
-func (p textParts) of(it *item, o *Options) textParts {
+// partsOf returns the parts of one row. An object's own title, description and tags beat those that were chosen by other rows, unless a flag names them.
+func (p textParts) partsOf(it *item, o *Options) textParts {
 	has := func(name string) bool { f := it.columns.get(name); return f.json != "" && f.text != "" }
 	if o.Title == "" && p.title != "title" && has("title") {
 		p.title = "title"
