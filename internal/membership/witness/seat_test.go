@@ -112,6 +112,19 @@ func TestAnOldCopyStopsNoRunningProcess(t *testing.T) {
 	}
 }
 
+func TestADamagedStateFileIsNamed(t *testing.T) {
+	net := newNet(t, 3)
+	n := net.nodes[0]
+	n.insist("first", 0, 0)
+	must(t, n.data.FlipBit(StateFile, 100))
+	for range 2 {
+		n.open()
+		if net.run(2 * time.Second); n.Status().Answers || !strings.Contains(n.Status().Problem, "`witness` was damaged") {
+			t.Fatalf("%+v", n.Status())
+		}
+	}
+}
+
 func TestDataOfAnotherKeyNeedsAcceptLoss(t *testing.T) {
 	for name, prepare := range map[string]func(*testNode){
 		"as it is":        func(*testNode) {},

@@ -187,6 +187,8 @@ func (w *Witness) describeLoss() string {
 	found := fmt.Sprintf("is an older copy or another history, and ends at write %d", w.cfg.Store.Seq())
 	if w.cfg.Store.Seq() == 0 {
 		found = "is empty"
+	} else if len(w.state.Lineage) == 0 {
+		found = fmt.Sprintf("cannot show which writes it holds, since its file `%s` was damaged or missing", StateFile)
 	}
 	return fmt.Sprintf("recovering: the data folder %s, but this node has acknowledged write %d (incarnation %d). "+
 		"Stop the node and restore a copy of the folder that holds it, or run `tidewater accept-loss` to go on with what is there: "+
