@@ -11,7 +11,7 @@ FAULTS = [
     ("A forgotten pledge named no mirror", "../../membership/witness/recovery.go", "w.drop(unknownMirror)", ""),
     ("A planner asks a mirror that nobody vouches for", "../../search/planner/eliminate.go", "p == nil || e.Fresh(el.start)", "p == nil || e != nil"),
     ("A delete waits only for the node's searches", "ticket.go", "max(t.held, receipt.Held)", "0"),
-    ("A mirror answers without a check", "mirror.go", "!m.Follower.Current() && (!grant.Checked || req.Pledge != grant.Pledge)", "false"),
+    ("A mirror answers without a check", "mirror.go", "!m.Follower.Current() && (!grant.Checked || req.Pledge < grant.Committed)", "false"),
     ("The check ignores how far the node has written", "../../membership/witness/replica.go", " || !r.lineage.explains(m.stamps[progress].position(), reached)", ""),
     ("Witnesses may follow the mirror at any distance", "ticket.go", "now.Age(t.asked) >= witness.MirrorTime", "false"),
     ("A write does not wait for the mirror", "../../storage/mirror/ticket.go", "case !s.Awaited:", "case !s.Awaited || s.Problem == nil:"),
@@ -20,7 +20,7 @@ FAULTS = [
     ("A delete waits only for the lease", "../../membership/witness/lease.go", "return l.at + leaseReach, true", "return l.at + leaseTime, true"),
     ("A witness forgets its leases at a start", "../../membership/witness/lease.go", ", {anyProcess, k.openedAt}", ""),
     ("A new process needs no new pledge", "../../membership/witness/lease.go", "p.unpledged || p.named && process != p.process", "false"),
-    ("A lease is renewed under an old pledge", "../../membership/witness/replica.go", "h.Major > q.pledge.Number || ", ""),
+    ("A lease is renewed under an old pledge", "../../membership/witness/replica.go", "!inForce && !pending || ", ""),
 ]
 
 sys.argv[1:1] = ["-run", "TestMirrors|TestStories/mirror"]
