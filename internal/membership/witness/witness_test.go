@@ -418,3 +418,17 @@ func TestAMachineThatGoesBackWithinOneTickShowsNoLowerIncarnation(t *testing.T) 
 		net.run(1300 * time.Millisecond)
 	}
 }
+
+func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
+	net := newNet(t, 1)
+	n := net.nodes[0]
+	home, data := n.home.Clone(), n.data.Clone()
+	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	n.open()
+	before := n.Status().Incarnation
+	n.home, n.data, net.now.Wall = home, data, incarnationEpoch*1e6
+	if n.open(); n.Status().Incarnation > before {
+		t.Fatal("the version no longer dips, so the README should not say that it does")
+	}
+	t.Skipf("expected to fail: incarnation %d is followed by %d", before, n.Status().Incarnation)
+}

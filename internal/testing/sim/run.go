@@ -28,12 +28,18 @@ func RunMirrored(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, mirrored)
 }
 
+// RunCopying is Run with mirrors for some founders, and with copies and snapshots of witnesses.
+func RunCopying(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, copying)
+}
+
 type variant int
 
 const (
 	plain variant = iota
 	forking
 	mirrored
+	copying
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -42,7 +48,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		maxEvents = maxSmallEvents
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
-	w := NewMirrored(seed, members, func(i int) bool { return kind == mirrored && i%4 != 3 })
+	w := NewMirrored(seed, members, func(i int) bool { return kind == mirrored && i%4 != 3 || kind == copying && i%2 == 0 })
 	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
@@ -51,6 +57,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		f.kinds = append(f.kinds, f.fork, f.fork)
 	case mirrored:
 		f.strikeMirrors()
+	case copying:
+		f.strikeMirrors()
+		f.strikeCopies()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
@@ -109,10 +118,11 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
 	w.onWitness = nil
-	if f.end(); kind == mirrored {
+	withMirrors := kind == mirrored || kind == copying
+	if f.end(); withMirrors {
 		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
 	}
-	if w.checkHealing(c, f); kind == mirrored && w.violation == nil {
+	if w.checkHealing(c, f); withMirrors && w.violation == nil {
 		w.checkMirrors()
 	}
 	return w

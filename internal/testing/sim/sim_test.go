@@ -23,6 +23,8 @@ func TestForks(t *testing.T) { playSeeds(t, RunForking) }
 
 func TestMirrors(t *testing.T) { playSeeds(t, RunMirrored) }
 
+func TestCopies(t *testing.T) { playSeeds(t, RunCopying) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {

@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+)
+
+// Each of these stories ends in a broken promise, since a node sees just what it would see in a run in which it must go on.
+// They are expected to fail, as the README's known issues say.
+func TestKnownIssues(t *testing.T) {
+	for name, c := range map[string]struct{ story, wrong string }{
+		"a snapshot of a lone node": {
+			"found size=1; copy n0; write n0 id=a text=erosion; rollback n0 machine; start n0; ready n0; search n0 text=erosion",
+			"complete, 0 eligible",
+		},
+		"a snapshot from when a founder was alone": {
+			"found size=1; copy n0; admit n0 count=2; advance by=30s; write n1 id=a text=erosion; advance by=35s; cut n0 / others; " +
+				"rollback n0 machine; start n0; ready n0; search n0 text=erosion",
+			"complete, 0 eligible",
+		},
+		"a clone under the pledge area": {
+			"found size=3 pledge=area; copy n0; twin n0 image / n1 n2; await n0.twin; delete n0 id=first",
+			"delete n0: acknowledged",
+		},
+		"two snapshots behind a write that a witness missed": {
+			"found size=3; copy n0 n1; cut n0 / n2; write n0 id=a text=erosion; rollback n0 n1 machine; heal; start n0 n1; ready n0; " +
+				"advance by=35s; search n2 text=erosion",
+			"complete, 0 eligible",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &story{t: t, copies: map[*Node]Disk{}}
+			for line := range strings.SplitSeq(c.story, ";") {
+				s.do(s.parse(line))
+			}
+			if !strings.Contains(s.out.String(), c.wrong) {
+				t.Fatalf("the story no longer goes wrong, so the README should not say that it does:\n%s%v", &s.out, s.Err())
+			}
+			t.Skipf("expected to fail:\n%s", &s.out)
+		})
+	}
+}
