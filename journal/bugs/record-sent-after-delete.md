@@ -10,15 +10,17 @@ So did any page that its client read slowly.
 **Fix.** Every record leaves through `sendRecords` (`api/door.go`), which asks a permit before each write, and gives the kernel only what the client's window and
 the congestion window have room for. So a paused node's kernel has nothing left to send. When the permit ends, the node hangs up.
 
-- A search's permit is a lease. Once it has expired, the planner asks the owners again for the next stretch of records, which makes them hold those anew. That needs no new message.
+- A search's permit is a lease. Once it has expired, the planner asks the owners again for the next stretch of records, which makes them hold those anew.
+  If one has changed, a second ask has the owner say that it was not deleted in between. An owner remembers its last 131,072 deletes for that.
 - A listing and an echo are sent by the process that acknowledges deletes. A delete waits up to 750 ms for those that have its record, and then ends their permits.
   A listing leaves out what was deleted while it was made.
 
-**Cost.** A slow reader's records are fetched twice or more. Its page is cut off if an owner does not answer for 30 s. A delete may wait 750 ms for a listing.
+**Cost.** A slow reader's records are fetched twice or more. Its page is cut off if an owner does not answer for 30 s, or if a record to come has changed and its archive answers from a mirror, has restarted or runs an earlier release. A delete may wait 750 ms for a listing.
 A large reply is sent by polling, and so a little more slowly. What no process can stop is TCP's sending again of a packet that has left once and was lost.
 On Linux before 5.4 the kernel does not tell the window, and holds as much as it did.
 
 **What failed.** At first the lease was renewed for a whole part of 256 KiB, so a page was cut off for a record that had left already. And the node hung up
 with a reset, which kept a writer from reading its status.
 
-**Test.** `api.TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted`, `api.TestAListingLeavesOutWhatWasDeletedWhileItWasMade`, `api.TestAnEchoIsNotSentAfterTheDeleteOfItsRecord`.
+**Test.** `api.TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted`, `api.TestASlowPageOutlivesAReplacementAndNotADeleteThatIsWrittenOver`, `answer.TestAnOwnerVouchesOnlyForRecordsThatItKnowsWereNotDeleted`,
+`api.TestAListingLeavesOutWhatWasDeletedWhileItWasMade`, `api.TestAnEchoIsNotSentAfterTheDeleteOfItsRecord`.

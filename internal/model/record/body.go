@@ -112,7 +112,13 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 	}
 	kept := "[" + strings.Join(links, ",") + "]"
 	if base, ok := ownAddress(written); ok {
-		kept, assets = resolveHrefs(kept, base), resolveHrefs(assets, base)
+		var err error
+		if kept, err = resolveHrefs(kept, base); err != nil {
+			return nil, err
+		}
+		if assets, err = resolveHrefs(assets, base); err != nil {
+			return nil, err
+		}
 	}
 	return appendMember(appendMember(b, `"links"`, kept), `"assets"`, assets), nil
 }

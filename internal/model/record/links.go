@@ -101,20 +101,27 @@ func ownAddress(links []gjson.Result) (_ urlParts, ok bool) {
 
 // resolveHrefs makes the relative hrefs in the text of a list of links, or of the assets, absolute.
 // They are relative to the record's self link, which the node replaces with its own.
-func resolveHrefs(targets string, base urlParts) string {
+// It gives up once they come to more than a record may have.
+func resolveHrefs(targets string, base urlParts) (string, error) {
 	var edits []edit
+	room := MaxSize
 	for _, target := range gjson.Parse(targets).ForEach {
 		for key, v := range target.ForEach {
 			if key.Str != "href" || v.Str == "" || strings.HasPrefix(v.Str, "https:") {
 				continue
 			}
 			if ref := splitURL(v.Str); ref.scheme == "" {
-				edits = append(edits, replace(v, string(gjson.AppendJSONString(nil, base.resolve(ref)))))
+				href := gjson.AppendJSONString(nil, base.resolve(ref))
+				// An href that climbs out of a long path is short, and as much work.
+				if room -= max(len(href), len(base.path)/4); room < 0 {
+					return "", fmt.Errorf("%w, once its relative hrefs are made absolute", errTooLarge)
+				}
+				edits = append(edits, replace(v, string(href)))
 			}
 		}
 	}
 	if edits == nil {
-		return targets
+		return targets, nil
 	}
-	return string(edited([]byte(targets), edits))
+	return string(edited([]byte(targets), edits)), nil
 }

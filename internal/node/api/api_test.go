@@ -118,11 +118,11 @@ func TestTLS(t *testing.T) {
 	f, lender := start(t), httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
 	defer lender.Close()
 	f.cfg.Listen, f.cfg.Certificate = "127.0.0.1:0", &lender.TLS.Certificates[0]
-	listener, err := listen(f.cfg)
+	listener, err := listenWithBacklog(f.cfg.Listen)
 	if err != nil {
 		t.Fatal(err)
 	}
-	srv := &httptest.Server{Listener: listener, Config: &http.Server{Handler: f.handler()}}
+	srv := &httptest.Server{Listener: withTLS(f.cfg, listener), Config: &http.Server{Handler: f.handler()}}
 	srv.Start()
 	defer srv.Close()
 	root := "https://" + listener.Addr().String() + "/"

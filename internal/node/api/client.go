@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -20,6 +21,7 @@ type client struct {
 	lookout     *lookout
 	backlog     *backlog
 	in          inbound
+	moved       atomic.Uint64 // grows with each read and write
 	head        head
 
 	mu       sync.Mutex
@@ -49,6 +51,7 @@ func (c *client) Close() error {
 
 func (c *client) Write(p []byte) (int, error) {
 	c.in.reply()
+	c.moved.Add(1)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.begun && len(p) > 0 {

@@ -102,6 +102,7 @@ type batch struct {
 }
 
 func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) error {
+	defer working(r)()
 	var ack core.Ack
 	var endDelete func(removal)
 	ctx := node.WaitingSince(r.Context(), time.Now())

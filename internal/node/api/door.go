@@ -90,6 +90,7 @@ func (c *client) passLocked(p []byte) (sent int, err error) {
 		var n int
 		if n, err = c.offerLocked(p[sent:]); n > 0 {
 			sent, since = sent+n, time.Now()
+			c.moved.Add(1)
 		} else if err == nil {
 			time.Sleep(min(max(time.Since(since)/8, leastRoomPoll), mostRoomPoll))
 		}

@@ -23,7 +23,7 @@ func (f *fixture) slowly(request, body string) (rest func() (string, error)) {
 	conn := f.begin(request, sized(body))
 	_ = conn.(*net.TCPConn).SetReadBuffer(128 << 10)
 	f.transmit(conn, body)
-	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // rest closes it
 	if err != nil || reply.StatusCode != http.StatusOK {
 		f.t.Fatal(reply, err)
 	}
@@ -71,6 +71,22 @@ func TestASlowReplyGoesOnIfARecordThatHasLeftIsDeleted(t *testing.T) {
 		f.call(204, "DELETE"+items+"/r1", "")
 		if text, err := rest(); err != nil || !gjson.Valid(text) {
 			t.Errorf("%s: got %d bytes, and %v", request, len(text), err)
+		}
+	}
+}
+
+func TestASlowPageOutlivesAReplacementAndNotADeleteThatIsWrittenOver(t *testing.T) {
+	t.Parallel()
+	for _, deleted := range []bool{false, true} {
+		f := start(t)
+		f.call(200, bulk, secret)
+		rest := f.slowly("GET /search?deadline_ms=300", "")
+		if time.Sleep(300*time.Millisecond + leaveWithin); deleted {
+			f.call(204, "DELETE"+items+"/r0", "")
+		}
+		f.call(200, bulk, feature(0))
+		if text, err := rest(); strings.Contains(text, "secret") == deleted || (err != nil) != deleted {
+			t.Errorf("deleted %v: got %d bytes, and %v", deleted, len(text), err)
 		}
 	}
 }

@@ -42,6 +42,8 @@ type fakeNode struct {
 	unready error
 	store   *store.Store
 
+	deleted map[string]bool // ever
+
 	beforeWrite func([]store.Op)
 }
 
@@ -58,7 +60,7 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 		result.Weights = query.Weights{IDF: slices.Repeat([]float32{2.5}, len(req.Query.ScoredWords())), MeanWords: 7}
 	}
 	for _, r := range n.records {
-		if !req.Query.Match(r) || !req.Archives.Has("a0000") {
+		if !req.Query.Match(r) || !req.Archives.Has("a0000") || req.Undeleted > 0 && n.deleted[r.ID] {
 			continue
 		}
 		result.Count++
@@ -97,6 +99,7 @@ func (n *fakeNode) Write(_ context.Context, ops []store.Op) (core.Ack, error) {
 	for _, op := range ops {
 		if op.Kind == store.Delete {
 			delete(n.records, op.ID)
+			n.deleted[op.ID] = true
 		} else {
 			n.records[op.ID] = op.Record
 		}
@@ -142,7 +145,7 @@ type fixture struct {
 
 func start(t testing.TB) *fixture {
 	f := &fixture{t: t, alliance: rostertest.New(5, 1), cfg: &config.Config{Credentials: config.Credentials{WriteToken: "secret"}}}
-	f.fakeNode = &fakeNode{chain: f.alliance.Chain(vfs.NewMem()), records: map[string]*record.Record{}}
+	f.fakeNode = &fakeNode{chain: f.alliance.Chain(vfs.NewMem()), records: map[string]*record.Record{}, deleted: map[string]bool{}}
 	f.cfg.Archive = "a0000"
 	var err error
 	if f.store, err = store.Open(store.Config{FS: vfs.NewMem(), Archive: f.cfg.Archive}); err != nil {

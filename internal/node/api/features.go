@@ -114,7 +114,7 @@ func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	start := len(b)
 	b = record.AppendItem(b, hit.Body, hit.Archive, hit.ID, base)
 	if s.fields != nil {
-		b = s.fields.appendObject(b[:start], gjson.ParseBytes(b[start:]), s.fields.keep)
+		b = s.fields.appendRecord(b[:start], gjson.ParseBytes(b[start:]))
 	}
 	return b
 }

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+	"sort"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -8,55 +10,62 @@ import (
 
 const maxFieldDepth = 32
 
-// fieldTree chooses members of a record by dotted path, as the STAC fields
-// extension says: the longest path decides, and including beats excluding.
-type fieldTree struct {
-	named, keep bool // keep holds for all below that has no rule of its own
-	includes    bool // something at or below here is included by name
-	members     map[string]*fieldTree
+// fieldRules choose members of an object by dotted path, as the STAC fields extension says: the longest path decides, and including
+// beats excluding. The paths are kept in order, and not as a tree, which would take a hundred times their size.
+type fieldRules struct {
+	include, exclude []string // the paths that lead into the object
+	at               int      // where the names of its members begin in them
 }
 
-func parseFields(paths []string) (*fieldTree, error) {
+func parseFields(paths []string) (*fieldRules, error) {
 	if len(paths) == 0 {
 		return nil, nil
 	}
-	root := new(fieldTree)
+	rules := new(fieldRules)
 	for _, path := range paths {
-		path, exclude := strings.CutPrefix(strings.TrimLeft(path, "+ "), "-")
-		if path == "" || strings.Count(path, ".") >= maxFieldDepth {
+		switch path, exclude := strings.CutPrefix(strings.TrimLeft(path, "+ "), "-"); {
+		case path == "" || strings.Count(path, ".") >= maxFieldDepth:
 			return nil, badRequest("fields: %.80q must be a path of 1 to %d names", path, maxFieldDepth)
+		case exclude:
+			rules.exclude = append(rules.exclude, path)
+		default:
+			rules.include = append(rules.include, path)
 		}
-		root.add(strings.Split(path, "."), !exclude)
 	}
-	root.keep = !root.includes
-	return root, nil
+	slices.Sort(rules.include)
+	slices.Sort(rules.exclude)
+	return rules, nil
 }
 
-func (t *fieldTree) add(path []string, keep bool) {
-	t.includes = t.includes || keep
-	if len(path) == 0 {
-		t.named, t.keep = true, t.keep || keep
-		return
+// pathsOf reports whether one of paths ends with a member's name, and returns those that lead on into the member.
+func (f fieldRules) pathsOf(paths []string, name string) (named bool, deeper []string) {
+	if len(paths) == 0 || strings.Contains(name, ".") {
+		return false, nil
 	}
-	if t.members == nil {
-		t.members = map[string]*fieldTree{}
+	from := func(text string) int {
+		return sort.Search(len(paths), func(i int) bool { return paths[i][f.at:] >= text })
 	}
-	if t.members[path[0]] == nil {
-		t.members[path[0]] = new(fieldTree)
+	i := from(name)
+	if i == len(paths) || !strings.HasPrefix(paths[i][f.at:], name) {
+		return false, nil
 	}
-	t.members[path[0]].add(path[1:], keep)
+	return paths[i][f.at:] == name, paths[from(name+"."):from(name+"/")] // "/" is the byte after "."
+}
+
+// appendRecord appends the chosen members of a record.
+func (f fieldRules) appendRecord(b []byte, record gjson.Result) []byte {
+	return f.appendObject(b, record, len(f.include) == 0)
 }
 
 // appendObject appends the chosen members. keepOthers is for those with no rule.
-func (t *fieldTree) appendObject(b []byte, object gjson.Result, keepOthers bool) []byte {
+func (f fieldRules) appendObject(b []byte, object gjson.Result, keepOthers bool) []byte {
 	b = append(b, '{')
 	start := len(b)
 	for key, value := range object.ForEach {
-		rule, keep := t.members[key.Str], keepOthers
-		if rule != nil && rule.named {
-			keep = rule.keep
-		}
-		descend := rule != nil && rule.members != nil && value.IsObject() && (keep || rule.includes)
+		included, include := f.pathsOf(f.include, key.Str)
+		excluded, exclude := f.pathsOf(f.exclude, key.Str)
+		keep := included || keepOthers && !excluded
+		descend := value.IsObject() && (len(include) > 0 || keep && len(exclude) > 0)
 		if !keep && !descend {
 			continue
 		}
@@ -64,7 +73,7 @@ func (t *fieldTree) appendObject(b []byte, object gjson.Result, keepOthers bool)
 			b = append(b, ',')
 		}
 		if b = appendKey(b, key); descend {
-			b = rule.appendObject(b, value, keep)
+			b = fieldRules{include, exclude, f.at + len(key.Str) + 1}.appendObject(b, value, keep)
 		} else {
 			b = append(b, value.Raw...)
 		}

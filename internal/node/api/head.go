@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net"
 	"net/http"
 	"sync"
@@ -9,11 +10,16 @@ import (
 	"tidewater/internal/base/memory"
 )
 
+// lineCost is about what a header takes beside its text, in a map that grows by doubling.
+// Under TLS the lines cannot be counted, so each byte is charged hiddenCost, as if they were all short.
+const lineCost, hiddenCost = 128, 12
+
 // head charges for a request's line and headers, which net/http reads before any handler runs. The zero value charges nothing.
 type head struct {
 	mu      sync.Mutex
 	budget  *memory.Budget  // nil unless a head is being read
 	size    int             // so far
+	secure  bool            // its bytes are encrypted
 	account *memory.Account // opened only for a head that is not small
 }
 
@@ -21,7 +27,7 @@ type head struct {
 func chargeHeads(srv *http.Server, budget *memory.Budget) {
 	srv.ConnState = func(conn net.Conn, state http.ConnState) {
 		if c, ok := beneathTLS(conn).(*client); ok && state != http.StateActive {
-			c.head.begin(budget)
+			c.head.begin(budget, conn != net.Conn(c))
 		}
 	}
 	next := srv.Handler
@@ -34,13 +40,13 @@ func chargeHeads(srv *http.Server, budget *memory.Budget) {
 }
 
 // begin gives back the last request's head.
-func (h *head) begin(budget *memory.Budget) {
+func (h *head) begin(budget *memory.Budget, secure bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.account != nil {
 		h.account.Release()
 	}
-	h.budget, h.size, h.account = budget, 0, nil
+	h.budget, h.size, h.account, h.secure = budget, 0, nil, secure
 }
 
 func (h *head) end() {
@@ -54,7 +60,8 @@ func (h *head) end() {
 // Read hangs up on a head that finds no room, since there is no request to reply to yet.
 func (c *client) Read(p []byte) (int, error) {
 	n, err := c.receive(p)
-	switch charged, fits := c.chargeHead(n); {
+	c.moved.Add(uint64(n))
+	switch charged, fits := c.chargeHead(p[:n]); {
 	case !fits:
 		_ = c.Close()
 		return 0, net.ErrClosed
@@ -64,16 +71,20 @@ func (c *client) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *client) chargeHead(n int) (charged, fits bool) {
+func (c *client) chargeHead(p []byte) (charged, fits bool) {
 	h := &c.head
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.size += n; h.budget == nil || h.size <= memory.Allowance/4 {
+	if h.size += len(p); h.budget == nil || h.size <= memory.Allowance/4 {
 		return false, true
+	}
+	cost := 2*len(p) + lineCost*bytes.Count(p, []byte{'\n'}) // a buffer grows by doubling
+	if h.secure {
+		cost = hiddenCost * len(p)
 	}
 	if h.account == nil {
 		h.account = h.budget.Open()
 		h.account.AwaitClient(func() { _ = c.SetDeadline(time.Now()) }) // closing would wait for a Read
 	}
-	return true, h.account.Take(2 * n) // a buffer grows by doubling
+	return true, h.account.Take(cost)
 }

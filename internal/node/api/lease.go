@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,7 @@ var errUnconfirmed = errors.New("an archive did not answer for its records")
 type lease struct {
 	server   *server
 	deadline time.Duration // of each such search
+	searched time.Time     // when the first began
 	hits     []planner.Hit
 	// Bytes of hits[from:to] are being sent. Those before have left, and hits[from:held] are held until expires.
 	from, to, held int
@@ -41,7 +43,7 @@ type lease struct {
 
 // leaseFor starts a search's clock, and returns the lease of the hits that it will find.
 func (s *server) leaseFor(received receipt, req *planner.Request) *lease {
-	l := &lease{server: s, deadline: max(req.Deadline, ask.DefaultDeadline)}
+	l := &lease{server: s, searched: time.Now(), deadline: max(req.Deadline, ask.DefaultDeadline)}
 	l.expires = countFrom(received, req)
 	return l
 }
@@ -103,29 +105,35 @@ func (l *lease) renew() error {
 	return err
 }
 
-// confirm reads hits from their owner. One that differs may have been deleted and written again.
+// confirm makes their owner hold hits anew.
 func (l *lease) confirm(archive string, hits []planner.Hit) (err error) {
 	defer bug.Contain(&err)
+	differing, err := l.reread(archive, hits, 0)
+	if len(differing) > 0 {
+		// They were replaced, or deleted and written again. The ask's way, and clocks that differ in pace, are allowed for.
+		since := time.Since(l.searched)
+		_, err = l.reread(archive, differing, since+since/100+l.deadline)
+	}
+	return err
+}
+
+// reread searches for hits, and returns those that have changed. It fails unless all are found.
+func (l *lease) reread(archive string, hits []planner.Hit, undeleted time.Duration) (differing []planner.Hit, _ error) {
 	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
 	for i, hit := range hits {
 		bodies[hit.ID], ids[i] = hit.Body, hit.ID
 	}
 	req := planner.Request{
-		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}},
+		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted,
 		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.server.transit.Open(),
 	}
 	defer req.Memory.Release()
 	result := l.server.node.Search(context.Background(), req)
-	for _, hit := range result.Hits {
-		if bytes.Equal(hit.Body, bodies[hit.ID]) {
-			delete(bodies, hit.ID)
-		}
+	switch c := &result.Coverage; {
+	case len(result.Hits) == len(hits):
+		return slices.DeleteFunc(result.Hits, func(hit planner.Hit) bool { return bytes.Equal(hit.Body, bodies[hit.ID]) }), nil
+	case c.Status == coverage.Complete, len(c.Missing) > 0 && c.Missing[0].Reason == coverage.Unsupported:
+		return nil, errWithdrawn
 	}
-	switch {
-	case len(bodies) == 0:
-		return nil
-	case result.Coverage.Status == coverage.Complete:
-		return errWithdrawn
-	}
-	return errUnconfirmed
+	return nil, errUnconfirmed
 }

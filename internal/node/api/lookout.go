@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -29,6 +30,8 @@ type lookout struct {
 	// queue is a second descriptor of the listener, by which to wait for a connection without taking it.
 	queue    *os.File
 	rawQueue syscall.RawConn
+	// working counts the writes that wait for the node.
+	working atomic.Int64
 
 	mu        sync.Mutex
 	clients   map[*client]struct{}

@@ -133,6 +133,20 @@ func TestAStalledHeadIsChargedAndGivesWay(t *testing.T) {
 	until(func() bool { return s.transit.Free() == budget })
 }
 
+func TestAHeadIsChargedForEachOfItsLines(t *testing.T) {
+	f, _ := startWith(t, 4*mib)
+	var lines strings.Builder
+	for i := range 50_000 {
+		fmt.Fprintf(&lines, "%d:\r\n", i)
+	}
+	conn := f.begin("GET /readyz", "Accept: */*")
+	f.status(conn)
+	_, _ = io.WriteString(conn, "GET /search HTTP/1.1\r\nHost: localhost\r\n"+lines.String()+"\r\n")
+	if _, err := bufio.NewReader(conn).ReadString('\n'); err == nil {
+		t.Error("a head that takes more than the budget was served")
+	}
+}
+
 func TestASlowReaderGivesWayAndSeesThatItsPageIsCut(t *testing.T) {
 	t.Parallel()
 	const budget, records = 60 * mib, 24

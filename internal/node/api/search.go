@@ -22,7 +22,7 @@ type search struct {
 	planner.Request
 	http        *http.Request
 	body        gjson.Result // of a POST
-	fields      *fieldTree   // nil for whole records
+	fields      *fieldRules  // nil for whole records
 	aggregation *aggregation // nil unless counts are wanted in place of records
 	received    receipt
 	ends        []int  // of the hits in the part of the page that was made last

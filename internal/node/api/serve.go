@@ -16,10 +16,7 @@ import (
 	"tidewater/internal/node/config"
 )
 
-const (
-	maxHeaderSize = 1 << 20          // room for a detailed outline in a URL
-	drainTime     = 11 * time.Second // outlasts the longest search
-)
+const maxHeaderSize = 1 << 20 // room for a detailed outline in a URL
 
 // Serve answers clients until ctx ends, then lets requests in progress finish.
 func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
@@ -28,22 +25,20 @@ func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) er
 }
 
 func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler, transit *memory.Budget) error {
-	listener, err := listen(cfg)
+	b, err := listenWithBacklog(cfg.Listen)
 	if err != nil {
-		return err
+		return fmt.Errorf("listening for clients: %w", err)
 	}
 	srv := newHTTPServer(handler, transit, log)
 	defer srv.Close()
 	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(listener) }()
+	go func() { failed <- srv.Serve(withTLS(cfg, b)) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("serving clients: %w", err)
 	case <-ctx.Done():
 	}
-	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
-	defer cancel()
-	if err := srv.Shutdown(drain); err != nil {
+	if err := drain(ctx, srv, b.lookout, stillFor); err != nil {
 		log.Warn("cutting off requests that did not finish", "error", err)
 	}
 	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
@@ -68,14 +63,11 @@ func newHTTPServer(handler http.Handler, transit *memory.Budget, log *slog.Logge
 	return srv
 }
 
-func listen(cfg *config.Config) (net.Listener, error) {
-	listener, err := listenWithBacklog(cfg.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("listening for clients: %w", err)
+// withTLS adds TLS to a listener if the node has a certificate.
+func withTLS(cfg *config.Config, listener net.Listener) net.Listener {
+	if cfg.Certificate == nil {
+		return listener
 	}
-	if cfg.Certificate != nil {
-		current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return cfg.Current().Certificate, nil }
-		return tls.NewListener(listener, &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12}), nil
-	}
-	return listener, nil
+	current := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return cfg.Current().Certificate, nil }
+	return tls.NewListener(listener, &tls.Config{GetCertificate: current, MinVersion: tls.VersionTLS12})
 }

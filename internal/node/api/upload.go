@@ -161,7 +161,9 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next
 			return notAcknowledged(errNoRoom)
 		}
 	}
+	done := working(r)
 	leave := sync.OnceFunc(func() {
+		done()
 		u.close()
 		l.Release(cost)
 	})

@@ -163,7 +163,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	}
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
-		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds,
+		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() },
 		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 	})

@@ -34,6 +34,8 @@ type Config struct {
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and those that a request names in particular.
 	Current func(*ask.Request) bool
+	// HearsOfAllDeletes says that Deleted is called for every delete that the store applies. At a mirror it is not.
+	HearsOfAllDeletes bool
 	// Roster returns the highest roster number stored.
 	Roster func() uint64
 	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.
@@ -62,6 +64,7 @@ type Answerer struct {
 	cfg        Config
 	queries    query.Decoder
 	handouts   handouts
+	lately     lately
 	cache      cache
 	unfinished unfinishedPages
 	scratch    sync.Pool
@@ -75,6 +78,9 @@ type job = admission.Job[ask.Request]
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
 	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Cores)}
+	if cfg.HearsOfAllDeletes {
+		a.lately.known = cfg.Clock().Mono
+	}
 	a.scratch.New = func() any {
 		s := new(scratch)
 		if cfg.Cores > 1 {

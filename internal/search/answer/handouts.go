@@ -78,7 +78,9 @@ func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Du
 	for i, id := range ids {
 		hashes[i] = hashID(id)
 	}
-	return max(a.handouts.delete(idset.Of(hashes), seq, now.Mono)-now.Mono, 0)
+	set := idset.Of(hashes)
+	a.lately.note(set, now.Mono)
+	return max(a.handouts.delete(set, seq, now.Mono)-now.Mono, 0)
 }
 
 // delete returns the time from which no search can return any of ids.

@@ -66,11 +66,15 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 		return false, err
 	}
 	more := s.encode(&req, seq, page.held)
-	if now = a.cfg.Clock().Mono; !more && req.Resumes == 0 && now-began > worthCaching {
+	if now = a.cfg.Clock().Mono; !more && req.Resumes == 0 && req.Undeleted == 0 && now-began > worthCaching {
 		a.cache.put(j.Work.Payload, seq, s.found)
 	}
 	// The records that the page holds already need no check: their deletes are waiting.
 	handed = len(s.handed) == 0 && page.held != nil || a.handouts.hand(s.handed, seq, now, j.Deadline)
+	// A delete that is noted after this waits for the records that were just handed out.
+	if req.Undeleted > 0 && (!a.cfg.HearsOfAllDeletes || a.lately.mayHaveLost(s.result.Hits, j.Arrived-req.Undeleted)) {
+		s.payload, more = ask.AppendSeq(ask.AppendHits(s.payload[:0], false, 0), seq), false
+	}
 	if keep = handed && more; keep {
 		page.held = idset.Of(slices.Concat(page.held, s.handed))
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"math"
+	"time"
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -20,8 +22,10 @@ type Search struct {
 	// Resumes, if not zero, is the ID of the request whose reply this one continues. The owner reads the same snapshot
 	// again if it has kept that.
 	Resumes uint64
-	Page    query.Page
-	Query   []byte // as encoded by query.Query.Append
+	// Undeleted, if not zero, wants no hits at all unless the owner knows that none of their ids was deleted for so long before.
+	Undeleted time.Duration
+	Page      query.Page
+	Query     []byte // as encoded by query.Query.Append
 }
 
 const (
@@ -46,12 +50,15 @@ const (
 	tagQuery   = 3*wire.Field | wire.Blob | wire.Required
 	tagBytes   = 4*wire.Field | wire.Number
 	tagResumes = 5*wire.Field | wire.Number
+
+	tagUndeleted = 20*wire.Field | wire.Number | wire.Required // in milliseconds
 )
 
 // Append encodes s.
 func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
+	dst = wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds())
 	return wire.AppendBlob(dst, tagQuery, s.Query)
 }
 
@@ -64,6 +71,8 @@ func ParseSearch(payload []byte) (s Search, err error) {
 			s.Bodies = f.Bounded(query.MaxLimit)
 		case tagBytes:
 			s.Bytes = int(min(f.Uint(), MaxBytes))
+		case tagUndeleted:
+			s.Undeleted = time.Duration(f.Bounded(math.MaxInt32)) * time.Millisecond
 		case tagResumes:
 			s.Resumes = f.Uint()
 		case tagPage:

@@ -162,7 +162,7 @@ func (a *asker) post(e *exchange, t terms) {
 	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
-		search := ask.Search{Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
+		search := ask.Search{Undeleted: a.Undeleted, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
 		if t.kept > 0 {
 			search.Resumes = e.first
 		}

@@ -31,6 +31,8 @@ type Request struct {
 	// After lists writes that the search must see.
 	After   []Token
 	Explain bool
+	// Undeleted, if not zero, leaves out all of an archive's hits unless it knows that none was deleted for so long before it is asked.
+	Undeleted time.Duration
 	// Why names the archives for which Coverage.Verdicts should say what happened to them, and why.
 	Why []string
 	// Memory is charged for members' replies. A reply that does not fit is discarded, and its request fails.
