@@ -3,6 +3,7 @@
 One entry for each design decision: the problem, the options that were tried with their figures, and why one won.
 Figures are of the commit that was measured. The current ones are in [docs/performance.md](../docs/performance.md).
 The code of the options that lost is in [experiments](../experiments), where each patch names the commit that it applies to.
+[bugs](bugs) has one entry for each bug: who found it, how it showed, its cause, the fix and its cost, and its test.
 
 ## Ruling archives out
 
