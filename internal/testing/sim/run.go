@@ -12,6 +12,9 @@ const (
 	maxMembers = 10
 	// maxSmallEvents is about four times what the busiest runs of a small alliance need.
 	maxSmallEvents = 150_000
+	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
+	// so that the run is judged to its end.
+	smallNodes = 32
 )
 
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
