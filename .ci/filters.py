@@ -59,9 +59,9 @@ def tearDownModule():
             requests.delete(url, headers={"Authorization": "Bearer " + node["token"]}).raise_for_status()
 
 
-def ogr(*options):
+def ogr(*options, address=""):
     command = ["ogr2ogr", "--debug", "OAPIF", "-f", "GeoJSON", "/vsistdout/", "-oo", "PAGE_SIZE=13", "-oo", "INITIAL_REQUEST_PAGE_SIZE=13"]
-    done = subprocess.run([*command, "OAPIF:" + URL, "all", *options], capture_output=True, text=True, check=True)
+    done = subprocess.run([*command, "OAPIF:" + URL + address, "all", *options], capture_output=True, text=True, check=True)
     return [f["properties"] for f in json.loads(done.stdout)["features"]], done.stderr
 
 
@@ -98,22 +98,29 @@ class TestFilters(unittest.TestCase):
             self.assertEqual({name: row.get(name) for name in properties(i)}, properties(i))
 
     def test_ogr2ogr_where(self):
-        for where, keep, by_the_node in [
-            ("mag > 4.5 AND kind <> 'spill'", lambda i, p: p.get("mag", 0) > 4.5 and i % 3 != 1, True),
-            ("NOT (mag BETWEEN 1 AND 5)", lambda i, p: not 1 <= p.get("mag", 1) <= 5, True),
-            ("kind ILIKE 'o''%'", lambda i, p: i % 3 == 2, True),
-            ("surveyed >= '2019-12-25'", lambda i, p: i <= 7, True),
-            ("surveyed = '2019-12-25'", lambda i, p: i == 7, True),
-            ("updated < '2019-07-01T12:30:00'", lambda i, p: p["updated"] < "2019-07-01", True),
-            ("datetime > '2000-07-01'", lambda i, p: p["datetime"] > "2000-07-02", True),
-            ('"wave height" IS NULL', lambda i, p: i >= 20, True),
-            ('"wave height" > 8', lambda i, p: 16 < i < 20, False),
-            ("felt = 1 AND kind IN ('Wreck')", lambda i, p: i % 6 == 0, False),
+        for where, keep in [
+            ("mag > 4.5 AND kind <> 'spill'", lambda i, p: p.get("mag", 0) > 4.5 and i % 3 != 1),
+            ("NOT (mag BETWEEN 1 AND 5)", lambda i, p: not 1 <= p.get("mag", 1) <= 5),
+            ("kind ILIKE 'o''%'", lambda i, p: i % 3 == 2),
+            ("surveyed >= '2019-12-25'", lambda i, p: i <= 7),
+            ("surveyed = '2019-12-25'", lambda i, p: i == 7),
+            ("updated < '2019-07-01T12:30:00'", lambda i, p: p["updated"] < "2019-07-01"),
+            ("datetime > '2000-07-01'", lambda i, p: p["datetime"] > "2000-07-02"),
+            ('"wave height" IS NULL', lambda i, p: i >= 20),
+            ('"wave height" > 8', lambda i, p: 16 < i < 20),
+            ("felt = 1 AND kind IN ('Wreck')", lambda i, p: i % 6 == 0),
+            ("id = 'f3'", lambda i, p: i == 3),
+            ("id = 'f3' OR id = 'f199'", lambda i, p: i in (3, 199)),
+            ("NOT (id = 'f3')", lambda i, p: i != 3),
+            ("NOT (serial > 2147483700 AND kind IN ('spill'))", lambda i, p: not (i > 52 and i % 3 == 1)),
         ]:
             with self.subTest(where):
-                rows, log = ogr("-where", where)
+                rows, _ = ogr("-where", where)
                 self.assertEqual([row["id"] for row in rows], newest(keep))
-                self.assertEqual("client side" not in log, by_the_node, log)
+
+    def test_ogr2ogr_with_a_filter_in_its_address(self):
+        rows, _ = ogr(address="/collections/all?filter=mag%3E4.5")
+        self.assertEqual([row["id"] for row in rows], newest(lambda i, p: p.get("mag", 0) > 4.5))
 
 
 if __name__ == "__main__":

@@ -73,5 +73,7 @@ By its source, its third language, `json-filter-expr`, has both faults too. The 
 
 Listing no names would nearly end the second, and make every `-where` a download of the whole alliance. Declaring dates as strings was not tried: by GDAL's source it would respell them.
 
+Both faults were later avoided, by listing no names after all: see [bugs/gdal-got-too-few-rows.md](bugs/gdal-got-too-few-rows.md).
+
 Two guesses were wrong. GDAL refuses queryables served as `application/schema+json`, since it asks for JSON, and then filters by itself with right results, so only a test of
 where the filter ran showed it. And its schema reader takes `integer` for 32 bits.

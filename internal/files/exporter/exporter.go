@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidwall/pretty"
@@ -196,7 +197,7 @@ func (r *Result) WriteGeoJSON(w io.Writer) error {
 	out, separator := bufio.NewWriterSize(w, 1<<16), "\n"
 	fmt.Fprintf(out, `{"type":"FeatureCollection","coverage":%s,"features":[`, r.coverage())
 	err := r.each(func(feature string) error {
-		_, err := fmt.Fprint(out, separator, feature)
+		_, err := fmt.Fprint(out, separator, unmistakable(feature))
 		separator = ",\n"
 		return err
 	})
@@ -209,9 +210,18 @@ func (r *Result) WriteGeoJSON(w io.Writer) error {
 
 // WriteNDJSON writes one Feature a line.
 func (r *Result) WriteNDJSON(w io.Writer) error {
-	if _, err := r.spool.Seek(0, io.SeekStart); err != nil {
+	out := bufio.NewWriterSize(w, 1<<16)
+	err := r.each(func(feature string) error {
+		_, err := fmt.Fprintln(out, unmistakable(feature))
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	_, err := io.Copy(w, r.spool)
-	return err
+	return out.Flush()
+}
+
+// unmistakable returns the same JSON value, without the spelling that makes GDAL take a file for TopoJSON.
+func unmistakable(feature string) string {
+	return strings.ReplaceAll(feature, `"type":"Topology"`, `"type":"\u0054opology"`)
 }

@@ -12,8 +12,6 @@ var (
 	draftPart = regexp.MustCompile(`'(?:[^']|'')*'|\([^()']+(?:\([^()' ]*\)[^()']*)? IS NULL\)`)
 	// draftTime may stop after its T, its hour or its minute.
 	draftTime = regexp.MustCompile(`^'(\d{4}-\d\d-\d\dT)((?:\d\d(?::\d\d){0,2})?)Z?'$`)
-	plainName = regexp.MustCompile(`^[A-Za-z_][\w:]*$`)
-	reserved  = regexp.MustCompile(`^(?:id|collection|geometry|(?i:not|null|true|false))$`)
 )
 
 // DraftText reads the text of CQL2's first draft, as GDAL sends it: a time is
@@ -31,6 +29,3 @@ func modernise(part string) string {
 	}
 	return strings.ReplaceAll(part, `\`, `\\`)
 }
-
-// IsPlainName reports whether a name stands for the property of that name without any quotes.
-func IsPlainName(name string) bool { return plainName.MatchString(name) && !reserved.MatchString(name) }

@@ -74,7 +74,7 @@ func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []by
 
 // appendHead begins a page, up to its first record.
 func (s *search) appendHead(b []byte, result *planner.Result) []byte {
-	b = append(b, `{"type":"FeatureCollection",`...)
+	b = s.appendGDALPadding(append(b, `{"type":"FeatureCollection",`...), result)
 	switch {
 	case result.Coverage.Status == coverage.Refused:
 		b = append(appendString(append(b, `"code":"Refused","description":`...), result.Refusal), ',')
@@ -116,7 +116,7 @@ func (s *search) appendHit(b []byte, hit planner.Hit, base string) []byte {
 	if s.fields != nil {
 		b = s.fields.appendRecord(b[:start], gjson.ParseBytes(b[start:]))
 	}
-	return b
+	return s.hideIDFromGDAL(b, start)
 }
 
 func (s *search) appendLinks(b []byte, result *planner.Result, base string) []byte {

@@ -43,6 +43,7 @@ func (s *server) find(ctx context.Context, req planner.Request, archive, id stri
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
 	known := s.isCollection(archive)
 	if archive == everyArchive {
+		req.Page.Limit = 2 // an id is unique only within its archive
 		for _, m := range s.node.Chain().Current().Members {
 			req.After = append(req.After, planner.Token{Archive: m.Archive})
 		}
@@ -50,6 +51,9 @@ func (s *server) find(ctx context.Context, req planner.Request, archive, id stri
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
 	switch result := s.node.Search(ctx, req); {
+	case len(result.Hits) > 1:
+		return planner.Hit{}, problemf(http.StatusConflict, "%s and %s each have a record %.200q; name the archive, or search with ids",
+			result.Hits[0].Archive, result.Hits[1].Archive, id)
 	case len(result.Hits) > 0:
 		return result.Hits[0], nil
 	case known && result.Coverage.Status == coverage.Complete, s.provesUnknown(&result, archive):

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/property"
 )
 
@@ -65,19 +64,16 @@ func (s *server) queryables(w http.ResponseWriter, r *http.Request) error {
 		"collection": object{"type": "string", "title": "The record's archive"},
 		"geometry":   object{"format": "geometry-any", "x-ogc-role": "primary-geometry"},
 	}
-	// GDAL sends its conditions on the names in this list of an earlier draft, and tests the others
-	// itself. It quotes no name, writes a boolean as a number, and takes mixed values for strings.
-	forGDAL := []object{}
 	for _, name := range slices.Sorted(maps.Keys(types)) {
 		t := types[name]
-		if (isNumber(t) && t&property.Huge == 0 || t == property.String || isTime(t)) && cql2.IsPlainName(name) {
-			forGDAL = append(forGDAL, object{"id": name})
-		}
 		if properties[name] != nil {
 			name = "properties." + name
 		}
 		properties[name] = schemaOf(t)
 	}
+	// GDAL would send its conditions on the names in this list of an earlier draft, and test the others itself. Under NOT, the part
+	// that it sends can match too few records, and no server can tell that from a whole condition. So the list is empty.
+	forGDAL := []object{}
 	return s.sendSchema(w, r, object{"title": "Queryables", "properties": properties, "additionalProperties": true, "queryables": forGDAL})
 }
 
@@ -121,8 +117,6 @@ const (
 	wholeTypes = property.Integer | property.Long | property.Huge
 	timeTypes  = property.Date | property.DateTime
 )
-
-func isNumber(t property.Type) bool { return t != 0 && t&^(wholeTypes|property.Real) == 0 }
 
 func isTime(t property.Type) bool { return t != 0 && t&^timeTypes == 0 }
 

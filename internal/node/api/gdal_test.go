@@ -1,0 +1,31 @@
+package api
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestGDALIsKeptFromItsFaultyPaths(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, feature(1)+"\n"+feature(2)+"\n"+feature(3))
+	const items, accept = "GET /collections/all/items?limit=2", "application/geo+json, application/json"
+	for _, agent := range []string{"", "GDAL/3.13.3"} {
+		page := f.call(200, items, "", "Accept", accept, "User-Agent", agent)
+		f.want(page, "features.0.id", "", "features.0.properties.[id,title]", `["r3","erosion n3"]`, "features.0.collection", `"a0000"`, "features.1.id", `"r2"`)
+		if at := strings.Index(page.Raw, `"features"`); at < gdalSniff {
+			t.Errorf("the records begin at %d", at)
+		}
+		f.want(f.call(200, "GET "+page.Get(`links.#(rel=="next").href`).Str, "", "Accept", accept, "User-Agent", agent), "features.0.id", `"r1"`)
+	}
+	f.want(f.call(200, items, "", "Accept", accept, "User-Agent", "QGIS"), "features.0.id", `"r3"`, "padding", "")
+	f.want(f.call(200, "GET /collections/all/queryables", ""), "queryables", "[]")
+}
+
+func TestGDALIsKnownUnderAnotherName(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, feature(1))
+	if f.call(200, "GET /collections/all/items", "", "Accept", "application/geo+json, application/json", "User-Agent", "Mapper/1.0").Get("padding").Exists() {
+		t.Fatal("this known bug no longer shows: make this an ordinary test")
+	}
+	t.Skip("expected to fail: a program that gives GDAL its own User-Agent cannot be told from any other client")
+}

@@ -1,0 +1,18 @@
+# GDAL got too few rows, or none
+
+**Found by** the independent testers of the clients and of the leads (clients-13, leads-24), and known before for `OR` and `NOT` (K13).
+
+**How it showed.** `-where "id = '7'"` on `all` gave one of two records. `id = 'a' OR id = 'b'` and `NOT (a AND b)` gave too few, with exit code 0. One record with `"type": "Topology"` stopped the reading of its page.
+
+**Cause.** GDAL turns `id =` into a request for one record if the first record of a layer has a string for its id, and the node answered that with the newest. It drops the part of an `AND` that it cannot send, even under `NOT`.
+And it guesses the format of a page from its first 6,000 bytes.
+
+**Fix.** GDAL is kept from all three paths (`api/gdal.go`). No names are listed for it, so it tests every condition itself. Its first record has the id among the properties, which gives the same column.
+Its pages begin with padding. For any client, an id that several archives have is a 409 under `all`. An export spells that type with an escape.
+
+**Cost.** A `-where` now fetches the whole layer within `-spat`; a filter in the address is still tested by the node. Refusing `NOT` would have kept the speed of other conditions, but broken right ones such as `IS NOT NULL`.
+A program that gives GDAL another `User-Agent` gets plain pages: for it, `id = 'a' OR id = 'b'` still gives one row, and that record still stops a page.
+
+**What failed.** A `null` before the first record made GDAL refuse the page. Spelling its member `Id` worked with 3.6.2, and blanked the other ids with 3.13.3.
+
+**Test.** `api.TestGDALIsKeptFromItsFaultyPaths`, `TestAnIDOfSeveralArchivesNamesNoOneRecord` in `cmd/tidewater`, and `test_ogr2ogr_where` in `.ci/filters.py`, with the real GDAL.
