@@ -17,6 +17,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/tuning"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
@@ -167,6 +168,7 @@ func openNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Log
 		}
 		var retry chan struct{}
 		switch {
+		case errors.Is(problem, roster.ErrDamaged): // which says what to do
 		case errors.Is(problem, vfs.ErrCorrupt) && cfg.Mirror != "":
 			datadir.Suspect(dataOf(dir))
 			problem = fmt.Errorf("%w. Restart the node, and it repairs itself from its mirror", problem)

@@ -3,8 +3,11 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -13,6 +16,7 @@ import (
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/schema"
+	"tidewater/internal/search/planner"
 )
 
 type statusOptions struct {
@@ -40,11 +44,16 @@ if its mirror answers. The exit code is 1 if the node itself is not ready.`,
 
 func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	network, err := o.node.Network(ctx)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
+		if why := o.node.Ready(ctx); why != nil { // it has not opened its disk, so it knows no members
+			return fmt.Errorf("the node is not ready: %w", why)
+		}
+	}
 	if err != nil {
 		return err
 	}
 	if !o.json {
-		printNetwork(out, network)
+		printNetwork(out, network, silentMirrors(ctx, o.node, network))
 	} else if err := json.NewEncoder(out).Encode(statusJSON(network)); err != nil {
 		return err
 	}
@@ -57,7 +66,29 @@ func runStatus(ctx context.Context, o statusOptions, out io.Writer) error {
 	return nil
 }
 
-func printNetwork(out io.Writer, network schema.Network) {
+// silentMirrors returns the archives whose node is out of reach, and whose mirror has a link but does not answer in its place.
+func silentMirrors(ctx context.Context, node client.Client, network schema.Network) (silent []string) {
+	probe := client.Search{Limit: 1, IDs: []string{"-"}}
+	for _, m := range network.Members {
+		if m.Link == "down" && describeMirror(m.Mirror) == "answers" {
+			// An archive in after is asked whatever its manifest says.
+			probe.Collections, probe.After = append(probe.Collections, m.Archive), append(probe.After, planner.Token{Archive: m.Archive}.String())
+		}
+	}
+	if probe.Collections == nil {
+		return nil
+	}
+	page, err := node.Search(ctx, probe)
+	if err != nil {
+		return probe.Collections
+	}
+	for _, missing := range page.Coverage.Missing {
+		silent = append(silent, missing.Archive)
+	}
+	return silent
+}
+
+func printNetwork(out io.Writer, network schema.Network, silentMirrors []string) {
 	table := newTable(out)
 	printRow(table, "ARCHIVE", "STATE", "RECORDS", "PLEDGE", "LINK", "MIRROR", "VERSION", "LAST VOUCHED")
 	var fresh, forked, records int64
@@ -77,18 +108,22 @@ func printNetwork(out io.Writer, network schema.Network) {
 		default:
 			fresh, state = fresh+1, "fresh"
 		}
+		mirror := describeMirror(m.Mirror)
+		if slices.Contains(silentMirrors, m.Archive) {
+			mirror = "NO ANSWER"
+		}
 		if m.AgeMS != nil {
 			vouched = fmt.Sprintf("%d s ago", *m.AgeMS/1000)
 		}
 		if records += m.Records; m.Unreachable {
-			if apart = append(apart, printable(m.Archive)); describeMirror(m.Mirror) != "answers" {
+			if apart = append(apart, printable(m.Archive)); mirror != "answers" {
 				unsearched = append(unsearched, printable(m.Archive))
 			}
 		}
-		if m.OnceAlone && len(network.Members) > pledge.MinWitnesses && describeMirror(m.Mirror) != "answers" {
+		if m.OnceAlone && len(network.Members) > pledge.MinWitnesses && mirror != "answers" {
 			onceAlone = append(onceAlone, printable(m.Archive))
 		}
-		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, describeMirror(m.Mirror), m.Version, vouched)
+		printRow(table, m.Archive, state, strconv.FormatInt(m.Records, 10), m.Pledge, m.Link, mirror, m.Version, vouched)
 	}
 	table.Flush()
 	fmt.Fprintf(out, "\n%d of %d members are fresh. Their manifests count %d records.\n", fresh, len(network.Members), records)

@@ -9,6 +9,7 @@ import (
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -48,9 +49,15 @@ func runVouch(dir string, out io.Writer) error {
 	if !errors.Is(err, config.ErrClaimed) {
 		return err
 	}
-	if err := witness.Vouch(vfs.OS(dir)); err != nil {
+	if err := vouchFor(vfs.OS(dir), dataOf(dir)); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, "If %s is waiting for its disk to be confirmed, it goes on within a second. See: tidewater status\n", settings.Archive)
 	return err
+}
+
+// vouchFor draws on the node's reserve, since a node whose disk is full may need the operator's word to start.
+func vouchFor(home, data vfs.FS) error {
+	home, _ = datadir.Backed(home, data, vfs.NewReserve(data, datadir.ReserveFile))
+	return witness.Vouch(home)
 }

@@ -14,7 +14,7 @@ import (
 
 // witnessWait is how long a write waits for its witnesses, to store a wider pledge or an addendum, before it is
 // turned away. That normally takes one round trip and a sync. But a load can stall disks, so a
-// long write waits on while the witnesses are heard from, up to longWitnessWait.
+// long write waits on while the witnesses are heard from, up to longWitnessWait. It waits as long for a mirror behind a slow link.
 const (
 	witnessWait     = 3 * time.Second
 	longWitnessWait = time.Minute
@@ -42,7 +42,7 @@ func (n *Node) waitBegan(ctx context.Context) time.Time {
 // Write applies a batch. The caller holds back its reply for the Ack's Wait, which may come with an error too.
 func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err error) {
 	defer bug.Fatal()
-	began, long := n.waitBegan(ctx), len(ops) >= longWrite
+	began, long := n.waitBegan(ctx), len(ops) >= longWrite || recordBytes(ops) >= longBytes
 	for {
 		changed := n.nextChange()
 		if ack, err = n.apply(ops); !errors.Is(err, witness.ErrPending) && !errors.Is(err, witness.ErrCutOff) || !n.mayWait(ctx, began, long) {
@@ -76,13 +76,16 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 
 func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error {
 	began, woken := n.waitBegan(ctx), make(chan struct{}, 1)
-	for {
+	for shipped := began; ; {
 		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
 		if done {
 			if err != nil {
 				n.gaveUp.Store(new(time.Now()))
 			}
 			return err
+		}
+		if long && ticket.AwaitsMirror() && time.Since(shipped) < longWitnessWait {
+			began = time.Now() // the witnesses' time is yet to come
 		}
 		if !n.mayWait(ctx, began, long) {
 			return ticket.Abandon()
@@ -106,6 +109,18 @@ func (n *Node) mayWait(ctx context.Context, began time.Time, long bool) bool {
 
 // longWrite is how many records take about one of Go's turns to write.
 const longWrite = 250
+
+// longBytes is how many bytes of records make a write long to send, however few they are.
+const longBytes = 256 << 10
+
+func recordBytes(ops []store.Op) (bytes int) {
+	for _, op := range ops {
+		if op.Record != nil {
+			bytes += len(op.Record.JSON)
+		}
+	}
+	return bytes
+}
 
 // apply lets only a few long writes run at once. Each that is runnable would
 // put a turn between every search and its reply.

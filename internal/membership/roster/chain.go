@@ -36,7 +36,9 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 		return nil, fmt.Errorf("roster file: %w", err)
 	}
 	stored, err := load(disk)
-	if err != nil {
+	if errors.Is(err, vfs.ErrCorrupt) {
+		return nil, fmt.Errorf("%w: %w", err, ErrDamaged)
+	} else if err != nil {
 		return nil, fmt.Errorf("stored roster: %w", err)
 	}
 	if stored != nil {
@@ -49,6 +51,23 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 	c := &Chain{fs: disk, stored: r}
 	c.current.Store(r)
 	return c, nil
+}
+
+// ErrDamaged tells how to go on without the stored chain.
+var ErrDamaged = fmt.Errorf("save another member's /roster as roster.pem in the node's folder, delete the file %q there, and restart the node", storedName)
+
+// ReplaceChain is OpenChain for a holder that takes seed on trust. It drops a stored chain that is damaged, or of another alliance.
+func ReplaceChain(disk vfs.FS, seed []byte) (*Chain, error) {
+	r, err := ParseFile(seed)
+	if err != nil {
+		return nil, fmt.Errorf("roster file: %w", err)
+	}
+	if stored, err := load(disk); errors.Is(err, vfs.ErrCorrupt) || stored != nil && stored.Alliance() != r.Alliance() {
+		if err := errors.Join(disk.Remove(storedName), disk.SyncDir(".")); err != nil {
+			return nil, err
+		}
+	}
+	return OpenChain(disk, seed)
 }
 
 func load(disk vfs.FS) (*Roster, error) {

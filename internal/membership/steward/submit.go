@@ -36,7 +36,7 @@ func (b *Book) Submit(ctx context.Context, node Node, patience time.Duration) er
 			b.settled = true
 			return b.save()
 		}
-		if errors.Is(err, roster.ErrFork) || ctx.Err() != nil || time.Now().After(deadline) {
+		if errors.Is(err, roster.ErrFork) || errors.Is(err, roster.ErrRemovedNode) || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}

@@ -58,6 +58,11 @@ func (l lineage) explains(p position, seq uint64) bool {
 	return slices.ContainsFunc(l, func(e era) bool { return e.Loss && e.Incarnation > p.incarnation })
 }
 
+// lostAfter reports whether a loss was accepted at a later write than seq.
+func (l lineage) lostAfter(seq uint64) bool {
+	return slices.ContainsFunc(l, func(e era) bool { return e.Loss && e.Start > seq })
+}
+
 // holds reports whether a disk that has reached a sequence holds the write that a token names. A token from before its
 // era's Start is of another process, which used the same incarnation before a rollback.
 func (l lineage) holds(name, seq, reached uint64) bool {

@@ -78,6 +78,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		for _, d := range w.state.Wards {
 			e := entry(v, d.Owner)
 			d.viewed, d.silent = e.Manifest, true
+			w.keepPledge(d)
 			if left := listAfter - now.Age(e.Vouched); e.Manifest != nil && left > 0 {
 				d.silent, d.calledAt = false, 0
 				lookBy(now.Mono + left)
@@ -107,6 +108,20 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated:
 			d.listed, k.change = true, k.change || !d.listed
 		}
+	}
+}
+
+// keepPledge stores a gossiped manifest for a ward that sends no addenda, once for each of its pledges. Only a manifest has the
+// content of a pledge, and no view is saved. So otherwise nobody could tell what a silent ward may hold, or that
+// it has a mirror, once the other members had restarted together.
+func (w *Witness) keepPledge(d *ward) {
+	m := d.viewed
+	if !committed(d.Stamps[header], m) || m.Standing.Own.Kind == pledge.Manifest || m.Standing.Own.Kind == pledge.Anything && m.Standing.Own.Mirror == 0 {
+		return
+	}
+	if !d.joint && (d.manifest == nil || !committed(d.Stamps[header], d.manifest) && d.manifest.Edition().Before(m.Edition())) {
+		d.manifest, w.wardship.unlogged = m, true
+		w.unlist(d)
 	}
 }
 

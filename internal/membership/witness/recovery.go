@@ -61,9 +61,12 @@ type owner struct {
 	contacts       []*contact
 
 	checkingSince time.Duration
-	vouched       bool          // the operator has waived this check; see Vouch
-	nextVouch     time.Duration // when to look for the operator's word again
-	stragglersBy  time.Duration // zero until a quorum has answered
+	// told is the last write that the mark or a witness is known to have been told of. withheld is the disk's last, while
+	// that is later and the mirror may lack it.
+	told, withheld uint64
+	vouched        bool          // the operator has waived this check; see Vouch
+	nextVouch      time.Duration // when to look for the operator's word again
+	stragglersBy   time.Duration // zero until a quorum has answered
 
 	due, nextWatch time.Duration
 	lessee
@@ -146,6 +149,7 @@ func (w *Witness) recheck(now clock.Instant) {
 func (w *Witness) expect(p position) {
 	switch {
 	case w.state.Lineage.explains(p, w.cfg.Store.Seq()):
+		w.told = max(w.told, p.seq)
 	case w.waives(p.incarnation):
 		w.loss.Acknowledged = max(w.loss.Acknowledged, p.seq)
 	default:
@@ -290,6 +294,7 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 	if w.phase == checking {
 		w.check(now)
 	}
+	w.reportWithheld()
 	if !w.begun() && (w.phase == checked || w.writesUnchecked()) {
 		w.begin(now)
 	}
@@ -398,5 +403,19 @@ func (w *Witness) begin(now clock.Instant) {
 		// Deleted records may be back, and lie outside the last pledge.
 		s.TrustedFrom = w.newestPledge().Number + 1
 	}
-	w.reporter.begin(e, s.Lineage.position(e.Start))
+	// Nobody is told of a write before the mirror has it, or the mirror's copy would pass for an old one.
+	// The disk's last writes may have failed for want of the mirror, and then neither the mark nor a witness knows of them.
+	reported := e.Start
+	if w.withheld = 0; w.cfg.Mirror != nil && w.told < e.Start && !e.Loss && !w.vouched && !s.Lineage.lostAfter(w.told) {
+		reported, w.withheld = w.told, e.Start
+	}
+	w.reporter.begin(e, s.Lineage.position(reported))
+}
+
+// reportWithheld lets the witnesses be told of all that the process found on its disk, once the mirror has that.
+func (w *Witness) reportWithheld() {
+	if w.withheld != 0 && w.mirrorLevel() {
+		w.reporter.advance(w.state.Lineage.position(w.withheld))
+		w.withheld = 0
+	}
 }

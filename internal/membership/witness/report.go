@@ -84,6 +84,15 @@ func (r *reporter) begin(e era, written position) {
 	r.era, r.written, r.signed, r.to = e, written, stamp{}, r.to[:0]
 }
 
+// advance moves on to a position, unless a write has gone that far.
+func (r *reporter) advance(p position) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p.seq > r.written.seq {
+		r.written, r.signed, r.unsent = p, stamp{}, true
+	}
+}
+
 // address sets where reports go: to the contacts that have echoed the claim. A report to another would overwrite the
 // progress stamp by which the disk is checked.
 func (r *reporter) address(claim stamp, contacts []*contact, members int) {

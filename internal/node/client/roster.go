@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"net/http"
+
+	"tidewater/internal/membership/roster"
 )
 
 // RosterFile returns the chain of rosters that the node holds.
@@ -20,6 +22,9 @@ func (c Client) SubmitRoster(ctx context.Context, entry []byte) error {
 // RosterVersions returns, by archive, the version of the roster that the node knows each member to store.
 func (c Client) RosterVersions(ctx context.Context) (map[string]uint64, error) {
 	network, err := c.Network(ctx)
+	if err == nil && !network.Has(network.Archive) {
+		return nil, roster.ErrRemovedNode
+	}
 	versions := make(map[string]uint64, len(network.Members))
 	for _, m := range network.Members {
 		versions[m.Archive] = m.RosterVersion

@@ -71,7 +71,7 @@ func OpenMirror(cfg Config, archive string, mend func() bool, background func(fu
 }
 
 func (m *Mirror) openChain(file []byte) error {
-	chain, err := roster.OpenChain(m.cfg.Home, file)
+	chain, err := roster.ReplaceChain(m.cfg.Home, file)
 	if err == nil {
 		m.chain.Store(chain)
 	}
@@ -107,6 +107,8 @@ func (m *Mirror) Ready() error {
 		return errors.New("the node's witnesses know of writes or a pledge that this mirror lacks: its folder is old, it was dropped, or a copy has taken its place")
 	case !m.Follower.Current() && !grant.Checked:
 		return m.Follower.Problem()
+	case m.Chain() == nil:
+		return errors.New("this mirror could not store its node's roster, so it answers no search. Its log says why")
 	case admitted && m.replica.Load().Names(m.name) && !grant.Leased(m.cfg.Clock()):
 		return errors.New("too few of the node's witnesses answer this mirror, so it answers no search. Check the peer port both ways")
 	}

@@ -72,6 +72,9 @@ func (t *Ticket) commit(now clock.Instant) (err error) {
 	return err
 }
 
+// AwaitsMirror reports whether the write is on its way to the mirror, over a link that has not fallen silent.
+func (t *Ticket) AwaitsMirror() bool { return t.shipped != nil }
+
 // Held returns when, on the monotonic clock, no process of the mirror can answer without the write, and no search that
 // one answered can return a record that it deleted.
 func (t *Ticket) Held() time.Duration { return t.held }

@@ -62,6 +62,8 @@ type watched struct {
 	net.Conn
 	// reads is set for a lane, which may be idle. It then only counts the reads.
 	reads *atomic.Uint64
+	// waitingSince is when the read that is under way began, or nil.
+	waitingSince atomic.Pointer[time.Time]
 }
 
 func (w *watched) Read(p []byte) (int, error) {
@@ -70,7 +72,30 @@ func (w *watched) Read(p []byte) (int, error) {
 	} else if err := w.SetReadDeadline(time.Now().Add(silence)); err != nil {
 		return 0, err
 	}
+	w.waitingSince.Store(new(time.Now()))
+	defer w.waitingSince.Store(nil)
 	return w.Conn.Read(p)
+}
+
+// hangUpIfStale ends a link whose mirror can be reached although nothing comes from it. After a cut, TCP may wait
+// for seconds before it sends again, where a new connection works at once. It returns when ctx ends.
+func (w *watched) hangUpIfStale(ctx context.Context, reach func() error, hangUp func()) {
+	const quiet, probeEvery, grace = pingEvery * 3 / 2, 150 * time.Millisecond, 100 * time.Millisecond
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	for ; ctx.Err() == nil; clock.Sleep(ctx, probeEvery) {
+		if since := w.waitingSince.Load(); since != nil && time.Since(*since) > quiet {
+			probing.Go(func() {
+				if reach() != nil {
+					return
+				}
+				// A mirror that was only paused sends on the old connection too.
+				if clock.Sleep(ctx, grace); w.waitingSince.Load() == since {
+					hangUp()
+				}
+			})
+		}
+	}
 }
 
 // Dial keeps a node's port connected to its mirror until ctx ends.
@@ -96,7 +121,7 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	name := newLabel().Link
-	connect := func(lane bool) (*tls.Conn, error) {
+	connect := func(l label) (*tls.Conn, error) {
 		patience, cancel := context.WithTimeout(ctx, silence)
 		defer cancel()
 		raw, err := dial(patience)
@@ -109,18 +134,27 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 		}
 		conn, err := keys.secure(ctx, raw, tls.Client)
 		if err == nil && hasLanes(conn) {
-			err = binary.Write(conn, binary.LittleEndian, label{name, lane})
+			err = binary.Write(conn, binary.LittleEndian, l)
 		}
 		return conn, err
 	}
-	first, err := connect(false)
+	first, err := connect(label{name, false})
 	if err != nil {
 		return err
 	}
 	var ls *lanes
 	if hasLanes(first) {
 		ls = newLanes(ctx, hangUp)
-		dialing.Go(func() { ls.dial(func() (*tls.Conn, error) { return connect(true) }) })
+		dialing.Go(func() { ls.dial(func() (*tls.Conn, error) { return connect(label{name, true}) }) })
+		dialing.Go(func() {
+			first.NetConn().(*watched).hangUpIfStale(ctx, func() error {
+				probe, err := connect(label{newLabel().Link, true}) // a lane of no link, which the mirror closes
+				if err == nil {
+					_ = probe.NetConn().Close()
+				}
+				return err
+			}, hangUp)
+		})
 	}
 	carry(first, ls, port, func() {})
 	return nil

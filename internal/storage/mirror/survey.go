@@ -82,8 +82,13 @@ func (f folder) verify(s *survey) (err error) {
 func (s *survey) blank() bool { return len(s.History.Runs) == 0 && s.Damage == "" }
 
 // writer returns where in the history of s is the run that wrote other's last batch, or -1.
+// A history may begin after that batch, if an earlier one was lost. Its first run then stands for all that it found.
 func (s *survey) writer(other *survey) int {
-	return s.History.index(History{Runs: other.History.upTo(other.Seq - 1)}.last().ID)
+	runs := other.History.upTo(other.Seq - 1)
+	if len(runs) == 0 {
+		runs = other.History.Runs[:min(len(other.History.Runs), 1)]
+	}
+	return s.History.index(History{Runs: runs}.last().ID)
 }
 
 // holds reports whether s has every batch of other's, under the same numbers.
