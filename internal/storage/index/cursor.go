@@ -16,7 +16,8 @@ type cursor struct {
 	next   int // the first block not yet passed; negative when there is none
 
 	skipWindow, blockWindow window
-	stream                  stream // of the blocks
+	shared                  *window // in place of blockWindow, for a long block
+	stream                  stream  // of the blocks
 
 	i, n      int    // the cursor is at docs[i] of docs[:n]
 	positions []byte // of docs[passed:n]
@@ -25,7 +26,7 @@ type cursor struct {
 }
 
 func (c *cursor) reset(s *reader, l list) {
-	c.stream = stream{}
+	c.stream, c.shared = stream{}, nil
 	c.pages, c.list, c.blocks, c.next, c.i, c.n = &s.pages, l, 0, 0, 0, 0
 }
 
@@ -114,9 +115,20 @@ func (c *cursor) load(doc uint32) bool {
 		floor, start = c.lastDoc(block-1)+1, c.end(block-1)
 	}
 	c.pages.readAhead(&c.stream, c.list.At+uint64(start), c.skips)
-	c.decodeBlock(c.pages.read(&c.blockWindow, c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
+	c.decodeBlock(c.readBlock(c.list.At+uint64(start), uint64(c.end(block)-start)), floor)
 	c.next = block + 1
 	return true
+}
+
+// longBlock is the size from which cursors share a block. A search has a cursor for each time that it names a word, and a block has all positions of its docs.
+const longBlock = 16 << 10
+
+func (c *cursor) readBlock(at, n uint64) (block []byte) {
+	if n < longBlock {
+		return c.pages.read(&c.blockWindow, at, n)
+	}
+	c.shared, block = c.pages.readShared(at, n)
+	return block
 }
 
 func (c *cursor) skip(block int) []byte {
@@ -144,7 +156,7 @@ func (c *cursor) findBlock(doc uint32) int {
 }
 
 func (c *cursor) decodeShort() {
-	b := c.pages.read(&c.blockWindow, c.list.At, c.list.Len)
+	b := c.readBlock(c.list.At, c.list.Len)
 	var gap, floor uint64
 	for i := range c.list.docs {
 		gap, b = uvarint(b)

@@ -3,6 +3,7 @@ package index
 import (
 	"fmt"
 	"slices"
+	"weak"
 
 	"tidewater/internal/storage/vfs"
 )
@@ -86,10 +87,13 @@ type windows struct {
 	table, terms, values        window
 	brief                       window // for bytes that are used up before the next read
 	page                        [pageBytes]byte
+	// shared has the long runs of bytes that cursors are at, by their address and length.
+	shared map[[2]uint64]weak.Pointer[window]
 }
 
 // empty has the next reading use the segments again, and so notice any damage to them.
 func (ws *windows) empty() {
+	ws.shared = nil
 	for i := range ws.tree {
 		ws.tree[i].bytes = ws.tree[i].bytes[:0]
 	}
@@ -120,6 +124,20 @@ func (p *pages) read(w *window, at, n uint64) []byte {
 		from = p.origin + at - w.address
 	}
 	return w.bytes[from : from+n : from+n]
+}
+
+// readShared is read for a long run that many readers may be at together. They get one copy, which lasts while any keeps its window.
+func (p *pages) readShared(at, n uint64) (*window, []byte) {
+	key := [2]uint64{p.origin + at, n}
+	w := p.shared[key].Value()
+	if w == nil {
+		w = new(window)
+		if p.load(w, at, n); p.shared == nil {
+			p.shared = map[[2]uint64]weak.Pointer[window]{}
+		}
+		p.shared[key] = weak.Make(w)
+	}
+	return w, p.read(w, at, n)
 }
 
 // load moves a window to the chunks or pages that hold n bytes. It keeps those of them that the window has already.
