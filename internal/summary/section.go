@@ -25,24 +25,28 @@ func Reusable(docs, dropped int) bool {
 type Builder struct {
 	records []*record.Record
 	made    []*Summary // of earlier records
+	size    int        // of those that have not been reduced
 	stored  []*Summary
 }
 
 // A Builder holds up to builderRecords, and the keys of up to builderRuns times as many, before it reduces them.
-const builderRecords, builderRuns = 1 << 14, 16
+// It does so sooner if their Size passes builderSize, since one short record can have hundreds of places.
+const builderRecords, builderRuns, builderSize = 1 << 14, 16, 1 << 22
 
 // Add covers a record, which must not change afterwards.
 func (b *Builder) Add(_ uint32, r *record.Record) {
 	if b.records = append(b.records, r); len(b.records) < builderRecords {
 		return
 	}
-	if b.made, b.records = append(b.made, Of(b.records)), b.records[:0]; len(b.made) < builderRuns {
+	next := Of(b.records)
+	b.made, b.records, b.size = append(b.made, next), b.records[:0], b.size+next.Size()
+	if len(b.made) < builderRuns && b.size < builderSize {
 		return
 	}
 	all := Union(b.made...)
 	var run Run
 	_ = all.Keys(run.Add) // none is stored, so none can fail
-	all.runs, b.made = []Run{run}, []*Summary{all}
+	all.runs, b.made, b.size = []Run{run}, []*Summary{all}, 0
 }
 
 // Merge covers all that a stored summary does.

@@ -88,6 +88,22 @@ func Union(parts ...*Summary) *Summary {
 	return s
 }
 
+// Size returns about how much memory a summary holds, in units of 16 bytes.
+func (s *Summary) Size() int {
+	size := cap(s.visits) + 2*(s.Cells.Room()+s.wide.Room())
+	for _, r := range s.runs {
+		size += cap(r.entries) + cap(r.uses)/16
+	}
+	return size
+}
+
+// Keyless returns a summary with the same outline and no keys, which matches any word.
+func (s *Summary) Keyless() *Summary {
+	keyless := &Summary{Outline: s.Outline}
+	keyless.Gaps |= AnyWord
+	return keyless
+}
+
 // normalize brings what has been gathered into order, and within its limits.
 func (s *Summary) normalize() {
 	s.Cells.Normalize()

@@ -35,6 +35,9 @@ type square struct {
 	cell
 }
 
+// Room returns how many cells the set has memory for.
+func (s *Set) Room() int { return cap(s.squares) }
+
 // Add covers a box during a span.
 func (s *Set) Add(box geo.Box, span record.Span) { s.addCell(newCell(box, span)) }
 

@@ -36,10 +36,14 @@ type backlog struct {
 	keyed   bool // the draft needs their keys
 	writes  []*summary.Summary
 	records int
+	size    int // of all writes so far, as summary.Summary.Size counts it
 }
 
 // maxBacklog is the most records whose keys a backlog holds. So many would overflow the newest keys anyway.
 const maxBacklog = 1 << 15
+
+// maxBacklogSize is 64 MiB. Past it, a backlog keeps only the union of the outlines of further writes.
+const maxBacklogSize = 1 << 22
 
 // prepare builds a draft and installs it.
 func (p *Publisher) prepare(next job, now clock.Instant) error {
@@ -99,10 +103,15 @@ func summarise(records []*record.Record, keyed bool) *summary.Summary {
 	return summary.OutlineOf(records)
 }
 
-func (b *backlog) wantsKeys() bool { return b != nil && b.keyed && b.records < maxBacklog }
+func (b *backlog) wantsKeys() bool {
+	return b != nil && b.keyed && b.records < maxBacklog && b.size < maxBacklogSize
+}
 
 func (b *backlog) add(s *summary.Summary, records int) {
-	b.writes, b.records = append(b.writes, s), b.records+records
+	if last := len(b.writes) - 1; b.size >= maxBacklogSize && last >= 0 {
+		s, b.writes = summary.Union(b.writes[last].Keyless(), s.Keyless()), b.writes[:last]
+	}
+	b.writes, b.records, b.size = append(b.writes, s), b.records+records, b.size+s.Size()
 }
 
 func (p *Publisher) buildOutline(from sources) (*outline, error) {
