@@ -9,13 +9,13 @@ import (
 	"tidewater/internal/model/record"
 )
 
-// expectFailure ends the test of a known bug, which is skipped for as long as the bug shows.
+// expectFailure ends the test of a known bug, which fails once the bug no longer shows.
 func expectFailure(t *testing.T, right bool, format string, args ...any) {
 	t.Helper()
 	if right {
 		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
 	}
-	t.Skipf("expected to fail: "+format, args...)
+	t.Logf("fails as expected: "+format, args...)
 }
 
 func TestTheBucketsShownAreTheLargest(t *testing.T) {
