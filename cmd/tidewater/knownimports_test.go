@@ -29,7 +29,7 @@ func TestKnownLimitsOfImports(t *testing.T) {
 			if held == rows || held == 0 {
 				t.Fatalf("this known bug no longer shows, with %d records: make it an ordinary test", held)
 			}
-			t.Skipf("expected to fail: %d rows have %d records", rows, held)
+			t.Logf("fails as expected: %d rows have %d records", rows, held)
 		})
 	}
 }

@@ -16,7 +16,7 @@ func TestKnownMisreadings(t *testing.T) {
 			if r.err != nil || len(r.bad) > 0 {
 				t.Fatalf("it is now refused, so move it among the other readings: %s", r.problems())
 			}
-			t.Skipf("expected to fail: it loads in silence as %s", r.records)
+			t.Logf("fails as expected: it loads in silence as %s", r.records)
 		})
 	}
 }
