@@ -41,6 +41,12 @@ func TestAnOwnerCanExportAfterItsRemoval(t *testing.T) {
 	}
 	o.expect(0, "Exported 2000", "export", "oil", "--sort", "relevance", "--archive", o.archive)
 	o.expect(exitFailure, "--archive a0002", "export")
+	// It cannot know whether the archive has another node by now.
+	for _, path := range []string{"/search?collections=a0002", "/collections/a0002/items/r1"} {
+		if text := textAt(o.node.URL + path); strings.Contains(text, "spill") {
+			t.Errorf("%s gives %.200s", path, text)
+		}
+	}
 	other.expect(exitFailure, "missing: a0002", "export", "--archive", o.archive)
 
 	c.Stop(2)

@@ -118,7 +118,7 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	known := chain.Current()
 	self, _ := m.core.Self()
 	mesh, err := peer.New(peer.Config{
-		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: m.core.CatchUp, LinkDown: func(wire.NodeID) {},
+		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.NodeID) {},
 		Handle: func(from wire.NodeID, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
 				m.noisy.Warn("rejected a message", "member", from, "error", err)

@@ -17,8 +17,8 @@ import (
 )
 
 // searchRemoved answers at a node that has learnt of its own removal, so that its owner can still export.
-// It answers from its disk a search of its own archive alone, and refuses any other: the members no longer
-// talk to it, and its roster would leave out its own records without a word.
+// The members no longer talk to it, so it cannot know whether its archive has another node by now. It therefore
+// answers only an export of its own archive, which asks for whatever this node has written, and refuses any other search.
 func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *roster.Roster) planner.Result {
 	self := n.member.Self.Archive
 	// The archive that answers is counted, although the roster no longer has it.
@@ -30,8 +30,8 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 	var err error
 	if _, taken := known.ByArchive(self); taken {
 		err = errors.New("its archive now has another node. To read this one's records, stop it and run 'tidewater export --dir'")
-	} else if !slices.Equal(req.Archives.Only, []string{self}) || !req.Archives.Has(self) {
-		err = fmt.Errorf("it answers only for its own archive: give collections=%[1]s, or --archive %[1]s", self)
+	} else if !slices.Equal(req.Archives.Only, []string{self}) || !req.Archives.Has(self) || !slices.Contains(req.After, planner.Token{Archive: self}) {
+		err = fmt.Errorf("it answers no search. To read its records, run 'tidewater export --archive %s'", self)
 	} else {
 		result, err = n.searchDisk(ctx, req)
 	}

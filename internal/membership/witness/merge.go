@@ -58,6 +58,15 @@ func (d *ward) counts(witness wire.NodeID) bool {
 	return slices.ContainsFunc(d.testified, func(t testified) bool { return t.witness == witness && (!t.blank || !pledged) })
 }
 
+// mergeQuorum returns how many other witnesses, of so many in all, end a merge. A node starts only once a read quorum
+// hold its claim. So to show that it never did, it is enough that every read quorum has one of them. Six bear a liar too.
+func (d *ward) mergeQuorum(witnesses int) int {
+	if d.neverStarted() && witnesses < pledge.MaxWitnesses {
+		return witnesses - pledge.ReadQuorum(witnesses) + 1
+	}
+	return pledge.ReadQuorum(witnesses)
+}
+
 // inquire asks the witnesses that have yet to testify, and returns when to ask again.
 func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (due time.Duration) {
 	if d.wait == 0 || now.Mono >= d.askedAt+d.wait {
@@ -85,6 +94,10 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 		return
 	}
 	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.state.Amnesia || from.IsMirror()}
+	if held := w.roster.Shared(m.roster); held > 0 && from == m.about.Mirror() {
+		owed := w.roster.Entries(held)
+		answer.steps = owed[:min(len(owed), maxSteps)]
+	}
 	i := w.findWard(m.about)
 	if h := m.stamps[header]; (i < 0 || !w.state.Wards[i].Stamps[header].exists()) && slices.Contains(h.Witnesses, w.cfg.Self) {
 		// This node may have no other way to learn that it is a witness.
@@ -147,7 +160,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 			_, stays := w.roster.ByID(id)
 			return !stays || id == w.cfg.Self || !d.counts(id)
 		})
-		if len(others) < pledge.ReadQuorum(len(set)) {
+		if len(others) < d.mergeQuorum(len(set)) {
 			return
 		}
 	}

@@ -149,11 +149,13 @@ type message struct {
 	// joint says in a tell or a testimony that the header's pledge is being handed over; see Witness.handsOver.
 	joint bool
 
+	roster uint64 // the version of the witness's roster, or in an inquiry of the mirror's
+
 	// The rest is set only by a witness.
-	roster uint64 // the version of the witness's roster
-	doubt  bool   // the witness knows that it may have forgotten something
-	unsure bool   // its process does not yet know that it is the only one; see voice
-	leases leases // in a receipt, those that it has lately given to the owner's mirror
+	steps  [][]byte // in a testimony to a mirror, the next steps that its roster lacks
+	doubt  bool     // the witness knows that it may have forgotten something
+	unsure bool     // its process does not yet know that it is the only one; see voice
+	leases leases   // in a receipt, those that it has lately given to the owner's mirror
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -176,8 +178,12 @@ const (
 	tagOver      = 16*wire.Field | wire.Number
 	tagJoint     = 17*wire.Field | wire.Number
 	tagUnsure    = 18*wire.Field | wire.Number
+	tagStep      = 19*wire.Field | wire.Blob // one for each
 	tagLeases    = 30*wire.Field | wire.Blob
 )
+
+// maxSteps bounds the roster steps in one testimony.
+const maxSteps = 16
 
 var stampTags = [slots]wire.Tag{claim: tagClaim, progress: tagProgress, header: tagHeader}
 
@@ -194,6 +200,9 @@ func (m *message) encode() []byte {
 	dst = wire.AppendFlag(dst, tagUnsure, m.unsure)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
+	}
+	for _, step := range m.steps {
+		dst = wire.AppendBlob(dst, tagStep, step)
 	}
 	if m.have != nil {
 		dst = wire.AppendBlob(dst, tagHave, m.have)
@@ -247,6 +256,10 @@ func decode(body []byte) (m message, err error) {
 			r := wire.NewReader(f.Blob())
 			m.leases = readLeases(&r)
 			f.Check(r.Done())
+		case tagStep:
+			if len(m.steps) < maxSteps {
+				m.steps = append(m.steps, copyBlob(&f, math.MaxUint16))
+			}
 		case tagHave:
 			m.have = copyBlob(&f, manifest.MaxHead)
 		default:

@@ -55,10 +55,10 @@ func (w *Witness) attested(id wire.NodeID) uint64 {
 }
 
 // noteRoster records the roster that a member has echoed, if it is later than the one recorded. A recorded roster that
-// is across a fork is always replaced, since new stewards can drop it.
+// this node does not have is always replaced, since new stewards can drop it.
 func (w *Witness) noteRoster(id wire.NodeID, version uint64, sure bool) {
 	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
-	if old := w.rosters[id].version; version > old || version == old && sure || w.roster.Rivals(old) {
+	if old := w.rosters[id].version; version > old || version == old && sure || !w.roster.Includes(old) {
 		w.rosters[id] = echoedRoster{version, sure}
 	}
 }

@@ -231,7 +231,8 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	if h.outranks(w.newest) {
 		w.adopt(now, h)
 	}
-	if c == nil && m.asker == 0 && w.header.exists() { // a former witness that does not know that it was replaced
+	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
+	if c == nil && m.asker == 0 && w.header.exists() && !w.dirty && w.mark.reserved == w.reservation {
 		w.cfg.Net.Send(from, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
@@ -254,8 +255,11 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 // hold a pledge's content, so this pledge is not trusted, and another then replaces it.
 func (w *Witness) adopt(now clock.Instant, h stamp) {
 	s := &w.state
+	// A header is told only once its reset is settled. So if the members confirm a roster without that, new stewards have dropped it.
 	if h.Major >= pledge.First(w.self().WitnessReset+1) {
-		return // made after a reset that is not in our roster yet
+		if short, _ := w.unconfirmed(); short > 0 || len(w.roster.Members) == 1 {
+			return // the reset may be yet to come
+		}
 	}
 	w.newest, w.forgotNewest = h, w.forgot(h)
 	w.wentBack = w.wentBack || w.forgotNewest
@@ -316,9 +320,9 @@ func (w *Witness) check(now clock.Instant) {
 	w.sole = w.sole || w.vouched || short == 0 && w.Claimed() && !w.rivalled() && w.holdsKey()
 	switch own := w.state.Own.p; {
 	case w.vouched:
-		// Witnesses that hold no claim may list the node as never started. So at its first start a write quorum
+		// Witnesses that hold no claim may list the node as never started. So at its first start a read quorum
 		// must store the claim, even if the operator has vouched.
-		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(pledge.WriteQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
+		started := own.Number > 0 || w.passed > 0 && !w.state.Reseated || w.quorum(pledge.ReadQuorum, own.Witnesses, func(c *contact) bool { return c.lately(now) })
 		if started && !w.awaitStragglers(now) {
 			w.pass(now)
 		}

@@ -132,7 +132,7 @@ func (r *Replica) Names(name pledge.MirrorName) bool {
 
 // Tick asks the witnesses if that is due, and returns the time until it is due again. It is also due when the replica
 // has changed. InStep says that the node is shipping its writes to this process.
-func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, inStep bool) time.Duration {
+func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, rosterVersion uint64, inStep bool) time.Duration {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !r.Names(q.name) {
@@ -150,7 +150,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, inStep
 		next := sentInquiry{q.rand.Uint64() &^ 1, now}
 		q.asked = append(slices.DeleteFunc(q.asked, func(s sentInquiry) bool { return now.Age(s.at) >= leaseTime }), next)
 		for _, s := range q.standings {
-			m := message{kind: inquiry, about: owner, asker: next.nonce, nonce: q.process}
+			m := message{kind: inquiry, about: owner, asker: next.nonce, nonce: q.process, roster: rosterVersion}
 			if s.ahead && !inStep {
 				m.asker, m.nonce = next.nonce+1, 0
 			}
@@ -164,17 +164,17 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, inStep
 }
 
 // Receive takes a testimony. No one witness decides anything, so no signature needs a check. Reached is the sequence of
-// the mirror's store.
-func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached uint64) error {
+// the mirror's store. It returns any steps of the roster that the witness has sent, which the node cannot while it is away.
+func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached uint64) (steps [][]byte, err error) {
 	m, err := decode(body)
 	if errors.Is(err, wire.ErrUnsupported) {
-		return nil
+		return nil, nil
 	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	at := slices.IndexFunc(q.asked, func(s sentInquiry) bool { return s.nonce == m.asker&^1 })
 	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || q.standing(from) == nil {
-		return err
+		return nil, err
 	}
 	s, h, sent := q.standing(from), m.stamps[header], q.asked[at]
 	inForce := h.Major <= q.pledge.Number || m.joint && h.Major == q.pledge.Number+1 && q.pledge.Kind == pledge.Manifest
@@ -186,7 +186,7 @@ func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached ui
 		}
 	}
 	q.tally()
-	return nil
+	return m.steps, nil
 }
 
 func (q *Inquirer) newest() *pledge.Pledge { return cmp.Or(q.next, q.pledge) }

@@ -432,3 +432,26 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 	}
 	t.Skipf("expected to fail: incarnation %d is followed by %d", before, n.Status().Incarnation)
 }
+
+func TestAMemberThatDropsALongerRosterConfirmsTheNodes(t *testing.T) {
+	n := newNet(t, 3).nodes[0]
+	n.noteRoster(1, 5<<32|7, true)
+	if n.noteRoster(1, n.roster.Version(), true); n.showed(1) != n.roster.Number {
+		t.Errorf("it is taken to show roster %d", n.showed(1))
+	}
+}
+
+func TestAPledgeFromAResetThatWasDroppedIsTakenUp(t *testing.T) {
+	net := newNet(t, 5)
+	n := net.nodes[0]
+	old := n.data.Clone()
+	n.state.Own.p = &pledge.Pledge{Number: pledge.First(6), Witnesses: n.state.Own.p.Witnesses}
+	n.signHeader(net.now)
+	net.run(2 * time.Second)
+	n.data = old
+	must(t, AcceptLoss(n.home, false, time.UnixMicro(net.now.Wall)))
+	n.open()
+	if net.run(3 * time.Second); !n.Status().Writes || n.state.Own.p.Number <= pledge.First(6) {
+		t.Errorf("with pledge %d it is %+v", n.state.Own.p.Number, n.Status())
+	}
+}

@@ -120,7 +120,7 @@ func (m *Mirror) inquire(s *serving) time.Duration {
 	if !admitted {
 		return Idle
 	}
-	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), m.Follower.InStep())
+	return s.inquirer.Tick(m.cfg.Clock(), id.Member(), m.replica.Load(), m.Chain().Current().Version(), m.Follower.InStep())
 }
 
 // Run does one step of a task, and returns how long until its next step is due.
@@ -149,15 +149,19 @@ func (m *Mirror) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
 		return s.answerer.Receive(m.cfg.Clock(), from, body)
 	case kind == wire.Witness && s.store != nil:
 		reached := s.store.Seq() // first, since the replica has the era of every write that the store shows
-		return s.inquirer.Receive(from, body, m.replica.Load(), reached)
+		steps, err := s.inquirer.Receive(from, body, m.replica.Load(), reached)
+		if len(steps) > 0 {
+			_ = m.CatchUp(steps...) // a step that it cannot take is for its node to bring, or is sent again
+		}
+		return err
 	default:
 		return nil
 	}
 }
 
-// CatchUp takes a roster step from a node with which the mirror has no link, as when its own node is away.
-func (m *Mirror) CatchUp(entry []byte) error {
-	grew, err := m.Chain().Extend(entry)
+// CatchUp takes roster steps from another member, as when its own node is away.
+func (m *Mirror) CatchUp(entries ...[]byte) error {
+	grew, err := m.Chain().Extend(entries...)
 	if grew {
 		m.cfg.RosterChanged(m.Chain().Current())
 	}

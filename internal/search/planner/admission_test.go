@@ -32,15 +32,16 @@ func (w *world) priced(price admission.Price) {
 func (w *world) completes(from, to int) int { return w.completesAt(0, from, to) }
 
 // completesAt returns how many of 200 searches of some members are complete at a price. It fails if one is refused after it has asked.
+// These members publish no manifest, so the roster is in doubt, and a search counts as complete if none of them is missing.
 func (w *world) completesAt(price admission.Price, from, to int) (n int) {
 	req := w.request("dune", 20)
-	req.MinCoverage = 1
+	req.MinCoverage = 0.999
 	for _, o := range w.owners[from:to] {
 		req.Archives.Only = append(req.Archives.Only, o.archive)
 	}
 	for range 200 {
 		w.priced(price)
-		if r, _ := w.search(req); r.Coverage.Status == coverage.Complete {
+		if r, _ := w.search(req); r.Coverage.Status != coverage.Refused && len(r.Coverage.Missing) == 0 {
 			n++
 		} else if c := r.Coverage; c.Asked > 0 || c.Missing[0].Reason != coverage.OverBudget {
 			w.t.Fatalf("refused with %+v", c)

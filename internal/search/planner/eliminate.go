@@ -192,15 +192,16 @@ func (el *eliminator) readArchives() {
 		return
 	}
 	el.searched = slices.Repeat([]bool{len(only) == 0}, el.roster.Slots())
-	mark := func(archives []string, searched bool) (known int) {
+	mark := func(archives []string, searched bool) {
 		for _, archive := range archives {
 			if member, ok := el.roster.ByArchive(archive); ok {
-				el.searched[member.ID], known = searched, known+1
+				el.searched[member.ID] = searched
 			}
 		}
-		return known
 	}
-	el.plan.closed = mark(only, true) == len(only) && len(only) > 0
+	mark(only, true)
+	self, stays := el.roster.ByID(el.self)
+	el.plan.closed = stays && len(only) > 0 && !slices.ContainsFunc(only, func(archive string) bool { return archive != self.Archive })
 	mark(except, false)
 	for _, member := range el.roster.Members {
 		if tested && el.Query.Excludes(member.Archive) {

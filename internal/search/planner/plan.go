@@ -27,7 +27,7 @@ type plan struct {
 	// confirmed counts the members whose beats show no roster newer than ours.
 	confirmed int
 	disputed  bool // the roster may be one side of a fork
-	// closed says that the search names only known members, so newcomers cannot matter.
+	// closed says that the search names only this node's own archive. Any other may have a new node in a later roster.
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
 	oldest   time.Duration

@@ -187,7 +187,10 @@ func TestNewerRosterElsewhereForbidsComplete(t *testing.T) {
 	req.MinCoverage = 1
 	r, _ = w.search(req)
 	wantMissing(t, r, coverage.Refused)
-	req.Archives.Only = []string{"a0002"}
+	req.Archives.Only = []string{"a0002"} // which may have another node by now
+	r, _ = w.search(req)
+	wantMissing(t, r, coverage.Refused)
+	req.Archives.Only = []string{"a0000"}
 	r, _ = w.search(req)
 	wantMissing(t, r, coverage.Complete)
 }
