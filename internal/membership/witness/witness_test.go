@@ -430,7 +430,7 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 	if n.open(); n.Status().Incarnation > before {
 		t.Fatal("the version no longer dips, so the README should not say that it does")
 	}
-	t.Skipf("expected to fail: incarnation %d is followed by %d", before, n.Status().Incarnation)
+	t.Logf("expected to fail: incarnation %d is followed by %d", before, n.Status().Incarnation)
 }
 
 func TestAMemberThatDropsALongerRosterConfirmsTheNodes(t *testing.T) {

@@ -36,7 +36,7 @@ func TestKnownIssues(t *testing.T) {
 			if !strings.Contains(s.out.String(), c.wrong) {
 				t.Fatalf("the story no longer goes wrong, so the README should not say that it does:\n%s%v", &s.out, s.Err())
 			}
-			t.Skipf("expected to fail:\n%s", &s.out)
+			t.Logf("expected to fail:\n%s", &s.out)
 		})
 	}
 }
