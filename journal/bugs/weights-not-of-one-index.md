@@ -18,6 +18,8 @@ It could also get the same weights honestly, by storing such records.
 
 **Fix.** The contract's promise stands: the weights are those of one index. The caps and `sway.go` are gone, and so is the manual's sentence.
 Statistics now name their write sequence. A report that is impossible, or has over twice the records of its sender's manifest of the same writes, is logged and left out, and refuses nothing.
+At first "the same writes" went by the sequence alone. Seed 3004 of `TestForks` showed a sound member left out after it had accepted a loss, so statistics name their incarnation too
+(`planner.TestStatisticsOfALaterIncarnationAreNotHeldAgainstAnEarlierManifest`).
 
 **Cost.** A member whose statistics are false but possible sways the order, among any number of archives, as it could between two. It cannot add or hide a match. `exclude_collections` leaves it out.
 The tester's script for the bound still fails, as it must.

@@ -164,8 +164,8 @@ func Open(cfg Config) (_ *Member, err error) {
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
-		Roster: func() uint64 { return cfg.Chain.Current().Version() },
-		Cores:  cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
+		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
+		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())

@@ -36,6 +36,8 @@ type Config struct {
 	Current func(*ask.Request) bool
 	// HearsOfAllDeletes says that Deleted is called for every delete that the store applies. At a mirror it is not.
 	HearsOfAllDeletes bool
+	// Incarnation returns the one under which the node answers. A mirror has nil.
+	Incarnation func() uint64
 	// Roster returns the highest roster number stored.
 	Roster func() uint64
 	// Cores is how many goroutines can run at once. admission.Workers says how many should call Serve.

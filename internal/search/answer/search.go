@@ -122,6 +122,9 @@ func (a *Answerer) wordStats(j *job) ([]byte, error) {
 	snap := a.cfg.Store.Snapshot()
 	defer snap.Release()
 	stats, start := ask.Stats{Seq: snap.Seq()}, a.cfg.Clock().Mono
+	if a.cfg.Incarnation != nil {
+		stats.Incarnation = a.cfg.Incarnation()
+	}
 	stats.Records, stats.Words, stats.Holding, err = snap.WordStats(q.ScoredWords(), func() bool { return a.stops(j, start) })
 	return stats.Append(nil), err
 }

@@ -14,19 +14,23 @@ type Stats struct {
 	Words   int64   // in all records together
 	Holding []int64 // records that hold each word
 	Seq     uint64  // the write sequence at which they were read
+	// Incarnation is that of the node, or zero from a mirror. After a loss, a later one uses the same sequence for other writes.
+	Incarnation uint64
 }
 
 // The fields of Stats.
 const (
-	tagRecords  = 1*wire.Field | wire.Number | wire.Required
-	tagWords    = 2*wire.Field | wire.Number | wire.Required
-	tagHolding  = 3*wire.Field | wire.Blob | wire.Required // a uvarint for each word
-	tagStatsSeq = 4*wire.Field | wire.Number
+	tagRecords          = 1*wire.Field | wire.Number | wire.Required
+	tagWords            = 2*wire.Field | wire.Number | wire.Required
+	tagHolding          = 3*wire.Field | wire.Blob | wire.Required // a uvarint for each word
+	tagStatsSeq         = 4*wire.Field | wire.Number
+	tagStatsIncarnation = 5*wire.Field | wire.Number
 )
 
 // Append encodes s.
 func (s *Stats) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagRecords, s.Records), tagWords, s.Words)
+	dst = wire.AppendUint(dst, tagStatsIncarnation, s.Incarnation)
 	return wire.AppendNested(wire.AppendUint(dst, tagStatsSeq, s.Seq), tagHolding, func(b []byte) []byte {
 		for _, n := range s.Holding {
 			b = binary.AppendUvarint(b, uint64(n))
@@ -47,6 +51,8 @@ func ParseStats(payload []byte, words int) (Stats, error) {
 			s.Words = int64(f.Bounded(maxCount << 10))
 		case tagStatsSeq:
 			s.Seq = f.Uint()
+		case tagStatsIncarnation:
+			s.Incarnation = f.Uint()
 		case tagHolding:
 			in := wire.NewReader(f.Blob())
 			for i := range s.Holding {

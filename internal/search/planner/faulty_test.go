@@ -112,7 +112,7 @@ func TestImpossibleStatisticsNeitherRefuseNorSwayASearch(t *testing.T) {
 		}
 		w.add(4, "c", 0, "tern")
 		w.publish()
-		stats.Seq = w.owners[liar].manifest.Seq
+		stats.Seq, stats.Incarnation = w.owners[liar].manifest.Seq, w.owners[liar].manifest.Version.Incarnation()
 		w.owners[liar].alter = func(op ask.Op, r *ask.Reply) {
 			if op == ask.OpStats {
 				r.Payload = stats.Append(nil)
@@ -138,6 +138,25 @@ func TestImpossibleStatisticsNeitherRefuseNorSwayASearch(t *testing.T) {
 				t.Errorf("member %d's %+v turns %+v into %+v", liar, stats, without, got)
 			}
 		}
+	}
+}
+
+// After a loss, a member counts its writes from an earlier number, while others still hold its manifest from before.
+func TestStatisticsOfALaterIncarnationAreNotHeldAgainstAnEarlierManifest(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	w.add(1, "a", 0, "dune")
+	w.add(2, "b", 0, "dune grass")
+	w.publish()
+	m := w.owners[2].manifest
+	w.owners[2].alter = func(op ask.Op, r *ask.Reply) {
+		if op == ask.OpStats {
+			r.Payload = (&ask.Stats{Records: 99, Words: 990, Holding: []int64{1}, Seq: m.Seq, Incarnation: m.Version.Incarnation() + 1}).Append(nil)
+		}
+	}
+	req := w.request("dune", 5)
+	req.Page.Order = query.Relevance
+	if r, _ := w.search(req); len(w.blamed) > 0 || r.Weights.MeanWords < 9 {
+		t.Errorf("blamed %v, and weighed by %+v", w.blamed, r.Weights)
 	}
 }
 

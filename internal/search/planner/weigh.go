@@ -115,7 +115,8 @@ func (w *weigher) onReply(member int, reply *ask.Reply) error {
 	m := &w.members[member]
 	defer w.Memory.Give(len(reply.Payload))
 	stats, err := ask.ParseStats(reply.Payload, w.words)
-	if err == nil && m.manifest != nil && stats.Seq != 0 && stats.Seq <= m.manifest.Seq && stats.Records > sizeSlack*m.records {
+	sameWrites := m.manifest != nil && stats.Incarnation == m.manifest.Version.Incarnation() && stats.Seq != 0 && stats.Seq <= m.manifest.Seq
+	if err == nil && sameWrites && stats.Records > sizeSlack*m.records {
 		err = errors.New("its statistics have more records than its manifest of the same writes")
 	}
 	if err != nil {
