@@ -28,7 +28,7 @@ func asleep(t *testing.T) *backlog {
 }
 
 func wake(t *testing.T, b *backlog, handler http.Handler) {
-	srv := newHTTPServer(handler, memory.NewBudget(transitBudget), slog.New(slog.DiscardHandler))
+	srv := newHTTPServer(afterItsSender(handler), memory.NewBudget(transitBudget), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { _ = srv.Close() })
 	go func() { _ = srv.Serve(b) }()
 }

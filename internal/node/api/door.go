@@ -5,9 +5,8 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Every record leaves the node through sendRecords, under a permit that a delete of it waits for or ends.
@@ -120,13 +119,13 @@ func (c *client) offerLocked(p []byte) (n int, err error) {
 	}
 	if !c.permit.use(func() int {
 		err = net.ErrClosed
-		_ = c.raw.Control(func(fd uintptr) { n, err = unix.Write(int(fd), p[:room]) })
+		_ = c.raw.Control(func(fd uintptr) { n, err = syscall.Write(int(fd), p[:room]) })
 		n = max(n, 0)
 		return n
 	}) {
 		return 0, errWithdrawn
 	}
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+	if errors.Is(err, syscall.EAGAIN) || errors.Is(err, syscall.EINTR) {
 		return 0, nil
 	}
 	return n, os.NewSyscallError("write", err)

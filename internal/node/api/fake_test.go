@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -157,13 +158,21 @@ func start(t testing.TB) *fixture {
 	return f
 }
 
+// afterItsSender tells the race detector that a request follows its sending. The detector learns that from syscall.Read, which the node does not use.
+func afterItsSender(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = clientOf(r).raw.Control(func(fd uintptr) { _, _ = syscall.Read(int(fd), nil) })
+		next.ServeHTTP(w, r)
+	})
+}
+
 // unstarted returns a server that listens as a node does. Until it is started it is like a node that is paused.
 func unstarted(t testing.TB, handler http.Handler, transit *memory.Budget) *httptest.Server {
 	b, err := listenWithBacklog("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	srv := &httptest.Server{Listener: b, Config: newHTTPServer(handler, transit, slog.New(slog.DiscardHandler))}
+	srv := &httptest.Server{Listener: b, Config: newHTTPServer(afterItsSender(handler), transit, slog.New(slog.DiscardHandler))}
 	t.Cleanup(srv.Close)
 	return srv
 }
