@@ -184,3 +184,12 @@ func TestLargePagesAreCompressedForClientsThatAsk(t *testing.T) {
 		f.want(plain, "features.#", fmt.Sprint(limit))
 	}
 }
+
+// This is a known bug, and so is expected to fail: the largest write runs alone, and takes more than the budget of all writes.
+func TestKnownBugTheLargestWriteFitsItsBudget(t *testing.T) {
+	u := newUploads(memory.Limits{Target: memory.DefaultTarget})
+	if expansion*u.most <= u.large.size {
+		t.Fatal("the bug is fixed: make this an ordinary test, and take the bug off the README")
+	}
+	t.Logf("known bug: a write may take %d MiB, of a budget of %d", expansion*u.most>>20, u.large.size>>20)
+}
