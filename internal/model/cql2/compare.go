@@ -95,16 +95,26 @@ func (l *lowerer) compare(n node, truth bool) (*query.Query, error) {
 	if err != nil {
 		return nil, err
 	}
-	kinds := make([]property.Range, len(literals))
-	for i, literal := range literals {
-		kinds[i] = property.Range{From: literal.value.Kind().First(), To: literal.value.Kind().End()}
-	}
-	known := s.passes(property.Test{Edges: property.EdgesOf(kinds)})
+	known := s.comparableWith(literals)
 	if n.op == "=" || n.op == "in" {
 		return outcome(s.among(literals, truth), known, truth), nil
 	}
 	t, err := testOf(n.op, literals[0], literals[len(literals)-1])
 	return outcome(s.passes(t), known, truth), err
+}
+
+// comparableWith returns the query for the records whose subject has a value of the kind of every literal.
+// IN is an OR of comparisons, so it is FALSE only where none of them is NULL.
+func (s subject) comparableWith(literals []node) *query.Query {
+	var kinds []property.Kind
+	var each []*query.Query
+	for _, literal := range literals {
+		if kind := literal.value.Kind(); !slices.Contains(kinds, kind) {
+			kinds = append(kinds, kind)
+			each = append(each, s.passes(property.Test{Edges: []property.Value{kind.First(), kind.End()}}))
+		}
+	}
+	return query.All(each...)
 }
 
 // literals returns the one or more values that a predicate compares its subject with.
