@@ -10,7 +10,7 @@ import (
 )
 
 // forReaders lets in anyone on a public node, the holders of a token where
-// there are reader tokens, and otherwise only programs on this machine.
+// there is a file of reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
 		if c := clientOf(r); c != nil {
@@ -18,7 +18,7 @@ func (s *server) forReaders(next handler) handler {
 		}
 		switch current := s.cfg.Current(); {
 		case s.cfg.Public:
-		case len(current.ReaderTokens) > 0:
+		case current.ReaderTokens != nil:
 			given := bearer(r)
 			if _, password, ok := r.BasicAuth(); ok { // what browsers and GIS programs can send
 				given = password

@@ -6,12 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 )
 
 // Credentials are the secrets of the client port, which can be replaced while a node runs.
 type Credentials struct {
 	WriteToken string
-	// ReaderTokens, unless empty, are needed to read from a node that is not Public.
+	// ReaderTokens is nil without their file. Otherwise, even if it is empty, reading from a node that is not Public needs a token.
 	ReaderTokens []string
 	Certificate  *tls.Certificate // nil without tls_cert
 }
@@ -27,6 +28,9 @@ func (c *Config) Current() *Credentials {
 // Reload reads the credentials again. If any of them is unfit, all stay as they were.
 func (c *Config) Reload() error {
 	read, err := c.readCredentials()
+	if err == nil && read.Certificate != nil {
+		err = checkReplacement(c.Current().Certificate, read.Certificate, time.Now())
+	}
 	if err == nil {
 		c.reloaded.Store(&read)
 	}
@@ -46,11 +50,9 @@ func (c *Config) readCredentials() (read Credentials, err error) {
 			opening, readers, SettingsFile)
 	}
 	if c.TLSCert != "" {
-		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
-		if err != nil {
+		if read.Certificate, err = readCertificate(c.TLSCert, c.TLSKey); err != nil {
 			return read, fmt.Errorf("loading tls_cert and tls_key: %w", err)
 		}
-		read.Certificate = &certificate
 	}
 	return read, nil
 }

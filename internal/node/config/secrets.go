@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"unicode"
 
 	"tidewater/internal/storage/vfs"
 )
@@ -59,24 +61,29 @@ func ReadWriteToken(dir string) (string, error) {
 		return "", err
 	}
 	if len(tokens) != 1 {
-		return "", fmt.Errorf("%s must hold one token, not %d", path, len(tokens))
+		return "", fmt.Errorf("%s must hold one token, not %d (a word that starts with # is a comment)", path, len(tokens))
 	}
 	return tokens[0], nil
 }
 
-// readTokens reads one token a line. A # starts a comment.
+// readTokens reads one token a line. A word that starts with # starts a comment. The list of a file that could be read is never nil.
 func readTokens(path string) ([]string, error) {
 	file, err := os.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read tokens: %w", err)
 	}
-	var tokens []string
-	for i, line := range strings.Split(string(file), "\n") {
-		line, _, _ = strings.Cut(line, "#")
-		switch words := strings.Fields(line); {
+	tokens := []string{}
+	for i, line := range strings.Split(strings.TrimPrefix(string(file), "\ufeff"), "\n") {
+		words := strings.Fields(line)
+		if comment := slices.IndexFunc(words, func(word string) bool { return word[0] == '#' }); comment >= 0 {
+			words = words[:comment]
+		}
+		switch {
 		case len(words) == 0:
 		case len(words) > 1 || len(words[0]) < minTokenLength:
-			return nil, fmt.Errorf("%s, line %d: a token is at least %d characters with no spaces", path, i+1, minTokenLength)
+			return nil, fmt.Errorf("%s, line %d: a token is at least %d characters with no spaces, and a comment needs a space before its #", path, i+1, minTokenLength)
+		case strings.ContainsFunc(words[0], func(r rune) bool { return !unicode.IsPrint(r) }):
+			return nil, fmt.Errorf("%s, line %d: the token has an invisible character; save the file as plain UTF-8", path, i+1)
 		default:
 			tokens = append(tokens, words[0])
 		}

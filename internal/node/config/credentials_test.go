@@ -1,0 +1,74 @@
+package config
+
+import (
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestATokenIsReadAsItWasMeant(t *testing.T) {
+	const token = "0123456789abcdef#ghi"
+	dir := newFolder(t, Defaults())
+	for _, file := range []string{token, "\ufeff" + token + "\r\n", "#old\n" + token + " # Ana's"} {
+		write(t, dir, WriteTokenFile, file)
+		if got, err := ReadWriteToken(dir); got != token {
+			t.Errorf("%q gives %q, %v", file, got, err)
+		}
+	}
+	write(t, dir, WriteTokenFile, token+"\u200b")
+	if got, err := ReadWriteToken(dir); err == nil {
+		t.Errorf("took %q", got)
+	}
+}
+
+func TestAFileOfNoReaderTokensStillGuardsTheNode(t *testing.T) {
+	dir := newFolder(t, Defaults())
+	c, err := Load(dir)
+	if err != nil || c.Current().ReaderTokens != nil {
+		t.Fatal(c, err)
+	}
+	write(t, dir, ReaderTokensFile, "# nobody\n")
+	if err := c.Reload(); err != nil || c.Current().ReaderTokens == nil {
+		t.Errorf("the node is open to every local program: %v", err)
+	}
+}
+
+func TestAReloadTakesNoCertificateThatClientsWouldRefuse(t *testing.T) {
+	s := Defaults()
+	s.TLSCert, s.TLSKey = "chain.pem", KeyFile
+	dir := newFolder(t, s)
+	key, err := ReadKey(filepath.Join(dir, KeyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	valid := func(from, to int) string {
+		template := &x509.Certificate{NotBefore: time.Now().Add(time.Duration(from) * time.Hour), NotAfter: time.Now().Add(time.Duration(to) * time.Hour)}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}))
+	}
+	expired, sound := valid(-2, -1), valid(-1, 1)
+	write(t, dir, "chain.pem", expired)
+	c, err := Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, step := range []struct {
+		chain string
+		taken bool
+	}{
+		{expired, true}, {"subject=a\n" + sound + sound + "\n", true}, {expired, false}, {valid(1, 2), false},
+		{sound + sound[:200], false}, {sound + sound[:7], false}, {sound + sound[:200] + "\n" + sound, false},
+	} {
+		before := c.Current()
+		write(t, dir, "chain.pem", step.chain)
+		if err := c.Reload(); (err == nil) != step.taken || (c.Current() != before) != step.taken {
+			t.Errorf("step %d: %v", i, err)
+		}
+	}
+}
