@@ -95,12 +95,13 @@ func awaitClient(account *memory.Account, setDeadline func(time.Time) error, exc
 	return errNoRoom
 }
 
-// receive reads the body of a POST that anybody may send, and charges for what will be made of it and of the URL.
+// receive reads the body of a request that anybody may send, and charges for what will be made of it and of the URL.
+// Only a POST may have one: the conditions in any other would not be applied.
 func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, into *bytes.Buffer, limit int64) (err error) {
 	if r.ContentLength > limit {
 		return tooLarge(limit)
 	}
-	if r.Method == http.MethodPost {
+	if r.Method == http.MethodPost || r.ContentLength != 0 {
 		err = awaitClient(account, http.NewResponseController(w).SetReadDeadline, func() error {
 			return gather(into, &metered{Reader: http.MaxBytesReader(w, r.Body, limit), account: account})
 		})
@@ -110,6 +111,8 @@ func receive(w http.ResponseWriter, r *http.Request, account *memory.Account, in
 		return err
 	case err != nil:
 		return unreadable(err)
+	case r.Method != http.MethodPost && into.Len() > 0:
+		return badRequest("a %s takes no body: use POST, or put the conditions in the URL", r.Method)
 	case !account.Take((expansion-2)*into.Len() + expansion*len(r.URL.RawQuery)):
 		return errNoRoom
 	}

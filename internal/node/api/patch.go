@@ -24,9 +24,10 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 	if record.NestsTooDeep(body) {
 		return badRequest("the patch nests more than %d deep", record.MaxNesting)
 	}
-	if patch.Get("geometry").Exists() && !patch.Get("bbox").Exists() { // the old box would be wrong
-		patch = gjson.Parse(`{"bbox":null,` + patch.Raw[1:])
+	if err := checkSingle(patch, func(name string) string { return name }); err != nil {
+		return err
 	}
+	patch = droppingOldBoxes(patch)
 	id := r.PathValue("id")
 	var op store.Op
 	plan := func(snap *store.Snapshot) (_ []store.Op, err error) {
@@ -34,6 +35,22 @@ func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
 		return []store.Op{op}, err
 	}
 	return s.writeAndEcho(w, r, http.StatusOK, batch{ids: idset.Set{idset.Hash(id)}, plan: plan}, &op)
+}
+
+// droppingOldBoxes makes a patch of the geometry remove the record's bbox and the geometry's own, unless it gives them anew.
+func droppingOldBoxes(patch gjson.Result) gjson.Result {
+	geometry, text := patch.Get("geometry"), patch.Raw
+	if !geometry.Exists() {
+		return patch
+	}
+	if geometry.IsObject() && len(membersOf(geometry)) > 0 && !geometry.Get("bbox").Exists() {
+		inside := geometry.Index - patch.Index + 1
+		text = text[:inside] + `"bbox":null,` + text[inside:]
+	}
+	if !patch.Get("bbox").Exists() {
+		text = `{"bbox":null,` + text[1:]
+	}
+	return gjson.Parse(text)
 }
 
 // patched returns a write of the patched record, on condition that the stored one is still what was patched.

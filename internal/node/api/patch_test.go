@@ -18,6 +18,19 @@ func TestAPatchKeepsTheTextOfListsAndOfWhatItLeaves(t *testing.T) {
 	f.call(400, "PATCH"+items+"/r1", strings.Repeat(`{"a":`, 5000)+"1"+strings.Repeat("}", 5000))
 }
 
+func TestAPatchThatHasAMemberTwiceIsRefused(t *testing.T) {
+	f := start(t)
+	f.call(201, "POST"+items, feature(1))
+	f.call(400, "PATCH"+items+"/r1", `{"properties":{},"properties":{"start_datetime":"1900-01-01T00:00:00Z","end_datetime":"1901-01-01T00:00:00Z"}}`)
+}
+
+func TestAPatchOfAGeometryDropsItsOldBox(t *testing.T) {
+	f := start(t)
+	f.call(201, "POST"+items, feature(1))
+	f.want(f.call(200, "PATCH"+items+"/r1", `{"geometry":{"type":"Point","coordinates":[1,2],"bbox":[1,2,1,2]}}`), "geometry.bbox", "[1,2,1,2]")
+	f.want(f.call(200, "PATCH"+items+"/r1", ` { "geometry" : {"coordinates":[3,4]}}`), "geometry", `{"type":"Point","coordinates":[3,4]}`)
+}
+
 // patched is the plain twin of appendPatched.
 func patched(target, patch any) any {
 	changes, ok := patch.(map[string]any)

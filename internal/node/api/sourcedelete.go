@@ -125,6 +125,9 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 		}
 	}
 	another := func(archive string) bool { return archive != s.cfg.Archive && archive != everyArchive }
+	if _, err := p.archives(); err != nil {
+		return nil, err
+	}
 	if slices.ContainsFunc(p["collections"], another) || slices.Contains(p["exclude_collections"], s.cfg.Archive) {
 		return nil, badRequest("this node holds %s, and selects only that archive's records", s.cfg.Archive)
 	}

@@ -72,3 +72,17 @@ func TestADeleteKeepsARecordThatWasWrittenAgainAlike(t *testing.T) {
 	f.pause(f.handler())()
 	f.want(f.call(200, deleting, versions), "deleted", "2", "changed", "0")
 }
+
+func TestASearchByGETWithABodyIsRefused(t *testing.T) {
+	f := start(t)
+	for _, path := range []string{"/search", "/aggregate", items} {
+		f.call(400, "GET "+strings.TrimSpace(path), `{"q":"erosion"}`)
+	}
+	f.call(200, "GET /search", "")
+}
+
+func TestAListThatLeavesOutEveryArchiveIsRefused(t *testing.T) {
+	f := start(t)
+	f.call(200, listingOf, `{"all":true,"search":{"exclude_collections":["other"]}}`)
+	f.call(400, listingOf, `{"all":true,"search":{"exclude_collections":["all"]}}`)
+}
