@@ -4,10 +4,11 @@ import (
 	"math/bits"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/tidwall/gjson"
+
+	"tidewater/internal/model/record"
 )
 
 // types is a set of Parquet types. A column has the first that holds all its values.
@@ -55,7 +56,7 @@ func (c *column) note(value gjson.Result) {
 		fits |= numberTypes(value.Raw)
 	case gjson.String:
 		if c.fits&timestamps != 0 {
-			if _, err := parseTime(value.Str); err == nil {
+			if _, err := record.ParseTime(value.Str); err == nil {
 				fits |= timestamps
 			}
 		}
@@ -65,10 +66,6 @@ func (c *column) note(value gjson.Result) {
 		}
 	}
 	c.fits, c.empty = c.fits&fits, 0
-}
-
-func parseTime(text string) (time.Time, error) {
-	return time.Parse(time.RFC3339, strings.ToUpper(text))
 }
 
 func numberTypes(number string) types {
@@ -130,8 +127,8 @@ func (c *column) append(row parquet.Row, index int) parquet.Row {
 	case c.value.Type == gjson.Null:
 		return append(row, v.Level(0, 0, index))
 	case c.fits == timestamps:
-		t, _ := parseTime(c.value.Str) // as it did in note
-		v = parquet.Int64Value(t.UnixMicro())
+		t, _ := record.ParseTime(c.value.Str) // as it did in note
+		v = parquet.Int64Value(int64(t))
 	case c.fits == booleans:
 		v = parquet.BooleanValue(c.value.Bool())
 	case c.fits == integers:

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -64,7 +65,7 @@ func (s *shapes) append(row parquet.Row, geometry gjson.Result) (parquet.Row, er
 	var box geom.Envelope
 	wkb := parquet.NullValue().Level(0, 0, keyColumns)
 	if geometry.IsObject() {
-		g, err := geom.UnmarshalGeoJSON([]byte(geometry.Raw), geom.NoValidate{})
+		g, err := geom.UnmarshalGeoJSON(appendPlain(nil, geometry), geom.NoValidate{})
 		if err != nil {
 			return nil, err
 		}
@@ -85,6 +86,30 @@ func (s *shapes) append(row parquet.Row, geometry gjson.Result) (parquet.Row, er
 		}
 	}
 	return row, nil
+}
+
+// appendPlain appends what a node reads of a geometry. Simplefeatures would take a foreign
+// member such as Coordinates for the real one, and refuses an empty point in a MultiPoint.
+func appendPlain(b []byte, geometry gjson.Result) []byte {
+	kind := geometry.Get("type").Str
+	b = fmt.Appendf(b, `{"type":%q,`, kind)
+	switch kind {
+	case "GeometryCollection":
+		b = append(b, `"geometries":[`...)
+		for _, part := range geometry.Get("geometries").ForEach {
+			b = append(appendPlain(b, part), ',')
+		}
+	case "MultiPoint":
+		b = append(b, `"coordinates":[`...)
+		for _, point := range geometry.Get("coordinates").ForEach {
+			if point.Get("0").Exists() {
+				b = append(append(b, point.Raw...), ',')
+			}
+		}
+	default:
+		return fmt.Appendf(b, `"coordinates":%s}`, geometry.Get("coordinates").Raw)
+	}
+	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
 }
 
 // metadata names no coordinate system, which means WGS 84 with longitude first.

@@ -41,6 +41,7 @@ func TestAColumnHasATypeThatHoldsAllItsValues(t *testing.T) {
 		{"x", "9007199254740993", "0.5", "STRING [9007199254740993 0.5]"}, {"x", "99999999999999999999", "1", "STRING [99999999999999999999 1]"},
 		{"x", "7", `"007"`, "STRING [7 007]"}, {"x", `{"a":1}`, "[2]", `JSON [{"a":1} [2]]`}, {"x", `["a","b"]`, "[]", "STRING [a b <null>]"},
 		{"updated", `"1970-01-01T01:00:01+01:00"`, `"0001-01-01T00:00:00Z"`, "TIMESTAMP(isAdjustedToUTC=true,unit=MICROS) [1000000 -62135596800000000]"},
+		{"updated", `"1970-01-01 00:00:01+00:00"`, `"1970-01-01T00:00:60Z"`, "TIMESTAMP(isAdjustedToUTC=true,unit=MICROS) [1000000 59999999]"},
 		{"updated", `"1970-01-01T00:00:00Z"`, `"soon"`, "STRING [1970-01-01T00:00:00Z soon]"}, {"Geometry", `"a"`, `"b"`, "STRING [a b]"},
 	} {
 		const feature = `{"id":"a","geometry":null,"properties":{%q:%s}}`
@@ -72,4 +73,19 @@ func TestParquetMetadataHasTheShapesAndTheCoverage(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 	parquetOf(t, Result{})
+}
+
+func TestParquetHasEachGeometryAsTheNodeReadsIt(t *testing.T) {
+	for _, geometry := range []string{
+		`{"type":"MultiPoint","coordinates":[[],[1,2],[ ]]}`,
+		`{"type":"MultiLineString","coordinates":[[],[[1,2],[1,2]]]}`,
+		`{"type":"MultiPolygon","coordinates":[[],[[[1,2],[1,2],[1,2],[1,2]]]]}`,
+		`{"type":"Point","coordinates":[1,2],"Coordinates":[3,4],"geometries":7}`,
+		`{"type":"GeometryCollection","geometries":[{"type":"MultiPoint","coordinates":[[]]},{"type":"Point","coordinates":[]},{"type":"Point","coordinates":[1,2,3,4,5]}]}`,
+	} {
+		geo, _ := parquetOf(t, Result{}, `{"geometry":`+geometry+`}`).Lookup("geo")
+		if box := gjson.Get(geo, "columns.geometry.bbox").Raw; box != "[1,2,1,2]" {
+			t.Errorf("%s lies in %s", geometry, box)
+		}
+	}
 }
