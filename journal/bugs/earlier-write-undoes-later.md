@@ -1,6 +1,6 @@
 # An earlier write undid a later, acknowledged one
 
-**Found by** the independent testers of the running cluster, of storage and of the HTTP port (history-3, storage-5, port-1, port-3). K5 was known.
+**Found by** the independent testers of the running cluster, of storage and of the HTTP port (history-3, storage-5, port-1, port-3). K5 was known. The independent tester of the API and the commands showed it with an abandoned write over TLS (api-1).
 
 **How it showed.** A slow upload that began during a pause, an abandoned bulk that was larger than its socket, and a write that waited in a pipeline each
 overwrote a later write or brought a deleted record back. So did any write that began under 50 ms before the next, if its connection stayed open.

@@ -1,6 +1,6 @@
 # GDAL got too few rows, or none
 
-**Found by** the independent testers of the clients and of the leads (clients-13, leads-24), and known before for `OR` and `NOT` (K13).
+**Found by** the independent testers of the clients and of the leads (clients-13, leads-24), and known before for `OR` and `NOT` (K13). The independent tester of the API and the commands showed it with times, which GDAL 3.13 cuts short when it sends them (api-2).
 
 **How it showed.** `-where "id = '7'"` on `all` gave one of two records. `id = 'a' OR id = 'b'` and `NOT (a AND b)` gave too few, with exit code 0. One record with `"type": "Topology"` stopped the reading of its page.
 

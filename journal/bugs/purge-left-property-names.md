@@ -1,6 +1,6 @@
 # A purged record's property names stayed in plain text
 
-**Found by** the independent tester of the operator's tools (tools-6).
+**Found by** the independent tester of the operator's tools (tools-6). The independent tester of the API and the commands found it too (api-4).
 
 **How it showed.** Long after the purge, every member's `/queryables` had the name, and so had the witnesses' logs.
 
