@@ -3,7 +3,7 @@ from lib import *
 
 
 def scene(root):
-    (a,) = nodes = alliance(root, 1)
+    (a,) = alliance(root, 1)
     owner = 0 if CONTROL else 4321
     subprocess.run(["chown", "-R", str(owner), a.dir], check=True)
     a.start()
