@@ -90,8 +90,7 @@ func restoreFromMirror(ctx context.Context, dir string, cfg *config.Config, log 
 	done := make(chan struct{})
 	return serveOver(ctx, func(ctx context.Context) error {
 		defer close(done)
-		r.Run(ctx)
-		return nil
+		return r.Run(ctx)
 	}, func(ctx context.Context) error {
 		return api.ServeRecovering(ctx, vfs.OS(dir), cfg, done, r.Problem, log)
 	})

@@ -242,6 +242,27 @@ func TestAnOldBackupUnderANewKeyWaitsForAcceptLoss(t *testing.T) {
 	wantComplete(t, url, "a0002")
 }
 
+func TestTheCopyThatWasLeftBehindExitsWhileTheMovedNodeIsDown(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 2)
+	old, place, url := newOutsider(t, "x"), newOutsider(t, "unused"), c.Nodes[0].URL
+	clustertest.MustRun(t, "steward", "admit", "--dir", c.Dir, old.card(), "--url", url)
+	copyRoster(t, c.Dir, old.dir)
+	stop := serveFolder(t, old.dir)
+	old.write("r", 1)
+	stop()
+
+	dir := filepath.Join(t.TempDir(), "x")
+	check(t, os.CopyFS(dir, os.DirFS(old.dir)))
+	relisten(t, dir, old.addr, place.addr, old.listen, place.listen)
+	clustertest.MustRun(t, "steward", "move", "--dir", c.Dir, "x", place.addr, "--url", url)
+	stop = serveFolder(t, dir)
+	newLedger(t, cluster.Node{Archive: "x", URL: place.node.URL, Token: old.node.Token}).write("s", 1)
+	stop()
+
+	wantFailure(t, exitFailure, "left behind", "serve", "--dir", old.dir)
+}
+
 func TestTheMachineLeftBehindByAMoveStopsNobody(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 2)

@@ -22,13 +22,18 @@ import (
 // Restorer makes the data of a node that has a mirror as new as the mirror's, before the node is opened.
 type Restorer struct {
 	*mirror.Restorer
-	cfg   *config.Config
-	woken chan struct{}
+	cfg        *config.Config
+	woken      chan struct{}
+	leftBehind error // ends Run; see witness.Origin
 }
 
 // NewRestorer is for the node in dir. Mend repairs what damage it can without the mirror, and reports whether it did.
 func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Logger) (*Restorer, error) {
 	acknowledged, err := witness.ReadAcknowledged(vfs.OS(dir))
+	if err != nil {
+		return nil, err
+	}
+	origin, err := witness.ReadOrigin(vfs.OS(dir))
 	if err != nil {
 		return nil, err
 	}
@@ -42,14 +47,23 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
 		Wake:      func() { notify(r.woken) }, Log: log,
+		Overtaken: func() error {
+			if chain == nil {
+				return nil
+			}
+			if self, err := chain.Current().Own(cfg.Key); err == nil {
+				r.leftBehind = origin.LeftBehind(self)
+			}
+			return r.leftBehind
+		},
 	})
 	return r, nil
 }
 
 func background(work func()) { go work() }
 
-// Run returns once the node may be opened, or ctx has ended.
-func (r *Restorer) Run(ctx context.Context) {
+// Run returns once the node may be opened, or ctx has ended. After an error it must not be opened.
+func (r *Restorer) Run(ctx context.Context) error {
 	var dialing sync.WaitGroup
 	defer dialing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,11 +72,12 @@ func (r *Restorer) Run(ctx context.Context) {
 	now := clock.System()
 	runTask(ctx, r.woken, func() time.Duration {
 		wait := r.Tick(now())
-		if r.Problem() == nil {
+		if r.Problem() == nil || r.leftBehind != nil {
 			cancel()
 		}
 		return min(wait, core.Idle)
 	})
+	return r.leftBehind
 }
 
 // dialMirror keeps port connected to the node's mirror until ctx ends.

@@ -10,4 +10,6 @@
 
 **Cost.** The second case needs an operator.
 
+**What failed.** The first fix still took only the state from the mirror if the node held all of its batches, and so kept the failed ones. Seed 1817 of `TestMirrors` showed that.
+
 **Test.** `mirror.TestBatchesThatALaterRunWentOnWithoutDoNotMakeADiskTheNewer`.

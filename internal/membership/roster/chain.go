@@ -29,7 +29,8 @@ type Chain struct {
 }
 
 // OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's
-// folder. Where a change of stewards forbids that, the file wins if it has one that is not stored.
+// folder. Where a change of stewards forbids that, the file wins if it has one that is not stored,
+// or if its own steps are signed by keys that are still stewards.
 func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 	r, err := ParseFile(seed)
 	if err != nil {
@@ -83,13 +84,22 @@ func load(disk vfs.FS) (*Roster, error) {
 
 func reconcile(seed, stored *Roster) *Roster {
 	winner, loser := seed, stored
-	if slices.ContainsFunc(stored.entries, func(e *entry) bool { return e.digest == seed.handover }) {
+	if stored.has(seed.handover) {
 		winner, loser = stored, seed
 	}
 	if merged, err := winner.with(loser.Entries(1), true); err == nil {
 		return merged
 	}
+	// The operator may give up a change of stewards for the other side of a fork, but not for what a retired key has signed.
+	retired := func(e *entry) bool { return !stored.has(e.digest) && !stored.IsSteward(e.steward) }
+	if !slices.ContainsFunc(seed.entries, retired) {
+		return seed
+	}
 	return winner
+}
+
+func (r *Roster) has(digest Digest) bool {
+	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.digest == digest })
 }
 
 // Current returns the roster that the node tells others of.

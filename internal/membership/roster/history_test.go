@@ -139,6 +139,16 @@ func TestOnlyAnOperatorAcceptsATakeover(t *testing.T) {
 	}
 }
 
+func TestAnOperatorMayGiveUpAChangeOfStewardsForTheOtherSideOfAFork(t *testing.T) {
+	a, disk := rostertest.New(3, 1), vfs.NewMem()
+	keeps := roster.Step{Action: roster.SetStewards, Stewards: a.Roster.Stewards}
+	must(a.Chain(disk).Extend(must(keeps.Sign(a.Steward, a.Roster))))
+	a.Admit("h:1")
+	if r := must(roster.OpenChain(disk, a.Roster.File())).Current(); r.Version() != a.Roster.Version() {
+		t.Errorf("with the other side's file the members are %+v", r.Members)
+	}
+}
+
 // BenchmarkMerge takes a stale step into a roster of 1,000 that has 500 later ones, and the reverse.
 func BenchmarkMerge(b *testing.B) {
 	a := rostertest.New(500, 1)

@@ -106,6 +106,9 @@ func (w *Witness) judgeMirror(s *Status, refusal error) error {
 		s.MirrorNamed = s.MirrorNamed || name != 0 && name == own
 		if name != 0 && name != own && refusal == nil {
 			s.Writes, refusal = false, ErrDropping
+			if !s.Answers {
+				continue // the check comes first, and may need the operator
+			}
 			s.Problem = fmt.Sprintf("taking no writes until the witnesses have stored that the former mirror is dropped, and %.0f s have passed: "+
 				"searches may still be asking it", dropWait.Seconds())
 		}

@@ -2,16 +2,18 @@ package witness
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"strings"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 )
 
 // A folder that was copied or restored reads just like its original. Its files are new ones, though. So a file here
 // holds its own vfs.Birth, and tells whether it is still the file that was written. Only a snapshot of the whole disk keeps that true.
 
-// originalFile lies beside the mark, and holds the Birth of that too. It is made anew at each start and clean stop, so
+// originalFile lies beside the mark, and holds the Birth of that and the node's address. It is made anew at each start and clean stop, so
 // an earlier copy that is written over it in place does not match either.
 const originalFile = "original"
 
@@ -30,17 +32,33 @@ func readOriginal(home vfs.FS, name string) (text string, original bool, err err
 	return text, ok && birth == home.Birth(name), err
 }
 
-// folderCopied reports whether the folder or its mark is not the one that the node last ran in. A folder that does not
-// say is taken at its word: it is new, or from an earlier release.
-func folderCopied(home vfs.FS) (bool, error) {
-	markBirth, original, err := readOriginal(home, originalFile)
+// Origin is what originalFile says of a folder. One without that file is taken at its word: it is new, or from an earlier release.
+type Origin struct {
+	copied bool   // the folder or its mark is not the one that the node last ran in
+	ranAt  string // its address in the roster then
+}
+
+// ReadOrigin reads a node's folder, and changes nothing.
+func ReadOrigin(home vfs.FS) (Origin, error) {
+	text, original, err := readOriginal(home, originalFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return Origin{}, nil
 	}
-	return !original || markBirth != home.Birth(markFile), err
+	markBirth, ranAt, _ := strings.Cut(text, "\n")
+	return Origin{!original || markBirth != home.Birth(markFile), ranAt}, err
+}
+
+// LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has
+// moved the node meanwhile: that process then ran from a copy at the new address, and this one must not take its place.
+func (o Origin) LeftBehind(self *roster.Member) error {
+	if o.copied || o.ranAt == "" || o.ranAt == self.Addr {
+		return nil
+	}
+	return fmt.Errorf("%s has moved from %s to %s and has run there, so this folder is the copy that was left behind: delete it. "+
+		"If the node is to run from here after all, stop it there and delete the file %q here", self.Archive, o.ranAt, self.Addr, originalFile)
 }
 
 // noteOriginal makes this folder the original. A failure leaves the earlier note, which can only make a start wait.
 func (w *Witness) noteOriginal() {
-	_ = writeOriginal(w.cfg.Home, originalFile, w.cfg.Home.Birth(markFile))
+	_ = writeOriginal(w.cfg.Home, originalFile, w.cfg.Home.Birth(markFile)+"\n"+w.ranAt)
 }

@@ -43,7 +43,7 @@ type owner struct {
 	phase phase
 	reservation
 	acceptance
-	copied         bool // the folder is not the one that the node last ran in; see original.go
+	Origin
 	loss           Loss
 	ranBefore      bool   // set only by Open
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
@@ -79,7 +79,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
 		return err
 	}
-	if w.copied, err = folderCopied(w.cfg.Home); err != nil {
+	if w.Origin, err = ReadOrigin(w.cfg.Home); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -295,6 +295,12 @@ func (w *Witness) stepRecovery(now clock.Instant) {
 		w.vetted, w.sole = w.vettedByOthers, w.vettedByOthers
 		w.recheck(now)
 	}
+	if later := max(w.missing.incarnation, w.newest.Minor, w.lastRival); !w.vetted && later > w.passed && w.phase != fenced && w.origin() > 0 {
+		if err := w.LeftBehind(w.self()); err != nil {
+			w.fence(w.incarnation)
+			w.cfg.Stop(err)
+		}
+	}
 	if w.phase == checking {
 		w.check(now)
 	}
@@ -392,7 +398,7 @@ func (w *Witness) begin(now clock.Instant) {
 		w.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
-	w.place, w.copied = uint64(w.cfg.Place), false
+	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr}
 	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}

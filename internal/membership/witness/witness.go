@@ -81,6 +81,8 @@ type Config struct {
 	// Wake asks for an early Tick, and WakeMaintain for a call of Maintain. Changed
 	// says that the status or the pledge has moved. None of them may block.
 	Wake, WakeMaintain, Changed func()
+	// Stop asks for the process to end, and says why. It must not block.
+	Stop func(error)
 	// Announce starts gossiping the publisher's newest version at once.
 	Announce func()
 	// Relay gossips another member's manifest, whose signature has been checked.

@@ -150,7 +150,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed,
+		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },

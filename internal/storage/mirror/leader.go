@@ -194,7 +194,7 @@ func (l *Leader) compare(w *welcome) error {
 		return err
 	case theirs.Damage != "" && !l.cfg.Standing().Checked: // the damage may hide how much newer the mirror is
 		return fmt.Errorf("the mirror's data is damaged (%s), and is replaced only once this node's is known to be current", theirs.Damage)
-	case behind && ours.holds(theirs):
+	case behind && ours.holds(theirs) && theirs.holds(ours):
 		l.history.Saves, l.state = theirs.History.Saves, nil // the witnesses have made up for an old state file
 	case behind && l.met:
 		return ErrSuperseded

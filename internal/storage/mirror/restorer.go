@@ -27,6 +27,8 @@ type RestorerConfig struct {
 	Witnessed bool
 	// Chain holds the node's rosters, or is nil if they cannot be read, which then keeps the node from opening.
 	Chain *roster.Chain
+	// Overtaken, if set, is called when the mirror has met a later process of the node. An error keeps the folder as it is.
+	Overtaken func() error
 	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
 	Mend func() bool
 	// Background is as for a Follower.
@@ -183,6 +185,11 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
 		return err
 	}
 	ours, f := r.found, folder{r.cfg.Data}
+	if at := theirs.History.index(ours.History.last().ID); r.cfg.Overtaken != nil && at >= 0 && at < len(theirs.History.Runs)-1 {
+		if err := r.cfg.Overtaken(); err != nil {
+			return err
+		}
+	}
 	behind, err := mirrorLeads(ours, theirs, r.cfg.Acknowledged)
 	if err != nil {
 		return err
@@ -193,6 +200,6 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
 		return nil
 	}
 	r.theirs, r.fetcher = theirs.Seq, newFetcher(now, f, r.conn, ours.Damage != "" || !theirs.holds(ours), r.cfg.Background)
-	r.fetcher.stateOnly = ours.Damage == "" && ours.holds(theirs)
+	r.fetcher.stateOnly = ours.Damage == "" && ours.holds(theirs) && theirs.holds(ours)
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 // onceFailed has every seed that has ever failed, in any kind of run. Add each new one, and remove none.
 // A change to the product changes a seed's history, so a bug that a seed finds also needs a story in testdata.
 var onceFailed = []uint64{
-	12, 160, 192, 224, 256, 263, 1200, 1295, 1457, 1598, 2897, 3004, 6353, 29893, 31939,
+	12, 160, 192, 224, 256, 263, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2897, 3004, 6353, 29893, 31939,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1021488, 1022752, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
@@ -19,7 +19,7 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes long under the race detector")
 	}
-	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored} {
+	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying} {
 		for _, seed := range onceFailed {
 			t.Run(kind+"/"+strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()
