@@ -154,7 +154,7 @@ func TestARosterStepWaitsALittleForTheOneBefore(t *testing.T) {
 	})
 }
 
-func TestARemovedNodeAnswersOnlyForItsOwnArchive(t *testing.T) {
+func TestARemovedNodeAnswersOnlyAnExportOfItsOwnArchive(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		m := a.machines[3]
 		m.mustWrite(put("dune", "a", "b", "c"))
@@ -164,10 +164,14 @@ func TestARemovedNodeAnswersOnlyForItsOwnArchive(t *testing.T) {
 		req := searchFor("dune")
 		req.Explain, req.Page.Limit, req.Page.Count = true, 2, true
 		r := m.node().Search(t.Context(), req)
-		if c := r.Coverage; c.Status != coverage.Refused || len(r.Hits) > 0 || len(c.Missing) != 4 || len(c.EligibleArchives) != 4 || !strings.Contains(r.Refusal, "collections=a0003") {
+		if c := r.Coverage; c.Status != coverage.Refused || len(r.Hits) > 0 || len(c.Missing) != 4 || len(c.EligibleArchives) != 4 || !strings.Contains(r.Refusal, "export --archive a0003") {
 			t.Errorf("a search of all gave %q, with %+v", r.Refusal, c)
 		}
 		req.Archives.Only = []string{"a0003"}
+		if r = m.node().Search(t.Context(), req); r.Coverage.Status != coverage.Refused {
+			t.Errorf("a search that is no export gave %+v, though the archive may have another node", r.Coverage)
+		}
+		req.After = []planner.Token{{Archive: "a0003"}}
 		r = m.node().Search(t.Context(), req)
 		if r.Coverage.Status != coverage.Complete || !slices.Equal(idsOf(r), []string{"a", "b"}) || !r.More || r.Count != 3 {
 			t.Errorf("a search of its own gave %v of %d, %q, with %+v", idsOf(r), r.Count, r.Refusal, r.Coverage)

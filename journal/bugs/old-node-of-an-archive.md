@@ -14,4 +14,4 @@ A mirror got rosters only from its node.
 
 **What failed.** A node that was removed while cut off, and whose writes are not witnessed, still answers its own clients for its own archive. It hears the same silence as one that is merely cut off, and must serve then.
 
-**Test.** The stories `roster-old-node-of-a-named-archive` and `mirror-hears-of-a-removal`, and the test of exports after a removal in `cmd/tidewater`.
+**Test.** The stories `roster-old-node-of-a-named-archive` and `mirror-hears-of-a-removal`, and `node.TestARemovedNodeAnswersOnlyAnExportOfItsOwnArchive`.
