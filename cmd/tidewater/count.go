@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -48,7 +47,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 		Example: `  tidewater count erosion --place "Chesapeake Bay" --by year
   tidewater count --where "mag > 4" --by keyword --top 10`,
 		RunE: func(cmd *cobra.Command, words []string) error {
-			return runCount(cmd.Context(), &o, words, cmd.OutOrStdout())
+			return searchError(runCount(cmd.Context(), &o, words, cmd.OutOrStdout()))
 		},
 	}
 	o.add(cmd)
@@ -68,9 +67,9 @@ func runCount(ctx context.Context, o *countOptions, words []string, out io.Write
 	a := client.Aggregate{Names: []string{"total_count"}, Zoom: o.zoom, MaxBuckets: o.top}
 	switch {
 	case !grouped && o.by != "":
-		return fmt.Errorf("--by takes one of %s", strings.Join(slices.Sorted(maps.Keys(groupings)), ", "))
+		return usagef("--by takes one of %s", strings.Join(slices.Sorted(maps.Keys(groupings)), ", "))
 	case o.top < 0 || o.zoom < 0:
-		return errors.New("neither --top nor --zoom may be negative")
+		return usagef("neither --top nor --zoom may be negative")
 	case by.aggregation == byTime:
 		a.Interval = o.by
 	case o.top == 0:

@@ -78,7 +78,7 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 	count(0, "a0000       6000  "+strings.Repeat("█", 40)+"\n", "--by", "archive")
 	count(0, "YEAR  RECORDS\n2017 ", "--by", "year")
 	count(0, "Records: 24000.\nComplete")
-	count(exitFailure, "--by takes one of", "--by", "decade")
+	count(exitUsage, "--by takes one of", "--by", "decade")
 
 	c.Kill(2)
 	matches = slices.DeleteFunc(matches, func(keys []string) bool { return keys[1] == "a0002" })

@@ -38,7 +38,7 @@ A delete cannot be undone, so try it with --dry-run.`,
   tidewater delete --token-file harbor/write.token --dry-run "test entry" --until 2019`,
 		RunE: func(cmd *cobra.Command, words []string) error {
 			if err := refuseEmpty(cmd, words); err != nil {
-				return err
+				return usageError{err}
 			}
 			return runDelete(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
@@ -74,7 +74,7 @@ func refuseEmpty(cmd *cobra.Command, words []string) (err error) {
 
 func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOut io.Writer) (err error) {
 	if o.sheet != "" && o.file == "" {
-		return errors.New("--sheet needs --file; nothing was deleted")
+		return usagef("--sheet needs --file; nothing was deleted")
 	}
 	if o.file != "" {
 		if o.source, err = importer.SourceOf(o.file, o.sheet); err != nil {
@@ -98,7 +98,7 @@ func runDelete(ctx context.Context, o *deleteOptions, words []string, out, errOu
 	archive, count := printable(o.writer.Archive), counted(len(leaving), "record")
 	switch {
 	case err != nil:
-		return err
+		return searchError(err)
 	case len(leaving) == 0:
 		if !o.dryRun {
 			if _, err := o.writer.Delete(ctx, nil); err != nil {

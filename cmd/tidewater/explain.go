@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -21,7 +20,7 @@ a match is still not needed if it is outranked: all that it has falls after the 
 		Example: `  tidewater explain a0007 erosion --place "Chesapeake Bay" --since 2022`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return runExplain(cmd.Context(), &o, limit, args[0], args[1:], cmd.OutOrStdout())
+			return searchError(runExplain(cmd.Context(), &o, limit, args[0], args[1:], cmd.OutOrStdout()))
 		},
 	}
 	o.add(cmd)
@@ -31,7 +30,7 @@ a match is still not needed if it is outranked: all that it has falls after the 
 
 func runExplain(ctx context.Context, o *searchFlags, limit int, archive string, words []string, out io.Writer) error {
 	if limit < 1 {
-		return errors.New("--limit must be at least 1")
+		return usagef("--limit must be at least 1")
 	}
 	search, err := o.build(ctx, words)
 	if err != nil {

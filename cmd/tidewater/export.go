@@ -39,7 +39,7 @@ Exit codes: 0 for a complete export, 3 for a partial one, 1 for a refusal or an 
 		Example: `  tidewater export erosion --since 2022 -o erosion.csv
   tidewater export --archive harbor -o harbor.parquet`,
 		RunE: func(cmd *cobra.Command, words []string) error {
-			return runExport(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			return searchError(runExport(cmd.Context(), &o, words, cmd.OutOrStdout(), cmd.ErrOrStderr()))
 		},
 	}
 	o.add(cmd)
@@ -83,10 +83,10 @@ func (f *outputFlag) Set(path string) error {
 func runExport(ctx context.Context, o *exportOptions, words []string, out, errOut io.Writer) error {
 	write, err := exporter.Writer(o.format, o.output)
 	if err != nil {
-		return err
+		return usageError{err}
 	}
 	if o.dir != "" && len(words) > 0 {
-		return errors.New("--dir saves every record, and takes no words")
+		return usagef("--dir saves every record, and takes no words")
 	}
 	search, err := o.build(ctx, words)
 	if err != nil {
@@ -107,7 +107,7 @@ func runExport(ctx context.Context, o *exportOptions, words []string, out, errOu
 	case !isTerminal(out):
 		err = export(out)
 	case o.format == "parquet":
-		err = errors.New("a terminal cannot show Parquet; name a file with -o")
+		err = usagef("a terminal cannot show Parquet; name a file with -o")
 	default:
 		shown := transform.NewWriter(out, runes.Map(func(r rune) rune {
 			if r != '\n' && steersTerminal(r) {

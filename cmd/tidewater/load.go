@@ -39,7 +39,7 @@ func (o *writerFlags) connect(ctx context.Context, warn func(string)) error {
 		if err != nil {
 			return err
 		}
-		o.Node.Token = strings.TrimSpace(string(token))
+		o.Node.Token = strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
 	}
 	o.Waiting = func(err error) { warn(fmt.Sprint("Trying again: ", err)) }
 	return o.Connect(ctx)

@@ -61,7 +61,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	// An error from before this hook is about the command line.
+	// An error from before this hook is about the command line, and so is a usageError.
 	root, understood := newRootCommand(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
@@ -78,7 +78,7 @@ func main() {
 		return
 	}
 	fmt.Fprintln(os.Stderr, errorPrefix+err.Error())
-	if !understood {
+	if _, misused := errors.AsType[usageError](err); misused || !understood {
 		fmt.Fprintf(os.Stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
 		os.Exit(exitUsage)
 	}

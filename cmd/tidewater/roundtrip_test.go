@@ -37,7 +37,7 @@ func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
 	}
 	gpkg := filepath.Join(dir, "out.gpkg")
 	r := run(0, "export", "-o", gpkg)
-	if _, err := os.Stat(gpkg); err == nil || r.Code != exitFailure || !strings.Contains(r.Stderr, ".gpkg") {
+	if _, err := os.Stat(gpkg); err == nil || r.Code != exitUsage || !strings.Contains(r.Stderr, ".gpkg") {
 		t.Errorf("exit code %d: %s", r.Code, r.Stderr)
 	}
 }

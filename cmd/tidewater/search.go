@@ -38,7 +38,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 		Example: `  tidewater search erosion --place "Chesapeake Bay" --since 2022
   tidewater search '"oil sheen" NOT diesel' --bbox=-77,36,-75,39 --sort relevance`,
 		RunE: func(cmd *cobra.Command, words []string) error {
-			return runSearch(cmd.Context(), &o, words, cmd.OutOrStdout())
+			return searchError(runSearch(cmd.Context(), &o, words, cmd.OutOrStdout()))
 		},
 	}
 	o.add(cmd)
@@ -52,7 +52,7 @@ Exit codes: 0 for a complete answer, 3 for a partial one, 1 for a refusal or an 
 
 func runSearch(ctx context.Context, o *searchOptions, words []string, out io.Writer) error {
 	if o.limit < 1 {
-		return errors.New("--limit must be at least 1")
+		return usagef("--limit must be at least 1")
 	}
 	search, err := o.build(ctx, words)
 	if err != nil {

@@ -57,7 +57,7 @@ func TestSearchExplainAndStatus(t *testing.T) {
 	expect(0, "a0000 is ready", "status")
 	expect(exitFailure, "Test Bay", "search", "--place", "bay")
 	expect(0, `No member is named "a001"`, "search", "--archive", "a0001,a001", "--deadline", "10s")
-	expect(exitFailure, "parenthesis", "search", "(a")
+	expect(exitUsage, "parenthesis", "search", "(a")
 
 	c.Kill(1)
 	expect(exitPartial, "missing: a0001", search...)

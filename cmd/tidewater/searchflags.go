@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -77,7 +76,7 @@ func (o *searchFlags) addConditions(cmd *cobra.Command) {
 func (o *searchFlags) build(ctx context.Context, words []string) (s client.Search, err error) {
 	s = o.search
 	if s.Q, err = client.PlainWords(strings.Join(words, " ")); err != nil {
-		return s, err
+		return s, usageError{err}
 	}
 	if s.Filter, err = filterOf(ctx, o.where, o.node, os.Stderr); err != nil {
 		return s, err
@@ -87,7 +86,7 @@ func (o *searchFlags) build(ctx context.Context, words []string) (s client.Searc
 		s.MaxFanout = &o.maxFanout
 	}
 	if s.Datetime, err = o.interval(); err != nil {
-		return s, err
+		return s, usageError{err}
 	}
 	o.warnOfUnknownArchives(ctx)
 	region, err := o.region(ctx)
@@ -104,11 +103,13 @@ func (o *searchFlags) region(ctx context.Context) (json.RawMessage, error) {
 	switch {
 	case o.near != "" || o.radius != "":
 		return o.surroundings(ctx)
+	case o.places != "" && o.place == "":
+		return nil, usagef("--places needs --place or --near; to search all that a file holds, use --area")
 	case o.place != "" || o.area != "":
 		places, err := o.findPlaces(ctx, o.place)
 		return client.Union(places), err
 	case o.within:
-		return nil, errors.New("--within needs --place or --area, or else --near")
+		return nil, usagef("--within needs --place or --area, or else --near")
 	}
 	return nil, nil
 }
@@ -116,17 +117,19 @@ func (o *searchFlags) region(ctx context.Context) (json.RawMessage, error) {
 func (o *searchFlags) surroundings(ctx context.Context) (json.RawMessage, error) {
 	metres, err := client.ParseRadius(o.radius)
 	if err != nil {
-		return nil, fmt.Errorf("--radius: %w", err)
+		return nil, usagef("--radius: %w", err)
 	}
 	if o.near == "" {
-		return nil, errors.New("--near needs a name, or LON,LAT")
+		return nil, usagef("--near needs a name, or LON,LAT")
 	}
 	places, err := client.PointAt(o.near)
-	if places == nil && err == nil {
-		places, err = o.findPlaces(ctx, o.near)
-	}
 	if err != nil {
-		return nil, fmt.Errorf("--near: %w", err)
+		return nil, usagef("--near: %w", err)
+	}
+	if places == nil {
+		if places, err = o.findPlaces(ctx, o.near); err != nil {
+			return nil, fmt.Errorf("--near: %w", err)
+		}
 	}
 	return client.Around(places, metres)
 }

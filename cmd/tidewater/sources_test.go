@@ -283,11 +283,11 @@ func TestDelete(t *testing.T) {
 	o.expect(0, "25000 added", "import", "--source", "big", o.file("big.csv", table.String()))
 	o.expect(0, "4 added", "import", "--source", "log", sourcesCase("log-v1"))
 
-	o.expect(exitFailure, "--all", "delete")
-	o.expect(exitFailure, "--all", "delete", "--archive", o.archive)
-	o.expect(exitFailure, "only that archive's", "delete", "--archive", "a0001", "oil")
+	o.expect(exitUsage, "--all", "delete")
+	o.expect(exitUsage, "--all", "delete", "--archive", o.archive)
+	o.expect(exitUsage, "only that archive's", "delete", "--archive", "a0001", "oil")
 	for _, empty := range [][]string{{"--source", ""}, {"--keyword", ""}, {"--id", ""}, {"--since", ""}, {" "}} {
-		o.expect(exitFailure, "is empty", append([]string{"delete", "--until", "2030"}, empty...)...)
+		o.expect(exitUsage, "is empty", append([]string{"delete", "--until", "2030"}, empty...)...)
 	}
 	o.expect(0, "0 deleted", "delete", "--source", "Big")
 	o.expect(0, "would delete 25004 records", "delete", "--all", "--dry-run")

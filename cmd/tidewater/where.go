@@ -20,7 +20,7 @@ func filterOf(ctx context.Context, conditions []string, node client.Client, warn
 	for _, condition := range conditions {
 		q, err := cql2.Text(condition)
 		if err != nil {
-			return "", fmt.Errorf("--where: %w", err)
+			return "", usagef("--where: %w", err)
 		}
 		names = appendProperties(names, q)
 	}

@@ -1,6 +1,6 @@
 # Slips of `export` and the command line
 
-**Found by** the independent testers of the clients, of the leads and of the tools (clients-16, leads-19, tools-14).
+**Found by** the independent testers of the clients, of the leads and of the tools (clients-16, leads-19, tools-14). The independent tester of the API and the commands showed the control characters with JSON exports too (api-9).
 
 **How it showed.** `export spill -oil -o out.csv` exported the oil spills. A CSV export sent a record's escape sequences to the terminal. `--near` was over 10% too wide beside a long edge.
 `search --json` and `count` exited with 0 on a full disk. `export -o` replaced a symbolic link, widened the file's mode, and could be undone by a loss of power.
