@@ -21,7 +21,7 @@ after(() => browser.close());
 function scenario(name, use, options = {}) {
   test(name, async (t) => {
     const page = await browser.newPage({ baseURL: nodes[0].url, viewport: { width: 1400, height: 900 }, ...options });
-    t.after(() => page.close());
+    t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }).then(() => page.close()));
     /** @type {string[]} */
     const faults = [];
     page.on("pageerror", (error) => faults.push(error.message));
