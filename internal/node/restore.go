@@ -42,10 +42,11 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 	if !acknowledged.Known() { // so any write that either disk shows may have been acknowledged
 		lastWrite = math.MaxUint64
 	}
+	data := vfs.OS(filepath.Join(dir, config.DataDir))
 	r := &Restorer{cfg: cfg, woken: make(chan struct{}, 1)}
 	r.Restorer = mirror.NewRestorer(mirror.RestorerConfig{
-		Data: vfs.OS(filepath.Join(dir, config.DataDir)), Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
-		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
+		Data: data, Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
+		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(data),
 		Wake:      func() { notify(r.woken) }, Log: log,
 		Overtaken: func() error {
 			if chain == nil {

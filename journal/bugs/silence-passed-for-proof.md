@@ -7,7 +7,7 @@
 | case | effect | now |
 | --- | --- | --- |
 | The only witness that held a write was removed, and the node rolled back | A deleted record came back | The start waits for `vouch` |
-| A rolled-back node went by its old setting `manifest`, and started without its mirror | The same | A header that the folder has forgotten must have the digest of a pledge `manifest`. Otherwise the start waits for the mirror or `vouch` |
+| A rolled-back node went by its old setting `manifest`, and started without its mirror | The same | A header that the folder has forgotten must have the digest of a pledge `manifest`. Otherwise the start waits for the mirror or `vouch`. The folder's own pledge must be `manifest` too |
 | Under a new charter, a member with records had not started yet | It was ruled out as empty | No founder is listed as empty, and a witness that was in another alliance lists nobody so |
 | Two containers had one host name and no machine id | They passed for one rebooted machine | With no id, the inode and birth time of the folder's lock name the machine |
 | A fork renumbered a newcomer, which then lost its disk | It asked other first witnesses, and answered with no records | With no pledge on its disk it asks every member |

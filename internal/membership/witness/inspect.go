@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
@@ -20,6 +21,12 @@ func CheckDataFormats(data vfs.FS) error {
 	_, err := readSlots(data, heardFile)
 	_, _, logErr := readAddenda(data)
 	return errors.Join(vfs.CheckFormat(data, StateFile, stateFormat), vfs.OnlyNewer(err), vfs.OnlyNewer(logErr))
+}
+
+// PledgesManifest reports whether the pledge in a data folder has its writes witnessed, whatever the settings now say.
+func PledgesManifest(data vfs.FS) bool {
+	s, err := loadState(data)
+	return err == nil && s.Own.p != nil && s.Own.p.Kind == pledge.Manifest
 }
 
 // Acknowledged is what a node's folder says that its data must hold, as read at one moment.

@@ -13,8 +13,8 @@ import (
 // A folder that was copied or restored reads just like its original. Its files are new ones, though. So a file here
 // holds its own vfs.Birth, and tells whether it is still the file that was written. Only a snapshot of the whole disk keeps that true.
 
-// originalFile lies beside the mark, and holds the Birth of that and the node's address. It is made anew at each start and clean stop, so
-// an earlier copy that is written over it in place does not match either.
+// originalFile lies beside the mark, and holds the Birth of that and the node's address. It is made anew at each start and clean
+// stop, and at a watch after unwitnessed writes. So an earlier copy that is written over it in place does not match either.
 const originalFile = "original"
 
 // writeOriginal atomically writes a file that holds its own Birth on one line, and then text.

@@ -19,7 +19,7 @@ import (
 // ownLease of asking so many witnesses, which then still held its claim, that every read quorum has one of them. A process that
 // cannot see that its predecessor has ended takes no write until that lease, and any search under it, is over.
 //
-// Beats and echoes need no lease, since a joint restart would then never end.
+// A beat needs the lease too, since planners rule the node out by it. Echoes do not, or a joint restart would never end.
 const (
 	ownLease      = 10 * time.Second
 	ownLeaseRenew = 4 * time.Second
@@ -51,11 +51,19 @@ func (w *Witness) Reads(now clock.Instant) error {
 	if status := w.status.Load(); !status.Answers {
 		return errors.New(status.Problem)
 	}
-	if from := w.leasedFrom.Load(); from != nil && !leased(now, from) && !leased(now, w.rounds.provenAt.Load()) {
-		w.cfg.Wake() // a pause or a step of the clock may have made the renewal due
+	if !w.Leased(now) {
 		return errNoLease
 	}
 	return nil
+}
+
+// Leased reports whether the node has its lease, or needs none.
+func (w *Witness) Leased(now clock.Instant) bool {
+	if from := w.leasedFrom.Load(); from == nil || leased(now, from) || leased(now, w.rounds.provenAt.Load()) {
+		return true
+	}
+	w.cfg.Wake() // a pause or a step of the clock may have made the renewal due
+	return false
 }
 
 func leased(now clock.Instant, from *clock.Instant) bool {
@@ -140,11 +148,11 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool
 	return now.Add(-ages[enough-1]), true
 }
 
-// saveTakeover makes takeoverFile agree with takingOver, once the check has passed. It comes before the mark takes this
-// process's Place, after which a restart would see nothing to wait for.
+// saveTakeover makes takeoverFile agree with takingOver. It comes before a witness takes this process's claim, or the
+// mark its Place, after which a restart would see nothing to wait for.
 func (w *Witness) saveTakeover() (err error) {
 	switch {
-	case w.phase != checked || w.takingOver == w.takeoverNoted:
+	case w.takingOver == w.takeoverNoted:
 		return nil
 	case w.takingOver:
 		err = vfs.WriteFile(w.cfg.Home, takeoverFile, nil)

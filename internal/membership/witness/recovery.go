@@ -44,6 +44,7 @@ type owner struct {
 	reservation
 	acceptance
 	Origin
+	originalAt     position // the last write when watch last renewed originalFile
 	loss           Loss
 	ranBefore      bool   // set only by Open
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged

@@ -138,6 +138,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
+		MayVouch: func(now clock.Instant) bool { return m.Witness.Leased(now) },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	}, cfg.Clock())
 	m.Gossip, err = gossip.New(gossip.Config{

@@ -51,6 +51,9 @@ type Config struct {
 	Entropy io.Reader
 	// Wake asks for a Tick, and WakeMaintain for a Maintain. Neither may block.
 	Wake, WakeMaintain func()
+	// MayVouch, if not nil, reports whether the node still knows that no other process takes its writes. While it
+	// does not, there is no new version or beat.
+	MayVouch func(clock.Instant) bool
 }
 
 // Publisher keeps its node's summary wider than its store, and signs and vouches

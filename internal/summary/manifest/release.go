@@ -105,7 +105,9 @@ func (p *Publisher) Tick(now clock.Instant) (Release, time.Duration) {
 	var release Release
 	next := BeatEvery
 	if p.running {
-		next = p.publishLocked(now, store)
+		if p.cfg.MayVouch == nil || p.cfg.MayVouch(now) {
+			next = p.publishLocked(now, store)
+		}
 		release = p.release
 	}
 	_, wait := p.nextJobLocked(now.Mono, store)

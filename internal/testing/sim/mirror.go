@@ -118,7 +118,7 @@ func (n *Node) restore() {
 	}
 	r := restorer{process: p, Restorer: mirror.NewRestorer(mirror.RestorerConfig{
 		Data: n.disk.data, Acknowledged: acknowledged.Seq(), Chain: chain, Log: noLog, Wake: func() { p.wake(core.Mirroring) },
-		Witnessed: n.Setting == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses,
+		Witnessed: n.Setting == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(n.disk.data),
 	})}
 	n.restoring, p.core = p, r
 	p.dial(n.Mirror, &r.Port, 0)
