@@ -47,8 +47,10 @@ type plant struct {
 	from, passing, peak float64
 	// seed, if set, replaces the first seed.
 	seed uint64
-	// knownBug says that the plant is expected to fail, as the README's known issues say. Its answers must still be right.
+	// knownBug says that the plant is expected to fail, as the README's known issues say. Its answers must still be right,
+	// its goodput must hold, and no overload may have more late replies than mostLate, which is about twice today's.
 	knownBug bool
+	mostLate int
 	// quick says that it is tested without -large.
 	quick bool
 }
@@ -74,14 +76,15 @@ var plants = []plant{
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 731, peak: 839},
 	{name: "storm 5", seed: 5, members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 200, peak: 181, knownBug: true},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, passing: 456, peak: 521, quick: true},
-	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true},
-	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 1400},
+	{name: "few slow, less", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 1299, peak: 1447},
+	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 900},
 	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
-	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380, passing: 541, peak: 598, knownBug: true},
+	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380, passing: 541, peak: 598, knownBug: true, mostLate: 10},
 	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600, passing: 4685, peak: 5060},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800, passing: 2563, peak: 2869},
-	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true},
+	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 4800},
 }
 
 func (p plant) start(t *testing.T) (*loaded, holdings) {
@@ -231,6 +234,7 @@ func (tr *trial) String() string {
 type overloadRun struct {
 	*loaded
 	from, passing float64
+	mostLate      int
 	t             *testing.T
 	held          holdings
 	// faults lists the ways in which the plant was late or served too few.
@@ -265,9 +269,11 @@ func (r *overloadRun) overload(times, peak float64) {
 	r.Advance(3 * time.Second)
 	r.t.Logf("%v times\nonset %v\nover  %v\nafter %v", times, onset, over, after)
 	if min(onset.goodput(), over.goodput()) < 0.9*peak {
-		r.fault("at %v times, goodput fell", times)
+		r.t.Errorf("at %v times, goodput fell", times)
 	}
-	if n := onset.count(late) + over.count(late); n > 0 {
+	if n := onset.count(late) + over.count(late); n > r.mostLate {
+		r.t.Errorf("at %v times, %d replies were late", times, n)
+	} else if n > 0 {
 		r.fault("at %v times, %d replies were late", times, n)
 	}
 	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(r.Nodes)/2 }) == 0 {
@@ -288,7 +294,7 @@ func TestOverload(t *testing.T) {
 				t.Skip("takes long")
 			}
 			t.Parallel()
-			r := &overloadRun{from: p.from, passing: p.passing, t: t}
+			r := &overloadRun{from: p.from, passing: p.passing, mostLate: p.mostLate, t: t}
 			r.loaded, r.held = p.start(t)
 			peak := max(r.climb(), p.peak)
 			for _, times := range []float64{2, 4} {
