@@ -71,7 +71,9 @@ func newWorld(t *testing.T, n int, seed uint64) *world {
 	w.planner = New(Config{
 		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
 		Clock: func() clock.Instant {
-			w.now = w.now.Add(w.perReading)
+			if w.perReading > 0 { // other tests read it from several goroutines
+				w.now = w.now.Add(w.perReading)
+			}
 			return w.now
 		},
 		Lag:       func() time.Duration { return w.lag },
