@@ -10,12 +10,12 @@ So did any page that its client read slowly.
 **Fix.** Every record leaves through `sendRecords` (`api/door.go`), which asks a permit before each write, and gives the kernel only what the client's window and
 the congestion window have room for. So a paused node's kernel has nothing left to send. When the permit ends, the node hangs up.
 
-- A search's permit is a lease. Once it has expired, the planner asks the owners again for the next stretch of records, which makes them hold those anew.
+- A search's permit is a lease. Once it has expired, the planner asks the owners for the ETags of the next stretch of records, which makes them hold those anew.
   If one has changed, a second ask has the owner say that it was not deleted in between. An owner remembers its last 131,072 deletes for that.
 - A listing and an echo are sent by the process that acknowledges deletes. A delete waits up to 750 ms for those that have its record, and then ends their permits.
   A listing leaves out what was deleted while it was made.
 
-**Cost.** A slow reader's records are fetched twice or more. Its page is cut off if an owner does not answer for 30 s, or if a record to come has changed and its archive answers from a mirror, has restarted or runs an earlier release. A delete may wait 750 ms for a listing.
+**Cost.** An owner reads a slow reader's records twice or more, and one of an earlier release sends them each time. Its page is cut off if an owner does not answer for 30 s, or if a record to come has changed and its node is away for 30 s, has restarted or runs an earlier release. A delete may wait 750 ms for a listing.
 A large reply is sent by polling, and so a little more slowly. What no process can stop is TCP's sending again of a packet that has left once and was lost.
 On Linux before 5.4 the kernel does not tell the window, and holds as much as it did.
 

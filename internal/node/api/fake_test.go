@@ -67,7 +67,11 @@ func (n *fakeNode) Search(_ context.Context, req planner.Request) planner.Result
 		result.Count++
 		at := query.Position{Rank: req.Page.Order.Rank(r.Sort), Archive: "a0000", ID: r.ID}
 		if req.Page.After == nil || req.Page.After.Compare(at) < 0 {
-			result.Hits = append(result.Hits, planner.Hit{Position: at, Body: r.JSON})
+			hit := planner.Hit{Position: at, Body: r.JSON}
+			if req.ETags {
+				hit.Body = []byte(record.ETag(r.JSON))
+			}
+			result.Hits = append(result.Hits, hit)
 		}
 	}
 	slices.SortFunc(result.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) })

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
@@ -117,21 +118,23 @@ func (l *lease) confirm(archive string, hits []planner.Hit) (err error) {
 	return err
 }
 
-// reread searches for hits, and returns those that have changed. It fails unless all are found.
+// reread searches for the ETags of hits, and returns the hits that have changed. It fails unless all are found.
 func (l *lease) reread(archive string, hits []planner.Hit, undeleted time.Duration) (differing []planner.Hit, _ error) {
 	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
 	for i, hit := range hits {
 		bodies[hit.ID], ids[i] = hit.Body, hit.ID
 	}
 	req := planner.Request{
-		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted,
+		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted, ETags: true,
 		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.server.transit.Open(),
 	}
 	defer req.Memory.Release()
 	result := l.server.node.Search(context.Background(), req)
 	switch c := &result.Coverage; {
 	case len(result.Hits) == len(hits):
-		return slices.DeleteFunc(result.Hits, func(hit planner.Hit) bool { return bytes.Equal(hit.Body, bodies[hit.ID]) }), nil
+		return slices.DeleteFunc(result.Hits, func(hit planner.Hit) bool {
+			return string(hit.Body) == record.ETag(bodies[hit.ID]) || bytes.Equal(hit.Body, bodies[hit.ID])
+		}), nil
 	case c.Status == coverage.Complete, len(c.Missing) > 0 && c.Missing[0].Reason == coverage.Unsupported:
 		return nil, errWithdrawn
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/idset"
+	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
 )
@@ -95,7 +96,9 @@ func (s *scratch) encode(req *ask.Search, seq uint64, held idset.Set) (more bool
 			hit.Body = nil
 		}
 		if hit.Body != nil {
-			sent = i + 1
+			if sent = i + 1; req.ETags {
+				hit.Body = []byte(record.ETag(hit.Body))
+			}
 		}
 		s.payload = ask.AppendHit(s.payload, hit.Rank, hit.ID, hit.Body)
 	}

@@ -24,8 +24,10 @@ type Search struct {
 	Resumes uint64
 	// Undeleted, if not zero, wants no hits at all unless the owner knows that none of their ids was deleted for so long before.
 	Undeleted time.Duration
-	Page      query.Page
-	Query     []byte // as encoded by query.Query.Append
+	// ETags wants each record's ETag in its place. The limits still count the records. An owner of an earlier release sends those.
+	ETags bool
+	Page  query.Page
+	Query []byte // as encoded by query.Query.Append
 }
 
 const (
@@ -52,13 +54,14 @@ const (
 	tagResumes = 5*wire.Field | wire.Number
 
 	tagUndeleted = 20*wire.Field | wire.Number | wire.Required // in milliseconds
+	tagETags     = 21*wire.Field | wire.Number
 )
 
 // Append encodes s.
 func (s *Search) Append(dst []byte) []byte {
 	dst = wire.AppendNested(wire.AppendUint(dst, tagBodies, s.Bodies), tagPage, s.Page.Append)
 	dst = wire.AppendUint(wire.AppendUint(dst, tagBytes, s.Bytes), tagResumes, s.Resumes)
-	dst = wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds())
+	dst = wire.AppendFlag(wire.AppendUint(dst, tagUndeleted, s.Undeleted.Milliseconds()), tagETags, s.ETags)
 	return wire.AppendBlob(dst, tagQuery, s.Query)
 }
 
@@ -73,6 +76,8 @@ func ParseSearch(payload []byte) (s Search, err error) {
 			s.Bytes = int(min(f.Uint(), MaxBytes))
 		case tagUndeleted:
 			s.Undeleted = time.Duration(f.Bounded(math.MaxInt32)) * time.Millisecond
+		case tagETags:
+			s.ETags = f.Flag()
 		case tagResumes:
 			s.Resumes = f.Uint()
 		case tagPage:

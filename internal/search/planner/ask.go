@@ -162,7 +162,7 @@ func (a *asker) post(e *exchange, t terms) {
 	if n := len(a.outbox); n > 0 && a.outbox[n-1].to.sent == t && t.kept == 0 {
 		l.payload = a.outbox[n-1].payload
 	} else {
-		search := ask.Search{Undeleted: a.Undeleted, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
+		search := ask.Search{Undeleted: a.Undeleted, ETags: a.ETags, Bodies: t.bodies, Bytes: t.bytes, Page: e.pageOf(a.Page, t), Query: a.encoded}
 		if t.kept > 0 {
 			search.Resumes = e.first
 		}
@@ -190,7 +190,7 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 		return nil
 	}
 	again := e.answered
-	freed, err := e.take(reply, &a.Page)
+	freed, err := e.take(reply, &a.Page, a.ETags)
 	if a.Memory.Give(freed); err != nil {
 		if !errors.Is(err, wire.ErrUnsupported) {
 			a.reject(e)
@@ -233,6 +233,10 @@ func (a *asker) checkPage(p *page, bytes int, until time.Duration) bool {
 	for _, w := range p.winners {
 		e, hit := w.from, w.hit()
 		if w.index != e.sound || len(hit.Body) == 0 {
+			continue
+		}
+		if a.ETags {
+			e.sound++
 			continue
 		}
 		now := a.clock().Mono

@@ -48,7 +48,7 @@ type exchange struct {
 
 // take parses a reply and makes it the latest. A piece is joined to the hits that were kept, or is discarded if it is of
 // another snapshot. It returns how many bytes of replies the exchange no longer holds.
-func (e *exchange) take(reply *ask.Reply, page *query.Page) (freed int, err error) {
+func (e *exchange) take(reply *ask.Reply, page *query.Page, etags bool) (freed int, err error) {
 	payload := reply.Payload
 	e.bytes += len(payload)
 	hits, err := ask.ParseHits(payload, e.archive, new(e.pageOf(*page, terms{floor: noFloor, kept: e.sent.kept})))
@@ -56,8 +56,9 @@ func (e *exchange) take(reply *ask.Reply, page *query.Page) (freed int, err erro
 		return 0, err
 	}
 	// Only a piece that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
+	// ETags do not show how many bytes their records have.
 	lacking := slices.IndexFunc(hits.List[:min(len(hits.List), e.sent.bodies)], func(h ask.Hit) bool { return len(h.Body) == 0 })
-	if e.sent.bytes > 0 && (lacking == 0 || lacking > 0 && len(payload) < e.sent.bytes) {
+	if e.sent.bytes > 0 && (lacking == 0 || lacking > 0 && !etags && len(payload) < e.sent.bytes) {
 		return 0, errors.New("a record that was asked for is left out")
 	}
 	switch e.pending = false; {

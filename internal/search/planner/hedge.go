@@ -75,7 +75,7 @@ func (r route) cost(now time.Duration, silent bool) time.Duration {
 
 // mirrored returns the member as a target if this search may ask its mirror, and otherwise nil.
 func (cs *calls) mirrored(id wire.NodeID) *target {
-	if !cs.plan.mirrored {
+	if !cs.plan.mirrored || cs.job.Undeleted > 0 {
 		return nil
 	}
 	if t := cs.plan.find(id); t != nil && t.mirror != nil {

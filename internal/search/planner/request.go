@@ -32,7 +32,10 @@ type Request struct {
 	After   []Token
 	Explain bool
 	// Undeleted, if not zero, leaves out all of an archive's hits unless it knows that none was deleted for so long before it is asked.
+	// Only its node can know that, so its mirror is not asked.
 	Undeleted time.Duration
+	// ETags asks for each record's ETag as its Body. An owner of an earlier release sends the record. Neither is checked, so no client may get it.
+	ETags bool
 	// Why names the archives for which Coverage.Verdicts should say what happened to them, and why.
 	Why []string
 	// Memory is charged for members' replies. A reply that does not fit is discarded, and its request fails.
