@@ -21,3 +21,18 @@ func TestTheDeadlineRunsWhileASearchLiesInItsSocket(t *testing.T) {
 		t.Errorf("the planner was given %v, after a wait of %v", asked.Deadline, asked.Waited)
 	}
 }
+
+func TestAPauseWhileReadingTheArrivalCountsAgainstTheDeadline(t *testing.T) {
+	for _, quiet := range []time.Duration{0, time.Microsecond} {
+		var in inbound
+		var paused time.Time
+		arrived := in.dateLocked(func() socketState { // the process stands still on its way back from the kernel
+			paused = time.Now()
+			time.Sleep(time.Millisecond)
+			return socketState{quiet: quiet}
+		}, 1, time.Time{})
+		if at := later(arrived.latest, in.last); at.After(paused) {
+			t.Errorf("the request arrived %v after the pause began", at.Sub(paused))
+		}
+	}
+}

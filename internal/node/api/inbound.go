@@ -70,7 +70,7 @@ func (in *inbound) take(fd int, p []byte) (int, error) {
 	before := time.Now()
 	n, stamp, err := readStamped(fd, p)
 	if n > 0 {
-		in.noteLocked(in.dateLocked(fd, n, stamp))
+		in.noteLocked(in.dateLocked(func() socketState { return stateOf(fd) }, n, stamp))
 	}
 	if errors.Is(err, unix.EAGAIN) || n > 0 && n < len(p) {
 		in.emptyLocked(before)
@@ -85,9 +85,9 @@ func (in *inbound) emptyLocked(at time.Time) {
 }
 
 // dateLocked returns when the first of n bytes that have just been read arrived.
-func (in *inbound) dateLocked(fd, n int, stamp time.Time) arrival {
+func (in *inbound) dateLocked(askKernel func() socketState, n int, stamp time.Time) arrival {
 	now := time.Now() // first, or a pause just after the kernel's answer would be left out
-	state := stateOf(fd)
+	state := askKernel()
 	a := arrival{earliest: in.empty, noticed: now}
 	if !in.noticed.IsZero() {
 		a.noticed, in.noticed = in.noticed, time.Time{}
