@@ -137,6 +137,15 @@ func TestABlankValueSetsNoCondition(t *testing.T) {
 	f.call(400, "POST /search", `{"query":""}`)
 }
 
+func TestAListingRefusesABlankThatWouldWidenIt(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, lines(3))
+	for _, blank := range []string{`"ids":""`, `"ids":[""]`, `"keywords":["",""]`, `"instruments":""`, `"collections":[""]`, `"bbox":[]`, `"within":""`} {
+		f.call(400, listingOf, `{"all":true,"search":{`+blank+`}}`)
+	}
+	f.want(f.call(200, listingOf, `{"search":{"ids":["","r1"],"keywords":[],"bbox":null}}`), "records.#.id", `["r1"]`)
+}
+
 func TestANextLinkIsLongerThanItsRequestOnlyByTheToken(t *testing.T) {
 	f := start(t)
 	f.call(200, bulk, lines(9))

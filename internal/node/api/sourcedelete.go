@@ -120,6 +120,9 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 		if err == nil {
 			err = p.addBody(search)
 		}
+		if err == nil {
+			err = p.refuseBlanks(search)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -142,6 +145,19 @@ func (s *server) selected(asked *selection) (*query.Query, error) {
 		return nil, badRequest("give a source or a condition, or else \"all\" (--all) to select the whole archive")
 	}
 	return q, nil
+}
+
+// refuseBlanks refuses a list of nothing but empty strings, or a blank place, as from a variable that is not set.
+// A search takes those for no condition, but what is listed may be deleted next. p must have been read from search.
+func (p params) refuseBlanks(search gjson.Result) error {
+	for key, value := range search.ForEach {
+		kind, _ := formOf(key.Str)
+		hasEntries := value.Type == gjson.String || value.Get("0").Exists()
+		if kind == list && hasEntries && len(p[key.Str]) == 0 || (kind == geometry || kind == numbers) && isBlank(value) {
+			return badRequest("%s is blank; give it a value, or leave it out", key.Str)
+		}
+	}
+	return nil
 }
 
 func (s *server) listing(found *store.Result, asked *selection, mark string) sources.Listing {
