@@ -13,7 +13,7 @@ import (
 // A folder that was copied or restored reads just like its original. Its files are new ones, though. So a file here
 // holds its own vfs.Birth, and tells whether it is still the file that was written. Only a snapshot of the whole disk keeps that true.
 
-// originalFile lies beside the mark, and holds the Birth of that and the node's address. It is made anew at each start and clean
+// originalFile lies beside the mark, and holds the Birth of that and the rest of an Origin, a line each. It is made anew at each start and clean
 // stop, and at a watch after unwitnessed writes. So an earlier copy that is written over it in place does not match either.
 const originalFile = "original"
 
@@ -34,8 +34,9 @@ func readOriginal(home vfs.FS, name string) (text string, original bool, err err
 
 // Origin is what originalFile says of a folder. One without that file is taken at its word: it is new, or from an earlier release.
 type Origin struct {
-	copied bool   // the folder or its mark is not the one that the node last ran in
-	ranAt  string // its address in the roster then
+	copied    bool   // the folder or its mark is not the one that the node last ran in
+	ranAt     string // its address in the roster then
+	witnessed bool   // its writes were then witnessed, which today's settings do not tell
 }
 
 // ReadOrigin reads a node's folder, and changes nothing.
@@ -44,8 +45,9 @@ func ReadOrigin(home vfs.FS) (Origin, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return Origin{}, nil
 	}
-	markBirth, ranAt, _ := strings.Cut(text, "\n")
-	return Origin{!original || markBirth != home.Birth(markFile), ranAt}, err
+	markBirth, text, _ := strings.Cut(text, "\n")
+	ranAt, witnessed, _ := strings.Cut(text, "\n")
+	return Origin{!original || markBirth != home.Birth(markFile), ranAt, witnessed == "true"}, err
 }
 
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has
@@ -60,5 +62,5 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 
 // noteOriginal makes this folder the original. A failure leaves the earlier note, which can only make a start wait.
 func (w *Witness) noteOriginal() {
-	_ = writeOriginal(w.cfg.Home, originalFile, w.cfg.Home.Birth(markFile)+"\n"+w.ranAt)
+	_ = writeOriginal(w.cfg.Home, originalFile, fmt.Sprintf("%s\n%s\n%t", w.cfg.Home.Birth(markFile), w.ranAt, len(w.witnessing()) > 0))
 }

@@ -19,7 +19,8 @@ import (
 // ownLease of asking so many witnesses, which then still held its claim, that every read quorum has one of them. A process that
 // cannot see that its predecessor has ended takes no write until that lease, and any search under it, is over.
 //
-// A beat needs the lease too, since planners rule the node out by it. Echoes do not, or a joint restart would never end.
+// A beat needs the lease too, since planners rule the node out by it, and so does a vote as a witness. Echoes do not,
+// or a joint restart would never end.
 const (
 	ownLease      = 10 * time.Second
 	ownLeaseRenew = 4 * time.Second
@@ -39,6 +40,7 @@ var (
 type lessee struct {
 	// leaseWaived is set from when the operator vouches until the witnesses give a lease.
 	leaseWaived bool
+	lapsed      bool // the node had passed its check, and had no lease, at the last message that it heard
 	renewing    bool // the witnesses are to be asked at the end of this Tick
 	nextRenewal time.Duration
 	// takingOver is set while a predecessor may still be answering, and takeoverNoted while takeoverFile exists.
@@ -59,11 +61,16 @@ func (w *Witness) Reads(now clock.Instant) error {
 
 // Leased reports whether the node has its lease, or needs none.
 func (w *Witness) Leased(now clock.Instant) bool {
-	if from := w.leasedFrom.Load(); from == nil || leased(now, from) || leased(now, w.rounds.provenAt.Load()) {
+	if w.hasLease(now) {
 		return true
 	}
 	w.cfg.Wake() // a pause or a step of the clock may have made the renewal due
 	return false
+}
+
+func (w *Witness) hasLease(now clock.Instant) bool {
+	from := w.leasedFrom.Load()
+	return from == nil || leased(now, from) || leased(now, w.rounds.provenAt.Load())
 }
 
 func leased(now clock.Instant, from *clock.Instant) bool {

@@ -22,7 +22,7 @@ const (
 	// unsure: it is not yet known whether another has. It keeps claims and progress, and shows its stamps. That lets a
 	// starting member find a rival, and counts toward no quorum.
 	unsure
-	// stale: its own disk was found old. It does as an unsure one, but a start that hears from all of its witnesses may
+	// stale: its own disk was found old, or its lease has run out. It does as an unsure one, but a start that hears from all of its witnesses may
 	// count it among them, since there is nobody else to ask.
 	stale
 	// voting: it also stores headers and addenda, and its testimony counts.
@@ -33,7 +33,7 @@ func (w *Witness) voice() voice {
 	switch {
 	case w.phase == fenced || w.rivalled():
 		return mute
-	case w.phase == lost:
+	case w.phase == lost || w.lapsed:
 		return stale
 	case !w.sole:
 		return unsure
@@ -53,6 +53,7 @@ func (w *Witness) holdsKey() bool {
 // hearPostponed, which spares its sender the wait for a retry.
 func (w *Witness) hear(now clock.Instant, in *received) {
 	k := &w.wardship
+	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
 	case in.kind == echo:
 		w.hearEcho(now, in.from, &in.message)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -27,16 +28,49 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=35s; search n2 text=erosion",
 			"complete, 0 eligible",
 		},
+		"a removal while another member is off": {
+			"found size=4; kill n3; remove n2 / n0; advance by=100s; write n0 id=a text=erosion",
+			"write n0: too few",
+		},
+		"another host name after a crash": {
+			"found size=3; crash n0; move n0; start n0; advance by=30s; status n0",
+			"answers=false",
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			s := &story{t: t, copies: map[*Node]Disk{}}
-			for line := range strings.SplitSeq(c.story, ";") {
-				s.do(s.parse(line))
-			}
+			s := tell(t, c.story)
 			if !strings.Contains(s.out.String(), c.wrong) {
 				t.Fatalf("the story no longer goes wrong, so the README should not say that it does:\n%s%v", &s.out, s.Err())
 			}
 			t.Logf("expected to fail:\n%s", &s.out)
+		})
+	}
+}
+
+// tell plays a story whose commands a semicolon divides.
+func tell(t *testing.T, commands string) *story {
+	s := &story{t: t, copies: map[*Node]Disk{}}
+	for line := range strings.SplitSeq(commands, ";") {
+		s.do(s.parse(line))
+	}
+	return s
+}
+
+// A node that stops at a bad moment spoils searches that it could not match. These try each moment in turn, and are expected to fail.
+func TestKnownIssuesOfAStopAtABadMoment(t *testing.T) {
+	for name, start := range map[string]string{
+		"a change of the kind of pledge": "found size=4 pledge=area; set n0 pledge=manifest; kill n0; start n0",
+		"a joint restart of three":       "found size=3; kill n0 n1 n2; start n0 n1 n2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			for ms := 2; ms < 80; ms += 2 {
+				s := tell(t, fmt.Sprintf("%s; advance by=%dms; kill n0; advance by=50s; status n1 n2; search n1 text=dredging at=100,-20", start, ms))
+				if out := s.out.String(); !strings.Contains(out, "answers=false") && strings.Contains(out, "n0 unreachable") {
+					t.Logf("expected to fail, with a stop after %d ms:\n%s", ms, out)
+					return
+				}
+			}
+			t.Fatal("no stop spoils the search any more, so the README should not say that one does")
 		})
 	}
 }
