@@ -26,6 +26,9 @@ import (
 // The keys and tokens in them were made for this test, and guard nothing.
 const releases = "testdata/releases"
 
+// crashedElsewhere is the one whose folders name the machine of their last processes. The others must start unaided.
+const crashedElsewhere = "0.3.0-dev.2.zip"
+
 var newRelease = flag.String("release", "", "first add a cluster written by this checkout to "+releases+", under this version")
 
 // releasedSpec has fixed ports, since they are in the signed roster.
@@ -121,7 +124,11 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, err)
 			defer archive.Close()
 			c := clustertest.Copy(t, archive, releasedSpec)
-			upAfterCrashElsewhere(t, c)
+			if entry.Name() == crashedElsewhere {
+				upAfterCrashElsewhere(t, c)
+			} else {
+				c.Up()
+			}
 			wantReleasedRecords(t, c)
 
 			_, err = c.Down([]cluster.Node{c.Nodes[0], c.Mirrors("")[0]})
