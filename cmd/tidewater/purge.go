@@ -63,7 +63,7 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	if err := purge(ctx, dir); err != nil {
 		return err
 	}
-	others, err := foldersNamed(dir, config.DataDir+"?*")
+	others, err := leftByRestores(dir)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,11 +24,14 @@ import (
 // for the data folder in two steps. If it is cut short between those, whatever next claims the node's folder takes the
 // second. At any other moment the former data is still in place.
 const (
-	restoringDir = config.DataDir + "-restoring"
-	restoredDir  = config.DataDir + "-restored"
+	restoringDir = config.DataDir + "-restoring-part.tmp"
+	restoredDir  = config.DataDir + "-restoring-whole.tmp"
 	// formerMark is in the name of each data folder that a restore has set aside.
 	formerMark = "-until-"
 )
+
+// attemptName matches the copies that an unfinished restore leaves. Earlier releases numbered theirs.
+var attemptName = regexp.MustCompile(`^` + config.DataDir + `-restoring-(\d+|(part|whole)\.tmp)$`)
 
 func newRestoreCommand() *cobra.Command {
 	var dir, from string
@@ -63,6 +68,15 @@ func runRestore(dir, from string, out io.Writer) error {
 
 // restoreData does the work of a restore in a folder that the caller has claimed. Disk opens a real folder.
 func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io.Writer) (label backup.Label, err error) {
+	attempts, err := attemptsIn(dir)
+	if err != nil {
+		return label, err
+	}
+	for _, name := range attempts {
+		if path := filepath.Join(dir, name); liesIn(from, path) || liesIn(filepath.Join(dir, config.DataDir), path) {
+			return label, fmt.Errorf("nothing was changed: a restore removes %s as an unfinished copy, but the backup or the node's data is in it. Give it another name", path)
+		}
+	}
 	if err := removeAttempts(dir); err != nil {
 		return label, err
 	}
@@ -105,8 +119,8 @@ func finishRestore(dir string) error {
 
 // removeAttempts removes the copies that unfinished restores have left in dir.
 func removeAttempts(dir string) error {
-	copying, err := foldersNamed(dir, restoringDir+"*")
-	for _, name := range append(copying, restoredDir) {
+	attempts, err := attemptsIn(dir)
+	for _, name := range attempts {
 		// Without its name, a copy that is half removed cannot pass for a whole one.
 		path := filepath.Join(dir, name)
 		if name == restoredDir && os.Rename(path, filepath.Join(dir, restoringDir)) == nil {
@@ -115,6 +129,36 @@ func removeAttempts(dir string) error {
 		err = errors.Join(err, os.RemoveAll(path))
 	}
 	return err
+}
+
+// attemptsIn returns the names of the copies that unfinished restores have left in dir, in order.
+func attemptsIn(dir string) ([]string, error) {
+	names, err := foldersNamed(dir, "*")
+	return slices.DeleteFunc(names, func(name string) bool { return !attemptName.MatchString(name) }), err
+}
+
+// leftByRestores returns the names of the unfinished copies and the former data in dir, but for any that has the data in use.
+func leftByRestores(dir string) ([]string, error) {
+	attempts, attemptsErr := attemptsIn(dir)
+	former, err := foldersNamed(dir, config.DataDir+formerMark+"*")
+	return slices.DeleteFunc(append(attempts, former...), func(name string) bool {
+		return liesIn(filepath.Join(dir, config.DataDir), filepath.Join(dir, name))
+	}), errors.Join(attemptsErr, err)
+}
+
+// liesIn reports whether path, once links are followed, is folder or is inside it.
+func liesIn(path, folder string) bool {
+	resolve := func(path string) (string, error) {
+		path, err := filepath.Abs(path)
+		if err != nil {
+			return "", err
+		}
+		path, err = filepath.EvalSymlinks(path)
+		return path + string(filepath.Separator), err
+	}
+	path, pathErr := resolve(path)
+	folder, err := resolve(folder)
+	return pathErr == nil && err == nil && strings.HasPrefix(path, folder)
 }
 
 // foldersNamed returns the names of the folders in dir that match a pattern.

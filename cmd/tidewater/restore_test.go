@@ -121,3 +121,26 @@ func TestWithoutAMarkADamagedNodeIsNotRepairedFromAnOlderMirror(t *testing.T) {
 	c.Launch(0)
 	l.waitsFor("neither was changed")
 }
+
+func TestRestoreAndPurgeLeaveTheOperatorsFoldersAlone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	dir := c.Folder(0)
+	in := func(name string) string { return filepath.Join(dir, name) }
+	newLedger(t, c.Nodes[0]).write("r", 3)
+	backups := []string{"data-restored", "data-restoring", "datasets"}
+	for _, name := range append(backups, "data-restoring-7") {
+		clustertest.MustRun(t, "backup", "--dir", dir, "--to", in(name))
+	}
+	c.Stop(0)
+	wantFailure(t, exitFailure, "Give it another name", "restore", "--dir", dir, "--from", in("data-restoring-7"))
+	check(t, os.Rename(in("data-restoring-7"), in("fetched")))
+
+	check(t, os.Rename(in(config.DataDir), in("data-until-1")))
+	check(t, os.Symlink("data-until-1", in(config.DataDir)))
+	clustertest.MustRun(t, "purge", "--dir", dir)
+
+	for _, name := range append(backups, "fetched") {
+		clustertest.MustRun(t, "restore", "--dir", dir, "--from", in(name))
+	}
+}

@@ -7,7 +7,7 @@
 **Cause.** Nothing knew of an earlier attempt, and `purge` looked for one name only.
 
 **Fix.** The copy is renamed once it is whole. If `data` is absent beside such a copy, whatever next claims the folder puts it in place. A restore removes earlier attempts, and its own if it fails.
-`purge` names every folder whose name starts with `data`.
+`purge` names such copies too.
 
 **Cost.** None.
 
