@@ -53,10 +53,15 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
-	if s.body.spareSums = l.spareSums(s.body.bytes); s.body.spareSums == nil && l.Parity > 0 {
+	if s.body.spareSums = l.spareSums(s.body.bytes); l.Parity > 0 {
 		whole := s.body
 		whole.bytes = m.Bytes()[:l.Body]
-		s.body.rebuiltSums = sync.OnceValue(func() []byte { return whole.rebuildSums(l.ParitySum) })
+		s.body.rebuiltSums = sync.OnceValue(func() []byte {
+			if whole.spareSums != nil {
+				return whole.rebuildSpareSums(l)
+			}
+			return whole.rebuildSums(l.ParitySum)
+		})
 	}
 	if e := l.section(idFilterSection); e.version == idFilterVersion {
 		s.idFilter = newIDFilter(s.body.bytes, e.extent)

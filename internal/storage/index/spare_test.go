@@ -215,3 +215,32 @@ func TestAnUnreadableIDFilterRaisesTheAlarm(t *testing.T) {
 		t.Error("no alarm was raised")
 	}
 }
+
+// The sizes put the spare section at each place in a strip.
+func TestASegmentOutlivesBothCopiesOfItsChecksums(t *testing.T) {
+	places := map[uint64]bool{}
+	for docs := 200; len(places) < stripBytes/pageBytes; docs += 10 {
+		a := new(archive)
+		file := a.write(newMaker(19).records(docs), nil)
+		l, _, _ := readFooter(file)
+		spare := l.section(spareSection).At
+		if places[spare%stripBytes] {
+			continue
+		}
+		places[spare%stripBytes] = true
+		damaged := slices.Clone(file)
+		clear(damaged[spare : l.Body+pageBytes])
+		if err := readsRight(t, must(openBytes(damaged)), file, a.records[0]); err != nil {
+			t.Errorf("%d docs: %v", docs, err)
+		}
+		for _, flips := range [][]int{{9}, {9 + pageBytes}, {9, 9 + stripBytes}} {
+			worse := slices.Clone(damaged)
+			for _, at := range flips {
+				worse[at] ^= 1
+			}
+			if err := readsRight(t, must(openBytes(worse)), file, nil); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("%d docs, flipped at %v: %v", docs, flips, err)
+			}
+		}
+	}
+}

@@ -19,8 +19,8 @@ type body struct {
 	bytes  []byte
 	sums   []byte
 	parity []byte // empty in formats 2 and 3
-	// spareSums has the checksums of the pages before it once more (spare.go). A body that lacks it and has parity has
-	// rebuiltSums in its place.
+	// spareSums has the checksums of the pages before it once more (spare.go). A body that has parity also has
+	// rebuiltSums, which is the last resort.
 	spareSums   []byte
 	rebuiltSums func() []byte
 	// origin is the address of the first byte. Addresses number the bytes of all bodies that the process has opened.
