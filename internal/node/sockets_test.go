@@ -80,7 +80,9 @@ func startInFolder(t *testing.T, dir string) (_ *Node, stop func()) {
 	log := logOf(t, cfg.Archive)
 	restorer, err := NewRestorer(dir, cfg, cannotMend, log)
 	must(t, err)
-	restorer.Run(t.Context())
+	if err := restorer.Run(t.Context()); err != nil {
+		t.Fatal(err)
+	}
 	n, err := Open(dir, cfg, log)
 	must(t, err)
 	return n, inBackground(t, func(ctx context.Context) error { return errors.Join(n.Run(ctx), n.Close()) })

@@ -18,4 +18,4 @@ What remains has two runs that no node can tell apart. In one, a machine reboots
 The node reads the same bytes, inodes and times in both, and must start in the first. So does a lone node that is set up again from its key, which looks like a first start.
 A filesystem that records no birth times hides a copy in the same way, and a copy from before this release looks like the upgrade itself. A copy that is written in place shows only once `original` has been renewed, which is every 10 s under writes. Renewing it for each write would take two more syncs.
 
-**Test.** The stories `witnessed-two-members`, `unproven-copied-folder` and `disk-old-after-a-loss-of-power`.
+**Test.** The stories `witnessed-two-members` and `unproven-copied-folder`, and `witness.TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower`.

@@ -29,7 +29,7 @@ func (w *Witness) unproven() string {
 // witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.
 func (w *Witness) writesKnownElsewhere() bool {
 	own := w.state.Own.p
-	witnessed := own.Kind == pledge.Manifest || w.Origin.witnessed && !w.forGood
+	witnessed := own.Kind == pledge.Manifest || w.witnessed && !w.forGood
 	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
 }
 

@@ -455,3 +455,15 @@ func TestAPledgeFromAResetThatWasDroppedIsTakenUp(t *testing.T) {
 		t.Errorf("with pledge %d it is %+v", n.state.Own.p.Number, n.Status())
 	}
 }
+
+func TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower(t *testing.T) {
+	n := newNet(t, 3).nodes[0]
+	n.insist("first", 0, 0)
+	n.net.run(time.Second)
+	n.insist("second", 0, 0)
+	for seed := range uint64(16) {
+		if a, err := ReadAcknowledged(n.home.Crash(seed)); err != nil || a.Seq() != 2 {
+			t.Fatalf("seed %d: the mark has write %d: %v", seed, a.Seq(), err)
+		}
+	}
+}
