@@ -1,6 +1,6 @@
 # Five bad pages that held no record cost a whole segment
 
-**Found by** the tester of the fixes to storage (t-disk-1, t-disk-4).
+**Found by** the tester of the fixes to storage.
 
 **How it showed.** With the five pages from the spare checksums to the checksums zeroed, `accept-loss` gave up all 6,000 records.
 

@@ -1,6 +1,6 @@
 # `purge` and `restore` took the operator's folders for their own
 
-**Found by** the tester of the fixes to storage (t-disk-2, t-disk-3). No release had it.
+**Found by** the tester of the fixes to storage. No release had it.
 
 **How it showed.** `purge` failed beside `datasets`, and said to remove it. It said the same of the live data, where `data` was a link to `data-disk`.
 `restore --from HOME/data-restored` removed that backup, and said that nothing was changed.
