@@ -20,10 +20,13 @@ func TestKnownLimitsOfImports(t *testing.T) {
 	load(o, "edited", "log", "date,notes\n2024-03-01,calm\n")
 	load(o, "edited", "log", "date,notes\n2024-03-01,rough\n")
 
+	load(o, "respelled", "log", "catalogNumber,date\n007,2024-03-01\n")
+	load(o, "respelled", "log", "catalogNumber,date\n7,2024-03-01\n")
+
 	// The later import reaches the node at another address, so like one on another machine it does not know of the sync.
 	load(o.meddled("/list", func(*owner) { load(o, "overtaken", "newer", table(10)) }), "overtaken", "log", table(9), "--sync")
 
-	for source, rows := range map[string]int{"cut": 10, "edited": 1, "overtaken": 10} {
+	for source, rows := range map[string]int{"cut": 10, "edited": 1, "respelled": 1, "overtaken": 10} {
 		held := len(o.versions(source))
 		t.Run(source, func(t *testing.T) {
 			if held == rows || held == 0 {

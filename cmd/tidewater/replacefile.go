@@ -22,6 +22,9 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if out, err := os.Stdout.Stat(); err == nil && old != nil && os.SameFile(old, out) {
+		return fmt.Errorf("%s is the file that standard output goes to; leave out --output to write there", path)
+	}
 	if path, err = linkTarget(path); err != nil {
 		return err
 	}

@@ -194,6 +194,11 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 	o.expect(0, "1 of the source's records are not in the file", "import", "--source", "s0", "--id-prefix", "s0:",
 		o.file("log", "date,time,lat,lon\n2023-04-02,09:30,41.50,-70.6\n2023-04-02,10:30,41.50,-70.6\n"))
 
+	// Ids in a column are text, even if they spell one number.
+	for _, id := range []string{"1.1", "1.10"} {
+		o.expect(0, "1 added", "import", "--source", "samples", o.file("log", "identifier,date\n"+id+",2023\n"))
+	}
+
 	// An earlier release stored this with no source, and read its time from other columns.
 	_, err := o.node.Bulk(t.Context(), o.archive, []byte(o.run("import", "--print", "--time", "year", o.file("log", photo)).Stdout))
 	check(t, err)

@@ -37,7 +37,7 @@ func (t traits) add(rec gjson.Result, prefix string) {
 	if rec.Get("geometry").IsObject() {
 		t[hasPosition]++
 	}
-	if !isChosen(rec, prefix) {
+	if _, chosen := twinOf(rec, prefix); !chosen {
 		t[hasID]++
 	}
 	properties := rec.Get("properties")

@@ -24,16 +24,27 @@ func isDerived(id, prefix string) bool {
 	return ok && derivedForm().MatchString(id)
 }
 
-// isChosen holds for a record whose id an import chose: a hash, or the value of a column that the record also keeps.
-func isChosen(rec gjson.Result, prefix string) bool {
-	id := rec.Get("id").String()
+// twin is a stored record whose id an import chose: a hash, or the value of a column that the record also keeps.
+type twin struct {
+	id      string
+	derived bool
+	// named has the ids that its columns could have given it.
+	named []string
+}
+
+func twinOf(rec gjson.Result, prefix string) (t twin, chosen bool) {
+	t.id = strings.Clone(rec.Get("id").String())
 	for name, value := range rec.Get("properties").ForEach {
-		if prefix+value.String() == id && isOneOf(key(name.Str), idNames) {
-			return true
+		if isOneOf(key(name.Str), idNames) {
+			t.named = append(t.named, strings.Clone(prefix+value.String()))
 		}
 	}
-	return isDerived(id, prefix)
+	t.derived = isDerived(t.id, prefix)
+	return t, t.derived || slices.Contains(t.named, t.id)
 }
+
+// fits reports whether a row that says the same may take t's id. Ids in columns are text: 1.10 is not 1.1, nor 7 007.
+func (t twin) fits(f *feature) bool { return t.derived || f.derived || slices.Contains(t.named, f.id) }
 
 // findTwins gives each row whose id was chosen for it, and is not stored, the id of its twin if it has one.
 //
@@ -45,7 +56,7 @@ func (p *plan) findTwins(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	twins := map[xxh3.Uint128][]string{}
+	twins := map[xxh3.Uint128][]twin{}
 	err = p.to.fetch(ctx, client.Selection{Whole: true}, slices.Concat(p.lacking, others), func(part []sources.Listed) {
 		slices.SortFunc(part, func(a, b sources.Listed) int { return strings.Compare(a.ID, b.ID) })
 		var order orderProof
@@ -53,9 +64,10 @@ func (p *plan) findTwins(ctx context.Context) error {
 			order.addRecord(gjson.ParseBytes(held.Record))
 		}
 		for _, held := range part {
-			if rec := gjson.ParseBytes(held.Record); isChosen(rec, p.options.IDPrefix) {
+			rec := gjson.ParseBytes(held.Record)
+			if t, chosen := twinOf(rec, p.options.IDPrefix); chosen {
 				sum := p.layout.meaningOf(rec, order.Order)
-				twins[sum] = append(twins[sum], held.ID)
+				twins[sum] = append(twins[sum], t)
 			}
 		}
 	})
@@ -69,8 +81,10 @@ func (p *plan) findTwins(ctx context.Context) error {
 			return
 		}
 		sum := p.layout.meaningOf(f.parsed(), p.layout.order)
-		if ids := twins[sum]; len(ids) > 0 {
-			p.renamed[f.id], taken[ids[0]], twins[sum] = ids[0], true, ids[1:]
+		alike := twins[sum]
+		if i := slices.IndexFunc(alike, func(t twin) bool { return t.fits(f) }); i >= 0 {
+			p.renamed[f.id], taken[alike[i].id] = alike[i].id, true
+			alike[i], twins[sum] = alike[0], alike[1:]
 		}
 	})
 	p.lacking = slices.DeleteFunc(p.lacking, func(id string) bool { return taken[id] })

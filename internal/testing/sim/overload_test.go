@@ -51,6 +51,8 @@ type plant struct {
 	// its goodput must hold, and no overload may have more late replies than mostLate, which is about twice today's.
 	knownBug bool
 	mostLate int
+	// mayServeFewer says that its bug is also that too few searches or writes pass.
+	mayServeFewer bool
 	// quick says that it is tested without -large.
 	quick bool
 }
@@ -74,9 +76,9 @@ var plants = []plant{
 	{name: "64", members: 64, machine: shared(2), askCost: time.Millisecond, from: 200, passing: 405, peak: 450},
 	{name: "65", members: 65, machine: shared(2), askCost: time.Millisecond, from: 200, passing: 405, peak: 457, quick: true},
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 731, peak: 839},
-	{name: "storm 5", seed: 5, members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 200, peak: 181, knownBug: true},
+	{name: "storm 5", seed: 5, members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 200, peak: 181, knownBug: true, mayServeFewer: true},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, passing: 456, peak: 521, quick: true},
-	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 1400},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 1400, mayServeFewer: true},
 	{name: "few slow, less", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 1299, peak: 1447, knownBug: true, mostLate: 2},
 	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 900},
 	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
@@ -234,6 +236,7 @@ func (tr *trial) String() string {
 type overloadRun struct {
 	*loaded
 	from, passing float64
+	mayServeFewer bool
 	mostLate      int
 	t             *testing.T
 	held          holdings
@@ -241,7 +244,11 @@ type overloadRun struct {
 	faults []string
 }
 
+// fault notes a failure to serve, which only a plant that is known for that may have.
 func (r *overloadRun) fault(format string, args ...any) {
+	if !r.mayServeFewer {
+		r.t.Errorf(format, args...)
+	}
 	r.faults = append(r.faults, fmt.Sprintf(format, args...))
 }
 
@@ -274,7 +281,7 @@ func (r *overloadRun) overload(times, peak float64) {
 	if n := onset.count(late) + over.count(late); n > r.mostLate {
 		r.t.Errorf("at %v times, %d replies were late", times, n)
 	} else if n > 0 {
-		r.fault("at %v times, %d replies were late", times, n)
+		r.faults = append(r.faults, fmt.Sprintf("at %v times, %d replies were late", times, n))
 	}
 	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(r.Nodes)/2 }) == 0 {
 		r.fault("broad searches starved")
@@ -294,7 +301,7 @@ func TestOverload(t *testing.T) {
 				t.Skip("takes long")
 			}
 			t.Parallel()
-			r := &overloadRun{from: p.from, passing: p.passing, mostLate: p.mostLate, t: t}
+			r := &overloadRun{from: p.from, passing: p.passing, mostLate: p.mostLate, mayServeFewer: p.mayServeFewer, t: t}
 			r.loaded, r.held = p.start(t)
 			peak := max(r.climb(), p.peak)
 			for _, times := range []float64{2, 4} {
