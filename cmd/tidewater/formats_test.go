@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,8 +27,8 @@ import (
 // The keys and tokens in them were made for this test, and guard nothing.
 const releases = "testdata/releases"
 
-// crashedElsewhere is the one whose folders name the machine of their last processes. The others must start unaided.
-const crashedElsewhere = "0.3.0-dev.2.zip"
+// crashedElsewhere lists those whose folders name the machine of their last processes. The others must start unaided.
+var crashedElsewhere = []string{"0.3.0-dev.2.zip", "0.3.0-dev.3.zip"}
 
 var newRelease = flag.String("release", "", "first add a cluster written by this checkout to "+releases+", under this version")
 
@@ -124,7 +125,7 @@ func TestFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 			check(t, err)
 			defer archive.Close()
 			c := clustertest.Copy(t, archive, releasedSpec)
-			if entry.Name() == crashedElsewhere {
+			if slices.Contains(crashedElsewhere, entry.Name()) {
 				upAfterCrashElsewhere(t, c)
 			} else {
 				c.Up()
