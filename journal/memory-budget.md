@@ -109,7 +109,7 @@ help them too, but every write would void it.
 **A member that publishes without pause.** A version over its owner's rate was discarded on arrival, and the next notice had it pulled again. Now one that was pulled is taken on credit,
 and the next pull waits until that is paid. Waiting for room for the largest version would also have worked, but would hold up honest members' small ones. A delay set by the discarded version could be forged by a relay.
 It needs a modified member, so it is measured in gossip's simulated network (`TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget`): at 30 versions of 19 KB a second a neighbour pulled
-6.7 MB/s, and now 0.09, first burst included; at 300, 4.3 and 0.09. What an owner pushes unasked, up to 64 KiB a version, still arrives and is discarded.
+6.7 MB/s, and now 0.09, first burst included; at 300, 4.3 and 0.09. What it pushes unasked has [a budget of its own](bugs/unasked-pushes.md).
 
 ## Compression
 

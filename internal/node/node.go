@@ -67,6 +67,7 @@ type mesh interface {
 	SetRoster(*roster.Roster)
 	Introduced() bool
 	DownFor(wire.NodeID) time.Duration
+	StopReading(wire.NodeID, time.Duration)
 	Lag() time.Duration
 	Stats() peer.Stats
 }
@@ -126,6 +127,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Pledge: cfg.PledgeKind(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
 		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
+		StopReading: n.mesh.StopReading,
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())

@@ -49,6 +49,8 @@ type Config struct {
 	Clock   clock.Clock
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
+	// StopReading is as for gossip.
+	StopReading func(wire.NodeID, time.Duration)
 	// Entropy seeds hash chains and random choices.
 	Entropy   io.Reader
 	Pledge    pledge.Kind
@@ -144,6 +146,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Gossip, err = gossip.New(gossip.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Publisher: m.Publisher, View: m.View, Net: cfg.Net, FS: vfs.Sub(cfg.Data, datadir.KeptDir),
 		Rand: newRand(), KeptBytes: cfg.KeptBytes, Wake: waker(Gossiping), RosterChanged: m.rosterChanged, Restarts: m.restarts,
+		StopReading: cfg.StopReading,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)

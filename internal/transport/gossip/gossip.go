@@ -41,6 +41,8 @@ type Config struct {
 	KeptBytes int64
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
+	// StopReading, if set, is told for how long nothing more need be read from a member. It must not block.
+	StopReading func(wire.NodeID, time.Duration)
 	// RosterChanged is told of each newly stored roster, in order.
 	RosterChanged func(*roster.Roster)
 	// Restarts, if set, reports whether the node must restart to use a roster that it has stored. If so, gossip goes on
@@ -74,20 +76,14 @@ const (
 	msgRosters
 )
 
-// peerBudget limits the work that one peer can cause, counted in bytes. A peer is charged for the bytes that it sends
-// and is sent, and the costs below. While it is over budget, its messages are dropped.
-var peerBudget = ratelimit.Limit{PerSecond: 8 << 20, Burst: 32 << 20}
-
-const (
-	messageCost = 2 << 10  // for each message, on top of its length
-	wasteCost   = 64 << 10 // for each item or batch of rosters that fails its check
-	maxMessage  = 1 << 20  // a longer message is malformed
-)
+// maxMessage is the longest message that is not malformed.
+const maxMessage = 1 << 20
 
 // peer is what is remembered of every member as a sender, neighbour or not.
 type peer struct {
-	aliveUntil time.Duration // until then its last answer is recent enough for it to be chosen as a neighbour
-	budget     ratelimit.Bucket
+	aliveUntil time.Duration    // until then its last answer is recent enough for it to be chosen as a neighbour
+	budget     ratelimit.Bucket // under peerBudget
+	unasked    ratelimit.Bucket // under unaskedBudget
 }
 
 // Gossip is one node's part in the protocol. Its state is an origin for each member, which holds that member's newest
@@ -114,6 +110,7 @@ type Gossip struct {
 	links   []*link
 	schedule
 	spread spread
+	wanted int    // bytes of the message in hand that were asked for, or brought a new version
 	out    []byte // the message being made
 	part   []byte // buffer for a field of it that is written after its length
 	stats  Stats
@@ -224,10 +221,12 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 	if !g.member(from) || !g.member(g.cfg.Self) || from == g.cfg.Self {
 		return nil, nil
 	}
-	if !peerBudget.Take(&g.peers[from].budget, now.Mono, messageCost+int64(min(len(body), maxMessage))) {
+	size := min(len(body), maxMessage)
+	if !g.admit(from, size) {
 		g.stats.Throttled++
 		return nil, nil
 	}
+	g.wanted = 0
 	r := wire.NewReader(body)
 	if len(body) > maxMessage {
 		r.Fail()
@@ -243,8 +242,9 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 	case msgPull:
 		g.receivePull(from, &r)
 	case msgRosters:
-		rosters = readRosters(&r)
+		rosters, g.wanted = readRosters(&r), size
 	}
+	g.chargeUnasked(from, size-g.wanted)
 	if r.Err() != nil {
 		g.stats.Malformed++
 		err = r.Err()
@@ -257,13 +257,6 @@ func (g *Gossip) receive(now clock.Instant, from wire.NodeID, body []byte) (rost
 func (g *Gossip) member(id wire.NodeID) bool {
 	_, ok := g.roster.ByID(id)
 	return ok
-}
-
-// charge takes cost from a peer's budget, and reports whether enough is left for another message.
-func (g *Gossip) charge(id wire.NodeID, cost int) bool {
-	budget := &g.peers[id].budget
-	peerBudget.Spend(budget, g.now.Mono, int64(cost))
-	return peerBudget.Has(*budget, g.now.Mono, messageCost)
 }
 
 // send sends g.out. A message that is dropped is not sent again: later notices and pulls make up for it.

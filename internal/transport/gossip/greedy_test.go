@@ -74,3 +74,40 @@ func TestAnOriginThatPublishesWithoutPauseCostsOnlyItsBudget(t *testing.T) {
 		n.within(5*time.Second, "the last version", func() bool { return victim.entry(owner.id).Version == last.Manifest.Version })
 	}
 }
+
+func TestAMemberCannotPushMoreThanItsBudget(t *testing.T) {
+	t.Parallel()
+	const lasts, perSecond = 30 * time.Second, 50
+	for name, message := range map[string]func(owner, victim *node) []byte{
+		"versions": func(owner, victim *node) []byte {
+			it := whole(t, owner.signed())
+			it.delta = make([]byte, maxOwnPush)
+			return owner.frameTo(victim, it)
+		},
+		"an unknown type": func(_, _ *node) []byte { return append([]byte{msgRosters + 1}, make([]byte, maxOwnPush)...) },
+	} {
+		n := settled(t, 3, 1)
+		n.expectErrors = true
+		owner, victim := n.nodes[0], n.nodes[1]
+		stops := 0
+		victim.cfg.StopReading = func(id wire.NodeID, d time.Duration) {
+			if stops++; id != owner.id || d > 2*time.Second {
+				t.Fatalf("%s: member %d is left unread for %v", name, id, d)
+			}
+		}
+		taken := int64(0)
+		for range int(lasts/time.Second) * perSecond {
+			before := victim.stats
+			if _ = victim.deliver(owner, message(owner, victim)); victim.stats.Throttled == before.Throttled {
+				taken += maxOwnPush
+			}
+			n.run(time.Second / perSecond)
+		}
+		if allowed := originBudget.Burst + originBudget.PerSecond*int64(lasts/time.Second); taken > allowed*5/4 || stops == 0 {
+			t.Errorf("%s: %d bytes were taken in, the budget is %d, and reading stopped %d times", name, taken, allowed, stops)
+		}
+		old := victim.entry(owner.id).Version
+		owner.write(25)
+		n.within(manifest.Lease, "news once it has stopped", func() bool { return victim.entry(owner.id).Version > old })
+	}
+}

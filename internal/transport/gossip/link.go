@@ -47,6 +47,7 @@ type link struct {
 
 	requests []request // origins that they have been asked for
 	pulls    uint64    // the number of the last pull
+	answers  uint64    // how many of the pulls they have answered, in time or not
 	failed   bool      // a request has timed out since their last answer
 }
 

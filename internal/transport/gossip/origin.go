@@ -285,6 +285,7 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		// Only what is accepted is charged, so that no relay can use up an owner's budget.
 		originBudget.Borrow(&o.budget, now, it.cost())
 		g.stats.Versions++
+		g.wanted += len(it.head) + len(it.delta)
 		if h.pull == 0 {
 			idleVersions.Spend(&g.idle, now, 1)
 		}

@@ -52,6 +52,9 @@ func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {
 	if l == nil {
 		return nil
 	}
+	if h.pull != 0 && l.answers < l.pulls {
+		l.answers, g.wanted = l.answers+1, r.Len()
+	}
 	for it := (item{}); r.Len() > 0; {
 		if it.read(r); r.Err() != nil {
 			return nil

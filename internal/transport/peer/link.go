@@ -27,6 +27,8 @@ type link struct {
 	rtt    atomic.Int64
 	// unsupported says that the last handshake found no version that both ends speak.
 	unsupported atomic.Bool
+	// readFrom is the uptime until which the connection is left unread, or zero.
+	readFrom atomic.Int64
 
 	// mu guards the rest and the connection's TLS state. It is never held
 	// across a wait or a callback.

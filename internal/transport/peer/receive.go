@@ -28,7 +28,10 @@ var errTooMuch = errors.New("unfinished messages take too much memory")
 func (c *conn) startWatching() {
 	var failure error
 	readable := func(fd uintptr) bool {
-		failure = c.link.mesh.readers.drain(c, fd)
+		for failure = errUnread; errors.Is(failure, errUnread); {
+			c.awaitReading()
+			failure = c.link.mesh.readers.drain(c, fd)
+		}
 		return failure != nil
 	}
 	c.link.mesh.tasks.Go(func() {
@@ -76,6 +79,10 @@ func (c *conn) drain(r *reader) error {
 		if !more {
 			s.unread = detach(s.unread)
 			return nil
+		}
+		if c.link.unreadFor() > 0 && !c.givenUp() {
+			s.unread = detach(s.unread)
+			return errUnread
 		}
 		if held+n == len(r.raw) {
 			runtime.Gosched() // a flood must not keep other links waiting

@@ -1,0 +1,34 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {
+	t.Parallel()
+	const unread, messages = 500 * time.Millisecond, 20
+	alliance := newAlliance(t, 3)
+	victim, greedy, other := start(t, alliance, 0), start(t, alliance, 1), start(t, alliance, 2)
+	greedy.reaches(t, victim)
+	other.reaches(t, victim)
+
+	victim.StopReading(greedy.self, time.Hour)
+	for range messages {
+		greedy.Send(victim.self, wire.Gossip, make([]byte, 64<<10))
+	}
+	time.Sleep(unread)
+	other.reaches(t, victim) // which fails if another's message comes first
+
+	victim.StopReading(greedy.self, 0)
+	for range messages {
+		next(t, victim.inbox)
+	}
+
+	victim.StopReading(greedy.self, time.Hour)
+	greedy.Send(victim.self, wire.Gossip, []byte("unread"))
+	time.Sleep(endPoll)
+	victim.stop() // it does not wait for the hour
+}
