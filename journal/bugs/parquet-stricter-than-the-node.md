@@ -6,8 +6,8 @@
 
 **Cause.** The exporter had its own parser of times, and gave the whole geometry to a library with other rules.
 
-**Fix.** It uses the records' parser of times, and gives the library only the members that the node reads, without empty points.
+**Fix.** It uses the records' parser of times, and [reads geometries](parquet-dropped-heights.md) by the members that the node reads, without empty points.
 
-**Cost.** None. A geometry in which only some positions have a height still loses its heights, since WKB has them for all or none.
+**Cost.** None.
 
 **Test.** `exporter.TestAColumnHasATypeThatHoldsAllItsValues`, `exporter.TestParquetHasEachGeometryAsTheNodeReadsIt`.

@@ -1,9 +1,7 @@
 package exporter
 
 import (
-	"bytes"
 	"encoding/json"
-	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -30,12 +28,9 @@ func (r *Result) WriteParquet(w io.Writer) error {
 		parquet.PageBufferSize(min(256<<10, groupBytes/4/len(t.columns))), parquet.SkipPageBounds("geometry"),
 		parquet.KeyValueMetadata(coverageKey, r.coverage()))
 	rows, size, shapes := make([]parquet.Row, 1), 0, shapes{types: map[string]bool{}}
-	err = r.each(func(feature string) (err error) {
+	err = r.each(func(feature string) error {
 		t.fill(feature)
-		if rows[0], err = shapes.append(t.appendKeys(rows[0][:0]), t.geometry); err != nil {
-			return fmt.Errorf("the geometry of the record %.200q: %w; export GeoJSON", t.columns[0].value.Str, err)
-		}
-		rows[0] = t.appendRest(rows[0])
+		rows[0] = t.appendRest(shapes.append(t.appendKeys(rows[0][:0]), t.geometry))
 		if _, err := out.WriteRows(rows); err != nil {
 			return err
 		}
@@ -61,14 +56,11 @@ type shapes struct {
 	wkb    []byte
 }
 
-func (s *shapes) append(row parquet.Row, geometry gjson.Result) (parquet.Row, error) {
+func (s *shapes) append(row parquet.Row, geometry gjson.Result) parquet.Row {
 	var box geom.Envelope
 	wkb := parquet.NullValue().Level(0, 0, keyColumns)
 	if geometry.IsObject() {
-		g, err := geom.UnmarshalGeoJSON(appendPlain(nil, geometry), geom.NoValidate{})
-		if err != nil {
-			return nil, err
-		}
+		g := shapeOf(geometry)
 		name := g.Type().String()
 		if g.CoordinatesType().Is3D() {
 			name += " Z"
@@ -85,31 +77,7 @@ func (s *shapes) append(row parquet.Row, geometry gjson.Result) (parquet.Row, er
 			row = append(row, parquet.NullValue().Level(0, 0, keyColumns+1+i))
 		}
 	}
-	return row, nil
-}
-
-// appendPlain appends what a node reads of a geometry. Simplefeatures would take a foreign
-// member such as Coordinates for the real one, and refuses an empty point in a MultiPoint.
-func appendPlain(b []byte, geometry gjson.Result) []byte {
-	kind := geometry.Get("type").Str
-	b = fmt.Appendf(b, `{"type":%q,`, kind)
-	switch kind {
-	case "GeometryCollection":
-		b = append(b, `"geometries":[`...)
-		for _, part := range geometry.Get("geometries").ForEach {
-			b = append(appendPlain(b, part), ',')
-		}
-	case "MultiPoint":
-		b = append(b, `"coordinates":[`...)
-		for _, point := range geometry.Get("coordinates").ForEach {
-			if point.Get("0").Exists() {
-				b = append(append(b, point.Raw...), ',')
-			}
-		}
-	default:
-		return fmt.Appendf(b, `"coordinates":%s}`, geometry.Get("coordinates").Raw)
-	}
-	return append(bytes.TrimSuffix(b, []byte(",")), "]}"...)
+	return row
 }
 
 // metadata names no coordinate system, which means WGS 84 with longitude first.

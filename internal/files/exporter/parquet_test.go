@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/peterstace/simplefeatures/geom"
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/search/coverage"
@@ -86,6 +87,24 @@ func TestParquetHasEachGeometryAsTheNodeReadsIt(t *testing.T) {
 		geo, _ := parquetOf(t, Result{}, `{"geometry":`+geometry+`}`).Lookup("geo")
 		if box := gjson.Get(geo, "columns.geometry.bbox").Raw; box != "[1,2,1,2]" {
 			t.Errorf("%s lies in %s", geometry, box)
+		}
+	}
+}
+
+func TestParquetKeepsTheHeightsOfSomePositions(t *testing.T) {
+	for geometry, want := range map[string]string{
+		`{"type":"LineString","coordinates":[[1,2,-30],[3,4]]}`:                                                                      "LINESTRING Z (1 2 -30,3 4 NaN)",
+		`{"type":"MultiPoint","coordinates":[[1,2],[3,4,5,6]]}`:                                                                      "MULTIPOINT Z ((1 2 NaN),(3 4 5))",
+		`{"type":"MultiPolygon","coordinates":[[],[[[0,0,1],[1,0],[1,1],[0,0,1]]]]}`:                                                 "MULTIPOLYGON Z (EMPTY,((0 0 1,1 0 NaN,1 1 NaN,0 0 1)))",
+		`{"type":"GeometryCollection","geometries":[{"type":"MultiPoint","coordinates":[]},{"type":"Point","coordinates":[1,2,3]}]}`: "GEOMETRYCOLLECTION Z (MULTIPOINT Z EMPTY,POINT Z (1 2 3))",
+		`{"type":"LineString","coordinates":[[1,2],[3,4]]}`:                                                                          "LINESTRING(1 2,3 4)",
+	} {
+		rows := make([]parquet.Row, 1)
+		if n, _ := parquet.NewReader(parquetOf(t, Result{}, `{"geometry":`+geometry+`}`)).ReadRows(rows); n != 1 {
+			t.Fatalf("%s has no row", geometry)
+		}
+		if got, err := geom.UnmarshalWKB(rows[0][keyColumns].ByteArray(), geom.NoValidate{}); err != nil || got.AsText() != want {
+			t.Errorf("%s became %s, %v", geometry, got.AsText(), err)
 		}
 	}
 }
