@@ -10,6 +10,6 @@ And 351.5 under `lon (degrees_east)` was refused.
 **Fix.** A column gives hemispheres only if its name ties it to the coordinate, and one that may is a question (`hemispheres.go`). A system, and whatever stands in the brackets of a coordinate's header,
 must be known to be right (`systems.go`). Every axis reads its header with `readHeader`. An exported table's position is in its fixed columns alone.
 
-**Cost.** A right system under a name that we do not know needs `--assume-wgs84`. Free prose above the header is still checked against a list of wrong names, since most of its words name no system.
+**Cost.** A right system under a name that we do not know needs `--assume-wgs84`, and so does a word for degrees in a language that is not listed, as French at first was not. Free prose above the header is still checked against a list of wrong names, since most of its words name no system.
 
 **Test.** `importer.TestPositionsThatHaveTwoReadingsAreNotGuessed`.

@@ -76,6 +76,8 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"Longitudes are in degrees west\ndate,lat_lon\n2020,\"-33.0, 71.6\"\n", Options{}, "[-71.6,-33]", ""},
 		{"date,\"lat_lon (°S, °W)\"\n2020,33.0 71.6\n", Options{}, "[-71.6,-33]", ""},
 		{"date,lat,lon (degrees_east)\n2020,1,351.5\n2020,1,20\n2020,1,21\n", Options{}, "[-8.5,1]|[20,1]|[21,1]", ""},
+		{"date,Latitude (degrés décimaux),Longitude (degrés ouest)\n2020,1,2\n", Options{}, "[-2,1]", ""},
+		{"date,lat (grader),lon (grader vest)\n2020,1,2\n", Options{}, "", "vest"},
 		{"date,lat,lon (西经)\n2020,1,2\n", Options{}, "", "西经"},
 		{"date,lat (Bogota 1975),lon (Bogota 1975)\n2020,1,2\n", Options{}, "", "bogota"},
 		{"date,\"Latitude (decimal degrees, WGS84)\",Longitude [deg E]\n2020,1,2\n", Options{}, "[2,1]", ""},

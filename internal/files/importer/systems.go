@@ -22,6 +22,7 @@ const (
 		"cgvd28 cgvd2013 dvr90 nzvd2016 prvd02 taw tidal vertical newlyn sea water tide"
 	// coordinateWords may stand in brackets in the header of a coordinate, besides partWords and systemWords.
 	coordinateWords = "positive negative pos neg plus minus ve for to from with x y 90 180 360 n s e w nord norte est este ost grad grados graus gradi decimales decimaux decimais " +
+		"degré degrés degres décimal décimale décimales décimaux decimale decimali grado grau grader graden decimalgrader desimalgrader градусы град 度 signed " +
 		"dezimal dezimalgrad dms ddm dm ddmm dddmm ddmmss dddmmss mm ss mmm mmmm approx approximate approximately estimated start end begin centre center centroid mean " +
 		"optional required float number numeric degn dege degw degs degreesnorth degreeseast degreeswest degreessouth decdeg decdegrees arc unitless avg smp format"
 )

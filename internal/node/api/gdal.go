@@ -12,16 +12,19 @@ import (
 // gdalSniff is how much of a page GDAL reads to guess its format.
 const gdalSniff = 6000
 
-// isGDAL holds for a page that GDAL's driver for OGC API Features asks for. Before 3.7 it sends no User-Agent.
+// mayBeGDAL holds for a page that GDAL's driver for OGC API Features asks for, and for a few other clients.
+func mayBeGDAL(r *http.Request) bool { return r.Header.Get("Accept") == geoJSONType+", "+jsonType }
+
+// isGDAL leaves those others out, and so GDAL in a program that gives it another User-Agent. Before 3.7 it sends none.
 func isGDAL(r *http.Request) bool {
 	agent := r.UserAgent()
-	return r.Header.Get("Accept") == geoJSONType+", "+jsonType && (agent == "" || strings.Contains(agent, "GDAL/"))
+	return mayBeGDAL(r) && (agent == "" || strings.Contains(agent, "GDAL/"))
 }
 
 // appendGDALPadding keeps every record out of the start of a page. There, words such as "type": "Topology" would make GDAL take the page for another format.
 // White space or escapes would not do, since it writes the page anew before it looks. A refusal has none, since GDAL shows only its start.
 func (s *search) appendGDALPadding(b []byte, result *planner.Result) []byte {
-	if len(result.Hits) == 0 || !isGDAL(s.http) {
+	if len(result.Hits) == 0 || !mayBeGDAL(s.http) {
 		return b
 	}
 	return append(append(append(b, `"padding":"`...), strings.Repeat(" ", gdalSniff)...), `",`...)
