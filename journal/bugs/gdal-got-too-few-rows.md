@@ -11,8 +11,12 @@ And it guesses the format of a page from its first 6,000 bytes.
 Its pages begin with padding. For any client, an id that several archives have is a 409 under `all`. An export spells that type with an escape.
 
 **Cost.** A `-where` now fetches the whole layer within `-spat`; a filter in the address is still tested by the node. Refusing `NOT` would have kept the speed of other conditions, but broken right ones such as `IS NOT NULL`.
-A program that gives GDAL another `User-Agent` gets plain pages: for it, `id = 'a' OR id = 'b'` still gives one row, and that record still stops a page.
+Any client with GDAL's `Accept` header gets the 6,000 bytes of padding.
+
+**What remains.** In a program that gives GDAL another `User-Agent`, `id = 'a' OR id = 'b'` still gives one row. It sends the same bytes as a client that reads a page and then asks for the record `b`,
+and that client must get its page with every id, and its record.
 
 **What failed.** A `null` before the first record made GDAL refuse the page. Spelling its member `Id` worked with 3.6.2, and blanked the other ids with 3.13.3.
+Ending each collection's `items` link in `?f=json` made the faulty request fail under any name, since GDAL appends the id to that link. But it failed the right `id = 'a'` too, and pystac-client's `get_item`, which appends it as well.
 
 **Test.** `api.TestGDALIsKeptFromItsFaultyPaths`, `TestAnIDOfSeveralArchivesNamesNoOneRecord` in `cmd/tidewater`, and `test_ogr2ogr_where` in `.ci/filters.py`, with the real GDAL.

@@ -17,7 +17,17 @@ and it listed the source only after loading.
 - A large share needs `--delete-many`. That flag overrides none of the above.
 
 **Cost.** One more reading of the file, and one more listing of ids. Dropping a column needs one import without `--sync`. A table with no final line break cannot change its last row in a sync.
-A cut between rows that loses a small share is still followed: it is a valid shorter file, and the saved copy undoes it. Two machines that sync one source can still overtake each other.
+A cut between rows that loses a small share is still followed: it is a valid shorter file, and the saved copy undoes it.
+
+**What remains.** Each case has two runs with the same bytes and different right results.
+
+| run | its twin |
+| --- | --- |
+| A file lost its last row in a copy. | Its owner deleted that row. |
+| A sync is held up before its first request, and another machine imports a newer table meanwhile. | The sync was begun after that import, to take its rows out again. The two overlap in the first run, so either order is a serial one. |
+| A row with no id was edited, or a spreadsheet turned its id `007` into `7`. | The file is a further one of the same source, with a like row of its own. A plain import may delete nothing. [Taking such rows for one](twins-by-respelled-ids.md) overwrote records. |
+| `lat_Kertau` names a datum. | It names a ship, as `lat_Tern` does. The column is used only if a flag names it. |
+| Two stray quotes join two rows of only text. | A cell has a line break and a comma, which is valid CSV. |
 
 **What failed.** Storing the layout with the source was considered and not built: sources of earlier releases would have had none, and the records show it already.
 A lock would have made the later sync wait for a stalled one.
