@@ -40,7 +40,7 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ whereabouts, unlock func()
 		unlock = func() { _ = lock.Close() }
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
-	machine := machineName(host, string(id), vfs.OS(dir).Birth(config.LockFile))
+	machine := machineName(host, string(id), vfs.OS(dir).Stat(config.LockFile).Birth())
 	return whereabouts{witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), witness.MachineOf(machine)}, unlock
 }
 

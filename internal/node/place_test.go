@@ -13,7 +13,7 @@ func TestContainersWithOneHostNameAndNoMachineIDAreNotOneMachine(t *testing.T) {
 		if err := vfs.WriteFile(dir, "lock", nil); err != nil {
 			t.Fatal(err)
 		}
-		births[i] = dir.Birth("lock")
+		births[i] = dir.Stat("lock").Birth()
 	}
 	for _, id := range []string{"", "\n", "uninitialized\n"} {
 		if first := machineName("tidewater", id, births[0]); first != "" && first == machineName("tidewater", id, births[1]) {

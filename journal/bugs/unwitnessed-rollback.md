@@ -8,14 +8,13 @@ A loss of power hid the last 10 s from `mark`, so old `data` passed too.
 **Cause.** Nothing outside the folder had to know of a write, and nothing told the folder from a copy.
 
 **Fix.** By default each of two members witnesses the other's writes. A node with no such witnesses syncs `mark` before it acknowledges, and waits for `vouch` if its folder is a copy.
-The file `original` holds its own inode and birth time, and those of the mark. It is made anew at each start and clean stop, so writing an old copy over it in place shows too.
+[The identity of a file](copy-put-back-in-place.md) tells that.
 
 **Cost.** One of two takes no write while the other is off. An unwitnessed write takes a second sync, which concurrent ones share. A node that takes such writes needs `vouch` once after a move or a restore of its whole folder.
 
-**What failed.** A second mark in the user's state folder was the other candidate. A container with one volume loses it at every restart, and a backup of the home folder includes it. A file's change time catches more, but moves with every `chown -R`.
+**What failed.** A second mark in the user's state folder was the other candidate. A container with one volume loses it at every restart, and a backup of the home folder includes it.
 
 What remains has two runs that no node can tell apart. In one, a machine reboots. In the other its whole disk goes back to a snapshot, and all who heard of later writes are silent, or there are none.
 The node reads the same bytes, inodes and times in both, and must start in the first. So does a lone node that is set up again from its key, which looks like a first start.
-A filesystem that records no birth times hides a copy in the same way, and a copy from before this release looks like the upgrade itself. A copy that is written in place shows only once `original` has been renewed, which is every 10 s under writes. Renewing it for each write would take two more syncs.
 
 **Test.** The stories `witnessed-two-members` and `unproven-copied-folder`, and `witness.TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower`.

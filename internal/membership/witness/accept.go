@@ -4,14 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"strings"
 	"time"
 
 	"tidewater/internal/storage/vfs"
 )
 
-// acceptFile is the request that accept-loss leaves beside the mark. After the line of writeOriginal it holds the
-// fields of an acceptance, as "true 7884000".
-const acceptFile = "accept-loss"
+// acceptFile is the request that accept-loss leaves beside the mark. Its first line is the Birth of acceptAnchor, an empty
+// file that goes when the request does, so that a copy shows. Its second has the fields of an acceptance, as "true 7884000".
+const acceptFile, acceptAnchor = "accept-loss", "accept-loss.0"
 
 // acceptance is the operator's word that the node may go on from whatever its disk holds.
 type acceptance struct {
@@ -40,27 +41,33 @@ func AcceptLoss(home vfs.FS, gaps bool, now time.Time) error {
 		return err
 	}
 	upTo := max(v.incarnation, v.missing.incarnation, incarnationAt(now.UnixMicro()))
-	return writeOriginal(home, acceptFile, fmt.Sprintln(gaps || earlier.gaps, upTo))
+	if err := makeEmpty(home, acceptAnchor); err != nil {
+		return err
+	}
+	return vfs.WriteFile(home, acceptFile, fmt.Appendf(nil, "%s\n%t %d\n", home.Stat(acceptAnchor).Birth(), gaps || earlier.gaps, upTo))
 }
 
 func readAcceptance(home vfs.FS) (acceptance, error) {
-	text, original, err := readOriginal(home, acceptFile)
+	content, err := vfs.ReadFile(home, acceptFile)
 	if errors.Is(err, fs.ErrNotExist) {
 		return acceptance{}, nil
 	}
 	a := acceptance{accepting: err == nil}
+	birth, text, _ := strings.Cut(string(content), "\n")
 	if _, unread := fmt.Sscanln(text, &a.gaps, &a.upTo); unread != nil {
 		a.gaps = true // which is safe to assume
 	}
-	if !original {
+	if birth == "" || birth != home.Stat(acceptAnchor).Birth() {
 		a.upTo = 0
 	}
 	return a, err
 }
 
 func clearAcceptance(home vfs.FS) error {
-	if err := home.Remove(acceptFile); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, name := range []string{acceptFile, acceptAnchor} {
+		if err := home.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return home.SyncDir(".")
 }

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -97,5 +98,8 @@ func (v *markValues) read(slots [][]byte) {
 		for _, field := range v.fields() {
 			*field = r.Uint64()
 		}
+		var anchor [8]byte
+		copy(anchor[:], r.Take(anchorBytes))
+		v.anchor = binary.LittleEndian.Uint64(anchor[:])
 	}
 }

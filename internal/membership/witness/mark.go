@@ -16,8 +16,10 @@ const markFile = "mark"
 // the mark is an old copy. Those values are written only once what they name is durable, so the mark is never ahead of
 // a sound disk.
 type mark struct {
-	saved atomic.Pointer[position] // the written position that the file last took
-	file  *slotFile
+	saved   atomic.Pointer[position] // the written position that the file last took
+	file    *slotFile
+	home    vfs.FS
+	anchors anchoring
 
 	mu sync.Mutex // guards the values and orders the writes; never held over a sync
 	markValues
@@ -33,6 +35,7 @@ type markValues struct {
 	// keyed is 1 if the folder has only ever been run by releases that save state.Writer.
 	keyed  uint64
 	logged uint64 // the generation of the log of addenda
+	anchor uint64 // see anchorName; 0 in the mark of an earlier release
 }
 
 // reservation is the part of the mark that is synced before it is relied on.
@@ -45,18 +48,21 @@ type reservation struct {
 	pledged     uint64   // the highest number that a pledge had while the disk was known to be current
 }
 
-// openMark takes a damaged mark for a missing one, which leaves the check to the witnesses.
-func openMark(home vfs.FS) (*mark, error) {
+// openMark takes a damaged mark for a missing one, which leaves the check to the witnesses. Copied is as in an Origin.
+func openMark(home vfs.FS, copied bool) (*mark, error) {
 	file, values, err := openSlots(home, markFile)
 	if err != nil {
 		return nil, err
 	}
-	m := &mark{file: file, markValues: markValues{keyed: 1}}
-	m.read(values)
+	m := &mark{file: file, home: home, markValues: markValues{keyed: 1}}
+	if m.read(values); copied && m.anchor == 0 {
+		m.anchor = lostAnchor
+	}
+	m.anchors.next = (findAnchor(home, m.anchor) + 1) % len(anchorFiles)
 	return m, nil
 }
 
-// fields gives the layout of the mark's one slot, each a little-endian u64.
+// fields gives the layout of the mark's one slot, each a little-endian u64. The seven bytes after them hold the anchor.
 func (v *markValues) fields() [14]*uint64 {
 	return [...]*uint64{
 		&v.incarnation, &v.generation,
@@ -74,6 +80,7 @@ func (m *mark) update(change func(*markValues)) error {
 	for _, field := range m.fields() {
 		value = binary.LittleEndian.AppendUint64(value, *field)
 	}
+	value = binary.LittleEndian.AppendUint64(value, m.anchor)[:len(value)+anchorBytes]
 	m.saved.Store(nil)
 	if err := m.file.put(0, value); err != nil {
 		return fmt.Errorf("write the mark: %w", err)

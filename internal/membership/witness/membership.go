@@ -103,10 +103,6 @@ func (w *Witness) watch(now clock.Instant) {
 		return
 	}
 	own, written := w.state.Own.p, w.reporter.position()
-	if written != w.originalAt && len(w.witnessing()) == 0 {
-		w.originalAt = written
-		w.noteOriginal()
-	}
 	w.successors, w.wishedAt = nil, 0
 	w.findSite()
 	w.cfg.View.Read(func(v *view.State) {

@@ -5,49 +5,54 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 )
 
-// A folder that was copied or restored reads just like its original. Its files are new ones, though. So a file here
-// holds its own vfs.Birth, and tells whether it is still the file that was written. Only a snapshot of the whole disk keeps that true.
-
-// originalFile lies beside the mark, and holds the Birth of that and the rest of an Origin, a line each. It is made anew at each start and clean
-// stop, and at a watch after unwitnessed writes. So an earlier copy that is written over it in place does not match either.
+// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt and witnessed, a line each.
+// Commit 3125d45 kept its own Birth and that of the mark in the first two.
 const originalFile = "original"
 
-// writeOriginal atomically writes a file that holds its own Birth on one line, and then text.
-func writeOriginal(home vfs.FS, name, text string) error {
-	return vfs.Publish(home, name, func(f vfs.File) error {
-		_, err := f.Write([]byte(home.Birth(name+vfs.DraftSuffix) + "\n" + text))
-		return err
-	})
-}
-
-// readOriginal returns the text that writeOriginal wrote, and whether the file is no copy.
-func readOriginal(home vfs.FS, name string) (text string, original bool, err error) {
-	content, err := vfs.ReadFile(home, name)
-	birth, text, ok := strings.Cut(string(content), "\n")
-	return text, ok && birth == home.Birth(name), err
-}
-
-// Origin is what originalFile says of a folder. One without that file is taken at its word: it is new, or from an earlier release.
+// Origin is what a folder's files say of its past. One that has never run is taken at its word.
 type Origin struct {
-	copied    bool   // the folder or its mark is not the one that the node last ran in
+	copied    bool   // the folder or its mark is not the one that the node last ran in; see anchor
 	ranAt     string // its address in the roster then
 	witnessed bool   // its writes were then witnessed, which today's settings do not tell
 }
 
 // ReadOrigin reads a node's folder, and changes nothing.
-func ReadOrigin(home vfs.FS) (Origin, error) {
-	text, original, err := readOriginal(home, originalFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return Origin{}, nil
+func ReadOrigin(home vfs.FS) (o Origin, err error) {
+	content, err := vfs.ReadFile(home, originalFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return o, err
 	}
-	markBirth, text, _ := strings.Cut(text, "\n")
-	ranAt, witnessed, _ := strings.Cut(text, "\n")
-	return Origin{!original || markBirth != home.Birth(markFile), ranAt, witnessed == "true"}, err
+	var lines [4]string
+	copy(lines[:], strings.Split(string(content), "\n"))
+	o.ranAt, o.witnessed = lines[2], lines[3] == "true"
+	v, err := readMark(home)
+	switch {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return o, err
+	case v.anchor != 0:
+		o.copied = findAnchor(home, v.anchor) < 0
+	case home.Stat(anchorFiles[1]) != vfs.Stat{}: // a later mark has named an anchor
+		o.copied = true
+	case lines[0] != "":
+		o.copied = lines[0] != home.Stat(originalFile).Birth() || lines[1] != home.Stat(markFile).Birth()
+	case v.incarnation != 0:
+		o.copied = handled(home.Stat(markFile), v.incarnation)
+	}
+	return o, nil
+}
+
+// handled reports whether the times of a mark that names no anchor show that something other than its node has made or
+// changed it. A copy that keeps the time of writing is changed after that, and one that does not is born after the node's
+// last start, with which the incarnation keeps up.
+func handled(mark vfs.Stat, incarnation uint64) bool {
+	const slack = 2 * incarnationEvery // a start reads the clock before it makes the mark
+	return mark.Changed.After(mark.Written) || mark.Born.After(time.Unix(incarnationEpoch+int64(incarnation)*incarnationEvery+slack, 0))
 }
 
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has
@@ -60,7 +65,9 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 		"If the node is to run from here after all, stop it there and delete the file %q here", self.Archive, o.ranAt, self.Addr, originalFile)
 }
 
-// noteOriginal makes this folder the original. A failure leaves the earlier note, which can only make a start wait.
+// noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
 func (w *Witness) noteOriginal() {
-	_ = writeOriginal(w.cfg.Home, originalFile, fmt.Sprintf("%s\n%s\n%t", w.cfg.Home.Birth(markFile), w.ranAt, len(w.witnessing()) > 0))
+	if w.mark.moveAnchor() == nil {
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t", w.ranAt, len(w.witnessing()) > 0))
+	}
 }

@@ -44,7 +44,6 @@ type owner struct {
 	reservation
 	acceptance
 	Origin
-	originalAt     position // the last write when watch last renewed originalFile
 	loss           Loss
 	ranBefore      bool   // set only by Open
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
@@ -78,9 +77,6 @@ type owner struct {
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
-		return err
-	}
-	if w.Origin, err = ReadOrigin(w.cfg.Home); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)

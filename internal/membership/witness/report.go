@@ -24,7 +24,7 @@ type reporter struct {
 }
 
 // Committed records a durable write in the mark. If writes are witnessed, it returns the ticket that the reply
-// must wait for. Otherwise only the mark can show that the data lacks the write, so it syncs that. It then tells the witnesses:
+// must wait for. Otherwise only the mark can show that the data lacks the write, so it secures that. It then tells the witnesses:
 // at once if the node was quiet, and else shortly.
 // After an error the write must not be acknowledged.
 func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
@@ -45,7 +45,7 @@ func (w *Witness) Committed(now clock.Instant, seq uint64) (*Ticket, error) {
 	if t := w.rounds.join(); t != nil {
 		return t, nil
 	}
-	if err := w.mark.sync(); err != nil || !moved {
+	if err := w.mark.secure(written); err != nil || !moved {
 		return nil, err
 	}
 	r.mu.Lock()

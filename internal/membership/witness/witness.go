@@ -134,7 +134,10 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
 	}
-	if w.mark, err = openMark(cfg.Home); err != nil {
+	if w.Origin, err = ReadOrigin(cfg.Home); err != nil {
+		return nil, err
+	}
+	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
 		return nil, err
 	}
 	w.takeSeat()

@@ -1,15 +1,15 @@
 package vfs
 
 import (
-	"fmt"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-func (root osFS) Birth(name string) string {
-	var stat unix.Stat_t
-	if unix.Stat(root.in(name), &stat) != nil {
-		return ""
+func (root osFS) Stat(name string) Stat {
+	var s unix.Stat_t
+	if unix.Stat(root.in(name), &s) != nil {
+		return Stat{}
 	}
-	return fmt.Sprint(stat.Ino, stat.Btim.Sec, stat.Btim.Nsec)
+	return Stat{Inode: s.Ino, Born: time.Unix(s.Btim.Unix()), Changed: time.Unix(s.Ctim.Unix()), Written: time.Unix(s.Mtim.Unix())}
 }

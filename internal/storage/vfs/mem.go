@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
-	"strconv"
 	"sync"
+	"time"
 )
 
 // Op names a step of I/O for a Mem's hook.
@@ -92,15 +92,15 @@ func (m *Mem) Copy() *Mem {
 	return out
 }
 
-// Birth implements FS.
-func (m *Mem) Birth(name string) string {
+// Stat implements FS. Only the inode tells files apart.
+func (m *Mem) Stat(name string) Stat {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n, err := m.findLocked(name)
 	if err != nil {
-		return ""
+		return Stat{}
 	}
-	return strconv.FormatUint(n.birth, 10)
+	return Stat{Inode: n.birth, Born: time.Unix(0, 0)}
 }
 
 func (m *Mem) image(names map[string]*inode, content func(*inode) []byte) *Mem {

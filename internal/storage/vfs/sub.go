@@ -20,5 +20,5 @@ func (s sub) Rename(oldName, newName string) error { return s.fs.Rename(s.in(old
 func (s sub) Remove(name string) error             { return s.fs.Remove(s.in(name)) }
 func (s sub) List(dir string) ([]string, error)    { return s.fs.List(s.in(dir)) }
 func (s sub) SyncDir(dir string) error             { return s.fs.SyncDir(s.in(dir)) }
-func (s sub) Birth(name string) string             { return s.fs.Birth(s.in(name)) }
+func (s sub) Stat(name string) Stat                { return s.fs.Stat(s.in(name)) }
 func (s sub) Room() int64                          { return s.fs.Room() }

@@ -36,9 +36,7 @@ type FS interface {
 	SyncDir(dir string) error
 	// Room returns about how many more bytes the disk can take, or 0 if that is unknown.
 	Room() int64
-	// Birth names a file by its inode and the moment at which that was made, which no copy shares, and which a rename, a
-	// change of owner and a reboot all keep. It returns "" if there is no such file, or its filesystem keeps no such moment.
-	Birth(name string) string
+	Stat(name string) Stat
 }
 
 // File is an open file. Read and Write share one position, which starts at zero.
