@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/salvage"
 	"tidewater/internal/storage/vfs"
@@ -40,6 +41,9 @@ func runAcceptLoss(dir string, out io.Writer) error {
 		return err
 	}
 	defer release()
+	if err := steward.NoteUse(dir); err != nil {
+		return err
+	}
 	data := filepath.Join(dir, config.DataDir)
 	damage, err := salvage.AcceptLoss(vfs.OS(dir), vfs.OS(data), rand.Reader)
 	if errors.Is(err, vfs.ErrCorrupt) {

@@ -44,7 +44,7 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 		return err
 	}
 	card := filepath.Join(o.dir, steward.CardFile)
-	if err := (steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr}).Write(card); err != nil {
+	if err := (steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr, New: true}).Write(card); err != nil {
 		return err
 	}
 	_, err = fmt.Fprintf(out, `Made %s, with the key %s

@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/tuning"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/steward"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
@@ -126,6 +127,9 @@ func serveOver(ctx context.Context, base, serve func(context.Context) error) err
 }
 
 func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
+	if err := steward.NoteUse(dir); err != nil {
+		return err
+	}
 	for {
 		if err := restoreFromMirror(ctx, dir, cfg, log); err != nil {
 			return err

@@ -21,9 +21,7 @@
 **Cost.** A sound node that was down while a write quorum of its witnesses were removed needs `vouch`. Among three that is one removal. So does a machine that went back past a restart or a change of
 pledge under `area`, `sealed` or `anything`. A founder that has never started spoils every search. After a restore, writes wait while a new mirror fills.
 
-**What failed.** One case stays. An archive with records is admitted, under its old card, to an alliance whose witnesses were never in another, and has not started there yet. In a second run the card is that of a new, empty node.
-The members get the same step and hear the same silence, and must rule the second out. The first is then absent from answers until its first start, as it was before its admission.
-A flag in the admission would tell them apart, but members of the last release refuse a step that they do not know.
+**What failed.** An archive that changes alliance [needed more](archive-changed-alliance.md).
 
 **Test.** The stories `unproven-*`, `roster-fork-renumbers-a-newcomer` and `mirror-forgotten-by-a-backup`, `witness.TestAMemberThatMayBringRecordsIsNeverListedAsEmpty`,
 `node.TestContainersWithOneHostNameAndNoMachineIDAreNotOneMachine` and `mirror.TestAnOldNodeKeepsAMirrorWhoseCatalogueIsDamagedAndWhoseLogIsEmpty`.

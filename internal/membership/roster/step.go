@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,6 +35,8 @@ type Step struct {
 	Archive string
 	Key     ed25519.PublicKey
 	Addr    string
+	// Used is set only for Admit, and says that the node may have records already.
+	Used bool
 	// Stewards is set only for SetStewards.
 	Stewards []ed25519.PublicKey
 }
@@ -47,13 +50,19 @@ const maxStewards = 16
 //	body: digest of a parent (32) | action (1) | archive | key | address | digests of further parents
 //
 // Archive, key and address come after their lengths. For SetStewards the key is the stewards' keys, end to end.
+// For Used the address's length has one byte more than it needs, since earlier releases refuse any further field and overlook that.
 func (s Step) Sign(steward ed25519.PrivateKey, r *Roster) ([]byte, error) {
 	key := s.Key
 	if s.Action == SetStewards {
 		key = slices.Concat(s.Stewards...)
 	}
 	b := append(bytes.Clone(r.heads[0][:]), byte(s.Action))
-	b = wire.AppendBytes(wire.AppendBytes(wire.AppendBytes(b, s.Archive), key), s.Addr)
+	b = binary.AppendUvarint(wire.AppendBytes(wire.AppendBytes(b, s.Archive), key), uint64(len(s.Addr)))
+	if s.Used {
+		b[len(b)-1] |= 0x80
+		b = append(b, 0)
+	}
+	b = append(b, s.Addr...)
 	for _, head := range r.heads[1:] {
 		b = append(b, head[:]...)
 	}
@@ -83,7 +92,10 @@ func readStep(signed []byte, held graph) (*entry, error) {
 		e.parents = append(e.parents, digest)
 	}
 	parent()
-	e.step = Step{Action: Action(in.Byte()), Archive: in.Text(), Key: in.Bytes(), Addr: in.Text()}
+	e.step = Step{Action: Action(in.Byte()), Archive: in.Text(), Key: in.Bytes()}
+	before := in.Len()
+	e.step.Addr = in.Text()
+	e.step.Used = before-in.Len() > len(wire.AppendBytes(nil, e.step.Addr))
 	for in.Len() > 0 {
 		parent()
 	}
@@ -142,7 +154,7 @@ func (r *Roster) apply(e *entry) error {
 	}
 	r.Members = slices.Clone(r.Members)
 	if s.Action == Admit {
-		return r.admit(Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Addr: s.Addr, Admitted: r.Number, Contested: e.number < r.Number})
+		return r.admit(Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Addr: s.Addr, Admitted: r.Number, Contested: e.number < r.Number, Used: s.Used})
 	}
 	m, ok := r.ByArchive(s.Archive)
 	if !ok || !m.Key.Equal(e.subject) {

@@ -20,6 +20,8 @@ type Card struct {
 	Archive string            `json:"archive"`
 	Key     ed25519.PublicKey `json:"key"`
 	Addr    string            `json:"addr,omitzero"`
+	// New says that the node has never run, and has no data. A card of an earlier release does not say.
+	New bool `json:"new,omitzero"`
 	// Mirror is set only in the card of a mirror, which has its node's name and key.
 	Mirror roster.Mirror `json:"mirror,omitzero"`
 }
@@ -30,12 +32,26 @@ func (c Card) Write(path string) error {
 	if err != nil {
 		return err
 	}
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	f, err := os.OpenFile(path+vfs.DraftSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(append(file, '\n'))
-	return errors.Join(err, f.Sync(), f.Close(), vfs.OS(filepath.Dir(path)).SyncDir("."))
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), vfs.OS(filepath.Dir(path)).SyncDir("."))
+}
+
+// NoteUse makes the card in a node's folder stop saying that the node is new. It must come before the node can get records,
+// since members count a new one as empty until it starts among them.
+func NoteUse(dir string) error {
+	path := filepath.Join(dir, CardFile)
+	if c, _ := ReadCard(path); c.New { // no steward can use one that cannot be read
+		c.New = false
+		return c.Write(path)
+	}
+	return nil
 }
 
 // ReadCard reads what Write stored.
@@ -53,7 +69,7 @@ func ReadCard(path string) (Card, error) {
 
 // Admission returns the step that admits the card's node.
 func (c Card) Admission() roster.Step {
-	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr}
+	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr, Used: !c.New}
 }
 
 // MirrorAdmission returns the step that admits the card's mirror, whose node must be in r.

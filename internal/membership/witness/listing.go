@@ -25,9 +25,9 @@ const (
 func (d *ward) neverStarted() bool { return !d.Stamps[claim].exists() }
 
 // mayBeEmpty reports whether a member holds no record if its first witnesses have never seen it start. A new key can
-// inherit data, a founder can bring it from an earlier charter, and a merged fork can change the first witnesses.
+// inherit data, a founder or a used node can bring it from an earlier charter, and a merged fork can change the first witnesses.
 func mayBeEmpty(m *roster.Member) bool {
-	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested
+	return m.WitnessReset == 0 && m.EarlierKeys == 0 && m.Admitted > 1 && !m.Contested && !m.Used
 }
 
 // unlist withdraws a ward's listing. It takes effect before any reply leaves.

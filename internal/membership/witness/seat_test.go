@@ -201,11 +201,13 @@ func TestAMemberThatMayBringRecordsIsNeverListedAsEmpty(t *testing.T) {
 		{"a newcomer", roster.Member{Admitted: 2}, false, true},
 		{"a founder", roster.Member{Admitted: 1}, false, false},
 		{"a newcomer across a fork", roster.Member{Admitted: 2, Contested: true}, false, false},
+		{"a newcomer that has run elsewhere", roster.Member{Admitted: 2, Used: true}, false, false},
 		{"a newcomer after a new charter", roster.Member{Admitted: 2}, true, false},
 	} {
 		net := newNet(t, 3)
 		n := net.nodes[0]
 		n.state.Reseated, n.roster.Members[2].Admitted, n.roster.Members[2].Contested = c.reseated, c.member.Admitted, c.member.Contested
+		n.roster.Members[2].Used = c.member.Used
 		*n.ward(2) = ward{Owner: 2, confirmed: true, current: true}
 		n.wardship.nextLook = 0
 		if n.lookAtWards(net.now); n.ward(2).listed != c.listed {
