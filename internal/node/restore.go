@@ -33,7 +33,7 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 	if err != nil {
 		return nil, err
 	}
-	origin, err := witness.ReadOrigin(vfs.OS(dir))
+	origin, err := witness.ReadOrigin(vfs.OS(dir), false) // only for LeftBehind, which a folder of an earlier release never is
 	if err != nil {
 		return nil, err
 	}

@@ -45,7 +45,7 @@ func copyFiles(t *testing.T, to, from string, keepTimes bool, only ...string) {
 
 // runIn does to a folder what a start and so many unwitnessed writes do, and reports whether the start took it for a copy.
 func runIn(t *testing.T, home vfs.FS, incarnation, writes uint64) (copied bool) {
-	origin, err := ReadOrigin(home)
+	origin, err := ReadOrigin(home, true)
 	must(t, err)
 	m, err := openMark(home, origin.copied)
 	must(t, err)
@@ -77,7 +77,7 @@ func TestACopyShowsHoweverItIsPutBack(t *testing.T) {
 					must(t, m.secure(position{1, 1, seq + 1}))
 				}
 				must(t, m.file.close())
-				if o, err := ReadOrigin(home); err != nil || o.copied {
+				if o, err := ReadOrigin(home, true); err != nil || o.copied {
 					t.Errorf("%s, the folder passes for a copy: %v", kind, err)
 				}
 				if copyFiles(t, dir, saved, true, only...); !runIn(t, home, 2, 0) || !runIn(t, open(saved), 2, 0) {
@@ -141,7 +141,7 @@ func TestALossOfPowerAtAnyStepLeavesTheFolderAnOriginal(t *testing.T) {
 	home.SetHook(func(op vfs.Op, name string) error {
 		steps++
 		for seed := range uint64(8) {
-			if o, err := ReadOrigin(home.Crash(seed)); err != nil || o.copied {
+			if o, err := ReadOrigin(home.Crash(seed), true); err != nil || o.copied {
 				t.Errorf("a loss of power before step %d, %s of %s, leaves a copy: %v", steps, op, name, err)
 			}
 		}

@@ -22,8 +22,8 @@ type Origin struct {
 	witnessed bool   // its writes were then witnessed, which today's settings do not tell
 }
 
-// ReadOrigin reads a node's folder, and changes nothing.
-func ReadOrigin(home vfs.FS) (o Origin, err error) {
+// ReadOrigin reads a node's folder, and changes nothing. Alone says that its roster has no other member.
+func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 	content, err := vfs.ReadFile(home, originalFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return o, err
@@ -41,7 +41,7 @@ func ReadOrigin(home vfs.FS) (o Origin, err error) {
 		o.copied = true
 	case lines[0] != "":
 		o.copied = lines[0] != home.Stat(originalFile).Birth() || lines[1] != home.Stat(markFile).Birth()
-	case v.incarnation != 0:
+	case v.incarnation != 0 && (alone || v.unbound != 0): // any other node first asks witnesses, which know if it has been upgraded
 		o.copied = handled(home.Stat(markFile), v.incarnation)
 	}
 	return o, nil

@@ -134,7 +134,7 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.state, err = loadState(cfg.Data); err != nil {
 		return nil, err
 	}
-	if w.Origin, err = ReadOrigin(cfg.Home); err != nil {
+	if w.Origin, err = ReadOrigin(cfg.Home, len(w.roster.Members) == 1); err != nil {
 		return nil, err
 	}
 	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
