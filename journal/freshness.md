@@ -72,4 +72,4 @@ Each is a test in `internal/transport/gossip`.
 | A head arrives without its parts | The version before stays, under its own beat, until the new one is whole. |
 | A layer is replaced | Keepers hold the old one for a lease more, since planners may still name it. |
 
-A monotonic clock may stand still while its machine is suspended. The owner's clock covers that case, and an echo from the future ends the link's session.
+A lying relay together with a wrong clock, and a clock that stands still, are met by [the neighbours' clocks](bugs/old-beat-made-young.md). An echo from the future ends the link's session.

@@ -32,5 +32,5 @@
 //     only move forward.
 //   - A version replaces the one before it only when all parts of its manifest have arrived.
 //   - The age of a beat is never underestimated by an honest relay (timestamp.go), and the owner's clock bounds it
-//     whatever a relay says.
+//     whatever a relay says. Both ends check their clocks against their neighbours' (dates.go).
 package gossip

@@ -20,6 +20,7 @@ type header struct {
 	echoedSession uint64        // the receiver's session; zero until the sender has heard from the receiver
 	echo          time.Duration // a time that the receiver's clock has surely reached (timestamp.go)
 	pull          uint64        // the number of this pull, or of the pull that this frame answers; otherwise zero
+	date          time.Duration // in a frame, the sender's wall clock since 1970, in whole milliseconds; earlier releases send none
 }
 
 const (
@@ -37,10 +38,12 @@ const (
 	tagEchoedSession
 	tagEcho
 	tagPull
+
+	tagDate = 8 * wire.Field
 )
 
 func (h *header) append(dst []byte, kind byte) []byte {
-	var buf [64]byte
+	var buf [80]byte
 	b := wire.AppendUint(buf[:0], tagFlags, h.flags)
 	b = wire.AppendUint(b, tagRoster, h.roster)
 	b = wire.AppendUint(b, tagSession, h.session)
@@ -48,6 +51,7 @@ func (h *header) append(dst []byte, kind byte) []byte {
 	b = wire.AppendUint(b, tagEchoedSession, h.echoedSession)
 	b = wire.AppendUint(b, tagEcho, h.echo)
 	b = wire.AppendUint(b, tagPull, h.pull)
+	b = wire.AppendUint(b, tagDate, h.date.Milliseconds())
 	return wire.AppendBytes(append(dst, kind), b)
 }
 
@@ -70,6 +74,8 @@ func readHeader(r *wire.Reader) (h header, ok bool) {
 			h.echo = time.Duration(f.Bounded(int(maxTime)))
 		case tagPull:
 			h.pull = f.Uint()
+		case tagDate:
+			h.date = time.Duration(min(f.Uint(), uint64(maxDate.Milliseconds()))) * time.Millisecond
 		default:
 			f.Unknown()
 		}

@@ -109,6 +109,7 @@ type Gossip struct {
 	rings   [ringCount]ring
 	links   []*link
 	schedule
+	dates
 	spread spread
 	wanted int    // bytes of the message in hand that were asked for, or brought a new version
 	out    []byte // the message being made
@@ -152,7 +153,7 @@ func (g *Gossip) Stats() Stats {
 
 // Tick does what is due, and returns how long it is until the next Tick.
 func (g *Gossip) Tick(now clock.Instant) time.Duration {
-	release, wait := g.cfg.Publisher.Tick(now)
+	release, wait := g.cfg.Publisher.Tick(g.dated(now))
 
 	g.mu.Lock()
 	g.now = now
@@ -179,7 +180,7 @@ func (g *Gossip) Tick(now clock.Instant) time.Duration {
 // Announce hands this node's newest version to its neighbours before it returns, so that the
 // version outlives this process. They pass it on at their own pace. It may run beside a Tick.
 func (g *Gossip) Announce(now clock.Instant) {
-	release, _ := g.cfg.Publisher.Tick(now)
+	release, _ := g.cfg.Publisher.Tick(g.dated(now))
 
 	g.mu.Lock()
 	defer g.mu.Unlock()

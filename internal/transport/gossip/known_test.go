@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// This is expected to fail, as the README's known issues say. Either fault alone is borne.
-func TestALyingRelayAndAWrongClockCannotMakeAnOldBeatYoung(t *testing.T) {
+// This is expected to fail, as the README's known issues say. The victim hears what it would have heard two leases earlier.
+func TestALiarThatIsTheOnlyNeighbourOfAWrongClockCannotMakeAnOldBeatYoung(t *testing.T) {
 	n := settled(t, 3, 1)
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 	n.rewrite(relay, func(it *item) bool { it.age = 0; return true })

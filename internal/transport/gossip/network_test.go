@@ -73,6 +73,23 @@ type node struct {
 	tickAt        time.Duration
 	ticks, errors int
 	written       int
+	signedAt      map[manifest.Version]time.Duration // the true times
+}
+
+// timedPublisher notes when each version is signed.
+type timedPublisher struct {
+	*manifest.Publisher
+	node *node
+}
+
+func (p timedPublisher) Tick(now clock.Instant) (manifest.Release, time.Duration) {
+	r, wait := p.Publisher.Tick(now)
+	if a := p.node; r.Manifest != nil {
+		if _, known := a.signedAt[r.Manifest.Version]; !known {
+			a.signedAt[r.Manifest.Version] = a.net.now
+		}
+	}
+	return r, wait
 }
 
 type event struct {
@@ -242,12 +259,14 @@ func (a *node) publisher() *manifest.Publisher {
 // start runs a new process on the node's disk.
 func (a *node) start() {
 	n := a.net
-	a.incarnation++
+	if a.incarnation++; a.signedAt == nil {
+		a.signedAt = map[manifest.Version]time.Duration{}
+	}
 	a.dead, a.paused, a.backlog, a.started, a.tickAt = false, false, nil, n.now, never
 	a.pub, a.view = a.publisher(), view.New(a.chain.Current())
 	var err error
 	a.Gossip, err = New(Config{
-		Self: a.id, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: a.pub, View: a.view, Net: a, FS: a.disk, KeptBytes: n.keptBytes,
+		Self: a.id, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: a, FS: a.disk, KeptBytes: n.keptBytes,
 		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Wake: a.wake, RosterChanged: func(*roster.Roster) {},
 	})
 	if err != nil {

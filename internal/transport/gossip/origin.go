@@ -116,7 +116,7 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 			o.base = o.manifest
 			g.based.add(id)
 		}
-		g.install(o, m, clock.Instant{Wall: beat.Wall(m.Signed), Mono: vouched})
+		g.install(o, m, g.vouchedAt(id, beat.Wall(m.Signed), vouched))
 	} else {
 		g.renewed = append(g.renewed, id)
 	}
@@ -153,7 +153,7 @@ func (g *Gossip) showBeats() {
 	g.cfg.View.Write(func(s *view.State) {
 		for _, id := range g.renewed {
 			o := &g.origins[id]
-			s.Entries[id].Vouched = clock.Instant{Wall: o.beat.Wall(o.signed), Mono: o.vouched}
+			s.Entries[id].Vouched = g.vouchedAt(id, o.beat.Wall(o.signed), o.vouched)
 		}
 	})
 	g.renewed = g.renewed[:0]
@@ -289,6 +289,9 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 		if h.pull == 0 {
 			idleVersions.Spend(&g.idle, now, 1)
 		}
+	}
+	if it.beat.Index > manifest.MaxBeat { // an addendum, whose date no neighbour has checked, and whose age no witness knows
+		vouched = -maxTime
 	}
 	g.advance(id, m, it.beat, vouched, l)
 }

@@ -129,6 +129,7 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 		l.listed = false // much may have been lost
 	}
 	l.heardAt, l.lag = now, now-h.echo
+	g.noteDate(l, h)
 	if h.flags&flagUnheard == 0 {
 		g.markAlive(from, l.lag)
 	}

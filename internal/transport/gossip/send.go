@@ -24,7 +24,7 @@ type frame struct {
 }
 
 func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
-	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull}
+	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, date: sinceEpoch(g.now.Wall)}
 	if l.chosen {
 		h.flags |= flagChosen
 	}

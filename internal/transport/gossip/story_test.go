@@ -161,12 +161,14 @@ func TestAgesAreNeverUnderestimated(t *testing.T) {
 		n.observe = func(a *node) {
 			for _, owner := range n.nodes {
 				e, key := a.entry(owner.id), [2]wire.NodeID{a.id, owner.id}
-				released := time.Duration(e.Vouched.Wall-epoch)*time.Microsecond - owner.skew
-				if e.Manifest != nil && e.Vouched.Mono+a.started > released+time.Microsecond {
-					t.Fatalf("seed %d: node %d puts a beat of %v at %v", seed, a.id, released, e.Vouched.Mono+a.started)
+				if o := &a.origins[owner.id]; e.Manifest != nil {
+					released := owner.signedAt[e.Version] + time.Duration(o.beat.Index)*manifest.BeatEvery
+					if at := max(e.Vouched.Mono, o.vouched) + a.started; at > released+time.Microsecond {
+						t.Fatalf("seed %d: node %d puts a beat of %v at %v", seed, a.id, released, at)
+					}
 				}
 				was := last[key]
-				if e.Version < was.Version || e.Newest < was.Newest || e.Vouched.Wall == was.Vouched.Wall && e.Vouched != was.Vouched {
+				if e.Version < was.Version || e.Newest < was.Newest || e.Vouched.Wall == was.Vouched.Wall && e.Vouched.Mono > was.Vouched.Mono {
 					t.Fatalf("seed %d: node %d went from %+v to %+v", seed, a.id, was, e)
 				}
 				last[key] = e
