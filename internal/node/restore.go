@@ -49,7 +49,7 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(data),
 		Wake:      func() { notify(r.woken) }, Log: log,
 		Overtaken: func() error {
-			if chain == nil {
+			if chain == nil || acknowledged.WentBack(data) { // the later process may then have run here
 				return nil
 			}
 			if self, err := chain.Current().Own(cfg.Key); err == nil {

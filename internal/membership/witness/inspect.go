@@ -35,6 +35,7 @@ type Acknowledged struct {
 	written, missing position
 	accepting        bool
 	known            bool
+	generation       uint64
 }
 
 // ReadAcknowledged reads the mark of a node that may be running, and changes nothing.
@@ -49,6 +50,7 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 		return a, err
 	}
 	a.accepting, a.written, a.missing = request.accepting, v.written, v.missing
+	a.generation = v.generation
 	a.known = v.passed > 0 || v.written != position{}
 	return a, nil
 }
@@ -58,6 +60,12 @@ func (a Acknowledged) Known() bool { return a.known }
 
 // Seq returns the sequence number of the last acknowledged write.
 func (a Acknowledged) Seq() uint64 { return a.written.seq }
+
+// WentBack reports whether a data folder is from before the node's last run in this folder, as after a restore.
+func (a Acknowledged) WentBack(data vfs.FS) bool {
+	s, _ := loadState(data)
+	return s.Generation < a.generation
+}
 
 // HeldBy returns an error unless a data folder whose store has reached seq holds every acknowledged write.
 func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {

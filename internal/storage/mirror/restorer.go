@@ -136,7 +136,7 @@ func (r *Restorer) handle(now clock.Instant, e event) error {
 		if err := r.learnRoster(m.Welcome); err != nil {
 			return err
 		}
-		return r.compare(now, &m.Welcome.Survey)
+		return r.compare(now, &m.Welcome.Survey, r.otherAlliance(m.Welcome))
 	case r.fetcher == nil:
 		return errOutOfTurn
 	}
@@ -168,7 +168,7 @@ func (r *Restorer) learnRoster(w *welcome) error {
 		return nil
 	}
 	if !bytes.Equal(entries[0], ours.Entries(0)[0]) {
-		return nil // the operator has moved the node to another charter
+		return nil // see otherAlliance
 	}
 	switch _, err := r.cfg.Chain.Extend(entries...); {
 	case errors.Is(err, roster.ErrFork): // the node's new stewards have dropped those steps
@@ -180,12 +180,30 @@ func (r *Restorer) learnRoster(w *welcome) error {
 	}
 }
 
-func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
+// errOtherAlliance stops a folder that is older than its mirror's from choosing between their charters.
+var errOtherAlliance = errors.New("the mirror has a later copy than this node, and its roster is of another alliance. Copy the steward's current roster.pem " +
+	"into the folder of whichever has the old one, delete the file `roster` there if there is one, and restart it")
+
+// otherAlliance reports whether the mirror's roster has another charter than the node's, or may have and no member would say so.
+func (r *Restorer) otherAlliance(w *welcome) bool {
+	if r.cfg.Chain == nil || w.Roster == 0 || r.cfg.Chain.Current().Includes(w.Roster) {
+		return false
+	}
+	ours := r.cfg.Chain.Current()
+	if entries, err := roster.SplitFile(w.RosterFile); err == nil {
+		return !bytes.Equal(entries[0], ours.Entries(0)[0])
+	}
+	return len(ours.Members) <= pledge.MinWitnesses
+}
+
+func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool) error {
 	if err := r.check(); err != nil {
 		return err
 	}
 	ours, f := r.found, folder{r.cfg.Data}
-	if at := theirs.History.index(ours.History.last().ID); r.cfg.Overtaken != nil && at >= 0 && at < len(theirs.History.Runs)-1 {
+	at := theirs.History.index(ours.History.last().ID)
+	overtaken := at >= 0 && at < len(theirs.History.Runs)-1
+	if overtaken && r.cfg.Overtaken != nil {
 		if err := r.cfg.Overtaken(); err != nil {
 			return err
 		}
@@ -193,6 +211,9 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey) error {
 	behind, err := mirrorLeads(ours, theirs, r.cfg.Acknowledged)
 	if err != nil {
 		return err
+	}
+	if otherAlliance && (behind || overtaken) {
+		return errOtherAlliance
 	}
 	if !behind {
 		f.dropStaged()
