@@ -31,7 +31,7 @@ A process that a witness has found behind asks that witness for no more leases. 
 Each mirror sends six inquiries a second. It no longer answers without a read quorum, even while its node is up. In an alliance of two, a node with a mirror takes no write after a start until it has reached its partner once.
 
 On real processes, with a stray copy behind NAT, two writes took 2.5 and 2.1 s in place of 9 ms, and 72 of 72 gets found them. 5,000 new seeds passed, as did a real history of 14 nodes with partitions.
-A node of 1a33730 worked with a new mirror, and the reverse, among old witnesses. Such a mix is not fenced.
+A node of 1a33730 worked with a new mirror, and the reverse, among old witnesses. Such a mix is not fenced, so [planners no longer ask that mirror](bugs/mirror-copy-among-old-members.md).
 
 `experiments/planted/mirror.py` plants six faults in the leases. Stories find all six, and 48 seeds two. For a while two earlier faults were found by nothing, since the lease covered for them in every story:
 a planner that asks a mirror which nobody vouches for, and a mirror that forgets the searches before its start. Both rules are still needed, and not only beside members of 1a33730.

@@ -55,7 +55,7 @@ type Member struct {
 
 // MemberMirror is a member's mirror as this node sees it.
 type MemberMirror struct {
-	// Named says that the member's manifest has a pledge which names the mirror, so that searches may ask it.
+	// Named says that the member's manifest has a pledge which names the mirror, and that searches may ask it.
 	Named bool
 	Link  wire.Link
 	Load  time.Duration

@@ -3,6 +3,8 @@ package witness
 import (
 	"cmp"
 	"slices"
+
+	"tidewater/internal/summary/manifest"
 )
 
 // position names a write. A sequence number alone does not, since a node restored from an old copy uses the same
@@ -88,6 +90,14 @@ func (w *Witness) EraName() uint64 {
 	w.reporter.mu.Lock()
 	defer w.reporter.mu.Unlock()
 	return w.reporter.era.fullName()
+}
+
+// FirstEra returns the oldest era that this disk knows, which a mirror that has been level knows too.
+func (w *Witness) FirstEra() manifest.Era {
+	if l := *w.lineage.Load(); len(l) > 0 && l.holds(l[0].fullName(), l[0].Start, l[0].Start) {
+		return manifest.Era{Name: l[0].fullName(), Start: l[0].Start}
+	}
+	return manifest.Era{}
 }
 
 // Holds reports whether this disk holds the write that was acknowledged with this EraName and sequence.

@@ -3,6 +3,7 @@ package witness
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/internal/base/clock"
@@ -118,10 +119,21 @@ func (w *Witness) judgeMirror(s *Status, refusal error) error {
 
 // NamingPledge returns the pledge in a member's manifest, if it names the mirror that the roster gives the member.
 // A search may ask that mirror if, at its start, the manifest is fresh or the pledge is Newest.
+//
+// Only leases keep a copy of the mirror from giving an old answer. So the member and each of its witnesses must be known to
+// keep them, and the search must ask the mirror to hold the manifest's FirstEra.
 func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
 	member, ok := v.Roster.ByID(id)
 	m := entry(v, id).Manifest
 	if !ok || m == nil || m.Standing.Own == nil || member.Mirror.Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror.Key) {
+		return nil
+	}
+	unfenced := func(id wire.NodeID) bool {
+		_, stays := v.Roster.ByID(id)
+		held := entry(v, id).Manifest
+		return stays && (held == nil || !held.KeepsLeases())
+	}
+	if unfenced(id) || slices.ContainsFunc(m.Standing.Own.Witnesses, unfenced) {
 		return nil
 	}
 	return m.Standing.Own

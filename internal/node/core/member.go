@@ -141,6 +141,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
 		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
 		MayVouch: func(now clock.Instant) bool { return m.Witness.Leased(now) },
+		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
 	}, cfg.Clock())
 	m.Gossip, err = gossip.New(gossip.Config{

@@ -24,7 +24,7 @@ func (el *eliminator) findBystanders(state *view.State) {
 			continue
 		}
 		if member.Mirror.Key != nil {
-			t.mirror = el.mirror(t.id, e)
+			t.mirror, t.firstEra = el.mirror(t.id, e)
 			p.mirrored = p.mirrored || t.mirror != nil
 		}
 		p.bystanders = append(p.bystanders, t)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"tidewater/internal/search/ask"
@@ -100,7 +101,13 @@ func (cs *calls) transmit(now time.Duration, c *call) bool {
 	if c.request.Op == ask.OpSearch { // a probe that is turned away would only cause more asks
 		c.request.Bid = cs.job.ticket.bid
 	}
-	cs.frame = c.request.Append(cs.frame[:0])
+	req := c.request
+	if c.to.IsMirror() {
+		if era := cs.plan.find(c.to.Member()).firstEra; era.Name != 0 {
+			req.After = append(slices.Clip(req.After), ask.Write{Incarnation: era.Name, Seq: era.Start})
+		}
+	}
+	cs.frame = req.Append(cs.frame[:0])
 	return cs.cfg.Net.Send(c.to, wire.Ask, cs.frame)
 }
 

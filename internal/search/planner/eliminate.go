@@ -68,7 +68,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 		} else if eligible {
 			member, _ := el.roster.ByID(id)
 			if t.archive = member.Archive; member.Mirror.Key != nil {
-				t.mirror = el.mirror(id, e)
+				t.mirror, t.firstEra = el.mirror(id, e)
 				p.mirrored = p.mirrored || t.mirror != nil
 			}
 			p.targets = append(p.targets, t)
@@ -172,16 +172,18 @@ func (el *eliminator) readPledges() {
 	}
 }
 
-// mirror returns the pledge that lets this search ask a member's mirror, or nil.
-func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) *pledge.Pledge {
+// mirror returns the pledge that lets this search ask a member's mirror, or nil, and what the mirror must hold.
+func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) (*pledge.Pledge, manifest.Era) {
 	p := witness.NamingPledge(el.state, id)
-	if p == nil || e.Fresh(el.start) {
-		return p
+	if p == nil {
+		return nil, manifest.Era{}
 	}
-	if el.readPledges(); !el.pledges.Newest(id, p) {
-		return nil
+	if !e.Fresh(el.start) {
+		if el.readPledges(); !el.pledges.Newest(id, p) {
+			return nil, manifest.Era{}
+		}
 	}
-	return p
+	return p, e.Manifest.FirstEra
 }
 
 // readArchives notes which members the search covers.

@@ -73,6 +73,7 @@ type target struct {
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
 	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
+	firstEra  manifest.Era   // what that mirror must hold
 	machine   *wire.NodeID   // of those two, the one that last answered, if either has
 	watched   bool           // Request.After has a token for it
 	silent    bool           // it has no live beat

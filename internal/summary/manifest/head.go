@@ -55,6 +55,9 @@ type Head struct {
 	Roster   uint64 // the version of the owner's newest roster
 	Records  int64  // an estimate: writes that widen nothing make no new version
 	Signed   int64  // microseconds since 1970, by the owner's clock
+	// FirstEra is set if the pledge names a mirror, and is the start of the owner's history as a token would name it.
+	// Only a mirror that answers under a lease can say that it holds that; see witness.NamingPledge.
+	FirstEra Era
 
 	// The versions of the code that read the owner's records: its geometry, times and grid, and its words and keys.
 	placeVersion, wordVersion uint64
@@ -66,6 +69,13 @@ type Head struct {
 	parts      []partRef // those that are not empty, in order of tag
 	signed     []byte
 }
+
+// Era is the full name of one start of an owner, and the write sequence that it found.
+type Era struct{ Name, Start uint64 }
+
+// KeepsLeases reports whether the owner's release keeps the leases of mirrors, as a node and as a witness. Those that do
+// not are the ones that derive keys as commit 1a33730 did.
+func (h *Head) KeepsLeases() bool { return h.wordVersion > 2<<8|5 }
 
 // Bytes returns the signed head, for relaying. The caller must not change it.
 func (h *Head) Bytes() []byte { return h.signed }
@@ -103,6 +113,8 @@ const (
 	headAddendum
 	headAnchor = (iota+1)*wire.Field | wire.Required | wire.Blob
 	headParts  // for each: tag | size | added | digest (16)
+
+	headEraName, headEraStart = 20 * wire.Field, 21 * wire.Field
 )
 
 func (h *Head) appendFields(b []byte) []byte {
@@ -118,6 +130,7 @@ func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendUint(b, headGaps, h.signedGaps)
 	b = wire.AppendInt(b, headLullFrom, h.signedLull.from/second)
 	b = wire.AppendUint(b, headLullLength, h.signedLull.seconds)
+	b = wire.AppendUint(wire.AppendUint(b, headEraName, h.FirstEra.Name), headEraStart, h.FirstEra.Start)
 	b = wire.AppendBlob(b, headAnchor, h.anchor[:])
 	return wire.AppendNested(b, headParts, h.appendParts)
 }
@@ -202,6 +215,10 @@ func ReadAuthenticated(signed []byte) (*Head, error) {
 			h.signedLull.from = record.Time(f.Int()) * second
 		case headLullLength:
 			h.signedLull.seconds = uint32(f.Bounded(math.MaxUint32))
+		case headEraName:
+			h.FirstEra.Name = f.Uint()
+		case headEraStart:
+			h.FirstEra.Start = f.Uint()
 		case headAnchor:
 			f.Fixed(h.anchor[:])
 		case headParts:

@@ -54,6 +54,8 @@ type Config struct {
 	// MayVouch, if not nil, reports whether the node still knows that no other process takes its writes. While it
 	// does not, there is no new version or beat.
 	MayVouch func(clock.Instant) bool
+	// FirstEra, if not nil, gives Head.FirstEra.
+	FirstEra func() Era
 }
 
 // Publisher keeps its node's summary wider than its store, and signs and vouches

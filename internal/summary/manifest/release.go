@@ -230,6 +230,9 @@ func (p *Publisher) signLive(h *Head, now clock.Instant, store storeSize) (*Mani
 	}
 	h.Owner, h.Seq, h.Roster, h.Records, h.Signed = p.cfg.Self, store.seq, p.roster, store.records, now.Wall
 	h.placeVersion, h.wordVersion, h.signedGaps, h.signedLull = summary.PlaceVersion, summary.WordVersion, s.gaps, s.lull
+	if own := p.standing.Own; own != nil && own.Mirror != 0 && p.cfg.FirstEra != nil {
+		h.FirstEra = p.cfg.FirstEra()
+	}
 	prev := orNothing(p.release.Manifest)
 	delta := h.describe(prev, []content{
 		{partPledge, pledge.ExtendLog(prev.part(partPledge), prev.Standing.Own, p.standing.Own)},
