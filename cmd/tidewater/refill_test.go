@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"tidewater/internal/membership/steward"
@@ -64,4 +65,29 @@ func TestARestoreAfterAMoveOfTheRunningNodeIsNotLeftBehind(t *testing.T) {
 	clustertest.MustRun(t, "restore", "--dir", c.Folder(0), "--from", backup)
 	c.Up()
 	l.verify("the restore")
+}
+
+func TestTheOldCopyOfAMovedMirrorExits(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	n, place := c.Nodes[0], newOutsider(t, "unused")
+	old, moved := c.Folder(c.MirrorOf(0)), filepath.Join(t.TempDir(), "moved")
+	c.Stop(c.MirrorOf(0))
+	c.Stop(0)
+	check(t, os.CopyFS(moved, os.DirFS(old)))
+	settings, err := os.ReadFile(filepath.Join(moved, config.MirrorSettingsFile))
+	check(t, err)
+	settings = []byte(strings.NewReplacer(n.MirrorAddr, place.addr, strings.TrimPrefix(n.MirrorURL, "http://"), place.listen).Replace(string(settings)))
+	check(t, os.WriteFile(filepath.Join(moved, config.MirrorSettingsFile), settings, 0o600))
+	relisten(t, c.Folder(0), n.MirrorAddr, place.addr)
+	serveFolder(t, moved)
+	c.Launch(0)
+	clustertest.MustRun(t, "mirror", "card", "--dir", moved, "--addr", place.addr)
+	clustertest.MustRun(t, "steward", "admit-mirror", "--dir", c.Dir, filepath.Join(moved, "card.json"), "--url", c.Nodes[1].URL)
+	newLedger(t, n).write("r", 1)
+	c.Kill(0)
+
+	wantFailure(t, exitFailure, "already running at "+place.addr, "serve", "--dir", old)
+	wantComplete(t, c.Nodes[1].URL, n.Archive)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -38,7 +39,10 @@ type Mirror struct {
 	tasks         tasks
 	threads       threads
 	rosterChanged chan struct{}
+	stop          context.CancelCauseFunc // ends Run
 }
+
+var errLeftBehind = errors.New("this mirror has moved")
 
 // OpenMirror reads the mirror in dir, and opens its socket. Run must follow.
 // Mend repairs what damage it can without the node, and reports whether it did.
@@ -66,8 +70,10 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 	return m, err
 }
 
-// Run works until ctx ends. InStep is called about once a second while a node says that the mirror holds every acknowledged write.
+// Run works until ctx ends, or the mirror proves to be a copy that was left behind. InStep is called about once a second while a node says that the mirror holds every acknowledged write.
 func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
+	ctx, m.stop = context.WithCancelCause(ctx)
+	defer m.stop(nil)
 	var running sync.WaitGroup
 	follower, noting := m.core.Follower, make(chan struct{}, 1)
 	server := mirror.Server{Keys: mirror.Keys{Own: m.cfg.Key, Other: m.cfg.NodeKey.Key()}, Port: &follower.Port, Alive: func() { notify(noting) }}
@@ -88,6 +94,9 @@ func (m *Mirror) Run(ctx context.Context, inStep func(lastWrite uint64)) error {
 	running.Go(func() { m.keepMesh(ctx) })
 	m.tasks.run(ctx, m.step)
 	running.Wait()
+	if cause := context.Cause(ctx); errors.Is(cause, errLeftBehind) {
+		return errors.Join(cause, m.core.Close())
+	}
 	return m.core.Close()
 }
 
@@ -137,6 +146,11 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	running.Go(func() { _ = mesh.Run(ctx) }) // its listener closes without error
+	running.Go(func() {                      // two processes with one key would take each other's links for ever
+		if err := mesh.AwaitTwin(ctx, func() bool { return !m.core.Follower.InStep() }); err != nil {
+			m.stop(fmt.Errorf("%w: the mirror of %w", errLeftBehind, err))
+		}
+	})
 	for ctx.Err() == nil {
 		wait(ctx, m.rosterChanged, core.Idle)
 		next := chain.Current()

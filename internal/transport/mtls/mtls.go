@@ -9,7 +9,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"math/big"
 	"slices"
 	"time"
 )
@@ -20,7 +19,8 @@ var ErrStranger = errors.New("the other end does not have an expected key")
 // Config serves both ends of connections that speak protocol, or else one of fallbacks, to the holders of the keys that accept allows.
 func Config(key ed25519.PrivateKey, protocol string, accept func(ed25519.PublicKey) bool, fallbacks ...string) (*tls.Config, error) {
 	protocols := append([]string{protocol}, fallbacks...)
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
+	// With no serial number it gets a random one, by which a process knows its own certificate.
+	template := &x509.Certificate{NotAfter: time.Date(9999, 12, 31, 23, 59, 59, 0, time.UTC)}
 	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	if err != nil {
 		return nil, fmt.Errorf("make a certificate: %w", err)

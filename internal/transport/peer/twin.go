@@ -1,14 +1,17 @@
 package peer
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"fmt"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/mtls"
+	"tidewater/internal/transport/wire"
 )
 
 // twinTimeout is what a start loses where a machine cannot reach its own public address.
@@ -17,27 +20,57 @@ const twinTimeout = time.Second
 // CheckAlone returns an error if another process answers with this key at the node's address in the
 // roster. Call it before New: a copy of a node's folder that went on to dial the members would take their links from the original.
 func CheckAlone(ctx context.Context, key ed25519.PrivateKey, chain *roster.Chain) error {
-	r := chain.Current()
-	id, err := ownID(r, key)
+	m := &Mesh{cfg: Config{Key: key, Chain: chain}}
+	config, err := m.newTLSConfig()
 	if err != nil {
 		return err
 	}
+	id, err := ownID(chain.Current(), key)
+	if err == nil {
+		_, err = lookAt(ctx, config, chain.Current(), id)
+	}
+	return err
+}
+
+// AwaitTwin is CheckAlone for a mesh that is running, and so may find itself. Whenever suspect says so, it looks at an
+// address at which it has not yet done that. It returns nil once ctx has ended.
+func (m *Mesh) AwaitTwin(ctx context.Context, suspect func() bool) error {
+	var own string
+	for clock.Sleep(ctx, twinTimeout) {
+		r := m.cfg.Chain.Current()
+		id, removed := ownID(r, m.cfg.Key)
+		if addr, _ := r.Machine(id); removed == nil && addr != own && suspect() {
+			itself, err := lookAt(ctx, m.tls, r, id)
+			if err != nil {
+				return err
+			}
+			if itself {
+				own = addr
+			}
+		}
+	}
+	return nil
+}
+
+// lookAt dials the address of a machine whose certificate is in config. It reports whether that very certificate answers,
+// and returns an error if another with its key does.
+func lookAt(ctx context.Context, config *tls.Config, r *roster.Roster, id wire.NodeID) (itself bool, _ error) {
 	self, _ := r.ByID(id.Member())
 	addr, _ := r.Machine(id)
-	config, err := (&Mesh{cfg: Config{Key: key, Chain: chain}}).newTLSConfig()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(ctx, twinTimeout)
 	defer cancel()
 	conn, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil //nolint:nilerr // nobody answers there
+		return false, nil //nolint:nilerr // nobody answers there
 	}
 	defer conn.Close()
-	if !mtls.Key(conn.(*tls.Conn).ConnectionState()).Equal(key.Public()) {
-		return nil
+	state := conn.(*tls.Conn).ConnectionState()
+	if shown, known := r.MachineOf(mtls.Key(state)); !known || shown != id {
+		return false, nil
 	}
-	return fmt.Errorf("%s is already running at %s, its address in the roster, so this folder is a copy of it. "+
+	if bytes.Equal(state.PeerCertificates[0].Raw, config.Certificates[0].Certificate[0]) {
+		return true, nil
+	}
+	return false, fmt.Errorf("%s is already running at %s, its address in the roster, so this folder is a copy of it. "+
 		"If the node has moved, delete this copy; to move it here, stop it there and copy its folder again", self.Archive, addr)
 }
