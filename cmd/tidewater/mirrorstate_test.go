@@ -42,12 +42,15 @@ func TestStatusSaysWhyNeitherANodeNorItsMirrorAnswers(t *testing.T) {
 	})
 }
 
-func TestRemovingANodeThroughItselfBlamesNoOther(t *testing.T) {
+func TestANodeIsRemovedThroughItselfWhileAnotherIsOff(t *testing.T) {
 	t.Parallel()
-	c := clustertest.Start(t, 4)
+	c := clustertest.Start(t, 5)
 	c.Settle()
-	wantFailure(t, exitFailure, "--url of another member", "steward", "remove", "--dir", c.Dir, "a0003", "--url", c.Nodes[3].URL)
-	clustertest.MustRun(t, "steward", "submit", "--dir", c.Dir, "--url", c.Nodes[0].URL)
+	clustertest.MustRun(t, "steward", "remove", "--dir", c.Dir, "a0004", "--url", c.Nodes[4].URL)
+	c.Kill(2)
+	// Two of four do not settle a step, but they go on writing.
+	wantFailure(t, exitFailure, "--url of another member", "steward", "remove", "--dir", c.Dir, "a0003", "--url", c.Nodes[3].URL, "--wait", "1s")
+	newLedger(t, c.Nodes[0]).write("later", 1)
 }
 
 // slowRelay passes connections on to addr, at about 200 KB a second each, and returns its own address.

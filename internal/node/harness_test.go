@@ -222,13 +222,14 @@ func (l links) Run(ctx context.Context) error {
 	return nil
 }
 
-func (links) Abandon() error                         { return nil }
-func (links) SetRoster(*roster.Roster)               {}
-func (links) Introduced() bool                       { return true }
-func (links) StopReading(wire.NodeID, time.Duration) {}
-func (links) DownFor(wire.NodeID) time.Duration      { return 0 }
-func (links) Lag() time.Duration                     { return 0 }
-func (links) Stats() peer.Stats                      { return peer.Stats{} }
+func (links) Abandon() error                                               { return nil }
+func (links) SetRoster(*roster.Roster)                                     {}
+func (links) Introduced() bool                                             { return true }
+func (links) StopReading(wire.NodeID, time.Duration)                       {}
+func (links) DownFor(wire.NodeID) time.Duration                            { return 0 }
+func (links) Lag() time.Duration                                           { return 0 }
+func (links) Stats() peer.Stats                                            { return peer.Stats{} }
+func (links) Part(context.Context, *roster.Member, []byte) (uint64, error) { return 0, nil }
 
 // put returns the writes of records with these ids, which all have one title, and each a place of its own.
 func put(title string, ids ...string) (ops []store.Op) {

@@ -92,6 +92,7 @@ func (n *Node) Members() []Member {
 					m.Pledge = own.Kind
 				}
 			}
+			m.Roster = max(m.Roster, n.leaving.rosterOf(rm.ID))
 			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID)
 			if rm.Mirror.Key != nil {
 				id := rm.ID.Mirror()

@@ -57,6 +57,7 @@ type Node struct {
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
+	leaving     leaving
 }
 
 // mesh is a node's links to the other members: a *peer.Mesh, which tests replace.
@@ -65,6 +66,7 @@ type mesh interface {
 	Run(context.Context) error
 	Abandon() error
 	SetRoster(*roster.Roster)
+	Part(context.Context, *roster.Member, []byte) (uint64, error)
 	Introduced() bool
 	DownFor(wire.NodeID) time.Duration
 	StopReading(wire.NodeID, time.Duration)
@@ -99,7 +101,7 @@ func listen(cfg peer.Config) (mesh, error) {
 // open is Open on any disk and network.
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
-	n.stopping = make(chan error, 1)
+	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
 	n.noisy = logs.Bounded(log)
 	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{
@@ -117,6 +119,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	n.mesh, err = connect(peer.Config{
 		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
+		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
 	})
 	if err != nil {
@@ -146,6 +149,10 @@ func (n *Node) Run(ctx context.Context) error {
 	})
 	group.Go(func() error {
 		n.logSilence(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		n.leave(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -189,6 +196,12 @@ func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
 
 func (n *Node) rosterChanged(r *roster.Roster) {
 	n.mesh.SetRoster(r)
+	if r.Removed(n.member.Self.Key) {
+		select {
+		case n.leaving.removed <- struct{}{}:
+		default:
+		}
+	}
 	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members), "forks_merged", r.Forks())
 }
 

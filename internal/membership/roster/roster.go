@@ -119,18 +119,27 @@ func (r *Roster) ByKey(key ed25519.PublicKey) (*Member, bool) {
 // Removed reports whether key once belonged to a member and no longer does.
 func (r *Roster) Removed(key ed25519.PublicKey) bool { return r.removedBy(key) > 0 }
 
+// RemovedID returns the ID that a removed key had.
+func (r *Roster) RemovedID(key ed25519.PublicKey) (wire.NodeID, bool) {
+	gone := r.removalOf(key)
+	return gone.id, gone.number > 0
+}
+
 // removal is a member that was, and the number of the first roster without it.
 type removal struct {
+	id      wire.NodeID
 	archive string
 	key     ed25519.PublicKey
 	number  uint64
 }
 
-func (r *Roster) removedBy(key ed25519.PublicKey) uint64 {
+func (r *Roster) removedBy(key ed25519.PublicKey) uint64 { return r.removalOf(key).number }
+
+func (r *Roster) removalOf(key ed25519.PublicKey) removal {
 	if i := slices.IndexFunc(r.removed, func(gone removal) bool { return gone.key.Equal(key) }); i >= 0 {
-		return r.removed[i].number
+		return r.removed[i]
 	}
-	return 0
+	return removal{}
 }
 
 // Own finds the member that a node with this key is, or says why it is none.

@@ -113,6 +113,6 @@ func (r *Roster) Supersedes(first, end uint64, stores func(*Member) uint64) bool
 	return true
 }
 
-// ErrRemovedNode means that the node which was asked whether a roster is settled is no member of it.
-var ErrRemovedNode = errors.New("that node has the roster, but is no member of it, so it cannot tell whether the others store it. " +
+// ErrRemovedNode means that the node which was asked whether a roster is settled is no member of it, and cannot tell.
+var ErrRemovedNode = errors.New("that node has the roster, but is no member of it, and has not learnt that enough of the others store it. " +
 	"Run `tidewater steward submit` with the --url of another member")

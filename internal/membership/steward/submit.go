@@ -36,7 +36,7 @@ func (b *Book) Submit(ctx context.Context, node Node, patience time.Duration) er
 			b.settled = true
 			return b.save()
 		}
-		if errors.Is(err, roster.ErrFork) || errors.Is(err, roster.ErrRemovedNode) || ctx.Err() != nil || time.Now().After(deadline) {
+		if errors.Is(err, roster.ErrFork) || ctx.Err() != nil || time.Now().After(deadline) {
 			return err
 		}
 	}
@@ -49,12 +49,14 @@ func (b *Book) tally(ctx context.Context, node Node) error {
 		return err
 	}
 	versions, err := node.RosterVersions(ctx)
-	if err != nil {
+	if err != nil && !errors.Is(err, roster.ErrRemovedNode) {
 		return err
 	}
 	lagging, settled := b.Roster.Tally(func(m *roster.Member) uint64 { return versions[m.Archive] })
 	if settled {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	return fmt.Errorf("the node has roster %d, but it %w: submit again when more of these %d are ready, or remove those that are gone for good: %.300s",
 		b.Roster.Number, roster.ErrUnsettled, len(lagging), strings.Join(lagging, ", "))

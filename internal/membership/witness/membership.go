@@ -76,6 +76,9 @@ func (w *Witness) restart(now clock.Instant) {
 
 func (w *Witness) followRoster(now clock.Instant) {
 	if r := w.cfg.Chain.Current(); r != w.roster {
+		if w.origin() > 0 {
+			w.leftVoting = w.phase == checked && w.hasLease(now) && w.voice() == voting
+		}
 		w.roster, w.nextWatch = r, now.Mono
 		w.restart(now)
 	}

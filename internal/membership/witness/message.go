@@ -148,6 +148,8 @@ type message struct {
 	confirmed bool
 	// joint says in a tell or a testimony that the header's pledge is being handed over; see Witness.handsOver.
 	joint bool
+	// parting says that an echo came by Witness.Parted. It is not encoded.
+	parting bool
 
 	roster uint64 // the version of the witness's roster, or in an inquiry of the mirror's
 

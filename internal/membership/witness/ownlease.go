@@ -151,7 +151,7 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool
 		return from, false
 	}
 	slices.Sort(ages)
-	enough := min(len(witnesses)-pledge.ReadQuorum(len(witnesses))+1, len(ages))
+	enough := min(max(len(witnesses)-w.departed(witnesses)-pledge.ReadQuorum(len(witnesses)), 0)+1, len(ages))
 	return now.Add(-ages[enough-1]), true
 }
 

@@ -48,6 +48,7 @@ type pledger struct {
 	wishedAt time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
 	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
 	removed  uint64        // the store's count of removals at the last scan
+	parter
 }
 
 func (w *Witness) openPledger(now clock.Instant) {
@@ -109,7 +110,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		w.propose(now)
 		return
 	}
-	if !w.jointly(func(ids []wire.NodeID) bool { return w.quorum(pledge.WriteQuorum, ids, stored) }) || !w.released(now, stored) {
+	if !w.jointly(func(ids []wire.NodeID) bool { return w.consents(ids, stored) }) || !w.released(now, stored) {
 		return
 	}
 	if w.handsOver() {
@@ -118,7 +119,7 @@ func (w *Witness) stepPledge(now clock.Instant) {
 		}
 		w.chosen = w.state.Pending.p
 		told := func(c *contact) bool { return stored(c) && w.rounds.shown(c, w.chosen) }
-		if !w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, told) || !w.released(now, told) {
+		if !w.consents(w.state.Own.p.Witnesses, told) || !w.released(now, told) {
 			return
 		}
 	}
@@ -152,7 +153,7 @@ func (w *Witness) pay(now clock.Instant) {
 func (w *Witness) released(now clock.Instant, stored func(*contact) bool) bool {
 	witnesses := w.state.Own.p.Witnesses
 	agreed, _ := w.tally(witnesses, stored)
-	return 2*agreed >= len(witnesses) || w.stored(now, w.roster.Number)
+	return 2*(agreed+w.departed(witnesses)) >= len(witnesses) || w.stored(now, w.roster.Number)
 }
 
 func (w *Witness) signHeader(now clock.Instant) {
@@ -247,5 +248,5 @@ func (w *Witness) reachable(now clock.Instant) bool {
 			c.poke()
 		}
 	}
-	return w.quorum(pledge.WriteQuorum, w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
+	return w.consents(w.state.Own.p.Witnesses, func(c *contact) bool { return c.heardAt >= w.wishedAt })
 }

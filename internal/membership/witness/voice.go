@@ -17,7 +17,7 @@ import (
 type voice uint8
 
 const (
-	// mute: another process has this key, or may have. This one stores nothing for others, and answers nothing.
+	// mute: another process has this key, or may have, or the node was removed. This one stores nothing for others, and answers nothing.
 	mute voice = iota
 	// unsure: it is not yet known whether another has. It keeps claims and progress, and shows its stamps. That lets a
 	// starting member find a rival, and counts toward no quorum.
@@ -31,7 +31,7 @@ const (
 
 func (w *Witness) voice() voice {
 	switch {
-	case w.phase == fenced || w.rivalled():
+	case w.phase == fenced || w.rivalled() || w.origin() == 0:
 		return mute
 	case w.phase == lost || w.lapsed:
 		return stale
@@ -55,6 +55,8 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	k := &w.wardship
 	w.lapsed = w.phase == checked && !w.hasLease(now)
 	switch v := w.voice(); {
+	case in.parting:
+		w.hearParting(now, in.from, &in.message)
 	case in.kind == echo:
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:

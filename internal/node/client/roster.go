@@ -20,10 +20,11 @@ func (c Client) SubmitRoster(ctx context.Context, entry []byte) error {
 }
 
 // RosterVersions returns, by archive, the version of the roster that the node knows each member to store.
+// A removed node knows less, and returns roster.ErrRemovedNode too.
 func (c Client) RosterVersions(ctx context.Context) (map[string]uint64, error) {
 	network, err := c.Network(ctx)
 	if err == nil && !network.Has(network.Archive) {
-		return nil, roster.ErrRemovedNode
+		err = roster.ErrRemovedNode
 	}
 	versions := make(map[string]uint64, len(network.Members))
 	for _, m := range network.Members {

@@ -28,10 +28,6 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=35s; search n2 text=erosion",
 			"complete, 0 eligible",
 		},
-		"a removal while another member is off": {
-			"found size=4; kill n3; remove n2 / n0; advance by=100s; write n0 id=a text=erosion",
-			"write n0: too few",
-		},
 		"another host name after a crash": {
 			"found size=3; crash n0; move n0; start n0; advance by=30s; status n0",
 			"answers=false",

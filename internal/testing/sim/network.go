@@ -166,6 +166,32 @@ func (p *process) refuse(dialler *Node) {
 	}
 }
 
+// leave does what a node does once it has stored its own removal: it gives each member its parting, as soon as that has the removal too.
+func (p *process) leave(r *roster.Roster) {
+	if p.Member == nil || !r.Removed(p.Self.Key) {
+		return
+	}
+	for _, m := range r.Members {
+		p.part(m.ID, 50*time.Millisecond)
+	}
+}
+
+func (p *process) part(id wire.NodeID, wait time.Duration) {
+	w, dest := p.node.world, p.peer(id)
+	w.after(wait, p, func() {
+		body, ok := p.Witness.Parting(id)
+		_, there := w.cuts[[2]wire.NodeID{p.node.ID, dest.ID}]
+		_, back := w.cuts[[2]wire.NodeID{dest.ID, p.node.ID}]
+		if to := dest.process; ok && !there && !back && dest.Running() {
+			if from, removed := to.chain.Current().RemovedID(p.Self.Key); removed {
+				w.after(w.delay(p.node, dest), to, func() { to.Witness.Parted(to.clock(), from, body) })
+				return
+			}
+		}
+		p.part(id, min(wait*3/2, 30*time.Second))
+	})
+}
+
 // Link implements wire.Net.
 func (p *process) Link(to wire.NodeID) wire.Link {
 	w, peer := p.node.world, p.peer(to)

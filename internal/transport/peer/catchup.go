@@ -19,11 +19,15 @@ const refusal = math.MaxUint64
 var errRefused = errors.New("the peer's roster does not have this node")
 
 func (m *Mesh) refuse(c *conn) error {
-	own := m.cfg.Chain.Current().Number
+	r := m.cfg.Chain.Current()
+	own := r.Number
 	if err := c.readGreeting(); err != nil {
 		return err
 	}
-	if err := c.writeGreeting(greeting{own, refusal}); err != nil {
+	if id, removed := r.RemovedID(mtls.Key(c.tls.ConnectionState())); removed && c.peer.parting != "" && m.cfg.Parted != nil {
+		m.cfg.Parted(id, []byte(c.peer.parting))
+	}
+	if err := c.writeGreeting(greeting{process: own, ticket: refusal, roster: r.Version()}); err != nil {
 		return err
 	}
 	if err := c.readGreeting(); err != nil {
@@ -34,7 +38,7 @@ func (m *Mesh) refuse(c *conn) error {
 
 func (m *Mesh) takeRefusal(c *conn) error {
 	own := m.cfg.Chain.Current().Number
-	if err := c.writeGreeting(greeting{own, refusal}); err != nil {
+	if err := c.writeGreeting(greeting{process: own, ticket: refusal}); err != nil {
 		return err
 	}
 	return errors.Join(errRefused, m.catchUp(c, own))

@@ -57,7 +57,7 @@ func TestAStepThatIsForgedOrRepeatedEndsTheCatchingUp(t *testing.T) {
 			t.Fatal(err)
 		}
 		client := &conn{tls: secured, speaks: spoken}
-		if err := errors.Join(client.writeGreeting(greeting{1, 1}), client.readGreeting(), client.writeGreeting(greeting{3, refusal})); err != nil {
+		if err := errors.Join(client.writeGreeting(greeting{process: 1, ticket: 1}), client.readGreeting(), client.writeGreeting(greeting{process: 3, ticket: refusal})); err != nil {
 			t.Fatal(err)
 		}
 		second, third := a.Admit(freeAddr(t)), a.Admit(freeAddr(t))

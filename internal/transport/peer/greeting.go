@@ -23,7 +23,11 @@ var errUnsupported = errors.New("the peer's release shares no version of the lin
 //	| length u16, little endian | fields |
 //
 // A reply with ticket 0 declines the connection in favour of another. For a refusal, see catchup.go.
-type greeting struct{ process, ticket uint64 }
+type greeting struct {
+	process, ticket uint64
+	roster          uint64 // in an acceptor's refusal, the version of its roster
+	parting         string // in a removed node's greeting; see parting.go
+}
 
 const (
 	tagProcess = (iota+1)*wire.Field | wire.Required
@@ -32,13 +36,22 @@ const (
 	tagNewest
 )
 
-func (m *Mesh) nextGreeting() greeting { return greeting{m.process, m.tickets.Add(1)} }
+const (
+	tagRoster  = 5*wire.Field | wire.Number
+	tagParting = 6*wire.Field | wire.Blob
+)
+
+func (m *Mesh) nextGreeting() greeting { return greeting{process: m.process, ticket: m.tickets.Add(1)} }
 
 func (c *conn) writeGreeting(g greeting) error {
 	b := wire.AppendUint(make([]byte, 2, 32), tagProcess, g.process)
 	b = wire.AppendUint(b, tagTicket, g.ticket)
 	b = wire.AppendUint(b, tagOldest, c.speaks.oldest)
 	b = wire.AppendUint(b, tagNewest, c.speaks.newest)
+	b = wire.AppendUint(b, tagRoster, g.roster)
+	if g.parting != "" {
+		b = wire.AppendBlob(b, tagParting, []byte(g.parting))
+	}
 	binary.LittleEndian.PutUint16(b, uint16(len(b)-2))
 	_, err := c.tls.Write(b)
 	return err
@@ -63,6 +76,10 @@ func (c *conn) readGreeting() error {
 			theirs.oldest = f.Bounded(1 << 16)
 		case tagNewest:
 			theirs.newest = f.Bounded(1 << 16)
+		case tagRoster:
+			c.peer.roster = f.Uint()
+		case tagParting:
+			c.peer.parting = string(f.Blob())
 		default:
 			f.Unknown()
 		}

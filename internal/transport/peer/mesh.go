@@ -24,13 +24,15 @@ import (
 // be dialled, so it must keep the router from forgetting its connections, and find those whose other end has gone.
 const keepAlive = time.Minute
 
-// Config is what a Mesh needs. Every field but Listener and IsRequest is required.
+// Config is what a Mesh needs. Every field but Listener, IsRequest and Parted is required.
 type Config struct {
 	Key ed25519.PrivateKey
 	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
 	Chain *roster.Chain
 	// CatchUp stores a step that came from a node with which there is no link.
 	CatchUp func(entry []byte) error
+	// Parted takes what a removed member has passed to Part.
+	Parted func(from wire.NodeID, body []byte)
 	// Listen is the address to accept on. If it names a host, dials leave from that host too.
 	Listen string
 	// Listener, if set, is a socket on Listen that is open already.
