@@ -89,7 +89,7 @@ needed a duty to the old witnesses that outlasts restarts and old folders. It do
 
 A witness takes that word only with a number that is new to it. Otherwise a folder restored to mid-change could reopen a handover, and the newer folder, put back after it, would not know.
 A stop between 2 and 3 leaves what a rollback of the commit would, which the check already handles. The price is one more round trip for each change, and no format changed.
-`TestANodeThatStopsWhileItChangesWitnessesIsJudged` stops a node every 2 ms of a change. A pledge that drops a mirror, or is of another kind, is not handed over: there the old pledge is what must stop counting.
+`TestANodeThatStopsWhileItChangesWitnessesIsJudged` stops a node every 2 ms of a change. Every change is [handed over](bugs/stop-in-a-change-of-pledge.md), whatever the kinds.
 
 ## One round trip, and no sync?
 

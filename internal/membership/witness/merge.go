@@ -25,6 +25,7 @@ type merge struct {
 	wait      time.Duration // from askedAt to the next inquiry
 	askedAt   time.Duration
 	hint      []wire.NodeID // the witnesses that an inquiry named, while this one knows of no pledge
+	extent    *extent       // what the ward has said of its own disk, or nil
 }
 
 // testified records that a witness has answered an inquiry.
@@ -63,6 +64,9 @@ func (d *ward) counts(witness wire.NodeID) bool {
 func (d *ward) mergeQuorum(witnesses int) int {
 	if d.neverStarted() && witnesses < pledge.MaxWitnesses {
 		return witnesses - pledge.ReadQuorum(witnesses) + 1
+	}
+	if witnesses == pledge.MinWitnesses && d.reachesExtent() {
+		return 1
 	}
 	return pledge.ReadQuorum(witnesses)
 }

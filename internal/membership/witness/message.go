@@ -157,6 +157,7 @@ type message struct {
 	steps  [][]byte // in a testimony to a mirror, the next steps that its roster lacks
 	doubt  bool     // the witness knows that it may have forgotten something
 	unsure bool     // its process does not yet know that it is the only one; see voice
+	extent *extent  // in an echo, how far the sender's own disk goes, or nil
 	leases leases   // in a receipt, those that it has lately given to the owner's mirror
 }
 
@@ -181,6 +182,7 @@ const (
 	tagJoint     = 17*wire.Field | wire.Number
 	tagUnsure    = 18*wire.Field | wire.Number
 	tagStep      = 19*wire.Field | wire.Blob // one for each
+	tagExtent    = 24*wire.Field | wire.Blob
 	tagLeases    = 30*wire.Field | wire.Blob
 )
 
@@ -208,6 +210,9 @@ func (m *message) encode() []byte {
 	}
 	if m.have != nil {
 		dst = wire.AppendBlob(dst, tagHave, m.have)
+	}
+	if m.extent != nil {
+		dst = wire.AppendNested(dst, tagExtent, m.extent.append)
 	}
 	if m.leases != (leases{}) {
 		dst = wire.AppendNested(dst, tagLeases, m.leases.append)
@@ -254,6 +259,10 @@ func decode(body []byte) (m message, err error) {
 			m.head = copyBlob(&f, manifest.MaxHead)
 		case tagDelta:
 			m.delta = copyBlob(&f, manifest.MaxDelta)
+		case tagExtent:
+			r := wire.NewReader(f.Blob())
+			m.extent = readExtent(&r)
+			f.Check(r.Done())
 		case tagLeases:
 			r := wire.NewReader(f.Blob())
 			m.leases = readLeases(&r)

@@ -127,15 +127,11 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	w.dueBy(now.Mono) // the next is proposed only once the gate holds this one
 }
 
-// handsOver reports whether the committed pledge stays true while the next is pending: writes are witnessed,
-// by both sets, the kind stays manifest or anything, and no mirror is dropped. The witnesses then go on vouching for the committed
-// one, until they hold a manifest that shows the next. The commit waits until a write quorum of the old set do. So a
-// node that stops at any moment of the change can be judged by one pledge or the other.
-func (w *Witness) handsOver() bool {
-	own, next := w.state.Own.p, w.state.Pending.p
-	lasting := own.Kind == pledge.Manifest || own.Kind == pledge.Anything && len(w.witnessing()) > 0
-	return next != nil && w.trusted() && lasting && next.Kind == own.Kind && (own.Mirror == 0 || own.Mirror == next.Mirror)
-}
+// handsOver reports whether a pledge is pending, and the committed one is known to be true. It stays so until the commit,
+// since writes must fit both. The witnesses then go on vouching for the committed one, until they hold a manifest that shows
+// the next. The commit waits until a write quorum of the old set do. So a node that stops at any moment of the change can be
+// judged by one pledge or the other.
+func (w *Witness) handsOver() bool { return w.state.Pending.p != nil && w.trusted() }
 
 // pay draws on the allowance for a pledge that a write has waited for.
 func (w *Witness) pay(now clock.Instant) {

@@ -23,7 +23,7 @@ const MirrorTime = quorumTime
 type Replica struct {
 	lineage lineage
 	pledge  *pledge.Pledge // the committed one, if its content is known
-	next    *pledge.Pledge // the pending one, if it only changes the witnesses of a pledge manifest
+	next    *pledge.Pledge // the pending one, if it names the same mirror
 }
 
 // ReadReplica reads the state file in a mirror's data folder.
@@ -32,7 +32,7 @@ func ReadReplica(data vfs.FS) (*Replica, error) {
 	r := &Replica{lineage: s.Lineage}
 	if s.Own.p != nil && s.Own.p.Number >= s.TrustedFrom {
 		r.pledge = s.Own.p
-		if next := s.Pending.p; next != nil && next.Kind == pledge.Manifest && r.pledge.Kind == pledge.Manifest && next.Mirror == r.pledge.Mirror {
+		if next := s.Pending.p; next != nil && next.Mirror == r.pledge.Mirror {
 			r.next = next
 		}
 	}
@@ -59,8 +59,8 @@ const (
 // acknowledged write within MirrorTime of the mirror. So mergeWait after the mirror starts, any read quorum knows of
 // every such write that an earlier process of the mirror had.
 //
-// A node may stop while it changes witnesses. As long as a read quorum of the old ones say that the handover has not
-// ended, they give the lease. After that it takes a mirror that knows the pending pledge, and a read quorum of both sets.
+// A node may stop while it changes its pledge. Under manifest, a read quorum of the old witnesses give the lease as long as they
+// say that the handover has not ended. Otherwise it takes a mirror that knows the pending pledge, and a read quorum of both sets.
 //
 // An Inquirer is safe for concurrent use.
 type Inquirer struct {
@@ -100,7 +100,7 @@ type standing struct {
 // Grant is what the witnesses allow a process of a mirror.
 type Grant struct {
 	// Pledge is the number of the newest pledge for which the lease holds, or zero if there has been none.
-	// Committed is that of the oldest, and is lower only while the node changes witnesses.
+	// Committed is that of the oldest, and is lower only while the node changes its pledge.
 	Pledge, Committed uint64
 	from              clock.Instant
 	// Checked says that the disk holds every acknowledged write, as long as that pledge is vouched for.
@@ -242,7 +242,7 @@ func (q *Inquirer) tally() {
 	}
 	if from != nil {
 		grant.Pledge, grant.Committed, grant.from = q.newest().Number, q.pledge.Number, *from
-		grant.Checked = q.pledge.Kind == pledge.Manifest && grant.from.Mono >= q.checkFrom
+		grant.Checked = q.pledge.Kind == pledge.Manifest && q.newest().Kind == pledge.Manifest && grant.from.Mono >= q.checkFrom
 	}
 	q.grant.Store(&grant)
 }

@@ -284,7 +284,7 @@ func (r *rounds) tally(now clock.Instant, last uint64) {
 		slices.Sort(stored)
 		last = min(last, stored[spare])
 	}
-	if last <= r.complete {
+	if last <= r.complete || len(r.sets) == 0 {
 		return
 	}
 	if r.complete = last; last == r.round {
@@ -318,7 +318,8 @@ func (r *rounds) finish(last uint64, err error) {
 // address sets the claim and the sets of witnesses that writes need, and keeps a holder for each contact that has
 // echoed the claim. If the claim has changed, waiting writes fail. If there are no sets any more, they go on waiting for
 // the witnesses of the committed pledge own, and succeed at once only if it has none.
-func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, sets [][]wire.NodeID, contacts []*contact) {
+// Showing says that the witnesses must store a manifest even so, to end a handover.
+func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, sets [][]wire.NodeID, contacts []*contact, showing bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !claim.same(r.claim) {
@@ -330,9 +331,10 @@ func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, set
 	}
 	moved := !slices.EqualFunc(sets, r.sets, slices.Equal)
 	if r.sets = sets; len(sets) == 0 || !claim.exists() {
-		r.finish(r.round+1, nil)
-		r.holders, r.manifest = nil, nil
-		return
+		if r.finish(r.round+1, nil); !showing || !claim.exists() {
+			r.holders, r.manifest = nil, nil
+			return
+		}
 	}
 	r.holders = slices.DeleteFunc(r.holders, func(h *holder) bool {
 		return !slices.ContainsFunc(contacts, func(c *contact) bool { return c.id == h.id })

@@ -83,7 +83,7 @@ func (w *Witness) show(now clock.Instant, unsaved error) {
 			claim = w.claim
 		}
 		w.pairing.set(now.Mono, w.state.Own.p, status.MirrorNamed)
-		w.rounds.address(now, claim, w.state.Own.p, w.witnessing(), w.contacts)
+		w.rounds.address(now, claim, w.state.Own.p, w.witnessing(), w.contacts, w.chosen != nil && w.chosen == w.state.Pending.p)
 		w.gate.set(w.state.Own.p, w.state.Pending.p, refusal)
 		changed = changed || w.shown.own != w.state.Own.p
 		w.shown.own = w.state.Own.p

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
@@ -248,6 +249,9 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 func (w *Witness) sendReplies() {
 	for _, due := range w.wardship.owed {
 		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
+		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(due.owner) != nil {
+			m.extent = w.extent()
+		}
 		if i := w.findWard(due.owner); i >= 0 {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt

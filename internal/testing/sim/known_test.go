@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 )
@@ -50,23 +49,4 @@ func tell(t *testing.T, commands string) *story {
 		s.do(s.parse(line))
 	}
 	return s
-}
-
-// A node that stops at a bad moment spoils searches that it could not match. These try each moment in turn, and are expected to fail.
-func TestKnownIssuesOfAStopAtABadMoment(t *testing.T) {
-	for name, start := range map[string]string{
-		"a change of the kind of pledge": "found size=4 pledge=area; set n0 pledge=manifest; kill n0; start n0",
-		"a joint restart of three":       "found size=3; kill n0 n1 n2; start n0 n1 n2",
-	} {
-		t.Run(name, func(t *testing.T) {
-			for ms := 2; ms < 80; ms += 2 {
-				s := tell(t, fmt.Sprintf("%s; advance by=%dms; kill n0; advance by=50s; status n1 n2; search n1 text=dredging at=100,-20", start, ms))
-				if out := s.out.String(); !strings.Contains(out, "answers=false") && strings.Contains(out, "n0 unreachable") {
-					t.Logf("expected to fail, with a stop after %d ms:\n%s", ms, out)
-					return
-				}
-			}
-			t.Fatal("no stop spoils the search any more, so the README should not say that one does")
-		})
-	}
 }

@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// A node is killed at each moment in turn, and must not spoil a search that it could not match.
+func TestANodeThatStopsAtABadMomentIsRuledOut(t *testing.T) {
+	const restart = "kill n0; start n0"
+	for name, start := range map[string]string{
+		"from area to manifest":    "found size=4 pledge=area; set n0 pledge=manifest; " + restart,
+		"from manifest to area":    "found size=4; set n0 pledge=area; " + restart,
+		"from manifest to sealed":  "found size=7; set n0 pledge=sealed; " + restart,
+		"from sealed to manifest":  "found size=3 pledge=sealed empty; set n0 pledge=manifest; " + restart,
+		"to a wider area":          "found size=4 pledge=area; write n0 id=a text=erosion at=-100,10 unheard",
+		"a mirror is dropped":      "found size=4 mirrors=1; kill m0; unmirror n0; " + restart,
+		"a joint restart of three": "found size=3; kill n0 n1 n2; start n0 n1 n2",
+		"a loss of power to three": "found size=3; cut n0 / n2; write n0 id=a text=erosion; crash n0 n1 n2; heal; start n0 n1 n2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			judged := 0
+			for ms := 2; ms < 120; ms += 2 {
+				s := tell(t, fmt.Sprintf("%s; advance by=%dms; kill n0; advance by=50s; status n1 n2; search n1 text=dredging at=100,-20", start, ms))
+				out := s.out.String()
+				if s.Err() != nil || !strings.Contains(out, "answers=false") && !strings.Contains(out, "complete, 0 eligible") {
+					t.Errorf("with a stop after %d ms:\n%s%v", ms, out, s.Err())
+				}
+				judged += strings.Count(out, "complete, 0 eligible")
+			}
+			if judged < 30 {
+				t.Errorf("the others were ready after only %d of the stops", judged)
+			}
+		})
+	}
+}
+
+// The witness that alone stored a write goes back to before it. Its ward's word must keep it from vouching.
+func TestAWitnessOfThreeThatWentBackDoesNotVouchOnItsWardsWord(t *testing.T) {
+	for us := 4000; us < 40000; us += 250 {
+		s := tell(t, fmt.Sprintf("found size=3; copy n1; cut n0 / n2; write n0 id=a text=erosion; kill n0 n2; rollback n1 machine; heal; "+
+			"start n0 n1 n2; mute n0; advance by=%dus; kill n0; advance by=50s; search n2 text=erosion", us))
+		if out := s.out.String(); s.Err() != nil || strings.Contains(out, "complete") {
+			t.Errorf("with a stop after %d µs:\n%s%v", us, out, s.Err())
+		}
+	}
+}
