@@ -16,7 +16,7 @@ the congestion window have room for. So a paused node's kernel has nothing left 
   A listing leaves out what was deleted while it was made.
 
 **Cost.** An owner reads a slow reader's records twice or more, and one of an earlier release sends them each time. Its page is cut off if an owner does not answer for 30 s, or if a record to come has changed and its node is away for 30 s, has restarted or runs an earlier release. A delete may wait 750 ms for a listing.
-A large reply is sent by polling, and so a little more slowly. What no process can stop is TCP's sending again of a packet that has left once and was lost.
+A large reply is sent by polling, and so a little more slowly. What the kernel has been given can still [wait in the network](record-waits-in-the-uplink.md).
 On Linux before 5.4 the kernel does not tell the window, and holds as much as it did.
 
 **What failed.** At first the lease was renewed for a whole part of 256 KiB, so a page was cut off for a record that had left already. And the node hung up

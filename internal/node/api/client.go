@@ -23,6 +23,7 @@ type client struct {
 	in          inbound
 	moved       atomic.Uint64 // grows with each read and write
 	head        head
+	out         outbound
 
 	mu       sync.Mutex
 	gathered *bytes.Buffer // nil unless a reply is being gathered
@@ -46,7 +47,7 @@ func beneathTLS(conn net.Conn) net.Conn {
 
 func (c *client) Close() error {
 	c.lookout.forget(c)
-	return c.TCPConn.Close()
+	return c.closeUnlessFollowed()
 }
 
 func (c *client) Write(p []byte) (int, error) {

@@ -133,12 +133,24 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	if endDelete != nil {
 		endDelete(removalBy(b.ops, ack, err))
 	}
-	time.Sleep(time.Until(held))
+	waitOut(held, ack.Holds)
 	if err != nil {
 		return s.refusal(r, err)
 	}
 	w.Header().Set(writeHeader, ack.Token.String())
 	return nil
+}
+
+// holdPoll is how often a delete looks whether the searches that hold its records have released them.
+const holdPoll = 250 * time.Millisecond
+
+func waitOut(end time.Time, holds *core.Holds) {
+	for holds != nil && time.Until(end) > holdPoll {
+		time.Sleep(holdPoll)
+		left := holds.Left()
+		end = sooner(end, time.Now().Add(left))
+	}
+	time.Sleep(time.Until(end))
 }
 
 // removalBy returns what the outcome of some deletes says of their records.

@@ -10,7 +10,8 @@ import (
 )
 
 // Every record leaves the node through sendRecords, under a permit that a delete of it waits for or ends.
-// The kernel goes on sending what it was given, even while the process is paused. So it is given only what it can send at once.
+// The kernel goes on sending what it was given, even while the process is paused. So it is given only what the client has room for,
+// and the delete waits until a client on another machine has that (outbound.go).
 
 const (
 	// maxGathered is the most that is offered to a socket at once. What it does not take follows as the client reads.
@@ -61,7 +62,9 @@ func sendSoFar(w http.ResponseWriter, r *http.Request) {
 
 func (c *client) writeLocked(p []byte) (int, error) {
 	if c.permit == nil {
-		return c.TCPConn.Write(p)
+		n, err := c.TCPConn.Write(p)
+		c.out.written.Add(int64(n))
+		return n, err
 	}
 	if c.gathered != nil && c.gathered.Len()+len(p) <= maxGathered {
 		return c.gathered.Write(p)
@@ -105,7 +108,7 @@ func (c *client) passLocked(p []byte) (sent int, err error) {
 	return sent, err
 }
 
-// offerLocked sends as much as can leave the machine now, which may be nothing.
+// offerLocked sends as much as the client and the network have room for now, which may be nothing.
 func (c *client) offerLocked(p []byte) (n int, err error) {
 	room := len(p)
 	// Unlike Control, Write fails once the connection's deadline has passed.
@@ -121,6 +124,7 @@ func (c *client) offerLocked(p []byte) (n int, err error) {
 		err = net.ErrClosed
 		_ = c.raw.Control(func(fd uintptr) { n, err = syscall.Write(int(fd), p[:room]) })
 		n = max(n, 0)
+		c.out.written.Add(int64(n))
 		return n
 	}) {
 		return 0, errWithdrawn

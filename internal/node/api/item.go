@@ -21,10 +21,12 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	held := s.leaseFor(received, &req)
+	held := s.leaseFor(r)
+	defer held.end()
+	held.start(received, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
-	hit, err := s.find(context.WithoutCancel(r.Context()), req, r.PathValue("archive"), r.PathValue("id"))
+	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, r.PathValue("archive"), r.PathValue("id"))
 	if err != nil {
 		return err
 	}
@@ -38,7 +40,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 
 // find reads one record from its owner. A manifest may lag a write, so it is no
 // proof of absence: a token for no write at all makes the planner ask anyway.
-func (s *server) find(ctx context.Context, req planner.Request, archive, id string) (planner.Hit, error) {
+func (s *server) find(ctx context.Context, held *lease, req planner.Request, archive, id string) (planner.Hit, error) {
 	req.Query = query.AnyID(id)
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
 	known := s.isCollection(archive)
@@ -50,7 +52,7 @@ func (s *server) find(ctx context.Context, req planner.Request, archive, id stri
 	} else if req.Archives.Only = []string{archive}; known {
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
-	switch result := s.node.Search(ctx, req); {
+	switch result := held.search(ctx, req, held.expires); {
 	case len(result.Hits) > 1:
 		return planner.Hit{}, problemf(http.StatusConflict, "%s and %s each have a record %.200q; name the archive, or search with ids",
 			result.Hits[0].Archive, result.Hits[1].Archive, id)

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,7 +30,13 @@ var errUnconfirmed = errors.New("an archive did not answer for its records")
 
 // lease is the permit for what a search found. The owners hold back deletes of those records until it expires.
 // A reply that takes longer searches for them again, a stretch at a time, which makes the owners hold them anew.
+// For a client on another machine each hold lasts on, until that has all that was sent under it.
 type lease struct {
+	far       *client       // nil unless there is such a client
+	ended     chan struct{} // closed once the reply sends no more
+	releasing sync.WaitGroup
+	sending   sync.Mutex // held from a look at expires until the kernel has the bytes
+
 	server   *server
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
@@ -42,11 +50,43 @@ type lease struct {
 	begun          bool
 }
 
-// leaseFor starts a search's clock, and returns the lease of the hits that it will find.
-func (s *server) leaseFor(received receipt, req *planner.Request) *lease {
-	l := &lease{server: s, searched: time.Now(), deadline: max(req.Deadline, ask.DefaultDeadline)}
+// leaseFor returns the lease of the records that a request will get. The caller ends it.
+func (s *server) leaseFor(r *http.Request) *lease {
+	return &lease{server: s, far: follow(r), ended: make(chan struct{})}
+}
+
+// start starts the clock of the first search.
+func (l *lease) start(received receipt, req *planner.Request) {
+	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
 	l.expires = countFrom(received, req)
-	return l
+}
+
+// search runs a search whose hits will not be sent after expires, unless they are held anew.
+func (l *lease) search(ctx context.Context, req planner.Request, expires time.Time) planner.Result {
+	req.Linger = l.far != nil
+	result := l.server.node.Search(ctx, req)
+	if release := result.Release; release != nil {
+		l.releasing.Go(func() {
+			select {
+			case <-time.After(time.Until(expires)):
+			case <-l.ended:
+			}
+			l.sending.Lock()
+			l.sending.Unlock() //nolint:staticcheck // it waits out a send that began in time
+			l.far.awaitDelivery(nil)
+			release()
+		})
+	}
+	return result
+}
+
+func (l *lease) end() {
+	if close(l.ended); l.far != nil {
+		go func() {
+			l.releasing.Wait()
+			l.far.unfollow()
+		}()
+	}
 }
 
 func (l *lease) cover(hits []planner.Hit) { l.hits, l.to, l.held = hits, len(hits), len(hits) }
@@ -68,7 +108,7 @@ func (l *lease) count(bytes int) {
 func (l *lease) expired() bool { return time.Now().After(l.expires) }
 
 func (l *lease) use(send func() int) bool {
-	for began := time.Now(); l.expired() || l.to > l.held; {
+	for began := time.Now(); !l.sendIfHeld(send); {
 		if !l.begun || time.Since(began) > renewWithin { // a reply that begins so late is of no use
 			return false
 		}
@@ -81,6 +121,15 @@ func (l *lease) use(send func() int) bool {
 		case err != nil:
 			time.Sleep(renewPause)
 		}
+	}
+	return true
+}
+
+func (l *lease) sendIfHeld(send func() int) bool {
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	if l.expired() || l.to > l.held {
+		return false
 	}
 	l.begun = true
 	l.count(send())
@@ -97,7 +146,7 @@ func (l *lease) renew() error {
 	expires := time.Now().Add(l.deadline + leaveWithin)
 	var asking errgroup.Group
 	for archive, hits := range byArchive {
-		asking.Go(func() error { return l.confirm(archive, hits) })
+		asking.Go(func() error { return l.confirm(archive, hits, expires) })
 	}
 	err := asking.Wait()
 	if l.renewedAt = l.from; err == nil {
@@ -107,19 +156,19 @@ func (l *lease) renew() error {
 }
 
 // confirm makes their owner hold hits anew.
-func (l *lease) confirm(archive string, hits []planner.Hit) (err error) {
+func (l *lease) confirm(archive string, hits []planner.Hit, expires time.Time) (err error) {
 	defer bug.Contain(&err)
-	differing, err := l.reread(archive, hits, 0)
+	differing, err := l.reread(archive, hits, expires, 0)
 	if len(differing) > 0 {
 		// They were replaced, or deleted and written again. The ask's way, and clocks that differ in pace, are allowed for.
 		since := time.Since(l.searched)
-		_, err = l.reread(archive, differing, since+since/100+l.deadline)
+		_, err = l.reread(archive, differing, expires, since+since/100+l.deadline)
 	}
 	return err
 }
 
 // reread searches for the ETags of hits, and returns the hits that have changed. It fails unless all are found.
-func (l *lease) reread(archive string, hits []planner.Hit, undeleted time.Duration) (differing []planner.Hit, _ error) {
+func (l *lease) reread(archive string, hits []planner.Hit, expires time.Time, undeleted time.Duration) (differing []planner.Hit, _ error) {
 	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
 	for i, hit := range hits {
 		bodies[hit.ID], ids[i] = hit.Body, hit.ID
@@ -129,7 +178,7 @@ func (l *lease) reread(archive string, hits []planner.Hit, undeleted time.Durati
 		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.server.transit.Open(),
 	}
 	defer req.Memory.Release()
-	result := l.server.node.Search(context.Background(), req)
+	result := l.search(context.Background(), req, expires)
 	switch c := &result.Coverage; {
 	case len(result.Hits) == len(hits):
 		return slices.DeleteFunc(result.Hits, func(hit planner.Hit) bool {

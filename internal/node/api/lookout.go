@@ -98,6 +98,7 @@ func (l *lookout) next(after time.Time) (*client, socketState, error) {
 		return nil, socketState{}, err
 	}
 	c := &client{TCPConn: conn, lookout: l}
+	c.out.far = isFar(conn)
 	c.raw, _ = conn.SyscallConn() // neither fails on an open connection
 	_ = c.raw.Control(func(fd uintptr) { c.fd = fd })
 	now, state := time.Now(), inspect(conn)

@@ -3,6 +3,7 @@ package api
 import (
 	"maps"
 	"math"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +28,10 @@ type outlets struct {
 
 // outlet is the permit of one such reply. It is opened before its records are read or written.
 type outlet struct {
-	of     *outlets
-	closed chan struct{}
+	of        *outlets
+	far       *client       // nil unless the client is on another machine
+	closed    chan struct{} // once the reply sends no more
+	forgotten chan struct{} // once its client has all of it too
 
 	mu     sync.Mutex
 	filled bool      // the reply's records are known
@@ -48,8 +51,8 @@ type removal struct {
 	seq uint64
 }
 
-func (s *outlets) add() *outlet {
-	o := &outlet{of: s, closed: make(chan struct{})}
+func (s *outlets) add(r *http.Request) *outlet {
+	o := &outlet{of: s, far: follow(r), closed: make(chan struct{}), forgotten: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.open == nil {
@@ -59,11 +62,24 @@ func (s *outlets) add() *outlet {
 	return o
 }
 
+// close ends the reply. Deletes go on waiting for it until its client has all that was sent.
 func (o *outlet) close() {
+	if close(o.closed); o.far == nil {
+		o.forget()
+		return
+	}
+	go func() {
+		o.far.awaitDelivery(nil)
+		o.forget()
+		o.far.unfollow()
+	}()
+}
+
+func (o *outlet) forget() {
 	o.of.mu.Lock()
 	defer o.of.mu.Unlock()
 	delete(o.of.open, o)
-	close(o.closed)
+	close(o.forgotten)
 }
 
 // fill names the records of the reply, which the store held at a write sequence. It returns the
@@ -136,7 +152,21 @@ func (s *outlets) withdraw(r removal) {
 	open := slices.Collect(maps.Keys(s.open))
 	s.mu.Unlock()
 	limit := time.Now().Add(outletWait)
-	for _, o := range slices.DeleteFunc(open, func(o *outlet) bool { return !o.tell(r) }) {
+	var waiting sync.WaitGroup
+	for _, o := range open {
+		if o.tell(r) {
+			waiting.Go(func() { o.withdraw(r, limit) })
+		}
+	}
+	waiting.Wait()
+}
+
+// withdraw lets the reply send the removed records until a limit, and returns once its client has as much of them as it will get.
+func (o *outlet) withdraw(r removal, limit time.Time) {
+	o.mu.Lock()
+	sending := o.withdrawn < r.seq && o.hasYetToSendLocked(r.ids)
+	o.mu.Unlock()
+	if sending {
 		select {
 		case <-o.closed:
 		case <-time.After(time.Until(limit)):
@@ -147,14 +177,17 @@ func (s *outlets) withdraw(r removal) {
 			o.mu.Unlock()
 		}
 	}
+	if o.far != nil {
+		o.far.awaitDelivery(o.forgotten)
+	}
 }
 
-// tell reports whether the reply may be sending a record that was removed.
+// tell reports whether the reply has a record that was removed.
 func (o *outlet) tell(r removal) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.filled {
 		o.gone = append(o.gone, r)
 	}
-	return o.filled && o.withdrawn < r.seq && o.losesLocked(r) && o.hasYetToSendLocked(r.ids)
+	return o.filled && o.losesLocked(r)
 }

@@ -30,10 +30,13 @@ type search struct {
 }
 
 func (s *server) search(w http.ResponseWriter, r *http.Request) error {
+	held := s.leaseFor(r)
+	defer held.end()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
-		asked.lease = s.leaseFor(asked.received, &asked.Request)
+		asked.lease = held
+		held.start(asked.received, &asked.Request)
 		wanted, done := whileWanted(r, asked.Deadline)
-		result := s.node.Search(wanted, asked.Request)
+		result := held.search(wanted, asked.Request, held.expires)
 		done()
 		if archive := r.PathValue("archive"); archive != "" && s.provesUnknown(&result, archive) {
 			return nil, noCollection(archive)

@@ -45,7 +45,7 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
-	mark, out := s.rewrites.mark(), s.outlets.add()
+	mark, out := s.rewrites.mark(), s.outlets.add(r)
 	defer out.close()
 	snap, err := s.node.Snapshot()
 	if err != nil {

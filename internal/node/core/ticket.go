@@ -22,7 +22,8 @@ type Ticket struct {
 	shipped   *mirror.Ticket // nil unless the mirror is awaited
 	asked     clock.Instant  // no later than the request that the mirror last answered; zero if it was not awaited
 	process   uint64         // of the mirror, which stored the write
-	held      time.Duration
+	held      time.Duration  // by the searches that the mirror answered
+	leased    time.Duration  // to other processes of the mirror
 	committed bool
 	witnessed *witness.Ticket // nil unless writes are witnessed
 	// Witnessed is set once a write quorum of witnesses have stored the write.
@@ -61,7 +62,7 @@ func (t *Ticket) Step(now clock.Instant, wake func()) (wait time.Duration, done 
 	if t.member.Leader != nil && !t.member.Witness.Status().Writes {
 		return 0, true, witness.ErrRecovering
 	}
-	t.held = max(t.held, ends)
+	t.leased = max(t.leased, ends)
 	return pledgePoll, known, nil
 }
 
@@ -77,7 +78,7 @@ func (t *Ticket) AwaitsMirror() bool { return t.shipped != nil }
 
 // Held returns when, on the monotonic clock, no process of the mirror can answer without the write, and no search that
 // one answered can return a record that it deleted.
-func (t *Ticket) Held() time.Duration { return t.held }
+func (t *Ticket) Held() time.Duration { return max(t.held, t.leased) }
 
 // Abandon ends a wait that is not done, and returns the error for the write.
 func (t *Ticket) Abandon() error {

@@ -19,6 +19,8 @@ type Ack struct {
 	Ticket *Ticket
 	// Wait is how long to hold the reply back, until no search can return a deleted record.
 	Wait time.Duration
+	// Holds, unless it is nil, can show later that less will do.
+	Holds *Holds
 }
 
 // EarlierDeletes returns an op that is written alone and changes nothing. It waits as a second attempt
@@ -88,6 +90,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: era, Seq: seq}, Ticket: t}
 	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
 		t.deleted, ack.Wait = deleted, m.Answerer.Deleted(now, seq, deleted...)
+		ack.Holds = &Holds{ticket: t, own: now.Mono + ack.Wait}
 	}
 	if m.Leader != nil {
 		t.shipped = m.Leader.Ship(t.deleted)

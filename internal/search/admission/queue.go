@@ -35,6 +35,9 @@ type Job[T any] struct {
 // Long reports whether the job has outrun its slice, in this run or an earlier one.
 func (j *Job[T]) Long() bool { return j.long.Load() }
 
+// Cancelled reports whether the member no longer wants the job.
+func (j *Job[T]) Cancelled() bool { return j.cancelled.Load() }
+
 // flow is one member's waiting jobs, the earliest deadline first.
 type flow[T any] struct {
 	jobs  []*Job[T]

@@ -113,6 +113,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 	}
 	if req.Op == ask.OpCancel {
 		a.queue.Cancel(from, req.ID)
+		a.handouts.release(askName{from, req.ID})
 		return nil
 	}
 	req.Payload = bytes.Clone(req.Payload)

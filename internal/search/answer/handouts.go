@@ -24,8 +24,9 @@ var anyHash = hashID(AnyID)
 // after it is applied. Whichever comes second sees the other: either the delete
 // waits, or the search finds its snapshot outdated and reads again.
 type handouts struct {
-	mu    sync.Mutex
-	holds holds
+	mu        sync.Mutex
+	holds     holds
+	lingering lingering
 	// lastHold is when all holds have ended.
 	lastHold time.Duration
 	// deletions are those that a running search may have missed, in order of registration.
@@ -47,9 +48,9 @@ type deletion struct {
 
 func hashID(id string) uint64 { return idset.Hash(id) }
 
-// hand registers records read at write sequence seq for a search that ends at
-// deadline. It reports false if one of them has been deleted since, or that can no longer be told.
-func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) bool {
+// hand registers records read at write sequence seq for an ask.
+// It reports false if one of them has been deleted since, or that can no longer be told.
+func (h *handouts) hand(ids []uint64, seq uint64, now time.Duration, j *job) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.forget(now); seq < h.forgotten {
@@ -63,24 +64,47 @@ func (h *handouts) hand(ids []uint64, seq uint64, now, deadline time.Duration) b
 			return false
 		}
 	}
+	until := j.Deadline + ask.Hold
+	if j.Work.Linger && len(ids) > 0 && !j.Cancelled() && !h.lingering.add(askName{j.From, j.ID}, ids, now, until+ask.Linger) {
+		until += ask.Linger
+	}
 	h.holds.warm(ids)
 	for _, id := range ids {
-		h.holds.add(id, now, deadline+ask.Hold)
-		h.lastHold = max(h.lastHold, deadline+ask.Hold)
+		h.holds.add(id, now, until)
+		h.lastHold = max(h.lastHold, until)
 	}
 	return true
 }
 
+// release ends the lingering of an ask's records.
+func (h *handouts) release(name askName) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.lingering.remove(name)
+}
+
 // Deleted registers that the store has lacked ids since write sequence seq or
-// earlier. It returns how long to wait before telling a client so.
+// earlier. It returns how long to wait before telling a client so, unless Held gives less later.
 func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Duration {
+	set := setOf(ids)
+	a.lately.note(set, now.Mono)
+	return max(a.handouts.delete(set, seq, now.Mono)-now.Mono, 0)
+}
+
+// Held returns how long searches may still return one of ids, which have been passed to Deleted.
+func (a *Answerer) Held(now clock.Instant, ids ...string) time.Duration {
+	set := setOf(ids)
+	a.handouts.mu.Lock()
+	defer a.handouts.mu.Unlock()
+	return max(a.handouts.endLocked(set)-now.Mono, 0)
+}
+
+func setOf(ids []string) idset.Set {
 	hashes := make([]uint64, len(ids))
 	for i, id := range ids {
 		hashes[i] = hashID(id)
 	}
-	set := idset.Of(hashes)
-	a.lately.note(set, now.Mono)
-	return max(a.handouts.delete(set, seq, now.Mono)-now.Mono, 0)
+	return idset.Of(hashes)
 }
 
 // delete returns the time from which no search can return any of ids.
@@ -93,7 +117,11 @@ func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Dur
 		latest = max(latest, h.deletions[n-1].latest)
 	}
 	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
-	until := h.inherited
+	return h.endLocked(ids)
+}
+
+func (h *handouts) endLocked(ids idset.Set) time.Duration {
+	until := max(h.inherited, h.lingering.end(ids))
 	for _, id := range ids {
 		if until = max(until, h.holds.end(id)); id == anyHash {
 			until = max(until, h.lastHold)

@@ -26,7 +26,7 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 	for now := start; now < j.Deadline; now = a.cfg.Clock().Mono {
 		seq := a.cfg.Store.Seq()
 		if f, cached := a.cache.get(j.Work.Payload, seq); cached {
-			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j.Deadline) {
+			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j) {
 				return f.payload, nil
 			}
 		} else if handed, err := a.read(j, now, s); handed || err != nil {
@@ -46,7 +46,7 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 	if err != nil {
 		return false, err
 	}
-	name, now := pageName{j.From, cmp.Or(req.Resumes, j.ID)}, began
+	name, now := askName{j.From, cmp.Or(req.Resumes, j.ID)}, began
 	var page *unfinished
 	if req.Resumes != 0 {
 		page = a.unfinished.take(name, began)
@@ -71,7 +71,7 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 		a.cache.put(j.Work.Payload, seq, s.found)
 	}
 	// The records that the page holds already need no check: their deletes are waiting.
-	handed = len(s.handed) == 0 && page.held != nil || a.handouts.hand(s.handed, seq, now, j.Deadline)
+	handed = len(s.handed) == 0 && page.held != nil || a.handouts.hand(s.handed, seq, now, j)
 	// A delete that is noted after this waits for the records that were just handed out.
 	if req.Undeleted > 0 && (!a.cfg.HearsOfAllDeletes || a.lately.mayHaveLost(s.result.Hits, j.Arrived-req.Undeleted)) {
 		s.payload, more = ask.AppendSeq(ask.AppendHits(s.payload[:0], false, 0), seq), false

@@ -25,21 +25,21 @@ type unfinished struct {
 	ends time.Duration // the search's deadline
 }
 
-// pageName is a planner, and the ID of its request that began a page.
-type pageName struct {
-	from  wire.NodeID
-	first uint64
+// askName is a planner, and the ID of one of its requests. A page goes by the request that began it.
+type askName struct {
+	from wire.NodeID
+	id   uint64
 }
 
 // unfinishedPages owns the snapshots of the pages that no worker is reading. It is safe for concurrent use.
 type unfinishedPages struct {
 	mu     sync.Mutex
-	pages  map[pageName]*unfinished
+	pages  map[askName]*unfinished
 	closed bool
 }
 
 // take removes a page and returns it, or nil if there is none whose search is still running.
-func (u *unfinishedPages) take(name pageName, now time.Duration) *unfinished {
+func (u *unfinishedPages) take(name askName, now time.Duration) *unfinished {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	page := u.pages[name]
@@ -51,11 +51,11 @@ func (u *unfinishedPages) take(name pageName, now time.Duration) *unfinished {
 }
 
 // keep takes over a page. If there are too many, the planner with the most loses one.
-func (u *unfinishedPages) keep(name pageName, page *unfinished, now time.Duration) {
+func (u *unfinishedPages) keep(name askName, page *unfinished, now time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.pages == nil {
-		u.pages = map[pageName]*unfinished{}
+		u.pages = map[askName]*unfinished{}
 	}
 	u.dropLocked(name)
 	u.pages[name] = page
@@ -66,12 +66,12 @@ func (u *unfinishedPages) keep(name pageName, page *unfinished, now time.Duratio
 	for name := range u.pages {
 		counts[name.from]++
 	}
-	u.dropLocked(slices.MaxFunc(slices.Collect(maps.Keys(u.pages)), func(a, b pageName) int {
-		return cmp.Or(counts[a.from]-counts[b.from], cmp.Compare(a.from, b.from), cmp.Compare(b.first, a.first))
+	u.dropLocked(slices.MaxFunc(slices.Collect(maps.Keys(u.pages)), func(a, b askName) int {
+		return cmp.Or(counts[a.from]-counts[b.from], cmp.Compare(a.from, b.from), cmp.Compare(b.id, a.id))
 	}))
 }
 
-func (u *unfinishedPages) dropLocked(name pageName) {
+func (u *unfinishedPages) dropLocked(name askName) {
 	if page := u.pages[name]; page != nil {
 		page.snap.Release()
 		delete(u.pages, name)

@@ -69,8 +69,8 @@ func TestUnfinishedPagesAreBoundedAndEndWithTheirSearches(t *testing.T) {
 	for id := range uint64(maxUnfinished + 5) {
 		b.piece(2, id+1, 0)
 	}
-	if pages := b.unfinished.pages; len(pages) != maxUnfinished || pages[pageName{1, 1}] == nil {
-		t.Fatalf("%d pages are kept; the modest planner's: %v", len(pages), pages[pageName{1, 1}])
+	if pages := b.unfinished.pages; len(pages) != maxUnfinished || pages[askName{1, 1}] == nil {
+		t.Fatalf("%d pages are kept; the modest planner's: %v", len(pages), pages[askName{1, 1}])
 	}
 	b.now = b.now.Add(longestHold)
 	b.delete("b")

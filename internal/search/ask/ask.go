@@ -23,6 +23,9 @@ const (
 	// Hold is how long after that deadline an owner holds back the acknowledgement of their
 	// deletes. It covers Grace and the reply's way out of its process.
 	Hold = 2 * Grace
+	// Linger is how much longer, at most, it holds them back for records that have yet to reach a client on another
+	// machine. With a default deadline that is within what a start waits in any case.
+	Linger = 9 * time.Second
 	// maxWrites bounds Request.After, which needs one for each restart that its tokens span.
 	maxWrites = query.MaxList
 )
@@ -35,7 +38,7 @@ const (
 	OpSearch Op = iota + 1 // payload: Search; reply: Hits
 	OpProve                // payload and reply: the manifest package's proofs of absence
 	OpStats                // payload: a query; reply: Stats
-	// OpCancel says that the request with this ID is no longer wanted. It has no reply of its own.
+	// OpCancel says that the request with this ID is no longer wanted, and ends its Linger. It has no reply of its own.
 	OpCancel
 )
 
@@ -49,6 +52,8 @@ type Request struct {
 	After []Write
 	// Mirror and Pledge are set if the archive's mirror may answer: they are its name, and the number of the pledge that gives it.
 	Mirror, Pledge uint64
+	// Linger asks the owner to hold the records of its reply until an OpCancel, if that comes after their Hold.
+	Linger bool
 	// Bid is the search's. An owner whose price is higher replies Busy.
 	Bid     admission.Bid
 	Report  admission.Report
@@ -74,6 +79,7 @@ const (
 
 	tagMirror = 20*wire.Field | wire.Number
 	tagPledge = 21*wire.Field | wire.Number
+	tagLinger = 25*wire.Field | wire.Number
 
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
@@ -86,6 +92,7 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
+	dst = wire.AppendFlag(dst, tagLinger, r.Linger)
 	dst = appendReport(wire.AppendUint(dst, tagBid, r.Bid), r.Report)
 	for _, w := range r.After {
 		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
@@ -137,6 +144,8 @@ func ParseRequest(body []byte) (r Request, err error) {
 			r.Mirror = f.Uint()
 		case tagPledge:
 			r.Pledge = f.Uint()
+		case tagLinger:
+			r.Linger = f.Flag()
 		case tagAfter:
 			in := wire.NewReader(f.Blob())
 			r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
@@ -150,6 +159,16 @@ func ParseRequest(body []byte) (r Request, err error) {
 		}
 	}
 	return r, f.Err()
+}
+
+// HasReply reports whether an encoded request will be answered.
+func HasReply(body []byte) bool {
+	for f := wire.NewFields(body); f.Next(); {
+		if f.Tag == tagOp {
+			return f.Uint() != uint64(OpCancel)
+		}
+	}
+	return true
 }
 
 func payloadOf(f *wire.Fields) []byte {

@@ -178,7 +178,7 @@ func (a *asker) flush(now time.Duration) bool {
 		e.asked, e.rounds = true, e.rounds+1
 		a.work += max(len(l.payload), stepBytes/stepAsks)
 		a.net.send(now, e.id, e.subject, e.silent && e.manifest != nil && e.rounds == 1,
-			ask.Request{Op: ask.OpSearch, After: e.after, Payload: l.payload})
+			ask.Request{Op: ask.OpSearch, After: e.after, Linger: a.Linger, Payload: l.payload})
 	}
 	return a.work < stepBytes
 }

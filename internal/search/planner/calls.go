@@ -167,6 +167,29 @@ func (cs *calls) cancel(now time.Duration) {
 	}
 }
 
+// release returns a function that cancels the requests whose records linger, or nil if there are none. It outlives the search.
+func (cs *calls) release() func() {
+	type sent struct {
+		to wire.NodeID
+		id uint64
+	}
+	var lingering []sent
+	for i := range cs.list {
+		if c := &cs.list[i]; c.request.Linger && !c.lost {
+			lingering = append(lingering, sent{c.to, c.request.ID})
+		}
+	}
+	if lingering == nil {
+		return nil
+	}
+	net := cs.cfg.Net
+	return func() {
+		for _, s := range lingering {
+			net.Send(s.to, wire.Ask, (&ask.Request{ID: s.id, Op: ask.OpCancel}).Append(nil)) // if it is lost, deletes only wait longer
+		}
+	}
+}
+
 func (cs *calls) receive(c *call, reply *ask.Reply) {
 	switch reply.Status {
 	case ask.OK:

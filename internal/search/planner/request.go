@@ -36,6 +36,8 @@ type Request struct {
 	Undeleted time.Duration
 	// ETags asks for each record's ETag as its Body. An owner of an earlier release sends the record. Neither is checked, so no client may get it.
 	ETags bool
+	// Linger makes owners hold back the deletes of the records that they send until Result.Release, for up to ask.Linger longer.
+	Linger bool
 	// Why names the archives for which Coverage.Verdicts should say what happened to them, and why.
 	Why []string
 	// Memory is charged for members' replies. A reply that does not fit is discarded, and its request fails.

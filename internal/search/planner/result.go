@@ -16,6 +16,8 @@ type Result struct {
 	Weights  query.Weights
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was
+	// Release, unless it is nil, is to be called once a client has the hits or will not get them. Any goroutine may call it.
+	Release func()
 
 	// The rest is for Withheld. covered lists the archives that answered or were outranked, as entries for Missing.
 	// takesNothing says that MinCoverage is zero, so that a result with no answers is not refused.

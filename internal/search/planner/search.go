@@ -134,6 +134,7 @@ func (s *Search) overdue(now clock.Instant) bool { return now.Mono > s.job.deadl
 // done, it gives up on whoever has not answered.
 func (s *Search) Finish(now clock.Instant) Result {
 	s.planner.forget(s.calls.serial)
+	release := s.calls.release()
 	s.calls.cancel(now.Mono)
 	s.calls.inbox.close()
 	o := outcome{probes: s.prober.sent}
@@ -151,6 +152,7 @@ func (s *Search) Finish(now clock.Instant) Result {
 	}
 	o.overloaded = o.overloaded || s.plan.refused
 	result := account(&s.job, &s.plan, &o, func(m *manifest.Manifest) bool { return s.pruner.Judge(m, s.planner.cfg.Layers).RuledOut() })
+	result.Release = release
 
 	clear(s.plan.targets)
 	clear(s.calls.list)
