@@ -75,8 +75,13 @@ Shapes are drawn on grids of 3 to 7 points a side, where edges touch and overlap
 `Covers` agree with simplefeatures. Invalid shapes have no reference, so their answers are checked against each other and against
 sampled points, by a seeded test and a fuzzer.
 
-## What remains
+## Long edges
 
-Two shapes of many long edges whose boxes all overlap cost the product of their sizes. At first one such test could not be
-interrupted. Now every walk of a region's edges reports to a meter, and ends once the search's deadline has passed. So such a
-search holds a core until its deadline and is refused; it still cannot be answered.
+Two shapes of many long edges whose boxes all overlap cost the product of their sizes in the tree of boxes. So once long walks have looked at every edge 32 times,
+a region builds a second tree, a k-d tree over the four coordinates of each edge's ends. A node of it, a bundle, has one box for the lower ends and one for the upper,
+and so lies in a narrow beam however long its edges are. Interval arithmetic on the side predicate says when a point lies on one side of all of them, and doubt opens the bundle.
+
+A ray that crosses a whole bundle need not open it either. Parity is by part, so each bundle lists the parts that have an odd number of edges in it.
+
+We chose this over a sweep, which needs edges that do not cross, and over hulls of runs along the path, which fail on a spiral.
+Every walk reports to a meter, and ends once the search's deadline has passed. [One kind of `within`](bugs/costly-geometry.md) is still too slow.

@@ -47,19 +47,11 @@ func (r *Region) Covers(s Shape) bool {
 // presence is what a region holds along a stretch of a segment. The sides are
 // points closer to the segment than anything that does not lie on it.
 type presence struct {
-	sides [2]map[int32]struct{} // the polygons just left and just right
-	on    int                   // edges that run along the stretch
+	sides [2]polygons // those just left and just right
+	on    int         // edges that run along the stretch
 }
 
 var sideSigns = [2]int{1, -1}
-
-func (p *presence) toggle(side int, part int32) {
-	if _, in := p.sides[side][part]; in {
-		delete(p.sides[side], part)
-	} else {
-		p.sides[side][part] = struct{}{}
-	}
-}
 
 func (p *presence) area(side int) bool { return len(p.sides[side]) > 0 }
 
@@ -99,17 +91,29 @@ func (r *Region) coversAlong(inner *Region, s segment) bool {
 
 // trace returns the presence of r just after the start of s, and appends its changes.
 func (r *Region) trace(s segment, changes []change) (*presence, []change) {
-	p := &presence{sides: [2]map[int32]struct{}{{}, {}}}
-	for run := range r.near(Box{s.a.x, s.a.y, World.East, s.a.y}) {
-		for _, e := range run {
-			for side, sign := range sideSigns {
-				if e.ring && e.crossesRayBeside(s, sign) {
-					p.toggle(side, e.part)
+	p := &presence{sides: [2]polygons{{}, {}}}
+	cast := func(sides ...int) {
+		r.cast(s.rayBeside(sideSigns[sides[0]]), func(odd []int32) {
+			for _, side := range sides {
+				p.sides[side].toggle(odd...)
+			}
+		}, func(run []edge) {
+			for _, e := range run {
+				for _, side := range sides {
+					if e.ring && e.crossesRayBeside(s, sideSigns[side]) {
+						p.sides[side].toggle(e.part)
+					}
 				}
 			}
-		}
+		})
 	}
-	for run := range r.near(s.box()) {
+	if s.a.y == s.b.y { // one side's ray is above s, and the other's below
+		cast(0)
+		cast(1)
+	} else {
+		cast(0, 1)
+	}
+	for run := range r.along(s) {
 		for _, e := range run {
 			if e.a != e.b && e.touches(s) {
 				changes = p.meet(s, e, changes)
@@ -132,7 +136,7 @@ func (p *presence) meet(s segment, e edge, changes []change) []change {
 	return append(changes, change{start.Quo(start, end.Sub(start, end)), func() {
 		for side, sign := range sideSigns {
 			if (from == sign) != (to == sign) {
-				p.toggle(side, e.part)
+				p.sides[side].toggle(e.part)
 			}
 		}
 	}})
@@ -169,14 +173,17 @@ func (s segment) along(p point) float64 {
 // just after the start of o, and far closer still to its left (1) or right (-1).
 // That point is on no edge and level with no vertex, so there are no ties.
 func (s segment) crossesRayBeside(o segment, side int) bool {
-	nudge := cmp.Or(sign(o.b.y-o.a.y), side*sign(o.b.x-o.a.x))
-	above := func(p point) bool { return p.y > o.a.y || (p.y == o.a.y && nudge < 0) }
-	if above(s.a) == above(s.b) {
+	r := o.rayBeside(side)
+	if r.passesUnder(s.a.y) == r.passesUnder(s.b.y) {
 		return false
 	}
 	lies := s.side(o.a)
 	if lies == 0 {
 		lies = cmp.Or(s.side(o.b), side*sign(o.along(s.b)-o.along(s.a)))
 	}
-	return (lies > 0) == above(s.b)
+	return (lies > 0) == r.passesUnder(s.b.y)
+}
+
+func (s segment) rayBeside(side int) ray {
+	return ray{s.a, cmp.Or(sign(s.b.y-s.a.y), side*sign(s.b.x-s.a.x)) < 0}
 }

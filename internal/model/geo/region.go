@@ -70,7 +70,7 @@ func outlinesBox(e []edge) bool {
 }
 
 // Metered returns a copy of r whose tests end soon after m says stop, and from then on
-// mean nothing. Comparing two shapes with many long edges takes quadratic time.
+// mean nothing. Covers takes time for each crossing of two edges, and there may be billions.
 func (r *Region) Metered(m work.Meter) Region {
 	metered := *r
 	metered.meter = m
@@ -92,7 +92,7 @@ func (r *Region) IsBox() bool { return r.isBox }
 // Size is about the number of bytes that r keeps alive.
 func (r *Region) Size() int {
 	const boxSize, edgeSize = int(unsafe.Sizeof(Box{})), int(unsafe.Sizeof(edge{}))
-	return 256 + len(r.shape) + len(r.edges)*(edgeSize+boxSize/(fanout-1)) + len(r.starts)*(boxSize+positionSize)
+	return 256 + len(r.shape) + len(r.edges)*(edgeSize+boxSize/(fanout-1)+bundledSize) + len(r.starts)*(boxSize+positionSize)
 }
 
 // HasPoint reports whether a position lies in r or on its boundary.
@@ -101,6 +101,9 @@ func (r *Region) HasPoint(lon, lat float64) bool { return r.has(point{lon, lat})
 func (r *Region) has(p point) bool {
 	if inBounds := r.bounds.has(p); !inBounds || r.isBox {
 		return inBounds
+	}
+	if r.bundling.root.Load() != nil {
+		return r.hasByBundles(p)
 	}
 	// Edges come part by part, so one parity serves each polygon in turn.
 	part, odd := int32(0), false
@@ -121,6 +124,19 @@ func (r *Region) has(p point) bool {
 		}
 	}
 	return odd
+}
+
+func (r *Region) hasByBundles(p point) (onEdge bool) {
+	around := polygons{}
+	r.cast(ray{point: p}, func(odd []int32) { around.toggle(odd...) }, func(run []edge) {
+		for _, e := range run {
+			on, crosses := e.castEast(p)
+			if onEdge = onEdge || on; crosses && e.ring {
+				around.toggle(e.part)
+			}
+		}
+	})
+	return onEdge || len(around) > 0
 }
 
 // Relate says how b lies to r.
@@ -173,13 +189,19 @@ func (r *Region) boundaryMeets(s Shape, box Box) bool {
 		}
 	}
 	// With no edges touching, each path of r is wholly in s or wholly out.
-	return slices.ContainsFunc(r.starts, func(p point) bool {
-		return box.has(p) && (r.stopped(len(s)/positionSize) || s.encloses(p))
-	})
+	encloses := s.encloses
+	if len(r.starts) > fewStarts && len(s) > fewStarts*positionSize {
+		inner := prepare(s)
+		inner.meter, encloses = r.meter, inner.has
+	}
+	return r.stopped(len(s)/positionSize) || slices.ContainsFunc(r.starts, func(p point) bool { return box.has(p) && (r.stopped(1) || encloses(p)) })
 }
 
+// fewStarts is how many scans of a shape cost as much as preparing it.
+const fewStarts = 16
+
 func (r *Region) edgeTouches(s segment) bool {
-	for run := range r.near(s.box()) {
+	for run := range r.along(s) {
 		for i := range run {
 			if run[i].touches(s) {
 				return true

@@ -22,12 +22,14 @@ type tree struct {
 	// for every fanout boxes of the level before.
 	levels [][]Box
 	meter  work.Meter
+	// bundling is shared by the metered copies.
+	bundling *bundling
 }
 
 func (t *tree) stopped(edges int) bool { return t.meter.Stops(edges) }
 
 func newTree(edges []edge) tree {
-	t := tree{edges: edges}
+	t := tree{edges: edges, bundling: new(bundling)}
 	level := group(len(edges), func(i int) Box { return edges[i].box() })
 	for t.levels = append(t.levels, level); len(level) > fanout; t.levels = append(t.levels, level) {
 		below := level
@@ -50,11 +52,48 @@ func group(n int, box func(int) Box) []Box {
 // near yields, in order, runs of edges that include all that touch b.
 func (t *tree) near(b Box) iter.Seq[[]edge] {
 	return func(yield func([]edge) bool) {
+		runs := 0
 		for leaf := t.next(b, 0); leaf < len(t.levels[0]); leaf = t.next(b, leaf+1) {
-			if t.stopped(fanout) || !yield(t.edges[leaf*fanout:min((leaf+1)*fanout, len(t.edges))]) {
-				return
+			if runs++; t.stopped(fanout) || !yield(t.edges[leaf*fanout:min((leaf+1)*fanout, len(t.edges))]) {
+				break
 			}
 		}
+		t.noteWalk(runs)
+	}
+}
+
+// along yields runs of edges that include all that touch s. An edge may come reversed.
+func (t *tree) along(s segment) iter.Seq[[]edge] {
+	return func(yield func([]edge) bool) {
+		if root := t.bundling.root.Load(); root != nil {
+			root.along(s, t.meter, yield)
+		} else {
+			t.near(s.box())(yield)
+		}
+	}
+}
+
+// polygons is a set of parts.
+type polygons map[int32]struct{}
+
+func (p polygons) toggle(parts ...int32) {
+	for _, part := range parts {
+		if _, in := p[part]; in {
+			delete(p, part)
+		} else {
+			p[part] = struct{}{}
+		}
+	}
+}
+
+// cast is bundle.cast, with or without bundles.
+func (t *tree) cast(r ray, crossed func([]int32), doubtful func([]edge)) {
+	if root := t.bundling.root.Load(); root != nil {
+		root.cast(r, t.meter, crossed, doubtful)
+		return
+	}
+	for run := range t.near(Box{r.x, r.y, World.East, r.y}) {
+		doubtful(run)
 	}
 }
 

@@ -31,9 +31,9 @@ func TestAFootprintThatIsCostlyToCheckNeverPassesUnchecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for edges, want := range map[int]string{1000: "a0007 error", 20_000: "a0007 timeout"} {
+	for edges, want := range map[int]string{20: "a0007 error", 20_000: "a0007 timeout"} {
 		w := crowd(t)
-		w.perReading = pollUnits * 40 * time.Nanosecond
+		w.perReading = pollUnits * 4 * time.Microsecond
 		beside, _ := record.Parse([]byte(feature("x", zigzag(edges, 1), `"title":"dune"`)))
 		w.add(7, "x", 0, "dune")
 		w.owners[7].alter = sends(new(query.Page).Rank(beside, nil), "x", string(beside.JSON))
