@@ -176,6 +176,30 @@ func TestWritesSentAfterEachOthersRepliesAreNeverRefused(t *testing.T) {
 	}
 }
 
+func TestAWriteIsNotDatedByTheRequestBeforeItWhoseHandlerLingers(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		f := start(t)
+		handler, release := f.handler(), make(chan struct{})
+		dial := dialer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if handler.ServeHTTP(w, r); r.Header.Get("Slow") != "" {
+				sendSoFar(w, r)
+				<-release // as if it had lost its core on sending the reply
+			}
+		}), secure)
+		conn, other := dial(), dial()
+		f.transmit(conn, strings.Replace(wholeRequest(bulk, feature(1)), "Host", "Slow: yes\r\nHost", 1))
+		f.status(conn)
+		f.transmit(other, wholeRequest(bulk, feature(1)))
+		f.status(other)
+		time.Sleep(2 * glance)
+		f.transmit(conn, wholeRequest(bulk, titled(1, "newest")))
+		time.Sleep(glance)
+		if close(release); f.status(conn) != 200 {
+			t.Errorf("TLS %v: the newest write was refused", secure)
+		}
+	}
+}
+
 func TestConcurrentWritersOfOneRecordGetThrough(t *testing.T) {
 	const writers, each = 8, 50
 	f := start(t)

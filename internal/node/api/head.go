@@ -34,6 +34,7 @@ func chargeHeads(srv *http.Server, budget *memory.Budget) {
 	srv.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if c, ok := r.Context().Value(clientKey{}).(*client); ok {
 			c.head.end()
+			r = c.in.watchBody(r)
 		}
 		next.ServeHTTP(w, r)
 	})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -31,6 +32,7 @@ type inbound struct {
 	idle     time.Time // when the request before it had been served
 	serving  bool      // its head has been read
 	headRead bool      // some bytes were read for its head
+	whole    bool      // its body has been read too
 	replying bool      // its reply has begun, so further bytes are taken for the next request
 
 	// undeclared is since when the connection has been known to hold a request that may be a write
@@ -67,6 +69,11 @@ func (c *client) receive(p []byte) (n int, err error) {
 func (in *inbound) take(fd int, p []byte) (int, error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	// net/http reads on while it serves, to see a client leave. Bytes that it took now would lie in its buffer, like
+	// those that came with this request, and could not be dated apart from them.
+	if in.whole && in.replying && !stateOf(fd).hungUp {
+		return 0, unix.EAGAIN
+	}
 	before := time.Now()
 	n, stamp, err := readStamped(fd, p)
 	if n > 0 {
@@ -136,7 +143,7 @@ func (c *client) SetWriteDeadline(t time.Time) error {
 	in.mu.Lock()
 	switch {
 	case t.IsZero():
-		in.serving, in.headRead, in.replying, in.idle = false, false, false, time.Now()
+		in.serving, in.headRead, in.whole, in.replying, in.idle = false, false, false, false, time.Now()
 	case !in.serving:
 		// A head for which nothing was read lay in a buffer. It came with the request before it, or since.
 		if in.serving = true; !in.headRead {
@@ -145,6 +152,37 @@ func (c *client) SetWriteDeadline(t time.Time) error {
 	}
 	in.mu.Unlock()
 	return c.TCPConn.SetWriteDeadline(t)
+}
+
+// watchBody returns a request that notes when it has been read whole.
+func (in *inbound) watchBody(r *http.Request) *http.Request {
+	body := watchedBody{r.Body, in}
+	if r.Body == http.NoBody {
+		body.ended()
+		return r
+	}
+	r = r.WithContext(r.Context()) // net/http goes by the type of its own body
+	r.Body = body
+	return r
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	in *inbound
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		b.ended()
+	}
+	return n, err
+}
+
+func (b watchedBody) ended() {
+	b.in.mu.Lock()
+	defer b.in.mu.Unlock()
+	b.in.whole = true
 }
 
 // declare says that the request being served is no write, or has named its records.
