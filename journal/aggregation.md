@@ -12,7 +12,7 @@ with nothing to show it. Three ways to stay exact were weighed; only the last wa
 | --- | --- | --- |
 | Cut by the order of keys | 1 | Shows the keywords that begin with "a", not the common ones. |
 | Show only the keys that every cut reply has | 1 | One archive with unique keywords hides everybody else's. |
-| Choose the keys from the first replies, and ask the cut members again for those | 1, or 2 if some reply is cut | The choice may miss a key that is large in sum and small everywhere. |
+| Choose the keys from the first replies, and ask the cut members again for those | 1, or 2 if some reply is cut | The choice may miss a key that is large in sum and small everywhere, so it is now [proved or marked](bugs/buckets-not-the-largest.md). |
 
 The second reply replaces the first, count and all, so each archive's part comes from one snapshot. A member that fails the second ask is missing
 altogether. Since a cut reply is only a hint, an owner may drop the smaller half of its buckets whenever it holds 40,000, and still find a common key that turns up late.

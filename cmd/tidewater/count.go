@@ -91,6 +91,9 @@ func runCount(ctx context.Context, o *countOptions, words []string, out io.Write
 	case len(found) == len(a.Names):
 		if grouped && found[0].Value > 0 {
 			printGroups(out, o.by, by.rows(&found[1]), found[1].Overflow)
+			if most := found[1].HiddenUpTo; most > 0 {
+				fmt.Fprintf(out, "These may not be the largest groups: one that is not shown could have up to %d records. Narrow the search, or allow it more time.\n", most)
+			}
 		}
 		fmt.Fprintf(out, "Records: %d.\n", found[0].Value)
 	}

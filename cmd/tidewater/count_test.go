@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -57,10 +58,15 @@ func TestAggregationsAgreeWithAScan(t *testing.T) {
 			for _, keys := range matches {
 				want[keys[i]]++
 			}
+			least, hidden := int64(len(matches)), maps.Clone(want)
 			for _, b := range found[i].Buckets {
 				if sum += b.Frequency; b.Frequency != want[b.Key] {
 					t.Fatalf("%s: %s has %d, want %d", name, b.Key, b.Frequency, want[b.Key])
 				}
+				least, hidden[b.Key] = min(least, b.Frequency), 0
+			}
+			if most := slices.Max(slices.Collect(maps.Values(hidden))); most > max(least, found[i].HiddenUpTo) {
+				t.Errorf("%s: a bucket of %d is left out, and one of %d is shown", name, most, least)
 			}
 			if sum != int64(len(matches)) || len(found[i].Buckets) != min(len(want), 1000) {
 				t.Errorf("%s: %d buckets of %d come to %d", name, len(found[i].Buckets), len(want), sum)

@@ -70,9 +70,13 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 		return planner.Result{}, err
 	}
 	if bucket.AnyCut(found.Tables) {
-		page.Groupings = bucket.Fix(page.Groupings, found.Tables)
+		cut := slices.Clone(found.Tables)
+		page.Groupings = bucket.Fix(page.Groupings, cut)
 		if err := snap.Search(&found, req.Query, page, store.Fetch{}, func() bool { return ctx.Err() != nil }); err != nil {
 			return planner.Result{}, err
+		}
+		for i := range cut {
+			found.Tables[i].Beyond = cut[i].Beyond
 		}
 	}
 	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}

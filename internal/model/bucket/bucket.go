@@ -58,10 +58,15 @@ type Grouping struct {
 	Zoom uint8 // of a tile
 	// Limit is the most buckets that are wanted.
 	Limit int
+	// Depth, if it is more, stands in place of Limit for an owner that knows of it. It is at most MaxDepth.
+	Depth int
 	// Fixed says that only the buckets of Keys are wanted, which are in order.
 	Fixed bool
 	Keys  []Key
 }
+
+// room returns the most buckets that a table may have.
+func (g *Grouping) room() int { return max(g.Limit, g.Depth) }
 
 // IsTag reports whether a record may be in several buckets.
 func (k Kind) IsTag() bool { return k >= Instrument }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -50,14 +51,43 @@ func TestTiles(t *testing.T) {
 
 func TestACounterIsBoundedAndKeepsALateCommonKey(t *testing.T) {
 	c := Counter{Grouping: &Grouping{Kind: Keyword, Limit: 1}}
-	for i := range 3 * maxHeld {
-		if c.Add(Key{Text: fmt.Sprint(i)}, 1); len(c.counts) > maxHeld {
+	for i := range 3 * MaxDepth {
+		if c.Add(Key{Text: fmt.Sprint(i)}, 1); len(c.counts) > MaxDepth {
 			t.Fatal("too many buckets are held")
 		}
 	}
 	c.Add(Key{Text: "common"}, 5)
-	if got, want := c.Table(), (Table{[]Bucket{{Key{Text: "common"}, 5}}, 3 * maxHeld, true}); !reflect.DeepEqual(got, want) {
+	if got, want := c.Table(), (Table{[]Bucket{{Key{Text: "common"}, 5}}, 3 * MaxDepth, true, 4, 5}); !reflect.DeepEqual(got, want) {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestACounterBoundsWhatItHasLost(t *testing.T) {
+	g, random, truth := &Grouping{Kind: Tile, Zoom: 20, Limit: 100}, rand.New(rand.NewPCG(5, 6)), map[Key]int64{}
+	c, other := Counter{Grouping: g}, Counter{Grouping: g}
+	var matches int64
+	for i := range 6 * MaxDepth {
+		key, n := Key{Number: random.Int64N(3 * MaxDepth)}, 1+random.Int64N(3)
+		[]*Counter{&c, &other}[i%2].Add(key, n)
+		truth[key], matches = truth[key]+n, matches+n
+	}
+	c.Merge(&other)
+	got, err := g.ParseTable(new(c.Table()).Append(nil), matches)
+	if err != nil || got.Short == 0 {
+		t.Fatal(got.Short, err)
+	}
+	for _, b := range got.Buckets {
+		if truth[b.Key] > b.Count+got.Short {
+			t.Errorf("%v has %d, and is short by at most %d", b, truth[b.Key], got.Short)
+		}
+		delete(truth, b.Key)
+	}
+	if most := slices.Max(slices.Collect(maps.Values(truth))); most > got.Beyond {
+		t.Errorf("a bucket of %d is left out, and the bound is %d", most, got.Beyond)
+	}
+	got.Short, got.Beyond = 0, 0
+	if earlier, err := g.ParseTable(got.Append(nil), matches); err != nil || earlier.Beyond != got.Overflow || earlier.Short != got.Overflow {
+		t.Errorf("from an earlier release: %d and %d, %v", earlier.Short, earlier.Beyond, err)
 	}
 }
 
@@ -93,7 +123,7 @@ func FuzzCodec(f *testing.F) {
 		if again, err := AppendParsed(nil, list[0].Append(nil)); err != nil || !reflect.DeepEqual(again, list) {
 			t.Fatalf("%+v became %+v: %v", list, again, err)
 		}
-		if got, err := list[0].ParseTable(table, 10); err == nil && len(got.Buckets) > list[0].Limit {
+		if got, err := list[0].ParseTable(table, 10); err == nil && len(got.Buckets) > list[0].room() {
 			t.Fatalf("%+v is past its limit", got)
 		}
 	})

@@ -17,10 +17,13 @@ const (
 	tagZoom  = 2*wire.Field | wire.Number | wire.Required
 	tagLimit = 3*wire.Field | wire.Number | wire.Required
 	tagKeys  = 4*wire.Field | wire.Blob | wire.Required
+	tagDepth = 8*wire.Field | wire.Number
 
 	tagBuckets  = 5*wire.Field | wire.Blob | wire.Required
 	tagOverflow = 6*wire.Field | wire.Number | wire.Required
 	tagCut      = 7*wire.Field | wire.Number | wire.Required
+	tagShort    = 9*wire.Field | wire.Number
+	tagBeyond   = 10*wire.Field | wire.Number
 )
 
 // maxOverflow keeps a sum over any roster from overflowing.
@@ -39,7 +42,7 @@ func readKey(r *wire.Reader, last *int64) Key {
 // Append appends g for AppendParsed.
 func (g *Grouping) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagKind, g.Kind), tagZoom, g.Zoom), tagLimit, g.Limit)
-	if !g.Fixed {
+	if dst = wire.AppendUint(dst, tagDepth, g.Depth); !g.Fixed {
 		return dst
 	}
 	return wire.AppendNested(dst, tagKeys, func(b []byte) []byte {
@@ -65,6 +68,8 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 			g.Zoom = uint8(f.Bounded(MaxZoom))
 		case tagLimit:
 			g.Limit = f.Bounded(MaxBuckets)
+		case tagDepth:
+			g.Depth = int(min(f.Uint(), MaxDepth))
 		case tagKeys:
 			r, last := wire.NewReader(f.Blob()), int64(0)
 			for g.Fixed = true; r.Len() > 0 && r.Err() == nil && len(g.Keys) < MaxBuckets; {
@@ -87,6 +92,7 @@ func AppendParsed(list []Grouping, data []byte) ([]Grouping, error) {
 // Append appends t for ParseTable.
 func (t *Table) Append(dst []byte) []byte {
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOverflow, t.Overflow), tagCut, t.Cut)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagShort, t.Short), tagBeyond, t.Beyond)
 	return wire.AppendNested(dst, tagBuckets, func(b []byte) []byte {
 		var last int64
 		for _, bucket := range t.Buckets {
@@ -105,9 +111,13 @@ func (g *Grouping) ParseTable(data []byte, matches int64) (t Table, err error) {
 			t.Overflow = int64(f.Bounded(maxOverflow))
 		case tagCut:
 			t.Cut = f.Flag()
+		case tagShort:
+			t.Short = int64(f.Bounded(maxOverflow))
+		case tagBeyond:
+			t.Beyond = int64(f.Bounded(maxOverflow))
 		case tagBuckets:
 			r, last := wire.NewReader(f.Blob()), int64(0)
-			for t.Buckets = make([]Bucket, 0, min(r.Len()/3, g.Limit)); r.Len() > 0 && r.Err() == nil && len(t.Buckets) < g.Limit; {
+			for t.Buckets = make([]Bucket, 0, min(r.Len()/3, g.room())); r.Len() > 0 && r.Err() == nil && len(t.Buckets) < g.room(); {
 				t.Buckets = append(t.Buckets, Bucket{readKey(&r, &last), int64(r.Int(int(matches)))})
 			}
 			f.Check(r.Done())
@@ -117,6 +127,9 @@ func (g *Grouping) ParseTable(data []byte, matches int64) (t Table, err error) {
 	}
 	if err := f.Err(); err != nil {
 		return Table{}, err
+	}
+	if t.Cut && t.Beyond == 0 { // an earlier release does not say
+		t.Short, t.Beyond = t.Overflow, t.Overflow
 	}
 	return t, g.check(&t, matches)
 }
@@ -131,6 +144,8 @@ func (g *Grouping) check(t *Table, matches int64) error {
 	switch {
 	case sum < matches || sum > matches && (!g.Kind.IsTag() || matches == 0) || sum > maxOverflow:
 		return errors.New("the buckets do not add up to the count")
+	case t.Short > t.Beyond || t.Beyond > t.Overflow || t.Beyond > 0 && !t.Cut:
+		return errors.New("more is said to be left out than can be")
 	case t.Cut && g.Fixed:
 		return errors.New("a bucket that was asked for is left out")
 	}

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// maxHeld bounds the buckets that an owner holds for one grouping while it counts.
-const maxHeld = 4 * MaxBuckets
+// MaxDepth bounds the buckets that an owner holds for one grouping while it counts.
+const MaxDepth = 4 * MaxBuckets
 
 // Bucket is how many matches have a key.
 type Bucket struct {
@@ -21,6 +21,13 @@ type Table struct {
 	Overflow int64
 	// Cut says that wanted buckets were left out for lack of room. The counts of the others may then be too low.
 	Cut bool
+	// A count in a cut table is too low by at most Short, and no wanted bucket that is left out has more than Beyond.
+	Short, Beyond int64
+}
+
+// MayHideLarger reports whether a table of exact counts may lack one of the largest buckets, of which limit were wanted.
+func (t *Table) MayHideLarger(limit int) bool {
+	return t.Beyond > 0 && len(t.Buckets) < limit || slices.ContainsFunc(t.Buckets, func(b Bucket) bool { return b.Count < t.Beyond })
 }
 
 // Counter adds up the counts of one grouping.
@@ -28,7 +35,7 @@ type Counter struct {
 	Grouping *Grouping
 	Overflow int64
 	counts   map[Key]int64
-	cut      bool
+	short    int64 // the most that any key has lost with the buckets that went
 }
 
 // Add counts n matches with a key, and keeps the key. If there are too many buckets, the smaller half goes.
@@ -40,9 +47,9 @@ func (c *Counter) Add(key Key, n int64) {
 	if c.counts == nil {
 		c.counts = map[Key]int64{}
 	}
-	if c.counts[key] += n; len(c.counts) > maxHeld && !c.Grouping.Fixed {
-		kept := TableOf(c.counts, maxHeld/2)
-		c.Overflow, c.cut = c.Overflow+kept.Overflow, true
+	if c.counts[key] += n; len(c.counts) > MaxDepth && !c.Grouping.Fixed {
+		kept := TableOf(c.counts, MaxDepth/2)
+		c.Overflow, c.short = c.Overflow+kept.Overflow, c.short+kept.Beyond
 		clear(c.counts)
 		for _, b := range kept.Buckets {
 			c.counts[b.Key] = b.Count
@@ -52,7 +59,7 @@ func (c *Counter) Add(key Key, n int64) {
 
 // Merge adds the counts of another counter.
 func (c *Counter) Merge(o *Counter) {
-	c.Overflow, c.cut = c.Overflow+o.Overflow, c.cut || o.cut
+	c.Overflow, c.short = c.Overflow+o.Overflow, c.short+o.short
 	for key, n := range o.counts {
 		c.Add(key, n)
 	}
@@ -60,8 +67,9 @@ func (c *Counter) Merge(o *Counter) {
 
 // Table returns the largest buckets, up to the grouping's limit.
 func (c *Counter) Table() Table {
-	t := TableOf(c.counts, c.Grouping.Limit)
-	t.Overflow, t.Cut = t.Overflow+c.Overflow, t.Cut || c.cut
+	t := TableOf(c.counts, c.Grouping.room())
+	t.Overflow, t.Cut = t.Overflow+c.Overflow, t.Cut || c.short > 0
+	t.Short, t.Beyond = c.short, t.Beyond+c.short
 	return t
 }
 
@@ -83,6 +91,7 @@ func TableOf(counts map[Key]int64, limit int) Table {
 	if len(t.Buckets) > limit {
 		trim()
 	}
+	t.Beyond = beaten.Count
 	for _, b := range t.Buckets {
 		t.Overflow -= b.Count
 	}
@@ -90,16 +99,20 @@ func TableOf(counts map[Key]int64, limit int) Table {
 	return t
 }
 
-// TableFor makes a table of those of some counts that have one of the keys.
-func TableFor(counts map[Key]int64, keys []Key) (t Table) {
+// TableFor makes a table of the largest of those counts that have one of the keys.
+func TableFor(counts map[Key]int64, keys []Key, limit int) Table {
+	var others int64
 	for _, n := range counts {
-		t.Overflow += n
+		others += n
 	}
+	chosen := make(map[Key]int64, len(keys))
 	for _, key := range keys {
 		if n := counts[key]; n > 0 {
-			t.Buckets, t.Overflow = append(t.Buckets, Bucket{key, n}), t.Overflow-n
+			chosen[key], others = n, others-n
 		}
 	}
+	t := TableOf(chosen, limit)
+	t.Overflow += others
 	return t
 }
 
@@ -118,6 +131,7 @@ func BySize(a, b Bucket) int {
 func Fix(groupings []Grouping, tables []Table) []Grouping {
 	fixed := slices.Clone(groupings)
 	for i, t := range tables {
+		fixed[i].Limit = max(fixed[i].Limit, len(t.Buckets))
 		fixed[i].Fixed, fixed[i].Keys = true, make([]Key, len(t.Buckets))
 		for k, b := range t.Buckets {
 			fixed[i].Keys[k] = b.Key

@@ -151,6 +151,9 @@ func appendTable(b []byte, g *bucket.Grouping, t bucket.Table) []byte {
 		keyType = "string"
 		slices.SortFunc(t.Buckets, bucket.BySize)
 	}
+	if t.MayHideLarger(g.Limit) {
+		b = strconv.AppendInt(append(b, `,"hidden_up_to":`...), t.Beyond, 10)
+	}
 	b = append(strconv.AppendInt(append(b, `,"data_type":"`+distribution+`","overflow":`...), t.Overflow, 10), `,"buckets":[`...)
 	for i, each := range t.Buckets {
 		if i > 0 {

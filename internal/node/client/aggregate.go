@@ -20,6 +20,8 @@ type Aggregation struct {
 		Frequency int64
 	}
 	Overflow int64
+	// HiddenUpTo is zero if the buckets are proved to be the largest, and otherwise bounds those that are left out.
+	HiddenUpTo int64 `json:"hidden_up_to"`
 }
 
 // Aggregate returns the aggregations in the order of their names, and a page that has the coverage and no records.

@@ -21,9 +21,9 @@ const (
 )
 
 // counter is the stage that gets an aggregation, in place of the asker. It first asks every target for its count and
-// its largest buckets. A reply that had to leave buckets out is cut. If any is, the counter fixes the keys that will be
-// shown, as those with the largest sums so far, and asks each member with a cut reply again for exactly those keys. The
-// keys are fixed at most once, and a reply counts only if it is exact for every key that is shown.
+// its largest buckets. A reply that had to leave buckets out is cut. If any is, the counter fixes the keys that may be
+// shown (largest.go), and asks each member with a cut reply again for exactly those keys. The keys are fixed at most
+// once, and a reply counts only if it is exact for every one of them.
 type counter struct {
 	*job
 	queue *queue
@@ -31,9 +31,13 @@ type counter struct {
 
 	members []countExchange
 	outbox  []int // the members whose asks are yet to be sent
-	pending int   // asks that have had neither a reply nor a failure
+	pending int   // members whose last ask has had neither a reply nor a failure
 	first   question
-	fixed   *question // nil until the keys are fixed
+	deeper  *question     // nil unless the members with cut replies have been asked for more buckets
+	fixed   *question     // nil until the keys are fixed
+	fixAt   time.Duration // when to stop waiting for the deeper replies
+	// beyond has, for each grouping, the most that a key which is not fixed can have.
+	beyond []int64
 	// sums has, for each grouping, the total of each bucket over the replies that are held.
 	sums     []map[bucket.Key]int64
 	oversize bool
@@ -48,16 +52,18 @@ type question struct {
 // countExchange is the asks to one target, and its latest reply. The target has answered only if no table is cut.
 type countExchange struct {
 	*target
-	sent   *question
-	count  int64
-	tables []bucket.Table
-	bytes  int // of memory that the reply holds
+	sent    *question
+	asks    int  // so far
+	pending bool // the last of them has had neither a reply nor a failure
+	count   int64
+	tables  []bucket.Table
+	bytes   int // of memory that the reply holds
 }
 
 func (e *countExchange) cut() bool { return bucket.AnyCut(e.tables) }
 
 func newCounter(now time.Duration, j *job, q *queue) *counter {
-	c := &counter{job: j, queue: q, times: schedule{job: j, began: now, ends: never}}
+	c := &counter{job: j, queue: q, times: schedule{job: j, began: now, ends: never}, fixAt: never}
 	taken := q.take(noFloor, q.left())
 	groupings := slices.Clone(j.Page.Groupings)
 	for i := range groupings {
@@ -78,7 +84,19 @@ func (c *counter) question(groupings []bucket.Grouping) question {
 }
 
 func (c *counter) post(member int, q *question) {
-	c.members[member].sent, c.outbox, c.pending = q, append(c.outbox, member), c.pending+1
+	e := &c.members[member]
+	c.outbox, c.pending = append(c.outbox, member), c.pending+one(!e.pending)
+	e.sent, e.pending = q, true
+}
+
+// settle ends the wait for an ask, and returns its member. That is nil if a later ask has taken its place.
+func (c *counter) settle(subject int) *countExchange {
+	e := &c.members[subject%len(c.members)]
+	if subject/len(c.members) != e.asks {
+		return nil
+	}
+	c.pending, e.pending = c.pending-one(e.pending), false
+	return e
 }
 
 func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
@@ -88,7 +106,10 @@ func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
 	}
 	next = c.times.ends
 	if c.fixed == nil && slices.ContainsFunc(c.members, func(e countExchange) bool { return e.cut() }) {
-		if next = c.times.fetchAt(); c.pending == 0 || now >= next {
+		if c.pending == 0 && c.deeper == nil {
+			c.deepen(now)
+		}
+		if next = min(c.times.fetchAt(), c.fixAt); len(c.outbox) == 0 && (c.pending == 0 || now >= next) {
 			next = c.times.ends
 			c.fix()
 		}
@@ -98,23 +119,11 @@ func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
 			return now, false
 		}
 		e := &c.members[c.outbox[0]]
-		e.asked, work = true, work+max(len(e.sent.payload), stepBytes/stepAsks)
-		c.net.send(now, e.id, c.outbox[0], e.silent && e.manifest != nil && e.sent == &c.first,
+		e.asked, e.asks, work = true, e.asks+1, work+max(len(e.sent.payload), stepBytes/stepAsks)
+		c.net.send(now, e.id, c.outbox[0]+e.asks*len(c.members), e.silent && e.manifest != nil && e.sent == &c.first,
 			ask.Request{Op: ask.OpSearch, After: e.after, Payload: e.sent.payload})
 	}
 	return next, c.pending == 0
-}
-
-// fix chooses the keys that will be shown, and asks for them where a reply is cut.
-func (c *counter) fix() {
-	var largest []bucket.Table
-	for i, sums := range c.sums {
-		largest = append(largest, bucket.TableOf(sums, c.Page.Groupings[i].Limit))
-	}
-	c.fixed = new(c.question(bucket.Fix(c.Page.Groupings, largest)))
-	for i := range c.members {
-		c.askAgainIfCut(i)
-	}
 }
 
 func (c *counter) askAgainIfCut(member int) {
@@ -126,8 +135,11 @@ func (c *counter) askAgainIfCut(member int) {
 }
 
 func (c *counter) onReply(subject int, reply *ask.Reply) error {
-	e := &c.members[subject]
 	defer c.Memory.Give(len(reply.Payload))
+	e := c.settle(subject)
+	if e == nil {
+		return nil
+	}
 	count, tables, err := ask.ParseCounts(reply.Payload, e.sent.groupings)
 	if err != nil {
 		return err
@@ -143,16 +155,20 @@ func (c *counter) onReply(subject int, reply *ask.Reply) error {
 		c.onFailure(subject, coverage.OverBudget)
 		return nil
 	}
+	c.discard(e)
 	e.count, e.tables, e.bytes, e.sameRoster = count, tables, bytes, e.sameRoster || c.roster.Includes(reply.Roster)
-	e.answered, c.pending = !e.cut(), c.pending-1
+	e.answered = !e.cut()
 	c.sum(e, 1)
-	c.askAgainIfCut(subject)
+	c.allowFor(e)
+	c.askAgainIfCut(subject % len(c.members))
 	return nil
 }
 
+// onFailure keeps the first reply of a member that gives no deeper one.
 func (c *counter) onFailure(subject int, why coverage.Reason) {
-	e := &c.members[subject]
-	e.reason, c.pending, c.oversize = cmp.Or(e.reason, why), c.pending-1, c.oversize || why == coverage.OverBudget
+	if e := c.settle(subject); e != nil && e.sent != c.deeper {
+		e.reason, c.oversize = cmp.Or(e.reason, why), c.oversize || why == coverage.OverBudget
+	}
 }
 
 // sum adds a reply's buckets to the sums, or takes them off.
@@ -194,15 +210,16 @@ func (c *counter) conclude(o *outcome, tooLate bool) {
 	for g, sums := range c.sums {
 		var t bucket.Table
 		if restricted {
-			t = bucket.TableFor(sums, c.fixed.groupings[g].Keys)
+			t = bucket.TableFor(sums, c.fixed.groupings[g].Keys, c.Page.Groupings[g].Limit)
+			t.Beyond = max(t.Beyond, c.beyond[g])
 		} else {
 			t = bucket.TableOf(sums, c.Page.Groupings[g].Limit)
 		}
-		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Overflow: t.Overflow + overflow[g]})
+		o.counts.Tables = append(o.counts.Tables, bucket.Table{Buckets: t.Buckets, Overflow: t.Overflow + overflow[g], Beyond: t.Beyond})
 	}
 }
 
-// Counts is an aggregation's buckets over the archives that answered. Each is exact.
+// Counts is an aggregation's buckets over the archives that answered. Each is exact, and a table's Beyond shows whether they are the largest.
 type Counts struct {
 	Archives []bucket.Bucket // in no order
 	Tables   []bucket.Table  // for each of the page's groupings

@@ -42,19 +42,23 @@ func tagged(t *testing.T) (*world, Request) {
 	return w, req
 }
 
+func (w *world) present(r Result) []*owner {
+	return slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
+		return slices.ContainsFunc(r.Coverage.Missing, func(m coverage.Missing) bool { return m.Archive == o.archive })
+	})
+}
+
 // aggregate holds every bucket that is shown to a scan of the archives that are not missing.
 func (w *world) aggregate(req Request) Result {
 	w.t.Helper()
 	r := w.run(req).Finish(w.now)
-	present := slices.DeleteFunc(slices.Clone(w.owners), func(o *owner) bool {
-		return slices.ContainsFunc(r.Coverage.Missing, func(m coverage.Missing) bool { return m.Archive == o.archive })
-	})
+	present := w.present(r)
 	if want := len(scan(req.Query, query.Page{}, present...)); int(r.Count) != want || len(r.Counts.Archives) != len(present) {
 		w.t.Fatalf("%d matches in %d archives, want %d in %d", r.Count, len(r.Counts.Archives), want, len(present))
 	}
 	for i, g := range bucket.Fix(req.Page.Groupings, r.Counts.Tables) {
 		got, want := r.Counts.Tables[i], countBy(req.Query, &g, present...).Table()
-		if len(got.Buckets) == 0 || len(got.Buckets) > g.Limit || !slices.Equal(got.Buckets, want.Buckets) || got.Overflow != want.Overflow {
+		if len(got.Buckets) == 0 || len(got.Buckets) > req.Page.Groupings[i].Limit || !slices.Equal(got.Buckets, want.Buckets) || got.Overflow != want.Overflow {
 			w.t.Fatalf("grouping %d:\n got %v\nwant %v", i, got, want)
 		}
 	}
