@@ -2,7 +2,9 @@ package api
 
 import (
 	"net/http"
+	"regexp"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 
@@ -30,6 +32,14 @@ func (s *search) appendGDALPadding(b []byte, result *planner.Result) []byte {
 	return append(append(append(b, `"padding":"`...), strings.Repeat(" ", gdalSniff)...), `",`...)
 }
 
+// timeForGDAL matches all text that GDAL may take for a date or a time.
+var timeForGDAL = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^\s*(?:[-+]?\d+[-/]\d+[-/]\d|[-+T\d]+:\d|T\d{4})`)
+})
+
+// errGDALByID stops GDAL where hideIDFromGDAL could not keep it from that path. Its request does not show the rest of the condition.
+var errGDALByID = badRequest("GDAL asks for just one record wherever a condition has id = 'a', and so can miss others. For this layer write id IN ('a')")
+
 // hideIDFromGDAL moves the id of the first record of a search, which b holds from start on, among its properties. GDAL shows it in the same column.
 // If it found that id in its usual place, it would turn each id = 'a' in a condition, even under OR or NOT, into a request for that one record alone.
 func (s *search) hideIDFromGDAL(b []byte, start int) []byte {
@@ -38,7 +48,9 @@ func (s *search) hideIDFromGDAL(b []byte, start int) []byte {
 	}
 	feature := gjson.ParseBytes(b[start:])
 	id := feature.Get("id")
-	if !id.Exists() {
+	own := feature.Get("properties.id")
+	// GDAL would take a number there for the record's place in the layer, and from a date or a time it would guess a column that holds no other id.
+	if !id.Exists() || own.Exists() && own.Type != gjson.String || !own.Exists() && timeForGDAL().MatchString(id.Str) {
 		return b
 	}
 	b = append(b[:start], '{')
@@ -48,11 +60,10 @@ func (s *search) hideIDFromGDAL(b []byte, start int) []byte {
 		}
 	}
 	b = append(b, `"properties":{`...)
-	properties := feature.Get("properties")
-	if !properties.Get("id").Exists() { // a property of that name takes the column anyway
+	if !own.Exists() { // a property of that name takes the column anyway
 		b = append(append(append(b, `"id":`...), id.Raw...), ',')
 	}
-	for name, value := range properties.ForEach {
+	for name, value := range feature.Get("properties").ForEach {
 		b = append(append(appendKey(b, name), value.Raw...), ',')
 	}
 	return append(b[:len(b)-1], "}}"...)

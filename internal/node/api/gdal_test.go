@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net/url"
 	"strings"
 	"testing"
 )
@@ -23,6 +24,17 @@ func TestGDALIsKeptFromItsFaultyPaths(t *testing.T) {
 	}
 	f.want(f.call(200, items, ""), "features.0.id", `"r3"`, "padding", "")
 	f.want(f.call(200, "GET /collections/all/queryables", ""), "queryables", "[]")
+}
+
+func TestNoIDIsHiddenWhereGDALWouldMisreadIt(t *testing.T) {
+	const accept = "application/geo+json, application/json"
+	for id, properties := range map[string]string{"2021-03-15": "", "2021/3/15 log": "", "12:30": "", "T0930": "", "station": `,"id":4`} {
+		f := start(t)
+		f.call(200, bulk, `{"type":"Feature","id":"`+id+`","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"`+properties+`}}`)
+		f.want(f.call(200, "GET /collections/all/items", "", "Accept", accept, "User-Agent", "GDAL/3.13.3"), "features.0.id", `"`+id+`"`)
+		f.call(400, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "GDAL/3.13.3")
+		f.call(200, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "QGIS")
+	}
 }
 
 func TestGDALIsKnownUnderAnotherName(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 )
 
 func (s *server) item(w http.ResponseWriter, r *http.Request) error {
+	if isGDAL(r) {
+		return errGDALByID
+	}
 	received := receiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
