@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -35,11 +33,11 @@ func (o *writerFlags) hasToken() bool { return o.Node.Token != "" || o.tokenFile
 
 func (o *writerFlags) connect(ctx context.Context, warn func(string)) error {
 	if o.tokenFile != "" {
-		token, err := os.ReadFile(o.tokenFile)
+		token, err := config.ReadToken(o.tokenFile)
 		if err != nil {
 			return err
 		}
-		o.Node.Token = strings.TrimSpace(strings.TrimPrefix(string(token), "\ufeff"))
+		o.Node.Token = token
 	}
 	o.Waiting = func(err error) { warn(fmt.Sprint("Trying again: ", err)) }
 	return o.Connect(ctx)

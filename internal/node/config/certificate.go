@@ -29,7 +29,7 @@ func readCertificate(chainPath, keyPath string) (*tls.Certificate, error) {
 	for ; block != nil; block, rest = pem.Decode(rest) {
 		whole++
 	}
-	if whole != bytes.Count(append([]byte("\n"), chain...), []byte("\n-----BEGIN")) || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
+	if whole != bytes.Count(chain, []byte("-----BEGIN")) || whole != bytes.Count(chain, []byte("-----END")) || bytes.HasPrefix(bytes.TrimSpace(rest), []byte("-")) {
 		return nil, fmt.Errorf("%s has a part that is cut short or damaged", chainPath)
 	}
 	for _, link := range certificate.Certificate {

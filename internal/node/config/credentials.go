@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 )
@@ -42,8 +43,10 @@ func (c *Config) readCredentials() (read Credentials, err error) {
 		return read, err
 	}
 	readers := filepath.Join(c.Dir, ReaderTokensFile)
-	if read.ReaderTokens, err = readTokens(readers); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return read, err
+	if _, absent := os.Lstat(readers); !errors.Is(absent, fs.ErrNotExist) { // a link to a file that is away still asks for tokens
+		if read.ReaderTokens, err = readTokens(readers); err != nil {
+			return read, err
+		}
 	}
 	if opening := c.opening(); opening != "" && !c.Public && len(read.ReaderTokens) == 0 {
 		return read, fmt.Errorf("%s would let other machines search the whole alliance: put tokens for them in %s, or set public = true in %s",

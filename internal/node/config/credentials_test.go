@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -33,6 +35,13 @@ func TestAFileOfNoReaderTokensStillGuardsTheNode(t *testing.T) {
 	write(t, dir, ReaderTokensFile, "# nobody\n")
 	if err := c.Reload(); err != nil || c.Current().ReaderTokens == nil {
 		t.Errorf("the node is open to every local program: %v", err)
+	}
+	path := filepath.Join(dir, ReaderTokensFile)
+	if err := errors.Join(os.Remove(path), os.Symlink("away", path)); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.Reload(); err == nil || c.Current().ReaderTokens == nil {
+		t.Errorf("a link to nothing opened the node: %v", err)
 	}
 }
 
@@ -64,6 +73,7 @@ func TestAReloadTakesNoCertificateThatClientsWouldRefuse(t *testing.T) {
 	}{
 		{expired, true}, {"subject=a\n" + sound + sound + "\n", true}, {expired, false}, {valid(1, 2), false},
 		{sound + sound[:200], false}, {sound + sound[:7], false}, {sound + sound[:200] + "\n" + sound, false},
+		{sound + "\ufeff" + sound, false}, {sound + sound[len("-----BEGIN CERTIFICATE-----\n"):], false},
 	} {
 		before := c.Current()
 		write(t, dir, "chain.pem", step.chain)

@@ -55,7 +55,11 @@ func createToken(path string) (string, error) {
 
 // ReadWriteToken returns the write token of the node in dir.
 func ReadWriteToken(dir string) (string, error) {
-	path := filepath.Join(dir, WriteTokenFile)
+	return ReadToken(filepath.Join(dir, WriteTokenFile))
+}
+
+// ReadToken returns the token of a file that has just one.
+func ReadToken(path string) (string, error) {
 	tokens, err := readTokens(path)
 	if err != nil {
 		return "", err
