@@ -163,9 +163,9 @@ func (w *sheetWriter) endCell(stored []byte) error {
 	case kind == "b" && string(stored) == "0":
 		value = append(value, "FALSE"...)
 	case kind == "d":
-		value = w.values.appendISODate(value, stored, w.style)
+		value = appendCaptioned(w.values.appendISODate(value, stored, w.style), len(value), w.values.format(w.style).captions)
 	case kind == "" || kind == "n":
-		value = w.values.appendNumber(value, bytes.TrimSpace(stored), w.style)
+		value = appendCaptioned(w.values.appendNumber(value, bytes.TrimSpace(stored), w.style), len(value), w.values.format(w.style).captions)
 	default:
 		value = appendText(value, stored)
 	}
