@@ -72,6 +72,7 @@ func TestSyncDeletesOnlyOnProofOfTheSameWholeTable(t *testing.T) {
 		{"error with a title", page("", 0, 20), `{"id":"e","timestamp":"2027-01-05T10:15:00Z","title":"Busy","status":503,"detail":"later","path":"/"}`, "another table"},
 		{"other table", log, "id,date,species,count\n" + numbered("r#,2024-03-01,tern,3", 0, 18), "another table"},
 		{"ids lost", log, "row,date,lat,lon,vessel\n" + numbered(row, 0, 20), "an id"},
+		{"saved by the map", page("", 0, 20), page(`,"missing_archives":["a0002"]`, 0, 19), "archives are missing"},
 		{"partial", page("", 0, 20), page(`,"coverage":{"status":"partial"}`, 0, 19), `"partial"`},
 		{"first page", page("", 0, 20), page(`,"links":[{"rel":"next","href":"x"}]`, 0, 19), "another page"},
 		{"last page", page("", 0, 20), page(`,"links":[{"rel":"prev","href":"x"}]`, 1, 20), "before it"},

@@ -50,6 +50,8 @@ func (c *claims) add(e *envelope) {
 	switch status := members.Get("coverage.status").Str; {
 	case status != "" && status != "complete":
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)
+	case members.Get("missing_archives.0").Exists(): // the map page writes it
+		c.lacking = errors.New("the file says that archives are missing from it")
 	case members.Get("numberReturned").Int() > int64(e.records):
 		c.lacking = fmt.Errorf("the file says that it has %d records where it has %d", members.Get("numberReturned").Int(), e.records)
 	case c.collections == 1 && says(previousPaths):

@@ -1,7 +1,8 @@
 // The text of the Filter field, which is CQL2 as text or as JSON. The nodes parse it; this only adds to it.
 import { type Box, queryables } from "./api";
 
-const straight = /'[^']*'|"(?:\\.|[^"\\])*"/u.source;
+const string = /'(?:\\.|[^'\\])*'/su.source;
+const straight = `${string}|` + /"(?:\\.|[^"\\])*"/u.source;
 const isJSON = (filter: string): boolean => filter.startsWith("{");
 
 /** Straightens the quotes that a phone has curled around a string. Those inside a string are part of it. */
@@ -22,10 +23,12 @@ export function andTouching(box: Box, filter = ""): string {
 /** The names in a filter that the node has accepted. In text, those are the words that are no keyword or function. */
 function namesIn(filter: string): string[] {
   if (isJSON(filter)) return [...filter.matchAll(/"property"\s*:\s*"([^"\\]*)"/g)].map(([, name]) => name);
-  const keyword = /^(AND|OR|NOT|IS|NULL|IN|LIKE|BETWEEN|TRUE|FALSE|EMPTY|Z)$/i;
-  return [...filter.matchAll(/'[^']*'|\d[\w.]*|"([^"]*)"|([\p{L}_][\p{L}\p{N}_:.]*)(\s*(?:Z\s*)?\()?/giu)].flatMap(
-    ([, quoted, word, call]) => quoted ?? (word && !call && !keyword.test(word) ? word : []),
-  );
+  const keyword = /^(AND|OR|NOT|IS|NULL|IN|I?LIKE|BETWEEN|TRUE|FALSE|EMPTY|Z)$/i;
+  return [
+    ...filter.matchAll(
+      new RegExp(`${string}|` + /\d[\w.]*|"([^"]*)"|([\p{L}_][\p{L}\p{N}_:.]*)(\s*(?:Z\s*)?\()?/u.source, "gisu"),
+    ),
+  ].flatMap(([, quoted, word, call]) => quoted ?? (word && !call && !keyword.test(word) ? word : []));
 }
 
 /** Warns of a name that no archive lists, so that a mistyped one does not pass for a search with no matches. */

@@ -54,9 +54,14 @@ export class Overview {
       const body = { ...conditions, aggregations: [byTime, byTile], [`${byTile}_precision`]: roughZoom };
       const { aggregations, coverage } = await api.aggregate(body, signal);
       let [periods, byDay] = [aggregations[0], false];
-      if (wantsDays(periods.buckets)) {
-        const days = await api.aggregate({ ...body, aggregations: [byTime], [`${byTime}_interval`]: "day" }, signal);
-        [periods, byDay, coverage.status] = [days.aggregations[0], true, days.coverage.status];
+      // Months can be too many for one reply, but years cannot.
+      const interval = periods.overflow > 0 ? "year" : wantsDays(periods.buckets) && "day";
+      if (interval) {
+        const other = await api.aggregate(
+          { ...body, aggregations: [byTime], [`${byTime}_interval`]: interval },
+          signal,
+        );
+        [periods, byDay, coverage.status] = [other.aggregations[0], interval === "day", other.coverage.status];
       }
       signal.throwIfAborted();
       this.timeline.show(periods.buckets, byDay, coverage.status !== "complete" || periods.overflow > 0);

@@ -19,7 +19,7 @@ function cell(value: unknown): string {
   if (value === null || value === undefined) return "";
   if (typeof value === "number" || typeof value === "boolean" || isExactNumber(value)) return JSON.stringify(value);
   const text = typeof value === "string" ? value : JSON.stringify(value);
-  return `"${/^[=+\-@\t\r]/.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
+  return `"${/^['\s\p{Cc}]*[=+\-@＝＋－＠]/u.test(text) ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
 function csv(items: api.Item[]): string[] {
@@ -47,8 +47,9 @@ function csv(items: api.Item[]): string[] {
   return ["\ufeff", ...[header, ...rows].map((row) => `${row.map(cell).join()}\r\n`)]; // the mark tells Excel of UTF-8
 }
 
-function geojson(items: api.Item[], missing: Set<string>): string[] {
-  const head = `{"type":"FeatureCollection","missing_archives":${JSON.stringify([...missing])},"features":[\n`;
+function geojson(items: api.Item[], partial: boolean, missing: Set<string>): string[] {
+  const coverage = JSON.stringify({ status: partial ? "partial" : "complete" }); // a sync of the file goes by this
+  const head = `{"type":"FeatureCollection","coverage":${coverage},"missing_archives":${JSON.stringify([...missing])},"features":[\n`;
   return [head, ...items.map((item, i) => (i ? ",\n" : "") + JSON.stringify(item)), "\n]}\n"];
 }
 
@@ -80,7 +81,7 @@ async function save(format: Format, body: object, matched: number): Promise<stri
     partial ||= coverage.status !== "complete";
     token = api.nextToken(links) ?? "";
   } while (token);
-  const href = URL.createObjectURL(new Blob(format === "csv" ? csv(items) : geojson(items, missing)));
+  const href = URL.createObjectURL(new Blob(format === "csv" ? csv(items) : geojson(items, partial, missing)));
   h("a", { href, download: `tidewater${partial ? "-partial" : ""}.${format}` }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
   const lacks = missing.size

@@ -62,6 +62,19 @@ const holdings = [
         description: `${"The log goes on and on. ".repeat(20)}Then the Chains parted in a gale.`,
       }),
     ),
+    record(
+      "bend",
+      {
+        type: "LineString",
+        coordinates: [
+          [30, -40],
+          [40, -40],
+          [40, -30],
+        ],
+      },
+      "2019-01-01T00:00:00Z",
+      "Dogleg",
+    ),
     record("nowhere", null, "2019-01-01T00:00:00Z", "Ledger"),
     `{"type":"Feature","id":"big","geometry":{"type":"Point","coordinates":[10.10,54,-35.5]},"assets":{"scan":{"href":"https://example.org/a.pdf"}},` +
       `"properties":{"datetime":"2020-01-02T00:00:00Z","title":"Cell","h3":617700169958293503,"depth":-1.50,"id":"station-4"}}`,

@@ -443,6 +443,40 @@ scenario("a save asks for fewer records when a page is too large, and outlasts a
   await shows(page, "#saving", /^Saved 1,000 records.$/);
 });
 
+scenario("a partial save says so inside, and hides no formula behind a space", async (page) => {
+  await open(page, { q: "reef" });
+  await shows(page, "#tally", "1–2 of 2");
+  assert.equal(JSON.parse(await saved(page, "GeoJSON")).coverage.status, "complete");
+  await page.route("**/search", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.coverage.status = "partial"; // as when the roster is in doubt
+    Object.assign(json.features[0].properties, { a: " =1+1", b: "\n=1+1", c: "＝1+1" });
+    await route.fulfill({ json });
+  });
+  assert.equal(JSON.parse(await saved(page, "GeoJSON")).coverage.status, "partial");
+  assert.match(await saved(page, "CSV"), /"' =1\+1","'\n=1\+1","'＝1\+1"/);
+});
+
+scenario("a timeline of too many months is drawn by year, and is whole", async (page) => {
+  await page.route("**/aggregate", async (route) => {
+    const json = await (await route.fetch()).json();
+    if (!route.request().postDataJSON().datetime_frequency_interval) json.aggregations[0].overflow = 1;
+    await route.fulfill({ json });
+  });
+  await open(page, { q: "reef" });
+  await shows(page, "#brushed", /^Drag across/);
+});
+
+scenario("known issue: a track loses its tile once its line is out of sight", async (page) => {
+  await open(page, { q: "dogleg" });
+  await shows(page, "#scale", "1 matches a tile");
+  for (let i = 0; i < 4; i++) {
+    await page.locator(".leaflet-control-zoom-in").click();
+    await page.waitForTimeout(400);
+  }
+  await page.locator("#scale").waitFor({ state: "hidden" }); // fails as expected, since the centre of its box is still in sight
+});
+
 scenario("quotes inside a filter's strings stay as they are", async (page) => {
   for (const filter of ["vessel = 'RV “Atlantis”'", "site = 'Martha’s Vineyard'", "site = ‘Martha’s Vineyard’"]) {
     await page.goto("about:blank");
@@ -479,7 +513,10 @@ scenario("a bad instant marks its own field, and a mistyped property is pointed 
   }
   await open(page, { filter: "title <> 'a b' AND Vessel IS NOT NULL" });
   await shows(page, "#verdict", "No archive lists a property named “Vessel”. Did you mean “vessel”?");
-  await open(page, { filter: "depth < 1e3 AND datetime > TIMESTAMP('2001-01-01T00:00:00Z') AND id IN ('big')" });
+  await open(page, {
+    filter:
+      "depth < 1e3 AND datetime > TIMESTAMP('2001-01-01T00:00:00Z') AND id IN ('big', 'it\\'s') AND id ILIKE 'b%'",
+  });
   await shows(page, "#tally", "1–1 of 1");
   assert.doesNotMatch(await page.locator("#verdict").innerText(), /No archive lists/);
 });
