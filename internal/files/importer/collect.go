@@ -28,6 +28,8 @@ type collector struct {
 	mark []byte
 	// renamed gives the stored ids of rows that have another in the file.
 	renamed map[string]string
+	// namesakes, if not nil, knows which rows the source has as COLLECTION:ID.
+	namesakes *namesakes
 	// cutLine, if not 0, is that of a last row to refuse.
 	cutLine int
 	// visit, if not nil, is shown every row.
@@ -70,7 +72,9 @@ func (c *collector) collect(ctx context.Context, chunks <-chan *chunk, batches c
 // take adds a row's record to b, or rejects the row.
 func (c *collector) take(b *batch, r *row, f *feature) error {
 	if f.id != "" {
-		f.id = c.prefix + f.id
+		if f.id = c.prefix + f.id; !f.derived {
+			f.given = f.id
+		}
 	}
 	if f.err == nil {
 		if err := c.assignID(f, r.line); err != nil {
@@ -130,11 +134,19 @@ func (c *collector) assignID(f *feature, line int) error {
 			return err
 		}
 	}
-	first, err := c.ids.add(f.id, uint64(line), 0)
+	var first uint64
+	var err error
+	yields := c.namesakes.mustYield(f)
+	if f.err != nil {
+		return nil
+	}
+	if !yields {
+		first, err = c.ids.add(f.id, uint64(line), 0)
+	}
 	if err == nil && f.collection != "" {
 		var sameCollection uint64
 		sameCollection, err = c.ids.add(f.collection+"\xff"+f.id, uint64(line), 0)
-		if renamed := f.collection + ":" + f.id; err == nil && first > 0 && sameCollection == 0 && len(renamed) <= record.MaxIDSize {
+		if renamed := f.collection + ":" + f.id; err == nil && (yields || first > 0 && sameCollection == 0 && len(renamed) <= record.MaxIDSize) {
 			f.id = renamed
 			if first, err = c.ids.add(f.id, uint64(line), 0); first == 0 {
 				c.summary.Renamed++

@@ -18,6 +18,7 @@ type feature struct {
 	derived    bool   // the id is a hash of the row
 	guessed    bool   // the id is from a column that was chosen by its values
 	collection string // where an exported record came from
+	given      string // the id as the row has it, with the prefix, unless it is derived
 	rest       []byte // the JSON after the id
 	undated    bool
 	unplaced   bool

@@ -25,6 +25,9 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"datetime,local_time\n2023-04-02T01:30:00Z,21:30\n", Options{}, "2023-04-02T01:30", ""},
 		{"timestamp,hour\n2023-04-02 09:40,9\n", Options{}, "2023-04-02T09:40", ""},
 		{"date,time,end_time\n2023-04-02 09:30,9:30,11:00\n", Options{}, "2023-04-02T09:30..2023-04-02T11:00", ""},
+		{"date,time (s)\n2023-04-02,130\n", Options{}, "", "is a count"},
+		{"date,time (minutes)\n2023-04-02,130\n", Options{Time: "date"}, "2023-04-02", ""},
+		{"date,time,\n2023-04-02,2:30,PM\n", Options{}, "2023-04-02T14:30", ""},
 		// Ranges and offsets.
 		{"date,time\n2023-01-02,09:30-11:00\n", london, "", "a range"},
 		{"date,time\n2023-01-02,0930-1100\n", Options{}, "", "a range"},
@@ -77,6 +80,7 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,\"lat_lon (°S, °W)\"\n2020,33.0 71.6\n", Options{}, "[-71.6,-33]", ""},
 		{"date,lat,lon (degrees_east)\n2020,1,351.5\n2020,1,20\n2020,1,21\n", Options{}, "[-8.5,1]|[20,1]|[21,1]", ""},
 		{"date,Latitude (degrés décimaux),Longitude (degrés ouest)\n2020,1,2\n", Options{}, "[-2,1]", ""},
+		{"Coordinate System: Decimal degrees\nProjection: Geographic\ndate,Lat (DDeg),\"Longitude (e.g. -70.67)\"\n2020,1,2\n", Options{}, "[2,1]", ""},
 		{"date,lat (grader),lon (grader vest)\n2020,1,2\n", Options{}, "", "vest"},
 		{"date,lat,lon (西经)\n2020,1,2\n", Options{}, "", "西经"},
 		{"date,lat (Bogota 1975),lon (Bogota 1975)\n2020,1,2\n", Options{}, "", "bogota"},

@@ -1,6 +1,10 @@
 package importer
 
-import "testing"
+import (
+	"testing"
+
+	"tidewater/internal/model/record"
+)
 
 // Each of these files has a second reading that nothing in it shows to the importer. They are expected to fail.
 func TestKnownMisreadings(t *testing.T) {
@@ -19,4 +23,18 @@ func TestKnownMisreadings(t *testing.T) {
 			t.Logf("fails as expected: it loads in silence as %s", r.records)
 		})
 	}
+}
+
+// The API takes such a record, but in an export it looks like one whose datetime was edited without its span.
+func TestKnownRefusalOfAnExportedRecord(t *testing.T) {
+	rec, err := record.Parse([]byte(`{"type":"Feature","id":"a","geometry":null,"properties":` +
+		`{"datetime":"2021-01-01T00:00:00Z","start_datetime":"2020-01-01T00:00:00Z","end_datetime":"2020-02-01T00:00:00Z"}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := load(t, string(record.AppendItem(nil, rec.JSON, "harbor", rec.ID, "http://node"))+"\n", Options{})
+	if len(r.bad) != 1 {
+		t.Fatalf("it is no longer listed, so make this an ordinary test: %s", r.problems())
+	}
+	t.Logf("fails as expected: %s", r.problems())
 }

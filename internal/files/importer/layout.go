@@ -27,6 +27,9 @@ type layout struct {
 	// order is that of day and month, as far as the flags and the first rows show it in any column.
 	order dates.Order
 
+	// mayHaveCollections is set unless no row has one.
+	mayHaveCollections bool
+
 	decimalComma bool
 	exported     bool // the table is one that export wrote
 }
@@ -74,6 +77,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 		return err
 	}
 	l.exported = s.isExported()
+	l.mayHaveCollections = s.cut || s.served > 0 || slices.Contains(s.names, "collection") || s.hasMember("collection")
 	l.chooseText(s, o, isTable)
 	for i, name := range stacTimeNames {
 		l.hasTimeColumn[i] = slices.Contains(s.names, name)

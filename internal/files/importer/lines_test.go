@@ -18,6 +18,7 @@ func TestNoLineThatCouldBeARecordIsPassedOver(t *testing.T) {
 		{header + a + "id,date,lon,lat\nb,2020-01-02,2,1\n\ufeffID,Date,Lat,Lon\n" + b, Options{}, "a|b", "line 3|line 4"},
 		{a + header + b, Options{}, "b", "line 1 (a): it looks like a record"},
 		{"a,1931,Pier\nid,year,title\nb,1932,Quay\n", Options{}, "b", "line 1 (a)"},
+		{"a,1931,unknown,lost\nid,year,depth,length\nb,1932,12,30\n", Options{}, "b", "line 1 (a)"},
 		{"a,Pier,wood\nid,title,kind\nb,Quay,stone\n", undated, "b", "line 1 (a)"},
 		{"uuid;time;kind\nx;2019-01-01;c\n" + header + b, Options{}, "b", "line 2 (x)"},
 		{"1,Ramp,41.5,-70.6\n2,Dune,41.6,-70.7\n", undated, "", "no header"},

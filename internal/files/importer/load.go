@@ -118,7 +118,7 @@ func CheckSource(name string) error {
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
 	p := &plan{Import: im, to: to, load: &l}
 	defer p.close()
-	if l.Sync || !im.layout.idNamed && !im.isBackup {
+	if l.Sync || !im.isBackup && (!im.layout.idNamed || im.layout.mayHaveCollections) {
 		if err := p.make(ctx); err != nil {
 			return report, err
 		}
@@ -138,7 +138,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
 	defer c.ids.close()
-	c.mark, c.renamed = l.mark(), p.renamed
+	c.mark, c.renamed, c.namesakes = l.mark(), p.renamed, p.namesakes
 	if p.cut {
 		c.cutLine = p.last.line
 	}

@@ -29,6 +29,13 @@ type plan struct {
 	// renamed gives the stored id of each row that the archive holds under another.
 	renamed map[string]string
 
+	// namesakes is set if what the source holds decides between rows of one id.
+	namesakes *namesakes
+	findings
+}
+
+// findings are what a plan has learnt from reading the file.
+type findings struct {
 	// rows has read the file once, and written nothing.
 	rows *collector
 	// shared counts the rows whose id the source has. Of the others, strangers counts those whose id was not given to them.
@@ -50,6 +57,9 @@ func (p *plan) close() {
 	if p.rows != nil {
 		_ = p.rows.ids.close()
 	}
+	if p.namesakes != nil {
+		_ = p.namesakes.keys.close()
+	}
 }
 
 // make lists the source first, so that a record which is added while the file is read is not taken for one that it lacks.
@@ -63,8 +73,7 @@ func (p *plan) make(ctx context.Context) (err error) {
 	if err = cmp.Or(err, errStored); err != nil {
 		return err
 	}
-	p.traits = traits{}
-	if p.rows, err = p.read(ctx, p.note); err != nil {
+	if err = p.readRows(ctx); err != nil {
 		return err
 	}
 	if p.held > 0 {
@@ -87,10 +96,31 @@ func (p *plan) make(ctx context.Context) (err error) {
 	return p.findTwins(ctx)
 }
 
+// readRows reads the file once, and again if that shows rows whose ids must not go by their order.
+func (p *plan) readRows(ctx context.Context) (err error) {
+	n := &namesakes{stored: &p.stored, contests: map[string]*contest{}}
+	p.findings = findings{traits: traits{}}
+	p.rows, err = p.read(ctx, func(r *row, f *feature) {
+		if p.note(r, f); p.held > 0 {
+			n.note(f)
+		}
+	})
+	if err = cmp.Or(err, n.err); err == nil {
+		err = p.settleContests(ctx, n)
+	}
+	if err != nil || !n.anyQualified && len(n.contests) == 0 {
+		return cmp.Or(err, n.keys.close())
+	}
+	_ = p.rows.ids.close() // it is read no more
+	p.namesakes, p.findings = n, findings{traits: traits{}}
+	p.rows, err = p.read(ctx, p.note)
+	return err
+}
+
 // read shows every row to visit, with the id that the file gives it.
 func (p *plan) read(ctx context.Context, visit func(*row, *feature)) (*collector, error) {
 	c := p.newCollector(Output{Writers: 1, Reject: func(BadRow) {}, Progress: func(int64) {}})
-	c.mark, c.visit = p.load.mark(), visit
+	c.mark, c.namesakes, c.visit = p.load.mark(), p.namesakes, visit
 	return c, p.run(ctx, c, func(context.Context, *batch) error { return nil })
 }
 

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/files/spreadsheet"
 )
 
-// Columns are chosen by the first rows, up to either limit.
+// Columns are chosen by the first rows, up to either limit, and by as many of the later ones that show something new.
 const (
 	sampleRows  = 1000
 	sampleBytes = 4 << 20
@@ -21,21 +21,22 @@ type sample struct {
 	items   []item            // the readable rows
 	lines   []int             // where each starts
 	isTable bool
-	cut     bool // the file has more rows
+	early   int  // how many of the items are the file's first rows
+	cut     bool // the file has more rows, which may show something new
 	notes   notes
 	served  int // rows that are left out, since they are taken as they are
 }
 
-// readSample reads on past the limits while a property that a flag names is unseen.
+// readSample reads the whole file, unless it has too much that is new and every property that a flag names has been seen.
 func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
 		s.names, s.units, s.notes = t.names, t.units, t.notes
 	}
-	seen := map[string]bool{}
+	seen, news := map[string]bool{}, novelty{}
 	for r := range p.rows(im.format) {
-		full := len(s.items) == sampleRows || size > sampleBytes
+		full := len(s.items) == 2*sampleRows || size > 2*sampleBytes
 		if s.cut = full; ctx.Err() != nil || full && (isTable || s.resolve(&im.options) == nil) {
 			break
 		}
@@ -49,6 +50,13 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 				break
 			}
 			continue
+		}
+		isFirst := len(s.items) < sampleRows && size <= sampleBytes
+		if !news.isNew(it.columns) && !isFirst {
+			continue
+		}
+		if isFirst {
+			s.early++
 		}
 		if !full {
 			s.items, s.lines, size = append(s.items, it), append(s.lines, r.line), size+r.size
@@ -115,7 +123,12 @@ func (s *sample) values(name string) (values []string) {
 	return values
 }
 
-// isUnseen holds for a column that is blank in the first rows of a longer file.
+// isLate holds for a column that is blank in the first rows.
+func (s *sample) isLate(name string) bool {
+	return !slices.ContainsFunc(s.items[:s.early], func(it item) bool { return it.columns.value(name) != "" })
+}
+
+// isUnseen holds for a column that is blank as far as the file was read.
 func (s *sample) isUnseen(name string) bool { return s.cut && len(s.values(name)) == 0 }
 
 // share returns how many of a column's values pass the test, from 0 to 1.

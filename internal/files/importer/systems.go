@@ -22,7 +22,7 @@ const (
 		"cgvd28 cgvd2013 dvr90 nzvd2016 prvd02 taw tidal vertical newlyn sea water tide"
 	// coordinateWords may stand in brackets in the header of a coordinate, besides partWords and systemWords.
 	coordinateWords = "positive negative pos neg plus minus ve for to from with x y 90 180 360 n s e w nord norte est este ost grad grados graus gradi decimales decimaux decimais " +
-		"degré degrés degres décimal décimale décimales décimaux decimale decimali grado grau grader graden decimalgrader desimalgrader градусы град 度 signed " +
+		"g eg example ddeg degré degrés degres décimal décimale décimales décimaux decimale decimali grado grau grader graden decimalgrader desimalgrader градусы град 度 signed " +
 		"dezimal dezimalgrad dms ddm dm ddmm dddmm ddmmss dddmmss mm ss mmm mmmm approx approximate approximately estimated start end begin centre center centroid mean " +
 		"optional required float number numeric degn dege degw degs degreesnorth degreeseast degreeswest degreessouth decdeg decdegrees arc unitless avg smp format"
 )
@@ -60,10 +60,11 @@ func isWGS84(text string) bool {
 	return named && len(rest) == 0
 }
 
-// mayBeWGS84 is for what a file gives as its system. It also holds if that says that the system is not known.
+// mayBeWGS84 is for what a file gives as its system. It also holds if that says that the system is not known, or only that it is in degrees.
 func mayBeWGS84(text string) bool {
 	rest, _ := beyondWGS84(text, "")
-	return text == "WGS84" || isWGS84(text) || isOneOf(strings.Join(rest, ""), unknownSystem) || strings.Trim(text, "?") == ""
+	beyondDegrees, _ := beyondWGS84(text, "geographic geographical decimal degrees dd lat lon long latitude longitude coordinates")
+	return text == "WGS84" || isWGS84(text) || len(rest) > 0 && len(beyondDegrees) == 0 || isOneOf(strings.Join(rest, ""), unknownSystem) || strings.Trim(text, "?") == ""
 }
 
 // isOtherDatum is for what a file gives as just its "datum". That may also be one of heights, a height, or German for a date.

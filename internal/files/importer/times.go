@@ -30,9 +30,11 @@ type timeLayout struct {
 	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
 	instantNamed bool
 	inParts      bool // start is a column of years
-	// endUnseen and zoneUnseen are set for a column that is blank in the first rows, and was taken by its name.
-	endUnseen, zoneUnseen bool
-	half                  string // the column that says AM or PM
+	// endIsLate is set for a column that is blank in the first rows. The hash of a row does not read it as a time.
+	endIsLate bool
+	// zoneUnseen is set for a column that was taken by its name alone.
+	zoneUnseen bool
+	half       string // the column that says AM or PM
 	// starts and ends read the two dates. Each may get its zone from the zone column.
 	starts, ends timeColumn
 	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
@@ -69,6 +71,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 			return err
 		}
 		t.findCompanions(s)
+		t.endIsLate = o.End == "" && s.isLate(t.end)
 	}
 	t.inParts = isOneOf(key(t.start), yearNames)
 	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
@@ -84,7 +87,9 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		}
 	}
 	t.zoneInHours = countsHours(t.zone)
-	t.half = s.find("ampm meridiem", nil)
+	if err := t.readClockColumn(s); err != nil {
+		return err
+	}
 
 	column.Survey, column.Head = survey, new(dates.Evidence)
 	for _, value := range append(s.values(t.start), s.values(t.end)...) {
@@ -114,6 +119,24 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	return nil
 }
 
+// readClockColumn finds the column that says AM or PM, and refuses a count of seconds or minutes, in which 130 is not 01:30.
+func (t *timeLayout) readClockColumn(s *sample) error {
+	t.half = s.find("ampm meridiem", nil)
+	if t.startClock == "" {
+		return nil
+	}
+	if next := slices.Index(s.names, cmp.Or(t.second, t.minute, t.startClock)) + 1; t.half == "" && next < len(s.names) &&
+		s.share(s.names[next], func(v string) bool { return isOneOf(key(v), "am pm") }) > 0.5 {
+		t.half = s.names[next]
+	}
+	words := wordsOf(s.header(t.startClock))
+	if len(words) > 1 && !t.startsInHours && s.share(t.startClock, hasColon) == 0 && !slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "h hh hr hrs hour hours") }) &&
+		slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "s sec secs seconds min mins minutes ms milliseconds") }) {
+		return fmt.Errorf("%.80q is a count, and no time of day: write it as hh:mm:ss, or give --time %s to read that column alone", s.header(t.startClock), t.start)
+	}
+	return nil
+}
+
 // under adds what the headers of a date and its time of day say.
 func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
@@ -125,7 +148,9 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
 		}
 	}
-	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) }) > 0 {
+	// Some value has seconds, and no short one has kept a zero that would show it to be whole.
+	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0 &&
+		s.share(clock, func(v string) bool { return len(v) == len("0930") && v[0] == '0' }) == 0 {
 		c.clockDigits = len("150405")
 	}
 	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))
@@ -252,7 +277,6 @@ func (t *timeLayout) findCompanions(s *sample) {
 	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, func(name string) bool { return name != t.start && s.isUnseen(name) }))
 	if t.end == "" {
 		t.end = s.find("enddatetime enddate dateend", s.isUnseen)
-		t.endUnseen = t.end != ""
 	}
 }
 

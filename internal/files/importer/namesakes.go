@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+	"github.com/zeebo/xxh3"
+
+	"tidewater/internal/model/sources"
+	"tidewater/internal/node/client"
+)
+
+// namesakes settles the ids of rows that differ only in their collection. In a new source the first row gets the bare id, and the
+// others COLLECTION:ID. From then on each keeps the record that it has, wherever it stands in the file and whatever its neighbours do.
+type namesakes struct {
+	stored *seen
+	// keys has the ids that rows spell out with a colon, and the collections that could own each stored id.
+	keys seen
+	// anyQualified is set if the source has a row's record as COLLECTION:ID.
+	anyQualified bool
+	// contests are by the stored ids that rows of several collections could own.
+	contests map[string]*contest
+	err      error
+}
+
+type contest struct {
+	// meaning is that of the stored record, and owner the collection of a row that says the same, if one does.
+	meaning xxh3.Uint128
+	owner   string
+	// bad is the first bad row that could own it.
+	badLine       int
+	badCollection string
+}
+
+func (f *feature) qualifiedID() string { return f.collection + ":" + f.given }
+
+func spelledKey(id string) string { return "\xfd" + id }
+
+// note is shown each row in a first reading.
+func (n *namesakes) note(f *feature) {
+	add := func(key string) uint64 {
+		before, err := n.keys.add(key, 1, 1)
+		n.err = cmp.Or(n.err, err)
+		return before
+	}
+	if strings.Contains(f.given, ":") {
+		add(spelledKey(f.given))
+	}
+	switch {
+	case f.given == "" || f.collection == "":
+	case n.stored.has(f.qualifiedID()):
+		n.anyQualified = true
+	case n.stored.has(f.given) && add(f.collection+"\xff"+f.given) == 0 && add(f.given) > 0:
+		n.contests[strings.Clone(f.given)] = new(contest)
+	}
+}
+
+// isQualified holds for a row whose record the source has as COLLECTION:ID.
+func (n *namesakes) isQualified(f *feature) bool {
+	return n.stored.has(f.qualifiedID()) && !n.keys.has(spelledKey(f.qualifiedID()))
+}
+
+// mustYield reports whether a good row must leave its bare id to another. It fails the row if that cannot be told.
+func (n *namesakes) mustYield(f *feature) bool {
+	if n == nil || f.given == "" || f.collection == "" {
+		return false
+	}
+	switch c := n.contests[f.given]; {
+	case n.isQualified(f):
+		return true
+	case c == nil:
+	case c.owner != "":
+		return c.owner != f.collection
+	case c.badLine > 0 && c.badCollection != f.collection:
+		f.err = fmt.Errorf("the record with its id may be that of the bad row on line %d, in another collection; mend that one first", c.badLine)
+	}
+	return false
+}
+
+// settleContests finds the owner of each contested record.
+func (p *plan) settleContests(ctx context.Context, n *namesakes) error {
+	if len(n.contests) == 0 {
+		return nil
+	}
+	err := p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(n.contests)), func(part []sources.Listed) {
+		for _, held := range part {
+			n.contests[held.ID].meaning = p.layout.meaningOf(gjson.ParseBytes(held.Record), p.layout.order)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	rows, err := p.read(ctx, func(r *row, f *feature) {
+		switch c := n.contests[f.given]; {
+		case c == nil || f.collection == "" || n.isQualified(f):
+		case f.err != nil && c.badLine == 0:
+			c.badLine, c.badCollection = r.line, strings.Clone(f.collection)
+		case f.err == nil && c.owner == "" && p.layout.meaningOf(f.parsed(), p.layout.order) == c.meaning:
+			c.owner = strings.Clone(f.collection)
+		}
+	})
+	return cmp.Or(err, rows.ids.close())
+}

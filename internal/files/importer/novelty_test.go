@@ -1,0 +1,38 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+)
+
+func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
+	const when, where = "properties.datetime", "geometry.coordinates"
+	for _, c := range []struct {
+		header, early, late string
+		row                 int
+		path, want          string
+	}{
+		{"date,time\n", "2021-03-14,130\n", "2021-03-14,143000\n", 0, when, "2021-03-14T00:01:30Z"},
+		{"date,time\n", "2021-03-14,130\n", "2021-03-14,999999\n", 0, when, "2021-03-14T01:30:00Z"},
+		{"date,time\n", "2021-03-14,0130\n", "2021-03-14,143000\n", 0, when, "2021-03-14T01:30:00Z"},
+		{"date,lat,N/S,lon,E/W\n", "1921-03-14,,,,\n", "2021-03-14,41,S,70,W\n", -1, where, "[-70,-41]"},
+		{"date,lat_deg,lat_min,lon_deg,lon_min\n", "2021-03-14,,,,\n", "2021-03-14,41,30,-70,30\n", -1, where, "[-70.5,41.5]"},
+		{"date,lat_lon\n", "2021-03-14,\n", "2021-03-14,41.5 -70\n", -1, where, "[-70,41.5]"},
+		{"date,time,tz_cd\n", "1921-03-14,,\n", "2021-03-14,10:00,EST\n", -1, when, "2021-03-14T15:00:00Z"},
+		{"", `{"date":"2021"}` + "\n", `{"date":"2021","lat":41,"lon":70,"lon_hem":"W"}` + "\n", -1, where, "[-70,41]"},
+	} {
+		r := load(t, c.header+strings.Repeat(c.early, sampleRows+100)+c.late, Options{})
+		if len(r.records) <= sampleRows {
+			t.Fatalf("%q: %s", c.late, r.problems())
+		}
+		if got := gjson.Get(r.records[(c.row+len(r.records))%len(r.records)], c.path).String(); got != c.want {
+			t.Errorf("%q before %q gave %s, not %s", c.early, c.late, got, c.want)
+		}
+	}
+	r := load(t, "time,time_units\n"+strings.Repeat("5,days since 2000-01-01\n", sampleRows+100)+"5,days since 2020-01-01\n", Options{})
+	if len(r.records) > 0 || !strings.Contains(r.problems(), "differs from row to row") {
+		t.Errorf("two epochs gave %d records: %s", len(r.records), r.problems())
+	}
+}
