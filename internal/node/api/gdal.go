@@ -26,7 +26,8 @@ func isGDAL(r *http.Request) bool {
 // appendGDALPadding keeps every record out of the start of a page. There, words such as "type": "Topology" would make GDAL take the page for another format.
 // White space or escapes would not do, since it writes the page anew before it looks. A refusal has none, since GDAL shows only its start.
 func (s *search) appendGDALPadding(b []byte, result *planner.Result) []byte {
-	if len(result.Hits) == 0 || !mayBeGDAL(s.http) {
+	// It reads a padded page in another way, which fails if a numeric property id repeats.
+	if len(result.Hits) == 0 || !mayBeGDAL(s.http) || gjson.GetBytes(result.Hits[0].Body, "properties.id").Type == gjson.Number {
 		return b
 	}
 	return append(append(append(b, `"padding":"`...), strings.Repeat(" ", gdalSniff)...), `",`...)

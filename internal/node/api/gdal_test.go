@@ -31,7 +31,10 @@ func TestNoIDIsHiddenWhereGDALWouldMisreadIt(t *testing.T) {
 	for id, properties := range map[string]string{"2021-03-15": "", "2021/3/15 log": "", "12:30": "", "T0930": "", "station": `,"id":4`} {
 		f := start(t)
 		f.call(200, bulk, `{"type":"Feature","id":"`+id+`","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z"`+properties+`}}`)
-		f.want(f.call(200, "GET /collections/all/items", "", "Accept", accept, "User-Agent", "GDAL/3.13.3"), "features.0.id", `"`+id+`"`)
+		page := f.call(200, "GET /collections/all/items", "", "Accept", accept, "User-Agent", "GDAL/3.13.3")
+		if f.want(page, "features.0.id", `"`+id+`"`); page.Get("padding").Exists() == (id == "station") {
+			t.Errorf("%s: only a page with a numeric property id has no padding", id)
+		}
 		f.call(400, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "GDAL/3.13.3")
 		f.call(200, "GET /collections/all/items/"+url.PathEscape(id), "", "Accept", accept, "User-Agent", "QGIS")
 	}
