@@ -26,6 +26,7 @@ so the test now makes the racing writer's calls itself, in milliseconds. The str
 | Correct one bit from the page's CRC | Rejected. Disks lose sectors, not bits |
 | Parity | Kept, and added last. Writing anew from rows left one damaged page of rows fatal, and in a segment of a few records that page also holds the ids, so every write failed. The XOR of 256 strips of 16 KiB costs 0.4% of a large segment, and up to 16 KiB for a small one. Readers restore the page as they meet it, so nothing fails while the segment waits to be written anew |
 | Spare checksums and a spare footer | Kept. The parity alone [left those unguarded](bugs/damage-beside-the-records.md), and trusting it in their place [let zeros pass](bugs/zeroed-pages-passed-for-sound.md) |
+| A spare file beside each file | Kept. Copies within a file [fall to one long run](bugs/segment-lost-whole.md), and stored files would have to be rewritten to get them. It also guards [the log and the catalogue](bugs/bad-page-in-log-or-catalogue.md) |
 | Write the segment anew from its rows | Kept. It is the merge that a new tokenizer needed, with every derived section taken as missing |
 
 The same merge lets `accept-loss` drop only the rows that cannot be read. With one bit flipped at three places among the rows of a segment of 30,000 short records,

@@ -71,6 +71,8 @@ func TestAMirrorIsBackedUpOnlyWhileInStep(t *testing.T) {
 	sound, err := os.ReadFile(logs[0])
 	check(t, err)
 	check(t, os.Truncate(logs[0], 512)) // which leaves its header, as if the write had been torn
+	wantFailure(t, exitFailure, "sectors that are lost", "backup", "--dir", mirror, "--to", filepath.Join(t.TempDir(), "cut"))
+	removeSpares(t, mirror)
 	wantFailure(t, exitFailure, "though it has held write", "backup", "--dir", mirror, "--to", filepath.Join(t.TempDir(), "short"))
 	check(t, os.WriteFile(logs[0], sound, 0o600))
 	c.Kill(0)

@@ -94,6 +94,15 @@ func flipByte(t *testing.T, pattern string) {
 	check(t, os.WriteFile(names[0], file, 0o600))
 }
 
+// removeSpares leaves the store in a node's folder no way to mend its small files.
+func removeSpares(t *testing.T, dir string) {
+	names, err := filepath.Glob(filepath.Join(dir, config.DataDir, "store", "*.spare"))
+	check(t, err)
+	for _, name := range names {
+		check(t, os.Remove(name))
+	}
+}
+
 func TestAMirrorBringsEverythingBack(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
@@ -161,6 +170,11 @@ func TestBackupAndRestore(t *testing.T) {
 
 	c.Kill(0)
 	flipByte(t, filepath.Join(dir, config.DataDir, "store", "*.log"))
+	c.Up()
+	l.verify("damage to the log")
+	c.Kill(0)
+	flipByte(t, filepath.Join(dir, config.DataDir, "store", "0*.log"))
+	removeSpares(t, dir)
 	c.Launch(0)
 	l.waitsFor("damaged")
 	c.Stop(0)

@@ -36,6 +36,7 @@ func TestStatusSaysWhyNeitherANodeNorItsMirrorAnswers(t *testing.T) {
 	shows("NO ANSWER")
 
 	check(t, os.WriteFile(filepath.Join(c.Folder(0), config.DataDir, "store", "catalogue"), []byte("damaged"), 0o600))
+	removeSpares(t, c.Folder(0))
 	c.Launch(0)
 	clustertest.Eventually(t, "status names the damaged file", func() bool {
 		return strings.Contains(clustertest.Run(t, "status", "--url", c.Nodes[0].URL).Stderr, "catalogue")

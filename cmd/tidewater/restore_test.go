@@ -117,6 +117,7 @@ func TestWithoutAMarkADamagedNodeIsNotRepairedFromAnOlderMirror(t *testing.T) {
 	c.Stop(c.MirrorOf(0))
 	check(t, errors.Join(os.RemoveAll(mirrorData), os.CopyFS(mirrorData, os.DirFS(old)), os.Remove(filepath.Join(c.Folder(0), "mark"))))
 	check(t, os.WriteFile(filepath.Join(c.Folder(0), config.DataDir, datadir.StoreDir, "catalogue"), []byte("damaged"), 0o600))
+	removeSpares(t, c.Folder(0))
 	c.Launch(c.MirrorOf(0))
 	c.Launch(0)
 	l.waitsFor("neither was changed")

@@ -141,6 +141,12 @@ func (s *Summary) readFirstBlock(block []byte) error {
 	return r.Done()
 }
 
+// Intact reports whether a stored summary has the content that its name stands for.
+func Intact(stored []byte) bool {
+	end := len(stored) - len(Name{})
+	return end >= 0 && xxh3.Hash128(stored[:end]).Bytes() == [len(Name{})]byte(stored[end:])
+}
+
 // NameOf reads the name of a stored summary.
 func NameOf(stored *io.SectionReader) (name Name, err error) {
 	_, err = stored.ReadAt(name[:], stored.Size()-int64(len(name)))

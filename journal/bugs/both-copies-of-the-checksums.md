@@ -11,7 +11,6 @@ A CRC is blind to a change in bytes that their own CRC follows. That can hold fo
 
 **Cost.** A segment with damage beyond its parity is read once more in full.
 
-**What failed.** If any other page is damaged too, nothing tells which pages are sound, and the segment is still lost.
-In a segment of an earlier release the checksums begin in the body's last page, so that one page is enough. `bugs/run earlier-segment-checksums` shows it.
+**What failed.** If any other page is damaged too, this tells nothing about which pages are sound. [A spare file](segment-lost-whole.md) covers that.
 
 **Test.** `index.TestASegmentOutlivesBothCopiesOfItsChecksums`.

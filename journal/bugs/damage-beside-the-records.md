@@ -15,6 +15,6 @@ Changes to two pages can cancel out in the parity. A CRC is linear, so the chang
 **Cost.** Each segment takes 0.1% and about 16 KiB more, and the smallest takes 33 KiB. Every stored segment is rewritten once. The format keeps its number, and a mirror of 3b1e79d takes the new files.
 
 **What failed.** A new format with the checksums under the parity would be smaller. But a node ships its segments to its mirror as they are, so it could not have been upgraded first.
-Nothing was found for a segment of an earlier release that loses the page with both its footers. A phrase book that is beyond the parity still costs its segment. `bugs/run earlier-segment-footers phrase-book` shows both.
+The section does not help an earlier segment, or a phrase book that is beyond the parity. [A spare file](segment-lost-whole.md) does.
 
 **Test.** `index.TestAnyFourPagesInARowHeal` zeroes, flips and hides every page, alone and four in a row. `index.TestAnEarlierSegmentOutlivesItsChecksums`, `index.TestWideDamageCostsOnlyTheRecordsOnIt`.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"crypto/rand"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -50,7 +51,7 @@ func TestOnlyAWholeBackupIsRestored(t *testing.T) {
 	restored := vfs.NewMem()
 	_, err = Restore(restored, readOnly{saved.Crash(2)}, "a")
 	must(t, err)
-	if seq, err := datadir.Verify(restored.Crash(3)); seq != 1 || len(restored.Names()) != len(data.Names()) {
+	if seq, err := datadir.Verify(restored.Crash(3)); seq != 1 || len(restored.Names()) != len(slices.DeleteFunc(data.Names(), store.IsSpare)) {
 		t.Fatalf("restored %v up to write %d: %v", restored.Names(), seq, err)
 	}
 	for _, name := range saved.Names() {

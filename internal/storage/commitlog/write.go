@@ -25,7 +25,8 @@ type Writer struct {
 	size int64 // from end to here the file is durably zero, unless doubt
 	// doubt is set while part or all of a refused frame may lie after end.
 	doubt bool
-	data  []byte // the memory of the last frame, if it was small
+	data  []byte   // the memory of the last frame, if it was small
+	spare vfs.File // nil if there is none; see spare.go
 }
 
 // Create makes an empty log. The caller syncs the directory.
@@ -91,6 +92,7 @@ func (w *Writer) append(file vfs.File, payload []byte) error {
 		_ = w.DiscardFailed() // if this fails too, the next call tries again
 		return err
 	}
+	w.copyToSpare(data[:end-w.end], w.end)
 	w.end, w.size = end, max(w.size, w.end+int64(len(data)))
 	return nil
 }
@@ -118,4 +120,7 @@ func (w *Writer) Seal() error { return w.file.Truncate(w.end + sealBytes) }
 func (w *Writer) Size() int64 { return w.end }
 
 // Close releases the file.
-func (w *Writer) Close() error { return w.file.Close() }
+func (w *Writer) Close() error {
+	w.closeSpare()
+	return w.file.Close()
+}

@@ -188,12 +188,7 @@ func readFooter(data []byte) (l layout, rest []byte, err error) {
 
 // findFooterCopy returns the layout that the first of a file's two footers gives, if that is sound.
 func findFooterCopy(data []byte) (layout, bool) {
-	// Each page is read once, since a disk may take seconds to give up on one.
-	from := max(len(data)-maxFooterBytes-len(magic), len(data)/2-len(magic), 0)
-	tail := make([]byte, len(data)-from)
-	for at := from; at < len(data); at = at | (pageBytes - 1) + 1 {
-		copyMapped(tail[at-from:], data[at:min(at|(pageBytes-1)+1, len(data))])
-	}
+	from, tail := readTail(data, min(maxFooterBytes, len(data)-len(data)/2)+len(magic))
 	for at := bytes.LastIndex(tail, []byte(magic)); at >= 0; at = bytes.LastIndex(tail[:at], []byte(magic)) {
 		end := from + at + len(magic)
 		l, start, err := readFooterAt(data, end)
@@ -202,6 +197,17 @@ func findFooterCopy(data []byte) (layout, bool) {
 		}
 	}
 	return layout{}, false
+}
+
+// readTail copies up to n bytes from the end of a file, with zeros for what cannot be read, and returns where they start.
+// Each page is read once, since a disk may take seconds to give up on one.
+func readTail(data []byte, n int) (from int, tail []byte) {
+	from = max(len(data)-n, 0)
+	tail = make([]byte, len(data)-from)
+	for at := from; at < len(data); at = at | (pageBytes - 1) + 1 {
+		copyMapped(tail[at-from:], data[at:min(at|(pageBytes-1)+1, len(data))])
+	}
+	return from, tail
 }
 
 var errNoFooter = fmt.Errorf("%w: its footer is missing or cannot be read", ErrCorrupt)

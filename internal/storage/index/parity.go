@@ -41,11 +41,15 @@ func (b *body) restore(damaged uint32) []byte {
 	if readable && hasSum(b.spareSums, damaged, asItLies) {
 		return asItLies
 	}
-	if page := b.fromParity(damaged); page != nil && (hasSum(b.sums, damaged, page) || hasSum(b.spareSums, damaged, page)) {
+	page := b.fromParity(damaged)
+	switch {
+	case page != nil && (hasSum(b.sums, damaged, page) || hasSum(b.spareSums, damaged, page)):
 		return page
-	}
-	if readable && b.rebuiltSums != nil && hasSum(b.rebuiltSums(), damaged, asItLies) {
+	case b.rebuiltSums == nil:
+	case readable && hasSum(b.rebuiltSums(), damaged, asItLies):
 		return asItLies
+	case page != nil && hasSum(b.rebuiltSums(), damaged, page):
+		return page
 	}
 	return nil
 }
@@ -68,17 +72,20 @@ func (b *body) fromParity(damaged uint32) []byte {
 }
 
 // rebuildSums is for a body that has no spare checksums. It reads all of it, and returns the checksums of its pages as
-// they lie if that shows the damage to be in the stored checksums, and otherwise nil.
+// they lie if that shows the damage to be in the stored checksums, and otherwise nil. Last, unless it is nil, takes the
+// place of the last page.
 //
 // The pages must give a parity with the checksum that the footer has. That leaves only changes to pages which cancel
 // out under one parity. A CRC is linear, so the changes to those pages' checksums then cancel out too.
-func (b *body) rebuildSums(paritySum uint32) (sums []byte) {
+func (b *body) rebuildSums(paritySum uint32, last []byte) (sums []byte) {
 	var parity []byte
 	changes := map[uint64]uint32{} // by offset in the parity, where any page differs from its stored checksum
 	buf := make([]byte, pageBytes)
 	for n := range uint32(pageCount(uint64(len(b.bytes)))) {
 		at, page := uint64(n)*pageBytes, buf[:len(b.page(n))]
-		if !copyMapped(page, b.page(n)) {
+		if last != nil && at+pageBytes >= uint64(len(b.bytes)) {
+			page = last
+		} else if !copyMapped(page, b.page(n)) {
 			return nil
 		}
 		sum, stored := checksum(page), make([]byte, 4)

@@ -46,10 +46,24 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	l, rest, err := readFooter(data)
+	l, _, err := readFooter(data)
 	if err != nil {
 		return nil, err
 	}
+	s := newSegment(m, data, l)
+	if e := l.section(idFilterSection); e.version == idFilterVersion {
+		s.idFilter = newIDFilter(s.body.bytes, e.extent)
+	}
+	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
+		s.root, s.badRoot = widestEnvelope, true
+	}
+	makeRoomFor(s)
+	return s, nil
+}
+
+// newSegment returns a segment with the body that a layout describes in data, which is m's content.
+func newSegment(m vfs.Mapping, data []byte, l layout) *Segment {
+	rest := data[:l.footerAt()]
 	s := &Segment{layout: l, levels: levelsOver(l.Docs), mapping: m}
 	s.body, s.staleTerms = newBody(rest[:l.Body:l.Body], rest[l.Body:]), !s.hasTerms()
 	s.body.parity = rest[uint64(len(rest))-l.Parity:]
@@ -60,17 +74,10 @@ func Open(m vfs.Mapping) (_ *Segment, err error) {
 			if whole.spareSums != nil {
 				return whole.rebuildSpareSums(l)
 			}
-			return whole.rebuildSums(l.ParitySum)
+			return whole.rebuildSums(l.ParitySum, nil)
 		})
 	}
-	if e := l.section(idFilterSection); e.version == idFilterVersion {
-		s.idFilter = newIDFilter(s.body.bytes, e.extent)
-	}
-	if l.Docs > 0 && !unlessDamaged(func() { s.wary().envelope(s.levels.top, 0, &s.root) }) {
-		s.root, s.badRoot = widestEnvelope, true
-	}
-	makeRoomFor(s)
-	return s, nil
+	return s
 }
 
 // Verify checks every page, the parity and both footers.

@@ -20,6 +20,8 @@ const (
 	spareSection, spareVersion = "spare", 1
 
 	gapBytes = stripBytes - pageBytes
+	// All from the spare footer on takes about 1/200 of a large file, and never more than this share and these bytes.
+	tailShare, tailBesides = 128, gapBytes + stripBytes + 2*maxFooterBytes
 )
 
 // writeSpare ends the body with the spare section, which it enters in l.
@@ -41,9 +43,7 @@ func (p *pageWriter) writeSpare(l *layout) {
 
 // findSpareFooter returns the layout that the spare footer of a file gives, if there is a sound one.
 func findSpareFooter(data []byte) (layout, bool) {
-	// What follows the body takes about 1/200 of a large file.
-	const share, besides = 128, gapBytes + stripBytes + 2*maxFooterBytes
-	least := max(len(data)-len(data)/share-besides, 1)
+	least := max(len(data)-len(data)/tailShare-tailBesides, 1)
 	for end := len(data) &^ (pageBytes - 1); end >= least; end -= pageBytes {
 		l, start, err := readFooterAt(data, end)
 		if err == nil && l.Body == uint64(end+gapBytes) && l.fits(len(data)) && l.footerAt()+2*uint64(end-start) == uint64(len(data)) {

@@ -12,7 +12,9 @@ type table []byte
 
 const valueMask = 1<<docBits - 1
 
-func newTable(entries int) table { return make(table, 4*(entries+entries/3+1)) }
+func newTable(entries int) table { return make(table, tableLen(entries)) }
+
+func tableLen(entries int) uint64 { return uint64(4 * (entries + entries/3 + 1)) }
 
 // home is the offset of the first slot to try in a table of that size.
 func home(hash uint32, size uint64) uint64 { return 4 * (uint64(hash) * (size / 4) >> 32) }

@@ -25,7 +25,9 @@ type body struct {
 	rebuiltSums func() []byte
 	// origin is the address of the first byte. Addresses number the bytes of all bodies that the process has opened.
 	origin uint64
-	alarm  func() // if not nil, called when a page fails
+	// cutShort is set if the file has lost its end, so that a read beyond bytes meets damage.
+	cutShort bool
+	alarm    func() // if not nil, called when a page fails
 }
 
 func newBody(bytes, sums []byte) body {
@@ -142,6 +144,9 @@ func (p *pages) readShared(at, n uint64) (*window, []byte) {
 
 // load moves a window to the chunks or pages that hold n bytes. It keeps those of them that the window has already.
 func (p *pages) load(w *window, at, n uint64) {
+	if p.cutShort && at+n > uint64(len(p.mapped)) {
+		panic(damage("the file is cut short"))
+	}
 	_ = p.mapped[at : at+n]
 	unit := uint64(chunkBytes)
 	if p.chunks == nil {

@@ -35,7 +35,9 @@ type listedSegment struct {
 //
 //	| flushed | seq | removed | count | log file ... | count | segment ... |
 //	segment: | file | size | newest | spilled | docs |
-func (c *catalogue) save(dir vfs.FS) error {
+func (c *catalogue) save(dir vfs.FS) error { return c.saveAs(dir, catalogueName) }
+
+func (c *catalogue) saveAs(dir vfs.FS, name string) error {
 	b := appendNumbers(nil, c.flushed, c.seq, c.removed, uint64(len(c.logs)))
 	b = appendNumbers(b, c.logs...)
 	b = appendNumbers(b, uint64(len(c.segments)))
@@ -43,7 +45,7 @@ func (c *catalogue) save(dir vfs.FS) error {
 		b = appendNumbers(b, seg.file, seg.size, seg.newest, seg.spilled)
 		b = appendDocs(b, slices.Sorted(slices.Values(seg.recent)))
 	}
-	return vfs.Save(dir, catalogueName, catalogueFormat, b)
+	return vfs.Save(dir, name, catalogueFormat, b)
 }
 
 // findCatalogue returns the catalogue, or nil if the store is new, and the names

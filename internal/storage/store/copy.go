@@ -107,7 +107,12 @@ func pin(dir vfs.FS) (p *pinned, err error) {
 	// The newest log is read first: if it has a batch, those before it no longer change.
 	p.logs = make([][]byte, len(logs))
 	for i, log := range slices.Backward(logs) {
-		if p.logs[i], err = commitlog.ReadLive(log); err != nil {
+		name := fileName(p.c.logs[i], logSuffix)
+		spare := readSpare(dir, name)
+		if p.logs[i], err = commitlog.ReadLive(log); err == nil {
+			err = checkAgainstSpare(name, p.logs[i], spare)
+		}
+		if err != nil {
 			return p, err
 		}
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -44,16 +45,13 @@ func TestSalvageKeepsTheSoundFiles(t *testing.T) {
 	if damage, err := Salvage(disk, nil); damage != nil || err != nil {
 		t.Fatalf("a sound store: %v, %v", damage, err)
 	}
-	for _, name := range disk.Names() {
+	for _, name := range slices.DeleteFunc(disk.Names(), IsSpare) {
 		rotten := disk.Clone()
 		must(t, rotten.FlipBit(name, 8*600))
 		if _, err := Verify(rotten); !errors.Is(err, vfs.ErrCorrupt) {
 			t.Fatalf("%s: %v", name, err)
 		}
 		damage, err := Salvage(rotten, nil)
-		if name == catalogueName && errors.Is(err, vfs.ErrCorrupt) {
-			continue
-		}
 		must(t, err)
 		_, err = Verify(rotten)
 		must(t, err)

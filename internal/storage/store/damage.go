@@ -38,7 +38,8 @@ func (s *Store) mend() error {
 	name := fileName(seg.file, segmentSuffix)
 	var ruin error
 	err := s.rewrite(m, func(w io.Writer, parts []index.Part, like *index.Segment, stop func() bool) ([][]uint32, error) {
-		moved, err := index.Mend(w, parts, like, stop)
+		helped := index.Part{Source: seg.With(readEssentials(s.cfg.FS, seg.file)), Deleted: parts[0].Deleted}
+		moved, err := index.Mend(w, []index.Part{helped}, like, stop)
 		if errors.Is(err, vfs.ErrCorrupt) {
 			seg.ruined.Store(true) // while it is claimed, so that no other caller tries too
 			ruin = err

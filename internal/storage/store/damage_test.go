@@ -107,7 +107,6 @@ func TestMergesGoRoundADamagedSegment(t *testing.T) {
 
 // Whichever page is damaged, a store either mends the segment and loses nothing, or keeps it and says so.
 func TestADamagedIndexIsMendedFromItsRecords(t *testing.T) {
-	const page = 4096
 	r := rand.New(rand.NewPCG(2, 0))
 	sound, s, name := withLargeSegment(t, r)
 	_, err := s.Apply([]Op{{Kind: Delete, ID: "old7"}})
@@ -158,7 +157,6 @@ func contents(s *Store) (model, error) {
 }
 
 func TestSalvageGivesUpOnlyTheRecordsOfDamagedPages(t *testing.T) {
-	const page = 4096
 	r := rand.New(rand.NewPCG(3, 0))
 	sound, s, _ := withLargeSegment(t, r)
 	for _, ops := range [][]Op{upserts(r, "bulk", 2000), {{Kind: Delete, ID: "old7"}, {Kind: Delete, ID: "bulk7"}}} {

@@ -163,12 +163,11 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
 	s, err := Open(Config{FS: disk})
 	must(t, err)
-	var m, before model
+	var m model
 	for i := range 30 { // a sector each, after the header's
-		if m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 1)); m.seq == 15 {
-			before = m
-		}
+		m.apply(t, s, upserts(r, fmt.Sprint(i, "-"), 1))
 	}
+	must(t, disk.Remove(spareOf(fileName(s.logs[0], logSuffix))))
 	bad := badPage{disk, fileName(s.logs[0], logSuffix), 8192}
 	if _, err := Open(Config{FS: bad}); !errors.Is(err, vfs.ErrCorrupt) {
 		t.Fatalf("got %v", err)
@@ -178,7 +177,10 @@ func TestAnUnreadablePageOfTheLogIsDamage(t *testing.T) {
 	}
 	_, err = Salvage(bad, nil)
 	must(t, err)
-	wantState(t, mustOpen(t, bad), before)
+	for i := 15; i < 23; i++ { // those on the page
+		delete(m.bodies, fmt.Sprint(i, "-0"))
+	}
+	wantState(t, mustOpen(t, bad), m)
 }
 
 func TestDamageIsAnErrorOrHarmless(t *testing.T) {
@@ -198,13 +200,13 @@ func TestDamageIsAnErrorOrHarmless(t *testing.T) {
 	for _, name := range disk.Names() {
 		lacking := disk.Clone()
 		must(t, lacking.Remove(name))
-		if !check(lacking, "no "+name) {
+		if !check(lacking, "no "+name) && !IsSpare(name) {
 			t.Errorf("the loss of %s went unseen", name)
 		}
 		for range 60 {
 			rotten, bit := disk.Clone(), r.Uint64()
 			must(t, rotten.FlipBit(name, bit))
-			if !check(rotten, fmt.Sprint(name, " bit ", bit)) && !strings.HasSuffix(name, logSuffix) && !strings.HasSuffix(name, segmentSuffix) {
+			if !check(rotten, fmt.Sprint(name, " bit ", bit)) && !IsSpare(name) && !strings.HasSuffix(name, logSuffix) && !strings.HasSuffix(name, segmentSuffix) {
 				t.Errorf("bit %d of %s went unseen", bit, name)
 			}
 		}

@@ -116,6 +116,7 @@ func (s *Store) prepareLog() error {
 			s.discard(name)
 			return err
 		}
+		s.keepSpare(log, name)
 		s.lock()
 		s.nextLog, s.logs = log, append(s.logs, file)
 		s.unlock()

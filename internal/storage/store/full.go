@@ -23,7 +23,7 @@ var (
 // TakesDeletes reports whether a file of a store is one of those that deleting records writes.
 func TakesDeletes(name string) bool {
 	name = path.Base(strings.TrimSuffix(name, vfs.DraftSuffix))
-	return name == catalogueName || path.Ext(name) == logSuffix || path.Ext(name) == deletedSuffix
+	return originalOf(name) == catalogueName || path.Ext(name) == logSuffix || path.Ext(name) == deletedSuffix
 }
 
 func deletesOnly(ops []Op) bool {

@@ -32,8 +32,8 @@ func Exists(dir vfs.FS) bool {
 
 // readFormat reads as much of a file as shows its format.
 func readFormat(dir vfs.FS, name string) error {
-	switch suffix := path.Ext(name); {
-	case name == catalogueName:
+	switch suffix := path.Ext(originalOf(name)); {
+	case originalOf(name) == catalogueName:
 		return vfs.CheckFormat(dir, name, catalogueFormat)
 	case fileNumber(name) == 0:
 		return nil
@@ -45,6 +45,8 @@ func readFormat(dir vfs.FS, name string) error {
 			_, err = commitlog.Read(log[:min(len(log), vfs.SectorSize)], nil)
 		}
 		return err
+	case suffix == segmentSuffix && IsSpare(name):
+		return vfs.CheckFormat(dir, name, essentialsFormat)
 	case suffix == segmentSuffix:
 		mapping, err := dir.Map(name)
 		if err != nil {

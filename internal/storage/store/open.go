@@ -58,6 +58,7 @@ func (s *Store) recover() error {
 	if err := s.resume(c.logs, extents); err != nil {
 		return err
 	}
+	s.noteSpares(names)
 	unused := s.unusedLocked(names)
 	if cutShort, err := exists(s.cfg.FS, salvaging); err != nil {
 		return err
@@ -74,7 +75,7 @@ func (s *Store) unusedLocked(names []string) []string {
 	s.current.Load().eachSegment(func(seg *segment) { needed = append(needed, fileName(seg.file, segmentSuffix)) })
 	slices.Sort(needed)
 	return slices.DeleteFunc(names, func(name string) bool {
-		_, found := slices.BinarySearch(needed, name)
+		_, found := slices.BinarySearch(needed, originalOf(name))
 		return found
 	})
 }
@@ -187,6 +188,7 @@ func (s *Store) resume(logs []uint64, extents []commitlog.Extent) error {
 		if err != nil {
 			return err
 		}
+		s.keepSpare(log, fileName(file, logSuffix))
 		s.useLog(log)
 	}
 	return nil

@@ -74,7 +74,7 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 		for n, end := due(seg.file, pieces); n < end && !seg.suspect.Load(); n++ {
 			piece := int(n % int64(pieces))
 			if _, damage := seg.Scrub(piece); damage == nil && piece == 0 {
-				err = errors.Join(err, s.scrubDeleted(seg))
+				err = errors.Join(err, s.scrubBeside(seg))
 			}
 			s.counters.scrubbed.Add(1)
 		}
@@ -88,43 +88,65 @@ func (s *Store) scrub(after, until time.Duration) (err error) {
 // The other files are read only at a start, when damage to them would stop the node.
 // Until then memory has all that they do, so a damaged one is simply written again.
 
-func (s *Store) scrubDeleted(seg *segment) error {
+// scrubBeside checks the files that go with a segment.
+func (s *Store) scrubBeside(seg *segment) error {
 	s.saving.Lock() // so that the file stays
 	defer s.saving.Unlock()
 	s.lock()
 	file, current := seg.spilled, s.current.Load().partOf(seg.Segment) >= 0
 	s.unlock()
-	if file == 0 || !current {
+	if !current {
+		return nil
+	}
+	if readEssentials(s.cfg.FS, seg.file) == nil {
+		seg.hasSpare = false
+		s.wake()
+	}
+	if file == 0 {
 		return nil
 	}
 	if _, err := loadDeleted(s.cfg.FS, file, seg.Len()); err != nil {
-		s.lock()
-		defer s.unlock()
-		seg.respill = true
-		s.retireLocked()
+		return s.respill(seg, err)
+	}
+	if !equalsSpare(s.cfg.FS, fileName(file, deletedSuffix)) {
+		seg.spillSpare = 0
 		s.wake()
-		return rewritten(err)
 	}
 	return nil
+}
+
+// respill has a segment's damaged list of deletions written anew.
+func (s *Store) respill(seg *segment, cause error) error {
+	s.lock()
+	defer s.unlock()
+	seg.respill = true
+	s.retireLocked()
+	s.wake()
+	return rewritten(cause)
 }
 
 func (s *Store) scrubLogs() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	c, _, err := findCatalogue(s.cfg.FS)
+	spared := equalsSpare(s.cfg.FS, catalogueName)
 	for i := 0; err == nil && c != nil && i < len(c.logs); i++ {
-		err = checkLiveLog(s.cfg.FS, fileName(c.logs[i], logSuffix))
-	}
-	if err == nil {
-		return nil
+		name := fileName(c.logs[i], logSuffix)
+		err, spared = checkLiveLog(s.cfg.FS, name), spared && checkLiveLog(s.cfg.FS, spareOf(name)) == nil
 	}
 	s.lock()
 	defer s.unlock()
-	s.retireLogsLocked() // which saves the catalogue too
-	return rewritten(err)
+	if err != nil || !spared || !s.log.HasSpare() {
+		s.retireLogsLocked() // which saves the catalogue too
+	}
+	if err != nil {
+		return rewritten(err)
+	}
+	return nil
 }
 
 func checkLiveLog(dir vfs.FS, name string) error {
+	spare := readSpare(dir, name)
 	f, err := dir.OpenRead(name)
 	if err != nil {
 		return mustExist(err)
@@ -137,7 +159,7 @@ func checkLiveLog(dir vfs.FS, name string) error {
 	if err != nil {
 		return fmt.Errorf("log %s: %w", name, err)
 	}
-	return nil
+	return checkAgainstSpare(name, data, spare)
 }
 
 func rewritten(cause error) error {

@@ -184,7 +184,7 @@ func (s *Store) removeUnused(lastOldFile uint64) error {
 	names, err := dir.List(".")
 	s.lock()
 	names = slices.DeleteFunc(s.unusedLocked(names), func(name string) bool {
-		return IsMarker(name) || fileNumber(name) > lastOldFile || slices.Contains(s.garbage, name)
+		return IsMarker(name) || fileNumber(name) > lastOldFile || slices.Contains(s.garbage, originalOf(name))
 	})
 	s.unlock()
 	for _, name := range names {

@@ -164,7 +164,7 @@ func TestAPhraseBookOutlivesItsRecordsUntilAPurge(t *testing.T) {
 		m.apply(t, s, []Op{{Record: newRecord(r, "busy")}})
 		settle(t, s)
 	}
-	if names := traces(t, disk); len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return path.Ext(name) != segmentSuffix }) {
+	if names := traces(t, disk); len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return path.Ext(originalOf(name)) != segmentSuffix }) {
 		t.Fatalf("traces in %v; want some in segments alone", names)
 	}
 	must(t, RequestPurge(disk))

@@ -10,7 +10,12 @@ import (
 // readLogs returns the content of the catalogue's logs, or of those before an error.
 func (c *catalogue) readLogs(dir vfs.FS) (logs [][]byte, err error) {
 	for _, file := range c.logs {
-		data, err := vfs.ReadFile(dir, fileName(file, logSuffix))
+		name := fileName(file, logSuffix)
+		spare := readSpare(dir, name)
+		data, err := vfs.ReadFile(dir, name)
+		if err == nil {
+			err = checkAgainstSpare(name, data, spare)
+		}
 		if err != nil {
 			return logs, mustExist(err)
 		}

@@ -17,7 +17,11 @@ func (s *Store) save() error {
 	s.unsaved.Store(false)
 	s.unlock()
 
-	if err := c.save(s.cfg.FS); err != nil {
+	err := c.save(s.cfg.FS)
+	if err == nil {
+		err = c.saveAs(s.cfg.FS, spareOf(catalogueName))
+	}
+	if err != nil {
 		s.lock()
 		s.retireLocked(garbage...)
 		s.unlock()

@@ -22,6 +22,10 @@ type segment struct {
 	hollow  atomic.Bool // its deleted records take too many of its bytes
 	weighed int         // how many they were when the patrol last looked
 
+	// These two are guarded by the store's saving, which is also held whenever spilled changes.
+	hasSpare   bool
+	spillSpare uint64 // the last list of deletions that was given a spare
+
 	// The rest is guarded by the store's turn.
 	merging bool
 	// The deleted docs are those in the file numbered spilled, if not zero, and recent.

@@ -133,8 +133,8 @@ func TestDeletingEverythingFreesTheSpace(t *testing.T) {
 	}
 	m.apply(t, s, ops)
 	settle(t, s)
-	if names := disk.Names(); len(names) != 2 {
-		t.Fatalf("only a log and the catalogue should remain: %v", names)
+	if names := disk.Names(); len(names) != 4 {
+		t.Fatalf("only a log, the catalogue and their spares should remain: %v", names)
 	}
 	wantState(t, mustOpen(t, disk.Crash(1)), m)
 }

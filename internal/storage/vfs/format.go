@@ -1,6 +1,7 @@
 package vfs
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -29,6 +30,15 @@ func OnlyNewer(err error) error {
 // CheckFormat returns ErrNewerFormat if Save wrote the file in a later format than this.
 // Its absence, damage and any other error are left for its reader to find.
 func CheckFormat(fs FS, name string, format uint16) error {
-	_, err := Load(fs, name, format)
+	f, err := fs.OpenRead(name)
+	if err != nil {
+		return nil
+	}
+	defer f.Close()
+	head := make([]byte, savedHead)
+	if _, err := f.ReadAt(head, 0); err != nil || binary.LittleEndian.Uint16(head[len(savedMagic):]) <= format {
+		return nil // without reading the rest, which may be long
+	}
+	_, err = Load(fs, name, format)
 	return OnlyNewer(err)
 }
