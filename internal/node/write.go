@@ -45,7 +45,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	began, long := n.waitBegan(ctx), len(ops) >= longWrite || recordBytes(ops) >= longBytes
 	for {
 		changed := n.nextChange()
-		if ack, err = n.apply(ops); !errors.Is(err, witness.ErrPending) && !errors.Is(err, witness.ErrCutOff) || !n.mayWait(ctx, began, long) {
+		if ack, err = n.apply(ops); !passing(err) || !n.mayWait(ctx, began, long) {
 			break
 		}
 		wait(ctx, changed, linkPoll)
@@ -62,7 +62,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	if ack.Wait > 0 {
 		n.meters.deletesHeld.Inc()
 	}
-	if errors.Is(err, mirror.ErrAway) || errors.Is(err, mirror.ErrFull) || errors.Is(err, witness.ErrDropping) {
+	if errors.Is(err, mirror.ErrAway) || errors.Is(err, mirror.ErrFull) || errors.Is(err, store.ErrNoHold) || errors.Is(err, witness.ErrDropping) {
 		n.meters.mirrorRefusals.Inc()
 	}
 	if err != nil {
@@ -72,6 +72,11 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	n.meters.written.Add(len(ops))
 	n.meters.writeSeconds.Update((time.Since(began) + ack.Wait).Seconds())
 	return ack, nil
+}
+
+// passing reports whether a write was turned away unchanged, for a cause that normally ends in a moment.
+func passing(err error) bool {
+	return errors.Is(err, witness.ErrPending) || errors.Is(err, witness.ErrCutOff) || errors.Is(err, store.ErrNoHold)
 }
 
 func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error {

@@ -354,7 +354,9 @@ func (f *Follower) confirm(now clock.Instant, ships []*ship) error {
 		}
 	}
 	if reserve := f.cfg.Reserve; reserve != nil {
-		if reply.Room = new(int64); reserve.Fill(datadir.ReserveSize(f.store.SegmentBytes())) == nil {
+		forDeletes := datadir.ReserveSize(f.store.SegmentBytes())
+		size, err := reserve.Resize(forDeletes + ships[len(ships)-1].Hold)
+		if reply.Room, reply.Held = new(int64), new(max(size-forDeletes, 0)); err == nil {
 			*reply.Room = f.cfg.Data.Room()
 		}
 	}

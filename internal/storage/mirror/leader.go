@@ -73,6 +73,7 @@ type Leader struct {
 	waiting []*Ticket // not yet part of a round
 
 	room atomic.Int64 // as the mirror last reported it
+	hold hold
 
 	history History // as saved
 	state   *state  // the witness file as last read, or nil
@@ -89,6 +90,7 @@ func NewLeader(cfg LeaderConfig) (*Leader, error) {
 	l.status = Status{Awaited: history.Mirror != nil || cfg.Standing().Named, Problem: away(errConnecting)}
 	l.room.Store(math.MaxInt64)
 	cfg.Store.Shipped(0, l.status.Awaited)
+	cfg.Store.AskBeforeRecords(l.holdsRoom)
 	if err == nil {
 		err = l.recallMirror()
 	}

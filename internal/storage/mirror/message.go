@@ -53,6 +53,8 @@ type ship struct {
 	Current bool `cbor:"6,keyasint,omitempty"`
 	// Unasked says that no search which an earlier process of the mirror answered can still be running.
 	Unasked bool `cbor:"7,keyasint,omitempty"`
+	// Hold is how many bytes the mirror should then hold back for later ships (hold.go).
+	Hold int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // state is the witness file, with the rest of the history.
@@ -70,6 +72,8 @@ type stored struct {
 	Waits []time.Duration `cbor:"3,keyasint,omitempty"`
 	// Room is how many more bytes the mirror's disk takes without touching its reserve, if that is known.
 	Room *int64 `cbor:"4,keyasint,omitempty"`
+	// Held is how much of the last Ship's Hold the mirror has. One of an earlier release sends none.
+	Held *int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // listing is the vital files of a data folder at one moment.

@@ -25,6 +25,7 @@ type session struct {
 	state            *state
 	roster, saves    uint64
 	current, unasked bool
+	hold             int64
 
 	// pollAt is when to ask an idle mirror for its room again, or zero if it reports none or has been asked.
 	pollAt time.Duration
@@ -45,6 +46,7 @@ type round struct {
 // flight is a Ship that awaits its Stored.
 type flight struct {
 	bytes int
+	hold  int64
 	asked clock.Instant
 	ends  *round // if it is a round's last
 }
@@ -76,11 +78,11 @@ func (l *Leader) ship(now clock.Instant) (err error) {
 		if err != nil {
 			return err
 		}
-		m, f := ship{}, flight{bytes: len(commits), asked: now}
+		m, f := ship{}, flight{bytes: len(commits), hold: s.hold, asked: now}
 		if sent >= s.round.seq && len(runs) == len(l.history.Runs) {
 			m, f.ends, s.round = s.round.last, s.round, nil
 		}
-		if m.Commits = commits; !slices.Equal(runs, s.runs) {
+		if m.Commits, m.Hold = commits, s.hold; !slices.Equal(runs, s.runs) {
 			m.Runs, s.runs = runs, runs
 		}
 		s.sent, s.flights, s.inFlight = sent, append(s.flights, f), s.inFlight+f.bytes
@@ -112,6 +114,8 @@ func (l *Leader) nextRound(now clock.Instant) (*round, error) {
 	}
 	r.seq = l.cfg.Store.Seq()
 	same := r.last.State == nil && r.last.Roster == nil && r.last.Current == s.current && r.last.Unasked == s.unasked && r.saves == s.saves
+	hold := l.hold.wanted(now.Mono, l.cfg.Store.UnshippedOnDisk())
+	same, s.hold = same && hold == s.hold, hold
 	polling := s.pollAt != 0 && now.Mono >= s.pollAt
 	if same && !polling && len(r.tickets) == 0 && r.seq == s.sent && slices.Equal(s.runs, l.history.Runs) {
 		return nil, nil
@@ -156,10 +160,7 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 	if reply.Ships < 1 || reply.Ships > len(s.flights) || reply.Seq > s.sent {
 		return errOutOfTurn
 	}
-	if reply.Room != nil {
-		l.room.Store(*reply.Room)
-		s.pollAt = now.Mono + pingEvery
-	}
+	l.noteRoom(now, reply)
 	var last *round
 	for range reply.Ships {
 		f := s.flights[0]
@@ -187,6 +188,24 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 		l.advance(last)
 	}
 	return nil
+}
+
+// noteRoom comes before the ships of a reply leave the backlog, since they may have used up some of the hold.
+func (l *Leader) noteRoom(now clock.Instant, reply *stored) {
+	s := l.session
+	asked, least := s.flights[reply.Ships-1].hold, s.hold
+	for _, f := range s.flights[reply.Ships:] {
+		least = min(least, f.hold)
+	}
+	if reply.Room != nil {
+		room := *reply.Room
+		if reply.Held != nil && *reply.Held >= asked {
+			room += asked - leastHold
+		}
+		l.room.Store(room)
+		s.pollAt = now.Mono + pingEvery
+	}
+	l.hold.take(reply.Held, asked, least)
 }
 
 // advance updates the status after a round.

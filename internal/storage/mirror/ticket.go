@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/storage/store"
 )
 
 // maxBacklog is the bytes that may wait to be shipped. Only writes that their clients have given up can add up to it.
@@ -49,10 +50,11 @@ func (t *Ticket) finish(r Receipt) {
 }
 
 // roomFactor is how many times its size the mirror must have free for a write. Others may be under way, and each is
-// logged and then flushed. One that the mirror could not store would hold up every delete behind it.
+// logged and then flushed.
 const roomFactor = 8
 
 // Admit refuses a write that could not be acknowledged, before it reaches the store. Size is the bytes of its records.
+// After store.ErrNoHold it may soon be tried again.
 func (l *Leader) Admit(size int64) error {
 	s := l.Status()
 	if !s.Awaited {
@@ -65,8 +67,19 @@ func (l *Leader) Admit(size int64) error {
 		return away(errors.New("it has fallen too far behind"))
 	case size > 0 && backlog+roomFactor*size > l.room.Load():
 		return ErrFull
+	case size > 0 && !l.holdsRoom(size): // which spares the store the work of finding out
+		return store.ErrNoHold
 	}
 	return nil
+}
+
+// holdsRoom reports whether the mirror is sure to have room for a commit of that many bytes.
+func (l *Leader) holdsRoom(bytes int64) bool {
+	if !l.Status().Awaited || l.hold.covers(l.cfg.Store.UnshippedOnDisk(), bytes) {
+		return true
+	}
+	l.cfg.Wake()
+	return false
 }
 
 // Ship has the mirror store all that the node's store holds now. Deleted are the ids that the caller's write

@@ -194,11 +194,12 @@ func (s *Store) takeGroup() []*request {
 	return group
 }
 
+func adds(req *request) bool { return !deletesOnly(req.ops) }
+
 func (s *Store) commitLocked(group []*request) {
-	adds := func(req *request) bool { return !deletesOnly(req.ops) }
 	if slices.ContainsFunc(group, adds) {
 		err := s.tryLocked(group, freeRoom)
-		if !vfs.NoRoom(err) {
+		if !vfs.NoRoom(err) && !errors.Is(err, ErrNoHold) {
 			finish(group, err)
 			return
 		}
@@ -227,7 +228,13 @@ func (s *Store) tryLocked(group []*request, in room) error {
 	if len(frame) == 0 {
 		return s.outnumberFailedLocked()
 	}
-	err := s.appendLocked(commit{last: plan.seq, frame: frame}, in)
+	c := commit{last: plan.seq, frame: frame}
+	if slices.ContainsFunc(group, adds) {
+		if err := s.fitsMirrorLocked(c); err != nil {
+			return err
+		}
+	}
+	err := s.appendLocked(c, in)
 	if err == nil {
 		s.carryOutLocked(plan)
 	}

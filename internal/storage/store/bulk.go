@@ -41,8 +41,12 @@ func (s *Store) applyBulk(ops []Op) (uint64, error) {
 	if err == nil {
 		err = rivals.checkAll(ops)
 	}
+	c := commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg}
 	if err == nil {
-		err = s.appendLocked(commit{s.Seq() + 1, appendEntry(nil, s.Seq()+1, seg, nil), seg}, freeRoom)
+		err = s.fitsMirrorLocked(c)
+	}
+	if err == nil {
+		err = s.appendLocked(c, freeRoom)
 	}
 	if err != nil {
 		if Refused(err) {

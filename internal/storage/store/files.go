@@ -16,6 +16,8 @@ const (
 	logSuffix     = ".log"
 	segmentSuffix = ".seg"
 	deletedSuffix = ".del"
+	// shippedSuffix is that of a segment from the node while a mirror writes it.
+	shippedSuffix = ".shipped"
 )
 
 // AsidePrefix begins the name of a file that was given up or replaced, and is kept only for the operator.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/storage/index"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
@@ -63,8 +64,8 @@ func (f *follower) commit() error {
 	if len(f.batches) == 0 {
 		return nil
 	}
-	if ops := slices.Concat(f.batches...); !f.full.Load() || !deletesOnly(ops) {
-		if err := unlessFullFor(ops, f.makeRoomToFollow()); err != nil {
+	if !f.full.Load() || !deletesOnly(slices.Concat(f.batches...)) {
+		if err := f.makeRoomToFollow(); err != nil {
 			return err
 		}
 	}
@@ -85,11 +86,16 @@ func (f *follower) commit() error {
 	return nil
 }
 
+// makeRoomToFollow lets a batch pass a flush or a merge that does not fit. The node stops sending records to a full disk.
 func (f *follower) makeRoomToFollow() error {
-	if err := f.thinOut(); err != nil {
-		return err
+	err := f.thinOut()
+	if err == nil {
+		err = f.makeRoom()
 	}
-	return f.makeRoom()
+	if vfs.NoRoom(err) {
+		return nil
+	}
+	return err
 }
 
 // attach stores a bulk batch's file as it is.
@@ -102,7 +108,7 @@ func (f *follower) attach(file []byte) error {
 		return err
 	}
 	snap := f.Snapshot()
-	seg, err := f.writeSegment(snap.basis(), func(w io.Writer, _ *index.Segment) error {
+	seg, err := f.writeSegment(basis{era: snap.era, shipped: true}, func(w io.Writer, _ *index.Segment) error {
 		_, err := w.Write(file)
 		return err
 	})

@@ -20,10 +20,11 @@ var (
 	reserveToo room = (*commitlog.Writer).Append
 )
 
-// TakesDeletes reports whether a file of a store is one of those that deleting records writes.
+// TakesDeletes reports whether a file of a store is one of those that deleting records writes, or that a
+// mirror must store before it can take the next delete.
 func TakesDeletes(name string) bool {
 	name = path.Base(strings.TrimSuffix(name, vfs.DraftSuffix))
-	return originalOf(name) == catalogueName || path.Ext(name) == logSuffix || path.Ext(name) == deletedSuffix
+	return originalOf(name) == catalogueName || slices.Contains([]string{logSuffix, deletedSuffix, shippedSuffix}, path.Ext(name))
 }
 
 func deletesOnly(ops []Op) bool {
@@ -33,7 +34,7 @@ func deletesOnly(ops []Op) bool {
 func (s *Store) onlyDeletesWait() bool {
 	s.queueMu.Lock()
 	defer s.queueMu.Unlock()
-	return !slices.ContainsFunc(s.queue, func(req *request) bool { return !deletesOnly(req.ops) })
+	return !slices.ContainsFunc(s.queue, adds)
 }
 
 // unlessFullFor returns the error of a flush or a merge that a batch waited for, if the batch must fail with it.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/storage/index"
@@ -72,8 +73,9 @@ func openSegment(fs vfs.FS, file uint64, size int64) (*segment, error) {
 
 // basis is what a new segment takes from the snapshot that it is made from.
 type basis struct {
-	era  int
-	like *segment // the largest of that era, whose compression it shares, or nil
+	era     int
+	like    *segment // the largest of that era, whose compression it shares, or nil
+	shipped bool     // it is a copy of another store's, and may draw on the disk's reserve
 }
 
 // basis is valid while the snapshot is.
@@ -95,7 +97,11 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	}
 	file := s.lastFile.Add(1)
 	name := fileName(file, segmentSuffix)
-	size, err := writeSynced(s.cfg.FS, name, func(w io.Writer) error {
+	draft := name
+	if b.shipped {
+		draft = fileName(file, shippedSuffix)
+	}
+	size, err := writeSynced(s.cfg.FS, draft, name, func(w io.Writer) error {
 		out := spiller{Writer: w, store: s}
 		defer out.close()
 		return fill(&out, like)
@@ -106,7 +112,7 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 		seg, err = openSegment(s.cfg.FS, file, size)
 	}
 	if err != nil {
-		s.discard(name)
+		s.discard(slices.Compact([]string{draft, name})...)
 		return nil, fmt.Errorf("write segment %s: %w", name, err)
 	}
 	seg.era = b.era
@@ -114,8 +120,9 @@ func (s *Store) writeSegment(b basis, fill func(w io.Writer, like *index.Segment
 	return seg, nil
 }
 
-func writeSynced(fs vfs.FS, name string, fill func(io.Writer) error) (size int64, err error) {
-	f, err := fs.Create(name)
+// writeSynced makes a durable file, which has the name draft until it is whole.
+func writeSynced(fs vfs.FS, draft, name string, fill func(io.Writer) error) (size int64, err error) {
+	f, err := fs.Create(draft)
 	if err != nil {
 		return 0, err
 	}
@@ -125,7 +132,10 @@ func writeSynced(fs vfs.FS, name string, fill func(io.Writer) error) (size int64
 	if err == nil {
 		size, err = f.Size()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
+	if err = errors.Join(err, f.Close()); err == nil && draft != name {
+		err = fs.Rename(draft, name)
+	}
+	if err != nil {
 		return 0, err
 	}
 	return size, fs.SyncDir(".")

@@ -19,6 +19,8 @@ type tail struct {
 	// loose lets the oldest commits go when there are too many. Otherwise
 	// none goes and none is flushed, so that a restart finds them in the log.
 	loose bool
+	// holdsRoom is nil, or as AskBeforeRecords took it.
+	holdsRoom func(bytes int64) bool
 }
 
 // commit is one frame of the log.
@@ -79,6 +81,30 @@ func (s *Store) Unshipped() (after uint64, bytes int64) {
 	s.tail.mu.Lock()
 	defer s.tail.mu.Unlock()
 	return s.tail.after, s.tail.bytes
+}
+
+// UnshippedOnDisk returns the most that the tail takes on a mirror's disk.
+func (s *Store) UnshippedOnDisk() int64 {
+	s.tail.mu.Lock()
+	defer s.tail.mu.Unlock()
+	return onDisk(s.tail.bytes, len(s.tail.commits))
+}
+
+// onDisk allows for the heads of the log's sectors, and for the last sector of each commit.
+func onDisk(bytes int64, commits int) int64 { return bytes + bytes/32 + int64(commits)*vfs.SectorSize }
+
+// ErrNoHold refuses records, before they are logged, that the mirror might have no room for.
+var ErrNoHold = errors.New("the archive's mirror has not set room aside for these records")
+
+// AskBeforeRecords has a commit with records fail with ErrNoHold unless holdsRoom accepts the bytes that it would take
+// on a mirror's disk. It must be called before any write.
+func (s *Store) AskBeforeRecords(holdsRoom func(bytes int64) bool) { s.tail.holdsRoom = holdsRoom }
+
+func (s *Store) fitsMirrorLocked(c commit) error {
+	if ask := s.tail.holdsRoom; ask != nil && !ask(onDisk(c.size(), 1)) {
+		return ErrNoHold
+	}
+	return nil
 }
 
 // awaitsMirror reports whether the frozen buffer has batches that must stay in the log for now.

@@ -53,6 +53,24 @@ func (r *Reserve) Fill(bytes int64) error {
 	return nil
 }
 
+// Resize is Fill, but also gives back what the reserve has beyond that many bytes. It returns how many it then has.
+func (r *Reserve) Resize(bytes int64) (has int64, err error) {
+	if r.wanted.Store(bytes); r.whole.Load() == bytes {
+		return bytes, nil
+	}
+	r.whole.Store(0)
+	err = r.Fill(bytes)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	shrinkErr := r.resize(func(f File, size int64) error {
+		if has = min(size, bytes); size > bytes {
+			return f.Truncate(bytes)
+		}
+		return nil
+	})
+	return has, errors.Join(err, shrinkErr)
+}
+
 func grow(f File, size, bytes int64) error {
 	for noise := make([]byte, reserveStep); size < bytes; size += reserveStep {
 		_, _ = rand.Read(noise) // which no filesystem can compress; it never fails
@@ -85,7 +103,11 @@ func (r *Reserve) takeBack() {
 
 // Insist repeats a call for as long as it lacks room, and the reserve has more than leave to give.
 // A call that cannot create a file gets one of the empty files, and bytes only while the disk has none.
-func (r *Reserve) Insist(leave int64, call func() error) error {
+func (r *Reserve) Insist(leave int64, call func() error) error { return r.insist(leave, 0, call) }
+
+// insist is Insist for a call that writes that many bytes. It gives a large one its room in a few steps.
+func (r *Reserve) insist(leave int64, bytes int, call func() error) error {
+	const mostSteps = 8
 	err := call()
 	if !NoRoom(err) {
 		return err
@@ -98,7 +120,7 @@ func (r *Reserve) Insist(leave int64, call func() error) error {
 		switch creating := failed != nil && failed.Op != "write"; {
 		case creating && !gaveFile && r.giveFile():
 			gaveFile = true
-		case creating && r.fs.Room() >= reserveStep, !r.giveBytes(leave):
+		case creating && r.fs.Room() >= reserveStep, !r.giveBytes(max(reserveStep, int64(bytes/mostSteps)), leave):
 			return err
 		}
 	}
@@ -106,12 +128,12 @@ func (r *Reserve) Insist(leave int64, call func() error) error {
 }
 
 // giveBytes frees some space unless that would leave less than floor, and reports whether it did.
-func (r *Reserve) giveBytes(floor int64) bool {
+func (r *Reserve) giveBytes(step, floor int64) bool {
 	return r.resize(func(f File, size int64) error {
 		if size <= floor {
 			return syscall.ENOSPC
 		}
-		return errors.Join(f.Truncate(max(size-reserveStep, floor)), f.Sync())
+		return errors.Join(f.Truncate(max(size-step, floor)), f.Sync())
 	}) == nil
 }
 
@@ -175,7 +197,7 @@ func (b backedFS) open(name string, open func(string) (File, error)) (File, erro
 		return open(name)
 	}
 	f := &backedFile{reserve: b.reserve, leave: leave}
-	err := f.insist(func() (err error) {
+	err := b.reserve.Insist(leave, func() (err error) {
 		f.File, err = open(name)
 		return err
 	})
@@ -191,10 +213,8 @@ type backedFile struct {
 	leave   int64
 }
 
-func (f *backedFile) insist(call func() error) error { return f.reserve.Insist(f.leave, call) }
-
 func (f *backedFile) Write(p []byte) (done int, err error) {
-	err = f.insist(func() error {
+	err = f.reserve.insist(f.leave, len(p), func() error {
 		n, err := f.File.Write(p[done:])
 		done += n
 		return err
@@ -203,7 +223,7 @@ func (f *backedFile) Write(p []byte) (done int, err error) {
 }
 
 func (f *backedFile) WriteAt(p []byte, at int64) (n int, err error) {
-	err = f.insist(func() (err error) {
+	err = f.reserve.insist(f.leave, len(p), func() (err error) {
 		n, err = f.File.WriteAt(p, at)
 		return err
 	})
