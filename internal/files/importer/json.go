@@ -176,7 +176,7 @@ func (s *jsonScanner) record(ordinal int) bool {
 		case atList:
 			_, _ = s.text.Discard(1)
 			value = append(value, '[')
-			b.depth++
+			b.open = append(b.open, '[')
 		}
 	}
 	if r.lastLine, r.json, r.size = s.line, string(value), len(value); r.size > maxRow {
@@ -232,37 +232,4 @@ func isRecordItself(object string) bool {
 
 func (d jsonDocuments) endsWithListKey(value []byte) bool {
 	return bytes.HasSuffix(bytes.TrimRight(value, ":"+jsonSpace), []byte(`"`+d.listKey+`"`))
-}
-
-// brackets finds the end of a JSON value that comes in pieces.
-type brackets struct {
-	depth                    int
-	started, quoted, escaped bool
-}
-
-// scan returns how much of chunk belongs to the value. With pause, it also
-// stops before a list that is a member of the value.
-func (b *brackets) scan(chunk []byte, pause bool) (n int, ended bool) {
-	for i, c := range chunk {
-		switch {
-		case b.escaped:
-			b.escaped = false
-		case b.quoted: // no string holds a line break, so a lost quote costs one line
-			b.escaped, b.quoted = c == '\\', c != '"' && c != '\n'
-		case c == '"':
-			b.quoted = true
-		case b.depth == 0 && b.started && (c == ',' || c == '\n' || c == ']' || c == '{'):
-			return i, true
-		case c == '[' && pause && b.depth == 1:
-			return i, false
-		case c == '{' || c == '[':
-			b.depth++
-		case c == '}' || c == ']':
-			if b.depth--; b.depth <= 0 {
-				return i + 1, true
-			}
-		}
-		b.started = true
-	}
-	return len(chunk), false
 }
