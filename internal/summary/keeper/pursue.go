@@ -83,7 +83,8 @@ func (k *Keeper) pursue(id wire.NodeID) {
 }
 
 // retire starts the last lease of the copies that are not wanted, and drops the
-// oldest of them if an owner changes its layers very often.
+// oldest of them if an owner changes its layers very often. It drops at once a copy that has the root of a wanted layer and
+// another shape, which anyone can make from the upper levels of its tree, and which would pass for it here.
 func (k *Keeper) retire(copies []copyOf, wanted []manifest.ListedLayer) []copyOf {
 	maxRetired := 3*summary.Slices + len(wanted)
 	retired := 0
@@ -96,7 +97,8 @@ func (k *Keeper) retire(copies []copyOf, wanted []manifest.ListedLayer) []copyOf
 		if c.lasting = false; c.until == 0 {
 			c.until = k.now + manifest.Lease
 		}
-		if retired++; retired > maxRetired {
+		reshaped := slices.ContainsFunc(wanted, func(l manifest.ListedLayer) bool { return l.Root == c.ref.Root })
+		if retired++; reshaped || retired > maxRetired {
 			copies = slices.Delete(copies, i, i+1)
 		}
 	}

@@ -256,11 +256,12 @@ func (g *Gossip) take(l *link, h *header, it *item, m *manifest.Manifest) {
 	byClock := g.now.Age(clock.Instant{Wall: it.beat.Wall(signed), Mono: now})
 	// An addendum, and a version past its lease, come from a witness at any age.
 	timely := !position{index: it.beat.Index}.addendum() && byClock < manifest.Lease
-	if h.pull == 0 && timely {
+	suspect := timely && (now-vouched-suspectAge)/2 > byClock
+	if h.pull == 0 && timely && !suspect {
 		g.spread.observe(now - vouched)
 	}
 	switch {
-	case timely && (now-vouched-suspectAge)/2 > byClock:
+	case suspect:
 		if o.parent == l {
 			o.parent = nil
 		}
