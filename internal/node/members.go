@@ -62,10 +62,10 @@ type MemberMirror struct {
 }
 
 // AwaitOwnVersion returns once Members may be shown to a client, or ctx has ended. That is up to 4 s after a start: the node's
-// own version could otherwise fall, if its machine went back to a snapshot within that time.
+// own version could otherwise fall, if its machine went back to a snapshot.
 func (n *Node) AwaitOwnVersion(ctx context.Context) {
-	if left := n.member.Witness.ShownFrom() - n.clock().Mono; left > 0 {
-		clock.Sleep(ctx, left)
+	const poll = 20 * time.Millisecond
+	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
 	}
 }
 

@@ -13,5 +13,6 @@ And one witness that named a lease which it never gave held a mirrored archive's
 
 **What failed.** Quorums that overlap in two at every size would stop all writes of three or four members while one is off, and so during every upgrade.
 What remains cannot be cured. In one run a witness was off and never got the write, and the others that answer have gone back. In another there was no write. To write with w of n witnesses off, start with r off and bear f old ones takes n > w + r + f.
+A liar is an old disk that does not restart. And a reset is a steward's word that the old witnesses are not to be waited for: the new ones show the same whether or not the node has gone back.
 
 **Test.** The story `witnessed-by-all-that-answer`.

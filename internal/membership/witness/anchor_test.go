@@ -150,3 +150,16 @@ func TestALossOfPowerAtAnyStepLeavesTheFolderAnOriginal(t *testing.T) {
 	runIn(t, home, 1, 3)
 	runIn(t, home, 2, 2)
 }
+
+// This is expected to fail, as the README's known issues say.
+func TestACopyFromAnEarlierReleaseShowsWithNeitherItsTimesNorBirths(t *testing.T) {
+	dir, fresh := t.TempDir(), t.TempDir()
+	m, err := openMark(vfs.OS(dir), false)
+	must(t, err)
+	must(t, m.reserve(reservation{incarnation: 1}))
+	must(t, m.file.close())
+	if copyFiles(t, fresh, dir, false); runIn(t, birthless{vfs.OS(fresh)}, 2, 0) {
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+	}
+	t.Log("fails as expected: the copy passes for the folder")
+}

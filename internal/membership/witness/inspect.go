@@ -92,6 +92,24 @@ func WithdrawAcceptance(home vfs.FS) (withdrawn bool, err error) {
 	return true, clearAcceptance(home)
 }
 
+// Pledge returns the node's committed pledge. It does not wait for a Tick.
+func (w *Witness) Pledge() *pledge.Pledge {
+	w.gate.mu.Lock()
+	defer w.gate.mu.Unlock()
+	return w.gate.own
+}
+
+// Heard returns the highest incarnation that an owner has claimed at this witness, and the last of its writes that this knows of.
+func (w *Witness) Heard(owner wire.NodeID) (claimed, incarnation, seq uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if i := w.findWard(owner); i >= 0 {
+		held := w.state.Wards[i].Stamps
+		return held[claim].Major, held[progress].Major, held[progress].Minor
+	}
+	return 0, 0, 0
+}
+
 // readMark changes nothing, and gives zeros for a mark that is damaged.
 func readMark(home vfs.FS) (v markValues, err error) {
 	slots, err := readSlots(home, markFile)

@@ -158,6 +158,7 @@ type message struct {
 	doubt  bool     // the witness knows that it may have forgotten something
 	unsure bool     // its process does not yet know that it is the only one; see voice
 	extent *extent  // in an echo, how far the sender's own disk goes, or nil
+	beside bool     // in an echo, an earlier process with its key may still be answering clients
 	leases leases   // in a receipt, those that it has lately given to the owner's mirror
 }
 
@@ -182,6 +183,7 @@ const (
 	tagJoint     = 17*wire.Field | wire.Number
 	tagUnsure    = 18*wire.Field | wire.Number
 	tagStep      = 19*wire.Field | wire.Blob // one for each
+	tagBeside    = 20*wire.Field | wire.Number
 	tagExtent    = 24*wire.Field | wire.Blob
 	tagLeases    = 30*wire.Field | wire.Blob
 )
@@ -201,7 +203,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagNonce, m.nonce), tagAsker, m.asker), tagRoster, m.roster)
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
-	dst = wire.AppendFlag(dst, tagUnsure, m.unsure)
+	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -253,6 +255,8 @@ func decode(body []byte) (m message, err error) {
 			m.over = f.Uint()
 		case tagJoint:
 			m.joint = f.Flag()
+		case tagBeside:
+			m.beside = f.Flag()
 		case tagUnsure:
 			m.unsure = f.Flag()
 		case tagHead:

@@ -26,7 +26,7 @@ const (
 	ownLeaseRenew = 4 * time.Second
 	takeoverWait  = ownLease + ask.MaxDeadline + ask.Hold
 
-	// takeoverFile is empty, and lies beside the mark during that wait, so that a restart does not cut it short.
+	// takeoverFile lies beside the mark during that wait, so that a restart does not cut it short. It is empty unless leaseOwed.
 	takeoverFile = "taking-over"
 )
 
@@ -45,7 +45,10 @@ type lessee struct {
 	nextRenewal time.Duration
 	// takingOver is set while a predecessor may still be answering, and takeoverNoted while takeoverFile exists.
 	takingOver, takeoverNoted bool
-	takeoverEnds              time.Duration // zero until the check has passed
+	// leaseOwed says that the predecessor may have had a lease, whatever this process's settings are. owedNoted says that takeoverFile does.
+	leaseOwed, owedNoted bool
+	remembered           uint64        // the last incarnation that the mark knew at this start
+	takeoverEnds         time.Duration // zero until the check has passed
 }
 
 // Reads returns nil if the node may read its own records now, and otherwise says why not.
@@ -78,12 +81,20 @@ func leased(now clock.Instant, from *clock.Instant) bool {
 }
 
 func (w *Witness) openLessee() error {
-	_, err := vfs.ReadFile(w.cfg.Home, takeoverFile)
+	note, err := vfs.ReadFile(w.cfg.Home, takeoverFile)
 	if w.takeoverNoted = err == nil; errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}
 	w.takingOver = w.takeoverNoted || !w.cfg.Place.sawEnd(w.place)
+	w.owedNoted = len(note) > 0
+	w.leaseOwed, w.remembered = w.owedNoted || w.witnessed, w.mark.incarnation
 	return err
+}
+
+// mayHideLease reports whether a claim shows, during the check, that an earlier process may still have its lease. That is so if
+// the one that made it was not seen to end. It is also so if this folder has forgotten that one, which may have been waiting out another's.
+func (w *Witness) mayHideLease(s stamp) bool {
+	return w.phase == checking && w.isStranger(s) && (!w.cfg.Place.sawEnd(s.Minor) || s.Major > w.remembered)
 }
 
 // stepLease renews the node's lease, and ends the wait for a predecessor's.
@@ -93,9 +104,9 @@ func (w *Witness) stepLease(now clock.Instant) {
 	}
 	witnessed := len(w.witnessing()) > 0
 	if w.takingOver && w.takeoverEnds == 0 {
-		w.takeoverEnds = now.Mono + takeoverWait
+		w.takeoverEnds, w.leaseOwed = now.Mono+takeoverWait, witnessed || w.leaseOwed && len(w.contacts) > 0
 	}
-	if w.takingOver = w.takingOver && witnessed && now.Mono < w.takeoverEnds; w.takingOver {
+	if w.takingOver = w.takingOver && w.leaseOwed && now.Mono < w.takeoverEnds; w.takingOver {
 		w.dueBy(w.takeoverEnds)
 	} else {
 		w.takeoverEnds = 0
@@ -159,8 +170,10 @@ func (w *Witness) leaseBegan(now clock.Instant) (from clock.Instant, needed bool
 // mark its Place, after which a restart would see nothing to wait for.
 func (w *Witness) saveTakeover() (err error) {
 	switch {
-	case w.takingOver == w.takeoverNoted:
+	case w.takingOver == w.takeoverNoted && (!w.takingOver || w.leaseOwed == w.owedNoted):
 		return nil
+	case w.takingOver && w.leaseOwed:
+		err = vfs.WriteFile(w.cfg.Home, takeoverFile, []byte("lease\n"))
 	case w.takingOver:
 		err = vfs.WriteFile(w.cfg.Home, takeoverFile, nil)
 	default:
@@ -169,7 +182,7 @@ func (w *Witness) saveTakeover() (err error) {
 		}
 	}
 	if err == nil {
-		w.takeoverNoted = w.takingOver
+		w.takeoverNoted, w.owedNoted = w.takingOver, w.leaseOwed
 	}
 	return err
 }

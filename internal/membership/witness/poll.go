@@ -32,6 +32,8 @@ type poller struct {
 type echoedRoster struct {
 	version uint64
 	sure    bool // the process that echoed it was not unsure; see voice
+	// everywhere is the last roster that it echoed while no other process with its key could be answering clients.
+	everywhere uint64
 }
 
 func (p *poller) shows(id wire.NodeID) echoedRoster {
@@ -59,7 +61,7 @@ func (w *Witness) attested(id wire.NodeID) uint64 {
 func (w *Witness) noteRoster(id wire.NodeID, version uint64, sure bool) {
 	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
 	if old := w.rosters[id].version; version > old || version == old && sure || !w.roster.Includes(old) {
-		w.rosters[id] = echoedRoster{version, sure}
+		w.rosters[id].version, w.rosters[id].sure = version, sure
 	}
 }
 
@@ -130,20 +132,23 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 
 // announced reports whether every member stores the roster that admits this node, or announceWait has passed since the
 // first call, after which the others doubt their own. Only then may the node write: a member that takes an earlier
-// roster for current would call a search complete without this node's records.
+// roster for current would call a search complete without this node's records. It takes an echo, since a manifest does
+// not tell whether the original of a cloned member is still answering.
 func (w *Witness) announced(now clock.Instant) bool {
-	admitted, lagging := w.self().Admitted, false
+	admitted := w.self().Admitted
 	if w.announcedAt == 0 {
 		w.announcedAt = now.Mono + announceWait
 	}
 	if w.settled(admitted) || now.Mono >= w.announcedAt {
 		return true
 	}
-	w.cfg.View.Read(func(v *view.State) {
-		lagging = slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return w.stores(v, &m) < admitted })
-	})
+	stores := func(id wire.NodeID) uint64 {
+		m, _ := w.roster.ByID(id)
+		return max(w.roster.Shared(w.shows(id).everywhere), m.Admitted)
+	}
+	lagging := slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
-		w.poll(now, w.attested, admitted, pollDials, pollDials)
+		w.poll(now, stores, admitted, len(w.roster.Members), pollDials)
 	}
 	return !lagging
 }

@@ -91,7 +91,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
 	tickBegins := time.Duration((incarnationEpoch+int64(w.incarnation)*incarnationEvery)*1e6-now.Wall) * time.Microsecond
-	w.shownFrom = now.Mono + min(tickBegins, incarnationEvery*time.Second)
+	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {
 		w.crashed = w.passed
 	}
@@ -115,8 +115,11 @@ func incarnationAt(wall int64) uint64 {
 	return uint64(min(max(wall/1e6-incarnationEpoch, 0)/incarnationEvery+1, maxIncarnation/2))
 }
 
-// ShownFrom returns when, on the monotonic clock, clients may first be shown a version of this process; see incarnationAt.
-func (w *Witness) ShownFrom() time.Duration { return w.shownFrom }
+// ShowsVersion reports whether clients may be shown a version of this process. Its tick must have begun (see incarnationAt),
+// and the check have passed, since only witnesses know of a start that was ahead of this clock. It waits one tick for both.
+func (w *Witness) ShowsVersion(now clock.Instant) bool {
+	return now.Mono >= w.wardship.openedAt+incarnationEvery*time.Second || now.Mono >= w.shownFrom && w.Status().Answers
+}
 
 // RanBefore reports whether the folder shows an earlier process, even if the store is empty.
 func (w *Witness) RanBefore() bool { return w.ranBefore }
@@ -166,7 +169,7 @@ func (w *Witness) outclaims(s stamp) bool { return s.Major >= w.claim.Major && !
 func (w *Witness) isNews(slot int, s stamp) bool {
 	switch slot {
 	case claim:
-		return w.outclaims(s) || w.isStranger(s) && !w.cfg.Place.sawEnd(s.Minor) && w.phase == checking || w.mayStillRun(s)
+		return w.outclaims(s) || w.mayHideLease(s) || w.mayStillRun(s)
 	case progress:
 		return !w.state.Lineage.explains(s.position(), w.cfg.Store.Seq())
 	}
@@ -205,9 +208,12 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 			c.shown, c.wait = rival.name(), 0 // it may now be sent the claim
 		}
 		w.noteRoster(from, m.roster, !m.unsure)
+		if !m.unsure && !m.beside {
+			w.rosters[from].everywhere = m.roster
+		}
 	}
 	w.forGood = w.forGood || h.forGood()
-	if c != nil && w.isStranger(rival) && !w.cfg.Place.sawEnd(rival.Minor) && w.phase == checking {
+	if c != nil && w.mayHideLease(rival) {
 		w.takingOver, w.takeoverEnds = true, 0
 	}
 	if c != nil && w.mayStillRun(rival) {

@@ -25,6 +25,8 @@ type Status struct {
 	// MirrorNamed says that planners may be asking the mirror in the settings, and MirrorDue that a pledge will name it
 	// once it has every write.
 	MirrorNamed, MirrorDue bool
+	// Second says that this process has yet to learn that no other runs with its key.
+	Second bool
 	// WentBack says that this process has found its data to be an earlier copy, which may have forgotten a mirror.
 	WentBack bool
 }
@@ -140,6 +142,7 @@ func (w *Witness) showStanding() {
 // judge gives the status, and the error for a write if the node takes none.
 func (w *Witness) judge() (Status, error) {
 	s := Status{Incarnation: w.incarnation, Loss: w.loss, WentBack: w.wentBack}
+	s.Second = w.rivalled() || w.phase == checking && !w.Claimed() && !w.writesUnchecked()
 	if w.forGood && w.cfg.Setting != pledge.Anything {
 		s.Notice = "this node still pledges anything, since it once ran with that setting, or started without the witnesses that would know: " +
 			"while it is down, every search needs it. A narrower pledge needs a new key"

@@ -248,7 +248,7 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 // whatever a reply confirms is durable, and no later beat of this node vouches for something older.
 func (w *Witness) sendReplies() {
 	for _, due := range w.wardship.owed {
-		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version()}
+		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version(), beside: w.takingOver}
 		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(due.owner) != nil {
 			m.extent = w.extent()
 		}

@@ -409,13 +409,36 @@ func TestAMachineThatGoesBackWithinOneTickShowsNoLowerIncarnation(t *testing.T) 
 	for range 3 {
 		n.open()
 		before := n.Status().Incarnation
-		net.run(n.ShownFrom() - net.now.Mono)
+		for !n.ShowsVersion(net.now) {
+			net.run(10 * time.Millisecond)
+		}
 		n.home, n.data = home.Clone(), data.Clone()
 		if n.open(); n.Status().Incarnation <= before {
 			t.Fatalf("incarnation %d was shown, and is followed by %d", before, n.Status().Incarnation)
 		}
 		n.home, n.data = home.Clone(), data.Clone()
 		net.run(1300 * time.Millisecond)
+	}
+}
+
+func TestAMemberThatGoesBackWithItsClockShowsNoVersionBeforeItsWitnessesHaveAnswered(t *testing.T) {
+	net := newNet(t, 3)
+	n := net.nodes[0]
+	home, data := n.home.Clone(), n.data.Clone()
+	net.now.Wall = (incarnationEpoch + 1000*incarnationEvery) * 1e6
+	n.open()
+	net.run(time.Second)
+	before := n.Status().Incarnation
+	n.home, n.data, net.now.Wall = home, data, (incarnationEpoch+10*incarnationEvery)*1e6-1
+	n.drops = func([]byte) bool { return true }
+	n.open()
+	for step := 0; !n.ShowsVersion(net.now); step++ {
+		if net.run(100 * time.Millisecond); step == 10 {
+			n.drops = nil
+		}
+	}
+	if n.Status().Incarnation <= before {
+		t.Errorf("incarnation %d is followed by %d", before, n.Status().Incarnation)
 	}
 }
 

@@ -35,7 +35,7 @@ func (m *Member) openLeader() error {
 
 func (m *Member) standing() mirror.Standing {
 	status := m.Witness.Status()
-	return mirror.Standing{Checked: status.Answers, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
+	return mirror.Standing{Checked: status.Answers, Second: status.Second, Named: status.MirrorNamed, WentBack: status.WentBack, Saves: m.Witness.Stats().Saves}
 }
 
 func (m *Member) mirrorLevel() (level bool, saves uint64) {

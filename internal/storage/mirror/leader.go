@@ -21,6 +21,8 @@ import (
 type Standing struct {
 	// Checked says that the disk is known to hold every acknowledged write.
 	Checked bool
+	// Second says that another process of the node may be running. This one then leaves the mirror to that.
+	Second bool
 	// Named says that the pledge names the mirror, or is about to.
 	Named bool
 	// WentBack says that the data is an earlier copy. It may then not know that the mirror was filled, so writes wait for that.
@@ -142,6 +144,10 @@ func (l *Leader) Tick(now clock.Instant) time.Duration {
 			l.end(err)
 		}
 	}
+	if s := l.session; s != nil && !s.greeted && !l.cfg.Standing().Second {
+		s.greeted = true
+		send(s.conn, message{Hello: &hello{l.history.last().ID}})
+	}
 	if l.session != nil && l.session.shipping {
 		if err := l.ship(now); err != nil {
 			l.end(err)
@@ -164,7 +170,6 @@ func (l *Leader) handle(now clock.Instant, e event) error {
 			l.drop(errors.New("connecting again"))
 		}
 		l.session = &session{conn: e.conn}
-		send(e.conn, message{Hello: &hello{l.history.last().ID}})
 	case e.conn == nil && s == nil:
 		return e.err
 	case s == nil || e.conn != s.conn:

@@ -16,6 +16,7 @@ const shipSize = 4 << 20
 type session struct {
 	conn     Conn
 	source   source
+	greeted  bool
 	shipping bool
 	process  uint64 // the mirror's
 

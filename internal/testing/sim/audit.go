@@ -46,12 +46,6 @@ func (n *Node) auditSaved() {
 	}
 }
 
-// lostWitnesses reports whether the node's witnesses were reset, or so many members removed as could be most of them.
-func (n *Node) lostWitnesses() bool {
-	w := n.world
-	return n.unheard || 2*(len(w.Nodes)-len(w.members())) > min(w.founders-1, pledge.MaxWitnesses)
-}
-
 // lacks reports whether a write was acknowledged, is not on the node's disk, and has not been given up.
 func (n *Node) lacks(write *Write) bool {
 	return write.acked != never && !write.forgiven && !slices.Contains(n.disk.writes, write)
@@ -60,21 +54,25 @@ func (n *Node) lacks(write *Write) bool {
 // auditCurrent checks a node that has just begun to answer. If it lacks acknowledged
 // writes with good reason, the model goes on from its disk, as from a new write.
 func (n *Node) auditCurrent(incarnation uint64) {
-	w, alone := n.world, len(n.process.chain.Current().Members) == 1
+	w, p := n.world, n.process
 	for _, write := range n.writes {
 		if !n.lacks(write) {
 			continue
 		}
-		if !n.disk.accepting && (write.marked || (write.settled || write.witnessed && !alone) && !n.unheard && !w.tooManyOld(n)) {
+		if !n.disk.accepting && (write.marked || !write.traces.hidden(p)) {
 			w.violate("%s answers from a disk that lacks write %v", n.Archive, write.Token)
 		}
 		write.forgiven, write.forgivenAt = true, w.now
 	}
-	if incarnation <= n.incarnation && !n.amnesic() {
-		w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
+	// Three things show an earlier incarnation: the mark, the witnesses, and a clock that has reached it.
+	if incarnation <= n.incarnation {
+		if n.repeated = true; n.startMarked || !n.start.hidden(p) || p.tick > n.incarnation {
+			w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
+		}
 	}
-	n.disk.accepting, n.incarnation = false, incarnation
-	n.orphaned, n.process.alone = n.lostWitnesses(), alone
+	n.disk.accepting, n.incarnation, n.startMarked, n.start = false, incarnation, true, traces{}
+	p.alone = len(p.chain.Current().Members) == 1
+	n.orphaned = n.orphaned || p.orphans()
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
 		if write.acked != never && held != slices.Contains(n.disk.writes, write) {
@@ -82,7 +80,10 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		}
 	}
 	// A mirror may lack a write that was never acknowledged, so the node's store does not settle those.
-	if n.restored && (n.mirrors == nil || slices.ContainsFunc(n.writes, func(write *Write) bool { return write.forgiven })) {
+	// Nor does it while an original may show its own.
+	forgiven := slices.ContainsFunc(n.writes, func(write *Write) bool { return write.forgiven })
+	beside := n.doubled && n.twin.process != nil
+	if forgiven && (n.restored || n.doubled) || n.restored && n.mirrors == nil && !beside {
 		n.rebase()
 	}
 }
@@ -101,31 +102,6 @@ func (n *Node) rebase() {
 		}
 	}
 	n.add(write)
-}
-
-// amnesic reports whether the node may have used an incarnation twice. That takes a
-// whole machine rolled back, and either witnesses that cannot tell it so, or writing before they have.
-func (n *Node) amnesic() bool {
-	return n.rolledBack && (n.unheard || n.wroteUnchecked || n.world.founders == 1 || n.world.othersRestored(n))
-}
-
-// tooManyOld reports whether more of the other members have had old disks than the node's quorums bear beside its own:
-// one if it has always had six witnesses, and otherwise none.
-func (w *World) tooManyOld(n *Node) bool {
-	borne := 0
-	if w.founders-(len(w.Nodes)-len(w.members())) > pledge.MaxWitnesses {
-		borne = 1
-	}
-	for _, other := range w.Nodes {
-		if other != n && other.restored {
-			borne--
-		}
-	}
-	return borne < 0
-}
-
-func (w *World) othersRestored(n *Node) bool {
-	return slices.ContainsFunc(w.Nodes, func(other *Node) bool { return other != n && (other.restored || other.removed) })
 }
 
 // auditPledges checks every pledge that the node could judge by, without waiting for its owner to fall silent.

@@ -14,6 +14,9 @@ type Disk struct {
 	home, data *vfs.Mem
 	writes     []*Write
 	accepting  bool // accept-loss is yet to take effect
+	// A copy was taken at this time, and by files if it is no snapshot.
+	takenAt time.Duration
+	byFiles bool
 }
 
 var errDisk = errors.New("the disk failed")
@@ -31,8 +34,9 @@ func (n *Node) Crash() {
 	n.boots++
 	n.disk.home, n.disk.data = n.disk.home.Crash(w.rng.Uint64()), n.disk.data.Crash(w.rng.Uint64())
 	for _, write := range n.writes {
-		write.marked = false
+		write.marked = write.marked && write.synced
 	}
+	w.forget(n, w.now-syncedWithin, false)
 }
 
 // CrashWithin cuts the power just before one of the node's next steps of I/O, and calls then.
@@ -63,12 +67,12 @@ func (n *Node) FailDisk(share float64) {
 
 // Copy returns a snapshot of the node's whole folder.
 func (n *Node) Copy() Disk {
-	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting}
+	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.world.now, false}
 }
 
 // ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
 func (d Disk) ByFiles() Disk {
-	d.home = d.home.Copy()
+	d.home, d.byFiles = d.home.Copy(), true
 	return d
 }
 
@@ -81,10 +85,11 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.restored = d.data.Clone(), d.writes, true
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
+	n.world.forget(n, d.takenAt, true)
 	if whole {
-		n.disk.home, n.disk.accepting, n.rolledBack = d.home.Clone(), d.accepting, true
+		n.disk.home, n.disk.accepting, n.rolledBack, n.startMarked = d.home.Clone(), d.accepting, true, false
 		for _, write := range n.writes {
-			write.marked = false
+			write.marked = write.marked && write.synced && d.byFiles
 		}
 	}
 }

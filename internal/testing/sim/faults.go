@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -16,8 +17,7 @@ type faults struct {
 	copies  map[*Node][]Disk
 	// current holds the disk that a rollback took away, and how many writes the node had then.
 	current map[*Node]takenDisk
-	// victim is the one node whose whole machine is rolled back. With two, one can
-	// be the other's witness, and a loss may rightly go unseen in more ways than the model knows.
+	// victim is the node whose whole machine is rolled back, or that lies. Only rollBackTwo takes back another.
 	victim *Node
 	// spoilt is the node whose disk, or whose mirror's, has been old since spoiltAt, or nil.
 	spoilt   *Node
@@ -62,7 +62,7 @@ func (f *faults) meddle(n *Node) {
 	case f.chance(0.8):
 		f.clients.leap(n)
 	default:
-		f.strike(n)
+		f.strike(cmp.Or(n.original, n))
 	}
 }
 
@@ -198,17 +198,18 @@ func (f *faults) attend(n *Node) {
 	problem := n.process.Witness.Status().Problem
 	taken, ok := f.current[n]
 	switch lost := strings.Contains(problem, "accept-loss"); {
-	case lost && !n.restored:
+	case lost && !n.restored && !n.doubled:
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)
 	case lost:
+		n.endTwin()
 		n.AcceptLoss()
 	case strings.Contains(problem, "nobody can confirm"):
 		f.vouchIfTrue(n, problem)
 		return
 	case strings.Contains(problem, "newer process"):
-		if !n.rolledBack {
+		if n.endTwin(); !n.rolledBack && !n.doubled {
 			f.violate("%s is fenced with no rival", n.Archive)
 		}
 		n.Kill()
@@ -221,7 +222,7 @@ func (f *faults) attend(n *Node) {
 
 // vouchIfTrue plays an operator who knows what the node has acknowledged, and so accepts a loss if there is one.
 func (f *faults) vouchIfTrue(n *Node, problem string) {
-	switch {
+	switch n.endTwin(); {
 	case !n.rolledBack && len(f.members()) == len(f.Nodes):
 		f.violate("%s needs its operator, though its machine was never rolled back and no member removed: %s", n.Archive, problem)
 	case !slices.ContainsFunc(n.writes, n.lacks):

@@ -156,6 +156,11 @@ func describeStanding(v *view.State, id wire.NodeID) string {
 	return text
 }
 
+// forGood reports whether a running node pledges anything for good, says so, and has one of the two documented reasons.
+func (n *Node) forGood() bool {
+	return n.Setting == pledge.Anything || (n.roamed || n.orphaned) && n.process.Witness.Status().Notice != ""
+}
+
 // unvouched names a member whose pledge is not what its setting asks for, or is of no use to planner.
 func (w *World) unvouched(planner *Node) (reason string) {
 	members := w.members()
@@ -171,8 +176,7 @@ func (w *World) unvouched(planner *Node) (reason string) {
 			if m := v.Entries[id].Manifest; m != nil && m.Standing.Own != nil && m.Standing.Own.Kind == pledge.Manifest {
 				p, ok = m.Standing.Own, holdsPledge(v, id, m.Standing.Own) // witnesses list no owner that is running
 			}
-			forGood := (n.roamed || n.orphaned) && n.process.Witness.Status().Notice != ""
-			if !ok || p.Kind != want && (p.Kind != pledge.Anything || !forGood) {
+			if !ok || p.Kind != want && (p.Kind != pledge.Anything || !n.forGood()) {
 				reason = planner.Archive + " holds no usable pledge of " + n.Archive
 			}
 		}

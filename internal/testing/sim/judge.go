@@ -92,9 +92,9 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		}
 		returned[hit.ID] = true
 	}
-	// A machine that was rolled back to when it was the only member thinks itself all that there is.
+	// A machine that was rolled back to when it was the only member thinks itself all that there is, until a member reaches it.
 	_, known := n.idIn(s.roster)
-	if missing || !known && (c.RosterInDoubt || s.planner.rolledBack && len(s.roster.Members) == 1) {
+	if missing || !known && (c.RosterInDoubt || s.secluded) {
 		return
 	}
 	if !s.request.Archives.Has(n.Archive) {

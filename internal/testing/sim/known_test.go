@@ -22,6 +22,15 @@ func TestKnownIssues(t *testing.T) {
 			"found size=3 pledge=area; copy n0; twin n0 image / n1 n2; await n0.twin; delete n0 id=first",
 			"delete n0: acknowledged",
 		},
+		"a liar behind a write that a witness missed": {
+			"found size=5; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3 n4; write n0 id=a text=erosion; kill n0 n2; advance by=50s; search n3 text=erosion",
+			"complete, 0 eligible",
+		},
+		"a snapshot whose witnesses are reset": {
+			"found size=16; copy n0; write n0 id=a text=erosion; rollback n0 machine; kill n0.w0 n0.w1 n0.w2 n0.w3 n0.w4 n0.w5; reset n0 / n0.x0; " +
+				"advance by=5s; start n0; ready n0; search n0 text=erosion of=a0000",
+			"complete, 0 eligible",
+		},
 		"two snapshots behind a write that a witness missed": {
 			"found size=3; copy n0 n1; cut n0 / n2; write n0 id=a text=erosion; rollback n0 n1 machine; heal; start n0 n1; ready n0; " +
 				"advance by=35s; search n2 text=erosion",

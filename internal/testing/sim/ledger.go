@@ -18,13 +18,17 @@ type ledger struct {
 	values map[string][]value
 	writes []*Write // all that reached a store
 
-	restored       bool   // its data folder was replaced at some time
-	rolledBack     bool   // so was its whole machine
-	roamed         bool   // it has run with the setting anything
-	orphaned       bool   // it began to answer after a reset of its witnesses, or once so many were removed as could be most of them
-	unheard        bool   // its witnesses were reset
-	incarnation    uint64 // the last under which it answered
-	wroteUnchecked bool   // it took a write before its witnesses had answered
+	restored     bool   // its data folder was replaced at some time
+	rolledBack   bool   // so was its whole machine
+	doubled      bool   // a second process has passed its check with this key
+	roamed       bool   // it has run with the setting anything
+	orphaned     bool   // see process.orphans
+	pledgedUnder uint64 // the last reset of its witnesses after which it has committed a pledge
+	// incarnation is the last under which it answered, and start and startMarked say where that is known.
+	incarnation uint64
+	start       traces
+	startMarked bool
+	repeated    bool // it has answered under an incarnation that was not its highest
 }
 
 // value is what a write made of an id. It holds from the write's start at the
@@ -46,10 +50,10 @@ type Write struct {
 	began, acked time.Duration
 	patience     time.Duration // how much longer it waits for its witnesses, as a long write does
 	durable      bool          // the store has said so
-	marked       bool          // the mark surely holds it
-	witnessed    bool          // a write quorum of witnesses had stored it before it was acknowledged
-	settled      bool          // every witness has had time to store it
-	forgiven     bool          // it is lost, and that broke no promise
+	marked       bool          // the mark surely holds it, or shows that it is a copy
+	synced       bool          // so it does after a loss of power, since no witness had to store the write
+	traces       traces
+	forgiven     bool // it is lost, and that broke no promise
 	forgivenAt   time.Duration
 }
 

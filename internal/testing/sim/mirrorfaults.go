@@ -117,7 +117,7 @@ func (f *faults) changeMirror(n *Node) {
 func (w *World) checkMirrors() {
 	answering := func(n *Node) bool {
 		_, admitted := w.alliance.Roster.MachineOf(n.Mirror.public())
-		return admitted && !n.roamed && !n.orphaned
+		return admitted && !n.forGood()
 	}
 	mirrored := slices.DeleteFunc(w.members(), func(n *Node) bool { return n.Mirror == nil })
 	for _, n := range w.Nodes {

@@ -78,7 +78,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 		return false
 	}
 	w, from, dest := p.node.world, p.node, p.peer(to)
-	if !p.links(dest) || p.dead || from.hidden(dest, kind) {
+	if !p.links(dest) || p.dead || from.hidden(dest, kind) || from.deceived != nil && !isReply(body) {
 		return false
 	}
 	p.spendOnSending(kind, body)
@@ -128,7 +128,7 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
 	id, _ := from.idIn(p.chain.Current())
-	if err := p.core.Receive(id, kind, body); err != nil && !from.amnesic() && !p.node.world.forked {
+	if err := p.core.Receive(id, kind, body); err != nil && !from.repeated && !p.node.world.forked {
 		p.failed(err)
 	}
 }
@@ -153,6 +153,7 @@ func (p *process) refuse(dialler *Node) {
 		key := to.node.identity()
 		if owed := from.chain.Owed(key, to.chain.Current().Number); len(owed) > 0 {
 			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
+				to.reached = true
 				for _, entry := range owed {
 					if err := to.catchUp(entry); err != nil {
 						if !w.forked || !errors.Is(err, roster.ErrGap) {

@@ -15,12 +15,21 @@ var onceFailed = []uint64{
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
 }
 
+// failedWithClones has those that have failed only in TestClones.
+var failedWithClones = []uint64{
+	17, 23, 31, 59, 60, 77, 90, 99, 110, 123, 139, 141, 155, 188, 207, 219, 222, 237, 247, 252, 266, 286, 303, 344, 353, 366, 377, 393, 397, 482, 1221,
+}
+
 func TestEverySeedThatOnceFailed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes long under the race detector")
 	}
-	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying} {
-		for _, seed := range onceFailed {
+	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying, "TestClones": RunCloning} {
+		seeds := onceFailed
+		if kind == "TestClones" {
+			seeds = failedWithClones
+		}
+		for _, seed := range seeds {
 			t.Run(kind+"/"+strconv.FormatUint(seed, 10), func(t *testing.T) {
 				t.Parallel()
 				if err := play(seed, 0, nil).Err(); err != nil {

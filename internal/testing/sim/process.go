@@ -72,13 +72,19 @@ type process struct {
 	resumedAt time.Duration
 	backlog   []func()
 
-	due      [core.Tasks]time.Duration // of each task's next run
-	blocked  []func()                  // writes that wait for a pledge
-	diskHurt bool                      // its disk has failed it, so errors are expected
-	answered bool                      // its disk has been audited as current
-	alone    bool                      // it was the only member then, and no other has changed its status or its pledge since
-	versions []manifest.Version        // the highest that its view has shown, by ID
+	due            [core.Tasks]time.Duration // of each task's next run
+	blocked        []func()                  // writes that wait for a pledge
+	diskHurt       bool                      // its disk has failed it, so errors are expected
+	answered       bool                      // its disk has been audited as current
+	alone          bool                      // it was the only member then, and no other has changed its status or its pledge since
+	reached        bool                      // a member that its roster lacks has got through to it
+	tick           uint64                    // the incarnation that the clock gave at its start
+	firstWitnesses []*Node                   // those that its disk named then
+	versions       []manifest.Version        // the highest that its view has shown, by ID
 }
+
+// firstTick is the second from which incarnations count the clock's ticks of 4 s.
+const firstTick = 1767225600
 
 // taskDelay is the most that a woken task waits for its goroutine.
 const taskDelay = 2 * time.Millisecond
@@ -132,6 +138,7 @@ func (n *Node) open() {
 	if p.core = p.Member; p.Leader != nil {
 		p.dial(n.Mirror, &p.Leader.Port, 0)
 	}
+	p.tick, p.firstWitnesses = uint64(p.clock().Wall/1e6-firstTick)/4+1, p.witnesses()
 	p.Gossip.SetVerifier(w.verify)
 	n.auditSaved()
 	for task := range core.Tasks {
@@ -149,6 +156,9 @@ func (n *Node) Kill() {
 		return
 	}
 	w.logf("%s is killed", n.Archive)
+	if p.traceAll(); p.diskHurt {
+		w.forget(n, p.started, false)
+	}
 	n.disk.setHook(nil)
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
 	p.hangUp()
@@ -237,7 +247,10 @@ func (p *process) changed() {
 		p.node.auditCurrent(status.Incarnation)
 	}
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
-		p.alone, n.orphaned = false, n.orphaned || n.lostWitnesses()
+		p.alone, n.orphaned = false, n.orphaned || p.orphans()
+	}
+	if reset := p.node.resetIn(p.chain.Current()); status.Answers && p.Witness.Pledge().Number > pledge.First(reset) {
+		p.node.pledgedUnder = reset
 	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)

@@ -36,6 +36,11 @@ func RunCopying(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, copying)
 }
 
+// RunCloning is Run with clones, restored copies, a lying witness and double rollbacks.
+func RunCloning(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, cloning)
+}
+
 type variant int
 
 const (
@@ -43,6 +48,7 @@ const (
 	forking
 	mirrored
 	copying
+	cloning
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -63,6 +69,8 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	case copying:
 		f.strikeMirrors()
 		f.strikeCopies()
+	case cloning:
+		f.strikeClones()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
@@ -86,12 +94,8 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		}
 	}
 	// Long enough for witnesses to sync what they have heard.
-	w.Advance(12 * time.Second)
-	for _, n := range w.Nodes {
-		for _, write := range n.writes {
-			write.settled = members > 1
-		}
-	}
+	w.Advance(syncedWithin)
+	w.settleTraces()
 
 	// Faults and clients dwell on a few nodes, so that they meet.
 	focus := []*Node{f.victim, pick(w, w.Nodes)}

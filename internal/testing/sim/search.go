@@ -16,13 +16,14 @@ type Search struct {
 	Done bool
 	Took time.Duration
 
-	request planner.Request
-	planner *Node
-	after   *Write
-	began   time.Duration
-	skew    time.Duration // of the planner, then
-	roster  *roster.Roster
-	checked bool // the planner was not recovering
+	request  planner.Request
+	planner  *Node
+	after    *Write
+	began    time.Duration
+	skew     time.Duration // of the planner, then
+	roster   *roster.Roster
+	checked  bool // the planner was not recovering
+	secluded bool // its machine had gone back to being alone, and no member had reached it
 }
 
 // Ask returns a request for the records with some words (unless "") within radius
@@ -57,7 +58,8 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 	if !w.Unjudged {
 		p.auditVersions()
 	}
-	s.roster, s.checked = p.chain.Current(), p.Witness.Status().Answers
+	s.roster, s.checked = p.chain.Current(), p.Witness.Status().Answers && (n.original == nil || p.Reads() == nil)
+	s.secluded = n.rolledBack && p.secluded()
 	var running *planner.Search
 	var step func()
 	var due time.Duration

@@ -25,6 +25,8 @@ func TestMirrors(t *testing.T) { playSeeds(t, RunMirrored) }
 
 func TestCopies(t *testing.T) { playSeeds(t, RunCopying) }
 
+func TestClones(t *testing.T) { playSeeds(t, RunCloning) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {

@@ -341,9 +341,14 @@ func (s *story) report(search *Search) {
 	s.Await(time.Minute, func() bool { return search.Done })
 	c := search.Coverage
 	line := fmt.Sprintf("search n%d: %s, %d eligible, %d asked", search.planner.ID, c.Status, c.Eligible, c.Asked)
-	// Whether one that was asked answers before it is outranked is chance.
+	// Whether a sound one that was asked answers before it is outranked is chance. So those that could not have are named.
 	if unasked := min(c.Outranked, c.Eligible-c.Asked); unasked > 0 {
 		line += fmt.Sprintf(", %d outranked", unasked)
+	}
+	for _, n := range s.Nodes {
+		if slices.Contains(c.OutrankedArchives, n.Archive) && (!n.Running() || n.process.Reads() != nil || search.planner.process.Link(n.ID).State != wire.Up) {
+			line += fmt.Sprintf(", n%d outranked while away", n.ID)
+		}
 	}
 	if c.RosterInDoubt {
 		line += ", roster in doubt"

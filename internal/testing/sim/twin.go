@@ -10,7 +10,7 @@ import (
 
 // Twin starts a second process with the node's key, on a copy of a folder. It runs on another machine, or with image on
 // a clone of the node's own, which looks like a reboot. It takes part in the witness protocol alone, and each message
-// for the node reaches both, unless some are loyal: those reach only the twin, and the rest only the node.
+// for the node reaches both, unless some are loyal: those reach only the twin, in every protocol, and the rest only the node.
 func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
 	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: -1, loyal: loyal}
 	if !image {
@@ -19,6 +19,13 @@ func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
 	n.twin.disk = Disk{home: d.home.Clone(), data: d.data.Clone()}
 	n.twin.Start()
 	return n.twin
+}
+
+// endTwin does what an operator must before giving their word that no other process runs.
+func (n *Node) endTwin() {
+	if n.doubled && n.twin != nil {
+		n.twin.Kill()
+	}
 }
 
 func (n *Node) place() witness.Place {
@@ -38,7 +45,14 @@ func (n *Node) hidden(to *Node, kind wire.Kind) bool {
 	if n.original == nil {
 		return n.parted() && slices.Contains(n.twin.loyal, to)
 	}
-	return kind != wire.Witness || n.deceived != nil && n.deceived != to || n.loyal != nil && !slices.Contains(n.loyal, to)
+	return kind != wire.Witness && n.loyal == nil || n.deceived != nil && n.deceived != to || n.loyal != nil && !slices.Contains(n.loyal, to)
+}
+
+// isReply reports whether a witness's message is an echo, a receipt or a testimony. A liar's twin sends no other, since
+// it is to lie about its ward, and not about its own archive.
+func isReply(body []byte) bool {
+	f := wire.NewFields(body)
+	return f.Next() && f.Uint() > 0 && f.Uint()%2 == 0
 }
 
 // parted reports whether a member's twin is running on the other side of a cut.
@@ -56,7 +70,7 @@ func (n *Node) receivers(from *Node, kind wire.Kind) []*process {
 		}
 	case twin != nil && kind == wire.Ask && twin.process != nil && slices.Contains(twin.loyal, from):
 		all[0] = twin.process
-	case twin == nil || kind != wire.Witness:
+	case twin == nil || twin.process == nil || kind != wire.Witness:
 	case twin.deceived == nil:
 		all = append(all, twin.process)
 	case twin.deceived == from:

@@ -93,7 +93,6 @@ func (w *World) Remove(n, via *Node) {
 func (w *World) Reset(n, via *Node) {
 	w.logf("the witnesses of %s are reset through %s", n.Archive, via.Archive)
 	w.alliance.Step(roster.Step{Action: roster.ResetWitnesses, Archive: n.Archive})
-	n.unheard = true
 	w.Submit(via)
 }
 

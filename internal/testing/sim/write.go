@@ -65,7 +65,11 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		return
 	}
 	n, w := p.node, p.node.world
-	checked := p.Witness.Status().Answers
+	archive := n
+	if n.original != nil && n.original.doubled && n.loyal != nil { // both take the archive's writes
+		archive = n.original
+	}
+	write.Node = archive
 	ack, err := p.Write(ops)
 	write.Token, write.Err = ack.Token, err
 	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
@@ -83,14 +87,13 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	case errors.Is(err, store.ErrNotFound):
 		// To a client this says that the record is gone, as much as a delete's acknowledgement does.
 		write.began = w.now
-		n.add(write)
+		archive.add(write)
 		p.reply(write, ack, func() { write.durable = true })
 		return
 	}
 	write.began, write.durable = w.now, err == nil && !p.dead
-	n.add(write)
-	n.writes, n.disk.writes = append(n.writes, write), append(n.disk.writes, write)
-	n.wroteUnchecked = n.wroteUnchecked || !checked
+	archive.add(write)
+	archive.writes, n.disk.writes = append(archive.writes, write), append(n.disk.writes, write)
 	if err != nil {
 		p.failed(err)
 		write.Done = true
@@ -104,7 +107,11 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 func (p *process) reply(write *Write, ack core.Ack, also func()) {
 	w := p.node.world
 	acknowledge := func() {
-		write.Done, write.acked, write.witnessed = true, w.now, ack.Ticket != nil && ack.Ticket.Witnessed
+		if write.Done, write.acked = true, w.now; !w.Unjudged {
+			p.trace(write)
+		}
+		write.traces.promised = ack.Ticket != nil && ack.Ticket.Witnessed
+		write.synced = !write.traces.promised
 		also()
 	}
 	stepping, due := true, never

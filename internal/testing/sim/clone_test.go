@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/membership/pledge"
+)
+
+// The original is cut off, and still sure of its roster. It would call the newcomer's record absent.
+func TestANewcomerTakesNoWriteWhileTheOriginalOfACloneMayAnswer(t *testing.T) {
+	s := tell(t, "found size=5")
+	original := s.Nodes[0].Clone(nil)
+	s.Advance(time.Second)
+	newcomer := s.Admit(s.Nodes[1])
+	newcomer.Start()
+	if !s.Await(time.Minute, newcomer.Ready) || original.process.Reads() == nil {
+		t.Errorf("the newcomer is ready: %v, and the original reads: %v; %v", newcomer.Ready(), original.process.Reads(), s.Err())
+	}
+}
+
+func TestACloneWithAnotherSettingStillWaitsOutItsOriginalsLease(t *testing.T) {
+	for _, size := range []string{"2", "5"} {
+		s := tell(t, "found size="+size)
+		n := s.Nodes[0]
+		n.Setting = pledge.Area
+		original := n.Clone(nil)
+		if !s.Await(time.Minute, n.Ready) || original.process.Reads() == nil {
+			t.Errorf("among %s the clone is ready: %v, and the original reads: %v; %v", size, n.Ready(), original.process.Reads(), s.Err())
+		}
+	}
+}
+
+func TestACloneThatIsWipedAtOnceStillWaitsOutItsOriginalsLease(t *testing.T) {
+	s := tell(t, "found size=5 empty")
+	n := s.Nodes[0]
+	original := n.Clone(nil)
+	s.Advance(time.Second)
+	n.Restore(EmptyDisk(), true)
+	n.Start()
+	if !s.Await(time.Minute, n.Ready) || original.process.Reads() == nil {
+		t.Errorf("the clone is ready: %v, and the original reads: %v; %v", n.Ready(), original.process.Reads(), s.Err())
+	}
+}
+
+func TestACopyThatMustWaitLeavesTheMirrorToItsOriginal(t *testing.T) {
+	s := tell(t, "found size=4 mirrors=1; pause n0; advance by=10s")
+	n := s.Nodes[0]
+	copied := &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, Mirror: n.Mirror, world: s.World, seed: n.seed, original: n, host: -1, disk: n.Copy().ByFiles()}
+	n.twin = copied
+	copied.Start()
+	s.Advance(15 * time.Second)
+	if problem := copied.process.Witness.Status().Problem; !strings.Contains(problem, "may still be running") {
+		t.Fatalf("the copy says %q", problem)
+	}
+	s.do(s.parse("resume n0"))
+	s.Advance(10 * time.Second)
+	if s.do(s.parse("write n0 id=a text=erosion")); s.Err() != nil || !strings.Contains(s.out.String(), "acknowledged") {
+		t.Errorf("%s%v", &s.out, s.Err())
+	}
+}

@@ -1,0 +1,23 @@
+# The simulation's judge excused more than the manual
+
+**Found by** the reviewer of the fault tests (E1 to E3, and E8).
+
+**How it showed.** It forgave any lost write of a node whose witnesses had ever been reset, or once any other node had been restored. It forgave a falling incarnation likewise, and every answer of a founder that had gone back to being alone.
+
+**Cause.** The model did not know who had heard of a write, so it went by what had ever happened in the run.
+
+**Fix.** `sim/traces.go` records, for each write and each start, which witnesses know of it, and takes that away only from one whose disk goes back. What is still excused is what [no node can tell](unwitnessed-rollback.md):
+
+| The judge forgives | Only if |
+| --- | --- |
+| A lost write | The mark lost it too, and a whole read quorum of the witnesses do not know of it. If a quorum had to store it, one must have lost its disk since, or a steward have reset them. A copy made file by file never excuses an unwitnessed write |
+| A repeated incarnation | The same holds of that start, and the clock has not passed it |
+| A founder that leaves out later members | Its machine went back to a roster of one, and no member has got through to that process |
+| A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check after a reset that it had not yet pledged under, or with most of its witnesses removed |
+
+Stories now name each archive that was outranked while it could not have answered.
+
+`TestClones` is a new kind of run. It has clones beside their originals, both with clients and beats, copies made file by file, a lying witness of six, and two machines that go back together. Copies of witnesses in `TestCopies` now gossip too.
+The narrower judge failed none of 800 seeds of each older kind. The new faults found [two bugs](clone-outran-the-lease.md), and four mistakes in their own code.
+
+**Test.** `sim.TestClones`, and the seeds in `oncefailed_test.go`.
