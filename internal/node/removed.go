@@ -36,17 +36,17 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 		result, err = n.searchDisk(ctx, req)
 	}
 	if err != nil {
-		return planner.Result{Coverage: noneReached(known, self, req.Explain), Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
+		return planner.Result{Coverage: noneReached(known, self, &req), Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
 	}
 	report.Status, report.Ratio, report.Asked, report.Answered = coverage.Complete, 1, 1, 1
 	result.Coverage = report
 	return result
 }
 
-// noneReached is the coverage of a removed node's refusal. It has ruled nobody out, so every archive is missing, its own too.
-func noneReached(known *roster.Roster, self string, explain bool) coverage.Report {
+// noneReached is the coverage of a removed node's refusal. It has ruled nobody out, so every archive that is searched is missing, its own too.
+func noneReached(known *roster.Roster, self string, req *planner.Request) coverage.Report {
 	others := slices.DeleteFunc(known.Archives(), func(archive string) bool { return archive == self })
-	c := coverage.NoneAsked(append([]string{self}, others...), coverage.Unreachable, explain)
+	c := coverage.NoneAsked(append([]string{self}, others...), req.Archives, coverage.Unreachable, req.Explain)
 	c.RosterInDoubt = true
 	return c
 }
@@ -95,9 +95,5 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 
 func weightsOf(ctx context.Context, snap *store.Snapshot, q *query.Query) (query.Weights, error) {
 	records, words, holders, err := snap.WordStats(q.ScoredWords(), func() bool { return ctx.Err() != nil })
-	weights := query.Weights{MeanWords: float32(words) / float32(max(records, 1))}
-	for _, n := range holders {
-		weights.IDF = append(weights.IDF, query.IDF(records, n))
-	}
-	return weights, err
+	return query.WeightsOf(records, words, holders), err
 }

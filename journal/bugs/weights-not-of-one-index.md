@@ -26,4 +26,8 @@ The tester's script for the bound still fails, as it must.
 
 **What failed.** Tightening the bound to the manual's sentence: the table shows that it has no solution.
 
+We also looked for a bound on liars alone, from what a member signs and sends. Its manifest does not give one: it signs that itself, and an honest member's statistics run ahead of it by any amount after a bulk.
+Nor does its page, which shows only that at least so many of its records have a word, while a word is made light by claiming that more have it. A member with no match sends no page at all.
+
 **Test.** `planner.TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing`, `planner.TestImpossibleStatisticsNeitherRefuseNorSwayASearch`.
+`planner.TestFalseStatisticsCannotHalveAWeight` is expected to fail.

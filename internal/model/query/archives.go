@@ -29,6 +29,19 @@ func (a Archives) Among(set map[string]bool) []string {
 	return slices.Compact(named)
 }
 
+// Of returns those of some archives that are searched, in the order given.
+func (a Archives) Of(archives []string) []string {
+	set := make(map[string]bool, len(archives))
+	for _, archive := range archives {
+		set[archive] = true
+	}
+	searched := a.Among(set)
+	return slices.DeleteFunc(slices.Clone(archives), func(archive string) bool {
+		_, found := slices.BinarySearch(searched, archive)
+		return !found
+	})
+}
+
 // In returns what q asks of the records of one archive. It has no node of the kind Archive.
 func (q *Query) In(archive string) *Query {
 	switch {

@@ -46,6 +46,26 @@ func IDF(records, holders int64) float32 {
 	return float32(math.Log1p((float64(max(records-holders, 0)) + 0.5) / (float64(max(holders, 0)) + 0.5)))
 }
 
+// leastWeight keeps the ranks of different records apart. It is that of a word which 94% of all records have.
+const leastWeight = 1.0 / 16
+
+// WeightsOf returns the weights of one index over some records, which have so many words in all, and of which holders have each scored word.
+//
+// Ranks are whole numbers, so a word in nearly all records would give each the same. All weights are then doubled until
+// it counts, which changes no order.
+func WeightsOf(records, words int64, holders []int64) Weights {
+	w := Weights{MeanWords: float32(min(max(float64(words)/float64(max(records, 1)), 1), MaxWeight))}
+	for _, n := range holders {
+		w.IDF = append(w.IDF, IDF(records, n))
+	}
+	for len(w.IDF) > 0 && slices.Min(w.IDF) < leastWeight && slices.Max(w.IDF) <= MaxWeight/2 {
+		for i := range w.IDF {
+			w.IDF[i] *= 2
+		}
+	}
+	return w
+}
+
 // Rank scores a record of so many words, which has each scored word tf times.
 // Conversions keep products from being fused, so every CPU gives the same rank.
 func (w Weights) Rank(tf []uint32, words uint32) int64 {

@@ -107,6 +107,9 @@ func TestStalledSearchesAreChargedForWhatTheySentAndGiveWay(t *testing.T) {
 	if f.want(r, "coverage.[status,eligible,asked,missing.#,eligible_archives.#]", `["refused",5,0,5,5]`); r.header.Get("Retry-After") == "" {
 		t.Error("no Retry-After")
 	}
+	const missing = "coverage.[members,missing.#.archive]"
+	f.want(f.call(503, "POST /search?collections=a0001,a0002", `{"exclude_collections":["a0002"]}`+large+large), missing, `[5,["a0001"]]`)
+	f.want(f.call(503, "POST /collections/a0003/aggregate", large+large), missing, `[5,["a0003"]]`)
 
 	until(func() bool { return s.transit.Free() == budget })
 	stalled := f.begin("POST /search", length)

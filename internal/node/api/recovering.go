@@ -52,7 +52,7 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
-			return stillRecovering(chain.Current(), cfg.Archive, asked.Explain), nil
+			return stillRecovering(chain.Current(), cfg.Archive, &asked.Request), nil
 		})
 	})
 	for _, pattern := range []string{
@@ -70,8 +70,8 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 }
 
 // stillRecovering is the refusal of a node that has no links.
-func stillRecovering(known *roster.Roster, self string, explain bool) *planner.Result {
-	c := coverage.NoneAsked(known.Archives(), coverage.Unreachable, explain)
+func stillRecovering(known *roster.Roster, self string, req *planner.Request) *planner.Result {
+	c := coverage.NoneAsked(known.Archives(), req.Archives, coverage.Unreachable, req.Explain)
 	c.RosterInDoubt = true
 	for i, m := range c.Missing {
 		if m.Archive == self {

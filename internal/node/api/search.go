@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -54,7 +55,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	case errors.Is(err, errNoRoom):
 		account.Release()
 		refusal := &planner.Result{
-			Coverage: coverage.NoneAsked(chain.Current().Archives(), coverage.OverBudget, true), // explain may be in the body, which is not parsed
+			Coverage: coverage.NoneAsked(chain.Current().Archives(), archivesOfUnread(r, buffer.Bytes()), coverage.OverBudget, true), // explain may be in the body, which is not parsed
 			Refusal:  err.Error() + "; try again shortly, or ask another node",
 		}
 		s.logRefusal(r, refusal)
@@ -90,6 +91,32 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	return nil
 }
 
+// archivesOfUnread returns the archives of a search that there is no room to parse, as far as its address and the start of its body tell.
+func archivesOfUnread(r *http.Request, body []byte) (archives query.Archives) {
+	start := string(body[:min(len(body), intakeStep)])
+	p, err := urlParams(r.URL)
+	for _, name := range []string{"collections", "exclude_collections"} {
+		if list := gjson.Get(start, name).Raw; err == nil && gjson.Valid(list) {
+			err = p.addBody(gjson.Parse(`{"` + name + `":` + list + "}"))
+		}
+	}
+	if err == nil && p.addPath(r) == nil {
+		archives, _ = p.archives() // what a bad request covers does not matter
+	}
+	return archives
+}
+
+// addPath narrows a search to the archive that its path names, if any.
+func (p params) addPath(r *http.Request) error {
+	if archive := r.PathValue("archive"); archive != "" && archive != everyArchive {
+		if named := p["collections"]; named != nil && !slices.Contains(named, archive) && !slices.Contains(named, everyArchive) {
+			return badRequest("collections leaves out %.80q, which the path names", archive)
+		}
+		p["collections"] = []string{archive}
+	}
+	return nil
+}
+
 func parseSearch(r *http.Request, body []byte) (*search, error) {
 	s := &search{http: r}
 	p, err := urlParams(r.URL)
@@ -101,11 +128,8 @@ func parseSearch(r *http.Request, body []byte) (*search, error) {
 	if err != nil {
 		return nil, err
 	}
-	if archive := r.PathValue("archive"); archive != "" && archive != everyArchive {
-		if named := p["collections"]; named != nil && !slices.Contains(named, archive) && !slices.Contains(named, everyArchive) {
-			return nil, badRequest("collections leaves out %.80q, which the path names", archive)
-		}
-		p["collections"] = []string{archive}
+	if err := p.addPath(r); err != nil {
+		return nil, err
 	}
 	if s.Request, err = p.options(); err != nil {
 		return nil, err

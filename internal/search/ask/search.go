@@ -172,6 +172,16 @@ func ParseHits(payload []byte, archive string, page *query.Page) (h Hits, err er
 	return h, h.check(archive, page)
 }
 
+// MostBytes returns a size that no sound encoding of h passes. It leaves room for fields that a later release may add.
+func (h *Hits) MostBytes() int {
+	const perReply, perHit = 4 << 10, 256
+	most := perReply
+	for _, hit := range h.List {
+		most += perHit + len(hit.ID) + len(hit.Body)
+	}
+	return most
+}
+
 func (h *Hits) check(archive string, page *query.Page) error {
 	for i := range h.List {
 		hit := &h.List[i]

@@ -3,6 +3,7 @@ package ask
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/transport/wire"
@@ -37,6 +38,14 @@ func (s *Stats) Append(dst []byte) []byte {
 		}
 		return b
 	})
+}
+
+// Add adds another archive's figures. A sum that would overflow stays at the most.
+func (s *Stats) Add(o *Stats) {
+	s.Records, s.Words = s.Records+o.Records, s.Words+min(o.Words, math.MaxInt64-s.Words)
+	for i, n := range o.Holding {
+		s.Holding[i] += n
+	}
 }
 
 // ParseStats decodes the statistics of the given number of words, and checks that an archive could have them.

@@ -1,7 +1,11 @@
 // Package coverage defines how an answer accounts for every member of the roster. A planner fills it in, and clients read it.
 package coverage
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/model/query"
+)
 
 // Status says how far an answer can be relied on.
 type Status string
@@ -52,11 +56,15 @@ type Report struct {
 }
 
 // NoneAsked returns the report of a search that was refused before it was planned. Nobody was
-// ruled out, so all the archives are eligible, and missing for one reason.
-func NoneAsked(archives []string, why Reason, explain bool) Report {
-	r := Report{Status: Refused, Members: len(archives), Eligible: len(archives), Missing: make([]Missing, len(archives)), AsOf: time.Now().UTC()}
+// ruled out, so all the members that it covers are eligible, and missing for one reason.
+func NoneAsked(members []string, searched query.Archives, why Reason, explain bool) Report {
+	archives := searched.Of(members)
+	r := Report{Status: Refused, Members: len(members), Eligible: len(archives), Missing: make([]Missing, len(archives)), AsOf: time.Now().UTC()}
 	for i, archive := range archives {
 		r.Missing[i] = Missing{Archive: archive, Reason: why}
+	}
+	if len(archives) == 0 {
+		r.Ratio = 1
 	}
 	if explain {
 		r.EligibleArchives = archives

@@ -55,6 +55,9 @@ func (e *exchange) take(reply *ask.Reply, page *query.Page, etags bool) (freed i
 	if err != nil {
 		return 0, err
 	}
+	if len(payload) > hits.MostBytes() { // it would hold memory that the other members' replies need
+		return 0, errors.New("the reply is far larger than what it says")
+	}
 	// Only a piece that fills its bytes may leave out records that were asked for. Ids alone cannot fill them.
 	// ETags do not show how many bytes their records have.
 	lacking := slices.IndexFunc(hits.List[:min(len(hits.List), e.sent.bodies)], func(h ask.Hit) bool { return len(h.Body) == 0 })

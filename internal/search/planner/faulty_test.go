@@ -62,7 +62,12 @@ func TestABuggyMembersRecordsNeverReachAPage(t *testing.T) {
 		"a false rank":        {alter: sends(rank+1, "x", feature("x", here, dune))},
 		"the wrong way":       {alter: sends(rank, "x", feature("x", here, dune)), order: query.Oldest},
 		"a false score":       {alter: sends(1<<40, "x", feature("x", here, dune)), order: query.Relevance},
-		"another's name":      {alter: sends(rank, "x", `{"collection":"a0001",`+feature("x", here, dune)[1:])},
+		"padding": {alter: func(op ask.Op, r *ask.Reply) {
+			if op == ask.OpSearch {
+				r.Payload = wire.AppendBlob(r.Payload, 99*wire.Field|wire.Blob, long)
+			}
+		}},
+		"another's name": {alter: sends(rank, "x", `{"collection":"a0001",`+feature("x", here, dune)[1:])},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := crowd(t)

@@ -1,8 +1,10 @@
 package planner
 
 import (
-	"slices"
 	"testing"
+
+	"tidewater/internal/search/ask"
+	"tidewater/internal/search/coverage"
 )
 
 // expectFailure ends the test of a known bug, which fails once the bug no longer shows.
@@ -14,9 +16,22 @@ func expectFailure(t *testing.T, right bool, format string, args ...any) {
 	t.Logf("fails as expected: "+format, args...)
 }
 
-func TestTheWeightsAreExactAmongManyBystanders(t *testing.T) {
-	w, req := uneven(t, 2, 3*sampleSize)
+func TestFalseStatisticsCannotHalveAWeight(t *testing.T) {
+	w, req := uneven(t, 3, 1)
+	honest, _ := w.search(req)
+	w.owners[3].alter = func(op ask.Op, r *ask.Reply) {
+		if op == ask.OpStats { // as it would truthfully say after a bulk that its manifest does not have yet
+			r.Payload = (&ask.Stats{Records: 1e6, Words: 1e7, Holding: []int64{1e6, 0}, Seq: 1e3}).Append(nil)
+		}
+	}
 	r, _ := w.search(req)
-	want := w.oneIndex(req, r)
-	expectFailure(t, slices.Equal(r.Weights.IDF, want.IDF), "a sample gives %v, and one index %v", r.Weights, want)
+	was, is := honest.Weights.IDF[0]/honest.Weights.IDF[1], r.Weights.IDF[0]/r.Weights.IDF[1]
+	expectFailure(t, is > was/2, "the first word weighs %v of the second, and did %v", is, was)
+}
+
+func TestADownArchiveWithNoMatchDoesNotSpoilAPageByRelevance(t *testing.T) {
+	w, req := uneven(t, 3, 1)
+	w.owners[3].paused = true
+	r, _ := w.search(req)
+	expectFailure(t, r.Coverage.Status == coverage.Complete, "%+v", r.Coverage.Missing)
 }

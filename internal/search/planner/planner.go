@@ -11,7 +11,7 @@
 // The comments use these terms:
 //
 //	target     a member that is eligible: nothing has proved that it holds no match
-//	bystander  a member that has records and is no target; a search by relevance needs its word statistics
+//	bystander  a searched member that has records and is no target; a search by relevance needs its word statistics
 //	silent     said of a member with no beat younger than the lease
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +11,7 @@ import (
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
+	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
 )
 
@@ -66,7 +66,7 @@ func TestTheWeightsAreThoseOfOneIndexOverTheArchivesThatAreNotMissing(t *testing
 		"down":         {func(o *owner) { o.paused, o.link.State = true, wire.Down }, coverage.Unreachable},
 		"busy":         {refuses, coverage.Busy},
 	} {
-		for _, size := range [][2]int{{3, 0}, {2, 2}, {40, sampleSize}} {
+		for _, size := range [][2]int{{3, 0}, {2, 2}, {40, 96}} {
 			for _, member := range []int{1, size[0] + size[1] - 1} {
 				for _, fanout := range []int{-1, size[0]} {
 					w, req := uneven(t, size[0], size[1])
@@ -105,19 +105,40 @@ func TestABystanderIsNotNeededWhereItsWordsCannotMatter(t *testing.T) {
 	wantMissing(t, search("dune"), coverage.Complete) // one match has one order
 }
 
-func TestAPausedMemberOfASampleHardlyDelaysASearchByRelevance(t *testing.T) {
-	w := newWorld(t, 4*sampleSize, 1)
-	for m := range w.owners {
-		for i := range 10 {
-			w.add(m, fmt.Sprint(i), 100_000_000*one(m > 0), []string{"oil", "diesel", "calm sea"}[min(i/2, 2)])
+func TestTheWeightsAreThoseOfTheArchivesThatAreSearched(t *testing.T) {
+	w, req := uneven(t, 3, 2)
+	w.owners[2].paused, w.owners[4].paused = true, true
+	want := w.oneIndex(req, Result{Coverage: coverage.Report{Missing: []coverage.Missing{{Archive: "a0002"}, {Archive: "a0004"}}}})
+	for _, req.Archives = range []query.Archives{{Only: []string{"a0000", "a0001", "a0003"}}, {Except: []string{"a0002", "a0004"}}} {
+		r, _ := w.search(req)
+		if wantMissing(t, r, coverage.Complete); r.Weights.MeanWords != want.MeanWords || !slices.Equal(r.Weights.IDF, want.IDF) {
+			t.Errorf("%+v: %+v, want %+v", req.Archives, r.Weights, want)
 		}
-		w.owners[m].paused = m%4 == 1
 	}
-	w.publish()
-	req := w.request("oil OR diesel", 5)
-	req.Query, req.Page.Order, req.Deadline = query.All(req.Query, query.Overlapping(record.Span{End: 1})), query.Relevance, ask.MaxDeadline
-	r, took := w.search(req)
-	if want := w.oneIndex(req, r); r.Coverage.Status != coverage.Complete || took > 2*sampleWait || math.Abs(float64(r.Weights.IDF[0]-want.IDF[0])) > 0.01 {
-		t.Errorf("after %v: %+v, want %+v; %+v", took, r.Weights, want, r.Coverage)
+}
+
+func TestABystanderCountsThoughItsManifestEstimatesNoRecords(t *testing.T) {
+	w, req := uneven(t, 2, 1)
+	w.planner.cfg.View.Read(func(state *view.State) { state.Entries[2].Records = 0 })
+	w.owners[2].alter = func(_ ask.Op, r *ask.Reply) { r.Status = ask.Busy }
+	r, _ := w.search(req)
+	wantMissing(t, r, coverage.Partial, "a0002 busy")
+}
+
+func TestAPriceCountsTheBystandersOfASearchByRelevance(t *testing.T) {
+	w, req := uneven(t, 1, 99)
+	req.MinCoverage = 1
+	refused := 0
+	for range 50 {
+		w.priced(3)
+		r, _ := w.search(req)
+		if c := r.Coverage; c.Status == coverage.Refused && c.Asked > 0 {
+			if refused++; c.Probes >= 99 || c.Missing[0].Reason != coverage.OverBudget {
+				t.Fatalf("%s: %+v", r.Refusal, c)
+			}
+		}
+	}
+	if refused == 0 {
+		t.Error("the bystanders were asked at any price")
 	}
 }
