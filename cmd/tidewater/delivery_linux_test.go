@@ -82,8 +82,11 @@ func (c farClient) send(request, token, body string) {
 	check(c.t, err)
 }
 
-// lostFor is well past the hold of a search. TCP repeats a packet after 0.2, 0.6, 1.4 and 3 s.
+// lostFor is past the hold of a search. TCP repeats a packet after 0.2, 0.6, 1.4 and 3 s.
 const lostFor = 2500 * time.Millisecond
+
+// patient gives a search time to spare on a busy machine, and a hold that still ends before lostFor.
+const patient = "?deadline_ms=2000"
 
 // wantBeforeItsDelete sends a request whose reply is lost for a while, calls meanwhile, and deletes the record that the reply has.
 func wantBeforeItsDelete(t *testing.T, owner *ledger, at cluster.Node, id, request, body string, meanwhile func()) (took time.Duration) {
@@ -114,8 +117,8 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 		node          int
 		request, body string
 	}{
-		{1, "GET " + items + "r0", ""},
-		{0, "GET /search?ids=r1", ""},
+		{1, "GET " + items + "r0" + patient, ""},
+		{0, "GET /search" + patient + "&ids=r1", ""},
 		{0, "PATCH " + items + "r2", "{}"},
 		{0, "POST /collections/a0000/list", `{"search":{"ids":["r3"]}}`},
 	} {
@@ -131,7 +134,7 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 		t.Run("known issue", func(t *testing.T) {
 			deaf := dialFromAfar(t, c.Nodes[2])
 			deaf.deafen()
-			deaf.send("GET "+items+"r6", c.Nodes[2].Token, "")
+			deaf.send("GET "+items+"r6"+patient, c.Nodes[2].Token, "")
 			clustertest.Eventually(t, "the reply is on its way", deaf.hasDropped)
 			began := time.Now()
 			if status := owner.item(http.MethodDelete, "r6"); status != http.StatusNoContent || time.Since(began) < ask.Linger/2 {
@@ -148,12 +151,12 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 		})
 		c.Pause(0)
 		clustertest.Eventually(t, "the mirror answers", func() bool { return strings.Contains(textAt(c.Nodes[1].URL+items+"r4"), "erosion") })
-		if took := wantBeforeItsDelete(t, owner, c.Nodes[1], "r4", "GET "+items+"r4", "", func() { c.Resume(0) }); took >= ask.Linger {
+		if took := wantBeforeItsDelete(t, owner, c.Nodes[1], "r4", "GET "+items+"r4"+patient, "", func() { c.Resume(0) }); took >= ask.Linger {
 			t.Errorf("the delete took %v, though the client had the record long before", took)
 		}
 	})
 	t.Run("while the planner is paused", func(t *testing.T) {
 		defer c.Resume(1)
-		wantBeforeItsDelete(t, owner, c.Nodes[1], "r5", "GET "+items+"r5", "", func() { c.Pause(1) })
+		wantBeforeItsDelete(t, owner, c.Nodes[1], "r5", "GET "+items+"r5"+patient, "", func() { c.Pause(1) })
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
@@ -40,4 +41,18 @@ func TestEveryColumnIsSearchedAfterAnExportAndAnImport(t *testing.T) {
 	if _, err := os.Stat(gpkg); err == nil || r.Code != exitUsage || !strings.Contains(r.Stderr, ".gpkg") {
 		t.Errorf("exit code %d: %s", r.Code, r.Stderr)
 	}
+}
+
+func TestARecordOfNearlyTheLargestSizeImportsAgain(t *testing.T) {
+	t.Parallel()
+	c, dir := clustertest.Start(t, 1), t.TempDir()
+	first, again, node := filepath.Join(dir, "first.ndjson"), filepath.Join(dir, "again.ndjson"), c.Nodes[0]
+	line := `{"type":"Feature","id":"big","geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","data":"` + strings.Repeat("x", record.MaxSize-250) + `"}}` + "\n"
+	check(t, os.WriteFile(first, []byte(line), 0o600))
+	clustertest.MustRun(t, "import", "--url", node.URL, "--token", node.Token, "--source", "one", first)
+	clustertest.MustRun(t, "export", "--url", node.URL, "--archive", node.Archive, "-o", again)
+	if exported, err := os.Stat(again); err != nil || exported.Size() <= record.MaxSize {
+		t.Fatalf("the export does not pass the limit: %v", err)
+	}
+	clustertest.MustRun(t, "import", "--url", node.URL, "--token", node.Token, "--source", "two", "--replace", again)
 }

@@ -128,7 +128,7 @@ func (p *parser) appendLinksAndAssets(b []byte) ([]byte, error) {
 func ParseSent(body []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	if err := p.checkJSON(body); err != nil {
+	if err := p.checkJSON(body, MaxSize); err != nil {
 		return nil, err
 	}
 	r, err := p.read(geo.FromStored)

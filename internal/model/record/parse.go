@@ -43,9 +43,9 @@ var parsers = sync.Pool{New: func() any { return new(parser) }}
 func Parse(data []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	err := p.checkJSON(data)
+	err := p.checkJSON(data, MaxWritten)
 	if err == nil && p.spaced {
-		err = p.checkJSON(pretty.Ugly(data))
+		err = p.checkJSON(pretty.Ugly(data), MaxWritten)
 	}
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func Parse(data []byte) (*Record, error) {
 func ParseStored(body []byte) (*Record, error) {
 	p, _ := parsers.Get().(*parser)
 	defer parsers.Put(p)
-	if err := p.checkJSON(body); err != nil {
+	if err := p.checkJSON(body, MaxSize); err != nil {
 		return nil, err
 	}
 	r, err := p.read(geo.FromStored)
@@ -80,9 +80,9 @@ func ParseStored(body []byte) (*Record, error) {
 }
 
 // checkJSON scans data, which must not change until the record has been read.
-func (p *parser) checkJSON(data []byte) error {
+func (p *parser) checkJSON(data []byte, most int) error {
 	switch {
-	case len(data) > MaxSize:
+	case len(data) > most:
 		return errTooLarge
 	case !utf8.Valid(data):
 		return errors.New("the record is not valid UTF-8")

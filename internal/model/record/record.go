@@ -15,7 +15,8 @@ import (
 
 // Limits on one record.
 const (
-	MaxSize       = 4 << 20 // bytes of JSON, as written and as stored
+	MaxSize       = 4 << 20          // bytes of JSON, as stored
+	MaxWritten    = MaxSize + 16<<10 // as written, which leaves room for what a node adds to a record that it serves
 	MaxIDSize     = 1024
 	MaxSourceSize = 1024
 	// MaxNesting bounds the recursion of whatever reads a stored body. New records must nest less.

@@ -31,7 +31,7 @@ type token struct{ start, end int32 }
 // invalid is what a step of the scanner returns in place of the offset after what it read.
 const invalid = -1
 
-// scan reports whether text, of at most MaxSize, is valid JSON within MaxNesting. It does not check UTF-8.
+// scan reports whether text, of at most MaxWritten, is valid JSON within MaxNesting. It does not check UTF-8.
 func (s *scanner) scan(text []byte) bool {
 	*s = scanner{text: text, outer: s.outer[:0], inner: s.inner[:0]}
 	end := s.value(s.skipSpace(0), 0)

@@ -85,7 +85,7 @@ func readChunk(in *bufio.Reader, text *bytes.Buffer) error {
 	if _, err := io.CopyN(text, in, chunkSize); err != nil {
 		return err
 	}
-	for text.Len() <= chunkSize+record.MaxSize+len("\r\n") {
+	for text.Len() <= chunkSize+record.MaxWritten+len("\r\n") {
 		rest, err := in.ReadSlice('\n')
 		if text.Write(rest); !errors.Is(err, bufio.ErrBufferFull) {
 			return err
@@ -99,7 +99,7 @@ func (c *chunk) parse(text []byte) (err error) {
 	number := c.firstLine - 1
 	for line := range bytes.Lines(text) {
 		number++
-		if len(line) <= record.MaxSize+len("\r\n") {
+		if len(line) <= record.MaxWritten+len("\r\n") {
 			// Files that were joined carry a byte order mark on later lines too.
 			if line = bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))); len(line) == 0 {
 				continue

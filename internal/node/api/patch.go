@@ -13,7 +13,7 @@ import (
 
 // patch applies a JSON merge patch (RFC 7396).
 func (s *server) patch(w http.ResponseWriter, r *http.Request) error {
-	body, err := readBody(w, r, new(bytes.Buffer), record.MaxSize)
+	body, err := readBody(w, r, new(bytes.Buffer), record.MaxWritten)
 	if err != nil {
 		return err
 	}

@@ -112,7 +112,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	most := s.uploads.most
 	if r.PathValue("id") != "" {
-		most = record.MaxSize
+		most = record.MaxWritten
 	}
 	if r.ContentLength > most {
 		return tooLarge(most)

@@ -89,7 +89,7 @@ func (s *server) createAll(w http.ResponseWriter, r *http.Request, body []byte) 
 }
 
 func (s *server) replace(w http.ResponseWriter, r *http.Request) error {
-	body, err := readBody(w, r, new(bytes.Buffer), record.MaxSize)
+	body, err := readBody(w, r, new(bytes.Buffer), record.MaxWritten)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,19 @@
+# With a mirror, a failed write shows in one read and not in the next (open)
+
+**Found by** us (N6), and seen in the independent record of a cluster under faults.
+
+**How it showed.** The mirror hangs, a write gets a 503, and the node serves its record. The node then stops, and the mirror comes back and gives a 404. No acknowledged write is involved, and the contract allows it.
+
+**Cause.** The node applies a write before it ships it, and each machine answers from its own store.
+
+**Fix.** None is possible while either machine answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
+
+- If only the receipt was lost, the mirror may have served the record. So the node must serve it too.
+- If the write was lost, the node sees exactly the same, and so serves it. When the node is down and the mirror is back, the mirror sees what it would have if no write had been tried. It must answer, and has no such record.
+
+Hiding the write at the node until the receipt comes only turns the first run into the failing one. Hiding it at the mirror until a second message moves the doubt to that message.
+
+**What failed.** A third party could break the tie: the node would tell its witnesses of the write before serving it, and a mirror that lacks it would refuse. But then one failed write silences the mirror for as long as the node is down,
+which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that loses its disk could not be refilled without `accept-loss`. That gives up acknowledged data's protection for the sake of a write that nobody was promised. It was not built.
+
+**Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, which is expected to fail.
