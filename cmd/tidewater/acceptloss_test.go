@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
@@ -39,4 +41,23 @@ func TestAWipedNodeWaitsForAcceptLoss(t *testing.T) {
 	if log := logOf(t, c, 0); !strings.Contains(log, "last_write_held=0 ") || strings.Contains(log, "writes_lost=0") {
 		t.Error("the log does not say what was lost")
 	}
+}
+
+func TestAcceptLossDoesNotCoverDataThatComesFromTheMirror(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	c.Up()
+	l, mirrorData := newLedger(t, c.Nodes[0]), filepath.Join(c.Folder(c.MirrorOf(0)), config.DataDir)
+	l.write("early", 1)
+	c.Pause(c.MirrorOf(0))
+	old := copyOfFolder(t, mirrorData)
+	c.Resume(c.MirrorOf(0))
+	l.write("late", 1)
+	c.Stop(0)
+	c.Stop(c.MirrorOf(0))
+	clustertest.MustRun(t, "accept-loss", "--dir", c.Folder(0))
+	check(t, errors.Join(os.RemoveAll(mirrorData), os.CopyFS(mirrorData, os.DirFS(old)), os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir))))
+	c.Launch(c.MirrorOf(0))
+	c.Launch(0)
+	l.waitsFor("accept-loss")
 }

@@ -32,8 +32,11 @@ func claim(dir string) (release func(), err error) {
 }
 
 // refuseRoot refuses root where the node runs as another user, who could not open the files that root made.
-func refuseRoot(dir string) error {
-	if uid, known := config.Owner(dir); known && uid != 0 && os.Geteuid() == 0 {
+func refuseRoot(dir string) error { return refuseRootBy(dir, config.LockFile, ".") }
+
+// refuseRootBy takes the node's user to be the owner of the first of these files that exists.
+func refuseRootBy(dir string, files ...string) error {
+	if uid, known := config.Owner(dir, files...); known && uid != 0 && os.Geteuid() == 0 {
 		return fmt.Errorf("the node in %s runs as another user, who could not open what root writes: run this with sudo -u '#%d'", dir, uid)
 	}
 	return nil
@@ -48,12 +51,10 @@ func claimToRepair(dir string) (release func(), err error) {
 }
 
 // claimToServe also waits for the ports, which a killed process gives up last.
-// It lets root be the first to run a node in another user's folder, as is usual in a container.
+// It goes by the key and not the folder, since root in a container makes its node on a volume with another owner.
 func claimToServe(dir string) (release func(), err error) {
-	if device, _ := config.LockName(dir); device != "" {
-		if err := refuseRoot(dir); err != nil {
-			return nil, err
-		}
+	if err := refuseRootBy(dir, config.LockFile, config.KeyFile); err != nil {
+		return nil, err
 	}
 	if release, err = claim(dir); err == nil {
 		_ = cluster.AwaitFreePorts(dir) // listening reports a port that stays taken

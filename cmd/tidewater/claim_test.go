@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/node/config"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
@@ -41,4 +42,25 @@ func TestRootDoesNotRepairAnotherUsersNode(t *testing.T) {
 	lock := filepath.Join(dir, "lock") // whose owner has run the node
 	check(t, errors.Join(os.WriteFile(lock, nil, 0o600), os.Chown(lock, 4321, 4321)))
 	wantFailure(t, exitFailure, "sudo -u '#4321'", "serve", "--dir", dir)
+}
+
+func TestRootIsFirstToRunANodeOnlyIfItMadeThatNode(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
+	}
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	for _, dir := range []string{c.Folder(0), c.Folder(c.MirrorOf(0))} {
+		key := filepath.Join(dir, config.KeyFile)
+		if err := errors.Join(os.Chown(dir, 4321, 4321), os.Chown(key, 4321, 4321)); err != nil {
+			t.Skip(err)
+		}
+		before := filesIn(t, dir)
+		wantFailure(t, exitFailure, "sudo -u '#4321'", "serve", "--dir", dir)
+		if after := filesIn(t, dir); len(after) != len(before) {
+			t.Errorf("root has left %d files", len(after)-len(before))
+		}
+		check(t, os.Chown(key, 0, 0)) // as in a container, on a volume with another owner
+	}
+	c.Up()
 }

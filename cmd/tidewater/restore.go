@@ -22,7 +22,7 @@ import (
 
 // A restore copies the backup into a folder of its own, renames that once it is whole and checked, and then exchanges it
 // for the data folder in two steps. If it is cut short between those, whatever next claims the node's folder takes the
-// second. At any other moment the former data is still in place.
+// second. At any other moment the former data is still in place. For a data folder that cannot be exchanged, see restoreinside.go.
 const (
 	restoringDir = config.DataDir + "-restoring-part.tmp"
 	restoredDir  = config.DataDir + "-restoring-whole.tmp"
@@ -68,23 +68,30 @@ func runRestore(dir, from string, out io.Writer) error {
 
 // restoreData does the work of a restore in a folder that the caller has claimed. Disk opens a real folder.
 func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io.Writer) (label backup.Label, err error) {
+	data := filepath.Join(dir, config.DataDir)
 	attempts, err := attemptsIn(dir)
 	if err != nil {
 		return label, err
 	}
 	for _, name := range attempts {
-		if path := filepath.Join(dir, name); liesIn(from, path) || liesIn(filepath.Join(dir, config.DataDir), path) {
+		if path := filepath.Join(dir, name); liesIn(from, path) || liesIn(data, path) {
 			return label, fmt.Errorf("nothing was changed: a restore removes %s as an unfinished copy, but the backup or the node's data is in it. Give it another name", path)
 		}
 	}
 	if err := removeAttempts(dir); err != nil {
 		return label, err
 	}
-	home, former := disk(dir), config.DataDir+formerMark+time.Now().UTC().Format("20060102T150405.000Z")
 	unchanged := func(cause error) error {
 		return errors.Join(fmt.Errorf("nothing was changed, since %s cannot be restored: %w", from, cause), removeAttempts(dir))
 	}
-	if label, err = backup.Restore(disk(filepath.Join(dir, restoringDir)), disk(from), archive); err != nil {
+	home, former, place := disk(dir), formerName(), dir
+	inside, err := staysInPlace(home, dir)
+	if err != nil {
+		return label, unchanged(err)
+	} else if inside {
+		place = data
+	}
+	if label, err = backup.Restore(disk(filepath.Join(place, restoringDir)), disk(from), archive); err != nil {
 		return label, unchanged(err)
 	}
 	// The loss that was accepted is that of the former data, and the backup may lack more.
@@ -93,25 +100,35 @@ func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io
 	} else if withdrawn {
 		fmt.Fprintln(out, "The earlier accept-loss no longer holds, since it was for the former data.")
 	}
-	if err := errors.Join(home.Rename(restoringDir, restoredDir), home.SyncDir(".")); err != nil {
+	if err := errors.Join(disk(place).Rename(restoringDir, restoredDir), disk(place).SyncDir(".")); err != nil {
 		return label, unchanged(err)
 	}
-	if err := home.Rename(config.DataDir, former); err == nil {
-		fmt.Fprintf(out, "The former data is in %s. Remove it when you no longer need it.\n", filepath.Join(dir, former))
-		if target, err := os.Readlink(filepath.Join(dir, former)); err == nil {
-			fmt.Fprintf(out, "That is a link to %s. The restored data is not there, but in %s itself: move it if that disk is too small.\n", target, dir)
+	keptFormer := fmt.Sprintf("The former data is in %s. Remove it when you no longer need it.", filepath.Join(place, former))
+	if inside {
+		if err := exchangeInside(disk(data), data, former); err != nil {
+			return label, fmt.Errorf("the backup is not yet in place, and the next start or restore goes on with it: %w", err)
 		}
+		fmt.Fprintln(out, keptFormer)
+		return label, nil
+	}
+	if err := home.Rename(config.DataDir, former); err == nil {
+		fmt.Fprintln(out, keptFormer)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return label, unchanged(err)
 	}
 	return label, errors.Join(home.Rename(restoredDir, config.DataDir), home.SyncDir("."))
 }
 
-// finishRestore takes the last step of a restore that was cut short just before it, in a folder that the caller has claimed.
+func formerName() string {
+	return config.DataDir + formerMark + time.Now().UTC().Format("20060102T150405.000Z")
+}
+
+// finishRestore takes the last steps of a restore that was cut short among them, in a folder that the caller has claimed.
 func finishRestore(dir string) error {
-	_, dataErr := os.Lstat(filepath.Join(dir, config.DataDir))
+	data := filepath.Join(dir, config.DataDir)
+	_, dataErr := os.Lstat(data)
 	if _, err := os.Lstat(filepath.Join(dir, restoredDir)); err != nil || !errors.Is(dataErr, fs.ErrNotExist) {
-		return nil
+		return exchangeInside(vfs.OS(data), data, formerName())
 	}
 	home := vfs.OS(dir)
 	return errors.Join(home.Rename(restoredDir, config.DataDir), home.SyncDir("."))
@@ -123,8 +140,8 @@ func removeAttempts(dir string) error {
 	for _, name := range attempts {
 		// Without its name, a copy that is half removed cannot pass for a whole one.
 		path := filepath.Join(dir, name)
-		if name == restoredDir && os.Rename(path, filepath.Join(dir, restoringDir)) == nil {
-			path = filepath.Join(dir, restoringDir)
+		if part := filepath.Join(filepath.Dir(path), restoringDir); filepath.Base(name) == restoredDir && os.Rename(path, part) == nil {
+			path = part
 		}
 		err = errors.Join(err, os.RemoveAll(path))
 	}
@@ -134,7 +151,7 @@ func removeAttempts(dir string) error {
 // attemptsIn returns the names of the copies that unfinished restores have left in dir, in order.
 func attemptsIn(dir string) ([]string, error) {
 	names, err := foldersNamed(dir, "*")
-	return slices.DeleteFunc(names, func(name string) bool { return !attemptName.MatchString(name) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return !attemptName.MatchString(filepath.Base(name)) }), err
 }
 
 // leftByRestores returns the names of the unfinished copies and the former data in dir, but for any that has the data in use.
@@ -161,11 +178,12 @@ func liesIn(path, folder string) bool {
 	return pathErr == nil && err == nil && strings.HasPrefix(path, folder)
 }
 
-// foldersNamed returns the names of the folders in dir that match a pattern.
+// foldersNamed returns the paths from dir of the folders that match a pattern, in it or in its data folder.
 func foldersNamed(dir, pattern string) ([]string, error) {
-	names, err := fs.Glob(os.DirFS(dir), pattern)
-	return slices.DeleteFunc(names, func(name string) bool {
+	beside, besideErr := fs.Glob(os.DirFS(dir), pattern)
+	inside, err := fs.Glob(os.DirFS(dir), config.DataDir+"/"+pattern)
+	return slices.DeleteFunc(append(beside, inside...), func(name string) bool {
 		info, err := os.Stat(filepath.Join(dir, name))
 		return err != nil || !info.IsDir()
-	}), err
+	}), errors.Join(besideErr, err)
 }

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater/internal/node/config"
@@ -34,7 +36,24 @@ func copyOfFolder(t *testing.T, dir string) string {
 	return to
 }
 
+// mountedData is a node's folder in which data is a mount point, which no rename can move or cross.
+type mountedData struct{ vfs.FS }
+
+func (m mountedData) Rename(from, to string) error {
+	if strings.HasPrefix(from+"/", config.DataDir+"/") {
+		return syscall.EXDEV
+	}
+	return m.FS.Rename(from, to)
+}
+
 func TestRestoreMayBeKilledAtAnyStep(t *testing.T) {
+	t.Parallel()
+	for _, data := range []string{"folder", "link", "mount point"} {
+		t.Run(data, func(t *testing.T) { killRestoreAtEachStep(t, data) })
+	}
+}
+
+func killRestoreAtEachStep(t *testing.T, kind string) {
 	t.Parallel()
 	c := clustertest.Start(t, 1)
 	l, dir, saved := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "saved")
@@ -50,12 +69,30 @@ func TestRestoreMayBeKilledAtAnyStep(t *testing.T) {
 	}
 	before, after := lastWrite(filepath.Join(dir, config.DataDir)), lastWrite(saved)
 
+	data := filepath.Join(dir, config.DataDir)
+	if kind == "link" {
+		check(t, errors.Join(os.Rename(data, filepath.Join(dir, "disk")), os.Symlink("disk", data)))
+	}
+	check(t, os.Mkdir(filepath.Join(data, "lost+found"), 0o700))
+
 	var killed []string
+	unwatched := func(path string) vfs.FS {
+		if kind == "mount point" {
+			return mountedData{vfs.OS(path)}
+		}
+		return vfs.OS(path)
+	}
 	disk := func(path string) vfs.FS {
-		return watchedFS{vfs.OS(path), func() { killed = append(killed, copyOfFolder(t, dir)) }}
+		return watchedFS{unwatched(path), func() { killed = append(killed, copyOfFolder(t, dir)) }}
 	}
 	_, err := restoreData(disk, dir, saved, c.Nodes[0].Archive, io.Discard)
 	check(t, err)
+	if _, err := os.Stat(filepath.Join(data, "lost+found")); (err == nil) != (kind != "folder") || lastWrite(data) != after {
+		t.Fatalf("the data ends at write %d of %d, and the folder that was there: %v", lastWrite(data), after, err)
+	}
+	if left, err := leftByRestores(dir); len(left) != 1 || err != nil {
+		t.Errorf("a purge would name %v: %v", left, err)
+	}
 	for step, dir := range killed {
 		// A start claims the folder as accept-loss does.
 		accepted := copyOfFolder(t, dir)
@@ -63,7 +100,11 @@ func TestRestoreMayBeKilledAtAnyStep(t *testing.T) {
 		if seq := lastWrite(filepath.Join(accepted, config.DataDir)); seq != before && seq != after {
 			t.Errorf("step %d: the data ends at write %d, which is neither %d nor %d", step, seq, before, after)
 		}
-		check(t, runRestore(dir, saved, io.Discard))
+		release, err := claim(dir)
+		check(t, err)
+		_, err = restoreData(unwatched, dir, saved, c.Nodes[0].Archive, io.Discard)
+		check(t, err)
+		release()
 		attempts, _ := foldersNamed(dir, "data-rest*")
 		former, _ := foldersNamed(dir, "data"+formerMark+"*")
 		if lastWrite(filepath.Join(dir, config.DataDir)) != after || len(attempts) > 0 ||

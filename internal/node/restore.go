@@ -48,6 +48,13 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 		Data: data, Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(data),
 		Wake:      func() { notify(r.woken) }, Log: log,
+		Replacing: func() error {
+			withdrawn, err := witness.WithdrawAcceptance(vfs.OS(dir))
+			if withdrawn {
+				log.Warn("the earlier accept-loss no longer holds, since it was for the former data")
+			}
+			return err
+		},
 		Overtaken: func() error {
 			if chain == nil || acknowledged.WentBack(data) { // the later process may then have run here
 				return nil

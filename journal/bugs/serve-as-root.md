@@ -6,8 +6,8 @@
 
 **Cause.** `serve` did not refuse root, since root is usual in a container, on a volume with another owner.
 
-**Fix.** It refuses root if another user has run the node in that folder, which the owner of `lock` shows. Root may still be the first to run one, which `bugs/run first-start-as-root` shows.
+**Fix.** It refuses root if another user has run the node in that folder, which the owner of `lock` shows. Before any start it goes by the owner of the key, so root still runs a node that root has made on another user's volume.
 
-**Cost.** A folder that passes from a user to root needs `chown` first.
+**Cost.** A folder that passes from a user to root needs `chown` first, or a container that runs as that user.
 
-**Test.** `TestRootDoesNotRepairAnotherUsersNode`, which needs root.
+**Test.** `TestRootDoesNotRepairAnotherUsersNode` and `TestRootIsFirstToRunANodeOnlyIfItMadeThatNode`, which need root.

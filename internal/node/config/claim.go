@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -75,10 +76,10 @@ func Running(dir string) (pid int, err error) {
 	return holder(lock, dir)
 }
 
-// Owner returns the user who first ran a node in the folder or, if none has, whose folder it is.
-func Owner(dir string) (uid uint32, known bool) {
+// Owner returns the user who owns the first of some files in a node's folder that exists.
+func Owner(dir string, files ...string) (uid uint32, known bool) {
 	var stat unix.Stat_t
-	known = unix.Stat(filepath.Join(dir, LockFile), &stat) == nil || unix.Stat(dir, &stat) == nil
+	known = slices.ContainsFunc(files, func(name string) bool { return unix.Stat(filepath.Join(dir, name), &stat) == nil })
 	return stat.Uid, known
 }
 

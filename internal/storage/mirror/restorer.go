@@ -29,6 +29,8 @@ type RestorerConfig struct {
 	Chain *roster.Chain
 	// Overtaken, if set, is called when the mirror has met a later process of the node. An error keeps the folder as it is.
 	Overtaken func() error
+	// Replacing, if set, is called before the mirror's records take the place of others, or of a wiped folder. An error keeps the folder as it is.
+	Replacing func() error
 	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
 	Mend func() bool
 	// Background is as for a Follower.
@@ -220,7 +222,13 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 		r.end(nil)
 		return nil
 	}
+	stateOnly := ours.Damage == "" && ours.holds(theirs) && theirs.holds(ours)
+	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && !stateOnly && !knownEmpty {
+		if err := r.cfg.Replacing(); err != nil {
+			return err
+		}
+	}
 	r.theirs, r.fetcher = theirs.Seq, newFetcher(now, f, r.conn, ours.Damage != "" || !theirs.holds(ours), r.cfg.Background)
-	r.fetcher.stateOnly = ours.Damage == "" && ours.holds(theirs) && theirs.holds(ours)
+	r.fetcher.stateOnly = stateOnly
 	return nil
 }
