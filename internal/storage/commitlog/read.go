@@ -66,6 +66,9 @@ func readFrame(payload, data []byte, start int) (_ []byte, end int, err error) {
 		if !s.intact || s.start != start || s.length != length || length == 0 {
 			return nil, start, fmt.Errorf("sector %d fails its checksum: %w", end, vfs.ErrCorrupt)
 		}
+		if end == start { // in one step, since a frame may be most of the process's memory
+			payload = slices.Grow(payload, min(length+sectorPayload, len(data)))
+		}
 		payload = append(payload, s.payload...)
 	}
 	return slices.Clip(payload[:length]), end, nil

@@ -80,3 +80,31 @@ func TestAReplayMakesNoBufferTooLargeToFlush(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayHoldsOneLargeBatchAtATime(t *testing.T) {
+	r, disk, l := rand.New(rand.NewPCG(1, 0)), vfs.NewMem(), smallLimits
+	l.segment = 1 << 20
+	s, err := open(Config{FS: disk, Archive: "a"}, l)
+	must(t, err)
+	var m model
+	for _, prefix := range []string{"a", "b"} {
+		m.apply(t, s, append(upserts(r, prefix, 400), Op{Kind: Delete, ID: prefix + "7"}))
+	}
+	both := s.Stats().BufferBytes
+	for _, full := range []bool{false, true} {
+		killed := disk.Clone()
+		if full {
+			killed.SetCapacity(killed.Used())
+		}
+		s, err := open(Config{FS: killed, Archive: "a"}, l)
+		must(t, err)
+		if held := s.Stats().BufferBytes; (held > both*2/3) != full {
+			t.Errorf("full is %v, and the buffers hold %d bytes of %d", full, held, both)
+		}
+		wantState(t, s, m)
+		wantState(t, mustOpen(t, killed.Crash(1)), m)
+		killed.SetCapacity(0)
+		settle(t, s)
+		wantState(t, mustOpen(t, killed.Crash(2)), m)
+	}
+}

@@ -47,11 +47,7 @@ func (s *Store) recover() error {
 	if err := s.load(c); err != nil {
 		return err
 	}
-	logs, err := c.readLogs(s.cfg.FS)
-	if err != nil {
-		return err
-	}
-	extents, err := c.replay(logs, s.redo)
+	extents, err := c.replayFiles(s.cfg.FS, s.redo)
 	if err != nil {
 		return err
 	}
@@ -126,6 +122,7 @@ func (s *Store) redo(e entry) error {
 	if e.segment != 0 {
 		return s.redoBulk(e)
 	}
+	s.unloadReplayed()
 	ops, err := e.ops()
 	if err != nil {
 		return err
@@ -144,6 +141,16 @@ func (s *Store) redo(e entry) error {
 	}
 	s.carryOutLocked(plan)
 	return nil
+}
+
+// unloadReplayed turns a very large buffer into a segment before a replay goes on. A process that was killed for lack of
+// memory must not need more to start. If the disk takes no segment, the buffer waits for Maintain.
+func (s *Store) unloadReplayed() {
+	if s.current.Load().openBuffer().Bytes() < backlogFactor*s.limits.backlog {
+		return
+	}
+	for s.freezeBufferLocked(); s.current.Load().frozen() >= 0 && s.flushFrozen() == nil; {
+	}
 }
 
 func (s *Store) redoBulk(e entry) error {

@@ -85,10 +85,7 @@ func (s *salvager) read(c *catalogue) error {
 	if err := s.load(c); err != nil {
 		return err
 	}
-	logs, err := c.readLogs(s.cfg.FS)
-	if err == nil {
-		_, err = c.replay(logs, func(entry) error { return nil })
-	}
+	_, err := c.replayFiles(s.cfg.FS, func(entry) error { return nil })
 	err = s.lose(err)
 	for i := 0; i < len(c.logs) && err == nil; i++ {
 		err = s.replayRemains(fileName(c.logs[i], logSuffix))
