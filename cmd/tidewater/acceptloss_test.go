@@ -1,14 +1,21 @@
 package main
 
 import (
+	"bytes"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"tidewater/internal/node/client"
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/salvage"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
@@ -60,4 +67,49 @@ func TestAcceptLossDoesNotCoverDataThatComesFromTheMirror(t *testing.T) {
 	c.Launch(c.MirrorOf(0))
 	c.Launch(0)
 	l.waitsFor("accept-loss")
+}
+
+// The command is stopped the moment that its new catalogue is in place, when the node's records first differ from its mirror's.
+func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) {
+	t.Parallel()
+	const records = 6000
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
+	l.write("r", records)
+	c.Stop(0)
+	c.Stop(c.MirrorOf(0))
+	segments, err := filepath.Glob(filepath.Join(dir, config.DataDir, datadir.StoreDir, "*.seg"))
+	check(t, err)
+	segment, err := os.ReadFile(segments[0])
+	check(t, err)
+	clear(segment[10*4096:][:10*4096])
+	check(t, os.WriteFile(segments[0], segment, 0o600))
+
+	catalogue := filepath.Join(dir, config.DataDir, datadir.StoreDir, "catalogue")
+	before, err := os.ReadFile(catalogue)
+	check(t, err)
+	var command sync.WaitGroup
+	command.Go(func() {
+		_, err := salvage.AcceptLoss(vfs.OS(dir), watchedFS{dataOf(dir), func() {
+			if now, _ := os.ReadFile(catalogue); !bytes.Equal(now, before) {
+				runtime.Goexit()
+			}
+		}}, rand.Reader)
+		t.Errorf("the command came to its end: %v", err)
+	})
+	command.Wait()
+	if out := clustertest.Run(t, "export", "--dir", copyOfFolder(t, dir), "--format", "ndjson").Stdout; out == "" || strings.Count(out, "\n") >= records {
+		t.Fatalf("%d records are left", strings.Count(out, "\n"))
+	}
+
+	c.Launch(c.MirrorOf(0))
+	c.Launch(0)
+	l.waitsFor("different histories")
+	for range 50 {
+		page, err := client.Client{URL: c.Nodes[1].URL}.Search(t.Context(), client.Search{Count: true, Limit: 1, MinCoverage: 1})
+		if check(t, err); page.Refusal == "" && *page.Matched != records {
+			t.Fatalf("a complete count is %d", *page.Matched)
+		}
+	}
 }

@@ -62,8 +62,15 @@ The nodes are tuned for sharing a machine, unless TIDEWATER_TUNING=off is set.`,
 	return newGroupCommand("cluster", "Run a test network of many nodes", create, up, down, newLaunchCommand())
 }
 
+func initCluster(o clusterOptions) (*cluster.Cluster, error) {
+	if err := o.spec.Check(); err != nil {
+		return nil, misuse(err)
+	}
+	return cluster.Init(o.dir, o.spec)
+}
+
 func runClusterInit(o clusterOptions, out io.Writer) error {
-	c, err := cluster.Init(o.dir, o.spec)
+	c, err := initCluster(o)
 	if err != nil {
 		return err
 	}
@@ -79,7 +86,7 @@ func runClusterUp(ctx context.Context, o clusterOptions, out io.Writer) error {
 		if o.host != "" {
 			o.spec.Hosts = []string{o.host}
 		}
-		c, err = cluster.Init(o.dir, o.spec)
+		c, err = initCluster(o)
 	}
 	if err != nil {
 		return err

@@ -96,7 +96,7 @@ func TestNodesAreDealtToHosts(t *testing.T) {
 	}
 	wantFailure(t, exitFailure, "no node is on", "cluster", "up", "--dir", dir, "--host", "three.invalid")
 	wantFailure(t, exitFailure, "already holds", "cluster", "init", "--dir", dir, "--nodes", "3")
-	wantFailure(t, exitFailure, "without a port", "cluster", "init", "--dir", t.TempDir(), "--nodes", "3", "--hosts", "one.invalid:80")
+	wantFailure(t, exitUsage, "without a port", "cluster", "init", "--dir", t.TempDir(), "--nodes", "3", "--hosts", "one.invalid:80")
 	wantFailure(t, exitUsage, `"nodes" not set`, "cluster", "init", "--dir", dir)
 	wantFailure(t, exitUsage, "unknown command", "cluster", "start")
 }

@@ -34,6 +34,9 @@ func newDemoCommand() *cobra.Command {
 }
 
 func runDemo(ctx context.Context, o demoOptions, out, progress io.Writer) (err error) {
+	if o.nodes < 1 || o.records < int64(o.nodes) {
+		return usagef("--nodes must be at least 1, and --records at least that")
+	}
 	binary, err := os.Executable()
 	if err != nil {
 		return err

@@ -95,6 +95,9 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	} else if o.monthFirst {
 		o.Order = dates.MonthFirst
 	}
+	if err := o.Options.Check(); err != nil {
+		return misuse(err)
+	}
 	im, err := importer.Open(ctx, path, o.Options)
 	if err != nil {
 		return printableError{err}

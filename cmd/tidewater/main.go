@@ -64,7 +64,7 @@ func main() {
 	// An error from before this hook is about the command line, and so is a usageError.
 	root, understood := newRootCommand(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), checkCommonFlags(cmd))
 		understood = err == nil
 		return err
 	}

@@ -21,6 +21,7 @@ func newMirrorCommand() *cobra.Command {
 		Use: "init", Short: "Make the folder of a node's mirror, on a second machine", Args: cobra.NoArgs,
 		Long: `A mirror stores each of a node's writes before it is acknowledged, so that the
 loss of either disk loses nothing. While it is away, the node takes no writes.
+That begins once it has been filled, when the node logs "the mirror is in step".
 Once a steward has admitted it, it answers searches too, even while the node is down.`,
 		Example: "  tidewater mirror init --dir harbor-mirror --card card.json --addr spare.example.org:7702",
 		RunE:    func(cmd *cobra.Command, _ []string) error { return runMirrorInit(o, cmd.OutOrStdout()) },
@@ -47,7 +48,7 @@ const admitMirror = "tidewater steward admit-mirror " + steward.CardFile
 
 func writeMirrorCard(dir, addr string) error {
 	if err := roster.CheckAddr(addr); err != nil {
-		return err
+		return misuse(err)
 	}
 	m, err := config.LoadMirror(dir)
 	if err != nil {
@@ -59,7 +60,7 @@ func writeMirrorCard(dir, addr string) error {
 
 func runMirrorInit(o mirrorInitOptions, out io.Writer) error {
 	if err := roster.CheckAddr(o.addr); err != nil {
-		return err
+		return misuse(err)
 	}
 	card, err := steward.ReadCard(o.card)
 	if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -31,14 +32,41 @@ func newNodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
 	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, area, sealed or anything, which cannot be undone")
-	return newGroupCommand("node", "Set up a node", cmd)
+	card := &cobra.Command{
+		Use: "card", Short: "Write a node's card again, for a mirror or a new charter", Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runNodeCard(o.dir, o.addr, cmd.OutOrStdout()) },
+	}
+	dirFlag(card, &o.dir, "the node's folder")
+	requiredFlag(card, &o.addr, "addr", "HOST:PORT at which other members reach the node")
+	return newGroupCommand("node", "Set up a node", cmd, card)
+}
+
+// runNodeCard never calls the node new, since nothing shows that it has not run.
+func runNodeCard(dir, addr string, out io.Writer) error {
+	if err := roster.CheckAddr(addr); err != nil {
+		return misuse(err)
+	}
+	settings, err := config.LoadSettings(dir)
+	if err = cmp.Or(err, refuseRoot(dir)); err != nil {
+		return err
+	}
+	key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, steward.CardFile)
+	if err := (steward.Card{Archive: settings.Archive, Key: key.Public().(ed25519.PublicKey), Addr: addr}).Write(path); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(out, "Wrote %s. It holds no secret.\n", path)
+	return err
 }
 
 func runNodeInit(o nodeInitOptions, out io.Writer) error {
-	if err := roster.CheckAddr(o.addr); err != nil {
-		return err
-	}
 	o.settings.PeerListen = cmp.Or(o.settings.PeerListen, config.ListenFor(o.addr))
+	if err := cmp.Or(roster.CheckAddr(o.addr), o.settings.Check()); err != nil {
+		return misuse(err)
+	}
 	key, _, err := config.Create(o.dir, o.settings)
 	if err != nil {
 		return err

@@ -108,7 +108,7 @@ func parseKeys(texts []string) (keys []ed25519.PublicKey, err error) {
 	for _, text := range texts {
 		key, err := base64.StdEncoding.DecodeString(text)
 		if err != nil || len(key) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("%q is not a public key as `tidewater steward init` prints it", text)
+			return nil, usagef("%q is not a public key as `tidewater steward init` prints it", text)
 		}
 		keys = append(keys, key)
 	}
@@ -128,7 +128,7 @@ func readStep(action roster.Action, args []string) (roster.Step, error) {
 		}
 		return card.Admission(), err
 	case roster.Move:
-		return roster.Step{Action: action, Archive: args[0], Addr: args[1]}, nil
+		return roster.Step{Action: action, Archive: args[0], Addr: args[1]}, misuse(roster.CheckAddr(args[1]))
 	default:
 		return roster.Step{Action: action, Archive: args[0]}, nil
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/spf13/cobra"
+
 	"tidewater/internal/node/client"
 )
 
@@ -14,6 +16,28 @@ type usageError struct{ error }
 func (e usageError) Unwrap() error { return e.error }
 
 func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// misuse marks an error that only the command line can have caused. It returns nil for nil.
+func misuse(err error) error {
+	if err == nil {
+		return nil
+	}
+	return usageError{err}
+}
+
+// checkCommonFlags refuses an empty path, which an unset variable gives and which would mean the current folder, and a
+// URL that can lead to no node.
+func checkCommonFlags(cmd *cobra.Command) error {
+	for _, name := range []string{"dir", "to", "from", "card"} {
+		if f := cmd.Flag(name); f != nil && f.Changed && f.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
+	if f := cmd.Flag("url"); f != nil && f.Value.String() != "" {
+		return client.CheckURL(f.Value.String())
+	}
+	return nil
+}
 
 // searchError makes a usageError of a node's 400 to a search, all of which came from the command line.
 func searchError(err error) error {

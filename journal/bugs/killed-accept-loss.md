@@ -11,4 +11,4 @@ Damage that is mended with no loss no longer voids the earlier tokens.
 
 **Cost.** A command that is killed just before the catalogue leaves a node that its mirror no longer repairs, until the command is run again.
 
-**Test.** `salvage.TestAcceptLossMayBeCutShortAtAnyStep`.
+**Test.** `salvage.TestAcceptLossMayBeCutShortAtAnyStep`, and on real processes `TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently`.

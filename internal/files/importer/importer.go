@@ -51,10 +51,11 @@ func Open(ctx context.Context, path string, o Options) (_ *Import, err error) {
 	o.Text = slices.Clone(o.Text)
 	im := &Import{options: o, encoding: encoding.Nop}
 	im.namesColumns = slices.ContainsFunc(o.columns(), func(c namedColumn) bool { return *c.name != "" })
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
 	if o.Encoding != "" {
-		if im.encoding, err = htmlindex.Get(o.Encoding); err != nil {
-			return nil, fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)
-		}
+		im.encoding, _ = htmlindex.Get(o.Encoding) // which Check has found
 	}
 	if err = im.openSeekable(path); err != nil {
 		return nil, err

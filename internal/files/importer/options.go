@@ -3,6 +3,8 @@ package importer
 import (
 	"fmt"
 
+	"golang.org/x/text/encoding/htmlindex"
+
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
 )
@@ -47,6 +49,15 @@ func (o *Options) columns() []namedColumn {
 		columns = append(columns, namedColumn{"text", &o.Text[i]})
 	}
 	return columns
+}
+
+// Check returns an error for an option that fits no file.
+func (o *Options) Check() error {
+	_, _, err := o.timeColumn()
+	if _, unknown := htmlindex.Get(o.Encoding); err == nil && unknown != nil && o.Encoding != "" {
+		return fmt.Errorf("--encoding: %q is not an encoding such as windows-1252, shift_jis or utf-16le", o.Encoding)
+	}
+	return err
 }
 
 // timeColumn returns what the options say about every column of times, and the time of rows that have none.

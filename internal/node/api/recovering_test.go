@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -49,5 +50,10 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 		if got := gjson.Get(w.Body.String(), c.path).String(); w.Code != c.status || got != c.want {
 			t.Errorf("%s %s: %d %s", c.method, c.url, w.Code, w.Body)
 		}
+	}
+	w := httptest.NewRecorder()
+	handler.ServeHTTP(w, httptest.NewRequest("GET", "http://localhost/metrics", nil))
+	if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "tidewater_ready 0") {
+		t.Errorf("the metrics: %d %s", w.Code, w.Body)
 	}
 }

@@ -30,10 +30,21 @@ type Error struct {
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (HTTP %d)", e.Description, e.Status) }
 
+// CheckURL returns an error unless a node's URL has a scheme that a node serves.
+func CheckURL(url string) error {
+	scheme, rest, found := strings.Cut(url, "://")
+	if !found {
+		rest = url
+	} else if strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https") {
+		return nil
+	}
+	return fmt.Errorf("the node's URL must start with http:// or https://, as in http://%s", rest)
+}
+
 // do returns the header and body of a 2xx reply, and an *Error for any other.
 func (c Client) do(ctx context.Context, method, path string, body []byte) (http.Header, []byte, error) {
-	if !strings.Contains(c.URL, "://") {
-		return nil, nil, fmt.Errorf("the node's URL must start with http:// or https://, as in http://%s", c.URL)
+	if err := CheckURL(c.URL); err != nil {
+		return nil, nil, err
 	}
 	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
 	if err != nil {

@@ -92,7 +92,7 @@ func (s *Settings) opening() string {
 // Create makes the folder of a new node, with a fresh key and write token. It
 // never overwrites one. The node still needs a roster file.
 func Create(dir string, s Settings) (key ed25519.PublicKey, writeToken string, err error) {
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		return nil, "", err
 	}
 	if key, err = CreateKey(filepath.Join(dir, KeyFile)); err != nil {

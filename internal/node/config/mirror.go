@@ -128,7 +128,7 @@ func CreateMirror(dir string, m Mirror) (PublicKey, error) {
 
 // SaveSettings replaces the settings of the node in dir. Comments that were added are lost.
 func SaveSettings(dir string, s Settings) error {
-	if err := s.check(); err != nil {
+	if err := s.Check(); err != nil {
 		return err
 	}
 	return vfs.WriteFile(vfs.OS(dir), SettingsFile, s.encode())

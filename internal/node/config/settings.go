@@ -60,7 +60,7 @@ func (s *Settings) PledgeKind() pledge.Kind {
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
-	err := decode(path, &s, func() error { return cmp.Or(s.check(), s.checkName(dir)) })
+	err := decode(path, &s, func() error { return cmp.Or(s.Check(), s.checkName(dir)) })
 	if errors.Is(err, fs.ErrNotExist) {
 		return s, fmt.Errorf("%s is not a node's folder, since it has no %s: make one with `tidewater node init`", dir, SettingsFile)
 	}
@@ -90,7 +90,8 @@ func decode(path string, v any, check func() error) error {
 	return nil
 }
 
-func (s *Settings) check() error {
+// Check returns an error for a setting that no node can have.
+func (s *Settings) Check() error {
 	if (s.TLSCert == "") != (s.TLSKey == "") {
 		return errors.New("tls_cert and tls_key must be set together")
 	}

@@ -43,7 +43,7 @@ type Spec struct {
 // Init writes a new cluster into dir.
 func Init(dir string, spec Spec) (*Cluster, error) {
 	spec.BasePort = cmp.Or(spec.BasePort, DefaultBasePort)
-	if err := spec.check(); err != nil {
+	if err := spec.Check(); err != nil {
 		return nil, err
 	}
 	if _, err := os.Stat(filepath.Join(dir, ListFile)); err == nil {
@@ -78,7 +78,8 @@ func Init(dir string, spec Spec) (*Cluster, error) {
 	return Load(dir)
 }
 
-func (s Spec) check() error {
+// Check returns an error for a cluster that cannot be made.
+func (s Spec) Check() error {
 	if s.Nodes < 1 {
 		return fmt.Errorf("a cluster needs at least one node, not %d", s.Nodes)
 	}
