@@ -139,7 +139,13 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 			return err
 		}
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
-		err = serveOver(ctx, n.Run, func(ctx context.Context) error { return api.Serve(ctx, cfg, n, log) })
+		err = serveOver(ctx, n.Run, func(serving context.Context) error {
+			err := api.Serve(serving, cfg, n, log)
+			if ctx.Err() != nil {
+				n.Finish()
+			}
+			return err
+		})
 		if closeErr := n.Close(); closeErr != nil || !errors.Is(err, node.ErrRestart) {
 			log.Info("stopped")
 			return errors.Join(err, closeErr)

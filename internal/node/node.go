@@ -179,6 +179,14 @@ func (n *Node) Run(ctx context.Context) error {
 	return nil
 }
 
+// Finish comes between the last write and the end of Run. After many new words it waits until the members can rule the node out again.
+func (n *Node) Finish() {
+	const patience, poll = 10 * time.Second, 100 * time.Millisecond
+	for began := time.Now(); n.member.Finishing() && time.Since(began) < patience; {
+		time.Sleep(poll)
+	}
+}
+
 // Close releases the disk, after Run has returned.
 func (n *Node) Close() error {
 	defer n.unlock()

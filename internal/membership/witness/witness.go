@@ -237,6 +237,17 @@ func (w *Witness) saveState() error {
 // RosterChanged has the next Tick look at the chain again.
 func (w *Witness) RosterChanged() { w.cfg.Wake() }
 
+// Finish prepares for a clean stop. It reports whether planners could judge the node by its manifest once it has
+// stopped, and has the next Tick bring the witnesses up to date with that.
+func (w *Witness) Finish(now clock.Instant) (judged bool) {
+	w.mu.Lock()
+	defer w.cfg.Wake()
+	defer w.mu.Unlock()
+	w.nextWatch = now.Mono
+	kind := w.state.Own.p.Kind
+	return w.Status().Answers && w.hasLease(now) && (kind == pledge.Manifest || kind == pledge.Sealed)
+}
+
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.
 func (w *Witness) Claimed() bool { return w.claimed.Load() }
 

@@ -192,6 +192,13 @@ func seed(entropy io.Reader) (func() *rand.Rand, error) {
 	return func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }, nil
 }
 
+// Finishing reports whether a clean stop should wait a little, with the tasks running, so that the member spoils no
+// search for words while it is down. It must be called until it reports false, or patience ends.
+func (m *Member) Finishing() bool {
+	now := m.cfg.Clock()
+	return m.Witness.Finish(now) && m.Publisher.Finish(now)
+}
+
 // Close saves what is kept lazily. No task may be running.
 func (m *Member) Close() error {
 	if m.Leader != nil {

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -90,7 +91,9 @@ func (p *Publisher) prepare(next job, now clock.Instant) error {
 		if d.tier == nil || !p.running || p.words.lost() {
 			return current
 		}
-		d.readyAt = whenAnnounced
+		if d.readyAt = whenAnnounced; p.outrunsFoldLocked(now.Mono) {
+			return urgent
+		}
 		return tidied
 	})
 	return nil
@@ -146,6 +149,11 @@ func (p *Publisher) adopt(now time.Duration) error {
 	due, before := tidied, p.words.folded.stack
 	if d.outline != nil && p.outline.gaps&summary.AnyPlace != 0 || d.words != nil && p.words.lost() {
 		due = urgent
+	}
+	if d.tier != nil && p.running {
+		if p.keptAt = cmp.Or(d.readyAt, whenAnnounced); p.keptAt == whenAnnounced {
+			due = urgent
+		}
 	}
 	if d.outline != nil {
 		p.outline, p.outlineBuilt = d.outline, d.built

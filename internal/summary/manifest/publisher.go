@@ -155,9 +155,13 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 			wake = p.noteLocked(widened) || wake
 		}
 	}
+	crowded := p.words.newest.Len() >= foldAt*5/4
 	p.mu.Unlock()
 	if wake {
 		p.cfg.Wake()
+	}
+	if crowded { // the next Tick may be too late
+		p.cfg.WakeMaintain()
 	}
 	return func() {
 		p.mu.Lock()

@@ -218,6 +218,9 @@ func (p *Publisher) signLocked(now clock.Instant, store storeSize) error {
 	if d := p.draft; d != nil && d.readyAt == whenAnnounced {
 		d.readyAt = now.Mono + p.spread + fetchTime
 	}
+	if p.keptAt == whenAnnounced {
+		p.keptAt = now.Mono + p.spread + fetchTime
+	}
 	return nil
 }
 

@@ -23,7 +23,8 @@ const (
 	// So a load of any kind that is that fast goes unsummarised for loadCalms times maxCalm.
 	loadRate = 1000
 	// fetchTime is how long keepers get for a new fold, once they have heard of it.
-	fetchTime = 2 * time.Second
+	fetchTime        = 2 * time.Second
+	hurriedFetchTime = fetchTime / 8
 	// regradeEvery is the least time between two folds that only empty the fresh tiers.
 	regradeEvery = time.Minute
 	// Writes may bring new keys faster than a fold takes them in, so that they are given up again at once.
@@ -137,6 +138,8 @@ type upkeep struct {
 	load                    load
 	restUntil               time.Duration
 	retired                 []retiredTier
+	keptAt                  time.Duration // when keepers will have had their time for the folded tiers in use, or whenAnnounced
+	finishing               bool          // see Finish
 }
 
 // nextJobLocked returns the next job and how long until it is due.
@@ -144,10 +147,7 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 	p.load.observe(now, p.congested)
 	v := p.words
 	if d := p.draft; d != nil {
-		if v.lost() { // the keepers have nothing to lose
-			return adoptDraft, 0
-		}
-		return adoptDraft, d.readyAt - now
+		return adoptDraft, p.adoptionDueLocked(d) - now
 	}
 	grown := store.records-p.outlineBuilt.store.records >= max(p.outlineBuilt.store.records/4, minGrowth)
 	// Each owner has thresholds of its own, or archives that were loaded together would fold together.
@@ -161,6 +161,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return rebuildKeys, 0
 	case store.purges > p.outlineBuilt.store.purges: // it has the names of properties in plain text
 		return buildOutline, 0
+	case v.lost() && p.finishing:
+		return foldKeys, 0
 	case grown || p.outline.cells.Full():
 		return buildOutline, p.load.untilCalm(now)
 	case v.lost():
@@ -180,6 +182,31 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 	}
 	p.load.waiting = false
 	return buildOutline, forever
+}
+
+// adoptionDueLocked returns when to adopt a draft. Keepers get less time for it as the newest keys fill up: a tier that
+// some still lack rules out more than keys that were given up.
+func (p *Publisher) adoptionDueLocked(d *draft) time.Duration {
+	switch keys := p.words.newest.Len(); {
+	case p.words.lost() || keys >= maxNewest*7/8:
+		return 0
+	case keys >= maxNewest/2 && d.readyAt != whenAnnounced:
+		return d.readyAt - fetchTime + hurriedFetchTime
+	}
+	return d.readyAt
+}
+
+// Finish prepares for a clean stop, after the last write. It reports whether planners would now be unable to rule the
+// node out by its words, for want of a fold or of time for the keepers. If so the caller waits, and calls it again.
+func (p *Publisher) Finish(now clock.Instant) (wait bool) {
+	p.mu.Lock()
+	p.finishing = true
+	wait = p.words.lost() || now.Mono < p.keptAt
+	p.mu.Unlock()
+	if wait {
+		p.cfg.WakeMaintain()
+	}
+	return wait
 }
 
 // outrunsFoldLocked reports whether the newest keys, coming as fast as they have, would overflow before keepers had another fold.

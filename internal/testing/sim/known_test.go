@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// Each of these stories ends in a broken promise, since a node sees just what it would see in a run in which it must go on.
+// Each of these stories ends in a broken promise, mostly since a node sees just what it would see in another run.
 // They are expected to fail, as the README's known issues say.
 func TestKnownIssues(t *testing.T) {
 	for name, c := range map[string]struct{ story, wrong string }{
@@ -35,6 +35,10 @@ func TestKnownIssues(t *testing.T) {
 			"found size=3; copy n0 n1; cut n0 / n2; write n0 id=a text=erosion; rollback n0 n1 machine; heal; start n0 n1; ready n0; " +
 				"advance by=35s; search n2 text=erosion",
 			"complete, 0 eligible",
+		},
+		"a kill just after a bulk load": {
+			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
+			"n0 unreachable",
 		},
 		"another host name after a crash": {
 			"found size=3; crash n0; move n0; start n0; advance by=30s; status n0",
