@@ -435,8 +435,8 @@ On six machines of one core, which the same load kept saturated, two earlier com
 | A node or mirror that had stopped cleanly could not start on a full disk, for want of room for `pid` | Fixed |
 | Seed 771300273 of `TestMirrors` at a459b3a: a reset of the witnesses released a waiting write, and a mirror's first process answered without it | Fixed, and pinned by `found-reset-while-a-write-waits` |
 | Under `anything`, a copy of a cleanly stopped folder runs beside its original, and each misses the other's writes. In an alliance of one, so does a folder that never ran, from its mirror. These are the 7 | Not fixed |
-| A start waits for `vouch` after a loss of power that changes the host name | Not fixed |
-| So does a move after a clean stop, if that process had followed a crash and never reached its mirror | Not fixed |
+| A start waits for `vouch` after a loss of power that changes the host name | [Fixed](bugs/needless-vouch.md) under `manifest` |
+| So does a move after a clean stop, if that process had followed a crash and never reached its mirror | Fixed |
 
 Every changed test was read. Six changes were weaker and were undone: the test of released folders vouched for any that waited, the lone founder's exemption outlasted the cut, and four workloads of the
 admission controller had been eased. Running the old workloads on the new controller showed that a stall of 0.2 s refused searches in an alliance of 64.

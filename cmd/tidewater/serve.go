@@ -130,14 +130,20 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 	if err := steward.NoteUse(dir); err != nil {
 		return err
 	}
+	var shown node.Versions
 	for {
-		if err := restoreFromMirror(ctx, dir, cfg, log); err != nil {
-			return err
+		var n *node.Node
+		err := restoreFromMirror(ctx, dir, cfg, log)
+		if err == nil {
+			n, err = openNode(ctx, dir, cfg, log)
 		}
-		n, err := openNode(ctx, dir, cfg, log)
 		if n == nil {
+			if ctx.Err() != nil {
+				err = errors.Join(err, node.NoteStop(dir, cfg))
+			}
 			return err
 		}
+		n.Follow(shown)
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
 		err = serveOver(ctx, n.Run, func(serving context.Context) error {
 			err := api.Serve(serving, cfg, n, log)
@@ -146,6 +152,7 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 			}
 			return err
 		})
+		shown = n.Versions()
 		if closeErr := n.Close(); closeErr != nil || !errors.Is(err, node.ErrRestart) {
 			log.Info("stopped")
 			return errors.Join(err, closeErr)

@@ -19,6 +19,7 @@ import (
 
 // Member is one member of the roster as this node sees it.
 type Member struct {
+	key     string
 	Archive string
 	// Version is the newest manifest version seen, or zero. It never decreases. For
 	// the node itself it is the one that others must hold to know of all its writes.
@@ -69,6 +70,21 @@ func (n *Node) AwaitOwnVersion(ctx context.Context) {
 	}
 }
 
+// Versions holds a Member.Version for each key.
+type Versions map[string]uint64
+
+// Versions returns all that Members has shown. The process passes them to Follow if it opens the node again.
+func (n *Node) Versions() Versions {
+	shown := Versions{}
+	for _, m := range n.Members() {
+		shown[m.key] = m.Version
+	}
+	return shown
+}
+
+// Follow keeps Members from showing lower versions than these. It must come before Run.
+func (n *Node) Follow(shown Versions) { n.shownBefore = shown }
+
 // Members lists the roster.
 func (n *Node) Members() []Member {
 	var members []Member
@@ -78,7 +94,7 @@ func (n *Node) Members() []Member {
 		for i, rm := range state.Roster.Members {
 			e := &state.Entries[rm.ID]
 			m := Member{
-				Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
+				key: string(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
 				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
 			}
 			if held := e.Manifest; held != nil {
@@ -103,7 +119,7 @@ func (n *Node) Members() []Member {
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
 				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
 			}
-			m.Version += rm.EarlierKeys << manifest.VersionBits
+			m.Version = max(m.Version+rm.EarlierKeys<<manifest.VersionBits, n.shownBefore[string(rm.Key)])
 			members[i] = m
 		}
 	})

@@ -14,10 +14,11 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// whereabouts holds the Place and the Machine of a witness.Config.
+// whereabouts holds the Place, the Machine and the System of a witness.Config.
 type whereabouts struct {
 	place   witness.Place
 	machine wire.NodeID
+	system  uint64
 }
 
 // findPlace says where this process runs, so that a later one can tell whether it has ended. The caller has claimed
@@ -41,7 +42,14 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ whereabouts, unlock func()
 		namespace, _ = os.Readlink("/proc/self/ns/net")
 	}
 	machine := machineName(host, string(id), vfs.OS(dir).Stat(config.LockFile).Birth())
-	return whereabouts{witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), witness.MachineOf(machine)}, unlock
+	return whereabouts{witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), witness.MachineOf(machine), witness.SystemOf(machineName("", string(id), ""))}, unlock
+}
+
+// NoteStop is for a process that has claimed dir, and stops cleanly without having opened the node.
+func NoteStop(dir string, cfg *config.Config) error {
+	at, unlock := findPlace(dir, cfg.Key)
+	defer unlock()
+	return witness.NoteStop(vfs.OS(dir), at.place)
 }
 
 // machineName returns what stays the same when a machine reboots, and differs between machines, or "" if nothing is known to.

@@ -98,6 +98,9 @@ func reconcile(seed, stored *Roster) *Roster {
 	return winner
 }
 
+// HasStewardsOf reports whether r has the entry that last set the stewards of other.
+func (r *Roster) HasStewardsOf(other *Roster) bool { return r.has(other.handover) }
+
 func (r *Roster) has(digest Digest) bool {
 	return slices.ContainsFunc(r.entries, func(e *entry) bool { return e.digest == digest })
 }

@@ -105,6 +105,7 @@ func (w *Witness) watch(now clock.Instant) {
 	if w.phase != checked || !w.begun() || w.outversioned(now) {
 		return
 	}
+	w.boundAmnesia()
 	own, written := w.state.Own.p, w.reporter.position()
 	w.successors, w.wishedAt = nil, 0
 	w.findSite()

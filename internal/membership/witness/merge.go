@@ -97,7 +97,7 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	if !member || m.about == w.cfg.Self {
 		return
 	}
-	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.state.Amnesia || from.IsMirror()}
+	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.mayHaveForgotten(owner) || from.IsMirror()}
 	if held := w.roster.Shared(m.roster); held > 0 && from == m.about.Mirror() {
 		owed := w.roster.Entries(held)
 		answer.steps = owed[:min(len(owed), maxSteps)]

@@ -11,7 +11,7 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt and witnessed, a line each.
+// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed and system, a line each.
 // Commit 3125d45 kept its own Birth and that of the mark in the first two.
 const originalFile = "original"
 
@@ -20,6 +20,7 @@ type Origin struct {
 	copied    bool   // the folder or its mark is not the one that the node last ran in; see anchor
 	ranAt     string // its address in the roster then
 	witnessed bool   // its writes were then witnessed, which today's settings do not tell
+	system    string // the Config's System then
 }
 
 // ReadOrigin reads a node's folder, and changes nothing. Alone says that its roster has no other member.
@@ -28,9 +29,9 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return o, err
 	}
-	var lines [4]string
+	var lines [5]string
 	copy(lines[:], strings.Split(string(content), "\n"))
-	o.ranAt, o.witnessed = lines[2], lines[3] == "true"
+	o.ranAt, o.witnessed, o.system = lines[2], lines[3] == "true", lines[4]
 	v, err := readMark(home)
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -68,6 +69,6 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
 func (w *Witness) noteOriginal() {
 	if w.mark.moveAnchor() == nil {
-		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t", w.ranAt, len(w.witnessing()) > 0))
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d", w.ranAt, len(w.witnessing()) > 0, w.cfg.System))
 	}
 }

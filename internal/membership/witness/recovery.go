@@ -50,6 +50,7 @@ type owner struct {
 	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
 	rival          bool   // another process with this key may be running; see rivalled
 	crashed        uint64 // the incarnation that last passed in this folder, unless it stopped cleanly
+	renamedFrom    uint64 // the Place of that process, if the machine has only been renamed since
 	lastRival      uint64 // the highest incarnation that such a process has claimed
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
@@ -102,7 +103,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if !w.waives(0) && w.inherited() {
 		w.phase = lost
 	}
-	w.openPledger(now)
+	if w.openPledger(now); w.rival && w.renamed() {
+		w.rival, w.renamedFrom = false, w.place
+	}
 	if err := w.openLessee(); err != nil {
 		return err
 	}

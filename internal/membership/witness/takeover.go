@@ -1,8 +1,13 @@
 package witness
 
 import (
+	"errors"
+	"strconv"
+
 	"github.com/zeebo/xxh3"
 
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/transport/wire"
 )
 
@@ -57,6 +62,22 @@ func MachineOf(machine string) wire.NodeID {
 	return wire.NodeID(xxh3.HashString(machine)>>33) | 1
 }
 
+// SystemOf returns a hash of a machine's id, or 0 for none.
+func SystemOf(id string) uint64 {
+	if id == "" {
+		return 0
+	}
+	return xxh3.HashString(id) | 1
+}
+
+// renamed reports whether the folder's last process may count as ended by a reboot, though the machine has another name
+// now. That takes the same machine id, and a folder which is no copy. A clone of the machine shows those too, so it also
+// takes the pledge manifest, under which the lease stops an original (ownlease.go).
+func (w *Witness) renamed() bool {
+	return w.cfg.System != 0 && w.system == strconv.FormatUint(w.cfg.System, 10) && !w.copied && Place(w.place)&placeBoot != w.cfg.Place&placeBoot &&
+		w.witnessed && w.cfg.Setting == pledge.Manifest && w.state.Own.p.Kind == pledge.Manifest
+}
+
 // machineField returns the Before of a claim. Earlier releases leave that empty, and store and echo it unread.
 func (c *Config) machineField() []wire.NodeID {
 	if c.Machine == 0 {
@@ -73,7 +94,7 @@ func (w *Witness) isStranger(s stamp) bool {
 
 // mayStillRun reports whether a claim is that of another process which is not known to have ended.
 func (w *Witness) mayStillRun(s stamp) bool {
-	if !w.isStranger(s) || w.cfg.Place.sawEnd(s.Minor) {
+	if !w.isStranger(s) || w.cfg.Place.sawEnd(s.Minor) || s.Major == w.crashed && s.Minor == w.renamedFrom {
 		return false
 	}
 	return !w.cfg.Place.outlives(Place(s.Minor)) || len(s.Before) > 0 && s.Before[0] != w.cfg.Machine
@@ -90,4 +111,22 @@ func (w *Witness) noteStop() error {
 	}
 	w.place = 0
 	return w.mark.reserve(w.reservation)
+}
+
+// NoteStop is noteStop for a process at p that has not opened the folder. The next start still waits out a predecessor's lease.
+func NoteStop(home vfs.FS, p Place) error {
+	v, err := readMark(home)
+	if err != nil || v.place == 0 || v.anchor == 0 || !p.outlives(Place(v.place)) {
+		return nil //nolint:nilerr // the mark stays as it is, which can only make a start wait
+	}
+	if _, err := vfs.ReadFile(home, takeoverFile); err != nil && !p.sawEnd(v.place) {
+		if err := vfs.WriteFile(home, takeoverFile, nil); err != nil {
+			return err
+		}
+	}
+	m, err := openMark(home, false)
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.update(func(v *markValues) { v.place = 0 }), m.file.close())
 }

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/storage/vfs"
 )
 
 func TestWhatProvesThatAProcessHasEnded(t *testing.T) {
@@ -54,6 +56,26 @@ func TestMachinesThatShareAPlaceByChanceAreToldApart(t *testing.T) {
 	for machine, runs := range map[string]bool{"harbor": false, "spare": true, "": false} {
 		if earlier.Before = (&Config{Machine: MachineOf(machine)}).machineField(); n.mayStillRun(earlier) != runs {
 			t.Errorf("after a claim from %q: got %v", machine, !runs)
+		}
+	}
+}
+
+func TestAFolderMovesFreelyAfterACrashAndAStopBeforeItWasOpened(t *testing.T) {
+	crashed := NewPlace("harbor", "boot 1", "", "")
+	for stopsAt, moves := range map[string]bool{"harbor": true, "spare": false} {
+		net := newNet(t, 3)
+		n := net.nodes[0]
+		must(t, n.Close())
+		n.place = crashed
+		n.open()
+		net.run(5 * time.Second)
+		must(t, NoteStop(n.home, NewPlace(stopsAt, "boot 2", "", "")))
+		_, err := vfs.ReadFile(n.home, takeoverFile)
+		n.place = NewPlace("crew", "boot 3", "", "")
+		n.open()
+		net.run(5 * time.Second)
+		if s := n.Status(); s.Answers != moves || moves && err != nil {
+			t.Errorf("after a stop on %s, it is %+v, and the note of its wait: %v", stopsAt, s, err)
 		}
 	}
 }

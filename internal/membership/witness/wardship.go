@@ -2,6 +2,7 @@ package witness
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
@@ -86,6 +87,7 @@ type wardship struct {
 	postponed []received
 
 	openedAt, mergeFrom, nextLook time.Duration
+	forgotUpTo                    uint64 // the roster in amnesiaFile, or 0
 }
 
 // reply is a receipt or a testimony that is due.
@@ -116,7 +118,7 @@ func (k *wardship) call(owner wire.NodeID) {
 func (w *Witness) openWardship(now clock.Instant) (err error) {
 	w.wardship.nonce = w.cfg.Rand.Uint64() | 1
 	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+mergeWait
-	w.reseatWards()
+	dropped := w.reseatWards()
 	var heard [][]byte
 	if w.wardship.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
 		return err
@@ -133,6 +135,7 @@ func (w *Witness) openWardship(now clock.Instant) (err error) {
 	whole, err := w.openAddenda()
 	w.wentBack = w.state.Generation < w.mark.generation
 	old := !whole || w.wentBack
+	err = errors.Join(err, w.openAmnesia(old || dropped || w.state.Generation == 0))
 	if old {
 		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
 		w.dirty, w.wardship.unlogged = true, !whole
@@ -151,7 +154,8 @@ func (w *Witness) ward(owner wire.NodeID) *ward {
 	if i := w.findWard(owner); i >= 0 {
 		return w.state.Wards[i]
 	}
-	d := &ward{Owner: owner, Doubt: w.state.Amnesia}
+	member, _ := w.roster.ByID(owner)
+	d := &ward{Owner: owner, Doubt: w.mayHaveForgotten(member)}
 	w.state.Wards = append(w.state.Wards, d)
 	return d
 }

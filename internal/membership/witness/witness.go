@@ -65,6 +65,8 @@ type Config struct {
 	Place Place
 	// Machine is a further hash of the machine's name in Place, or 0; see MachineOf.
 	Machine wire.NodeID
+	// System stands for that name less the host name, or is 0; see SystemOf.
+	System uint64
 	// Setting is the kind of pledge that the operator asks for.
 	Setting pledge.Kind
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write

@@ -40,9 +40,10 @@ type Config struct {
 	Chain *roster.Chain
 	// Home is the node's folder, and Data the folder of records and state within it.
 	Home, Data vfs.FS
-	// Place and Machine are as for a witness.Config.
+	// Place, Machine and System are as for a witness.Config.
 	Place   witness.Place
 	Machine wire.NodeID
+	System  uint64
 	// Reserve, if not nil, is what Home and Data draw on when the disk is full. Only deletes go on while it is short.
 	Reserve *vfs.Reserve
 	Net     wire.Net
@@ -153,7 +154,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		return nil, fmt.Errorf("opening the kept filters: %w", err)
 	}
 	m.Witness, err = witness.Open(witness.Config{
-		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
+		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
 		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,

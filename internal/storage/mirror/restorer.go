@@ -176,6 +176,9 @@ func (r *Restorer) learnRoster(w *welcome) error {
 	case errors.Is(err, roster.ErrFork): // the node's new stewards have dropped those steps
 		return nil
 	case errors.Is(err, roster.ErrForged): // only the operator may bring a takeover
+		if theirs, err := roster.ParseFile(w.RosterFile); err == nil && !theirs.HasStewardsOf(ours) {
+			return nil // each has one that the other lacks; see otherAlliance
+		}
 		return errLater
 	default:
 		return err
@@ -183,17 +186,18 @@ func (r *Restorer) learnRoster(w *welcome) error {
 }
 
 // errOtherAlliance stops a folder that is older than its mirror's from choosing between their charters.
-var errOtherAlliance = errors.New("the mirror has a later copy than this node, and its roster is of another alliance. Copy the steward's current roster.pem " +
+var errOtherAlliance = errors.New("the mirror has a later copy than this node, and its roster is of another alliance, or of other stewards. Copy the steward's current roster.pem " +
 	"into the folder of whichever has the old one, delete the file `roster` there if there is one, and restart it")
 
-// otherAlliance reports whether the mirror's roster has another charter than the node's, or may have and no member would say so.
+// otherAlliance reports whether the mirror's roster has another charter or takeover than the node's, or may have and no member would say so.
 func (r *Restorer) otherAlliance(w *welcome) bool {
 	if r.cfg.Chain == nil || w.Roster == 0 || r.cfg.Chain.Current().Includes(w.Roster) {
 		return false
 	}
 	ours := r.cfg.Chain.Current()
 	if entries, err := roster.SplitFile(w.RosterFile); err == nil {
-		return !bytes.Equal(entries[0], ours.Entries(0)[0])
+		_, err := ours.With(entries...)
+		return errors.Is(err, roster.ErrForged)
 	}
 	return len(ours.Members) <= pledge.MinWitnesses
 }

@@ -40,8 +40,12 @@ func TestKnownIssues(t *testing.T) {
 			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
 			"n0 unreachable",
 		},
-		"another host name after a crash": {
-			"found size=3; crash n0; move n0; start n0; advance by=30s; status n0",
+		"the mirror of one of two members": {
+			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
+			"n0 unreachable; found []\nsearch n1: complete",
+		},
+		"another host name after a crash, under the pledge area": {
+			"found size=3 pledge=area; crash n0; rename n0; start n0; advance by=30s; status n0",
 			"answers=false",
 		},
 	} {

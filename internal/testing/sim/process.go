@@ -41,6 +41,7 @@ type Node struct {
 	key       ed25519.PrivateKey
 	stoppedAt time.Duration
 	host      int // counts its moves to another machine
+	names     int // counts its changes of host name
 	boots     int // counts its losses of power
 	removed   bool
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
@@ -111,7 +112,8 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
 	return core.Config{
-		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(fmt.Sprint(n.host)), Home: n.disk.home, Data: n.disk.data,
+		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
+		Home: n.disk.home, Data: n.disk.data,
 		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },

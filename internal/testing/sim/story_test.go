@@ -235,6 +235,7 @@ func (s *story) doAt(n *Node, c command) {
 		"rollback":     func() { n.Restore(s.copies[n], c.has("machine")) },
 		"wipe":         func() { n.Restore(EmptyDisk(), c.has("machine")) },
 		"move":         func() { n.host++ },
+		"rename":       func() { n.names++ },
 		"twin":         func() { n.Twin(s.copies[n], c.has("image"), c.second...) },
 		"lie":          func() { n.Lie(c.second[0]) },
 		"vouch":        n.Vouch,

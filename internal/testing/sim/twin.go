@@ -12,7 +12,7 @@ import (
 // a clone of the node's own, which looks like a reboot. It takes part in the witness protocol alone, and each message
 // for the node reaches both, unless some are loyal: those reach only the twin, in every protocol, and the rest only the node.
 func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
-	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: -1, loyal: loyal}
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, names: n.names, boots: -1, loyal: loyal}
 	if !image {
 		n.twin.host = -1
 	}
@@ -28,8 +28,10 @@ func (n *Node) endTwin() {
 	}
 }
 
+func (n *Node) machineName() string { return fmt.Sprint(n.host, n.names) }
+
 func (n *Node) place() witness.Place {
-	return witness.NewPlace(fmt.Sprint(n.host), fmt.Sprint(n.host, n.boots), "key", "")
+	return witness.NewPlace(n.machineName(), fmt.Sprint(n.host, n.boots), "key", "")
 }
 
 // Lie makes the node a witness that confirms all that owner sends it, and goes on
