@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/wire"
 )
 
@@ -46,5 +47,28 @@ func TestAnOwnerThatNamesEveryMemberCostsEachOneWard(t *testing.T) {
 			t.Errorf("member %d went from %d wards to %d, and holds the owner: %v", n.id, wards[i+1], len(n.state.Wards), holds)
 		}
 		n.insist("record", 0, 0)
+	}
+}
+
+// The node was reset in roster 3, which new stewards drop. They reset it again, under the same number.
+func TestAStepIsNotSettledBecauseADroppedOneOfItsNumberWas(t *testing.T) {
+	net := newNet(t, 5)
+	n, a := net.nodes[0], net.alliance
+	base, seed := a.Roster, a.Seed
+	reopenWith := func(addr string) {
+		a.Roster, a.Seed = base, seed
+		a.Step(roster.Step{Action: roster.Move, Archive: "a0004", Addr: addr})
+		a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0000"})
+		_ = n.data.Remove("roster")
+		n.open()
+	}
+	reopenWith("dropped:1")
+	n.settle(3)
+	must(t, n.saveState())
+	if n.open(); !n.admitted() {
+		t.Fatal("a restart forgets that the reset is settled")
+	}
+	if reopenWith("kept:1"); n.admitted() {
+		t.Error("a reset that no member stores passes for settled")
 	}
 }

@@ -88,11 +88,13 @@ func (w *Witness) followRoster(now clock.Instant) {
 func (w *Witness) admitted() bool { return w.settled(w.origin()) }
 
 // settled reports whether so many members store roster n that no planner can still take an earlier one for current.
-func (w *Witness) settled(n uint64) bool { return n == 1 || n > 1 && w.state.Settled >= n }
+func (w *Witness) settled(n uint64) bool {
+	return n == 1 || n > 1 && roster.NumberOf(w.state.Settled) >= n
+}
 
 func (w *Witness) settle(n uint64) {
-	if !w.settled(n) {
-		w.state.Settled, w.dirty = n, true
+	if n > 0 && !w.settled(n) {
+		w.state.Settled, w.dirty = w.roster.At(n).Version(), true
 	}
 }
 

@@ -106,7 +106,7 @@ func (w *Witness) question(id wire.NodeID) {
 // A member publishes a pledge only after it has established the same for the roster that admitted it. So rosters before
 // that one, whose members may be mostly gone, are not counted again.
 func (w *Witness) stored(now clock.Instant, n uint64) (stored bool) {
-	first := w.state.Settled
+	first := roster.NumberOf(w.state.Settled)
 	w.cfg.View.Read(func(v *view.State) {
 		for i := range w.roster.Members {
 			m := &w.roster.Members[i]

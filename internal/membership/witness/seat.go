@@ -21,7 +21,12 @@ func (w *Witness) takeSeat() {
 	if s.Seat != seat && (s.Seat != roster.Digest{} || w.inherited()) {
 		*s = state{Generation: s.Generation, Lineage: s.Lineage, Writer: s.Writer, Reseated: true}
 	}
-	s.Seat, s.Settled = seat, min(s.Settled, w.roster.Number) // new stewards may have dropped rosters
+	if s.Seat = seat; s.Settled > 0 && roster.NumberOf(s.Settled) == 0 {
+		s.Settled = w.roster.At(min(s.Settled, w.roster.Number)).Version()
+	}
+	if !w.roster.Includes(s.Settled) { // new stewards have dropped it, or a merge has put it elsewhere
+		s.Settled = 0
+	}
 }
 
 // inherited reports whether the store holds writes that were made under another key. Neither this key's
