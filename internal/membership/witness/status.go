@@ -187,6 +187,11 @@ func (w *Witness) describeLoss() string {
 			"If no newer copy exists, stop the node and run `tidewater accept-loss`: records written after this copy then stay lost, "+
 			"and records deleted since come back", w.cfg.Store.Seq())
 	}
+	if own := w.state.Lineage.position(w.cfg.Store.Seq()); own.incarnation > w.missing.incarnation {
+		return fmt.Sprintf("recovering: a witness knows of write %d of an earlier process (incarnation %d), which this folder lacks, and which may have been refused. "+
+			"This folder has taken writes of its own since, so restore nothing over it. If the other folder exists, save its records with `tidewater export --dir`. "+
+			"Then stop this node and run `tidewater accept-loss`", w.missing.seq, w.missing.incarnation)
+	}
 	found := fmt.Sprintf("is an older copy or another history, and ends at write %d", w.cfg.Store.Seq())
 	if w.cfg.Store.Seq() == 0 {
 		found = "is empty"

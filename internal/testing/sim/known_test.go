@@ -31,6 +31,10 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=5s; start n0; ready n0; search n0 text=erosion of=a0000",
 			"complete, 0 eligible",
 		},
+		"a refused write that turns up after a restore": {
+			"found size=4; copy n0; cut n0 / n2 n3; write n0 id=a text=erosion; rollback n0 machine; heal; cut n0 / n1; start n0; ready n0; heal; advance by=15s; status n0",
+			"answers=false",
+		},
 		"two snapshots behind a write that a witness missed": {
 			"found size=3; copy n0 n1; cut n0 / n2; write n0 id=a text=erosion; rollback n0 n1 machine; heal; start n0 n1; ready n0; " +
 				"advance by=35s; search n2 text=erosion",
