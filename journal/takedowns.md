@@ -34,7 +34,7 @@ Through the mapping, a scrub would check the page cache and not the disk, and wo
 It keeps no position: each MiB is due at a fixed fraction of the period, by the wall clock, so a node that restarts every day does not check its first
 segment for ever. The period is 25 hours so that a node which is off every night does not always miss the same part.
 
-The catalogue, the log and the lists of deletions are read only at a start, where damage stops the node, and a lost catalogue is beyond `accept-loss`.
+The catalogue, the log and the lists of deletions are read only at a start, where damage to one and [its spare](bugs/bad-page-in-log-or-catalogue.md) stops the node.
 While the node runs, memory has all that they say. So the scrub checks them too, through the cache, and writes a bad one again.
 
 `backup` verified every segment and then copied it. Where the store is larger than memory, that read it twice, and the second reading was not checked.
@@ -51,4 +51,4 @@ On a tmpfs that another process kept full, three nodes took 200 deletes, were ki
 - A delete waited for the flush that the disk could not take. Letting it ignore the error still built that segment for every delete: 84 s for a test that now takes 0.6.
 - The first version backed only the files that a backup copies. The witnesses shared the disk and could not store the addendum, so every delete got a 503.
 
-A mirror has no reserve. It must apply new records and deletes in their order, so it could not keep one for deletes.
+A mirror must apply new records and deletes in their order, so beside that reserve it [holds room for the records on their way](bugs/full-mirror-holds-deletes.md).

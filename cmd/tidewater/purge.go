@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -63,6 +64,9 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	if err := purge(ctx, dir); err != nil {
 		return err
 	}
+	if err := dropSummaries(dir); err != nil {
+		return err
+	}
 	others, err := leftByRestores(dir)
 	if err != nil {
 		return err
@@ -72,6 +76,22 @@ func runPurge(ctx context.Context, dir string, out, notes io.Writer) error {
 	}
 	_, err = fmt.Fprintf(out, "No file in %s holds a record that was deleted or replaced before this command. %s made before still do.\n", dir, reminder)
 	return err
+}
+
+// dropSummaries removes the node's stored summaries, which have hashes of the deleted words. They are
+// a cache: a running node is about to replace them, and a stopped one builds them again.
+func dropSummaries(dir string) error {
+	summaries := vfs.Sub(dataOf(dir), datadir.SummaryDir)
+	names, err := summaries.List(".")
+	if len(names) == 0 {
+		return err
+	}
+	for _, name := range names {
+		if err := summaries.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return summaries.SyncDir(".")
 }
 
 func storeOf(dir string) vfs.FS { return vfs.Sub(dataOf(dir), datadir.StoreDir) }

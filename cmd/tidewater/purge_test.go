@@ -98,3 +98,30 @@ func TestAStoppedNodeIsPurgedUnlessItsDataIsOld(t *testing.T) {
 	l.waitsFor("accept-loss")
 	wantFailure(t, exitFailure, "has acknowledged", "purge", "--dir", dir)
 }
+
+func TestAPurgeLeavesNoEarlierSummary(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	node := client.Client{URL: c.Nodes[0].URL, Token: c.Nodes[0].Token}
+	var ndjson []byte
+	for i := range 9000 {
+		ndjson = fmt.Appendf(ndjson, `{"type":"Feature","id":"r%d","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z","title":"plot%[1]d site%[1]d"}}`+"\n", i)
+	}
+	_, err := node.Bulk(t.Context(), "a0000", ndjson)
+	check(t, err)
+	var tiers []string
+	clustertest.Eventually(t, "hashes of the words are stored", func() bool {
+		tiers, _ = filepath.Glob(filepath.Join(c.Folder(0), config.DataDir, "summary", "*.tier"))
+		return tiers != nil
+	})
+	newLedger(t, c.Nodes[0]).delete("r7")
+	c.Stop(0)
+	clustertest.MustRun(t, "purge", "--dir", c.Folder(0))
+	if _, err := os.Stat(tiers[0]); err == nil {
+		t.Errorf("%s is still there", tiers[0])
+	}
+	c.Up()
+	if found := titlesOf(t, node.URL, client.Search{Q: "plot7 OR plot8"}); len(found) != 1 {
+		t.Errorf("found %v", found)
+	}
+}

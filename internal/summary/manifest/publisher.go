@@ -27,7 +27,7 @@ type Snapshot interface {
 	Purged() uint64
 	// Rewritten counts the records that merges have written since the store was opened. It only decides when to fold.
 	Rewritten() uint64
-	// Purges counts the times that the store has been rid of all that was deleted. The outline must then follow.
+	// Purges counts the times that the store has been rid of all that was deleted. The outline and the keys must then follow.
 	Purges() int
 	// Summaries returns sources that together cover every live record.
 	Summaries() []summary.Source

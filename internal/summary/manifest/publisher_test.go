@@ -250,6 +250,23 @@ func TestDeletesNarrow(t *testing.T) {
 	}
 }
 
+func TestAPurgeDropsTheWordsOfEvenOneRecord(t *testing.T) {
+	o, records := among(10), notes("near", 3000)
+	o.write(records)
+	o.settle()
+	o.write(nil, records[7].ID)
+	if ruledOut(t, wordQuery("near7"), o.run(30*time.Second).Manifest, o) {
+		t.Fatal("one delete has narrowed the manifest, so this test shows nothing")
+	}
+	o.store.Purge()
+	if m := o.run(20 * time.Second).Manifest; !ruledOut(t, wordQuery("near7"), m, o) || ruledOut(t, wordQuery("near8"), m, o) {
+		t.Error("the manifest has the deleted record's word, or lacks a live one's")
+	}
+	if files := must(o.cfg.FS.List(".")); len(files) != 2 {
+		t.Errorf("the files are %v", files)
+	}
+}
+
 func TestARestartKeepsTheLayersButNeverTrustsThem(t *testing.T) {
 	o, before := harbour()
 	o.open(2)

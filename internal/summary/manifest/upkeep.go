@@ -161,6 +161,8 @@ func (p *Publisher) nextJobLocked(now time.Duration, store storeSize) (job, time
 		return rebuildKeys, 0
 	case store.purges > p.outlineBuilt.store.purges: // it has the names of properties in plain text
 		return buildOutline, 0
+	case store.purges > p.keysBuilt.store.purges: // they can confirm a guess at a deleted record's words
+		return rebuildKeys, p.load.untilCalm(now)
 	case v.lost() && p.finishing:
 		return foldKeys, 0
 	case grown || p.outline.cells.Full():

@@ -33,6 +33,7 @@ type part struct {
 type snapshot struct {
 	parts                  []part
 	seq, purged, rewritten uint64
+	purges                 int
 }
 
 // Apply deletes some ids and inserts or replaces some records, as one write.
@@ -62,6 +63,17 @@ func (s *Store) CountRewrites(records uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.now.rewritten += records
+}
+
+// Purge has every summary cover only live records.
+func (s *Store) Purge() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.now.parts = slices.Clone(s.now.parts)
+	for i, p := range s.now.parts {
+		s.now.parts[i] = part{records: p.records}
+	}
+	s.now.purges++
 }
 
 // Adopt adds a real segment, given its records and its summary.
@@ -137,7 +149,7 @@ func (s *Store) Config(self wire.NodeID, key ed25519.PrivateKey) manifest.Config
 func (s snapshot) Seq() uint64       { return s.seq }
 func (s snapshot) Purged() uint64    { return s.purged }
 func (s snapshot) Rewritten() uint64 { return s.rewritten }
-func (s snapshot) Purges() int       { return 0 }
+func (s snapshot) Purges() int       { return s.purges }
 func (s snapshot) Release()          {}
 
 func (s snapshot) Records() (n int64) {
