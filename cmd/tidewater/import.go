@@ -95,7 +95,7 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	} else if o.monthFirst {
 		o.Order = dates.MonthFirst
 	}
-	if err := o.Options.Check(); err != nil {
+	if err := o.Check(); err != nil {
 		return misuse(err)
 	}
 	im, err := importer.Open(ctx, path, o.Options)
