@@ -82,6 +82,15 @@ On 8 real nodes with 2 cores, on a busy machine, we ran the price alone and thes
 **That shows no gain beyond the noise, and real replies are still late.** Near capacity, at 800 to 1,200 a second, each passed 3 of 15 paired runs of 4 s. They had 93% and 95% good answers, and 82% and 79% of writes acknowledged.
 In six earlier pairs at 1,000 to 1,300 those were 94% and 78% of writes, so the backlog may cost writes near capacity.
 
+## Giving way
+
+A price bounds the work that is let in, but not the order in which it is done, and a deadline is a matter of order. Go has no priorities. So each piece of work that is no client's search
+first passes a gate. While waits are short it is open. Otherwise one goroutine at a time goes behind all that can run or whose socket is ready, and the others are parked.
+The gate then stays open for half as long as that took, and at least 1 ms, so that a flood of searches cannot stop gossip.
+
+Nothing is held while the work runs. A semaphore with a place for each core would bound the line more tightly, but handlers wait for locks and disks, and would keep their places meanwhile.
+[The bug's entry](bugs/late-in-an-overload.md) has the measurements.
+
 ## Rivals
 
 Each was run against the controller as it then stood, so compare within a row. `experiments/admission/rivals.patch` rebuilds most of them on 2bebd63.

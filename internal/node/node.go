@@ -19,6 +19,7 @@ import (
 
 	"tidewater/internal/base/bug"
 	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/base/logs"
 	"tidewater/internal/base/work"
 	"tidewater/internal/membership/roster"
@@ -47,6 +48,9 @@ type Node struct {
 
 	tasks   tasks
 	threads threads
+	// givingWay has one place.
+	givingWay chan struct{}
+	line      *cpu.Line
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
 	// gaveUp is when a write last ended its wait for the mirror or the witnesses in vain.
@@ -103,6 +107,7 @@ func listen(cfg peer.Config) (mesh, error) {
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
+	n.givingWay = make(chan struct{}, 1)
 	n.noisy = logs.Bounded(log)
 	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{
@@ -118,7 +123,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
 	n.mesh, err = connect(peer.Config{
-		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest,
+		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest, GiveWay: n.giveWay,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
@@ -135,6 +140,9 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	})
 	if err != nil {
 		return nil, errors.Join(err, n.mesh.Abandon())
+	}
+	if n.line, err = cpu.NewLine(); err != nil {
+		return nil, errors.Join(err, n.member.Close(), n.mesh.Abandon())
 	}
 	n.registerMetrics()
 	return n, nil
@@ -191,10 +199,12 @@ func (n *Node) Finish() {
 // Close releases the disk, after Run has returned.
 func (n *Node) Close() error {
 	defer n.unlock()
+	defer n.line.Close()
 	return n.member.Close()
 }
 
 func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
+	n.giveWay()
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()
 		if m, ok := n.chain.Current().ByID(from.Member()); ok {

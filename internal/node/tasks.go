@@ -54,6 +54,7 @@ func runTask(ctx context.Context, woken <-chan struct{}, step func() time.Durati
 }
 
 func (n *Node) step(task core.Task) time.Duration {
+	n.giveWay()
 	if task == core.Summarising || task == core.Compacting {
 		defer n.threads.lendIfLong()()
 	}

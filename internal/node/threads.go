@@ -3,7 +3,6 @@ package node
 import (
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/base/tuning"
@@ -16,8 +15,6 @@ const (
 	// A queue of asks as long as longQueue is given one more, for loanTime.
 	longQueue = 10 * time.Millisecond
 	loanTime  = 5 * time.Second
-	// A starved node is given admission.Loan more. They help only while few nodes have them, so that loan is short.
-	starvedLoanTime = 250 * time.Millisecond
 )
 
 // threads raises a tuned node's GOMAXPROCS while there is work for more. Nodes that share a
@@ -26,8 +23,8 @@ const (
 type threads struct {
 	mu         sync.Mutex
 	base, lent int
-	// These say which loans are running.
-	forQueue, forStarved, forLasting atomic.Bool
+	// Each of these is made once at a time.
+	forQueue, forStarved, forLasting loan
 }
 
 func (t *threads) lend(n int) {
@@ -57,16 +54,23 @@ func (t *threads) lendIfLong() (ended func()) {
 	}
 }
 
-// lendAWhile makes a loan, unless it is running.
-func (t *threads) lendAWhile(running *atomic.Bool, n int, length time.Duration) {
-	if running.Swap(true) {
+// loan is some threads that are lent until they have not been wanted for a while.
+type loan struct {
+	mu   sync.Mutex
+	ends *time.Timer
+}
+
+// lendAWhile makes a loan, or extends it. Each change of GOMAXPROCS waits for any collection to end, and stops the world,
+// which takes a starved process several turns on a core. So the caller does not wait, and a loan is not ended only to be made again.
+func (t *threads) lendAWhile(l *loan, n int, length time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.ends != nil && l.ends.Stop() {
+		l.ends.Reset(length)
 		return
 	}
-	t.lend(n)
-	time.AfterFunc(length, func() {
-		t.lend(-n)
-		running.Store(false)
-	})
+	go t.lend(n)
+	l.ends = time.AfterFunc(length, func() { t.lend(-n) })
 }
 
 // lendForAsks follows the answer to an ask, if more wait. The kernel shares cores equally between
@@ -81,7 +85,7 @@ func (n *Node) lendForAsks() {
 // lendIfStarved follows the admission of a search or a write, and the answer to an ask.
 func (n *Node) lendIfStarved() {
 	if tuning.On() && n.member.Admission.Starved(n.clock().Mono) {
-		n.threads.lendAWhile(&n.threads.forStarved, admission.Loan, starvedLoanTime)
+		n.threads.lendAWhile(&n.threads.forStarved, admission.Loan, admission.LoanTime)
 	}
 }
 

@@ -55,6 +55,18 @@ func TestALoanThatIsRunningIsNotMadeTwice(t *testing.T) {
 	})
 }
 
+func TestALoanLastsWhileItIsWanted(t *testing.T) {
+	onOneThread(t, true, func(threads *threads, want func(int)) {
+		for range 3 {
+			threads.lendForLastingAsks()
+			time.Sleep(time.Second - 1)
+			want(2)
+		}
+		time.Sleep(1)
+		want(0)
+	})
+}
+
 func TestANodeThatIsNotTunedBorrowsNothing(t *testing.T) {
 	onOneThread(t, false, func(threads *threads, want func(int)) {
 		threads.lendForLastingAsks()

@@ -1,23 +1,47 @@
-# Replies are late in an overload, and at a starved start (open)
+# Replies are late in an overload, and at a starved start (cured in the simulation, open on real processes)
 
 **Found by** the designers (K19, K20). A review of the fault tests found that those of time had been weakened (E4 to E7).
 
-**How it shows.** `sim.TestOverload` now offers each plant fixed rates, judges its answers, and runs every plant in CI. No answer was wrong. At four times the passing rate,
-`few slow` has about 500 to 750 late replies, and `1000 few slow` had 2,371 at 3b1e79d. `bugs/run late-at-a-starved-start` shows the start.
+**How it showed.** At four times its passing rate, `few slow` in `sim.TestOverload` had 724 late replies at 3125d45, and 446 with seed 3. `crowd`, `small crowd` and `few slow, less`
+had from none to five, and flipped with any change to the product. `bugs/run late-at-a-starved-start` shows the start.
 
-Three plants lie at the edge, and any change to the product gives them another history:
+**Causes.**
 
-| late replies | 3b1e79d | aace0fd | d721128 |
-| --- | --- | --- | --- |
-| `small crowd` | 1 | 5 | 0 |
-| `crowd` | 3 | 0 | 3 |
-| `few slow, less`, the only form of `few slow` that CI ran at 3b1e79d | 0 | not run | **1** |
+1. A search stood in one line with all other work: messages, asks, witnessing and the refusal of writes. At a node with a twelfth of a core, that line was over a deadline long.
+2. The margin went by the mean lag, which says little about the longest wait.
+3. In the first 0.2 s of a surge no price has risen yet. A write of 60 records is then admitted, and its thread pays for those 18 ms by sitting out a whole deadline.
+4. On real processes only, a search that borrowed threads waited for the change of `GOMAXPROCS`, which waits for any collection and stops the world. A trace of a busy node had 29 such stops in 9 s, of up to 178 ms.
 
-So `few slow, less` passed before and is now an expected failure, with a limit of two. We did not find out whether a fix made that likelier.
+**Fix.**
 
-**Cause.** We traced those four replies at d721128. In `crowd`, each search got its first turn on a core after its deadline and 100 ms had passed. In `few slow, less`,
-the planner meant to stop waiting after 518 ms, with a mean lag of 37 ms, and then got no core for 350 ms. Its margin goes by the mean lag, which says little about the longest wait.
+1. Once work waits 10 ms for a core, all but clients' searches [gives way](../admission.md#giving-way).
+2. The margin is at least twice the longest wait of the last 2 s.
+3. A write of over 8 KB borrows threads as it is admitted. Only nodes that a launcher has tuned borrow any, since others have a thread for each core.
+4. A loan is made on another goroutine, and is extended while it is wanted.
 
-**Fix.** None yet. A margin that follows the longest recent wait might cure the second kind. The first needs less work to be let in before it is read.
+The simulation's model of a process follows the first of these, by the product's own rule. Its rates, seeds and costs are unchanged.
 
-**Test.** The plants marked `knownBug`. Each must fail, keep its goodput, and stay under its limit of late replies.
+**Result.** No plant of under 1,000 members has a late reply. `small crowd`, sent straight to four times its rate for 6 s, had none with any of 24 seeds.
+
+On real processes the gain is small, and the machine's speed varied by up to twice between runs.
+
+| | 3125d45 | giving way |
+| --- | --- | --- |
+| The starved start, with a core shared by 48 busy processes: late of 800, at 200 a second | 182, 425, 61 | 66, 2, 136 |
+| The same, of 200 at 50 a second | 10, 0, 11 | 1, 1, 0 |
+| 64 nodes on 2 cores at four times their rate: late of 2,400 searches from a second client | 1, 0, 20, 14, 64, 43 | 9, 16, 6, 23, 8, 42 |
+
+These runs came before the last form of the fourth fix.
+
+**Still open.** In the last row the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
+answers 503 is on time, with a third of our CPU. So this is not impossible: a refusal has to cost less, and a collection must not hold up a starved process. One mark phase took 0.5 s.
+
+**Cost.** After one long wait, as after a pause, searches at that node give up on slow members sooner, for up to 2 s. In `storm`, whose one hot node now yields between asks, an eighth fewer answers are good in an overload.
+
+**What failed.**
+
+- `runtime.Gosched` as the way to stand back made the starved start worse. While any goroutine can run, Go looks at its sockets only every 10 ms, so the requests were not in the line at all.
+- Holding large writes by the longest recent wait, under a price, left the crowds late: those writes come before there is a price.
+- Five threads in place of one at the starved start gave ten times as many answers that were no refusal, and 24 to 95 late of 800.
+
+**Test.** `sim.TestOverload`, `node.TestARequestInItsSocketGoesBeforeTheWorkThatWaits`, `admission.TestTheMarginHasRoomForTheLongestRecentWait`. `bugs/run late-at-a-starved-start` is expected to fail.

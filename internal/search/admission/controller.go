@@ -33,6 +33,9 @@ type Controller struct {
 	// waits is of all that waits here, and planning only of searches. A node that many
 	// asks need may be well able to plan, and would otherwise refuse its own clients alone.
 	waits, planning ratelimit.Mean
+	// longest is of the waits of clients' requests for a core.
+	longest peak
+	passage passage
 
 	mu sync.Mutex
 	// Go starts some searches at once while most queue, so their spells follow a mean, which is unclamped.
@@ -49,6 +52,8 @@ type Controller struct {
 	// free is when the lasting part was last zero, and wrote is when a write was last admitted.
 	free, wrote time.Duration
 	held        int // writes that wait for another try
+	// loanEnds is until when the node counts as starved for a write of many turns.
+	loanEnds time.Duration
 }
 
 // Nobody stands for the own ID of a mirror, which never asks itself.
@@ -78,6 +83,7 @@ func (c *Controller) AdmitAsk(now, lag, queued time.Duration, bid Bid) bool {
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.
 func (c *Controller) SearchWaited(now, lag, waited time.Duration) {
+	c.TurnWaited(now, waited)
 	wait := max(lag, waited)
 	c.note(now, lag, wait)
 	c.mu.Lock()
@@ -174,21 +180,26 @@ func (c *Controller) TooLate(now, waited, left time.Duration) bool {
 // Margin returns how long this process may have to wait for a CPU before it can write a reply. Where
 // the cores are short, the kernel makes a process that has just worked wait for many times the mean lag.
 // Even one with no lag of its own may have to sit out sitOut rounds of the others, after one large write.
-func (c *Controller) Margin(lag time.Duration) time.Duration {
+// The means say little of the longest wait, so the margin also has room for twice the longest of late.
+func (c *Controller) Margin(now, lag time.Duration) time.Duration {
 	const calm, priced, sitOut = 3, 12, 60
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	usual := time.Duration(float64(max(lag, c.median)) * (calm + (priced-calm)*min(max(float64(c.price), float64(lag)/float64(behind)), 1)))
-	return max(usual, time.Duration(float64(min(sitOut*c.median, maxWait))*float64(min(2*c.price, 1))))
+	return max(usual, 2*c.longest.at(now), time.Duration(float64(min(sitOut*c.median, maxWait))*float64(min(2*c.price, 1))))
 }
 
 // Loan is how many threads a starved node borrows, since the kernel shares the cores equally between threads.
 const Loan = 4
 
+// LoanTime is how long it keeps them. They help only while few nodes have them.
+const LoanTime = 250 * time.Millisecond
+
 // Starved reports whether the node needs a larger share of the cores. That helps only the few that wait far longer than most.
+// One that has just taken a large write will be such a node, and could then no longer say so.
 func (c *Controller) Starved(now time.Duration) bool {
 	wait := c.waits.At(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return wait > max(Target, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
+	return now < c.loanEnds || wait > max(Target, 3*c.median) || c.all.wait > behind && now-c.all.noted < c.all.wait
 }

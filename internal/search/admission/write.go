@@ -21,6 +21,8 @@ const (
 type Write struct {
 	bid  Bid
 	load bool
+	// manyTurns says that it would use up its thread's share of a busy machine for a long time.
+	manyTurns bool
 	// patience is the longest wait for a core at which it may start. A large write takes many turns, each
 	// after such a wait, and its process does nothing else meanwhile.
 	patience time.Duration
@@ -36,7 +38,7 @@ func NewWrite(arrived time.Duration, bytes int64, draw float64) *Write {
 	if load {
 		size, patience = 1+loadBytes/requestBytes, Target
 	}
-	return &Write{bid: ticketOf(1, draw).Bid(2 * size), load: load, patience: patience, due: arrived}
+	return &Write{bid: ticketOf(1, draw).Bid(2 * size), load: load, manyTurns: !load && bytes > 2*turnBytes, patience: patience, due: arrived}
 }
 
 // Verdict is the outcome of a try.
@@ -67,7 +69,9 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 	inTheWay := now-w.due > w.patience && now-c.all.noted <= stillness
 	switch {
 	case !inTheWay && w.bid.Meets(price):
-		c.wrote = now
+		if c.wrote = now; w.manyTurns {
+			c.loanEnds = now + LoanTime
+		}
 		return Admitted
 	case w.waited < holdTime && (w.load || c.held < maxHeld && (now-c.free < holdTime || w.bid.Meets(c.lasting))):
 		c.held, w.waited, w.due = c.held+1, w.waited+RetryAfter, now+RetryAfter

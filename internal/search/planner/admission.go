@@ -49,7 +49,9 @@ func (j *job) outbid(now time.Duration) bool {
 func (j *job) affords() int { return j.ticket.budget * admission.Overdraft }
 
 // margin returns how long this process may have to wait for a CPU before it can write a reply.
-func (j *job) margin() time.Duration { return j.ticket.control.Margin(max(j.lag, j.ownLag())) }
+func (j *job) margin(now time.Duration) time.Duration {
+	return j.ticket.control.Margin(now, max(j.lag, j.ownLag()))
+}
 
 // mostMargin is how much of the deadline the margin may take.
 func (j *job) mostMargin() time.Duration { return j.Deadline * 2 / 3 }

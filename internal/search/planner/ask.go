@@ -77,7 +77,7 @@ func newAsker(now time.Duration, j *job, q *queue) *asker {
 }
 
 func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
-	if a.times.hasten(); now >= a.times.ends {
+	if a.times.hasten(now); now >= a.times.ends {
 		a.net.giveUp(now)
 		return now, true
 	}

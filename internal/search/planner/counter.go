@@ -100,7 +100,7 @@ func (c *counter) settle(subject int) *countExchange {
 }
 
 func (c *counter) step(now time.Duration) (next time.Duration, done bool) {
-	if c.times.hasten(); now >= c.times.ends {
+	if c.times.hasten(now); now >= c.times.ends {
 		c.net.giveUp(now)
 		return now, true
 	}

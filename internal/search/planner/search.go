@@ -23,6 +23,7 @@ type Search struct {
 	plan    plan
 	calls   calls
 	scratch *scratch
+	due     time.Duration // when the next step is, unless the search is woken
 
 	stage      stage // nil once the search is done
 	eliminator eliminator
@@ -49,7 +50,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	req.Deadline = min(req.Deadline, ask.MaxDeadline)
 	req.Page.Limit = min(req.Page.Limit, query.MaxLimit)
-	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch)}
+	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
 		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
@@ -79,6 +80,8 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 // Step hands new replies to the current stage, and does the work that is due. It returns how long the caller may wait,
 // if it is not woken, before the next step.
 func (s *Search) Step(now clock.Instant) (wait time.Duration, finished bool) {
+	s.planner.cfg.Admission.TurnWaited(now.Mono, now.Mono-s.due)
+	defer func() { s.due = max(now.Mono+wait, s.job.clock().Mono) }()
 	if s.overdue(now) || s.stage == nil {
 		return 0, true
 	}

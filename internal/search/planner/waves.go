@@ -66,8 +66,8 @@ type schedule struct {
 
 // hasten moves ends earlier, to leave a little of the deadline for writing the reply, and more if this process has to
 // wait for a CPU.
-func (s *schedule) hasten() {
-	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(), s.mostMargin()))
+func (s *schedule) hasten(now time.Duration) {
+	s.ends = min(s.ends, s.deadline-min(s.Deadline/32, 15*time.Millisecond)-min(s.margin(now), s.mostMargin()))
 }
 
 // midway is when half of the stage's time has passed.

@@ -64,14 +64,14 @@ func newWeigher(now time.Duration, j *job, allowed []prospect, bystanders func()
 }
 
 // ends returns when to stop waiting, so that the members that have replied can still be searched.
-func (w *weigher) ends() time.Duration {
+func (w *weigher) ends(now time.Duration) time.Duration {
 	s := &w.times
-	s.hasten()
+	s.hasten(now)
 	return max(min(s.began+(s.ends-s.began)*2/3, s.ends-s.round()), s.midway())
 }
 
 func (w *weigher) step(now time.Duration) (next time.Duration, done bool) {
-	if next = w.ends(); now >= next {
+	if next = w.ends(now); now >= next {
 		w.net.giveUp(now)
 		return now, true
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/internal/node/core"
@@ -24,7 +25,7 @@ const (
 )
 
 // Machine is some cores, which the processes of its nodes take in turn. Each process
-// does its work in order of arrival. A node with no Machine does everything at once.
+// does its work in order of arrival, but for what gives way as in a real node. A node with no Machine does everything at once.
 type Machine struct {
 	Cores int
 	// Fair makes a process that overruns its turn sit out the next ones, so that every thread gets the same share.
@@ -40,6 +41,7 @@ type Machine struct {
 // workload is a process's work on its Machine.
 type workload struct {
 	work      []func()
+	behind    []func()      // what has given way to that
 	scheduled int           // how many of its threads are running or runnable
 	overrun   time.Duration // of its past turns on a Fair machine
 	spent     time.Duration // by the piece of work in hand
@@ -56,6 +58,38 @@ func (p *process) run(do func()) {
 		p.scheduled, m.runnable = p.scheduled+1, append(m.runnable, p)
 		m.dispatch()
 	}
+}
+
+// giveWay does a piece of work that is no client's request, when Node.giveWay would let it go on.
+func (p *process) giveWay(do func()) {
+	if len(p.behind) == 0 && !p.mustGiveWay() {
+		do()
+	} else if p.behind = append(p.behind, do); len(p.behind) == 1 {
+		p.resumeBehind()
+	}
+}
+
+func (p *process) mustGiveWay() bool {
+	return p.node.Machine != nil && p.Member != nil && p.Admission.MustGiveWay(p.clock().Mono, p.lag.At(p.node.world.now))
+}
+
+// resumeBehind lines up the first of the work that has given way.
+func (p *process) resumeBehind() {
+	first := func() {
+		p.behind[0]()
+		if p.behind = p.behind[1:]; len(p.behind) > 0 {
+			p.resumeBehind()
+		}
+	}
+	if !p.mustGiveWay() {
+		p.work = slices.Insert(p.work, 0, first)
+		return
+	}
+	from := p.clock().Mono
+	p.run(func() {
+		p.Admission.GaveWay(from, p.clock().Mono)
+		first()
+	})
 }
 
 // spend charges the piece of work in hand. The process's clock, and all that it sends from now on, are later by as much.
@@ -101,11 +135,12 @@ func (m *Machine) hold(p *process, left time.Duration) {
 	m.dispatch()
 }
 
-// runTask runs a step of a task. On a Machine, a worker goes on answering for as long as Go would let it.
+// runTask runs a step of a task. On a Machine, a worker goes on answering for as long as Go would let it,
+// or until it must give way.
 func (p *process) runTask(task core.Task) (next time.Duration) {
 	for {
 		p.spend(taskCost)
-		if next = p.core.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn {
+		if next = p.core.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn || p.mustGiveWay() {
 			return next
 		}
 	}
@@ -125,9 +160,11 @@ func (p *process) read(handle func()) {
 	w := p.node.world
 	arrived := w.now
 	p.run(func() {
-		p.lag.Add(w.now, min(w.now-arrived, maxLag))
-		p.spend(receiveCost)
-		handle()
+		p.giveWay(func() {
+			p.lag.Add(w.now, min(w.now-arrived, maxLag))
+			p.spend(receiveCost)
+			handle()
+		})
 	})
 }
 

@@ -78,12 +78,12 @@ var plants = []plant{
 	{name: "storm", members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 731, peak: 839},
 	{name: "storm 5", seed: 5, members: 65, mix: "storm", machine: apart, askCost: 12 * time.Millisecond, from: 200, passing: 200, peak: 181, knownBug: true, mayServeFewer: true},
 	{name: "one hot", members: 16, machine: apart, askCost: 10 * time.Millisecond, sites: ThreeSites, from: 200, passing: 456, peak: 521, quick: true},
-	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 1400, mayServeFewer: true},
-	{name: "few slow, less", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 1299, peak: 1447, knownBug: true, mostLate: 2},
-	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081, knownBug: true, mostLate: 900},
+	{name: "few slow", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081},
+	{name: "few slow, less", members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 1299, peak: 1447},
+	{name: "few slow 3", seed: 3, members: 192, machine: fewSlow(1, 8), askCost: 4 * time.Millisecond, sites: ThreeSites, from: 400, passing: 2081, peak: 2081},
 	// Each planner of a crowd starts only a few searches a second, and its busiest members starve first.
 	{name: "small crowd", members: 200, machine: shared(3), fair: true, askCost: 1200 * time.Microsecond, from: 380, passing: 541, peak: 598},
-	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009, knownBug: true, mostLate: 6},
+	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600, passing: 4685, peak: 5060},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800, passing: 2563, peak: 2869},
 	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 4800},
@@ -154,14 +154,15 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 	const recordBytes = 400
 	p := l.Nodes[w.Versions[0].Archive].process
 	tr.writes++
-	write := admission.NewWrite(p.clock().Mono, int64(len(w.Versions))*recordBytes, l.rng.Float64())
+	arrived := p.clock().Mono
+	write := admission.NewWrite(arrived, int64(len(w.Versions))*recordBytes, l.rng.Float64())
 	var try func()
 	try = func() {
 		switch p.Admission.Try(p.clock().Mono, write) {
 		case admission.Refused:
 			return
 		case admission.Held:
-			l.after(admission.RetryAfter, p, try)
+			l.after(admission.RetryAfter, p, func() { p.giveWay(try) })
 			return
 		case admission.Admitted:
 		}
@@ -169,12 +170,16 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 		p.spend(time.Duration(len(w.Versions)) * recordCost)
 		for range witnesses {
 			witness := pick(l.World, l.Nodes).process
-			witness.run(func() { witness.spend(witnessCost) })
+			witness.run(func() { witness.giveWay(func() { witness.spend(witnessCost) }) })
 		}
 	}
 	p.run(func() {
-		p.spend(requestCost / 2)
-		try()
+		p.Admission.TurnWaited(p.clock().Mono, p.clock().Mono-arrived)
+		p.spend(requestCost / 4) // its head is read before it is known to be a write
+		p.giveWay(func() {
+			p.spend(requestCost / 4)
+			try()
+		})
 	})
 }
 

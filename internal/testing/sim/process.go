@@ -231,10 +231,12 @@ func (p *process) schedule(task core.Task, d time.Duration) {
 		if p.due[task] != at {
 			return
 		}
-		p.due[task] = 0
-		if next := p.runTask(task); next < core.Idle {
-			p.schedule(task, next)
-		}
+		p.giveWay(func() {
+			p.due[task] = 0
+			if next := p.runTask(task); next < core.Idle {
+				p.schedule(task, next)
+			}
+		})
 	})
 }
 

@@ -31,3 +31,17 @@ func (g gate) enter(ctx context.Context) (leave func(), ok bool) {
 		}
 	}, true
 }
+
+// turn is the right to compute a step of a handshake.
+type turn struct {
+	place   chan struct{}
+	giveWay func()
+}
+
+func (t *turn) take() {
+	if t.place <- struct{}{}; t.giveWay != nil {
+		t.giveWay()
+	}
+}
+
+func (t *turn) leave() { <-t.place }

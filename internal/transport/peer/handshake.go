@@ -67,9 +67,9 @@ func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) 
 	}
 	c := &conn{socket: s, tls: side(s, m.tls), speaks: m.speaks}
 	s.turn = m.turn
-	s.turn <- struct{}{}
+	s.turn.take()
 	err = c.tls.Handshake()
-	<-s.turn
+	s.turn.leave()
 	if s.turn = nil; err != nil {
 		return nil, err
 	}

@@ -24,7 +24,7 @@ import (
 // be dialled, so it must keep the router from forgetting its connections, and find those whose other end has gone.
 const keepAlive = time.Minute
 
-// Config is what a Mesh needs. Every field but Listener, IsRequest and Parted is required.
+// Config is what a Mesh needs. Every field but Listener, GiveWay, IsRequest and Parted is required.
 type Config struct {
 	Key ed25519.PrivateKey
 	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
@@ -44,6 +44,8 @@ type Config struct {
 	// IsRequest reports whether a message will soon be answered by one other: an Ask by an Answer, and
 	// the rest by their own kind. Such pairs may go as datagrams. A wrong guess costs only time.
 	IsRequest func(kind wire.Kind, body []byte) bool
+	// GiveWay comes before each step of a handshake, and may wait for more urgent work.
+	GiveWay func()
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call to the Mesh.
 	LinkDown func(wire.NodeID)
@@ -80,7 +82,7 @@ type Mesh struct {
 	dials, accepts gate
 	// turn is held by the one handshake that may compute. A node that starts makes hundreds at once, and if
 	// all were runnable, each step of a search would wait for them all. A handshake writes too little to block.
-	turn chan struct{}
+	turn *turn
 	// congestion is how much longer than the network alone recent dials took.
 	congestion  atomic.Int64
 	lastReached atomic.Pointer[time.Time]
@@ -115,7 +117,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, self: self, speaks: spoken, lag: ratelimit.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
-		began: time.Now(), dials: newGate(), accepts: newGate(), turn: make(chan struct{}, 1), readers: newReaders(),
+		began: time.Now(), dials: newGate(), accepts: newGate(), turn: &turn{make(chan struct{}, 1), cfg.GiveWay}, readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
 		return nil, err

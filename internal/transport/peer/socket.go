@@ -29,7 +29,7 @@ type socket struct {
 	net.Conn
 	raw         syscall.RawConn
 	handshaking bool
-	turn        chan struct{} // Mesh.turn, while this handshake takes turns; it is given up to wait for the peer
+	turn        *turn // Mesh.turn, while this handshake takes turns; it is given up to wait for the peer
 
 	unread    []byte  // arrived, and not yet cut into records
 	record    []byte  // what is left of the record being read
@@ -100,8 +100,8 @@ func (s *socket) awaitRecord() error {
 		return err
 	}
 	if s.turn != nil {
-		<-s.turn
-		defer func() { s.turn <- struct{}{} }()
+		s.turn.leave()
+		defer s.turn.take()
 	}
 	held := len(s.unread)
 	s.unread = slices.Grow(s.unread, 1024)

@@ -1,0 +1,23 @@
+package node
+
+import "time"
+
+// giveWay comes before each piece of work but a client's search. If the process is short of CPU, it lets all
+// that can run go first. Only one goroutine at a time does so, and the others are parked meanwhile, so that Go's
+// queue holds little but clients' requests. Nothing is held once it returns, so the work may block.
+func (n *Node) giveWay() {
+	if _, must := n.mustGiveWay(); !must {
+		return
+	}
+	n.givingWay <- struct{}{}
+	if from, must := n.mustGiveWay(); must {
+		n.line.GoToTheBack()
+		n.member.Admission.GaveWay(from, n.clock().Mono)
+	}
+	<-n.givingWay
+}
+
+func (n *Node) mustGiveWay() (now time.Duration, must bool) {
+	now = n.clock().Mono
+	return now, n.member.Admission.MustGiveWay(now, n.mesh.Lag())
+}

@@ -1,0 +1,61 @@
+package node
+
+import (
+	"errors"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/base/cpu"
+	"tidewater/internal/node/core"
+	"tidewater/internal/search/admission"
+)
+
+type lagging struct{ mesh }
+
+func (lagging) Lag() time.Duration { return time.Second }
+
+// Time here passes only by work, so the test counts pieces of work and does not depend on the machine's speed.
+func TestARequestInItsSocketGoesBeforeTheWorkThatWaits(t *testing.T) {
+	const pieces, sentAt, most = 500, 10, 50
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	line, err := cpu.NewLine()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer line.Close()
+	socket, client, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	defer client.Close()
+	var done atomic.Int64
+	n := &Node{
+		member: &core.Member{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{}, line: line, givingWay: make(chan struct{}, 1),
+		clock: func() clock.Instant { return clock.Instant{Mono: time.Duration(done.Load()) * time.Millisecond} },
+	}
+	var all sync.WaitGroup
+	var sent, read int64
+	all.Go(func() {
+		_, err = socket.Read(make([]byte, 1))
+		read = done.Load()
+	})
+	time.Sleep(10 * time.Millisecond) // until that waits for its socket
+	for range pieces {
+		all.Go(func() {
+			if n.giveWay(); done.Add(1) == sentAt {
+				_ = client.Close()
+				sent = done.Load()
+			}
+		})
+	}
+	if all.Wait(); !errors.Is(err, io.EOF) || read-sent > most {
+		t.Errorf("the request was read after %d pieces of other work: %v", read-sent, err)
+	}
+}
