@@ -111,6 +111,7 @@ func (w *Witness) watch(now clock.Instant) {
 	own, written := w.state.Own.p, w.reporter.position()
 	w.successors, w.wishedAt = nil, 0
 	w.findSite()
+	w.callRoll(now)
 	w.cfg.View.Read(func(v *view.State) {
 		var kept []wire.NodeID
 		for _, c := range w.contacts {

@@ -154,12 +154,13 @@ type message struct {
 	roster uint64 // the version of the witness's roster, or in an inquiry of the mirror's
 
 	// The rest is set only by a witness.
-	steps  [][]byte // in a testimony to a mirror, the next steps that its roster lacks
-	doubt  bool     // the witness knows that it may have forgotten something
-	unsure bool     // its process does not yet know that it is the only one; see voice
-	extent *extent  // in an echo, how far the sender's own disk goes, or nil
-	beside bool     // in an echo, an earlier process with its key may still be answering clients
-	leases leases   // in a receipt, those that it has lately given to the owner's mirror
+	steps   [][]byte // in a testimony to a mirror, the next steps that its roster lacks
+	doubt   bool     // the witness knows that it may have forgotten something
+	unsure  bool     // its process does not yet know that it is the only one; see voice
+	extent  *extent  // in an echo, how far the sender's own disk goes, or nil
+	beside  bool     // in an echo, an earlier process with its key may still be answering clients
+	current bool     // in an echo, the sender answers searches, and roster is the newest that it has stored
+	leases  leases   // in a receipt, those that it has lately given to the owner's mirror
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -185,6 +186,7 @@ const (
 	tagStep      = 19*wire.Field | wire.Blob // one for each
 	tagBeside    = 20*wire.Field | wire.Number
 	tagExtent    = 24*wire.Field | wire.Blob
+	tagCurrent   = 25*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
 )
 
@@ -204,6 +206,7 @@ func (m *message) encode() []byte {
 	dst = wire.AppendUint(wire.AppendUint(wire.AppendUint(dst, tagSent, m.sent), tagRound, m.round), tagAbout, m.about)
 	dst = wire.AppendFlag(wire.AppendUint(dst, tagOver, m.over), tagJoint, m.joint)
 	dst = wire.AppendFlag(wire.AppendFlag(dst, tagUnsure, m.unsure), tagBeside, m.beside)
+	dst = wire.AppendFlag(dst, tagCurrent, m.current)
 	if m.head != nil {
 		dst = wire.AppendBlob(wire.AppendBlob(dst, tagHead, m.head), tagDelta, m.delta)
 	}
@@ -257,6 +260,8 @@ func decode(body []byte) (m message, err error) {
 			m.joint = f.Flag()
 		case tagBeside:
 			m.beside = f.Flag()
+		case tagCurrent:
+			m.current = f.Flag()
 		case tagUnsure:
 			m.unsure = f.Flag()
 		case tagHead:

@@ -23,6 +23,7 @@ const (
 type poller struct {
 	rosters     []echoedRoster // by ID
 	sample      []wire.NodeID  // see drawSample
+	calling     bool           // see callRoll
 	nextPoll    time.Duration
 	lastPoll    int           // a position in the roster
 	announcedAt time.Duration // zero until enough members have stored the node's admission

@@ -59,6 +59,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.hearParting(now, in.from, &in.message)
 	case in.kind == echo:
 		w.hearExtent(in.from, &in.message)
+		w.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)
 	case in.kind == testimony:
 		w.hearTestimony(in.from, &in.message)

@@ -250,9 +250,10 @@ func (w *Witness) confirm(d *ward, header, manifest bool) {
 
 // sendReplies sends the queued echoes, receipts, testimonies and relays. It must be called after save and show, so that
 // whatever a reply confirms is durable, and no later beat of this node vouches for something older.
-func (w *Witness) sendReplies() {
+func (w *Witness) sendReplies(now clock.Instant) {
+	current := w.Status().Answers && w.hasLease(now) && w.roster == w.cfg.Chain.Current()
 	for _, due := range w.wardship.owed {
-		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version(), beside: w.takingOver}
+		m := message{kind: echo, nonce: w.wardship.nonce, asker: due.asker, sent: due.sent, roster: w.roster.Version(), current: current, beside: w.takingOver}
 		if len(w.state.Own.p.Witnesses) == pledge.MinWitnesses && w.contact(due.owner) != nil {
 			m.extent = w.extent()
 		}

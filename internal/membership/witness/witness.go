@@ -182,7 +182,7 @@ func (w *Witness) Tick(now clock.Instant) time.Duration {
 		w.wardship.replies, w.wardship.relays = nil, nil // they are asked for again
 		return retryMost
 	}
-	w.sendReplies()
+	w.sendReplies(now)
 	w.sendRenewals(now)
 	w.sendTells(now)
 	w.dueBy(w.rounds.tend(now, w.shown.standing.Own, watching))

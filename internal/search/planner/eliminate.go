@@ -112,14 +112,17 @@ func (el *eliminator) mayJudge(manifests int) bool {
 	return el.admit(manifests)
 }
 
-// confirm adds a member to plan.confirmed, and reports true, if its live beat shows that it has stored no newer roster,
+// confirm adds a member to plan.confirmed, and reports true, if its live beat or echo shows that it has stored no newer roster,
 // nor one across a fork. This node needs no beat. It counts unless it is recovering, when it may have forgotten a
 // roster.
 func (el *eliminator) confirm(id wire.NodeID, e *view.Entry, silent bool) bool {
 	if silent {
-		return false
-	}
-	if id != el.self {
+		echo := e.Echoed
+		if echo == nil || el.start.Age(echo.Asked) >= manifest.Lease || !el.roster.Includes(echo.RosterVersion) {
+			return false
+		}
+		el.plan.oldest = max(el.plan.oldest, el.start.Age(echo.Asked))
+	} else if id != el.self {
 		if el.plan.oldest = max(el.plan.oldest, el.start.Age(e.Vouched)); !el.roster.Includes(e.RosterVersion) {
 			return false
 		}

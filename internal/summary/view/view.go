@@ -30,6 +30,14 @@ type Entry struct {
 	Newest manifest.Version
 	// Synced says that this node holds every layer of Manifest that it means to keep.
 	Synced bool
+	// Echoed is nil unless too few beats were fresh to confirm the roster, and the member was asked.
+	Echoed *Echo
+}
+
+// Echo says that a member had stored no later roster than this one when it was asked. Both clocks of Asked are ours.
+type Echo struct {
+	Asked         clock.Instant
+	RosterVersion uint64
 }
 
 // Fresh reports whether Manifest may be used to rule its owner out.
