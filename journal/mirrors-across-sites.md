@@ -91,5 +91,5 @@ The second run also lost two mirrors in each draw. None of 6,012 checked answers
 | the largest tenth | 96.0% | 92.3% | 90.5% | 87.8% | 88.6% | 89.8% |
 
 We expected more, since the simulation had given 89 and 96% at 200 archives. Only about two of the twenty nodes in a draw have a mirror.
-Each step with no fault came a minute after a load or a restart, and the nodes used 25 to 28 cores in it against 20 later. We did not find why it was not complete, so the draws may hold a loss of the same kind.
+Each step with no fault came a minute after a load or a restart, and the nodes used 25 to 28 cores in it against 20 later. Its links were [probably not all made](bugs/cold-links.md), so the draws may hold a loss of the same kind.
 It had 1,705 hedges in 101,657 asks. A write's p50 rose from 260-315 ms to 370-445, since the largest archives take most of the writes.

@@ -84,11 +84,12 @@ type Mesh struct {
 	// all were runnable, each step of a search would wait for them all. A handshake writes too little to block.
 	turn *turn
 	// congestion is how much longer than the network alone recent dials took.
-	congestion  atomic.Int64
-	lastReached atomic.Pointer[time.Time]
-	introduced  atomic.Bool
-	readers     *readers
-	lag         ratelimit.Mean
+	congestion   atomic.Int64
+	lastReached  atomic.Pointer[time.Time]
+	introduced   atomic.Bool
+	warmingSince atomic.Pointer[time.Time]
+	readers      *readers
+	lag          ratelimit.Mean
 	counters
 }
 

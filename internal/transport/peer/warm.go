@@ -24,6 +24,10 @@ const (
 	maxWarmDials = 16
 	// introduceWithin bounds the wait for Introduced, since a large cold mesh warms slowly.
 	introduceWithin = 3 * time.Second
+	// A first ask takes three more round trips for its connection, and a search asks in several stages. From distantTrip on that
+	// misses the usual deadline, so the wait is then up to introduceFarWithin.
+	distantTrip        = 50 * time.Millisecond
+	introduceFarWithin = 5 * time.Minute
 )
 
 func (m *Mesh) noteHandshake(took, roundTrip time.Duration) {
@@ -43,11 +47,22 @@ func (m *Mesh) pausing() bool {
 }
 
 // Introduced reports whether this process has had its chance to connect to every
-// member. Until then, some may take it to be down still, and not wait for its answers.
-func (m *Mesh) Introduced() bool { return m.introduced.Load() }
+// member. Until then, some may take it to be down still, and not wait for its answers, and searches
+// between it and distant members may time out. Once it is true it stays so.
+func (m *Mesh) Introduced() bool {
+	if began := m.warmingSince.Load(); began != nil && !m.introduced.Load() {
+		waited := time.Since(*began)
+		m.introduced.CompareAndSwap(false, waited >= introduceFarWithin || waited >= introduceWithin && !m.anyFar())
+	}
+	return m.introduced.Load()
+}
+
+func (m *Mesh) anyFar() bool {
+	return slices.ContainsFunc(m.table.Load().links, func(l *link) bool { return l != nil && time.Duration(l.rtt.Load()) >= distantTrip })
+}
 
 func (m *Mesh) warmAll() {
-	defer time.AfterFunc(introduceWithin, func() { m.introduced.Store(true) }).Stop()
+	m.warmingSince.Store(new(time.Now()))
 	for {
 		select {
 		case <-m.joined:

@@ -35,3 +35,19 @@ func TestIdleRedialsWaitOutCongestionButAMessageDoesNot(t *testing.T) {
 	survivor.congestion.Store(0)
 	eventually(t, "redials go on", func() bool { return survivor.failedDials.Load() > before+1 })
 }
+
+func TestAMeshWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll(t *testing.T) {
+	for trip, waits := range map[time.Duration]bool{time.Millisecond: false, 200 * time.Millisecond: true} {
+		a := newAlliance(t, 4)
+		n := start(t, a, 0, func(m *Mesh) { m.congestion.Store(int64(time.Hour)) }) // so that it pauses after its first dial
+		eventually(t, "that dial has ended", func() bool { return n.failedDials.Load() > 0 })
+		n.linkTo(1).rtt.Store(int64(trip))
+		n.warmingSince.Store(new(time.Now().Add(-introduceWithin)))
+		if n.Introduced() == waits {
+			t.Errorf("with a round trip of %v, Introduced is %v", trip, waits)
+		}
+		if n.warmingSince.Store(new(time.Now().Add(-introduceFarWithin))); !n.Introduced() {
+			t.Errorf("with a round trip of %v, it waits without end", trip)
+		}
+	}
+}

@@ -1,0 +1,29 @@
+# Among 1,000 members, answers were incomplete a minute after a start
+
+**Found by** the developers, in [a measurement across three sites](../mirrors-across-sites.md#2-down) (K29).
+
+**How it showed.** With no fault, 3 to 4% of the answers were incomplete a minute after a load or a restart. The nodes used 5 to 8 cores more then than later.
+
+**Cause.** Most likely, links that were not yet made. A first ask waits for TCP, TLS and the greeting, so it takes four round trips: 800 ms between the farthest sites, where the deadline is 750.
+Among 1,000 a node was ready once a sample of 64 had answered and 3 s had passed. The mesh needs [1,000 CPU seconds](../transport.md#warming-the-mesh), and gives way to a load. That also explains the extra cores.
+
+We could not repeat the run at its size. These are real processes on 5 cores, with packets held to give the same three round trips:
+
+| Nodes | Round trips | Links of a sample of the nodes | Searches | Incomplete |
+| --- | --- | --- | --- | --- |
+| 250, after a load and after a restart | none | not counted | 5,994 | 0 |
+| 130, just after a restart | up to 200 ms | 6% not yet made | 202 | 1 |
+| the same, for the next 45 s | up to 200 ms | all made | 1,473 | 0 |
+| 170, after four restarts | up to 200 ms | all made, but for up to 0.7% down | about 9,500 | 2 |
+
+At these sizes a start's own polls make nearly every link, even with the warmer slowed down, so the effect is small. The two at 170 came within 20 s of a restart, and we did not find their cause.
+
+**Fix.** A node with any member 50 ms or more away is ready only once it has dialled every member, or after 5 minutes. Each link has two ends, so all have been tried when all nodes are ready.
+
+**Wrong guess.** That keepers which lack layers after a load make searches too wide. With no distance, no answer was incomplete.
+
+**What remains.** A search before that, or over a link whose handshake failed and has yet to be repeated, can still time out, and says so. Sending the ask with the greeting would save one round trip in four, which a search of several stages cannot use.
+
+**Cost.** Such a node is ready later: among 1,000, after at least 15 s, by the pace of its dials. It answers meanwhile.
+
+**Test.** `peer.TestAMeshWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll`.
