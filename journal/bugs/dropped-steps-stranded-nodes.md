@@ -13,3 +13,5 @@ The operator's file wins a fork unless a retired key has signed its steps. For t
 **Cost.** None.
 
 **Test.** `witness.TestAMemberThatDropsALongerRosterConfirmsTheNodes`, `TestAPledgeFromAResetThatWasDroppedIsTakenUp` and `roster.TestAnOperatorMayGiveUpAChangeOfStewardsForTheOtherSideOfAFork`.
+
+**A lead that is no bug.** A newcomer whose admission `steward submit` has dropped stays out, and its file is not merged. That is what the steward was told. On real processes the two merged as soon as the steward had run the command again.

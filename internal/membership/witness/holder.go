@@ -15,6 +15,8 @@ const (
 	overdueSlack = 25 * time.Millisecond
 	// refreshAfter is how long a witness that no round needs may hold an earlier manifest with the same filters.
 	refreshAfter = time.Minute
+	// returnTime is how long the first beat may take to reach every member, once a node has its lease again.
+	returnTime = 10 * time.Second
 )
 
 // holder is the owner's record of the addenda that it has sent to one witness, and of the receipts. rounds.mu guards
@@ -112,12 +114,21 @@ func (r *rounds) holder(id wire.NodeID) *holder {
 // tend sends the addenda that no write is waiting for, and returns when to call it again. A witness gets one at once,
 // with backoff, if it is not current, lacks the committed pledge or has left an addendum unanswered. During a watch it
 // also gets one if its manifest has other folds or a name that has been dropped, or differs and was sent over refreshAfter ago.
+//
+// A node that has lost its lease may be listed, and an addendum ends that. So until its beats have had time to spread
+// again, only a witness that lacks something gets one.
 func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.w.hasLease(now) {
+		r.quietUntil = now.Mono + returnTime
+	}
 	due, begun := now.Mono+watchEvery, false
 	for _, h := range r.holders {
 		lacks := !h.current || h.outdated(own)
+		if !lacks && now.Mono < r.quietUntil {
+			continue
+		}
 		behind := lacks || h.owes && len(r.tickets) == 0
 		if !behind {
 			h.retry = 0

@@ -43,11 +43,12 @@ type rounds struct {
 	holders  []*holder
 	claim    stamp // none while the node may not write
 
-	round    uint64 // the number of the latest round, which the next three fields describe
-	manifest *manifest.Manifest
-	progress stamp
-	beganAt  time.Duration
-	usual    time.Duration // how long a round takes, smoothed
+	round      uint64 // the number of the latest round, which the next three fields describe
+	manifest   *manifest.Manifest
+	progress   stamp
+	beganAt    time.Duration
+	usual      time.Duration // how long a round takes, smoothed
+	quietUntil time.Duration // see tend
 
 	complete  uint64    // the latest round that a write quorum has stored
 	tickets   []*Ticket // those that wait, oldest first

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // A node is killed at each moment in turn, and must not spoil a search that it could not match.
@@ -44,6 +45,18 @@ func TestAWitnessOfThreeThatWentBackDoesNotVouchOnItsWardsWord(t *testing.T) {
 			"start n0 n1 n2; mute n0; advance by=%dus; kill n0; advance by=50s; search n2 text=erosion", us))
 		if out := s.out.String(); s.Err() != nil || strings.Contains(out, "complete") {
 			t.Errorf("with a stop after %d µs:\n%s%v", us, out, s.Err())
+		}
+	}
+}
+
+func TestANodeThatReturnsFromALongCutStaysRuledOut(t *testing.T) {
+	for _, found := range []string{"found size=4", "found size=8; weather delay=20ms gossip=300ms"} {
+		s := tell(t, found+"; cut n0 / others; advance by=70s; heal")
+		for end := s.now + 25*time.Second; s.now < end; s.Advance(50 * time.Millisecond) {
+			s.out.Reset()
+			if s.do(s.parse("search n2 text=dredging")); s.Err() != nil || !strings.Contains(s.out.String(), "complete, 0 eligible") {
+				t.Fatalf("%s, at %v: %s%v", found, s.now, &s.out, s.Err())
+			}
 		}
 	}
 }
