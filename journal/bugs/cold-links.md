@@ -21,6 +21,7 @@ At these sizes a start's own polls make nearly every link, even with the warmer 
 **Fix.** A node with any member 50 ms or more away is ready only once it has dialled every member, or after 5 minutes. Each link has two ends, so all have been tried when all nodes are ready.
 
 **Wrong guess.** That keepers which lack layers after a load make searches too wide. With no distance, no answer was incomplete.
+Nor was any of 2,000 in the simulation of 1,000 members in three sites, 23 s after their start with 2 million records. Its links need no handshake.
 
 **What remains.** A search before that, or over a link whose handshake failed and has yet to be repeated, can still time out, and says so. Sending the ask with the greeting would save one round trip in four, which a search of several stages cannot use.
 
