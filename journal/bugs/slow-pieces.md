@@ -9,6 +9,9 @@ Also, the page that is prepared in case every open ask fails never fetched piece
 
 **Fix.** A turn lapses after 50 ms, or later only if the planner itself is slow to read messages. A piece that has outlasted its turn holds nobody up. The page for the worst case fetches pieces too.
 
+The script then lacked the sound archive once in ten pages on a loaded machine. A planner that lags has turns of up to 300 ms and ends early, and the sound member still sat out the slow one's first turn.
+We saw that in the planner's own tests, and not again on real processes. Members that have replied now go on within the turn.
+
 **Cost.** More large pages can be in flight at once where owners are slow. The memory budget still bounds them.
 
-**Test.** `planner.TestASlowPieceHoldsBackNoOtherMembers`, `planner.TestASearchThatWaitsForASlowPieceSoonGivesUpItsTurn`.
+**Test.** `planner.TestASlowPieceHoldsBackNoOtherMembers`, `planner.TestASearchThatWaitsForASlowPieceSoonGivesUpItsTurn`, `planner.TestASlowPieceHoldsBackNoOtherMembersAtABusyPlanner`.

@@ -40,6 +40,9 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 			a.leaveLine(now)
 		}
 		return
+	case inTurn && a.inLine: // the turn goes on for a slower member, and the others need not idle
+		a.postPieces(exchanges)
+		return
 	case inTurn:
 		a.turnAt = a.turnEnds
 		return
@@ -51,7 +54,13 @@ func (a *asker) fetchPieces(now time.Duration, exchanges []*exchange) {
 	if a.turnAt, a.inLine = now+shortestTurn, true; !a.turns.take(now, &a.turn, owed, lasts) {
 		return
 	}
-	a.turnAt, a.turnEnds = never, now+lasts
+	a.turnEnds = now + lasts
+	a.postPieces(exchanges)
+}
+
+// postPieces asks for the next piece of each of some exchanges, within the latest turn.
+func (a *asker) postPieces(exchanges []*exchange) {
+	a.turnAt = never
 	for _, e := range exchanges {
 		if e.turnEnds = a.turnEnds; e.full {
 			e.rounds = 1 // each piece brings a record, so pieces need no other bound

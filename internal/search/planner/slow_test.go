@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/model/bucket"
+	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 )
 
@@ -77,4 +78,19 @@ func TestASearchThatWaitsForASlowPieceSoonGivesUpItsTurn(t *testing.T) {
 		t.Errorf("a page that does not ask the slow member took %v", took)
 	}
 	waiting.Finish(w.now)
+}
+
+func TestASlowPieceHoldsBackNoOtherMembersAtABusyPlanner(t *testing.T) {
+	w := newWorld(t, 3, 1)
+	for i := range 20 {
+		w.owners[1].addLarge(t, fmt.Sprint("r", i), i, pieceBytes/4)
+		w.owners[2].addLarge(t, fmt.Sprint("r", i), 100+i, pieceBytes/4)
+	}
+	w.publish()
+	w.lag, w.owners[1].delay = 40*time.Millisecond, 50*time.Millisecond // turns are then as long as they can be
+	w.owners[2].before = func(int) { w.owners[2].delay = time.Second }
+	req := w.request("dune", 100)
+	req.Deadline = ask.DefaultDeadline
+	r, _ := w.search(req)
+	wantMissing(t, r, coverage.Partial, "a0002 timeout")
 }

@@ -13,7 +13,7 @@ import (
 const shortestTurn, longestTurn = 50 * time.Millisecond, 300 * time.Millisecond
 
 // turns limits how many searches fetch pieces at once, so that large pages cannot take all the CPU from other searches.
-// A turn is the right to ask for one round of pieces. The search with the fewest bytes left to fetch goes first, so a
+// A turn is the right to ask for one round of pieces, and for more while one of those is open. The search with the fewest bytes left to fetch goes first, so a
 // small page overtakes large ones, and large ones finish one by one instead of all missing their deadlines. It is safe
 // for concurrent use.
 type turns struct {
