@@ -182,15 +182,11 @@ def bulks(b: Bench) -> Iterator[None]:
     return bulks_of(b, 64 * MIB, b.times)
 
 
-def largest_bulk(b: Bench) -> Iterator[None]:
-    return bulks_of(b, 256 * MIB, 1)
-
-
 def stalled_uploads(b: Bench) -> Iterator[None]:
     lines = b"".join(reports("s", 50_000))
     yield
-    for i in range(3 * b.times):
-        b.stall(f"POST /collections/{b.first['archive']}/bulk", [256 * MIB, 256 * MIB, 64 * MIB][i % 3], lines)
+    for _ in range(3 * b.times):
+        b.stall(f"POST /collections/{b.first['archive']}/bulk", 64 * MIB, lines)
     b.repeat(1, lambda: bulk(b.first, lines[: 2 * MIB].rpartition(b"\n")[0], timeout=5))
 
 
@@ -234,7 +230,7 @@ def export_by_relevance(b: Bench) -> Iterator[None]:
 
 
 CASES = {case.__name__: case for case in [
-    nobody, fields, slow_readers, largest_replies, bulks, largest_bulk, stalled_uploads, stalled_searches, stalled_heads,
+    nobody, fields, slow_readers, largest_replies, bulks, stalled_uploads, stalled_searches, stalled_heads,
     delete_beside_export, export_by_relevance,
 ]}
 

@@ -24,29 +24,33 @@ func Reusable(docs, dropped int) bool {
 // Builder gathers records and stored summaries, of any number, into one summary. The zero Builder is empty.
 type Builder struct {
 	records []*record.Record
+	bulk    int        // of those
 	made    []*Summary // of earlier records
 	size    int        // of those that have not been reduced
+	count   int        // of the records in those
 	stored  []*Summary
 }
 
-// A Builder holds up to builderRecords, and the keys of up to builderRuns times as many, before it reduces them.
+// A Builder holds up to builderRecords or maxBulk, and the keys of up to builderRuns times as many, before it reduces them.
 // It does so sooner if their Size passes builderSize, since one short record can have hundreds of places.
 const builderRecords, builderRuns, builderSize = 1 << 14, 16, 1 << 22
 
 // Add covers a record, which must not change afterwards.
 func (b *Builder) Add(_ uint32, r *record.Record) {
-	if b.records = append(b.records, r); len(b.records) < builderRecords {
+	if b.records, b.bulk = append(b.records, r), b.bulk+bulkOf(r); len(b.records) < builderRecords && b.bulk < maxBulk {
 		return
 	}
 	next := Of(b.records)
+	b.bulk, b.count = 0, b.count+len(b.records)
 	b.made, b.records, b.size = append(b.made, next), b.records[:0], b.size+next.Size()
-	if len(b.made) < builderRuns && b.size < builderSize {
+	if b.count < builderRuns*builderRecords && b.size < builderSize {
 		return
 	}
 	all := Union(b.made...)
 	var run Run
 	_ = all.Keys(run.Add) // none is stored, so none can fail
 	all.runs, b.made, b.size = []Run{run}, []*Summary{all}, 0
+	b.count = 0
 }
 
 // Merge covers all that a stored summary does.

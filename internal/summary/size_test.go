@@ -2,6 +2,8 @@ package summary
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
@@ -23,5 +25,30 @@ func TestABuilderReducesWhatItHoldsByItsSize(t *testing.T) {
 	}
 	if held > builderSize {
 		t.Errorf("it holds %d MiB", held>>16)
+	}
+}
+
+func TestFewRecordsOfManyWordsOrBoxesAreSummarisedInBatches(t *testing.T) {
+	for name, members := range map[string]string{
+		"words": `"geometry":null,"properties":{"datetime":"2020-01-01T00:00:00Z","title":"` + strings.Repeat("dune ", maxBulk/9) + `"}`,
+		"boxes": `"geometry":{"type":"MultiLineString","coordinates":[[[0,0],[20,15]]` + strings.Repeat(",[[0,0],[20,15]]", maxBulk/boxBulk/120) +
+			`]},"properties":{"datetime":"2020-01-01T00:00:00Z"}`,
+	} {
+		r, err := record.Parse([]byte(`{"type":"Feature","id":"r",` + members + "}"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var b Builder
+		var sizes []int
+		records := []*record.Record{r, r, r}
+		for batch := range Batches(records, 256) {
+			sizes = append(sizes, len(batch))
+		}
+		for _, r := range records {
+			b.Add(0, r)
+		}
+		if !slices.Equal(sizes, []int{2, 1}) || len(b.records) != 1 {
+			t.Errorf("%s: batches of %v, and a builder holds %d", name, sizes, len(b.records))
+		}
 	}
 }

@@ -8,8 +8,7 @@
 
 **Fix.** Both count the size of what they hold. Past 64 MiB the builder reduces its summaries, and the backlog keeps only the union of their outlines. The same bulk takes 775 MiB, in one run.
 
-**Still open.** That is more than the five times its size that a write is charged. Records full of distinct long words were not measured again.
-Nor was anything done for K27: a bulk of 256 MiB still takes up to 1.3 GiB on a node that has no limit on memory. `api.TestKnownBugTheLargestWriteFitsItsBudget` shows that by the limits, and sends no such bulk.
+That is still [more than a write is charged](writes-passed-their-budget.md).
 
 **Cost.** The builder reduces more often. A node that is loaded with such records while it rebuilds its keys may match any word until the next rebuild.
 

@@ -36,7 +36,7 @@ These runs came before the last form of the fourth fix.
 **Still open.** In the last row the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
 answers 503 is on time, with a third of our CPU. So this is not impossible: a refusal has to cost less, and a collection must not hold up a starved process. One mark phase took 0.5 s.
 
-**Cost.** After one long wait, as after a pause, searches at that node give up on slow members sooner, for up to 2 s. In `storm`, whose one hot node now yields between asks, an eighth fewer answers are good in an overload.
+**Cost.** After one long wait, as after a pause, searches at that node give up on slow members sooner, for up to 2 s. In `storm`, whose one hot node now yields between asks, an eighth fewer answers are good in an overload, and 97% in place of all at its passing rate.
 
 **What failed.**
 

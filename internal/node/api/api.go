@@ -134,7 +134,7 @@ func (s *server) dispatch(m methods) http.HandlerFunc {
 		}
 		var err error
 		switch h := m[method]; {
-		case strings.ContainsFunc(r.Host, needsEscape): // links repeat it as it is
+		case len(r.Host) > maxHost || strings.ContainsFunc(r.Host, needsEscape): // links repeat it as it is
 			err = badRequest("the host name is not valid")
 		case h != nil:
 			err = h.contained(w, r)
@@ -154,5 +154,8 @@ func (s *server) dispatch(m methods) http.HandlerFunc {
 		}
 	}
 }
+
+// maxHost has room for the longest name in the DNS, and a port.
+const maxHost = 254 + len(":65535")
 
 func needsEscape(c rune) bool { return c <= ' ' || c > '~' || c == '"' || c == '\\' }

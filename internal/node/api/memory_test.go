@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func padded(i, size int) string {
 func TestStalledUploadsHoldUpNoWrite(t *testing.T) {
 	f, s := startWith(t, transitBudget)
 	for range 30 {
-		conn := f.begin(bulk, authorised+fmt.Sprint("Content-Length: ", maxUploadSize))
+		conn := f.begin(bulk, authorised+fmt.Sprint("Content-Length: ", s.uploads.most))
 		f.transmit(conn, strings.Repeat("\n", heldUpload+1))
 	}
 	until(func() bool { return s.transit.Free() == transitBudget })
@@ -81,7 +82,7 @@ func TestALoadWaitsOnDiskForItsTurnAndHoldsUpNoSmallWrite(t *testing.T) {
 
 func TestANodeTakesNoWriteThatItsMemoryCannotHold(t *testing.T) {
 	for hard, want := range map[int64]int64{0: 256, 256 * mib: 64, 1024 * mib: 102, 4096 * mib: 256} {
-		if got := newUploads(memory.Limits{Hard: hard}).most; got != want*mib {
+		if got := newUploads(memory.Limits{Target: 2048 * mib, Hard: hard}).most; got != want*mib {
 			t.Errorf("under %d MiB a write may have %d", hard/mib, got/mib)
 		}
 	}
@@ -188,11 +189,41 @@ func TestLargePagesAreCompressedForClientsThatAsk(t *testing.T) {
 	}
 }
 
-// This is a known bug, and so is expected to fail: the largest write runs alone, and takes more than the budget of all writes.
-func TestKnownBugTheLargestWriteFitsItsBudget(t *testing.T) {
-	u := newUploads(memory.Limits{Target: memory.DefaultTarget})
-	if expansion*u.most <= u.large.size {
-		t.Fatal("the bug is fixed: make this an ordinary test, and take the bug off the README")
+func TestTheLargestWriteFitsItsBudget(t *testing.T) {
+	for target, want := range map[int64]int64{76: 64, 768: 64, 1024: 115, 1728: 256, 8192: 256} {
+		if u := newUploads(memory.Limits{Target: target * mib}); u.most != want*mib || expansion*u.most > u.large.size {
+			t.Errorf("with a target of %d MiB a write may have %d, of a budget of %d", target, u.most/mib, u.large.size/mib)
+		}
 	}
-	t.Logf("known bug: a write may take %d MiB, of a budget of %d", expansion*u.most>>20, u.large.size>>20)
+}
+
+func TestSmallRequestsThatReadLargeRecordsWaitForMemory(t *testing.T) {
+	f, s := startWith(t, transitBudget)
+	f.call(200, bulk, padded(1, smallUpload)+padded(2, 10))
+	const patch = `{"properties":{"title":"patched"}}`
+	for request, body := range map[string]string{"PATCH" + items + "/r1": patch, strings.Replace(bulk, "bulk", "list", 1): `{"all":true,"whole":true}`} {
+		s.uploads.large.TryAcquire(s.uploads.large.size)
+		conn := f.begin(request, authorised+fmt.Sprint("Content-Length: ", len(body)))
+		f.transmit(conn, body)
+		f.call(200, "PATCH"+items+"/r2", patch)
+		_ = conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+		if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+			t.Fatalf("%s ran with no memory", request)
+		}
+		_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
+		if s.uploads.large.Release(s.uploads.large.size); f.status(conn) != 200 {
+			t.Errorf("%s failed once there was memory", request)
+		}
+	}
+}
+
+func TestAHostThatNoNameCouldBeIsRefused(t *testing.T) {
+	f := start(t)
+	for length, want := range map[int]int{maxHost: 200, maxHost + 1: 400} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/readyz", nil)
+		r.Host = strings.Repeat("a", length)
+		if f.handler().ServeHTTP(w, r); w.Code != want {
+			t.Errorf("a host of %d bytes got %d", length, w.Code)
+		}
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ const (
 	smallUpload, smallUploadBudget = 1 << 20, 32 << 20
 )
 
-// line is writes that wait, in order, for memory in which to be parsed and indexed. One that needs more than there is runs alone.
+// line is writes that wait, in order, for memory in which to be parsed and indexed.
 type line struct {
 	*semaphore.Weighted
 	size int64
@@ -42,12 +43,14 @@ type uploads struct {
 	most         int64 // bytes of one write
 }
 
-// newUploads gives large writes what the target has beyond the default. One write may take half of the limit.
+// newUploads gives large writes what the target has beyond the default. One write may take all of that, and half of the limit.
 func newUploads(m memory.Limits) uploads {
-	u := uploads{newLine(smallUploadBudget), newLine(expansion*leastUploadSize + max(m.Target-memory.DefaultTarget, 0)), maxUploadSize}
+	u := uploads{small: newLine(smallUploadBudget), large: newLine(expansion*leastUploadSize + max(m.Target-memory.DefaultTarget, 0))}
+	room := u.large.size
 	if m.Hard > 0 {
-		u.most = min(max(m.Hard/2/expansion>>20<<20, leastUploadSize), maxUploadSize)
+		room = min(room, m.Hard/2)
 	}
+	u.most = min(max(room/expansion>>20<<20, leastUploadSize), maxUploadSize)
 	return u
 }
 
@@ -115,21 +118,49 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 		most = record.MaxWritten
 	}
 	if r.ContentLength > most {
-		return tooLarge(most)
+		return s.writeTooLarge(most)
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
 	if err := s.node.AdmitWrite(r.ContentLength, receiptOf(r).ready); err != nil {
 		return notAcknowledged(err)
 	}
-	if r.ContentLength >= 0 && r.ContentLength <= memory.Allowance {
+	stored := s.storedBytesRead(r)
+	if r.ContentLength >= 0 && r.ContentLength+stored <= memory.Allowance {
 		return next(w, r)
 	}
-	return s.inLine(w, r, most, next)
+	return s.inLine(w, r, most, stored, next)
+}
+
+// writeTooLarge also says what would help, if it is the node's memory that sets the limit.
+func (s *server) writeTooLarge(most int64) error {
+	if most != s.uploads.most || most == maxUploadSize {
+		return tooLarge(most)
+	}
+	return problemf(http.StatusRequestEntityTooLarge, "%v, which is all that this node has memory for; split it, or raise serve --memory-mib", tooLarge(most))
+}
+
+// storedBytesRead returns how many bytes of stored records a request will work on. They count as if it had sent them.
+func (s *server) storedBytesRead(r *http.Request) int64 {
+	switch {
+	case strings.HasSuffix(r.Pattern, "/list"):
+		return listBytes
+	case r.Method != http.MethodPatch:
+		return 0
+	}
+	s.parsers <- struct{}{}
+	defer func() { <-s.parsers }()
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return 0 // the patch will meet the error too
+	}
+	defer snap.Release()
+	old, _, _ := snap.Get(r.PathValue("id"))
+	return 2 * int64(len(old)) // the old record is kept beside the new
 }
 
 // inLine receives the whole of a write, and runs next on it once its line has memory for it, which it keeps until its reply begins. The request is a copy that may be changed.
-func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next handler) error {
+func (s *server) inLine(w http.ResponseWriter, r *http.Request, most, stored int64, next handler) error {
 	u := &upload{account: s.transit.Open(), dir: s.cfg.Dir}
 	defer u.close()
 	control := http.NewResponseController(w)
@@ -143,14 +174,16 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most int64, next
 		return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))
 	case cutOff != nil:
 		return notAcknowledged(cutOff)
+	case errors.As(readErr, new(*http.MaxBytesError)):
+		return s.writeTooLarge(most)
 	case readErr != nil:
 		return unreadable(readErr)
 	}
 	l := s.uploads.large
-	if u.size <= smallUpload {
+	if u.size+stored <= smallUpload {
 		l = s.uploads.small
 	}
-	cost := min(expansion*u.size, l.size)
+	cost := min(expansion*(u.size+stored), l.size)
 	if !l.TryAcquire(cost) {
 		if u.spill(); u.failed != nil {
 			return notAcknowledged(fmt.Errorf("keeping the upload on disk: %w", u.failed))

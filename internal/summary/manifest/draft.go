@@ -61,7 +61,7 @@ func (p *Publisher) prepare(next job, now clock.Instant) error {
 	snap := p.cfg.Snapshot()
 	defer snap.Release()
 	for _, records := range unfinished {
-		for run := range slices.Chunk(records, widenRun) {
+		for run := range summary.Batches(records, widenRun) {
 			p.mu.Lock()
 			keyed := b.wantsKeys()
 			p.mu.Unlock()

@@ -140,7 +140,7 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 		p.load.writes++
 	}
 	wake := bulk
-	for run := range slices.Chunk(records, widenRun) {
+	for run := range summary.Batches(records, widenRun) {
 		// A backlog that begins later finds this write among the unfinished ones.
 		b := p.backlog
 		keyed := !p.words.lost() || b.wantsKeys()
