@@ -21,6 +21,7 @@ For damage that comes before that, the repair works out what it can. Every page 
 
 **What failed.** A third copy inside the file was the first plan. The file is written in one pass, so every copy of the checksums follows the records, and a lost tail takes them all.
 Taking the last page from the parity unchecked would have been simpler, but it then absorbs any damage to the pages that share its parity.
+Writing a spare was at first a step of `Maintain` like any other. Beside steady writes those steps left a purge no turn, and a test of 1 s took 83.
 
 **What cannot be done.** Files that were damaged before this release first ran on them have no spare. A phrase book that no other segment shares is then nowhere: the rows hold only numbers of phrases.
 A segment of 0.2.0 under 4 MiB has its checksums on its last page and no parity, so without that page a sound record and an altered one look the same. `bugs/run damage-before-the-upgrade` shows the first.

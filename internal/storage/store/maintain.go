@@ -41,7 +41,7 @@ func (s *Store) maintain(factor float64) (more bool, err error) {
 		s.flushIfDue,
 		s.saveIfDue,
 		s.dropEmpty,
-		s.addSpare,
+		func() (bool, error) { return false, s.addSpares() },
 		func() (bool, error) { return false, s.mend() },
 		func() (bool, error) {
 			return s.merge(func(idle []candidate) []candidate { return s.pickTier(idle, factor) })

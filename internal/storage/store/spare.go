@@ -72,6 +72,15 @@ func equalsSpare(dir vfs.FS, name string) bool {
 	return err == nil && bytes.Equal(content, readSpare(dir, name))
 }
 
+// addSpares writes the spares that are lacking now. It is no step of its own: each flush and merge calls for another, and
+// beside steady writes those would leave no turn to a purge.
+func (s *Store) addSpares() (err error) {
+	for left, more := 2*len(s.current.Load().shelf.segments), true; left > 0 && more && err == nil && !s.closed.Load(); left-- {
+		more, err = s.addSpare()
+	}
+	return err
+}
+
 // addSpare writes the spare of one segment or list of deletions that lacks it, and reports whether it did.
 // It waits while the disk is nearly full.
 func (s *Store) addSpare() (bool, error) {
