@@ -77,6 +77,9 @@ func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) 
 	c.Up()
 	l, dir := newLedger(t, c.Nodes[0]), c.Folder(0)
 	l.write("r", records)
+	last := []byte(`{"type":"Feature","id":"r0","geometry":null,"properties":{"datetime":"2023-04-02T09:30:00Z"}}`)
+	token, err := l.node.Bulk(t.Context(), l.archive, last) // without which a count may be from before the writes
+	check(t, err)
 	c.Stop(0)
 	c.Stop(c.MirrorOf(0))
 	segments, err := filepath.Glob(filepath.Join(dir, config.DataDir, datadir.StoreDir, "*.seg"))
@@ -107,9 +110,9 @@ func TestAKilledAcceptLossNeverLetsNodeAndMirrorAnswerDifferently(t *testing.T) 
 	c.Launch(0)
 	l.waitsFor("different histories")
 	for range 50 {
-		page, err := client.Client{URL: c.Nodes[1].URL}.Search(t.Context(), client.Search{Count: true, Limit: 1, MinCoverage: 1})
+		page, err := client.Client{URL: c.Nodes[1].URL}.Search(t.Context(), client.Search{Count: true, Limit: 1, MinCoverage: 1, After: []string{token}})
 		if check(t, err); page.Refusal == "" && *page.Matched != records {
-			t.Fatalf("a complete count is %d", *page.Matched)
+			t.Fatalf("a complete count is %d: %+v", *page.Matched, page.Coverage)
 		}
 	}
 }
