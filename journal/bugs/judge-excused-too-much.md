@@ -18,6 +18,6 @@
 Stories now name each archive that was outranked while it could not have answered.
 
 `TestClones` is a new kind of run. It has clones beside their originals, both with clients and beats, copies made file by file, a lying witness of six, and two machines that go back together. Copies of witnesses in `TestCopies` now gossip too.
-The narrower judge failed none of 800 seeds of each older kind. The new faults found [two bugs](clone-outran-the-lease.md), and four mistakes in their own code.
+The narrower judge failed none of 800 seeds of each older kind. The new faults found [three bugs](clone-outran-the-lease.md), and several mistakes in their own code and the judge's.
 
 **Test.** `sim.TestClones`, and the seeds in `oncefailed_test.go`.

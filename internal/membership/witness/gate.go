@@ -103,7 +103,8 @@ func (w *Witness) Admit(records []*record.Record) (release func(), err error) {
 // so this tells witnesses whose disks are slow from ones that are gone.
 func (w *Witness) InTouch(now clock.Instant) bool {
 	const lately = 15 * time.Second // a busy member's interval between versions, plus the time for gossip
-	witnesses, heard := w.Pledge().Witnesses, 0
+	own, _ := w.Pledges()
+	witnesses, heard := own.Witnesses, 0
 	for _, id := range witnesses {
 		var e view.Entry
 		w.cfg.View.Read(func(v *view.State) { e = *entry(v, id) })

@@ -92,11 +92,11 @@ func WithdrawAcceptance(home vfs.FS) (withdrawn bool, err error) {
 	return true, clearAcceptance(home)
 }
 
-// Pledge returns the node's committed pledge. It does not wait for a Tick.
-func (w *Witness) Pledge() *pledge.Pledge {
+// Pledges returns the node's committed pledge, and the pending one or nil. It does not wait for a Tick.
+func (w *Witness) Pledges() (own, pending *pledge.Pledge) {
 	w.gate.mu.Lock()
 	defer w.gate.mu.Unlock()
-	return w.gate.own
+	return w.gate.own, w.gate.pending
 }
 
 // Heard returns the highest incarnation that an owner has claimed at this witness, and the last of its writes that this knows of.

@@ -38,6 +38,7 @@ var (
 
 // lessee is the owner's state of its own lease, and of its wait for a predecessor's.
 type lessee struct {
+	successor
 	// leaseWaived is set from when the operator vouches until the witnesses give a lease.
 	leaseWaived bool
 	lapsed      bool // the node had passed its check, and had no lease, at the last message that it heard
@@ -86,6 +87,7 @@ func (w *Witness) openLessee() error {
 		err = nil
 	}
 	w.takingOver = w.takeoverNoted || !w.cfg.Place.sawEnd(w.place)
+	w.openOverlap()
 	w.owedNoted = len(note) > 0
 	w.leaseOwed, w.remembered = w.owedNoted || w.witnessed, w.mark.incarnation
 	return err
@@ -99,7 +101,7 @@ func (w *Witness) mayHideLease(s stamp) bool {
 
 // stepLease renews the node's lease, and ends the wait for a predecessor's.
 func (w *Witness) stepLease(now clock.Instant) {
-	if w.phase != checked {
+	if w.stepOverlap(now); w.phase != checked {
 		return
 	}
 	witnessed := len(w.witnessing()) > 0

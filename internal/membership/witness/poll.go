@@ -136,9 +136,9 @@ func (w *Witness) stores(v *view.State, m *roster.Member) uint64 {
 // roster for current would call a search complete without this node's records. It takes an echo, since a manifest does
 // not tell whether the original of a cloned member is still answering.
 func (w *Witness) announced(now clock.Instant) bool {
-	admitted := w.self().Admitted
-	if w.announcedAt == 0 {
-		w.announcedAt = now.Mono + announceWait
+	admitted, count := w.self().Admitted, pollDials
+	if w.announcedAt == 0 { // all that are linked are asked at once, and then a few at a time
+		w.announcedAt, w.nextPoll, count = now.Mono+announceWait, now.Mono, len(w.roster.Members)
 	}
 	if w.settled(admitted) || now.Mono >= w.announcedAt {
 		return true
@@ -149,7 +149,7 @@ func (w *Witness) announced(now clock.Instant) bool {
 	}
 	lagging := slices.ContainsFunc(w.roster.Members, func(m roster.Member) bool { return stores(m.ID) < admitted })
 	if lagging {
-		w.poll(now, stores, admitted, len(w.roster.Members), pollDials)
+		w.poll(now, stores, admitted, count, pollDials)
 	}
 	return !lagging
 }

@@ -66,7 +66,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	case v == mute:
 	case in.kind == inquiry:
 		w.hearInquiry(now.Mono, in.from, &in.message)
-	case v == voting:
+	case v == voting && !w.outrunsOriginal(now, in):
 		w.hearTell(now, in.from, &in.message)
 	default:
 		if v == unsure && in.kind == tell {

@@ -60,3 +60,22 @@ func TestACopyThatMustWaitLeavesTheMirrorToItsOriginal(t *testing.T) {
 		t.Errorf("%s%v", &s.out, s.Err())
 	}
 }
+
+// The clone and one other witness would be a write quorum, and the original and the third a read quorum.
+func TestTheCloneOfAWitnessConfirmsNothingNewWhileItsOriginalVouches(t *testing.T) {
+	for _, setting := range []string{"manifest", "area"} {
+		s := tell(t, "found size=4; set n0 pledge="+setting+"; restart n0; advance by=25s; cut n0 / n3")
+		original := s.Nodes[1].Clone([]*Node{s.Nodes[3]})
+		s.Advance(time.Second)
+		var write *Write
+		for range 10 {
+			write = s.Nodes[0].Write(Put("a", "erosion", &[2]float64{100, 10}, 100))
+			if s.Await(time.Minute, func() bool { return write.Done }); write.acked != never {
+				break
+			}
+		}
+		if write.acked == never || original.process.Reads() == nil {
+			t.Errorf("under %s the write is acknowledged: %v, and the original has its lease: %v; %v", setting, write.acked != never, original.process.Reads() == nil, s.Err())
+		}
+	}
+}

@@ -14,7 +14,7 @@ type Disk struct {
 	home, data *vfs.Mem
 	writes     []*Write
 	accepting  bool // accept-loss is yet to take effect
-	// A copy was taken at this time, and by files if it is no snapshot.
+	// A copy was taken at this time, and by files if it is no snapshot, of a folder that has run.
 	takenAt time.Duration
 	byFiles bool
 }
@@ -36,7 +36,7 @@ func (n *Node) Crash() {
 	for _, write := range n.writes {
 		write.marked = write.marked && write.synced
 	}
-	w.forget(n, w.now-syncedWithin, false)
+	w.forget(n, w.now-syncedWithin, powerLost)
 }
 
 // CrashWithin cuts the power just before one of the node's next steps of I/O, and calls then.
@@ -72,7 +72,7 @@ func (n *Node) Copy() Disk {
 
 // ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
 func (d Disk) ByFiles() Disk {
-	d.home, d.byFiles = d.home.Copy(), true
+	d.home, d.byFiles = d.home.Copy(), slices.Contains(d.home.Names(), "original")
 	return d
 }
 
@@ -85,7 +85,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.restored = d.data.Clone(), d.writes, true
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
-	n.world.forget(n, d.takenAt, true)
+	n.world.forget(n, d.takenAt, diskReplaced)
 	if whole {
 		n.disk.home, n.disk.accepting, n.rolledBack, n.startMarked = d.home.Clone(), d.accepting, true, false
 		for _, write := range n.writes {

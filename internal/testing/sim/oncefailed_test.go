@@ -9,7 +9,7 @@ import (
 // onceFailed has every seed that has ever failed, in any kind of run. Add each new one, and remove none.
 // A change to the product changes a seed's history, so a bug that a seed finds also needs a story in testdata.
 var onceFailed = []uint64{
-	12, 160, 192, 224, 256, 263, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2897, 3004, 6353, 29893, 31939,
+	2, 12, 31, 160, 192, 224, 256, 263, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2897, 3004, 6353, 29893, 31939,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1021488, 1022752, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
@@ -18,6 +18,7 @@ var onceFailed = []uint64{
 // failedWithClones has those that have failed only in TestClones.
 var failedWithClones = []uint64{
 	17, 23, 31, 59, 60, 77, 90, 99, 110, 123, 139, 141, 155, 188, 207, 219, 222, 237, 247, 252, 266, 286, 303, 344, 353, 366, 377, 393, 397, 482, 1221,
+	5441, 5523, 5553, 5832, 5906,
 }
 
 func TestEverySeedThatOnceFailed(t *testing.T) {

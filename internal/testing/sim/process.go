@@ -73,15 +73,15 @@ type process struct {
 	resumedAt time.Duration
 	backlog   []func()
 
-	due            [core.Tasks]time.Duration // of each task's next run
-	blocked        []func()                  // writes that wait for a pledge
-	diskHurt       bool                      // its disk has failed it, so errors are expected
-	answered       bool                      // its disk has been audited as current
-	alone          bool                      // it was the only member then, and no other has changed its status or its pledge since
-	reached        bool                      // a member that its roster lacks has got through to it
-	tick           uint64                    // the incarnation that the clock gave at its start
-	firstWitnesses []*Node                   // those that its disk named then
-	versions       []manifest.Version        // the highest that its view has shown, by ID
+	due          [core.Tasks]time.Duration // of each task's next run
+	blocked      []func()                  // writes that wait for a pledge
+	diskHurt     bool                      // its disk has failed it, so errors are expected
+	answered     bool                      // its disk has been audited as current
+	alone        bool                      // it was the only member then, and no other has changed its status or its pledge since
+	reached      bool                      // a member that its roster lacks has got through to it
+	tick         uint64                    // the incarnation that the clock gave at its start
+	foundPledges [2]*pledge.Pledge         // the committed and the pending one on its disk then
+	versions     []manifest.Version        // the highest that its view has shown, by ID
 }
 
 // firstTick is the second from which incarnations count the clock's ticks of 4 s.
@@ -140,7 +140,8 @@ func (n *Node) open() {
 	if p.core = p.Member; p.Leader != nil {
 		p.dial(n.Mirror, &p.Leader.Port, 0)
 	}
-	p.tick, p.firstWitnesses = uint64(p.clock().Wall/1e6-firstTick)/4+1, p.witnesses()
+	p.tick = uint64(p.clock().Wall/1e6-firstTick)/4 + 1
+	p.foundPledges[0], p.foundPledges[1] = p.Witness.Pledges()
 	p.Gossip.SetVerifier(w.verify)
 	n.auditSaved()
 	for task := range core.Tasks {
@@ -159,7 +160,7 @@ func (n *Node) Kill() {
 	}
 	w.logf("%s is killed", n.Archive)
 	if p.traceAll(); p.diskHurt {
-		w.forget(n, p.started, false)
+		w.forget(n, p.started, diskFailed)
 	}
 	n.disk.setHook(nil)
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
@@ -253,7 +254,8 @@ func (p *process) changed() {
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
 		p.alone, n.orphaned = false, n.orphaned || p.orphans()
 	}
-	if reset := p.node.resetIn(p.chain.Current()); status.Answers && p.Witness.Pledge().Number > pledge.First(reset) {
+	own, _ := p.Witness.Pledges()
+	if reset := p.node.resetIn(p.chain.Current()); status.Answers && own.Number > pledge.First(reset) {
 		p.node.pledgedUnder = reset
 	}
 	for _, retry := range p.blocked {

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/wire"
 )
 
 // A machine that goes back to a snapshot reads what it would read after a reboot at that time. It can tell the two apart only
@@ -34,7 +35,8 @@ func (n *Node) resetIn(r *roster.Roster) uint64 {
 }
 
 func (p *process) witnesses() (nodes []*Node) {
-	for _, id := range p.Witness.Pledge().Witnesses {
+	own, _ := p.Witness.Pledges()
+	for _, id := range own.Witnesses {
 		if int(id) < len(p.node.world.Nodes) {
 			nodes = append(nodes, p.peer(id))
 		}
@@ -53,6 +55,8 @@ func (t *traces) look(p *process, knows func(witness *process) bool) {
 	for _, other := range t.witnesses {
 		if _, known := t.holders[other]; !known && other.process != nil && knows(other.process) {
 			t.holders[other] = other.world.now
+		} else if twin := other.twin; !known && twin != nil && twin.process != nil && knows(twin.process) {
+			t.forgotten = true // the clone of a witness has a snapshot of its disk
 		}
 	}
 }
@@ -98,12 +102,21 @@ func (w *World) settleTraces() {
 	}
 }
 
-// forget takes away what a witness has learnt since a time. Unless its disk was replaced, that is only what it need not have synced.
-func (w *World) forget(witness *Node, since time.Duration, replaced bool) {
+// loss is why a witness may no longer know something.
+type loss int
+
+const (
+	powerLost  loss = iota // it keeps what it had to sync
+	diskFailed             // it never stored it, and so sent no receipt
+	diskReplaced
+)
+
+// forget takes away what a witness has learnt since a time.
+func (w *World) forget(witness *Node, since time.Duration, cause loss) {
 	drop := func(t *traces) {
-		if at, holds := t.holders[witness]; holds && at >= since && (replaced || !t.promised) {
+		if at, holds := t.holders[witness]; holds && at >= since && (cause != powerLost || !t.promised) {
 			delete(t.holders, witness)
-			t.forgotten = true
+			t.forgotten = t.forgotten || cause == diskReplaced
 		}
 	}
 	for _, n := range w.Nodes {
@@ -137,9 +150,13 @@ func (p *process) secluded() bool { return len(p.chain.Current().Members) == 1 &
 // settings: they were reset before it had pledged anew, or most were removed.
 func (p *process) orphans() bool {
 	n, r := p.node, p.chain.Current()
-	mostlyRemoved := func(witnesses []*Node) bool {
-		left := slices.DeleteFunc(slices.Clone(witnesses), func(other *Node) bool { return other.removed })
-		return 2*len(left) < len(witnesses)
+	mostlyRemoved := func(held *pledge.Pledge) bool {
+		if held == nil {
+			return false
+		}
+		left := slices.DeleteFunc(slices.Clone(held.Witnesses), func(id wire.NodeID) bool { _, stays := r.ByID(id); return !stays })
+		return 2*len(left) < len(held.Witnesses)
 	}
-	return n.resetIn(r) != n.pledgedUnder || mostlyRemoved(p.firstWitnesses) || mostlyRemoved(p.witnesses())
+	own, pending := p.Witness.Pledges()
+	return n.resetIn(r) != n.pledgedUnder || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
 }

@@ -12,10 +12,14 @@ import (
 // a clone of the node's own, which looks like a reboot. It takes part in the witness protocol alone, and each message
 // for the node reaches both, unless some are loyal: those reach only the twin, in every protocol, and the rest only the node.
 func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
-	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, names: n.names, boots: -1, loyal: loyal}
-	if !image {
-		n.twin.host = -1
+	if image {
+		return n.startTwin(d, n.host, -1, loyal)
 	}
+	return n.startTwin(d, -1, -1, loyal)
+}
+
+func (n *Node) startTwin(d Disk, host, boots int, loyal []*Node) *Node {
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: host, names: n.names, boots: boots, loyal: loyal}
 	n.twin.disk = Disk{home: d.home.Clone(), data: d.data.Clone()}
 	n.twin.Start()
 	return n.twin
@@ -36,9 +40,9 @@ func (n *Node) place() witness.Place {
 
 // Lie makes the node a witness that confirms all that owner sends it, and goes on
 // vouching for what it held before. A twin that talks only to the owner does the confirming. It is vouched for,
-// since it would otherwise have no vote.
+// and takes the first process to have ended, since it would otherwise have no vote.
 func (n *Node) Lie(owner *Node) {
-	n.Twin(n.Copy(), true).deceived = owner
+	n.startTwin(n.Copy(), n.host, n.boots, nil).deceived = owner
 	n.twin.Vouch()
 }
 

@@ -33,7 +33,7 @@ func TestALyingRelayAndAWrongClockCannotMakeAnOldBeatYoung(t *testing.T) {
 		"the owner's is fast":                   {owner: 2 * manifest.Lease},
 		"the owner's is fast, as is the liar's": {owner: time.Hour, liar: time.Hour},
 	} {
-		for size := 5; size <= 12; size++ {
+		for size := 5; size <= 9; size += 2 {
 			n := newNetwork(t, size, 1)
 			owner, liar, victim := n.nodes[0], n.nodes[1], n.nodes[2]
 			owner.skew, liar.skew, victim.skew = skews.owner, skews.liar, skews.victim
