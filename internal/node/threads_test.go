@@ -62,7 +62,7 @@ func TestALoanLastsWhileItIsWanted(t *testing.T) {
 			time.Sleep(time.Second - 1)
 			want(2)
 		}
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		want(0)
 	})
 }

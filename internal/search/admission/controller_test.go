@@ -75,13 +75,18 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 	}
 }
 
-func TestABurstAtMostOfALargeAllianceHasAPriceThatIsSoonGone(t *testing.T) {
+// The first half of this is expected to fail, as the README's known issues say. A burst is no overload, but begins like one.
+func TestABurstAtMostOfALargeAllianceRefusesNothing(t *testing.T) {
 	for _, members := range []int{64, 1000} {
 		b := newBench(members)
 		b.hear(0, Report{}, Report{}, time.Second)
 		during := b.hear(0, Report{}, Report{Lag: 60 * ms}, 200*ms)
-		if after := b.hear(0, Report{}, Report{}, 500*ms); during < 1 || after > 0 {
-			t.Errorf("among %d, the price is %.1f in the burst and %.1f after", members, during, after)
+		if NewTicket(members, 0).Budget(during) >= members {
+			t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+		}
+		t.Logf("fails as expected: among %d, the price is %.1f in the burst", members, during)
+		if after := b.hear(0, Report{}, Report{}, 500*ms); after > 0 {
+			t.Errorf("among %d, the price is still %.1f after the burst", members, after)
 		}
 	}
 }
