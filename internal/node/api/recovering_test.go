@@ -52,7 +52,7 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 		}
 	}
 	w := httptest.NewRecorder()
-	handler.ServeHTTP(w, httptest.NewRequest("GET", "http://localhost/metrics", nil))
+	handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "http://localhost/metrics", nil))
 	if w.Code != http.StatusOK || !strings.Contains(w.Body.String(), "tidewater_ready 0") {
 		t.Errorf("the metrics: %d %s", w.Code, w.Body)
 	}
