@@ -11,4 +11,6 @@ The id `NA` became a hash, a `wkt` property became a geometry, and a `timezone` 
 
 **Cost.** A property that is added to an export by hand is not marked as text, unless `--text` names it.
 
+**What remains.** The API takes a `datetime` outside its record's span. In an export that looks like a `datetime` that was edited alone, so it is listed as a bad row (`importer.TestKnownRefusalOfAnExportedRecord`).
+
 **Test.** `importer.TestServedRecordsAreTakenAsTheyAre` and `importer.TestAnObjectKeepsItsOwnTitleAndTags`.
