@@ -40,8 +40,8 @@ At the rounded midpoints of those edges it differs from the exact answer 8,583 t
 every box and cell that prunes would have to be widened by the same tolerance, in every package, for ever.
 
 So everything rests on one predicate, the side of a line on which a point lies. It is computed in floats with an error bound,
-then by signs alone when an edge is parallel to an axis or points coincide, and only then in rationals. That last step costs
-microseconds, and only a point within rounding of a slanted line reaches it.
+then by signs alone when an edge is parallel to an axis or points coincide, and then as an exact sum of floats. Only a product
+that may underflow needs rationals, which cost microseconds.
 
 ## No repair
 
@@ -59,7 +59,7 @@ parts, and accepts one that exactly fills a hole.
 `Covers` decides by vertices when no edge of the region touches the footprint, which is nearly always. Otherwise it walks each edge of
 either shape and tracks what lies just left of it, just right of it and on it. Anything that sticks out must border one of those
 edges. The starting state comes from a symbolic nudge off the edge, so it needs only the side predicate, and rationals are used
-only to order the crossings. A 3,000-vertex bay within itself, where every edge takes this path, took 17 ms in
+only to order crossings that floats cannot. A 3,000-vertex bay within itself, where every edge takes this path, took 17 ms in
 `BenchmarkRegion`; a small box takes 0.9 µs.
 
 ## Reading coordinates

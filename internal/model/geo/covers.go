@@ -2,7 +2,6 @@ package geo
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 )
 
@@ -63,7 +62,7 @@ func (p *presence) covers(o *presence) bool {
 
 // change is a place strictly between the ends of a segment where a presence changes.
 type change struct {
-	at    *big.Rat // fraction of the segment's length
+	at    *fraction
 	apply func()
 }
 
@@ -72,16 +71,19 @@ func (r *Region) coversAlong(inner *Region, s segment) bool {
 	if s.a == s.b {
 		return true
 	}
-	have, changes := r.trace(s, nil)
-	need, changes := inner.trace(s, changes)
+	need, changes := inner.trace(s, nil)
+	if !need.any() && len(changes) == 0 {
+		return true
+	}
+	have, changes := r.trace(s, changes)
 	slices.SortFunc(changes, func(a, b change) int {
 		if r.stopped(1) {
 			return 0
 		}
-		return a.at.Cmp(b.at)
+		return a.at.compare(b.at)
 	})
 	for i, c := range changes {
-		if r.stopped(1) || (i == 0 || c.at.Cmp(changes[i-1].at) != 0) && !have.covers(need) {
+		if r.stopped(1) || (i == 0 || c.at.compare(changes[i-1].at) != 0) && !have.covers(need) {
 			return false
 		}
 		c.apply()
@@ -132,8 +134,7 @@ func (p *presence) meet(s segment, e edge, changes []change) []change {
 	if !e.ring || e.side(s.a) == 0 || e.side(s.b) == 0 {
 		return changes
 	}
-	start, end := e.area(s.a), e.area(s.b)
-	return append(changes, change{start.Quo(start, end.Sub(start, end)), func() {
+	return append(changes, change{crossingOf(s, e.segment), func() {
 		for side, sign := range sideSigns {
 			if (from == sign) != (to == sign) {
 				p.sides[side].toggle(e.part)
@@ -149,14 +150,13 @@ func (p *presence) runAlong(s, e segment, changes []change) []change {
 	if to <= start || from >= end {
 		return changes
 	}
-	fraction := func(v float64) *big.Rat { return new(big.Rat).Quo(minus(v, start), minus(end, start)) }
 	if from <= start {
 		p.on++
 	} else {
-		changes = append(changes, change{fraction(from), func() { p.on++ }})
+		changes = append(changes, change{fractionOf(from, start, end), func() { p.on++ }})
 	}
 	if to < end {
-		changes = append(changes, change{fraction(to), func() { p.on-- }})
+		changes = append(changes, change{fractionOf(to, start, end), func() { p.on-- }})
 	}
 	return changes
 }

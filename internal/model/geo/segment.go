@@ -24,14 +24,18 @@ func (s segment) box() Box {
 	return b
 }
 
+// roughArea is area in floats, and the most that it may be out.
+func (s segment) roughArea(p point) (det, doubt float64) {
+	left, right := (s.b.x-s.a.x)*(p.y-s.a.y), (s.b.y-s.a.y)*(p.x-s.a.x)
+	// Rounding moves the difference by under 3.4e-16 of the terms (Shewchuk,
+	// 1997). The constant allows for underflow.
+	return left - right, 4e-16*(math.Abs(left)+math.Abs(right)) + 1e-300
+}
+
 // side is 1 if p lies left of the line from a to b, -1 if right, and 0 if on it.
 func (s segment) side(p point) int {
 	ux, uy, vx, vy := s.b.x-s.a.x, s.b.y-s.a.y, p.x-s.a.x, p.y-s.a.y
-	left, right := ux*vy, uy*vx
-	// Rounding moves the difference by under 3.4e-16 of the terms (Shewchuk,
-	// 1997). The constant allows for underflow.
-	doubt := 4e-16*(math.Abs(left)+math.Abs(right)) + 1e-300
-	switch det := left - right; {
+	switch det, doubt := s.roughArea(p); {
 	case det > doubt:
 		return 1
 	case det < -doubt:
@@ -42,7 +46,34 @@ func (s segment) side(p point) int {
 		// The sign of a difference is exact, and one term is truly zero.
 		return sign(ux)*sign(vy) - sign(uy)*sign(vx)
 	}
+	if side, ok := signOfProducts([...][2]float64{{s.b.x, p.y}, {-s.b.x, s.a.y}, {-s.a.x, p.y}, {-s.b.y, p.x}, {s.b.y, s.a.x}, {s.a.y, p.x}}); ok {
+		return side
+	}
 	return s.area(p).Sign()
+}
+
+// signOfProducts returns the exact sign of a sum of products, unless one of them may underflow. It keeps the sum as
+// floats that do not overlap, the smallest first, so that each holds what rounding took from the next (Shewchuk, 1997).
+func signOfProducts(factors [6][2]float64) (side int, ok bool) {
+	sum := make([]float64, 0, 2*len(factors))
+	for _, f := range factors {
+		product := float64(f[0] * f[1]) // the conversion forbids fusing
+		if math.Abs(product) < 1e-200 && f[0] != 0 && f[1] != 0 {
+			return 0, false
+		}
+		for _, term := range [...]float64{math.FMA(f[0], f[1], -product), product} {
+			for i, part := range sum {
+				total := term + part
+				taken := total - term
+				sum[i], term = (term-(total-taken))+(part-taken), total
+			}
+			sum = append(sum, term)
+		}
+	}
+	for _, part := range sum {
+		side = cmp.Or(sign(part), side)
+	}
+	return side, true
 }
 
 func sign(v float64) int { return cmp.Compare(v, 0) }
