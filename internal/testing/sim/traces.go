@@ -23,6 +23,8 @@ type traces struct {
 	reset     uint64
 	// holders has those of them that know of it, and since when.
 	holders map[*Node]time.Duration
+	// heard also keeps those that may or may not have stored it, since their disks were failing.
+	heard map[*Node]time.Duration
 	// promised says that a quorum had to sync it, and forgotten that one has since lost it with its disk, or lied.
 	promised, forgotten bool
 }
@@ -50,11 +52,14 @@ func (t *traces) look(p *process, knows func(witness *process) bool) {
 		t.witnesses, t.reset, t.promised = p.witnesses(), reset, false
 	}
 	if t.holders == nil {
-		t.holders = map[*Node]time.Duration{}
+		t.holders, t.heard = map[*Node]time.Duration{}, map[*Node]time.Duration{}
 	}
 	for _, other := range t.witnesses {
+		if other == p.node || other == p.node.original { // a merged fork can give the node a witness's ID, and it may be in a Tick
+			continue
+		}
 		if _, known := t.holders[other]; !known && other.process != nil && knows(other.process) {
-			t.holders[other] = other.world.now
+			t.holders[other], t.heard[other] = other.world.now, other.world.now
 		} else if twin := other.twin; !known && twin != nil && twin.process != nil && knows(twin.process) {
 			t.forgotten = true // the clone of a witness has a snapshot of its disk
 		}
@@ -94,9 +99,9 @@ func (w *World) settleTraces() {
 	for _, n := range w.Nodes {
 		for _, write := range n.writes {
 			t := &write.traces
-			*t = traces{witnesses: n.process.witnesses(), holders: map[*Node]time.Duration{}, promised: len(w.Nodes) > 1}
+			*t = traces{witnesses: n.process.witnesses(), holders: map[*Node]time.Duration{}, heard: map[*Node]time.Duration{}, promised: len(w.Nodes) > 1}
 			for _, witness := range t.witnesses {
-				t.holders[witness] = w.now
+				t.holders[witness], t.heard[witness] = w.now, w.now
 			}
 		}
 	}
@@ -107,14 +112,14 @@ type loss int
 
 const (
 	powerLost  loss = iota // it keeps what it had to sync
-	diskFailed             // it never stored it, and so sent no receipt
+	diskFailed             // it may never have stored it, and then sent no receipt
 	diskReplaced
 )
 
 // forget takes away what a witness has learnt since a time.
 func (w *World) forget(witness *Node, since time.Duration, cause loss) {
 	drop := func(t *traces) {
-		if at, holds := t.holders[witness]; holds && at >= since && (cause != powerLost || !t.promised) {
+		if at, holds := t.heard[witness]; holds && at >= since && (cause != powerLost || !t.promised) {
 			delete(t.holders, witness)
 			t.forgotten = t.forgotten || cause == diskReplaced
 		}
