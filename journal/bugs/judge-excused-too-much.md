@@ -13,7 +13,7 @@
 | A lost write | The mark lost it too, and a whole read quorum of the witnesses do not know of it. If a quorum had to store it, one must have lost its disk since, or a steward have reset them. A copy made file by file never excuses an unwitnessed write |
 | A repeated incarnation | The same holds of that start, and the clock has not passed it |
 | A founder that leaves out later members | Its machine went back to a roster of one, and no member has got through to that process |
-| A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check after a reset that it had not yet pledged under, or with most of its witnesses removed |
+| A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check after a reset that no pledge on its disk follows, or with most of its witnesses removed |
 
 Stories now name each archive that was outranked while it could not have answered.
 

@@ -18,12 +18,11 @@ type ledger struct {
 	values map[string][]value
 	writes []*Write // all that reached a store
 
-	restored     bool   // its data folder was replaced at some time
-	rolledBack   bool   // so was its whole machine
-	doubled      bool   // a second process has passed its check with this key
-	roamed       bool   // it has run with the setting anything
-	orphaned     bool   // see process.orphans
-	pledgedUnder uint64 // the last reset of its witnesses after which it has committed a pledge
+	restored   bool // its data folder was replaced at some time
+	rolledBack bool // so was its whole machine
+	doubled    bool // a second process has passed its check with this key
+	roamed     bool // it has run with the setting anything
+	orphaned   bool // see process.orphans
 	// incarnation is the last under which it answered, and start and startMarked say where that is known.
 	incarnation uint64
 	start       traces

@@ -254,10 +254,6 @@ func (p *process) changed() {
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
 		p.alone, n.orphaned = false, n.orphaned || p.orphans()
 	}
-	own, _ := p.Witness.Pledges()
-	if reset := p.node.resetIn(p.chain.Current()); status.Answers && own.Number > pledge.First(reset) {
-		p.node.pledgedUnder = reset
-	}
 	for _, retry := range p.blocked {
 		w.after(w.upTo(taskDelay), p, retry)
 	}

@@ -152,7 +152,7 @@ func (t *traces) hidden(p *process) bool {
 func (p *process) secluded() bool { return len(p.chain.Current().Members) == 1 && !p.reached }
 
 // orphans reports whether a process that has just passed its first check by others did so without the witnesses that knew its past
-// settings: they were reset before it had pledged anew, or most were removed.
+// settings: they were reset since the last pledge on its disk, or most were removed.
 func (p *process) orphans() bool {
 	n, r := p.node, p.chain.Current()
 	mostlyRemoved := func(held *pledge.Pledge) bool {
@@ -163,5 +163,6 @@ func (p *process) orphans() bool {
 		return 2*len(left) < len(held.Witnesses)
 	}
 	own, pending := p.Witness.Pledges()
-	return n.resetIn(r) != n.pledgedUnder || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
+	reset := n.resetIn(r)
+	return reset > 0 && p.foundPledges[0].Number <= pledge.First(reset) || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
 }
