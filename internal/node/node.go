@@ -51,6 +51,7 @@ type Node struct {
 	// givingWay has one place.
 	givingWay chan struct{}
 	line      *cpu.Line
+	share     *cpu.Share
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
 	// gaveUp is when a write last ended its wait for the mirror or the witnesses in vain.
@@ -107,7 +108,7 @@ func listen(cfg peer.Config) (mesh, error) {
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
 	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
-	n.givingWay = make(chan struct{}, 1)
+	n.givingWay, n.share = make(chan struct{}, 1), cpu.NewShare()
 	n.noisy = logs.Bounded(log)
 	cores, spare := runtime.GOMAXPROCS(0), spareMerges()
 	n.tasks = newTasks(map[core.Task]int{

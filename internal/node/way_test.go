@@ -38,6 +38,7 @@ func TestARequestInItsSocketGoesBeforeTheWorkThatWaits(t *testing.T) {
 	var done atomic.Int64
 	n := &Node{
 		member: &core.Member{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{}, line: line, givingWay: make(chan struct{}, 1),
+		share: &cpu.Share{Used: func() time.Duration { return 0 }},
 		clock: func() clock.Instant { return clock.Instant{Mono: time.Duration(done.Load()) * time.Millisecond} },
 	}
 	var all sync.WaitGroup
@@ -57,5 +58,17 @@ func TestARequestInItsSocketGoesBeforeTheWorkThatWaits(t *testing.T) {
 	}
 	if all.Wait(); !errors.Is(err, io.EOF) || read-sent > most {
 		t.Errorf("the request was read after %d pieces of other work: %v", read-sent, err)
+	}
+}
+
+func TestANodeThatItsOwnWorkKeepsBusyMakesNoAskWait(t *testing.T) {
+	for used, want := range map[time.Duration]bool{100 * time.Millisecond: true, 900 * time.Millisecond: false} {
+		n := &Node{
+			member: &core.Member{Admission: admission.New(0, func() int { return 1 })}, mesh: lagging{},
+			share: &cpu.Share{Used: func() time.Duration { return used }}, clock: func() clock.Instant { return clock.Instant{Mono: time.Second} },
+		}
+		if _, must := n.mustGiveWay(); must != want {
+			t.Errorf("with %v of CPU in a second, giving way is %v", used, must)
+		}
 	}
 }

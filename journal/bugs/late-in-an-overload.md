@@ -41,6 +41,8 @@ answers 503 is on time, with a third of our CPU. So this is not impossible: a re
 **What failed.**
 
 - `runtime.Gosched` as the way to stand back made the starved start worse. While any goroutine can run, Go looks at its sockets only every 10 ms, so the requests were not in the line at all.
+- At first a node gave way however much CPU it had. Beside long asks each message then waited for several of Go's turns, and a flood from one member (faulty-L6) had 80 of 90 sound requests refused.
+  A process that gets half a core now never gives way. The simulation lacks that exception, so `storm`, `one hot` and the fast machines of `few slow` may give way there and not in fact.
 - Holding large writes by the longest recent wait, under a price, left the crowds late: those writes come before there is a price.
 - Five threads in place of one at the starved start gave ten times as many answers that were no refusal, and 24 to 95 late of 800.
 
