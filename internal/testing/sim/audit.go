@@ -84,7 +84,13 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	forgiven := slices.ContainsFunc(n.writes, func(write *Write) bool { return write.forgiven })
 	beside := n.doubled && n.twin.process != nil
 	if forgiven && (n.restored || n.doubled) || n.restored && n.mirrors == nil && !beside {
-		n.rebase()
+		if n.rebase(); beside {
+			for _, write := range n.twin.disk.writes {
+				if write.acked == never {
+					n.add(write)
+				}
+			}
+		}
 	}
 }
 

@@ -99,8 +99,8 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		write.Done = true
 		return
 	}
-	write.marked = write.durable && p.Leader == nil
-	p.reply(write, ack, func() { write.marked = write.durable })
+	write.marked = write.durable && p.Leader == nil && n.original == nil
+	p.reply(write, ack, func() { write.marked = write.durable && p.node.original == nil }) // an original's mark is not its clone's
 }
 
 // reply acknowledges a write once its witnesses and its wait allow, and then calls also.
