@@ -26,7 +26,8 @@ func TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords(t *testing.T) {
 		{bad(fish) + birds, []string{"--sync"}, exitFailure, "0 added, 0 replaced, 1 unchanged"},
 		{crabs + birds + fish, []string{"--sync"}, 0, "1 added, 0 replaced, 2 unchanged"},
 		{bad(crabs) + birds + fish, []string{"--sync"}, exitFailure, "0 added, 0 replaced, 2 unchanged"},
-		{crabs + birds + bad(fish), []string{"--sync"}, exitFailure, "the bad row on line 4"},
+		{crabs + birds + bad(fish), []string{"--sync"}, exitFailure, "1 added, 0 replaced, 1 unchanged"},
+		{crabs + birds + strings.Replace(fish, "cod", "cod, young", 1), []string{"--sync"}, exitFailure, "1 added, 0 replaced, 1 unchanged"},
 	} {
 		source := fmt.Sprint("s", i)
 		flags := []string{"import", "--source", source, "--id-prefix", source + "-"}

@@ -6,8 +6,10 @@
 
 **Cause.** All text in a format was thrown away.
 
-**Fix.** A hemisphere, a leading minus and a zone at the end are added to the value, by the section for its sign (`captions.go`).
+**Fix.** What the formats of a column say is added to its header, whose rules then apply (`captions.go`). Formats that differ, or add a minus, become words that those rules refuse.
 
-**Cost.** A number under `0.0" W"` becomes text even if it is in watts, as it does in CSV. With neither decimals nor a sign for degrees, the letter is still dropped.
+**Cost.** `hh:mm "local"` now asks for `--timezone`, as that header does.
 
-**Test.** `spreadsheet.TestAFormatKeepsItsHemisphereSignAndZone`.
+**What failed.** Adding the text to each cell. The tester of the fixes to files showed that it changed derived ids and so doubled a workbook, made text of watts, and flipped signs under a format with a condition.
+
+**Test.** `spreadsheet.TestAFormatTellsItsHemisphereSignAndZone` and `importer.TestWhatAFormatSaysCountsAsPartOfTheHeader`.

@@ -8,6 +8,8 @@
 
 **Fix.** It knows which brackets are open. An object where a name is due begins the next feature, a brace closes the lists inside it, and an object after a name is no record (`brackets.go`). Valid JSON has none of these.
 
-**Cost.** None.
+**Cost.** After a lost bracket only Features are taken, so a list of other objects still loses its rest.
+
+**What failed.** Without that rule, the tester of the fixes to files showed the objects inside a broken feature loading as records, over others.
 
 **Test.** `importer.TestALostBracketCostsOneFeature`.

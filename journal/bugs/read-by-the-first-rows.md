@@ -6,8 +6,14 @@
 
 **Cause.** The layout was chosen from the first rows, with a special case for a few names whose columns were blank there.
 
-**Fix.** The sample takes each later row that has one of a column's first values or labels, or a new form of value (`novelty.go`). A count is refused as a time of day, and AM or PM is found by its values.
+**Fix.** The first values of each column that is blank at first are read too, and complete the choice: hemispheres, minutes, a zone, an epoch, a box or a pair (`laterrows.go`).
+Each row's epoch is checked. A header's `hhmm` or `hhmmss` decides. A count is refused as a time of day, and an unnamed column of AM and PM is used.
 
-**Cost.** One more reading of the file. After 1,000 such rows the choice is closed, and the special cases still apply.
+**Cost.** One more reading of a file that has such a column.
 
-**Test.** `importer.TestLaterRowsHaveASayInHowAColumnIsRead` and `TestTimesThatHaveTwoReadingsAreNotGuessed`.
+**What failed.** At first every later row with a new kind of value joined the sample. The tester of the fixes to files showed that one odd cell then rewrote 2,999 right records, that nine words outvoted 1,800 dates,
+and that a late `datetime` changed ids and doubled a log. The sample was no longer fair, and some rules act on one value. Any column of AM and PM was taken too, such as one of shifts.
+
+**What remains.** With no such header, `130` is 01:30 if the first value with seconds comes after row 1,000. That value may as well be a typo. A property that the first 1,000 objects lack is no hemisphere.
+
+**Test.** `importer.TestLaterRowsHaveASayInHowAColumnIsRead` and `TestTimesThatHaveTwoReadingsAreNotGuessed`; `TestKnownMisreadings` has what remains.

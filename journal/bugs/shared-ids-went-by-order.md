@@ -6,8 +6,10 @@
 
 **Cause.** The first good row of each reading got the bare id, whatever the source held.
 
-**Fix.** A row whose record is stored as `COLLECTION:ID` keeps it. Where several others could own the bare id, the row that equals the stored record does. If none does and one is a bad row, none is loaded (`namesakes.go`).
+**Fix.** A row whose record is stored as `COLLECTION:ID` keeps it. Where several others could own the bare id, the collection that the stored record names does, or else the row that equals it. If none does and one is a bad row, none is loaded (`namesakes.go`).
 
 **Cost.** Such a file is read once or twice more. A good row can wait for a bad one to be mended.
+
+**What failed.** Going by equal rows alone: the tester of the fixes to files showed a new row taking the record of one that was edited or ragged. That remains for an edited Feature, whose collection is not stored; both rows are then kept.
 
 **Test.** `TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords` in `cmd/tidewater`.

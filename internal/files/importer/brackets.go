@@ -9,6 +9,8 @@ type brackets struct {
 	// last is the latest byte outside a string that is no white space, or 0.
 	last            byte
 	quoted, escaped bool
+	// mismatched is set once the value has shown that it lacks a bracket.
+	mismatched bool
 }
 
 // scan returns how much of chunk belongs to the value. An outer value is in no list,
@@ -27,15 +29,17 @@ func (b *brackets) scan(chunk []byte, outer bool) (n int, ended bool) {
 		case depth == 0 && b.last != 0 && (c == ',' || c == '\n' || c == ']' || c == '{' && b.last != ':'): // an object after a name is part of a broken one
 			return i, true
 		case c == '{' && inObject && b.last == ',' && !outer: // a name is due, so this object was never closed
+			b.mismatched = true
 			return i, true
 		case c == '[' && outer && depth == 1:
 			return i, false
 		case c == '{' || c == '[':
 			b.open = append(b.open, c)
 		case c == ']' && inObject: // it has lost its opening
+			b.mismatched = true
 		case c == '}' || c == ']':
 			if depth--; c == '}' { // which closes any list that is still open inside it
-				depth = bytes.LastIndexByte(b.open, '{')
+				b.mismatched, depth = b.mismatched || !inObject, bytes.LastIndexByte(b.open, '{')
 			}
 			if b.open = b.open[:max(depth, 0)]; depth <= 0 {
 				return i + 1, true

@@ -12,7 +12,7 @@ import (
 func TestALostBracketCostsOneFeature(t *testing.T) {
 	feature := func(id string) string {
 		return fmt.Sprintf(`{"type":"Feature","id":%q,"geometry":{"type":"LineString","coordinates":[[1,2],[3,4]]},`+
-			`"properties":{"datetime":"2020-01-01T00:00:00Z","casts":[{"depth":1},{"depth":2}]}}`, id)
+			`"properties":{"datetime":"2020-01-01T00:00:00Z","casts":[{"id":"c","date":"1999"},{"id":"d","date":"1999"},{"id":"e","date":"1999"}]}}`, id)
 	}
 	for _, between := range []string{",", ",\n  "} {
 		broken := feature("b")
@@ -24,7 +24,7 @@ func TestALostBracketCostsOneFeature(t *testing.T) {
 			r := load(t, `{"type":"FeatureCollection","features":[`+strings.Join(features, between)+"]}\n", Options{})
 			var ids []string
 			for _, line := range r.records {
-				ids = append(ids, gjson.Get(line, "id").Str)
+				ids = append(ids, gjson.Get(line, "id").Str+gjson.Get(line, "properties.date").Str)
 			}
 			if !slices.Equal(ids, []string{"a", "c", "d"}) || len(r.bad) == 0 {
 				t.Errorf("%s gave %v: %s", features[1], ids, r.problems())

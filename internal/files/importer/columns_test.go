@@ -266,15 +266,11 @@ func TestColumnsThatAreBlankInTheFirstRowsAreRead(t *testing.T) {
 }
 
 func TestPositionsThatTheFirstObjectsLackAreNotDropped(t *testing.T) {
-	var text string
-	for i := range 2 * sampleRows { // so many new properties that the choice of columns is closed
-		text += fmt.Sprintf(`{"date":"2020","p%d":1}`+"\n", i/fewValues)
-	}
-	text += `{"date":"2020","Lat":1,"Lon":2}` + "\n"
+	text := strings.Repeat(`{"date":"2020"}`+"\n", sampleRows+1) + `{"date":"2020","Lat":1,"Lon":2}` + "\n"
 	if r := load(t, text, Options{}); len(r.bad) != 1 || !strings.Contains(r.bad[0].String(), "--lon Lon --lat Lat") {
 		t.Error(r.problems())
 	}
-	if r := load(t, text, Options{Lon: "Lon", Lat: "Lat"}); len(r.bad) > 0 || !strings.Contains(r.records[2*sampleRows], "[2,1]") {
+	if r := load(t, text, Options{Lon: "Lon", Lat: "Lat"}); len(r.bad) > 0 || !strings.Contains(r.records[sampleRows+1], "[2,1]") {
 		t.Error(r.problems())
 	}
 }

@@ -60,7 +60,7 @@ func (c *converter) hash() string {
 }
 
 func (c *converter) appendMeaning(b []byte, f field) []byte {
-	if times := &c.layout.times; f.name == times.start || f.name == times.end && !times.endIsLate {
+	if times := &c.layout.times; f.name == times.start || f.name == times.end && !times.endUnseen {
 		if span, err := times.forIDs.Read(f.text, ""); err == nil {
 			return strconv.AppendInt(b, int64(span.Start), 10)
 		}

@@ -110,6 +110,8 @@ type jsonScanner struct {
 	records  int // yielded so far
 	// isCollection is set if the text is known to be one FeatureCollection.
 	isCollection bool
+	// adrift is set after a lost bracket, when an object that seems to be in the list may be inside a record.
+	adrift bool
 }
 
 // skip returns the first byte of the next value, and leaves it unread.
@@ -182,6 +184,10 @@ func (s *jsonScanner) record(ordinal int) bool {
 	if r.lastLine, r.json, r.size = s.line, string(value), len(value); r.size > maxRow {
 		r.json, r.err = "", errTooLong
 	}
+	if s.adrift && ordinal > 0 && gjson.Get(r.json, "type").Str != "Feature" {
+		r.json, r.err = "", cmp.Or(r.err, errors.New("it follows a lost bracket and is no Feature, so it may be a piece of another record"))
+	}
+	s.adrift = s.adrift || b.mismatched || strings.HasPrefix(r.json, `"`) && !gjson.Valid(r.json)
 	switch {
 	case collection && r.err == nil && !isRecordItself(r.json):
 		return s.yield(row{line: r.line, lastLine: r.lastLine, envelope: &envelope{r.json, s.records - before}})

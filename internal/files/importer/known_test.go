@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
@@ -13,6 +14,8 @@ func TestKnownMisreadings(t *testing.T) {
 		options Options
 	}{
 		"a datum in a bare name":        {"date,lat_Kertau,lon_Kertau\n2020,3.1,101.7\n", Options{Lat: "lat_Kertau", Lon: "lon_Kertau"}},
+		"seconds that show late":        {"date,time\n" + strings.Repeat("2020-01-01,130\n", sampleRows) + "2020-01-01,143000\n", Options{}},
+		"a hemisphere that shows late":  {strings.Repeat(`{"date":"2020","lat":1,"lon":2}`+"\n", sampleRows) + `{"date":"2020","lat":1,"lon":2,"lon_hem":"W"}`, Options{}},
 		"two stray quotes in only text": {"id,title\na,\"Big rock\nb,pipe of 3\"\nc,Pier\n", Options{Undated: "2020"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -20,7 +23,7 @@ func TestKnownMisreadings(t *testing.T) {
 			if r.err != nil || len(r.bad) > 0 {
 				t.Fatalf("it is now refused, so move it among the other readings: %s", r.problems())
 			}
-			t.Logf("fails as expected: it loads in silence as %s", r.records)
+			t.Logf("fails as expected: it loads in silence as %s", r.records[len(r.records)-1])
 		})
 	}
 }

@@ -77,7 +77,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 		return err
 	}
 	l.exported = s.isExported()
-	l.mayHaveCollections = s.cut || s.served > 0 || slices.Contains(s.names, "collection") || s.hasMember("collection")
+	l.mayHaveCollections = s.cut && !isTable || s.served > 0 || slices.Contains(s.names, "collection") || s.hasMember("collection")
 	l.chooseText(s, o, isTable)
 	for i, name := range stacTimeNames {
 		l.hasTimeColumn[i] = slices.Contains(s.names, name)

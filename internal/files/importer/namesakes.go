@@ -19,6 +19,7 @@ import (
 // others COLLECTION:ID. From then on each keeps the record that it has, wherever it stands in the file and whatever its neighbours do.
 type namesakes struct {
 	stored *seen
+	prefix string
 	// keys has the ids that rows spell out with a colon, and the collections that could own each stored id.
 	keys seen
 	// anyQualified is set if the source has a row's record as COLLECTION:ID.
@@ -29,7 +30,7 @@ type namesakes struct {
 }
 
 type contest struct {
-	// meaning is that of the stored record, and owner the collection of a row that says the same, if one does.
+	// meaning is that of the stored record. Its owner is the collection that it names, or else that of a row which says the same.
 	meaning xxh3.Uint128
 	owner   string
 	// bad is the first bad row that could own it.
@@ -42,7 +43,7 @@ func (f *feature) qualifiedID() string { return f.collection + ":" + f.given }
 func spelledKey(id string) string { return "\xfd" + id }
 
 // note is shown each row in a first reading.
-func (n *namesakes) note(f *feature) {
+func (n *namesakes) note(r *row, f *feature) {
 	add := func(key string) uint64 {
 		before, err := n.keys.add(key, 1, 1)
 		n.err = cmp.Or(n.err, err)
@@ -52,6 +53,12 @@ func (n *namesakes) note(f *feature) {
 		add(spelledKey(f.given))
 	}
 	switch {
+	case f.err != nil && (f.given == "" || f.collection == ""): // any of its cells may be its id
+		for _, cell := range r.cells {
+			if id := n.prefix + cell; n.stored.has(id) && n.contests[id] == nil {
+				n.contests[strings.Clone(id)] = new(contest)
+			}
+		}
 	case f.given == "" || f.collection == "":
 	case n.stored.has(f.qualifiedID()):
 		n.anyQualified = true
@@ -89,7 +96,11 @@ func (p *plan) settleContests(ctx context.Context, n *namesakes) error {
 	}
 	err := p.to.fetch(ctx, client.Selection{Whole: true}, slices.Collect(maps.Keys(n.contests)), func(part []sources.Listed) {
 		for _, held := range part {
-			n.contests[held.ID].meaning = p.layout.meaningOf(gjson.ParseBytes(held.Record), p.layout.order)
+			c, rec := n.contests[held.ID], gjson.ParseBytes(held.Record)
+			c.meaning = p.layout.meaningOf(rec, p.layout.order)
+			if _, isTable := p.format.(*table); isTable { // a Feature's collection is not stored
+				c.owner = strings.Clone(rec.Get("properties.collection").Str)
+			}
 		}
 	})
 	if err != nil {

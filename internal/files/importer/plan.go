@@ -98,11 +98,11 @@ func (p *plan) make(ctx context.Context) (err error) {
 
 // readRows reads the file once, and again if that shows rows whose ids must not go by their order.
 func (p *plan) readRows(ctx context.Context) (err error) {
-	n := &namesakes{stored: &p.stored, contests: map[string]*contest{}}
+	n := &namesakes{stored: &p.stored, prefix: p.options.IDPrefix, contests: map[string]*contest{}}
 	p.findings = findings{traits: traits{}}
 	p.rows, err = p.read(ctx, func(r *row, f *feature) {
-		if p.note(r, f); p.held > 0 {
-			n.note(f)
+		if p.note(r, f); p.held > 0 && p.layout.mayHaveCollections {
+			n.note(r, f)
 		}
 	})
 	if err = cmp.Or(err, n.err); err == nil {

@@ -48,6 +48,7 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	if !p.pointNamed && seemSwapped(s, lon, lat) {
 		return fmt.Errorf("most of %s is beyond 90°, and none of %s, so the two seem swapped; say which is which with --lon and --lat", lat, lon)
 	}
+	s = s.withLater()
 	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
 	if lon == "" {
 		p.late = s.cut && !s.isTable

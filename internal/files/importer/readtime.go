@@ -112,6 +112,9 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		}
 		return c.Read(columns.value(name), clock)
 	}
+	if unit := columns.value(t.starts.units); unit != "" && unit != t.starts.unit {
+		return span, fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", t.starts.units)
+	}
 	clock := t.starts.clock(columns.value(t.startClock))
 	if t.startsInHours && clock != "" {
 		clock = fmt.Sprintf("%s:%02s:%02s", clock, columns.value(t.minute), columns.value(t.second))

@@ -3,13 +3,14 @@ package importer
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
 	"tidewater/internal/files/spreadsheet"
 )
 
-// Columns are chosen by the first rows, up to either limit, and by as many of the later ones that show something new.
+// Columns are chosen by the first rows, up to either limit.
 const (
 	sampleRows  = 1000
 	sampleBytes = 4 << 20
@@ -20,23 +21,23 @@ type sample struct {
 	units   map[string]string // from the rows of units under a table's header
 	items   []item            // the readable rows
 	lines   []int             // where each starts
+	later   []item            // from readLaterRows
 	isTable bool
-	early   int  // how many of the items are the file's first rows
-	cut     bool // the file has more rows, which may show something new
+	cut     bool // the file has more rows
 	notes   notes
 	served  int // rows that are left out, since they are taken as they are
 }
 
-// readSample reads the whole file, unless it has too much that is new and every property that a flag names has been seen.
+// readSample reads on past the limits while a property that a flag names is unseen.
 func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
-		s.names, s.units, s.notes = t.names, t.units, t.notes
+		s.names, s.units, s.notes = t.names, im.unitsOf(t), t.notes
 	}
-	seen, news := map[string]bool{}, novelty{}
+	seen := map[string]bool{}
 	for r := range p.rows(im.format) {
-		full := len(s.items) == 2*sampleRows || size > 2*sampleBytes
+		full := len(s.items) == sampleRows || size > sampleBytes
 		if s.cut = full; ctx.Err() != nil || full && (isTable || s.resolve(&im.options) == nil) {
 			break
 		}
@@ -51,13 +52,6 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 			}
 			continue
 		}
-		isFirst := len(s.items) < sampleRows && size <= sampleBytes
-		if !news.isNew(it.columns) && !isFirst {
-			continue
-		}
-		if isFirst {
-			s.early++
-		}
 		if !full {
 			s.items, s.lines, size = append(s.items, it), append(s.lines, r.line), size+r.size
 		}
@@ -71,6 +65,18 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 		return nil, p.err
 	}
 	return s, ctx.Err()
+}
+
+// unitsOf adds to a table's units what a workbook's number formats say of its columns, such as °W or EST.
+func (im *Import) unitsOf(t *table) map[string]string {
+	if im.worksheet == nil {
+		return t.units
+	}
+	units := maps.Clone(t.units)
+	for i, name := range t.names {
+		units[name] = join(" ", units[name], im.worksheet.Caption(i))
+	}
+	return units
 }
 
 // resolve spells the columns that flags name as the file does.
@@ -123,12 +129,7 @@ func (s *sample) values(name string) (values []string) {
 	return values
 }
 
-// isLate holds for a column that is blank in the first rows.
-func (s *sample) isLate(name string) bool {
-	return !slices.ContainsFunc(s.items[:s.early], func(it item) bool { return it.columns.value(name) != "" })
-}
-
-// isUnseen holds for a column that is blank as far as the file was read.
+// isUnseen holds for a column that is blank in the first rows of a longer file.
 func (s *sample) isUnseen(name string) bool { return s.cut && len(s.values(name)) == 0 }
 
 // share returns how many of a column's values pass the test, from 0 to 1.

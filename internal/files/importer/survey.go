@@ -38,6 +38,9 @@ func (im *Import) prepare(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := im.readLaterRows(ctx, s); err != nil {
+		return err
+	}
 	im.survey = sync.OnceValue(func() *evidence { return im.gather(ctx) })
 	if err := im.chooseLayout(ctx, s); err != nil {
 		return err

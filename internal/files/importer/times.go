@@ -30,11 +30,9 @@ type timeLayout struct {
 	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
 	instantNamed bool
 	inParts      bool // start is a column of years
-	// endIsLate is set for a column that is blank in the first rows. The hash of a row does not read it as a time.
-	endIsLate bool
-	// zoneUnseen is set for a column that was taken by its name alone.
-	zoneUnseen bool
-	half       string // the column that says AM or PM
+	// endUnseen and zoneUnseen are set for a column that is blank in the first rows.
+	endUnseen, zoneUnseen bool
+	half                  string // the column that says AM or PM
 	// starts and ends read the two dates. Each may get its zone from the zone column.
 	starts, ends timeColumn
 	// forIDs reads times for the hash of a row, by the flags and the order of day and month alone.
@@ -54,6 +52,8 @@ type timeColumn struct {
 	clockDigits int    // in a time of day such as 93015, whose leading zeros may be lost
 	zoneName    string // if a flag or the header gives it
 	flagged     bool   // --timezone is given
+	// unit is what the column named units says in the rows of the sample, if it gives the epoch.
+	units, unit string
 }
 
 // choose looks for a time of day and an end only if no flag names the time.
@@ -71,7 +71,6 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 			return err
 		}
 		t.findCompanions(s)
-		t.endIsLate = o.End == "" && s.isLate(t.end)
 	}
 	t.inParts = isOneOf(key(t.start), yearNames)
 	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
@@ -83,7 +82,10 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
 			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
 		if t.zone == "" {
-			t.zone, t.zoneUnseen = s.find(zoneNames, s.isUnseen), true
+			t.zone, t.zoneUnseen = cmp.Or(s.find(zoneNames, s.isUnseen),
+				s.first(func(name string) bool {
+					return namesZones(name) && s.isUnseen(name) && s.withLater().share(name, isZone) > 0.5
+				})), true
 		}
 	}
 	t.zoneInHours = countsHours(t.zone)
@@ -125,13 +127,13 @@ func (t *timeLayout) readClockColumn(s *sample) error {
 	if t.startClock == "" {
 		return nil
 	}
-	if next := slices.Index(s.names, cmp.Or(t.second, t.minute, t.startClock)) + 1; t.half == "" && next < len(s.names) &&
+	if next := slices.Index(s.names, cmp.Or(t.second, t.minute, t.startClock)) + 1; t.half == "" && next < len(s.names) && strings.HasPrefix(s.names[next], "column_") &&
 		s.share(s.names[next], func(v string) bool { return isOneOf(key(v), "am pm") }) > 0.5 {
 		t.half = s.names[next]
 	}
 	words := wordsOf(s.header(t.startClock))
 	if len(words) > 1 && !t.startsInHours && s.share(t.startClock, hasColon) == 0 && !slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "h hh hr hrs hour hours") }) &&
-		slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "s sec secs seconds min mins minutes ms milliseconds") }) {
+		isOneOf(words[1], "s sec secs seconds min mins minutes ms milliseconds") {
 		return fmt.Errorf("%.80q is a count, and no time of day: write it as hh:mm:ss, or give --time %s to read that column alone", s.header(t.startClock), t.start)
 	}
 	return nil
@@ -140,16 +142,20 @@ func (t *timeLayout) readClockColumn(s *sample) error {
 // under adds what the headers of a date and its time of day say.
 func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
-	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && len(s.values(units)) > 0 {
-		values := slices.Compact(s.values(units))
+	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && len(s.withLater().values(units)) > 0 {
+		values := slices.Compact(s.withLater().values(units))
 		if len(values) == 1 {
+			if _, ok := dates.ParseEpoch(values[0]); ok && c.Epoch.String() == "" {
+				c.units, c.unit = units, values[0]
+			}
 			c.Column = c.WithHeader(values[0])
 		} else if _, ok := dates.ParseEpoch(values[0]); ok && c.Epoch.String() == "" {
 			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
 		}
 	}
-	// Some value has seconds, and no short one has kept a zero that would show it to be whole.
-	if s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0 &&
+	// The header has seconds. Or it does not say, some value has them, and no short one has kept a zero that would show it to be whole.
+	if form := strings.ReplaceAll(strings.ToLower(s.header(clock)), ":", ""); strings.Contains(form, "hhmmss") || !strings.Contains(form, "hhmm") &&
+		s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0 &&
 		s.share(clock, func(v string) bool { return len(v) == len("0930") && v[0] == '0' }) == 0 {
 		c.clockDigits = len("150405")
 	}
@@ -277,6 +283,7 @@ func (t *timeLayout) findCompanions(s *sample) {
 	t.startClock = cmp.Or(t.startClock, s.find(clockOf(t.start)+" "+clockNames, func(name string) bool { return name != t.start && s.isUnseen(name) }))
 	if t.end == "" {
 		t.end = s.find("enddatetime enddate dateend", s.isUnseen)
+		t.endUnseen = t.end != ""
 	}
 }
 

@@ -169,3 +169,21 @@ func TestAFileThatCannotBeUnpackedWholeLoadsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
+	const south, west = `0.00"°S"`, `0.00"°W"`
+	header := []any{"date", "lat", "lon", "power"}
+	row := func(lon string) []any {
+		return []any{styled{45018.5, `yyyy-mm-dd hh:mm "EST"`}, styled{33.5, south}, styled{70.5, lon}, styled{12.5, `0.0" W"`}}
+	}
+	r := load(t, workbook(t, false, header, row(west)), Options{})
+	if got := r.pick("[geometry.coordinates,properties.datetime,properties.power]"); got != `[[-70.5,-33.5],"2023-04-02T17:00:00Z",12.5]` {
+		t.Errorf("got %s, %s", got, r.problems())
+	}
+	if plain := load(t, "date,lat,lon,power\n2023-04-02 12:00:00,33.5,70.5,12.5\n", Options{}); r.pick("id") != plain.pick("id") {
+		t.Error("a format changed the row's id")
+	}
+	if r := load(t, workbook(t, false, header, row(west), row(`0.00"°E"`)), Options{}); len(r.records) > 0 || !strings.Contains(r.problems(), "differently labelled") {
+		t.Errorf("a column of both hemispheres gave %s, %s", r.records, r.problems())
+	}
+}

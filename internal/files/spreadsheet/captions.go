@@ -1,84 +1,79 @@
 package spreadsheet
 
 import (
+	"bytes"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
 	"tidewater/internal/files/dates"
 )
 
-// caption is what one section of a number format adds to the meaning of a value, as 0.0000"°W" and hh:mm "EST" do.
-type caption struct {
-	// hemisphere and zone follow the value.
-	hemisphere, zone string
-	// minus is set if the section writes that sign itself.
-	minus bool
-}
-
-var captionForms = sync.OnceValue(func() (forms struct{ section, token, hemisphere *regexp.Regexp }) {
+var captionForms = sync.OnceValue(func() (forms struct{ section, token, condition, hemisphere *regexp.Regexp }) {
 	forms.section = regexp.MustCompile(`(?:"[^"]*"|[\\_*].|[^;])*`)
 	// The groups are quoted text, an escaped character, and one that stands for itself.
 	forms.token = regexp.MustCompile(`"([^"]*)"|\\(.)|[_*].|\[[^]]*]|(?i:general|am/pm|a/p|e[-+]0)|[0#?.,ymdhsYMDHS]|(.)`)
-	// O is west in some languages and east in others. It is passed on, so that the cell is refused.
-	forms.hemisphere = regexp.MustCompile(`^(?:[NSEWO]|(?i:north|south|east|west|nord|sud|süd|sur|sul|zuid|ost|oeste|ouest|ovest))$`)
+	forms.condition = regexp.MustCompile(`\[[<>=]`)
+	// O is west in some languages and east in others. It is passed on, so that a coordinate under it is refused.
+	forms.hemisphere = regexp.MustCompile(`^(?:[SWO]|(?i:south|west|sud|süd|sur|sul|zuid|oeste|ouest|ovest))$`)
 	return forms
 })
 
-// captionsOf returns the captions of a format for positive values and, if it has a section for them, for negative ones.
-func captionsOf(code string, k kind) (captions []caption) {
-	for _, section := range captionForms().section.FindAllString(code, 2) {
-		var shown strings.Builder
-		for _, token := range captionForms().token.FindAllStringSubmatch(section, -1) {
-			if literal := token[1] + token[2] + token[3]; literal != "" {
-				shown.WriteString(literal)
-			} else if !strings.ContainsAny(token[0][:1], "_*[") {
-				shown.WriteByte(0) // in place of a part of the value
-			}
-		}
-		captions = append(captions, captionOf(shown.String(), k, strings.Contains(section, ".0")))
+// captionOf returns what a number format adds to the meaning of a positive value, as 0.0000"°W" and hh:mm "EST" do.
+// A format with a condition chooses its text by the stored sign, and so adds nothing.
+func captionOf(code string, k kind) string {
+	forms := captionForms()
+	if forms.condition.MatchString(code) {
+		return ""
 	}
-	return captions
-}
-
-// captionOf reads the text around a value. With neither decimals nor a sign for degrees, W is watts.
-func captionOf(shown string, k kind, hasDecimals bool) (c caption) {
-	before, _, _ := strings.Cut(shown, "\x00")
+	var shown string
+	for _, token := range forms.token.FindAllStringSubmatch(forms.section.FindString(code), -1) {
+		if literal := token[1] + token[2] + token[3]; literal != "" {
+			shown += literal
+		} else if !strings.ContainsAny(token[0][:1], "_*[") {
+			shown += "\x00" // in place of a part of the value
+		}
+	}
+	before, _, hasValue := strings.Cut(shown, "\x00")
 	after := shown[strings.LastIndexByte(shown, 0)+1:]
-	switch k {
-	case moment, clock:
-		if c.zone = dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")"); after == "Z" {
-			c.zone = "UTC"
-		}
-	case number, duration:
-		c.minus = strings.TrimSpace(before) == "-" && before != shown
+	switch {
+	case !hasValue:
+	case (k == moment || k == clock) && after == "Z":
+		return "UTC"
+	case k == moment || k == clock:
+		return dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")")
+	case k != number && k != duration:
+	case strings.TrimSpace(before) == "-":
+		return "shown negated"
+	default:
 		for _, text := range []string{before, after} {
-			word := strings.TrimSpace(strings.TrimPrefix(strings.Trim(text, ` °º'"′″.-`), "deg"))
-			if captionForms().hemisphere.MatchString(word) && (hasDecimals || strings.ContainsAny(shown, "°º") || strings.Contains(shown, "deg")) {
-				c.hemisphere = word
+			if word := strings.TrimSpace(strings.TrimPrefix(strings.Trim(text, ` °º'"′″.-`), "deg")); forms.hemisphere.MatchString(word) {
+				return "°" + word
 			}
 		}
 	}
-	return c
+	return ""
 }
 
-// appendCaptioned adds a format's caption to a value that begins at start, and was written without it.
-func appendCaptioned(dst []byte, start int, captions []caption) []byte {
-	if len(captions) == 0 || len(dst) == start {
-		return dst
+// noteCaption notes that of the cell being read, if its stored number is above zero.
+func (w *sheetWriter) noteCaption(stored []byte) {
+	if len(bytes.Trim(stored, "0.")) == 0 || stored[0] == '-' {
+		return
 	}
-	c := captions[0]
-	switch negative := dst[start] == '-'; {
-	case negative && len(captions) > 1:
-		// Such a section shows no sign but its own. Brackets or red stand for one, and a hemisphere takes its place.
-		if c = captions[1]; c.hemisphere != "" && !c.minus {
-			dst = append(dst[:start], dst[start+1:]...)
-		}
-	case !negative && c.minus && string(dst[start:]) != "0":
-		dst = append(dst[:start], "-"+string(dst[start:])...)
+	if w.captions == nil {
+		w.captions = map[int][]string{}
 	}
-	if after := c.hemisphere + c.zone; after != "" {
-		dst = append(append(dst, ' '), after...)
+	if known, caption := w.captions[w.column-1], w.values.format(w.style).caption; !slices.Contains(known, caption) {
+		w.captions[w.column-1] = append(known, caption)
 	}
-	return dst
+}
+
+// Caption returns what the number formats of a column, from 0, say of its values, as its header might. It is no part of any
+// cell, since W may be watts, and a row's id follows from its cells. If they differ, it says that in words which name no hemisphere or zone.
+func (s *Worksheet) Caption(column int) string {
+	if captions := s.captions[column]; len(captions) < 2 {
+		return strings.Join(captions, "")
+	}
+	return "differently labelled cells"
 }

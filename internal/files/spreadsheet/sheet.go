@@ -163,9 +163,11 @@ func (w *sheetWriter) endCell(stored []byte) error {
 	case kind == "b" && string(stored) == "0":
 		value = append(value, "FALSE"...)
 	case kind == "d":
-		value = appendCaptioned(w.values.appendISODate(value, stored, w.style), len(value), w.values.format(w.style).captions)
+		w.noteCaption(stored)
+		value = w.values.appendISODate(value, stored, w.style)
 	case kind == "" || kind == "n":
-		value = appendCaptioned(w.values.appendNumber(value, bytes.TrimSpace(stored), w.style), len(value), w.values.format(w.style).captions)
+		w.noteCaption(bytes.TrimSpace(stored))
+		value = w.values.appendNumber(value, bytes.TrimSpace(stored), w.style)
 	default:
 		value = appendText(value, stored)
 	}

@@ -27,7 +27,7 @@ const (
 )
 
 // format is what matters of a number format. A workbook stores a date as a number of days, and only this tells it from
-// any other number. Nothing else of a format is applied but its captions, since it could hide decimals, centuries and the order of day and month.
+// any other number. Nothing else of a format is applied, since it could hide decimals, centuries and the order of day and month.
 type format struct {
 	kind kind
 	// padding is the zeros and hyphens of a format such as 00000, which marks a code.
@@ -35,7 +35,8 @@ type format struct {
 	// local is set for a built-in format that shows a month, a day or a time of day, by a language that the workbook does not name.
 	// It counts as a month's until a cell has another day than the first. first and later say which days its cells have had.
 	local, first, later bool
-	captions            []caption
+	// caption is what its text says of the value.
+	caption string
 }
 
 // values gives the numbers of a workbook as text.
@@ -73,7 +74,7 @@ func (b *book) readFormats() (*values, error) {
 		if strings.HasPrefix(code, "00") && strings.Trim(code, `0\-`) == "" {
 			f.padding = strings.ReplaceAll(code, `\`, "")
 		}
-		f.captions = captionsOf(code, f.kind)
+		f.caption = captionOf(code, f.kind)
 		v.formats = append(v.formats, f)
 	}
 	return v, nil

@@ -29,6 +29,8 @@ type Worksheet struct {
 	Others []string
 
 	rows []extent
+	// captions has the distinct ones of each column.
+	captions map[int][]string
 }
 
 // extent is the place of a row in the CSV.

@@ -14,14 +14,18 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 		row                 int
 		path, want          string
 	}{
-		{"date,time\n", "2021-03-14,130\n", "2021-03-14,143000\n", 0, when, "2021-03-14T00:01:30Z"},
+		{"date,time (hhmmss)\n", "2021-03-14,130\n", "2021-03-14,143000\n", 0, when, "2021-03-14T00:01:30Z"},
 		{"date,time\n", "2021-03-14,130\n", "2021-03-14,999999\n", 0, when, "2021-03-14T01:30:00Z"},
 		{"date,time\n", "2021-03-14,0130\n", "2021-03-14,143000\n", 0, when, "2021-03-14T01:30:00Z"},
 		{"date,lat,N/S,lon,E/W\n", "1921-03-14,,,,\n", "2021-03-14,41,S,70,W\n", -1, where, "[-70,-41]"},
-		{"date,lat_deg,lat_min,lon_deg,lon_min\n", "2021-03-14,,,,\n", "2021-03-14,41,30,-70,30\n", -1, where, "[-70.5,41.5]"},
+		{"date,lat_deg,lat_min,lon_deg,lon_min\n", "2021-03-14,41.5,,-70.5,\n", "2021-03-14,41,30,-70,30\n", -1, where, "[-70.5,41.5]"},
 		{"date,lat_lon\n", "2021-03-14,\n", "2021-03-14,41.5 -70\n", -1, where, "[-70,41.5]"},
 		{"date,time,tz_cd\n", "1921-03-14,,\n", "2021-03-14,10:00,EST\n", -1, when, "2021-03-14T15:00:00Z"},
-		{"", `{"date":"2021"}` + "\n", `{"date":"2021","lat":41,"lon":70,"lon_hem":"W"}` + "\n", -1, where, "[-70,41]"},
+		// One late cell changes no other row.
+		{"date,time (hhmm)\n", "2021-03-14,1659\n", "2021-03-14,14300\n", 0, when, "2021-03-14T16:59:00Z"},
+		{"year,modified\n", "1900,\n", "1900,2021-03-14\n", 0, when, "1900-01-01T00:00:00Z"},
+		{"date,time,timezone\n", "2021-03-14,10:30,\n", "2021-03-14,10:30,EST\n", 0, when, "2021-03-14T10:30:00Z"},
+		{"date;count;gear\n", "2021;1,250;\n", "2021;1,250;3,4\n", 0, "properties.count", "1,250"},
 	} {
 		r := load(t, c.header+strings.Repeat(c.early, sampleRows+100)+c.late, Options{})
 		if len(r.records) <= sampleRows {
@@ -32,7 +36,7 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 		}
 	}
 	r := load(t, "time,time_units\n"+strings.Repeat("5,days since 2000-01-01\n", sampleRows+100)+"5,days since 2020-01-01\n", Options{})
-	if len(r.records) > 0 || !strings.Contains(r.problems(), "differs from row to row") {
+	if len(r.records) != sampleRows+100 || !strings.Contains(r.problems(), "differs from row to row") {
 		t.Errorf("two epochs gave %d records: %s", len(r.records), r.problems())
 	}
 }
