@@ -43,9 +43,10 @@ func (n *Node) waitBegan(ctx context.Context) time.Time {
 func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err error) {
 	defer bug.Fatal()
 	began, long := n.waitBegan(ctx), len(ops) >= longWrite || recordBytes(ops) >= longBytes
+	queued := watchQueued(ops)
 	for {
 		changed := n.nextChange()
-		if ack, err = n.apply(ops); !passing(err) || !n.mayWait(ctx, began, long) {
+		if ack, err = n.apply(ops); !passing(err) || *queued || !n.mayWait(ctx, began, long) {
 			break
 		}
 		wait(ctx, changed, linkPoll)
@@ -72,6 +73,19 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	n.meters.written.Add(len(ops))
 	n.meters.writeSeconds.Update((time.Since(began) + ack.Wait).Seconds())
 	return ack, nil
+}
+
+// watchQueued shows whether a batch has had its place in the store's queue. It is then never tried again, since later writes of its records have been let go.
+func watchQueued(ops []store.Op) *bool {
+	queued := new(bool)
+	if len(ops) > 0 && ops[0].Queued != nil {
+		letGo := ops[0].Queued
+		ops[0].Queued = func() {
+			*queued = true
+			letGo()
+		}
+	}
+	return queued
 }
 
 // passing reports whether a write was turned away unchanged, for a cause that normally ends in a moment.

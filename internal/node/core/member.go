@@ -101,6 +101,8 @@ type Member struct {
 	Admission *admission.Controller
 	Leader    *mirror.Leader // nil without a mirror
 
+	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
+
 	submitting sync.Mutex
 	cfg        Config
 	upkeep     upkeep

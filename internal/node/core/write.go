@@ -12,6 +12,9 @@ import (
 	"tidewater/internal/storage/store"
 )
 
+// opOverhead is more than the log adds to a record and its id.
+const opOverhead = 32
+
 // Ack is the outcome of a write that reached the store.
 type Ack struct {
 	Token planner.Token
@@ -51,7 +54,7 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 		if op.Kind == store.Delete {
 			deleted = append(deleted, op.ID)
 		} else {
-			records, size = append(records, op.Record), size+int64(len(op.Record.JSON))
+			records, size = append(records, op.Record), size+int64(len(op.Record.JSON)+len(op.Record.ID)+opOverhead)
 		}
 	}
 	if len(ops) == 1 && ops[0].MayBeAbsent && ops[0].ID == answer.AnyID {
@@ -68,6 +71,10 @@ func (m *Member) Write(ops []store.Op) (Ack, error) {
 	}
 	defer release()
 	if m.Leader != nil {
+		if size > 0 { // the store may commit all that are in flight as one
+			defer m.inFlight.Add(-size)
+			size = m.inFlight.Add(size)
+		}
 		if err := m.Leader.Admit(size); err != nil {
 			return Ack{}, err
 		}
