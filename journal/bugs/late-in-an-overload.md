@@ -22,6 +22,7 @@ had from none to five, and flipped with any change to the product. `bugs/run lat
 The simulation's model of a process follows the first of these, by the product's own rule. Its rates, seeds and costs are unchanged.
 
 **Result.** No plant of under 1,000 members has a late reply. `small crowd`, sent straight to four times its rate for 6 s, had none with any of 24 seeds.
+`1000` and `1000 storm` pass too. The least room is in `crowd`, whose onset has 930 good answers a second where it must have 908, and had 1,209.
 
 On real processes the gain is small, and the machine's speed varied by up to twice between runs.
 
@@ -31,7 +32,7 @@ On real processes the gain is small, and the machine's speed varied by up to twi
 | The same, of 200 at 50 a second | 10, 0, 11 | 1, 1, 0 |
 | 64 nodes on 2 cores at four times their rate: late of 2,400 searches from a second client | 1, 0, 20, 14, 64, 43 | 9, 16, 6, 23, 8, 42 |
 
-These runs came before the last form of the fourth fix.
+These runs came before the last form of the fourth fix, and before the exception for half a core.
 
 **Still open.** In the last row the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
 answers 503 is on time, with a third of our CPU. So this is not impossible: a refusal has to cost less, and a collection must not hold up a starved process. One mark phase took 0.5 s.
@@ -43,6 +44,7 @@ answers 503 is on time, with a third of our CPU. So this is not impossible: a re
 - `runtime.Gosched` as the way to stand back made the starved start worse. While any goroutine can run, Go looks at its sockets only every 10 ms, so the requests were not in the line at all.
 - At first a node gave way however much CPU it had. Beside long asks each message then waited for several of Go's turns, and a flood from one member (faulty-L6) had 80 of 90 sound requests refused.
   A process that gets half a core now never gives way. The simulation lacks that exception, so `storm`, `one hot` and the fast machines of `few slow` may give way there and not in fact.
+  On a busy machine that script then had 21 and 9 refused, against 7 with no giving way and 6 at 3125d45. It allows 3.
 - Holding large writes by the longest recent wait, under a price, left the crowds late: those writes come before there is a price.
 - Five threads in place of one at the starved start gave ten times as many answers that were no refusal, and 24 to 95 late of 800.
 
