@@ -1,4 +1,4 @@
-# Replies are late in an overload, and at a starved start (cured in the simulation, open on real processes)
+# Replies are late in an overload, and at a starved start (open, but cured in most of the simulation)
 
 **Found by** the designers (K19, K20). A review of the fault tests found that those of time had been weakened (E4 to E7).
 
@@ -22,7 +22,7 @@ had from none to five, and flipped with any change to the product. `bugs/run lat
 The simulation's model of a process follows the first of these, by the product's own rule. Its rates, seeds and costs are unchanged.
 
 **Result.** No plant of under 1,000 members has a late reply. `small crowd`, sent straight to four times its rate for 6 s, had none with any of 24 seeds.
-`1000` and `1000 storm` pass too. The least room is in `crowd`, whose onset has 930 good answers a second where it must have 908, and had 1,209.
+`1000` and `1000 storm` pass too. `1000 few slow` still has 145 late at four times, against 2,371 at 3b1e79d. The least room is in `crowd`, whose onset has 930 good answers a second where it must have 908, and had 1,209.
 
 On real processes the gain is small, and the machine's speed varied by up to twice between runs.
 
