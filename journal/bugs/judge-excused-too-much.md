@@ -20,7 +20,7 @@ Stories now name each archive that was outranked while it could not have answere
 `TestClones` is a new kind of run. It has clones beside their originals, both with clients and beats, copies made file by file, a lying witness of six, and two machines that go back together. Copies of witnesses in `TestCopies` now gossip too.
 The narrower judge failed none of 800 seeds of each older kind. The new faults found [three bugs](clone-outran-the-lease.md), and several mistakes in their own code and the judge's.
 
-**What failed.** About one seed of `TestClones` in 1,000 still fails, so CI plays only its first 48 and those that are mended. In 3536 a founder that began alone is wiped, and its only witness is removed. It then passes its check with an empty disk. No fix has been tried.
+**What failed.** About one seed of `TestClones` in 1,000 still fails, so CI plays only its first 48 and those that are mended. Seed 3536 found [a wiped founder](wiped-founder-passed.md).
 In 3748 all three witnesses of a silent node go back, and a search misses its write. That seems to be beyond the quorums' bound, for which the judge of searches has no excuse yet.
 
 **Test.** `sim.TestClones`, and the seeds in `oncefailed_test.go`.

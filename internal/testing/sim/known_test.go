@@ -35,11 +35,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=4; copy n0; cut n0 / n2 n3; write n0 id=a text=erosion; rollback n0 machine; heal; cut n0 / n1; start n0; ready n0; heal; advance by=15s; status n0",
 			"answers=false",
 		},
-		"a wiped founder that was alone, whose only witness is removed": {
-			"found size=1; admit n0 count=1; advance by=40s; write n0 id=a text=erosion; wipe n0 machine; admit n1 count=2; advance by=5s; " +
-				"remove n1 / n2; advance by=5s; kill n1; start n0; advance by=30s; status n0",
-			"answers=true",
-		},
 		"two snapshots behind a write that a witness missed": {
 			"found size=3; copy n0 n1; cut n0 / n2; write n0 id=a text=erosion; rollback n0 n1 machine; heal; start n0 n1; ready n0; " +
 				"advance by=35s; search n2 text=erosion",

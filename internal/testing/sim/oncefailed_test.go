@@ -18,7 +18,7 @@ var onceFailed = []uint64{
 // failedWithClones has those that have failed only in TestClones.
 var failedWithClones = []uint64{
 	17, 23, 31, 59, 60, 77, 90, 99, 110, 123, 139, 141, 155, 188, 207, 219, 222, 237, 247, 252, 266, 286, 303, 344, 353, 366, 377, 393, 397, 482, 946, 1221, 1347,
-	5441, 5523, 5553, 5832, 5906, 20306, 20851,
+	3536, 5441, 5523, 5553, 5832, 5906, 20306, 20851,
 }
 
 func TestEverySeedThatOnceFailed(t *testing.T) {
