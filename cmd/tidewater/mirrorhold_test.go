@@ -48,7 +48,7 @@ func TestWritesThatWaitForTheMirrorsRoomKeepTheirOrder(t *testing.T) {
 		return status == http.StatusOK
 	})
 	earlierStatus, why := earlier()
-	if _, record := send("GET", "items/r0", "")(); !strings.Contains(record, `"later"`) {
+	if _, record := send("GET", "items/r0", "")(); !strings.Contains(record, `"later"`) || strings.Contains(why, "set room aside") {
 		t.Errorf("the earlier write got %d %.200s, and the record is %.200s", earlierStatus, why, record)
 	}
 }

@@ -108,7 +108,7 @@ func restoreData(disk func(dir string) vfs.FS, dir, from, archive string, out io
 		if err := exchangeInside(disk(data), data, former); err != nil {
 			return label, fmt.Errorf("the backup is not yet in place, and the next start or restore goes on with it: %w", err)
 		}
-		fmt.Fprintln(out, keptFormer)
+		fmt.Fprintln(out, keptFormer, "First take out any files of your own that were in", data)
 		return label, nil
 	}
 	if err := home.Rename(config.DataDir, former); err == nil {

@@ -169,7 +169,7 @@ func mend(dir string, log *slog.Logger) bool {
 		return false
 	}
 	for _, cause := range damage {
-		log.Error("mended a file, and lost nothing, but check the disk", "error", cause)
+		log.Error("mended a file; check the disk", "error", cause)
 	}
 	return len(damage) > 0
 }

@@ -10,4 +10,6 @@
 
 **Cost.** A write can get a 503 if the mirror's hold shrinks between the two checks.
 
+**What failed.** At first that check left out the heads of the log's sectors, and the same tester got a needless 503 for a lone write just under the hold.
+
 **Test.** `TestWritesThatWaitForTheMirrorsRoomKeepTheirOrder` in `cmd/tidewater`.

@@ -67,7 +67,7 @@ func (l *Leader) Admit(size int64) error {
 		return away(errors.New("it has fallen too far behind"))
 	case size > 0 && backlog+roomFactor*size > l.room.Load():
 		return ErrFull
-	case size > 0 && !l.holdsRoom(size): // which spares the store the work of finding out
+	case size > 0 && !l.holdsRoom(store.OnDisk(size)): // which spares the store the work of finding out
 		return store.ErrNoHold
 	}
 	return nil

@@ -93,6 +93,9 @@ func (s *Store) UnshippedOnDisk() int64 {
 // onDisk allows for the heads of the log's sectors, and for the last sector of each commit.
 func onDisk(bytes int64, commits int) int64 { return bytes + bytes/32 + int64(commits)*vfs.SectorSize }
 
+// OnDisk returns what a commit of that many bytes takes on a mirror's disk.
+func OnDisk(bytes int64) int64 { return onDisk(bytes, 1) }
+
 // ErrNoHold refuses records, before they are logged, that the mirror might have no room for.
 var ErrNoHold = errors.New("the archive's mirror has not set room aside for these records")
 
@@ -101,7 +104,7 @@ var ErrNoHold = errors.New("the archive's mirror has not set room aside for thes
 func (s *Store) AskBeforeRecords(holdsRoom func(bytes int64) bool) { s.tail.holdsRoom = holdsRoom }
 
 func (s *Store) fitsMirrorLocked(c commit) error {
-	if ask := s.tail.holdsRoom; ask != nil && !ask(onDisk(c.size(), 1)) {
+	if ask := s.tail.holdsRoom; ask != nil && !ask(OnDisk(c.size())) {
 		return ErrNoHold
 	}
 	return nil
