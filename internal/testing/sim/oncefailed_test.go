@@ -3,6 +3,7 @@ package sim
 import (
 	"io"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -38,5 +39,19 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// These are expected to fail. Once a change to the product lets one pass, move it to the lists above.
+func TestSeedsThatStillFail(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes long under the race detector")
+	}
+	for cause, run := range map[string]*World{"is left out": RunCloning(3748, 0, nil), "was given up": RunMirrored(51036, 0, nil)} {
+		err := run.Err()
+		if err == nil || !strings.Contains(err.Error(), cause) {
+			t.Fatalf("a seed no longer fails with %q: %v", cause, err)
+		}
+		t.Logf("fails as expected: %.200s", err)
 	}
 }
