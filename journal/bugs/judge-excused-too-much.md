@@ -20,6 +20,9 @@ Stories now name each archive that was outranked while it could not have answere
 `TestClones` is a new kind of run. It has clones beside their originals, both with clients and beats, copies made file by file, a lying witness of six, and two machines that go back together. Copies of witnesses in `TestCopies` now gossip too.
 The narrower judge failed none of 800 seeds of each older kind. The new faults found [three bugs](clone-outran-the-lease.md), and several mistakes in their own code and the judge's.
 
+The second reader found one excuse that is new. A repeated incarnation is let pass if the witnesses do not hold the start, by the product's own word, so a product that answered before its claim was stored would excuse itself.
+It hid nothing in about 1,700 seeds that were judged both ways. The cure is to count a start as promised once witnesses have passed it.
+
 **What failed.** About one seed of `TestClones` in 1,000 still fails, so CI plays only its first 48 and those that are mended. Seed 3536 found [a wiped founder](wiped-founder-passed.md).
 In 3748 all three witnesses of a silent node go back, and a search misses its write. That seems to be beyond the quorums' bound, for which the judge of searches has no excuse yet.
 Seed 51036 of `TestMirrors` reaches the limit of 150,000 events, partly since every change of pledge is now handed over. With no limit it ends after 170,860 and breaks no promise. The limit was left as it is. `TestSeedsThatStillFail` has both.

@@ -34,7 +34,11 @@ On real processes the gain is small, and the machine's speed varied by up to twi
 
 These runs came before the last form of the fourth fix, and before the exception for half a core.
 
-**Still open.** In the last row the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
+The independent tester of these fixes then ran 8 real nodes on one core, both builds side by side. At four times their capacity, 15 of 77,000 replies were late, against 642 at 3125d45.
+At twice it none was late in either, but a quarter fewer answers were complete and half as many writes were acknowledged, in ten pairs of runs. A build that never gave way did no better, so the cause is not known.
+With the exception for half a core added to the simulation, `few slow` still passed, and `crowd` had no late reply but missed its goodput, by 905 to 908.
+
+**Still open.** In the last row of the table the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
 answers 503 is on time, with a third of our CPU. So this is not impossible: a refusal has to cost less, and a collection must not hold up a starved process. One mark phase took 0.5 s.
 
 **Cost.** After one long wait, as after a pause, searches at that node give up on slow members sooner, for up to 2 s. In `storm`, whose one hot node now yields between asks, an eighth fewer answers are good in an overload, and 97% in place of all at its passing rate.
