@@ -36,4 +36,17 @@ func TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords(t *testing.T) {
 		o.expect(c.exit, c.says, append(slices.Concat(flags, c.flags), o.file("log", "id,collection,date,name\n"+c.rows))...)
 		o.keeps(source, before)
 	}
+
+	// A number in a ragged row is no claim to the record with that id.
+	o.expect(0, "2 added", "import", "--source", "t", o.file("log", "id,collection,date,name,n\n3,Fish,2020,cod,1\n9,Fish,2020,ling,3\n"))
+	o.expect(exitFailure, "0 added, 1 replaced", "import", "--source", "t", o.file("log", "id,collection,date,name,n\n3,Birds,2020,cod,1\n9,Fish,2020,ling, young,3\n"))
+
+	// A Feature's collection is not stored, so only an equal row shows whose a record is.
+	feature := func(collection, date string) string {
+		return fmt.Sprintf(`{"type":"Feature","id":"f","collection":%q,"geometry":null,"properties":{"datetime":"%sT00:00:00Z"}}`+"\n", collection, date)
+	}
+	o.expect(0, "1 added", "import", "--source", "u", o.file("log", feature("Fish", "2020-03-03")))
+	before := o.versions("u")
+	o.expect(exitFailure, "the bad row on line 2", "import", "--source", "u", o.file("log", feature("Birds", "2019-03-03")+feature("Fish", "2020-03-33")))
+	o.keeps("u", before)
 }

@@ -11,5 +11,8 @@
 **Cost.** `hh:mm "local"` now asks for `--timezone`, as that header does.
 
 **What failed.** Adding the text to each cell. The tester of the fixes to files showed that it changed derived ids and so doubled a workbook, made text of watts, and flipped signs under a format with a condition.
+Cells above the header at first counted too, and refused sound files.
+
+**What remains.** A hemisphere in a format's second section, under a condition, or on a column of minutes is still dropped (`importer.TestKnownMisreadings`).
 
 **Test.** `spreadsheet.TestAFormatTellsItsHemisphereSignAndZone` and `importer.TestWhatAFormatSaysCountsAsPartOfTheHeader`.

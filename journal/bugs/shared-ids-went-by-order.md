@@ -11,5 +11,6 @@
 **Cost.** Such a file is read once or twice more. A good row can wait for a bad one to be mended.
 
 **What failed.** Going by equal rows alone: the tester of the fixes to files showed a new row taking the record of one that was edited or ragged. That remains for an edited Feature, whose collection is not stored; both rows are then kept.
+Taking any cell of a ragged row for its id then doubled another row.
 
 **Test.** `TestRowsOfOneIDInSeveralCollectionsKeepTheirRecords` in `cmd/tidewater`.

@@ -17,6 +17,7 @@ type axis struct {
 	signed                                 bool   // it also says that the other hemisphere is negative
 	oneSided                               bool   // it names one hemisphere, so that degrees east may run to 360
 	doubtful                               string // a column that may give hemispheres, or something else
+	mayLackHemisphere                      bool   // the first rows have signs in its place
 	packed                                 int    // parts after the degrees in one number, as in 4131.5; -1 if they follow the point
 	to360                                  func() bool
 	signs                                  func() signs
@@ -94,7 +95,7 @@ func (a *axis) addMinutes(d *degrees, columns fields) error {
 // applyHemisphere applies the hemisphere of a row, or else that of the header.
 func (a *axis) applyHemisphere(d *degrees, text string, columns fields) error {
 	switch cell := columns.get(a.hemispheres).text; {
-	case a.hemispheres != "" && (cell != "" || d.sign == 0 && d.size > 0):
+	case a.hemispheres != "" && (cell != "" || d.sign == 0 && d.size > 0 && !a.mayLackHemisphere):
 		sign := a.signOf(cell)
 		if sign == 0 {
 			return fmt.Errorf("%s: %.60q is not %c or %c", a.hemispheres, cell, a.letters[0], a.letters[1])

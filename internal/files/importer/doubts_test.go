@@ -28,6 +28,7 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,time (s)\n2023-04-02,130\n", Options{}, "", "is a count"},
 		{"date,time (minutes)\n2023-04-02,130\n", Options{Time: "date"}, "2023-04-02", ""},
 		{"date,time,\n2023-04-02,2:30,PM\n", Options{}, "2023-04-02T14:30", ""},
+		{"date,time (hh:mm:ss)\n2023-04-02,1430\n", Options{}, "2023-04-02T14:30", ""},
 		{"date,time,shift\n2023-04-02,12:10,AM\n", Options{}, "2023-04-02T12:10", ""},
 		{"date,Time (U.S. Eastern)\n2023-04-02,930\n", newYork, "2023-04-02T13:30", ""},
 		// Ranges and offsets.

@@ -10,7 +10,7 @@ import (
 const laterValues = 100
 
 // readLaterRows finds the first values of each column that is blank in the first rows. They only complete what those rows have chosen,
-// with a hemisphere, minutes, an epoch, or a position where there was none. If they could choose anew, one late cell would change every record and its id.
+// with a hemisphere, minutes, a zone, or a position where there was none. If they could choose anew, one late cell would change every record and its id.
 func (im *Import) readLaterRows(ctx context.Context, s *sample) error {
 	wanted := map[string]int{}
 	for _, name := range s.filter(s.isUnseen) {

@@ -23,6 +23,8 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 		{"date,time,tz_cd\n", "1921-03-14,,\n", "2021-03-14,10:00,EST\n", -1, when, "2021-03-14T15:00:00Z"},
 		// One late cell changes no other row.
 		{"date,time (hhmm)\n", "2021-03-14,1659\n", "2021-03-14,14300\n", 0, when, "2021-03-14T16:59:00Z"},
+		{"time,time_units\n", "1600000000,\n", "5,seconds since 2020-01-01\n", 0, when, "2020-09-13T12:26:40Z"},
+		{"date,lat,lon,hemisphere\n", "2021,41,-70,\n", "2021,41,-70,N\n", 0, where, "[-70,41]"},
 		{"year,modified\n", "1900,\n", "1900,2021-03-14\n", 0, when, "1900-01-01T00:00:00Z"},
 		{"date,time,timezone\n", "2021-03-14,10:30,\n", "2021-03-14,10:30,EST\n", 0, when, "2021-03-14T10:30:00Z"},
 		{"date;count;gear\n", "2021;1,250;\n", "2021;1,250;3,4\n", 0, "properties.count", "1,250"},

@@ -24,6 +24,7 @@ func TestNoLineThatCouldBeARecordIsPassedOver(t *testing.T) {
 		{"1,Ramp,41.5,-70.6\n2,Dune,41.6,-70.7\n", undated, "", "no header"},
 		// Titles are none.
 		{"Harbor log,2023-05-01\nExported,2024-01-05\nFrom:,2020-01-01,To:,2020-12-31\nMade on March 3, 2024, by Ann\nDepth,12,m\n,Time,Position,\n" + header + a + b, Options{}, "a|b", ""},
+		{"Serial,123,x\ndate,temp,id\n2020-01-01,1.5,a\n", Options{}, "a", ""},
 		{"Counts,by year\nid,2019,2020\na,1,2\n", undated, "a", ""},
 		// Rows of data that have the words of a header.
 		{"id,name,ramp,fuel,ice\na,A,Y,N,N\nb,B,Y,x,Y\nc,C,N,N,N\n", undated, "a|b|c", ""},

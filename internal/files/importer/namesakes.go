@@ -20,6 +20,7 @@ import (
 type namesakes struct {
 	stored *seen
 	prefix string
+	idAt   int // the place of the ids among a table's columns
 	// keys has the ids that rows spell out with a colon, and the collections that could own each stored id.
 	keys seen
 	// anyQualified is set if the source has a row's record as COLLECTION:ID.
@@ -53,8 +54,8 @@ func (n *namesakes) note(r *row, f *feature) {
 		add(spelledKey(f.given))
 	}
 	switch {
-	case f.err != nil && (f.given == "" || f.collection == ""): // any of its cells may be its id
-		for _, cell := range r.cells {
+	case f.err != nil && (f.given == "" || f.collection == ""): // a stray delimiter before its id may have shifted that
+		for _, cell := range r.cells[min(n.idAt, len(r.cells)):min(n.idAt+1+min(n.idAt, 1), len(r.cells))] {
 			if id := n.prefix + cell; n.stored.has(id) && n.contests[id] == nil {
 				n.contests[strings.Clone(id)] = new(contest)
 			}

@@ -99,6 +99,9 @@ func (p *plan) make(ctx context.Context) (err error) {
 // readRows reads the file once, and again if that shows rows whose ids must not go by their order.
 func (p *plan) readRows(ctx context.Context) (err error) {
 	n := &namesakes{stored: &p.stored, prefix: p.options.IDPrefix, contests: map[string]*contest{}}
+	if t, isTable := p.format.(*table); isTable {
+		n.idAt = max(slices.Index(t.names, p.layout.id), 0)
+	}
 	p.findings = findings{traits: traits{}}
 	p.rows, err = p.read(ctx, func(r *row, f *feature) {
 		if p.note(r, f); p.held > 0 && p.layout.mayHaveCollections {

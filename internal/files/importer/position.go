@@ -48,8 +48,13 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	if !p.pointNamed && seemSwapped(s, lon, lat) {
 		return fmt.Errorf("most of %s is beyond 90°, and none of %s, so the two seem swapped; say which is which with --lon and --lat", lat, lon)
 	}
+	first := s
 	s = s.withLater()
 	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
+	isNegative := func(v string) bool { return strings.HasPrefix(v, "-") }
+	for _, a := range []*axis{&p.lon, &p.lat} {
+		a.mayLackHemisphere = first.isUnseen(a.hemispheres) && first.share(lon, isNegative)+first.share(lat, isNegative) > 0
+	}
 	if lon == "" {
 		p.late = s.cut && !s.isTable
 		p.box = findBox(s)

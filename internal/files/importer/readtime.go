@@ -113,7 +113,9 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return c.Read(columns.value(name), clock)
 	}
 	if unit := columns.value(t.starts.units); unit != "" && unit != t.starts.unit {
-		return span, fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", t.starts.units)
+		if _, isEpoch := dates.ParseEpoch(unit); isEpoch || t.starts.unit != "" {
+			return span, fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", t.starts.units)
+		}
 	}
 	clock := t.starts.clock(columns.value(t.startClock))
 	if t.startsInHours && clock != "" {

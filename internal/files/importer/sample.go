@@ -74,7 +74,9 @@ func (im *Import) unitsOf(t *table) map[string]string {
 	}
 	units := maps.Clone(t.units)
 	for i, name := range t.names {
-		units[name] = join(" ", units[name], im.worksheet.Caption(i))
+		if caption := im.worksheet.Caption(i, t.headerLine); !isZone(caption) || !slices.ContainsFunc(t.names, namesZones) { // a row's own zone counts for more
+			units[name] = join(" ", units[name], caption)
+		}
 	}
 	return units
 }

@@ -54,7 +54,7 @@ func couldBeRecord(cells, header []string, data pattern) bool {
 	case p.filled() == 2 && data.filled() > 2 && strings.Contains(cells[0], " "): // a title with its date
 		return false
 	case p.filled()*2 >= data.filled() && p.resembles(data):
-	case len(cells) == len(data) && p.filled()*2 > data.filled() && slices.Contains(same, numberCell): // whatever its other cells hold
+	case len(cells) == len(data) && p.filled() > 3 && p.filled()*2 > data.filled() && slices.Contains(same, numberCell): // whatever its other cells hold; three may be a label, its value and a unit
 	case len(data) >= 3 && differing == 0 && len(same) == data.filled() && len(same) > 0: // in a table of nothing but text
 	case p.count(dateCell) > 0 && p.count(numberCell) >= 2:
 	default:

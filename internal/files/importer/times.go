@@ -52,7 +52,7 @@ type timeColumn struct {
 	clockDigits int    // in a time of day such as 93015, whose leading zeros may be lost
 	zoneName    string // if a flag or the header gives it
 	flagged     bool   // --timezone is given
-	// unit is what the column named units says in the rows of the sample, if it gives the epoch.
+	// unit is what the column named units says in the first rows, if it gives the epoch or may give one later.
 	units, unit string
 }
 
@@ -142,8 +142,10 @@ func (t *timeLayout) readClockColumn(s *sample) error {
 // under adds what the headers of a date and its time of day say.
 func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
-	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && len(s.withLater().values(units)) > 0 {
-		values := slices.Compact(s.withLater().values(units))
+	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && s.isUnseen(units) && c.Epoch.String() == "" {
+		c.units = units
+	} else if date != "" && len(s.values(units)) > 0 {
+		values := slices.Compact(s.values(units))
 		if len(values) == 1 {
 			if _, ok := dates.ParseEpoch(values[0]); ok && c.Epoch.String() == "" {
 				c.units, c.unit = units, values[0]
@@ -153,10 +155,11 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
 		}
 	}
-	// The header has seconds. Or it does not say, some value has them, and no short one has kept a zero that would show it to be whole.
-	if form := strings.ReplaceAll(strings.ToLower(s.header(clock)), ":", ""); strings.Contains(form, "hhmmss") || !strings.Contains(form, "hhmm") &&
-		s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0 &&
-		s.share(clock, func(v string) bool { return len(v) == len("0930") && v[0] == '0' }) == 0 {
+	// The header has seconds, or does not say and some value has them. And no short value has kept a zero that would show it to be whole.
+	form := strings.ToLower(s.header(clock))
+	hasSeconds := strings.Count(form, "hhmm") == 1 && strings.Contains(form, "hhmmss") ||
+		!strings.Contains(form, "hhmm") && s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0
+	if hasSeconds && s.share(clock, func(v string) bool { return len(v) == len("0930") && v[0] == '0' }) == 0 {
 		c.clockDigits = len("150405")
 	}
 	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))

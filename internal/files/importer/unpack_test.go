@@ -176,9 +176,12 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 	row := func(lon string) []any {
 		return []any{styled{45018.5, `yyyy-mm-dd hh:mm "EST"`}, styled{33.5, south}, styled{70.5, lon}, styled{12.5, `0.0" W"`}}
 	}
-	r := load(t, workbook(t, false, header, row(west)), Options{})
+	r := load(t, workbook(t, false, []any{"Exported:", 7}, header, row(west)), Options{})
 	if got := r.pick("[geometry.coordinates,properties.datetime,properties.power]"); got != `[[-70.5,-33.5],"2023-04-02T17:00:00Z",12.5]` {
 		t.Errorf("got %s, %s", got, r.problems())
+	}
+	if r := load(t, workbook(t, false, append(header, "timezone"), append(row(west), "EDT")), Options{}); r.pick("properties.datetime") != "2023-04-02T16:00:00Z" {
+		t.Errorf("beside its own zone a row has %s, %s", r.records, r.problems())
 	}
 	if plain := load(t, "date,lat,lon,power\n2023-04-02 12:00:00,33.5,70.5,12.5\n", Options{}); r.pick("id") != plain.pick("id") {
 		t.Error("a format changed the row's id")

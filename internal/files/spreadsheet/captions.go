@@ -3,7 +3,6 @@ package spreadsheet
 import (
 	"bytes"
 	"regexp"
-	"slices"
 	"strings"
 	"sync"
 
@@ -62,17 +61,24 @@ func (w *sheetWriter) noteCaption(stored []byte) {
 		return
 	}
 	if w.captions == nil {
-		w.captions = map[int][]string{}
+		w.captions = map[int]map[string]int{}
 	}
-	if known, caption := w.captions[w.column-1], w.values.format(w.style).caption; !slices.Contains(known, caption) {
-		w.captions[w.column-1] = append(known, caption)
+	if w.captions[w.column-1] == nil {
+		w.captions[w.column-1] = map[string]int{}
 	}
+	w.captions[w.column-1][w.values.format(w.style).caption] = w.here.line
 }
 
-// Caption returns what the number formats of a column, from 0, say of its values, as its header might. It is no part of any
+// Caption returns what the number formats of a column, from 0, say of its values below a line, as its header might. It is no part of any
 // cell, since W may be watts, and a row's id follows from its cells. If they differ, it says that in words which name no hemisphere or zone.
-func (s *Worksheet) Caption(column int) string {
-	if captions := s.captions[column]; len(captions) < 2 {
+func (s *Worksheet) Caption(column, headerLine int) string {
+	var captions []string
+	for caption, line := range s.captions[column] {
+		if line > headerLine {
+			captions = append(captions, caption)
+		}
+	}
+	if len(captions) < 2 {
 		return strings.Join(captions, "")
 	}
 	return "differently labelled cells"

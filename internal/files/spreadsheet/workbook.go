@@ -29,8 +29,8 @@ type Worksheet struct {
 	Others []string
 
 	rows []extent
-	// captions has the distinct ones of each column.
-	captions map[int][]string
+	// captions has the last line of each distinct one in each column.
+	captions map[int]map[string]int
 }
 
 // extent is the place of a row in the CSV.
