@@ -6,8 +6,10 @@
 
 **Cause.** The rule for removed witnesses looks at those that the node's pledge names. An empty disk has the founder's first pledge, which names none, and the remaining members knew of no later one.
 
-**Fix.** If neither the disk nor any member names a witness, and the roster has lost a member, the node waits for its mirror or for `vouch` (`witness/evidence.go`).
+**Fix.** If the folder has never run, no member names a witness, and the roster has lost a member, the node waits for its mirror or for `vouch` (`witness/evidence.go`).
 
-**Cost.** A founder that was down from when it was alone until after a removal needs `vouch` once.
+**Cost.** A lone founder whose first start comes after a removal needs `vouch`.
+
+**What failed.** At first the rule took any folder that named no witness. The tester of the fixes to members showed that a node left alone by a removal then needed `vouch` at every start.
 
 **Test.** The story `unproven-wiped-founder`, and that seed.

@@ -21,8 +21,8 @@ func (w *Witness) unproven() string {
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
-	case !w.vetted && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
-		return "it names no witnesses, nobody knows of any, and a member that was removed may have been the only one"
+	case !w.vetted && w.passed == 0 && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
+		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
 	}
 	return ""
 }
