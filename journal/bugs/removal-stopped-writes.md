@@ -13,6 +13,9 @@ The parting rides in the greeting of the connection that is refused, as a field 
 **Wrong guesses.** That the removal alone is enough: a member that has not heard of it makes half of the old roster together with the one that seems off, and the two rule the owner out.
 That a bare "I have left" is enough: a copy of the owner may have taken over at that witness, so the parting must show the claim.
 
+**What failed.** The tester of the fixes to members showed that a takeover can bring the witness back, without the header that its parting stood for. An old folder of the owner then passed its check, and returned a deleted record.
+So a witness saves a doubt of every ward before it parts (`witness.TestAWitnessThatPartsDoubtsItsWardsOnDisk`). After such a takeover its wards may need another witness, or `vouch`.
+
 **What remains.** A member that is off, cut off or of an earlier release when it is removed sends no parting, and counts as off.
 
 **Cost.** One handshake with each member.

@@ -76,10 +76,10 @@ func (w *Witness) restart(now clock.Instant) {
 
 func (w *Witness) followRoster(now clock.Instant) {
 	if r := w.cfg.Chain.Current(); r != w.roster {
-		if w.origin() > 0 {
-			w.leftVoting = w.phase == checked && w.hasLease(now) && w.voice() == voting
+		voted := w.phase == checked && w.hasLease(now) && w.voice() == voting
+		if w.roster, w.nextWatch = r, now.Mono; voted && w.origin() == 0 {
+			w.prepareParting()
 		}
-		w.roster, w.nextWatch = r, now.Mono
 		w.restart(now)
 	}
 }

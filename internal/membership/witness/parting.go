@@ -15,19 +15,32 @@ import (
 
 // parter is what a process knows of removals.
 type parter struct {
-	// leftVoting says that this node has been removed, and that its word still counted when it learnt so.
-	leftVoting bool
+	// leaves has the wards for which this node's word still counted when it learnt of its removal.
+	leaves []wire.NodeID
 	// parted has, for each removed witness that has sent its parting, the name of the claim that it last held.
 	parted map[wire.NodeID]uint64
 }
 
-// Parting returns what a removed node has to tell a member, which may be nothing. Until ok, the node may still be vouching.
+// prepareParting doubts every ward, since a takeover can bring this node back without the headers that its parting stood for.
+func (w *Witness) prepareParting() {
+	w.leaves, w.dirty = nil, true
+	for _, d := range w.state.Wards {
+		if !d.Doubt {
+			w.leaves, d.Doubt, d.confirmed = append(w.leaves, d.Owner), true, false
+		}
+	}
+}
+
+// Parting returns what a removed node has to tell a member, which may be nothing. Until ok, the node may still be vouching, or has not saved its doubt.
 func (w *Witness) Parting(to wire.NodeID) (body []byte, ok bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	i := w.findWard(to)
-	if w.origin() > 0 || !w.leftVoting || i < 0 || w.state.Wards[i].Doubt {
+	if w.origin() > 0 || i < 0 || !slices.Contains(w.leaves, to) {
 		return nil, w.origin() == 0
+	}
+	if w.dirty { // its doubt is not yet saved
+		return nil, false
 	}
 	return (&message{kind: echo, stamps: w.state.Wards[i].Stamps}).encode(), true
 }
