@@ -37,6 +37,7 @@ These runs came before the last form of the fourth fix, and before the exception
 The independent tester of these fixes then ran 8 real nodes on one core, both builds side by side. At four times their capacity, 15 of 77,000 replies were late, against 642 at 3125d45.
 At twice it none was late in either, but a quarter fewer answers were complete and half as many writes were acknowledged, in ten pairs of runs. A build that never gave way did no better, so the cause is not known; the wider margin is the next suspect.
 At five times, for 12 s, there was no clear gain in late replies, 12,654 against 18,075 of 288,000 and worse in four pairs of six, and 63% fewer answers were complete.
+Another tester starved 8 members beside busy loops: 34% of searches were incomplete and 78% of writes refused, against 13% and 48% at 3125d45, in four noisy runs each.
 With the exception for half a core added to the simulation, `few slow` still passed, and `crowd` had no late reply but missed its goodput, by 905 to 908.
 
 **Still open.** In the last row of the table the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
