@@ -25,6 +25,7 @@ It hid nothing in about 1,700 seeds that were judged both ways. The cure is to c
 
 **What failed.** About one seed of `TestClones` in 1,000 still fails, so CI plays only its first 48 and those that are mended. Seed 3536 found [a wiped founder](wiped-founder-passed.md).
 In 3748 all three witnesses of a silent node go back, and a search misses its write. That seems to be beyond the quorums' bound, for which the judge of searches has no excuse yet.
-Seed 51036 of `TestMirrors` reaches the limit of 150,000 events, partly since every change of pledge is now handed over. With no limit it ends after 170,860 and breaks no promise. The limit was left as it is. `TestSeedsThatStillFail` has both.
+Seeds 2726, 3099, 4306 and 51036 of `TestMirrors` reach the limit of 150,000 events, partly since every change of pledge is now handed over. With a higher limit each ends, and breaks no promise. The limit was left as it is, and `stillFailing` has all five.
+Seed 2604 of `TestCopies` was the judge's mistake: it expected a copy of a removed node to start.
 
 **Test.** `sim.TestClones`, and the seeds in `oncefailed_test.go`.

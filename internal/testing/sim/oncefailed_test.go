@@ -10,7 +10,7 @@ import (
 // onceFailed has every seed that has ever failed, in any kind of run. Add each new one, and remove none.
 // A change to the product changes a seed's history, so a bug that a seed finds also needs a story in testdata.
 var onceFailed = []uint64{
-	2, 12, 31, 160, 192, 224, 256, 263, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2897, 3004, 6353, 29893, 31939,
+	2, 12, 31, 160, 192, 224, 256, 263, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2604, 2897, 3004, 6353, 29893, 31939,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1021488, 1022752, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
@@ -42,16 +42,29 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 	}
 }
 
-// These are expected to fail. Once a change to the product lets one pass, move it to the lists above.
+const tooManyEvents = "was given up"
+
+// stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
+var stillFailing = map[string]map[uint64]string{
+	"TestClones":  {3748: "is left out"},
+	"TestMirrors": {2726: tooManyEvents, 3099: tooManyEvents, 4306: tooManyEvents, 51036: tooManyEvents},
+}
+
+func expectFailure(t *testing.T, seed uint64, cause string, err error) {
+	if err == nil || !strings.Contains(err.Error(), cause) {
+		t.Errorf("seed %d no longer fails with %q: %v", seed, cause, err)
+		return
+	}
+	t.Logf("seed %d fails as expected: %.200s", seed, err)
+}
+
 func TestSeedsThatStillFail(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes long under the race detector")
 	}
-	for cause, run := range map[string]*World{"is left out": RunCloning(3748, 0, nil), "was given up": RunMirrored(51036, 0, nil)} {
-		err := run.Err()
-		if err == nil || !strings.Contains(err.Error(), cause) {
-			t.Fatalf("a seed no longer fails with %q: %v", cause, err)
+	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestMirrors": RunMirrored, "TestClones": RunCloning} {
+		for seed, cause := range stillFailing[kind] {
+			expectFailure(t, seed, cause, play(seed, 0, nil).Err())
 		}
-		t.Logf("fails as expected: %.200s", err)
 	}
 }

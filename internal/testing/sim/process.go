@@ -131,7 +131,7 @@ func (n *Node) open() {
 		p.Member, err = core.Open(p.config(w.alliance.Keys[n.ID]))
 	}
 	if err != nil {
-		if p.dead = true; !n.removed {
+		if p.dead = true; !n.removed && (n.original == nil || !n.original.removed) { // a copy of a removed node is refused too
 			w.violate("%s cannot start: %v", n.Archive, err)
 		}
 		return

@@ -43,7 +43,10 @@ func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 				// A loop within one event escapes the world's own bound.
 				slow := time.AfterFunc(time.Minute, func() { t.Logf("seed %d is still running", *firstSeed+i) })
 				err := play(*firstSeed+i, *members, log).Err()
-				if slow.Stop(); err != nil {
+				slow.Stop()
+				if cause, known := stillFailing[t.Name()][*firstSeed+i]; known && *members == 0 {
+					expectFailure(t, *firstSeed+i, cause, err)
+				} else if err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+i, err)
 				}
