@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -131,7 +132,7 @@ func (n *Node) open() {
 		p.Member, err = core.Open(p.config(w.alliance.Keys[n.ID]))
 	}
 	if err != nil {
-		if p.dead = true; !n.removed && (n.original == nil || !n.original.removed) { // a copy of a removed node is refused too
+		if p.dead = true; !n.removed && (n.original == nil || !n.original.removed || !errors.Is(err, roster.ErrRemoved)) { // a copy of a removed node is refused too
 			w.violate("%s cannot start: %v", n.Archive, err)
 		}
 		return
