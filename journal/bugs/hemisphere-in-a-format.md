@@ -7,12 +7,11 @@
 **Cause.** All text in a format was thrown away.
 
 **Fix.** What the formats of a column say is added to its header, whose rules then apply (`captions.go`). Formats that differ, or add a minus, become words that those rules refuse.
+Each cell counts by the section of its format that shows it, so `0.00"°W";0.00"°E"` says that negative is east. What stands over the minutes or the seconds counts for their coordinate.
 
 **Cost.** `hh:mm "local"` now asks for `--timezone`, as that header does.
 
 **What failed.** Adding the text to each cell. The tester of the fixes to files showed that it changed derived ids and so doubled a workbook, made text of watts, and flipped signs under a format with a condition.
-Cells above the header at first counted too, and refused sound files.
-
-**What remains.** A hemisphere in a format's second section, under a condition, or on a column of minutes is still dropped (`importer.TestKnownMisreadings`).
+Cells above the header at first counted too, and refused sound files. Reading only the first section, and none with a condition, still dropped hemispheres.
 
 **Test.** `spreadsheet.TestAFormatTellsItsHemisphereSignAndZone` and `importer.TestWhatAFormatSaysCountsAsPartOfTheHeader`.

@@ -8,13 +8,13 @@
 
 **Fix.** The first values of each column that is blank at first are read too, and complete the choice: hemispheres, minutes, a zone, a box or a pair (`laterrows.go`).
 Each row's epoch is checked. A header's `hhmm` or `hhmmss` decides. A count is refused as a time of day, and an unnamed column of AM and PM is used.
+A property of hemispheres, minutes or zones that the first objects of JSON lack counts as a blank column.
+A time with seconds after 1,000 without may be a slip or the rule, so it is a bad row that asks for the header to say which. The first rows stay as they were read.
 
-**Cost.** One more reading of a file that has such a column.
+**Cost.** One more reading of a file that has such a column, and of JSON whose objects lack a geometry or STAC times. A file that goes from `hhmm` to `hhmmss` with no leading zeros needs a header.
 
 **What failed.** At first every later row with a new kind of value joined the sample. The tester of the fixes to files showed that one odd cell then rewrote 2,999 right records, that nine words outvoted 1,800 dates,
 and that a late `datetime` changed ids and doubled a log. The sample was no longer fair, and some rules act on one value. Any column of AM and PM was taken too, such as one of shifts.
 A second tester then showed one late epoch moving the rows that had none, one late hemisphere refusing them, and `hh:mm:ss` taken for `hhmmss`.
 
-**What remains.** With no such header, `130` is 01:30 if the first value with seconds comes after row 1,000. That value may as well be a typo. A property that the first 1,000 objects lack is no hemisphere.
-
-**Test.** `importer.TestLaterRowsHaveASayInHowAColumnIsRead` and `TestTimesThatHaveTwoReadingsAreNotGuessed`; `TestKnownMisreadings` has what remains.
+**Test.** `importer.TestLaterRowsHaveASayInHowAColumnIsRead`, `TestAPropertyThatTheFirstObjectsLackCompletesItsOwn`, `TestSecondsThatShowLateAreNotPassedInSilence` and `TestTimesThatHaveTwoReadingsAreNotGuessed`.

@@ -109,6 +109,13 @@ func (k axisKind) holdsDegrees(s *sample, name string) bool {
 	return !k.heading(name).isFraction() && !k.holdsHemispheres(s, name)
 }
 
+// holdsLengths holds for x (m) or ymin (px), which are a place on a plot or in a picture. Beside lat or lon, m is for minutes.
+func (k axisKind) holdsLengths(s *sample, name string) bool {
+	words := wordsOf(s.header(name))
+	return !k.heading(name).ofAxis && !slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, degreeWords+" dd") }) &&
+		slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "m km cm mm ft px meters metres feet") })
+}
+
 // newAxis reads the header of a column of degrees, and looks for its other parts.
 func (k axisKind) newAxis(s *sample, name string) axis {
 	a := axis{axisKind: k, degrees: name}
@@ -131,11 +138,30 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 		})
 	}
 	if a.minutes != "" {
-		a.seconds = part(at+2, func(other string, h heading) bool { return h.has(secondWords) && !k.holdsHemispheres(s, other) })
+		a.seconds = part(at+2, func(other string, h heading) bool {
+			return other != a.minutes && h.has(secondWords) && !k.holdsHemispheres(s, other)
+		})
 	}
 	a.hemispheres, a.doubtful = a.findHemispheres(s, own)
-	a.readHeader(s, s.header(name), true)
+	a.readHeader(s, a.header(s), true)
 	return a
+}
+
+// header returns that of the degrees, with what those of the minutes and the seconds say of hemispheres.
+func (a *axis) header(s *sample) string {
+	var said []string
+	for _, name := range []string{a.minutes, a.seconds} {
+		said = append(said, s.captions[name])
+		for _, word := range wordsOf(s.header(name)) {
+			if len(word) != 2 && a.hemisphere(word) != 0 && (name == a.minutes || word != "s") {
+				said = append(said, word)
+			}
+		}
+	}
+	if parts := join(" ", said...); parts != "" {
+		return s.header(a.degrees) + " (" + parts + ")"
+	}
+	return s.header(a.degrees)
 }
 
 // wholeAxis is newAxis for one side of a box or half of a pair, which has no further columns of minutes or seconds.

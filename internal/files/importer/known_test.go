@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"strings"
 	"testing"
 
 	"tidewater/internal/model/record"
@@ -14,11 +13,6 @@ func TestKnownMisreadings(t *testing.T) {
 		options Options
 	}{
 		"a datum in a bare name":        {"date,lat_Kertau,lon_Kertau\n2020,3.1,101.7\n", Options{Lat: "lat_Kertau", Lon: "lon_Kertau"}},
-		"seconds that show late":        {"date,time\n" + strings.Repeat("2020-01-01,130\n", sampleRows) + "2020-01-01,143000\n", Options{}},
-		"a hemisphere that shows late":  {strings.Repeat(`{"date":"2020","lat":1,"lon":2}`+"\n", sampleRows) + `{"date":"2020","lat":1,"lon":2,"lon_hem":"W"}`, Options{}},
-		"a format's second section":     {workbook(t, false, []any{"date", "lat", "lon"}, []any{"2020", 1, styled{-7.5, `0.00"°W";0.00"°E"`}}), Options{}},
-		"a format with a condition":     {workbook(t, false, []any{"date", "lat", "lon"}, []any{"2020", 1, styled{70.5, `[<0]0.00"°E";0.00"°W"`}}), Options{}},
-		"a hemisphere on the minutes":   {workbook(t, false, []any{"date", "lat", "lon_deg", "lon_min"}, []any{"2020", 1, 70, styled{30, `0.00"' W"`}}), Options{}},
 		"two stray quotes in only text": {"id,title\na,\"Big rock\nb,pipe of 3\"\nc,Pier\n", Options{Undated: "2020"}},
 	} {
 		t.Run(name, func(t *testing.T) {

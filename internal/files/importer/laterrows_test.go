@@ -42,3 +42,35 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 		t.Errorf("two epochs gave %d records: %s", len(r.records), r.problems())
 	}
 }
+
+func TestAPropertyThatTheFirstObjectsLackCompletesItsOwn(t *testing.T) {
+	const early = `{"date":"2020-01-01 10:00","lat":1,"lon":-2}` + "\n"
+	for late, want := range map[string]string{
+		`"lat":1,"lon":2,"lon_hem":"W"`:           `[[-2,1],"2020-01-01T10:00:00Z"]`,
+		`"lat":1,"lon":2,"N/S":"S","E/W":"W"`:     `[[-2,-1],"2020-01-01T10:00:00Z"]`,
+		`"lat":1,"lon":2,"lat_min":30`:            `[[2,1.5],"2020-01-01T10:00:00Z"]`,
+		`"lat":1,"lon":2,"timezone":"EST"`:        `[[2,1],"2020-01-01T15:00:00Z"]`,
+		`"lat":1,"lon":2,"wind_dir":"W","min":30`: `[[2,1],"2020-01-01T10:00:00Z"]`,
+	} {
+		r := load(t, strings.Repeat(early, sampleRows+1)+`{"date":"2020-01-01 10:00",`+late+"}\n", Options{})
+		if len(r.records) != sampleRows+2 {
+			t.Fatalf("%s: %s", late, r.problems())
+		}
+		if got := gjson.Get(r.records[sampleRows+1], "[geometry.coordinates,properties.datetime]").Raw; got != want {
+			t.Errorf("%s gave %s, not %s", late, got, want)
+		}
+		if alone := load(t, early, Options{}); r.records[0] != alone.records[0] {
+			t.Errorf("%s changed the first record to %s", late, r.records[0])
+		}
+	}
+}
+
+// A logger that starts at midnight and drops leading zeros writes its first time of five digits after an hour.
+func TestSecondsThatShowLateAreNotPassedInSilence(t *testing.T) {
+	for header, bad := range map[string]int{"time": 1, "time (hhmm)": 0, "time (hhmmss)": 0} {
+		r := load(t, "date,"+header+"\n"+strings.Repeat("2020-01-01,130\n", sampleRows)+"2020-01-01,143000\n", Options{})
+		if len(r.bad) != bad || len(r.records) != sampleRows+1-bad || bad > 0 && !strings.Contains(r.problems(), "(hhmmss)") {
+			t.Errorf("%s gave %d records: %s", header, len(r.records), r.problems())
+		}
+	}
+}

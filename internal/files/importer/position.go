@@ -103,15 +103,15 @@ func (p *positionLayout) axes() []*axis {
 // chooseSystem refuses a header that is not known to be of WGS 84, and finds the columns that name the system of each row.
 // Plain is set unless the position is in columns that are named for latitude and longitude.
 func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
-	names := []string{p.shape}
+	headers := []string{s.header(p.shape)}
 	for _, a := range p.axes() {
-		names = append(names, a.degrees)
+		headers = append(headers, a.header(s))
 	}
-	if join("", slices.Clone(names)...) != "" && (p.pointNamed || !s.hasMember("geometry")) {
-		for _, name := range names {
-			if said := unknownInHeader(s.header(name)); said != "" && (name != p.shape || !isOneOf(said, "wkt geojson json")) {
+	if (p.shape != "" || len(headers) > 1) && (p.pointNamed || !s.hasMember("geometry")) {
+		for i, header := range headers {
+			if said := unknownInHeader(header); said != "" && (i > 0 || !isOneOf(said, "wkt geojson json")) {
 				return dates.Question(fmt.Sprintf("%q in the header %.80q is not known to mean degrees of WGS 84. If it means west or south, write that; if it names another system, "+
-					"convert the file with ogr2ogr -t_srs EPSG:4326; or give --assume-wgs84 to take the numbers as they are", said, s.header(name)))
+					"convert the file with ogr2ogr -t_srs EPSG:4326; or give --assume-wgs84 to take the numbers as they are", said, header))
 			}
 		}
 		for _, k := range []axisKind{longitude, latitude} {
@@ -154,10 +154,7 @@ func (p *positionLayout) checkSystem(columns fields) error {
 func findPoint(s *sample) (lon, lat string) {
 	find := func(k axisKind, names string) (usual, only string) {
 		usual = s.find(names, func(name string) bool {
-			// x (m) and y (m) are a place on a plot.
-			return k.holdsDegrees(s, name) && (len(key(name)) > 1 || !slices.ContainsFunc(wordsOf(s.header(name)), func(word string) bool {
-				return isOneOf(word, "m km cm mm ft px meters metres feet")
-			}))
+			return k.holdsDegrees(s, name) && !k.holdsLengths(s, name)
 		})
 		others := s.filter(func(name string) bool {
 			h := k.heading(name)
@@ -247,7 +244,7 @@ func findBox(s *sample) (box [4]axis) {
 			}
 		}
 		name := s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
-			return s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
+			return !k.holdsLengths(s, name) && s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
 		})
 		if name == "" {
 			return [4]axis{}

@@ -117,6 +117,9 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 			return span, fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", t.starts.units)
 		}
 	}
+	if err := cmp.Or(t.starts.checkSeconds(columns, t.startClock), t.ends.checkSeconds(columns, t.endClock)); err != nil {
+		return span, err
+	}
 	clock := t.starts.clock(columns.value(t.startClock))
 	if t.startsInHours && clock != "" {
 		clock = fmt.Sprintf("%s:%02s:%02s", clock, columns.value(t.minute), columns.value(t.second))
@@ -145,6 +148,14 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return span, fmt.Errorf("the end, %v, is before the start, %v", span.End, span.Start)
 	}
 	return span, nil
+}
+
+// checkSeconds refuses a time of day that casts doubt on how the first rows were read. It may as well be a slip, so it does not change them.
+func (c *timeColumn) checkSeconds(columns fields, name string) error {
+	if !c.lacksSeconds || !hasBareSeconds(columns.value(name)) {
+		return nil
+	}
+	return fmt.Errorf("%s: %s has seconds, but the first rows were read without, 130 as 01:30; put (hhmmss) or (hhmm) in the header to say which they are, and import again", name, columns.value(name))
 }
 
 // clock gives back the leading zeros of a time of day.

@@ -3,7 +3,6 @@ package importer
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -17,15 +16,17 @@ const (
 )
 
 type sample struct {
-	names   []string          // of columns, in the file's order
-	units   map[string]string // from the rows of units under a table's header
-	items   []item            // the readable rows
-	lines   []int             // where each starts
-	later   []item            // from readLaterRows
-	isTable bool
-	cut     bool // the file has more rows
-	notes   notes
-	served  int // rows that are left out, since they are taken as they are
+	names      []string          // of columns, in the file's order
+	units      map[string]string // from the rows of units under a table's header
+	captions   map[string]string // what a workbook's number formats say
+	items      []item            // the readable rows
+	lines      []int             // where each starts
+	later      []item            // from readLaterRows
+	laterNames []string          // of properties that only those rows have
+	isTable    bool
+	cut        bool // the file has more rows
+	notes      notes
+	served     int // rows that are left out, since they are taken as they are
 }
 
 // readSample reads on past the limits while a property that a flag names is unseen.
@@ -33,7 +34,7 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
-		s.names, s.units, s.notes = t.names, im.unitsOf(t), t.notes
+		s.names, s.units, s.captions, s.notes = t.names, t.units, im.captionsOf(t), t.notes
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {
@@ -67,18 +68,18 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	return s, ctx.Err()
 }
 
-// unitsOf adds to a table's units what a workbook's number formats say of its columns, such as °W or EST.
-func (im *Import) unitsOf(t *table) map[string]string {
+// captionsOf returns what a workbook's number formats say of its columns, such as °W or EST.
+func (im *Import) captionsOf(t *table) map[string]string {
 	if im.worksheet == nil {
-		return t.units
+		return nil
 	}
-	units := maps.Clone(t.units)
+	captions := map[string]string{}
 	for i, name := range t.names {
 		if caption := im.worksheet.Caption(i, t.headerLine); !isZone(caption) || !slices.ContainsFunc(t.names, namesZones) { // a row's own zone counts for more
-			units[name] = join(" ", units[name], caption)
+			captions[name] = caption
 		}
 	}
-	return units
+	return captions
 }
 
 // resolve spells the columns that flags name as the file does.
@@ -106,7 +107,7 @@ func (s *sample) listNames() string {
 
 // header returns all that the file says about a column: its name and its unit.
 func (s *sample) header(name string) string {
-	if unit := s.units[name]; unit != "" {
+	if unit := join(" ", s.units[name], s.captions[name]); unit != "" {
 		return name + " (" + strings.Trim(unit, "()[]") + ")"
 	}
 	return name

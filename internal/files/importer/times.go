@@ -49,9 +49,10 @@ func (t *timeLayout) columns() []string {
 // timeColumn is how a date and its time of day are read.
 type timeColumn struct {
 	dates.Column
-	clockDigits int    // in a time of day such as 93015, whose leading zeros may be lost
-	zoneName    string // if a flag or the header gives it
-	flagged     bool   // --timezone is given
+	clockDigits  int    // in a time of day such as 93015, whose leading zeros may be lost
+	lacksSeconds bool   // by the first rows alone, in which 130 was therefore taken for 01:30
+	zoneName     string // if a flag or the header gives it
+	flagged      bool   // --timezone is given
 	// unit is what the column named units says in the first rows, if it gives the epoch or may give one later.
 	units, unit string
 }
@@ -82,9 +83,10 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
 			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
 		if t.zone == "" {
-			t.zone, t.zoneUnseen = cmp.Or(s.find(zoneNames, s.isUnseen),
-				s.first(func(name string) bool {
-					return namesZones(name) && s.isUnseen(name) && s.withLater().share(name, isZone) > 0.5
+			wider := s.withLater()
+			t.zone, t.zoneUnseen = cmp.Or(wider.find(zoneNames, s.isUnseen),
+				wider.first(func(name string) bool {
+					return namesZones(name) && s.isUnseen(name) && wider.share(name, isZone) > 0.5
 				})), true
 		}
 	}
@@ -155,12 +157,18 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
 		}
 	}
-	// The header has seconds, or does not say and some value has them. And no short value has kept a zero that would show it to be whole.
-	form := strings.ToLower(s.header(clock))
-	hasSeconds := strings.Count(form, "hhmm") == 1 && strings.Contains(form, "hhmmss") ||
-		!strings.Contains(form, "hhmm") && s.share(clock, func(v string) bool { return len(v) > 4 && allDigits(v) && dates.IsClock(v) }) > 0
-	if hasSeconds && s.share(clock, func(v string) bool { return len(v) == len("0930") && v[0] == '0' }) == 0 {
+	// A short value that has kept a zero is whole. Otherwise the header says whether there are seconds, or else the values do.
+	form, has := strings.ToLower(s.header(clock)), func(test func(string) bool) bool { return s.share(clock, test) > 0 }
+	switch c.lacksSeconds = false; {
+	case has(func(v string) bool { return len(v) == len("0930") && v[0] == '0' }):
+	case strings.Contains(form, "hhmm"):
+		if strings.Count(form, "hhmm") == 1 && strings.Contains(form, "hhmmss") {
+			c.clockDigits = len("150405")
+		}
+	case has(hasBareSeconds):
 		c.clockDigits = len("150405")
+	default:
+		c.lacksSeconds = c.clockDigits == 0 && has(allDigits)
 	}
 	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))
 	for _, header := range []string{s.header(date), s.header(clock)} {
@@ -170,6 +178,8 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 	}
 	return c
 }
+
+func hasBareSeconds(text string) bool { return len(text) > 4 && allDigits(text) && dates.IsClock(text) }
 
 func isQuestion(err error) bool {
 	_, ok := errors.AsType[dates.Question](err)

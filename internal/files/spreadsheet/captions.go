@@ -1,33 +1,76 @@
 package spreadsheet
 
 import (
-	"bytes"
+	"cmp"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
 	"tidewater/internal/files/dates"
 )
 
-var captionForms = sync.OnceValue(func() (forms struct{ section, token, condition, hemisphere *regexp.Regexp }) {
+var captionForms = sync.OnceValue(func() (forms struct{ section, token, condition, hemisphere, positive *regexp.Regexp }) {
 	forms.section = regexp.MustCompile(`(?:"[^"]*"|[\\_*].|[^;])*`)
 	// The groups are quoted text, an escaped character, and one that stands for itself.
 	forms.token = regexp.MustCompile(`"([^"]*)"|\\(.)|[_*].|\[[^]]*]|(?i:general|am/pm|a/p|e[-+]0)|[0#?.,ymdhsYMDHS]|(.)`)
-	forms.condition = regexp.MustCompile(`\[[<>=]`)
+	forms.condition = regexp.MustCompile(`\[([<>=]+)([^]]*)]`)
 	// O is west in some languages and east in others. It is passed on, so that a coordinate under it is refused.
 	forms.hemisphere = regexp.MustCompile(`^(?:[SWO]|(?i:south|west|sud|süd|sur|sul|zuid|oeste|ouest|ovest))$`)
+	forms.positive = regexp.MustCompile(`^(?:[NE]|(?i:north|east))$`)
 	return forms
 })
 
-// captionOf returns what a number format adds to the meaning of a positive value, as 0.0000"°W" and hh:mm "EST" do.
-// A format with a condition chooses its text by the stored sign, and so adds nothing.
-func captionOf(code string, k kind) string {
+// The captions that say that a sign means the opposite of the usual.
+const negativeNorth, negativeEast = "negative °N", "negative °E"
+
+// section is the part of a number format that shows the values which meet its condition, and no earlier one's.
+type section struct {
+	relation string // the signs of value minus bound that it takes, such as "<="
+	bound    float64
+	// What it adds to the meaning of a positive value, as 0.0000"°W" and hh:mm "EST" do, and of a negative one that it shows with no minus.
+	ofPositive, ofNegative string
+}
+
+func sectionsOf(code string, k kind) (sections []section) {
+	const forNumbers = 3 // a fourth is for text
 	forms := captionForms()
-	if forms.condition.MatchString(code) {
-		return ""
+	texts := forms.section.FindAllString(code, forNumbers)
+	for i, text := range texts {
+		s := section{relation: "<=>"}
+		if condition := forms.condition.FindStringSubmatch(text); condition != nil {
+			s.relation = condition[1]
+			s.bound, _ = strconv.ParseFloat(strings.TrimSpace(condition[2]), 64)
+		} else if i < len(texts)-1 {
+			s.relation = [...]string{">", "<"}[i]
+		}
+		s.ofPositive, s.ofNegative = captionsOf(text, k)
+		sections = append(sections, s)
 	}
+	return sections
+}
+
+func sectionFor(sections []section, x float64) int {
+	return slices.IndexFunc(sections, func(s section) bool { return strings.IndexByte(s.relation, "<=>"[cmp.Compare(x, s.bound)+1]) >= 0 })
+}
+
+// captionOf returns what a format says of a value, and false if the value could stand beside any caption: it is zero, or its sign speaks for it.
+func captionOf(sections []section, x float64) (caption string, counts bool) {
+	switch at := sectionFor(sections, x); {
+	case at < 0:
+		return "", x > 0
+	case x < 0 && at != sectionFor(sections, -x):
+		return sections[at].ofNegative, sections[at].ofNegative != ""
+	default:
+		return sections[at].ofPositive, x > 0
+	}
+}
+
+func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
+	forms := captionForms()
 	var shown string
-	for _, token := range forms.token.FindAllStringSubmatch(forms.section.FindString(code), -1) {
+	for _, token := range forms.token.FindAllStringSubmatch(section, -1) {
 		if literal := token[1] + token[2] + token[3]; literal != "" {
 			shown += literal
 		} else if !strings.ContainsAny(token[0][:1], "_*[") {
@@ -39,25 +82,29 @@ func captionOf(code string, k kind) string {
 	switch {
 	case !hasValue:
 	case (k == moment || k == clock) && after == "Z":
-		return "UTC"
+		return "UTC", ""
 	case k == moment || k == clock:
-		return dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")")
+		return dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")"), ""
 	case k != number && k != duration:
 	case strings.TrimSpace(before) == "-":
-		return "shown negated"
+		return "shown negated", ""
 	default:
 		for _, text := range []string{before, after} {
-			if word := strings.TrimSpace(strings.TrimPrefix(strings.Trim(text, ` °º'"′″.-`), "deg")); forms.hemisphere.MatchString(word) {
-				return "°" + word
+			switch word := strings.TrimSpace(strings.TrimPrefix(strings.Trim(text, ` °º'"′″.-`), "deg")); {
+			case forms.hemisphere.MatchString(word):
+				return "°" + word, ""
+			case forms.positive.MatchString(word) && !strings.ContainsAny(before+after, "-("):
+				return "", map[string]string{"N": negativeNorth, "E": negativeEast}[strings.ToUpper(word[:1])]
 			}
 		}
 	}
-	return ""
+	return "", ""
 }
 
-// noteCaption notes that of the cell being read, if its stored number is above zero.
-func (w *sheetWriter) noteCaption(stored []byte) {
-	if len(bytes.Trim(stored, "0.")) == 0 || stored[0] == '-' {
+// noteCaption notes that of the cell being read.
+func (w *sheetWriter) noteCaption(x float64) {
+	caption, counts := captionOf(w.values.format(w.style).sections, x)
+	if !counts {
 		return
 	}
 	if w.captions == nil {
@@ -66,7 +113,7 @@ func (w *sheetWriter) noteCaption(stored []byte) {
 	if w.captions[w.column-1] == nil {
 		w.captions[w.column-1] = map[string]int{}
 	}
-	w.captions[w.column-1][w.values.format(w.style).caption] = w.here.line
+	w.captions[w.column-1][caption] = w.here.line
 }
 
 // Caption returns what the number formats of a column, from 0, say of its values below a line, as its header might. It is no part of any
@@ -77,6 +124,9 @@ func (s *Worksheet) Caption(column, headerLine int) string {
 		if line > headerLine {
 			captions = append(captions, caption)
 		}
+	}
+	if slices.Contains(captions, negativeNorth) || slices.Contains(captions, negativeEast) { // each implies what a positive value is
+		captions = slices.DeleteFunc(captions, func(caption string) bool { return strings.HasPrefix(caption, "°") })
 	}
 	if len(captions) < 2 {
 		return strings.Join(captions, "")

@@ -163,10 +163,12 @@ func (w *sheetWriter) endCell(stored []byte) error {
 	case kind == "b" && string(stored) == "0":
 		value = append(value, "FALSE"...)
 	case kind == "d":
-		w.noteCaption(stored)
+		w.noteCaption(1) // a date has no sign
 		value = w.values.appendISODate(value, stored, w.style)
 	case kind == "" || kind == "n":
-		w.noteCaption(bytes.TrimSpace(stored))
+		if x, err := strconv.ParseFloat(string(bytes.TrimSpace(stored)), 64); err == nil {
+			w.noteCaption(x)
+		}
 		value = w.values.appendNumber(value, bytes.TrimSpace(stored), w.style)
 	default:
 		value = appendText(value, stored)

@@ -35,8 +35,8 @@ type format struct {
 	// local is set for a built-in format that shows a month, a day or a time of day, by a language that the workbook does not name.
 	// It counts as a month's until a cell has another day than the first. first and later say which days its cells have had.
 	local, first, later bool
-	// caption is what its text says of the value.
-	caption string
+	// sections have what its text says of a value.
+	sections []section
 }
 
 // values gives the numbers of a workbook as text.
@@ -74,7 +74,7 @@ func (b *book) readFormats() (*values, error) {
 		if strings.HasPrefix(code, "00") && strings.Trim(code, `0\-`) == "" {
 			f.padding = strings.ReplaceAll(code, `\`, "")
 		}
-		f.caption = captionOf(code, f.kind)
+		f.sections = sectionsOf(code, f.kind)
 		v.formats = append(v.formats, f)
 	}
 	return v, nil
