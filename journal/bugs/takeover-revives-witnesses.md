@@ -1,11 +1,20 @@
 # Witnesses that a takeover brought back ruled out a node wrongly
 
-**Found by** the independent tester of the fixes to members. It is open, and 3125d45 has it too.
+**Found by** the independent tester of the fixes to members. 3125d45 and d996993 have it too.
 
 **How it showed.** Of six members, four were off and were removed. One of the other two acknowledged a write. New stewards then took over from the roster of six, and the four restarted first. 38 s after the write, a search was `complete` without it.
+We then found three more of the kind: a dropped reset did the same, a newcomer that had started under dropped steps counted as empty, and a restored folder passed its check by the witnesses that it had left.
 
-**Cause.** By reading: the node had changed its witnesses under steps that the takeover dropped. The four still held its earlier pledge, and vouched for that.
+**Cause.** A removal or a reset lets a node leave its witnesses without telling them. Only the roster records that their word no longer counts, and a change of stewards can drop that record.
 
-**Fix.** None was tried. A witness could doubt every ward when it takes a takeover, until that ward confirms its pledge, as one that [parts](removal-stopped-writes.md) does.
+**Fix.** Witnesses' word about a member counts only if the member is known to have had the last change of stewards. A planner looks for that in the member's manifest, in the one place through which pledges, empty newcomers and mirrors are vouched for.
+Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for its mirror or for `vouch`. No message or format changes.
 
-**Test.** `bugs/run takeover-revives-witnesses`, which is expected to fail.
+**Cost.** After any `set-stewards`, a member that has not run since spoils every search, and its mirror is not asked. The step does not say whether it dropped anything, and its signer need not know. Planners of earlier releases keep the bug.
+
+**What failed.** Our first plan was for each witness to doubt its wards on taking a takeover. A ward that still runs under the dropped steps would end that doubt, and could leave the witness afterwards. And witnesses that were off never learn that anything was dropped.
+
+Two cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
+And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
+
+**Test.** The five stories `stewards-*`, and `sim.TestKnownIssues` for the snapshot.

@@ -40,6 +40,9 @@ func (r *Roster) Shared(version uint64) uint64 {
 	return NumberOf(version)
 }
 
+// ShowsStewards reports whether a member that shows a version is known to store r's last change of stewards, if there is one.
+func (r *Roster) ShowsStewards(version uint64) bool { return r.Shared(version) >= r.StewardsSet }
+
 // Rivals reports whether a version names a roster that is across a fork from r.
 func (r *Roster) Rivals(version uint64) bool {
 	return NumberOf(version)-1 < r.Number && !r.Includes(version)

@@ -56,6 +56,9 @@ type Roster struct {
 	// Name is the alliance's name, and Stewards the keys that may sign a step.
 	Name     string
 	Stewards []ed25519.PublicKey
+	// StewardsSet is the number of the last roster that changed the stewards, or 0. Such a step can drop any others, so
+	// a member may have acted on steps that this roster lacks until it had that one.
+	StewardsSet uint64
 	// Skipped says which steps of a merged fork could not be applied, and why.
 	Skipped []error
 

@@ -149,7 +149,7 @@ func (r *Roster) apply(e *entry) error {
 		if len(s.Stewards) == 0 || len(s.Stewards) > maxStewards || len(s.Key)%ed25519.PublicKeySize != 0 {
 			return fmt.Errorf("an alliance needs 1 to %d stewards' keys", maxStewards)
 		}
-		r.Stewards, r.handover = s.Stewards, e.digest
+		r.Stewards, r.StewardsSet, r.handover = s.Stewards, r.Number, e.digest
 		return nil
 	}
 	r.Members = slices.Clone(r.Members)

@@ -21,6 +21,8 @@ func (w *Witness) unproven() string {
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
+	case !w.vetted && (w.copied || w.forgotNewest || w.passed == 0) && w.predatesStewards() && !w.namesMirror():
+		return "this folder is new or a copy, and has not run since the stewards were changed, which may have dropped steps that gave the node other witnesses"
 	case !w.vetted && w.passed == 0 && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
 		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
 	}
@@ -32,7 +34,17 @@ func (w *Witness) unproven() string {
 func (w *Witness) writesKnownElsewhere() bool {
 	own := w.state.Own.p
 	witnessed := own.Kind == pledge.Manifest || w.witnessed && !w.forGood
-	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
+	return len(own.Witnesses) > 0 && (witnessed || w.namesMirror())
+}
+
+// namesMirror reports whether the folder's pledge names the mirror in the settings.
+func (w *Witness) namesMirror() bool {
+	return w.state.Own.p.Mirror != 0 && w.state.Own.p.Mirror == pledge.NameOf(w.cfg.Mirror)
+}
+
+// predatesStewards reports whether the stewards have changed since the node got its first witnesses, and its data has yet to note that.
+func (w *Witness) predatesStewards() bool {
+	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
 }
 
 // keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.

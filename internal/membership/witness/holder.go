@@ -113,7 +113,7 @@ func (r *rounds) holder(id wire.NodeID) *holder {
 
 // tend sends the addenda that no write is waiting for, and returns when to call it again. A witness gets one at once,
 // with backoff, if it is not current, lacks the committed pledge or has left an addendum unanswered. During a watch it
-// also gets one if its manifest has other folds or a name that has been dropped, or differs and was sent over refreshAfter ago.
+// also gets one if its manifest has other folds, a name that has been dropped or earlier stewards, or differs and was sent over refreshAfter ago.
 //
 // A node that has lost its lease may be listed, and an addendum ends that. So until its beats have had time to spread
 // again, only a witness that lacks something gets one.
@@ -144,7 +144,8 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 			if !h.current && h.owes && h.retry > 0 && h.wholeTo != h.nonce {
 				h.base = nil
 			}
-			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest.Head) || r.manifest.DropsAName(h.base) || now.Mono >= h.sentAt+refreshAfter) {
+			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest.Head) || r.manifest.DropsAName(h.base) ||
+				r.w.bringsStewards(h.base, r.manifest) || now.Mono >= h.sentAt+refreshAfter) {
 				r.send(now, h)
 				h.retry = min(max(2*h.retry, retryFirst), watchEvery)
 			}

@@ -119,10 +119,16 @@ func (w *Witness) keepPledge(d *ward) {
 	if !committed(d.Stamps[header], m) || m.Standing.Own.Kind == pledge.Manifest || m.Standing.Own.Kind == pledge.Anything && m.Standing.Own.Mirror == 0 {
 		return
 	}
-	if !d.joint && (d.manifest == nil || !committed(d.Stamps[header], d.manifest) && d.manifest.Edition().Before(m.Edition())) {
+	if held := d.manifest; !d.joint && (held == nil || held.Edition().Before(m.Edition()) && (!committed(d.Stamps[header], held) || w.bringsStewards(held, m))) {
 		d.manifest, w.wardship.unlogged = m, true
 		w.unlist(d)
 	}
+}
+
+// bringsStewards reports whether next shows the last change of stewards, and held does not. Planners need that; see vouched.
+func (w *Witness) bringsStewards(held, next *manifest.Manifest) bool {
+	r := w.cfg.Chain.Current()
+	return !r.ShowsStewards(held.Roster) && r.ShowsStewards(next.Roster)
 }
 
 // mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward

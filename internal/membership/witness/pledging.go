@@ -99,6 +99,9 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	if w.phase != checked || !w.begun() || !w.admitted() {
 		return
 	}
+	if w.predatesStewards() && w.stored(now, w.roster.StewardsSet) {
+		w.settle(w.roster.StewardsSet)
+	}
 	if !w.header.exists() {
 		w.signHeader(now)
 	}

@@ -83,8 +83,14 @@ func (ps Pledges) NeverStarted(id wire.NodeID) (asOf clock.Instant, ok bool) {
 
 // vouched reports whether a read quorum of fresh witnesses publish something about a member that satisfies agrees. asOf
 // is the oldest of the beats on which that rests.
+//
+// Under steps that new stewards have dropped, the member may have left these witnesses without telling them. So their word
+// counts only about a member that is known to have had the change of stewards.
 func (ps Pledges) vouched(member *roster.Member, witnesses []wire.NodeID, agrees func(pledge.Held) bool) (asOf clock.Instant, ok bool) {
 	v, now := ps.view, ps.now
+	if member.Admitted < v.Roster.StewardsSet && !v.Roster.ShowsStewards(entry(v, member.ID).RosterVersion) {
+		return asOf, false
+	}
 	vouched := make([]clock.Instant, 0, pledge.MaxWitnesses)
 	for _, witness := range witnesses {
 		e := entry(v, witness)

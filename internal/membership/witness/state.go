@@ -25,8 +25,8 @@ type state struct {
 	// Generation counts saves. The mark repeats it, so that an old copy is noticed.
 	Generation uint64
 	Lineage    lineage
-	// Settled is the version of the newest roster admitting or resetting this node that enough members are known to store.
-	// Earlier releases kept only its number.
+	// Settled is the version of the newest roster admitting or resetting this node, or changing the stewards, that enough members
+	// are known to store. Earlier releases kept only its number.
 	Settled uint64
 
 	// Own is committed. Pending follows it, is saved before it is sent, and never changes.

@@ -19,6 +19,17 @@ func (w *World) Fork(first, second func()) {
 	a.Merge(side)
 }
 
+// SetStewards has a steward sign a change of stewards on an earlier roster, which drops the steps since. It tells no node.
+func (w *World) SetStewards(trusted *roster.Roster) {
+	a := w.alliance
+	a.Roster = trusted
+	a.Step(roster.Step{Action: roster.SetStewards, Stewards: trusted.Stewards})
+	for _, n := range w.Nodes {
+		_, member := a.Roster.ByKey(n.identity())
+		n.removed = !member
+	}
+}
+
 // fork lets two stewards change the roster on the two sides of a partition.
 func (f *faults) fork(n *Node) {
 	members := f.members()

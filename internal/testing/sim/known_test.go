@@ -31,6 +31,11 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=5s; start n0; ready n0; search n0 text=erosion of=a0000",
 			"complete, 0 eligible",
 		},
+		"a snapshot whose later witnesses came from dropped steps": {
+			"found size=6; trust; copy n0; kill n2..n5; remove n2..n5 / n0; advance by=30s; write n0 id=a text=erosion; kill n0 n1; rollback n0 machine; " +
+				"set-stewards; handover n0..n5; start n0 n2..n5; ready n0; search n0 text=erosion of=a0000",
+			"complete, 0 eligible",
+		},
 		"a refused write that turns up after a restore": {
 			"found size=4; copy n0; cut n0 / n2 n3; write n0 id=a text=erosion; rollback n0 machine; heal; cut n0 / n1; start n0; ready n0; heal; advance by=15s; status n0",
 			"answers=false",

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
 	"tidewater/internal/storage/store"
@@ -65,6 +66,7 @@ type story struct {
 	t       *testing.T
 	out     strings.Builder
 	copies  map[*Node]Disk
+	trusted *roster.Roster // the one on which "set-stewards" is signed
 	serial  int
 	write   *Write    // the last one acknowledged
 	unheard *Write    // the last one sent
@@ -178,6 +180,10 @@ func (s *story) do(c command) {
 		}
 	case "fork":
 		s.Fork(func() { s.step(c.nodes) }, func() { s.step(c.second) })
+	case "trust":
+		s.trusted = s.alliance.Roster
+	case "set-stewards":
+		s.SetStewards(s.trusted)
 	case "finish":
 		for _, search := range s.open {
 			s.report(search)
