@@ -14,6 +14,8 @@ Members of the last two releases refuse a step with a further field. They do rea
 **What failed.** We first believed that no flag could pass an earlier release. A second step after the admission would leave a gap, which an offline steward makes long. Counting no newcomer as empty would let each spoil every search until its operator starts it.
 
 One case has two runs that no node can tell apart. In one, a node is made, its card is sent, and it never runs. In the other it is made, its card is copied, it runs in another alliance, and the copy is sent.
-The steward and the members get the same bytes and hear the same silence. They must rule the first out, so they rule out the second, until it starts among them.
+The steward and the members get the same bytes and hear the same silence. The manual promises that the first spoils no search, so they rule out the second too, until it starts among them.
+A date on the card does not help, nor does dialling the node at its admission: it can run elsewhere after either. A card that names one alliance would, but the node makes its card before it has seen a charter, so every newcomer that follows the guide would spoil every search.
+Where the members can tell, they do: [an admission that was dropped](takeover-revives-witnesses.md).
 
 **Test.** `TestAnArchiveThatChangesAllianceIsMissingUntilItStarts` in `cmd/tidewater`. `bugs/run archive-changes-alliance` shows what remains.

@@ -10,7 +10,15 @@
 A clean stop first folds what was given up, sends the witnesses that manifest, and leaves the keepers their time.
 
 **What failed.** A kill during a bulk load, or just after it, still spoils them. The list cannot grow, since earlier releases refuse a longer one and every member holds it.
-Holding each write until keepers have its words would close the gap, but a fold takes longer than the 3 s that a write may wait, on a large archive or among 1,000 members. So ordinary loads would be refused.
+We built two cures, and took both out. Each held a write between the store and the witnesses. The load was 100,000 records with three new words each, in bulks of 5,000, on one of four real nodes, which was then killed.
+
+| The write waits for | The load takes | A search for another word, 40 s later |
+| --- | --: | --- |
+| Nothing | 1.4 s | Refused |
+| Its fold | 5 s | Refused in 3 of 3 runs, since no keeper has the fold yet |
+| Its fold, and the keepers' time | 71 s | Complete, as after six kills during the load |
+
+The last makes loads 50 times slower, and has every member fetch a fold for each bulk. Its 3.5 s are also more than a write of under 250 records may wait. We kept the refusal, which loses nothing and ends when the node starts.
 
 **Cost.** Such a stream causes a fold up to a few times a second, where it had one every 2.5 s. A clean stop just after a load takes about 3 s more, and at most 10.
 

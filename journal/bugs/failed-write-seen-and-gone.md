@@ -6,14 +6,18 @@
 
 **Cause.** The node applies a write before it ships it, and each machine answers from its own store.
 
-**Fix.** None is possible while either machine answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
+**Fix.** None is possible between the two machines, while either answers without the other. Suppose the node has shipped a write and hears nothing, and that the mirror then goes down.
 
 - If only the receipt was lost, the mirror may have served the record. So the node must serve it too.
 - If the write was lost, the node sees exactly the same, and so serves it. When the node is down and the mirror is back, the mirror sees what it would have if no write had been tried. It must answer, and has no such record.
 
 Hiding the write at the node until the receipt comes only turns the first run into the failing one. Hiding it at the mirror until a second message moves the doubt to that message.
 
-**What failed.** A third party could break the tie: the node would tell its witnesses of the write before serving it, and a mirror that lacks it would refuse. But then one failed write silences the mirror for as long as the node is down,
-which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that loses its disk could not be refilled without `accept-loss`. That gives up acknowledged data's protection for the sake of a write that nobody was promised. It was not built.
+**What failed.** We built the cure that gives up one side: the node read nothing while its mirror was away and might lack a write. On real processes one failed write then made the whole archive missing until the mirror was back,
+and the story `mirror-answers` failed. Any mirror that dies under a load does that. Refusing only the searches that the write touches needs the records that it replaced, which the store no longer has. So we took it out.
+
+A third party could break the tie: the node would tell its witnesses of the write before serving it, and a mirror that lacks it would refuse. But then one failed write silences the mirror for as long as the node is down,
+which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that loses its disk could not be refilled without `accept-loss`. That gives up acknowledged data's protection for the sake of a write that nobody was promised.
+Or both machines could hide a write until the witnesses have it, which needs a store that serves an earlier state, after a restart too. Neither was built.
 
 **Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, which is expected to fail.

@@ -3,12 +3,13 @@
 **Found by** the independent tester of the fixes to members. 3125d45 and d996993 have it too.
 
 **How it showed.** Of six members, four were off and were removed. One of the other two acknowledged a write. New stewards then took over from the roster of six, and the four restarted first. 38 s after the write, a search was `complete` without it.
-We then found three more of the kind: a dropped reset did the same, a newcomer that had started under dropped steps counted as empty, and a restored folder passed its check by the witnesses that it had left.
+We then found four more of the kind: a dropped reset did the same; a newcomer counted as empty if it had started under dropped steps, or was admitted again by its first card; and a restored folder passed its check by the witnesses that it had left.
 
 **Cause.** A removal or a reset lets a node leave its witnesses without telling them. Only the roster records that their word no longer counts, and a change of stewards can drop that record.
 
 **Fix.** Witnesses' word about a member counts only if the member is known to have had the last change of stewards. A planner looks for that in the member's manifest, in the one place through which pledges, empty newcomers and mirrors are vouched for.
-Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for its mirror or for `vouch`. No message or format changes.
+Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for its mirror or for `vouch`.
+A node keeps the keys whose admission it has dropped, in the new file `roster-dropped`, and lists none of them as empty. No message changes.
 
 **Cost.** After any `set-stewards`, a member that has not run since spoils every search, and its mirror is not asked. The step does not say whether it dropped anything, and its signer need not know. Planners of earlier releases keep the bug.
 
@@ -17,4 +18,4 @@ Witnesses keep a manifest that shows it. A node notes it in its data, and a copy
 Two cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
 And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
 
-**Test.** The five stories `stewards-*`, and `sim.TestKnownIssues` for the snapshot.
+**Test.** The six stories `stewards-*`, and `sim.TestKnownIssues` for the snapshot.

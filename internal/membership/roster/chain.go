@@ -23,9 +23,11 @@ const (
 type Chain struct {
 	fs      vfs.FS
 	current atomic.Pointer[Roster]
+	dropped []ed25519.PublicKey // set only by OpenChain; see Dropped
 
-	mu     sync.Mutex // orders the writes of the file
-	stored *Roster
+	mu             sync.Mutex // orders the writes of the files
+	stored         *Roster
+	droppedUnsaved bool
 }
 
 // OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's
@@ -50,6 +52,9 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 		r = reconcile(r, stored)
 	}
 	c := &Chain{fs: disk, stored: r}
+	if err := c.openDropped(stored); err != nil {
+		return nil, fmt.Errorf("read %s: %w", droppedName, err)
+	}
 	c.current.Store(r)
 	return c, nil
 }
@@ -130,6 +135,9 @@ func (c *Chain) Store(use func(*Roster) bool, signed ...[]byte) error {
 	next, refused := c.stored.With(signed...)
 	if next == c.stored {
 		return refused
+	}
+	if err := c.saveDropped(); err != nil {
+		return fmt.Errorf("store %s: %w", droppedName, err)
 	}
 	if err := vfs.Save(c.fs, storedName, storedFormat, next.File()); err != nil {
 		return fmt.Errorf("store roster %d: %w", next.Number, err)

@@ -30,6 +30,13 @@ func (w *World) SetStewards(trusted *roster.Roster) {
 	}
 }
 
+// Readmit has the steward admit n, whose admission was dropped, by the card that it first sent.
+func (w *World) Readmit(n, via *Node) {
+	w.alliance.Step(roster.Step{Action: roster.Admit, Archive: n.Archive, Key: n.identity(), Addr: "readmitted:1"})
+	n.removed = false
+	w.Submit(via)
+}
+
 // fork lets two stewards change the roster on the two sides of a partition.
 func (f *faults) fork(n *Node) {
 	members := f.members()

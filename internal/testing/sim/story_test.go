@@ -251,6 +251,7 @@ func (s *story) doAt(n *Node, c command) {
 		"skew":         func() { n.Skew = c.duration("by") },
 		"set":          func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
 		"remove":       func() { s.Remove(n, c.second[0]) },
+		"readmit":      func() { s.Readmit(n, c.second[0]) },
 		"reset":        func() { s.Reset(n, c.second[0]) },
 		"current":      func() { s.printf("current m%d: %v", n.of.ID, n.process.mirror.Ready()) },
 		"overtake":     func() { n.Overtake(s.copies[n], c.second) },
