@@ -13,5 +13,6 @@ Each cell counts by the section of its format that shows it, so `0.00"°W";0.00"
 
 **What failed.** Adding the text to each cell. The tester of the fixes to files showed that it changed derived ids and so doubled a workbook, made text of watts, and flipped signs under a format with a condition.
 Cells above the header at first counted too, and refused sound files. Reading only the first section, and none with a condition, still dropped hemispheres.
+The tester of that fix showed "negative east" pairing its sign with the `°W` of a header, and turning cells with a plain minus too.
 
 **Test.** `spreadsheet.TestAFormatTellsItsHemisphereSignAndZone` and `importer.TestWhatAFormatSaysCountsAsPartOfTheHeader`.

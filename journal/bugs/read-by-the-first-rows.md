@@ -15,6 +15,6 @@ A time with seconds after 1,000 without may be a slip or the rule, so it is a ba
 
 **What failed.** At first every later row with a new kind of value joined the sample. The tester of the fixes to files showed that one odd cell then rewrote 2,999 right records, that nine words outvoted 1,800 dates,
 and that a late `datetime` changed ids and doubled a log. The sample was no longer fair, and some rules act on one value. Any column of AM and PM was taken too, such as one of shifts.
-A second tester then showed one late epoch moving the rows that had none, one late hemisphere refusing them, and `hh:mm:ss` taken for `hhmmss`.
+A second tester then showed one late epoch moving the rows that had none, one late hemisphere refusing them, and `hh:mm:ss` taken for `hhmmss`. A third showed the late hemisphere again in JSON, and a late `min_lat` taken for minutes.
 
 **Test.** `importer.TestLaterRowsHaveASayInHowAColumnIsRead`, `TestAPropertyThatTheFirstObjectsLackCompletesItsOwn`, `TestSecondsThatShowLateAreNotPassedInSilence` and `TestTimesThatHaveTwoReadingsAreNotGuessed`.

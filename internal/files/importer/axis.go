@@ -13,11 +13,12 @@ import (
 type axis struct {
 	axisKind
 	degrees, minutes, seconds, hemispheres string
+	saidOfParts                            string // what the headers of the minutes and the seconds add to that of the degrees
 	reversed                               bool   // the header says west or south
 	signed                                 bool   // it also says that the other hemisphere is negative
 	oneSided                               bool   // it names one hemisphere, so that degrees east may run to 360
 	doubtful                               string // a column that may give hemispheres, or something else
-	mayLackHemisphere                      bool   // the first rows have signs in its place
+	mayLackHemisphere                      bool   // the first rows have signs in its place, or no such property
 	packed                                 int    // parts after the degrees in one number, as in 4131.5; -1 if they follow the point
 	to360                                  func() bool
 	signs                                  func() signs

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"tidewater/internal/files/spreadsheet"
 )
 
 // axisKind is what differs between longitude and latitude.
@@ -109,14 +111,18 @@ func (k axisKind) holdsDegrees(s *sample, name string) bool {
 	return !k.heading(name).isFraction() && !k.holdsHemispheres(s, name)
 }
 
-// holdsLengths holds for x (m) or ymin (px), which are a place on a plot or in a picture. Beside lat or lon, m is for minutes.
-func (k axisKind) holdsLengths(s *sample, name string) bool {
+// holdsLengths holds for x (m) or ymin (px), which are a place on a plot or in a picture. Beside degrees, m and mm are minutes.
+func holdsLengths(s *sample, name string) bool {
 	words := wordsOf(s.header(name))
-	return !k.heading(name).ofAxis && !slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, degreeWords+" dd") }) &&
+	return strings.Trim(strings.NewReplacer("min", "", "max", "").Replace(key(name)), "xy") == "" &&
+		!slices.ContainsFunc(words, func(word string) bool { return word[0] == 'd' && strings.Trim(word, "dms") == "" }) &&
 		slices.ContainsFunc(words, func(word string) bool { return isOneOf(word, "m km cm mm ft px meters metres feet") })
 }
 
-// newAxis reads the header of a column of degrees, and looks for its other parts.
+// bareHemispheres drops a degree sign that only goes with a hemisphere, as in lat_min (°S).
+var bareHemispheres = strings.NewReplacer("°N", " N", "°S", " S", "°E", " E", "°W", " W")
+
+// newAxis looks for the other parts of a column of degrees.
 func (k axisKind) newAxis(s *sample, name string) axis {
 	a := axis{axisKind: k, degrees: name}
 	if name == "" {
@@ -126,7 +132,7 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 	// A part shares the stem of the degrees, or comes next and is named by the part alone.
 	part := func(next int, suits func(name string, h heading) bool) string {
 		return s.first(func(other string) bool {
-			h := k.heading(other)
+			h := k.heading(bareHemispheres.Replace(other))
 			return other != name && (h.ofAxis && h.stem == own.stem || !h.ofAxis && h.stem == "" && next < len(s.names) && other == s.names[next]) && suits(other, h)
 		})
 	}
@@ -143,25 +149,31 @@ func (k axisKind) newAxis(s *sample, name string) axis {
 		})
 	}
 	a.hemispheres, a.doubtful = a.findHemispheres(s, own)
-	a.readHeader(s, a.header(s), true)
 	return a
 }
 
-// header returns that of the degrees, with what those of the minutes and the seconds say of hemispheres.
-func (a *axis) header(s *sample) string {
+// readHeaders reads that of the degrees, with what those of the minutes and the seconds say of hemispheres.
+// A lone s may be for seconds or a plural. It is south only if the other axis lacks it, and it is not all that names the seconds.
+func (a *axis) readHeaders(s *sample, other *axis) {
 	var said []string
-	for _, name := range []string{a.minutes, a.seconds} {
-		said = append(said, s.captions[name])
-		for _, word := range wordsOf(s.header(name)) {
-			if len(word) != 2 && a.hemisphere(word) != 0 && (name == a.minutes || word != "s") {
+	for _, names := range [][2]string{{a.minutes, other.minutes}, {a.seconds, other.seconds}} {
+		name, words := names[0], wordsOf(s.header(names[0]))
+		if s.captions[name] == spreadsheet.Mixed {
+			said = append(said, spreadsheet.Mixed)
+		}
+		mayBeSouth := !slices.Contains(wordsOf(s.header(names[1])), "s") && (s.captions[name] != "" || a.heading(bareHemispheres.Replace(name)).isFraction())
+		for _, word := range words {
+			if len(word) != 2 && a.hemisphere(word) != 0 && (word != "s" || mayBeSouth) {
 				said = append(said, word)
 			}
 		}
 	}
-	if parts := join(" ", said...); parts != "" {
-		return s.header(a.degrees) + " (" + parts + ")"
+	if len(said) > 0 && a.hemispheres == "" {
+		a.saidOfParts = " (" + strings.Join(said, " ") + ")"
 	}
-	return s.header(a.degrees)
+	if a.degrees != "" {
+		a.readHeader(s, s.header(a.degrees)+a.saidOfParts, true)
+	}
 }
 
 // wholeAxis is newAxis for one side of a box or half of a pair, which has no further columns of minutes or seconds.
@@ -177,7 +189,11 @@ func (k axisKind) wholeAxis(s *sample, name, header string) axis {
 // readHeader takes what a header, or else a line above it, says of the signs and the form of the degrees.
 // If the column may be one side of a box, its name alone does not give a hemisphere.
 func (a *axis) readHeader(s *sample, header string, mayBeSide bool) {
-	a.reversed, a.signed, a.oneSided = a.isReversed(s, a.degrees, header, mayBeSide)
+	said := header
+	if caption := s.captions[a.degrees]; signForm().MatchString(caption) { // the cells show what their signs mean
+		said = caption
+	}
+	a.reversed, a.signed, a.oneSided = a.isReversed(s, a.degrees, said, mayBeSide)
 	switch header := strings.ToLower(header); {
 	case strings.Contains(header, "ddmmss"):
 		a.packed = 2

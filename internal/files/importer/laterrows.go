@@ -57,11 +57,11 @@ func (s *sample) mayGainNames() bool {
 	})
 }
 
-// completes holds for the name of a zone, or of a part of a coordinate other than its degrees.
+// completes holds for the name of a zone, or of a part of a coordinate other than its degrees. A maximum shows that min is no minutes.
 func completes(name string) bool {
 	return namesZones(name) || slices.ContainsFunc([]axisKind{longitude, latitude}, func(k axisKind) bool {
 		h := k.heading(name)
-		return h.ofAxis && h.isFraction() || (h.ofAxis || h.stem == "") && h.has(hemisphereWords+" "+signWords)
+		return h.ofAxis && (h.isFraction() || strings.Contains(h.stem, "max")) || (h.ofAxis || h.stem == "") && h.has(hemisphereWords+" "+signWords)
 	})
 }
 

@@ -44,11 +44,12 @@ func TestLaterRowsHaveASayInHowAColumnIsRead(t *testing.T) {
 }
 
 func TestAPropertyThatTheFirstObjectsLackCompletesItsOwn(t *testing.T) {
-	const early = `{"date":"2020-01-01 10:00","lat":1,"lon":-2}` + "\n"
+	const early = `{"date":"2020-01-01 10:00","lat":1,"lon":2}` + "\n"
 	for late, want := range map[string]string{
 		`"lat":1,"lon":2,"lon_hem":"W"`:           `[[-2,1],"2020-01-01T10:00:00Z"]`,
 		`"lat":1,"lon":2,"N/S":"S","E/W":"W"`:     `[[-2,-1],"2020-01-01T10:00:00Z"]`,
 		`"lat":1,"lon":2,"lat_min":30`:            `[[2,1.5],"2020-01-01T10:00:00Z"]`,
+		`"lat":1,"lon":2,"min_lat":1,"max_lat":3`: `[[2,1],"2020-01-01T10:00:00Z"]`,
 		`"lat":1,"lon":2,"timezone":"EST"`:        `[[2,1],"2020-01-01T15:00:00Z"]`,
 		`"lat":1,"lon":2,"wind_dir":"W","min":30`: `[[2,1],"2020-01-01T10:00:00Z"]`,
 	} {

@@ -53,7 +53,7 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 	p.lon, p.lat = longitude.newAxis(s, lon), latitude.newAxis(s, lat)
 	isNegative := func(v string) bool { return strings.HasPrefix(v, "-") }
 	for _, a := range []*axis{&p.lon, &p.lat} {
-		a.mayLackHemisphere = first.isUnseen(a.hemispheres) && first.share(lon, isNegative)+first.share(lat, isNegative) > 0
+		a.mayLackHemisphere = first.isUnseen(a.hemispheres) && (!s.isTable || first.share(lon, isNegative)+first.share(lat, isNegative) > 0)
 	}
 	if lon == "" {
 		p.late = s.cut && !s.isTable
@@ -77,6 +77,8 @@ func (p *positionLayout) choose(s *sample, o *Options, survey func() *evidence) 
 			}
 		}
 	}
+	p.lon.readHeaders(s, &p.lat)
+	p.lat.readHeaders(s, &p.lon)
 	if p.pointNamed {
 		p.lon.doubtful, p.lat.doubtful = "", ""
 	}
@@ -105,7 +107,7 @@ func (p *positionLayout) axes() []*axis {
 func (p *positionLayout) chooseSystem(s *sample, plain bool) error {
 	headers := []string{s.header(p.shape)}
 	for _, a := range p.axes() {
-		headers = append(headers, a.header(s))
+		headers = append(headers, s.header(a.degrees)+a.saidOfParts)
 	}
 	if (p.shape != "" || len(headers) > 1) && (p.pointNamed || !s.hasMember("geometry")) {
 		for i, header := range headers {
@@ -154,7 +156,7 @@ func (p *positionLayout) checkSystem(columns fields) error {
 func findPoint(s *sample) (lon, lat string) {
 	find := func(k axisKind, names string) (usual, only string) {
 		usual = s.find(names, func(name string) bool {
-			return k.holdsDegrees(s, name) && !k.holdsLengths(s, name)
+			return k.holdsDegrees(s, name) && !holdsLengths(s, name)
 		})
 		others := s.filter(func(name string) bool {
 			h := k.heading(name)
@@ -244,7 +246,7 @@ func findBox(s *sample) (box [4]axis) {
 			}
 		}
 		name := s.find(strings.Fields(side)[0]+" "+strings.Join(names, " "), func(name string) bool {
-			return !k.holdsLengths(s, name) && s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
+			return !holdsLengths(s, name) && s.share(name, func(v string) bool { d, ok := readDegrees(v, k.letters); return ok && d.size <= k.limit }) > 0.5
 		})
 		if name == "" {
 			return [4]axis{}

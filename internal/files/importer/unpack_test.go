@@ -192,8 +192,9 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 	for code, want := range map[string]string{
 		`0.00"°W";0.00"°E"`: "7.5|-70.5", `[<0]0.00"°E";0.00"°W"`: "7.5|-70.5", `[>=0]0.00"°W";0.00"°E"`: "7.5|-70.5",
 		`0.00"°E";0.00"°W"`: "-7.5|70.5", `[<0]0.00"°W";0.00"°E"`: "-7.5|70.5", `0.00"°E";\-0.00"°E"`: "-7.5|70.5", `0.00"°E";@`: "-7.5|70.5",
+		`0.00"°E";−0.00"°E"`: "-7.5|70.5",
 	} {
-		rows := [][]any{{"date", "lat", "lon"}, {"2020", 1, styled{-7.5, code}}, {"2020", 1, styled{70.5, code}}}
+		rows := [][]any{{"date", "lat", "lon" + map[bool]string{true: " (°W)"}[want[0] == '7']}, {"2020", 1, styled{-7.5, code}}, {"2020", 1, styled{70.5, code}}}
 		for n := 1; n <= 2; n++ {
 			r := load(t, workbook(t, false, rows[:n+1]...), Options{})
 			if got := r.pick("geometry.coordinates.0"); got != strings.Join(strings.Split(want, "|")[:n], "|") {
@@ -201,7 +202,10 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 			}
 		}
 	}
-	inParts := [][]any{{"date", "lat", "lon_deg", "lon_min"}, {"2020", 1, 70, styled{30, `0.00"' W"`}}, {"2020", 1, 70, styled{30, `0.00"' E"`}}}
+	if r := load(t, workbook(t, false, header[:3], []any{"2020", 1, -70.5}, []any{"2020", 1, styled{-7.5, `0.00"°W";0.00"°E"`}}), Options{}); len(r.records) > 0 {
+		t.Errorf("a minus that is west in one cell and east in another gave %s", r.records)
+	}
+	inParts := [][]any{{"date", "lat", "lon_deg", "lon_min"}, {"2020", 1, 70, styled{30, `0.00"' W"`}}, {"2020", 1, 70, styled{0, `0.00"' E"`}}}
 	if r := load(t, workbook(t, false, inParts[:2]...), Options{}); r.pick("geometry.coordinates.0") != "-70.5" {
 		t.Errorf("minutes west gave %s, %s", r.records, r.problems())
 	}

@@ -22,8 +22,13 @@ var captionForms = sync.OnceValue(func() (forms struct{ section, token, conditio
 	return forms
 })
 
-// The captions that say that a sign means the opposite of the usual.
-const negativeNorth, negativeEast = "negative °N", "negative °E"
+const (
+	// Mixed is the caption of a column whose cells differ in theirs. It names no hemisphere or zone.
+	Mixed = "differently labelled cells"
+	// These say that a sign means the opposite of the usual, and plainNegative that it means the usual.
+	negativeNorth, negativeEast = "negative °N", "negative °E"
+	plainNegative               = "-"
+)
 
 // section is the part of a number format that shows the values which meet its condition, and no earlier one's.
 type section struct {
@@ -55,15 +60,17 @@ func sectionFor(sections []section, x float64) int {
 	return slices.IndexFunc(sections, func(s section) bool { return strings.IndexByte(s.relation, "<=>"[cmp.Compare(x, s.bound)+1]) >= 0 })
 }
 
-// captionOf returns what a format says of a value, and false if the value could stand beside any caption: it is zero, or its sign speaks for it.
+// captionOf returns what a format says of a value, and false if the value could stand beside any caption.
 func captionOf(sections []section, x float64) (caption string, counts bool) {
 	switch at := sectionFor(sections, x); {
+	case x < 0 && at >= 0 && at != sectionFor(sections, -x):
+		return cmp.Or(sections[at].ofNegative, plainNegative), true
+	case x < 0:
+		return plainNegative, true
 	case at < 0:
 		return "", x > 0
-	case x < 0 && at != sectionFor(sections, -x):
-		return sections[at].ofNegative, sections[at].ofNegative != ""
-	default:
-		return sections[at].ofPositive, x > 0
+	default: // zero minutes have a hemisphere too
+		return sections[at].ofPositive, x > 0 || len(sections) == 1 && sections[at].ofPositive+sections[at].ofNegative != ""
 	}
 }
 
@@ -93,7 +100,7 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 			switch word := strings.TrimSpace(strings.TrimPrefix(strings.Trim(text, ` °º'"′″.-`), "deg")); {
 			case forms.hemisphere.MatchString(word):
 				return "°" + word, ""
-			case forms.positive.MatchString(word) && !strings.ContainsAny(before+after, "-("):
+			case forms.positive.MatchString(word) && !strings.ContainsAny(before+after, "-\u2212\u2013("):
 				return "", map[string]string{"N": negativeNorth, "E": negativeEast}[strings.ToUpper(word[:1])]
 			}
 		}
@@ -117,7 +124,7 @@ func (w *sheetWriter) noteCaption(x float64) {
 }
 
 // Caption returns what the number formats of a column, from 0, say of its values below a line, as its header might. It is no part of any
-// cell, since W may be watts, and a row's id follows from its cells. If they differ, it says that in words which name no hemisphere or zone.
+// cell, since W may be watts, and a row's id follows from its cells.
 func (s *Worksheet) Caption(column, headerLine int) string {
 	var captions []string
 	for caption, line := range s.captions[column] {
@@ -125,11 +132,13 @@ func (s *Worksheet) Caption(column, headerLine int) string {
 			captions = append(captions, caption)
 		}
 	}
-	if slices.Contains(captions, negativeNorth) || slices.Contains(captions, negativeEast) { // each implies what a positive value is
-		captions = slices.DeleteFunc(captions, func(caption string) bool { return strings.HasPrefix(caption, "°") })
+	implied := plainNegative
+	if slices.Contains(captions, negativeNorth) || slices.Contains(captions, negativeEast) {
+		implied = "°" // south or west, of a positive value
 	}
+	captions = slices.DeleteFunc(captions, func(caption string) bool { return strings.HasPrefix(caption, implied) })
 	if len(captions) < 2 {
 		return strings.Join(captions, "")
 	}
-	return "differently labelled cells"
+	return Mixed
 }
