@@ -14,8 +14,9 @@ A node keeps the keys whose admission it has dropped, in the new file `roster-dr
 **Cost.** After any `set-stewards`, a member that has not run since spoils every search, and its mirror is not asked. The step does not say whether it dropped anything, and its signer need not know. Planners of earlier releases keep the bug.
 
 **What failed.** Our first plan was for each witness to doubt its wards on taking a takeover. A ward that still runs under the dropped steps would end that doubt, and could leave the witness afterwards. And witnesses that were off never learn that anything was dropped.
+The first version took a mark of 1a33730, which records no check, for a new one. The independent tester of the operator's tools showed that such a node then waited for `vouch` at its upgrade. A mark that has a write, or the data's last start, now counts as used.
 
 Two cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
 And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
 
-**Test.** The six stories `stewards-*`, and `sim.TestKnownIssues` for the snapshot.
+**Test.** The six stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, and `sim.TestKnownIssues` for the snapshot.

@@ -21,13 +21,16 @@ func (w *Witness) unproven() string {
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
-	case !w.vetted && (w.copied || w.forgotNewest || w.passed == 0) && w.predatesStewards() && !w.namesMirror():
+	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && w.predatesStewards() && !w.namesMirror():
 		return "this folder is new or a copy, and has not run since the stewards were changed, which may have dropped steps that gave the node other witnesses"
-	case !w.vetted && w.passed == 0 && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
+	case !w.vetted && w.neverRan() && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
 		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
 	}
 	return ""
 }
+
+// neverRan reports whether no process is known to have passed its check in this folder.
+func (w *Witness) neverRan() bool { return w.passed == 0 && !w.marksData }
 
 // writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
 // witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.

@@ -46,6 +46,7 @@ type owner struct {
 	Origin
 	loss           Loss
 	ranBefore      bool   // set only by Open
+	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
 	vettedByOthers bool   // it passed one while there were other members, so Doubt does not clear vetted
 	rival          bool   // another process with this key may be running; see rivalled
@@ -84,6 +85,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.lineage.Store(&saved)
 	used := w.mark.incarnation
 	if len(saved) > 0 {
+		w.marksData = w.mark.written != position{} || used == saved[len(saved)-1].Incarnation
 		used = max(used, saved[len(saved)-1].Incarnation)
 	}
 	w.trustsUnbound = w.state.Writer == nil
