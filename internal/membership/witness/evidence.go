@@ -35,8 +35,9 @@ func (w *Witness) neverRan() bool { return w.passed == 0 && !w.marksData }
 // writesKnownElsewhere reports whether others knew of each write before it was acknowledged, under the folder's pledge: its
 // witnesses, or a mirror that the node has met before it opened the folder. Witnesses are needed to tell of a rival too.
 func (w *Witness) writesKnownElsewhere() bool {
-	own := w.state.Own.p
-	witnessed := own.Kind == pledge.Manifest || w.witnessed && !w.forGood
+	own, newest := w.state.Own.p, w.newestPledge().Kind // the process may have committed a pending pledge since
+	bySetting := w.witnessed && !w.forGood && (newest == pledge.Manifest || newest == pledge.Anything)
+	witnessed := own.Kind == pledge.Manifest && newest == pledge.Manifest || bySetting
 	return len(own.Witnesses) > 0 && (witnessed || w.namesMirror())
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/vfs"
 )
@@ -19,7 +20,7 @@ const originalFile = "original"
 type Origin struct {
 	copied    bool   // the folder or its mark is not the one that the node last ran in; see anchor
 	ranAt     string // its address in the roster then
-	witnessed bool   // its writes were then witnessed, which today's settings do not tell
+	witnessed bool   // all writes of that process were witnessed, which today's settings do not tell
 	system    string // the Config's System then
 }
 
@@ -69,6 +70,7 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
 func (w *Witness) noteOriginal() {
 	if w.mark.moveAnchor() == nil {
-		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d", w.ranAt, len(w.witnessing()) > 0, w.cfg.System))
+		witnessed := w.cfg.Setting == pledge.Manifest && len(w.witnessing()) > 0 // under another setting that ends with the next pledge
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d", w.ranAt, witnessed, w.cfg.System))
 	}
 }

@@ -89,7 +89,7 @@ func (w *Witness) openLessee() error {
 	w.takingOver = w.takeoverNoted || !w.cfg.Place.sawEnd(w.place)
 	w.openOverlap()
 	w.owedNoted = len(note) > 0
-	w.leaseOwed, w.remembered = w.owedNoted || w.witnessed, w.mark.incarnation
+	w.leaseOwed, w.remembered = w.owedNoted || w.witnessed || w.state.Own.p.Kind == pledge.Manifest, w.mark.incarnation
 	return err
 }
 
