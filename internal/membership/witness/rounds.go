@@ -247,7 +247,7 @@ func (r *rounds) hear(now clock.Instant, from wire.NodeID, m *message) {
 		}
 		return
 	}
-	h.owes, h.owedSince, h.usual = m.sent < h.sentAt, now.Mono, smooth(h.usual, now.Mono-m.sent)
+	h.owes, h.owedSince, h.usual = h.owes && m.sent < h.sentAt, now.Mono, smooth(h.usual, now.Mono-m.sent)
 	if h.leases.merge(m.leases, now.Mono); m.round >= h.stored {
 		h.stored, h.askedAt = m.round, now.Add(m.sent-now.Mono)
 	}
