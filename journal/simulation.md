@@ -14,8 +14,7 @@ The model keeps every value that each id was given, with the time of its acknowl
 that was ruled out must have had no match before `as_of`. Stores are audited at each start, and pledges all the time. When the faults end the alliance must heal within 150 s,
 since "always maybe" and "never ready" break no other rule. Each seed draws a few of 19 kinds of fault.
 
-The model excuses what [the manual](../docs/pledges.md#old-and-empty-disks) lists as unseen, and is lenient around it. Only one node in a seed has its whole machine rolled back. The loss of a write that
-its mark lacks must be noticed only if every witness had 12 calm seconds to store them, and no other node was restored or removed.
+The model excuses what [the manual](../docs/pledges.md#old-and-empty-disks) lists as unseen, [by its own record of faults](bugs/judge-excused-too-much.md).
 
 ## Bugs found
 

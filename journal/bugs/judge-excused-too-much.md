@@ -6,26 +6,31 @@
 
 **Cause.** The model did not know who had heard of a write, so it went by what had ever happened in the run.
 
-**Fix.** `sim/traces.go` records, for each write and each start, which witnesses know of it, and takes that away only from one whose disk goes back. What is still excused is what [no node can tell](unwitnessed-rollback.md):
+**Fix.** `sim/traces.go` records, for each write and each start, which witnesses know of it, and takes that away only from one whose disk goes back.
+A quorum is held to each write under the setting `manifest`, and to each start that no operator vouched for. So is any witness that no fault has touched for 15 s (`sim/outages.go`).
+What the witnesses say that they hold can only add to those. What is still excused is what [no node can tell](unwitnessed-rollback.md):
 
 | The judge forgives | Only if |
 | --- | --- |
-| A lost write | The mark lost it too, and a whole read quorum of the witnesses do not know of it. If a quorum had to store it, one must have lost its disk since, or a steward have reset them. A copy made file by file never excuses an unwitnessed write |
+| A lost write | The mark lost it too, and a whole read quorum of the witnesses may lack it. If a quorum had to store it, one must have gone back since, or a steward have reset them. A copy made file by file never excuses an unwitnessed write |
 | A repeated incarnation | The same holds of that start, and the clock has not passed it |
-| A founder that leaves out later members | Its machine went back to a roster of one, and no member has got through to that process |
-| A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check after a reset that no pledge on its disk follows, or with most of its witnesses removed |
+| A search that rules out a silent node for a write | [The bound](bare-quorum.md) is passed: two folders among the node and its witnesses are old, and one witness more than a read quorum, or all, may lack the write. The node has been out of touch with an old one since |
+| A founder that leaves out later members | Its machine went back to a roster of one, no member has got through to that process, and faults have kept each away |
+| A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check with most of its witnesses removed, or after a reset under which its disk had had no time to pledge |
+| A clone that reports a loss, or a newer process | It lacks a write that its original took, or that original has run beside this process |
 
 Stories now name each archive that was outranked while it could not have answered.
 
 `TestClones` is a new kind of run. It has clones beside their originals, both with clients and beats, copies made file by file, a lying witness of six, and two machines that go back together. Copies of witnesses in `TestCopies` now gossip too.
 The narrower judge failed none of 800 seeds of each older kind. The new faults found [three bugs](clone-outran-the-lease.md), and several mistakes in their own code and the judge's.
 
-The second reader found one excuse that is new. A repeated incarnation is let pass if the witnesses do not hold the start, by the product's own word, so a product that answered before its claim was stored would excuse itself.
-It hid nothing in about 1,700 seeds that were judged both ways. The cure is to count a start as promised once witnesses have passed it.
+**What failed.** A second reader found that the first version of this had new excuses. It asked the witnesses who held a start, so a product that answered before its claim was stored would have excused itself.
+A witness whose disk had ever failed lost all that it had learnt, and a node that was once cloned could report any loss. None had hidden anything in about 1,700 seeds.
 
-**What failed.** About one seed of `TestClones` in 1,000 still fails, so CI plays only its first 48 and those that are mended. Seed 3536 found [a wiped founder](wiped-founder-passed.md).
-In 3748 all three witnesses of a silent node go back, and a search misses its write. That seems to be beyond the quorums' bound, for which the judge of searches has no excuse yet.
-Seeds 2726, 3099, 4306 and 51036 of `TestMirrors` reach the limit of 150,000 events, partly since every change of pledge is now handed over. With a higher limit each ends, and breaks no promise. The limit was left as it is, and `stillFailing` has all five.
-Seed 2604 of `TestCopies` was the judge's mistake: it expected a copy of a removed node to start.
+The judge still reads from a node who its witnesses are, and which roster it has. Those are the node's to choose, and the healing checks both.
+To try the rule of 15 s, we made each witness that it wrongly held to a write a failure. In 2,800 seeds that showed two that needed more than our first guess of 12 s, and [a bug](overtaken-receipt.md).
 
-**Test.** `sim.TestClones`, and the seeds in `oncefailed_test.go`.
+Seed 3536 of `TestClones` found [a wiped founder](wiped-founder-passed.md), and 1000056 [a copy that passed](copy-after-a-change-of-pledge.md). In 3748 a write missed one of three witnesses and both others went back, which is beyond the bound.
+Seeds 2604 of `TestCopies` and 33 of `TestForks` were the judge's mistakes.
+
+**Test.** `sim/judge_test.go`, `sim.TestClones`, and the seeds in `oncefailed_test.go`.

@@ -70,7 +70,8 @@ func (n *Node) auditCurrent(incarnation uint64) {
 			w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
 		}
 	}
-	n.disk.accepting, n.incarnation, n.startMarked, n.start = false, incarnation, true, traces{}
+	n.disk.accepting, n.incarnation, n.startMarked = false, incarnation, true
+	p.promiseStart()
 	p.alone = len(p.chain.Current().Members) == 1
 	n.orphaned = n.orphaned || p.orphans()
 	for _, write := range n.writes {
@@ -136,7 +137,7 @@ func (n *Node) auditPledges() {
 			}
 			for _, id := range owner.ids {
 				allowed := func(r *record.Record) bool { return r == nil || allows(r) }
-				if !slices.ContainsFunc(owner.possible(id, w.now-now.Age(asOf), nil), allowed) {
+				if !slices.ContainsFunc(owner.known(id, w.now-now.Age(asOf), nil), allowed) {
 					w.violate("%s trusts a pledge of %s which does not cover %s", n.Archive, owner.Archive, id)
 				}
 			}

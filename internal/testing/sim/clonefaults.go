@@ -24,6 +24,11 @@ func (n *Node) Clone(loyal []*Node) (original *Node) {
 	return n.twin
 }
 
+// rivalled reports whether the original of a clone has run beside the clone's present process.
+func (n *Node) rivalled() bool {
+	return n.doubled && (n.twin.process != nil || n.twin.stoppedAt >= n.process.started)
+}
+
 // strikeClones adds the faults that the quorums bear only just, or not at all: a clone beside its original, a restored copy
 // of a folder, and either a lying witness or two machines that go back together.
 func (f *faults) strikeClones() {

@@ -14,6 +14,8 @@ type Disk struct {
 	home, data *vfs.Mem
 	writes     []*Write
 	accepting  bool // accept-loss is yet to take effect
+	// pledgedUnder is the reset of the node's witnesses after which it has had time to pledge.
+	pledgedUnder uint64
 	// A copy was taken at this time, and by files if it is no snapshot, of a folder that has run.
 	takenAt time.Duration
 	byFiles bool
@@ -36,7 +38,7 @@ func (n *Node) Crash() {
 	for _, write := range n.writes {
 		write.marked = write.marked && write.synced
 	}
-	w.forget(n, w.now-syncedWithin, powerLost)
+	w.loseUnsynced(n)
 }
 
 // CrashWithin cuts the power just before one of the node's next steps of I/O, and calls then.
@@ -56,9 +58,11 @@ func (n *Node) FailDisk(share float64) {
 		return
 	}
 	n.world.logf("the disk of %s fails %.0f%% of steps", n.Archive, 100*share)
-	n.process.diskHurt = n.process.diskHurt || share > 0
+	p := n.process
+	p.diskHurt = p.diskHurt || share > 0
 	n.disk.setHook(func(vfs.Op, string) error {
 		if n.world.chance(share) {
+			p.diskFailures = append(p.diskFailures, n.world.now)
 			return errDisk
 		}
 		return nil
@@ -67,7 +71,7 @@ func (n *Node) FailDisk(share float64) {
 
 // Copy returns a snapshot of the node's whole folder.
 func (n *Node) Copy() Disk {
-	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.world.now, false}
+	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.disk.pledgedUnder, n.world.now, false}
 }
 
 // ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
@@ -83,9 +87,9 @@ func EmptyDisk() Disk { return Disk{home: vfs.NewMem(), data: vfs.NewMem()} }
 func (n *Node) Restore(d Disk, whole bool) {
 	n.Kill()
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
-	n.disk.data, n.disk.writes, n.restored = d.data.Clone(), d.writes, true
+	n.disk.data, n.disk.writes, n.disk.pledgedUnder, n.restored = d.data.Clone(), d.writes, d.pledgedUnder, true
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
-	n.world.forget(n, d.takenAt, diskReplaced)
+	n.world.loseSince(n, d.takenAt)
 	if whole {
 		n.disk.home, n.disk.accepting, n.rolledBack, n.startMarked = d.home.Clone(), d.accepting, true, false
 		for _, write := range n.writes {
@@ -101,12 +105,13 @@ func (n *Node) AcceptLoss() {
 	if err := witness.AcceptLoss(n.disk.home, false, time.UnixMicro(epoch).Add(n.world.now+n.Skew)); err != nil {
 		panic(err)
 	}
-	n.disk.accepting = true
+	n.disk.accepting, n.acceptedAt = true, n.world.now
 }
 
 // Vouch runs the command of that name beside the running node.
 func (n *Node) Vouch() {
 	n.world.logf("the operator of %s vouches for it", n.Archive)
+	n.process.vouched = true
 	if err := witness.Vouch(n.disk.home); err != nil {
 		n.process.failed(err)
 	}

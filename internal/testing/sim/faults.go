@@ -198,7 +198,7 @@ func (f *faults) attend(n *Node) {
 	problem := n.process.Witness.Status().Problem
 	taken, ok := f.current[n]
 	switch lost := strings.Contains(problem, "accept-loss"); {
-	case lost && !n.restored && !n.doubled:
+	case lost && !n.restored && !n.behind():
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)
@@ -209,7 +209,7 @@ func (f *faults) attend(n *Node) {
 		f.vouchIfTrue(n, problem)
 		return
 	case strings.Contains(problem, "newer process"):
-		if n.endTwin(); !n.rolledBack && !n.doubled {
+		if n.endTwin(); !n.rolledBack && !n.rivalled() {
 			f.violate("%s is fenced with no rival", n.Archive)
 		}
 		n.Kill()

@@ -110,7 +110,10 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		since = s.began
 	}
 	for _, id := range n.ids {
-		possible := n.possible(id, since, s.after)
+		possible := n.known(id, since, s.after)
+		if answered || !known {
+			possible = n.possible(id, since, s.after)
+		}
 		if !returned[id] && !slices.ContainsFunc(possible, func(r *record.Record) bool { return !s.belongs(n, r) }) {
 			fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
 		}

@@ -42,3 +42,37 @@ func TestTheJudgeCatchesAWronglyOutrankedArchive(t *testing.T) {
 		}
 	}
 }
+
+// The judge is told that no witness holds a start or a write, as a product that had stored neither would tell it.
+func TestTheJudgeDoesNotTakeTheWitnessesWordForALoss(t *testing.T) {
+	for _, size := range []string{"2", "3", "5", "7"} {
+		s := tell(t, "found size="+size+"; restart n0; write n0 id=a text=erosion")
+		n := s.Nodes[0]
+		for name, traces := range map[string]*traces{"start": &n.start, "write": &s.unheard.traces} {
+			if clear(traces.holders); traces.hidden(n.process) {
+				t.Errorf("among %s, one rollback would excuse the loss of a %s", size, name)
+			}
+		}
+	}
+}
+
+func TestOnlyAFaultExcusesAWitnessFromAWrite(t *testing.T) {
+	for faults, want := range map[string]int{"advance by=1s": 6, "kill n1": 5, "cut n0 / n1 n2": 4, "pause n1; cut n0 / n2; heal": 4} {
+		s := tell(t, "found size=7; advance by=5s; "+faults)
+		var traces traces
+		if traces.look(s.Nodes[0].process, true, func(*process) bool { return false }); len(traces.holders) != want {
+			t.Errorf("after %q, %d witnesses are held to a write", faults, len(traces.holders))
+		}
+	}
+}
+
+// The write misses one of three witnesses, and its node falls silent.
+func TestASearchMayMissAWriteOnlyBeyondTheQuorumsBound(t *testing.T) {
+	for old, beyond := range map[string]bool{"n1": false, "n1 n3": false, "n1 n2": true} {
+		s := tell(t, "found size=4; copy n1 n2 n3; cut n0 / n3; write n0 id=a text=erosion; kill n0; heal; rollback "+old+" machine; start "+old+
+			"; advance by=50s; search n3 text=erosion")
+		if missed := strings.Contains(s.out.String(), "complete, 0 eligible"); s.Err() != nil || missed != beyond || s.unheard.buried(s.now) != beyond {
+			t.Errorf("with %s old, the judge excuses a miss: %v\n%s%v", old, s.unheard.buried(s.now), &s.out, s.Err())
+		}
+	}
+}

@@ -45,6 +45,10 @@ func TestKnownIssues(t *testing.T) {
 				"advance by=35s; search n2 text=erosion",
 			"complete, 0 eligible",
 		},
+		"two witnesses that go back behind a write that the third missed": {
+			"found size=4; copy n1 n2; cut n0 / n3; write n0 id=a text=erosion; kill n0; heal; rollback n1 n2 machine; start n1 n2; advance by=50s; search n3 text=erosion",
+			"complete, 0 eligible",
+		},
 		"a kill just after a bulk load": {
 			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
 			"n0 unreachable",

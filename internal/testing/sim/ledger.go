@@ -18,11 +18,12 @@ type ledger struct {
 	values map[string][]value
 	writes []*Write // all that reached a store
 
-	restored   bool // its data folder was replaced at some time
-	rolledBack bool // so was its whole machine
-	doubled    bool // a second process has passed its check with this key
-	roamed     bool // it has run with the setting anything
-	orphaned   bool // see process.orphans
+	restored   bool          // its data folder was replaced at some time
+	rolledBack bool          // so was its whole machine
+	doubled    bool          // its machine was cloned at some time
+	roamed     bool          // it has run with the setting anything
+	orphaned   bool          // see process.orphans
+	acceptedAt time.Duration // when its operator last accepted a loss
 	// incarnation is the last under which it answered, and start and startMarked say where that is known.
 	incarnation uint64
 	start       traces
@@ -51,6 +52,7 @@ type Write struct {
 	durable      bool          // the store has said so
 	marked       bool          // the mark surely holds it, or shows that it is a copy
 	synced       bool          // so it does after a loss of power, since no witness had to store the write
+	witnessed    bool          // the node's setting has a write quorum store it
 	traces       traces
 	forgiven     bool // it is lost, and that broke no promise
 	forgivenAt   time.Duration
@@ -75,9 +77,18 @@ func (l *ledger) add(write *Write) {
 
 // possible returns the records that an id may have had since a time, with nil for none.
 // The write seen counts as acknowledged by then.
-func (l *ledger) possible(id string, since time.Duration, seen *Write) (records []*record.Record) {
+func (l *ledger) possible(id string, since time.Duration, seen *Write) []*record.Record {
+	return l.backTo(id, func(write *Write) bool { return write.acked < since || write == seen })
+}
+
+// known is possible for a planner that has only the word of the node's witnesses.
+func (l *ledger) known(id string, since time.Duration, seen *Write) []*record.Record {
+	return l.backTo(id, func(write *Write) bool { return write.acked < since && !write.buried(since) || write == seen })
+}
+
+func (l *ledger) backTo(id string, binds func(*Write) bool) (records []*record.Record) {
 	for _, v := range slices.Backward(l.values[id]) {
-		if records = append(records, v.record); v.write.acked < since || v.write == seen {
+		if records = append(records, v.record); binds(v.write) {
 			return records
 		}
 	}

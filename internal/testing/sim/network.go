@@ -69,6 +69,9 @@ func (w *World) Cut(from, to []*Node) {
 // Heal ends all cuts.
 func (w *World) Heal() {
 	w.logf("cuts healed")
+	for way := range w.cuts {
+		w.healedAt[way] = w.now
+	}
 	clear(w.cuts)
 }
 
@@ -82,6 +85,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 		return false
 	}
 	p.spendOnSending(kind, body)
+	p.noteWeather()
 	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
 	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
 	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -10,7 +11,7 @@ import (
 // onceFailed has every seed that has ever failed, in any kind of run. Add each new one, and remove none.
 // A change to the product changes a seed's history, so a bug that a seed finds also needs a story in testdata.
 var onceFailed = []uint64{
-	2, 12, 31, 160, 192, 224, 256, 263, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2604, 2897, 3004, 6353, 29893, 31939,
+	2, 12, 31, 33, 160, 192, 224, 256, 263, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2604, 2897, 3004, 6353, 29893, 31939,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1021488, 1022752, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
@@ -19,7 +20,7 @@ var onceFailed = []uint64{
 // failedWithClones has those that have failed only in TestClones.
 var failedWithClones = []uint64{
 	17, 23, 31, 59, 60, 77, 90, 99, 110, 123, 139, 141, 155, 188, 207, 219, 222, 237, 247, 252, 266, 286, 303, 344, 353, 366, 377, 393, 397, 482, 946, 1221, 1347,
-	3536, 5441, 5523, 5553, 5832, 5906, 20306, 20851,
+	3536, 3748, 5441, 5523, 5553, 5832, 5906, 20306, 20851, 1000056,
 }
 
 func TestEverySeedThatOnceFailed(t *testing.T) {
@@ -46,16 +47,16 @@ const tooManyEvents = "was given up"
 
 // stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
 var stillFailing = map[string]map[uint64]string{
-	"TestClones":  {3748: "is left out"},
 	"TestMirrors": {2726: tooManyEvents, 3099: tooManyEvents, 4306: tooManyEvents, 51036: tooManyEvents},
 }
 
-func expectFailure(t *testing.T, seed uint64, cause string, err error) {
-	if err == nil || !strings.Contains(err.Error(), cause) {
-		t.Errorf("seed %d no longer fails with %q: %v", seed, cause, err)
-		return
+// expectFailure returns an error unless a seed's outcome is the expected failure.
+func expectFailure(t *testing.T, seed uint64, cause string, outcome error) error {
+	if outcome == nil || !strings.Contains(outcome.Error(), cause) {
+		return fmt.Errorf("it no longer fails with %q: %s", cause, fmt.Sprint(outcome))
 	}
-	t.Logf("seed %d fails as expected: %.200s", seed, err)
+	t.Logf("seed %d fails as expected: %.200s", seed, outcome)
+	return nil
 }
 
 func TestSeedsThatStillFail(t *testing.T) {
@@ -64,7 +65,9 @@ func TestSeedsThatStillFail(t *testing.T) {
 	}
 	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestMirrors": RunMirrored, "TestClones": RunCloning} {
 		for seed, cause := range stillFailing[kind] {
-			expectFailure(t, seed, cause, play(seed, 0, nil).Err())
+			if err := expectFailure(t, seed, cause, play(seed, 0, nil).Err()); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+			}
 		}
 	}
 }

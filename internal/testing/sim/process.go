@@ -77,12 +77,17 @@ type process struct {
 	due          [core.Tasks]time.Duration // of each task's next run
 	blocked      []func()                  // writes that wait for a pledge
 	diskHurt     bool                      // its disk has failed it, so errors are expected
+	diskFailures []time.Duration           // when
+	setting      pledge.Kind               // at its start
+	vouched      bool                      // by the operator
+	aged         []*Node                   // the members that got an earlier disk during its check
 	answered     bool                      // its disk has been audited as current
-	alone        bool                      // it was the only member then, and no other has changed its status or its pledge since
-	reached      bool                      // a member that its roster lacks has got through to it
-	tick         uint64                    // the incarnation that the clock gave at its start
-	foundPledges [2]*pledge.Pledge         // the committed and the pending one on its disk then
-	versions     []manifest.Version        // the highest that its view has shown, by ID
+	answeredAt   time.Duration
+	alone        bool               // it was the only member then, and no other has changed its status or its pledge since
+	reached      bool               // a member that its roster lacks has got through to it
+	tick         uint64             // the incarnation that the clock gave at its start
+	foundPledges [2]*pledge.Pledge  // the committed and the pending one on its disk then
+	versions     []manifest.Version // the highest that its view has shown, by ID
 }
 
 // firstTick is the second from which incarnations count the clock's ticks of 4 s.
@@ -105,7 +110,7 @@ func (n *Node) Start() {
 }
 
 func (n *Node) newProcess() *process {
-	return &process{node: n, started: n.world.now, lag: ratelimit.Mean{Memory: lagMemory}}
+	return &process{node: n, started: n.world.now, setting: n.Setting, lag: ratelimit.Mean{Memory: lagMemory}}
 }
 
 func (p *process) config(key ed25519.PrivateKey) core.Config {
@@ -161,7 +166,7 @@ func (n *Node) Kill() {
 	}
 	w.logf("%s is killed", n.Archive)
 	if p.traceAll(); p.diskHurt {
-		w.forget(n, p.started, diskFailed)
+		w.loseUnsaved(p)
 	}
 	n.disk.setHook(nil)
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
@@ -249,7 +254,7 @@ func (p *process) changed() {
 	w, status := p.node.world, p.Witness.Status()
 	w.logf("%s: %+v", p.node.Archive, status)
 	if status.Answers && !p.answered {
-		p.answered = true
+		p.answered, p.answeredAt = true, w.now
 		p.node.auditCurrent(status.Incarnation)
 	}
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start

@@ -58,8 +58,9 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 	if !w.Unjudged {
 		p.auditVersions()
 	}
-	s.roster, s.checked = p.chain.Current(), p.Witness.Status().Answers && (n.original == nil || p.Reads() == nil)
-	s.secluded = n.rolledBack && p.secluded()
+	// The original of a clone must give up its lease, and its answer to a get is then a 503.
+	refuses := n.original != nil && n.original.doubled && p.Reads() != nil
+	s.roster, s.checked, s.secluded = p.chain.Current(), p.Witness.Status().Answers && !refuses, p.secluded()
 	var running *planner.Search
 	var step func()
 	var due time.Duration

@@ -45,8 +45,9 @@ func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 				err := play(*firstSeed+i, *members, log).Err()
 				slow.Stop()
 				if cause, known := stillFailing[t.Name()][*firstSeed+i]; known && *members == 0 {
-					expectFailure(t, *firstSeed+i, cause, err)
-				} else if err != nil {
+					err = expectFailure(t, *firstSeed+i, cause, err)
+				}
+				if err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+i, err)
 				}

@@ -12,21 +12,29 @@ import (
 // A machine that goes back to a snapshot reads what it would read after a reboot at that time. It can tell the two apart only
 // by what the lost time has left on other machines. The judge excuses a loss only if those traces are so few that a whole
 // read quorum of its witnesses shows none: journal/bugs/unwitnessed-rollback.md and bare-quorum.md give the two runs.
+//
+// Who may lack a trace follows from the quorums and from the faults that the judge has caused (outages.go). What a witness
+// says that it holds can only add to the traces.
 
-// syncedWithin is how long a witness may take to sync a write that it need not have stored.
-const syncedWithin = 12 * time.Second
+const (
+	// syncedWithin is how long a witness may take to sync a write that it need not have stored.
+	syncedWithin = 12 * time.Second
+	// toldWithin is how long such a write may take to reach it.
+	toldWithin = 2 * time.Second
+)
 
 // traces is where a write or a start of a node is known, beside its own machine.
 type traces struct {
+	madeAt time.Duration
 	// witnesses are the node's at the time, and reset the roster that had last reset them.
 	witnesses []*Node
 	reset     uint64
-	// holders has those of them that know of it, and since when.
+	// promised is how many of them had to sync it, whatever they say.
+	promised int
+	// holders has those that know of it, or must, and since when.
 	holders map[*Node]time.Duration
-	// heard also keeps those that may or may not have stored it, since their disks were failing.
-	heard map[*Node]time.Duration
-	// promised says that a quorum had to sync it, and forgotten that one has since lost it with its disk, or lied.
-	promised, forgotten bool
+	// old has those to which the judge has since given an earlier disk, a clone or a lying twin.
+	old []*Node
 }
 
 func (n *Node) resetIn(r *roster.Roster) uint64 {
@@ -46,34 +54,63 @@ func (p *process) witnesses() (nodes []*Node) {
 	return nodes
 }
 
-// look adds the witnesses that know of it now. A reset leaves only the new ones to ask.
-func (t *traces) look(p *process, knows func(witness *process) bool) {
+// look adds the witnesses that know of it now. Due says that all must, if they were spared. A reset leaves only the new ones to ask.
+func (t *traces) look(p *process, due bool, knows func(witness *process) bool) {
+	w := p.node.world
 	if reset := p.node.resetIn(p.chain.Current()); t.holders == nil || reset != t.reset {
-		t.witnesses, t.reset, t.promised = p.witnesses(), reset, false
+		t.witnesses, t.reset, t.promised = p.witnesses(), reset, 0
 	}
 	if t.holders == nil {
-		t.holders, t.heard = map[*Node]time.Duration{}, map[*Node]time.Duration{}
+		t.holders = map[*Node]time.Duration{}
 	}
 	for _, other := range t.witnesses {
-		if other == p.node || other == p.node.original { // a merged fork can give the node a witness's ID, and it may be in a Tick
-			continue
+		_, known := t.holders[other]
+		switch twin := other.twin; {
+		case known, other == p.node, other == p.node.original: // a merged fork can give the node a witness's ID, and it may be in a Tick
+		case other.process != nil && (knows(other.process) || due && w.spared(p.node, other)):
+			t.holders[other] = w.now
+		case twin != nil && twin.process != nil && (other.doubled || twin.deceived == p.node) && knows(twin.process):
+			t.age(other) // only its original, or its lying twin, has it
 		}
-		if _, known := t.holders[other]; !known && other.process != nil && knows(other.process) {
-			t.holders[other], t.heard[other] = other.world.now, other.world.now
-		} else if twin := other.twin; !known && twin != nil && twin.process != nil && knows(twin.process) {
-			t.forgotten = true // the clone of a witness has a snapshot of its disk
-		}
+	}
+}
+
+func (t *traces) age(witness *Node) {
+	if delete(t.holders, witness); !slices.Contains(t.old, witness) {
+		t.old = append(t.old, witness)
 	}
 }
 
 // trace looks for the traces of a write that the process has acknowledged, or found on its disk.
 func (p *process) trace(write *Write) {
-	write.traces.look(p, func(witness *process) bool {
+	write.traces.look(p, write.witnessed || write.acked < p.node.world.now-toldWithin, func(witness *process) bool {
 		id, known := p.node.idIn(witness.chain.Current())
 		_, incarnation, seq := witness.Witness.Heard(id)
 		made := write.Token.Incarnation % (1 << 32)
 		return known && (incarnation > made || incarnation == made && seq >= write.Token.Seq)
 	})
+}
+
+// traceStart looks for the traces of the process's start.
+func (p *process) traceStart() {
+	n := p.node
+	n.start.look(p, true, func(witness *process) bool {
+		id, known := n.idIn(witness.chain.Current())
+		claimed, _, _ := witness.Witness.Heard(id)
+		return known && claimed >= n.incarnation
+	})
+}
+
+// promiseStart holds a read quorum of the witnesses, or all that are left, to a start that no operator has vouched for.
+func (p *process) promiseStart() {
+	n, t := p.node, &p.node.start
+	if *t = (traces{madeAt: p.started, old: p.aged}); n.original != nil || n.world.Unjudged {
+		return
+	}
+	if p.traceStart(); !p.vouched {
+		left := slices.DeleteFunc(slices.Clone(t.witnesses), func(witness *Node) bool { return witness.removed || witness == n })
+		t.promised = min(pledge.ReadQuorum(len(t.witnesses)), len(left))
+	}
 }
 
 // traceAll looks for the traces of all that a node's process has done.
@@ -87,82 +124,132 @@ func (p *process) traceAll() {
 			p.trace(write)
 		}
 	}
-	n.start.look(p, func(witness *process) bool {
-		id, known := n.idIn(witness.chain.Current())
-		claimed, _, _ := witness.Witness.Heard(id)
-		return known && claimed >= n.incarnation
-	})
+	p.traceStart()
+	away := func(witness *Node) bool { return !n.world.spared(n, witness) }
+	if witnesses := p.witnesses(); len(witnesses) >= pledge.MinWitnesses && !slices.ContainsFunc(witnesses, away) {
+		n.disk.pledgedUnder = n.resetIn(p.chain.Current())
+	}
 }
 
 // settleTraces holds every witness to all writes so far. No fault may have struck yet, and syncedWithin must have passed.
 func (w *World) settleTraces() {
 	for _, n := range w.Nodes {
 		for _, write := range n.writes {
-			t := &write.traces
-			*t = traces{witnesses: n.process.witnesses(), holders: map[*Node]time.Duration{}, heard: map[*Node]time.Duration{}, promised: len(w.Nodes) > 1}
-			for _, witness := range t.witnesses {
-				t.holders[witness], t.heard[witness] = w.now, w.now
+			witnesses := n.process.witnesses()
+			write.traces = traces{madeAt: write.began, witnesses: witnesses, promised: len(witnesses), holders: map[*Node]time.Duration{}}
+			for _, witness := range witnesses {
+				write.traces.holders[witness] = w.now
 			}
 		}
 	}
 }
 
-// loss is why a witness may no longer know something.
-type loss int
-
-const (
-	powerLost  loss = iota // it keeps what it had to sync
-	diskFailed             // it may never have stored it, and then sent no receipt
-	diskReplaced
-)
-
-// forget takes away what a witness has learnt since a time.
-func (w *World) forget(witness *Node, since time.Duration, cause loss) {
-	drop := func(t *traces) {
-		if at, holds := t.heard[witness]; holds && at >= since && (cause != powerLost || !t.promised) {
-			delete(t.holders, witness)
-			t.forgotten = t.forgotten || cause == diskReplaced
-		}
-	}
+// eachTraces calls do for every write, and for each node's last start.
+func (w *World) eachTraces(do func(*traces)) {
 	for _, n := range w.Nodes {
-		drop(&n.start)
+		do(&n.start)
 		for _, write := range n.writes {
-			drop(&write.traces)
+			do(&write.traces)
 		}
 	}
+}
+
+// loseUnsynced takes away what a witness that has lost power need not have synced.
+func (w *World) loseUnsynced(witness *Node) {
+	w.eachTraces(func(t *traces) {
+		if t.promised == 0 && t.holders[witness] >= w.now-syncedWithin {
+			delete(t.holders, witness)
+		}
+	})
+}
+
+// loseUnsaved takes away what a witness's process, which is ending, learnt while its disk failed.
+func (w *World) loseUnsaved(p *process) {
+	w.eachTraces(func(t *traces) {
+		at, holds := t.holders[p.node]
+		if t.promised == 0 {
+			at += syncedWithin
+		}
+		if holds && p.diskFailed(t.madeAt, at) {
+			delete(t.holders, p.node)
+		}
+	})
+}
+
+// loseSince takes away all that a witness has learnt since the time of the disk that it is given.
+func (w *World) loseSince(witness *Node, since time.Duration) {
+	w.eachTraces(func(t *traces) {
+		if at, holds := t.holders[witness]; !holds || at >= since {
+			t.age(witness)
+		}
+	})
+	for _, n := range w.Nodes {
+		if p := n.process; p != nil && !p.answered {
+			p.aged = append(p.aged, witness)
+		}
+	}
+}
+
+// blank counts the witnesses that may show no trace, and those of them that are old. No more can have missed it than the promise allows.
+func (t *traces) blank(asked []*Node, promised int) (blank, old int) {
+	missed := 0
+	for _, witness := range asked {
+		if _, holds := t.holders[witness]; !holds && slices.Contains(t.old, witness) {
+			old++
+		} else if !holds {
+			missed++
+		}
+	}
+	return old + min(missed, len(asked)-promised), old
 }
 
 // hidden reports whether the process can have passed its check without meeting any of these traces.
 func (t *traces) hidden(p *process) bool {
-	asked, promised := t.witnesses, t.promised && !t.forgotten
+	asked, promised := t.witnesses, t.promised
 	if p.node.resetIn(p.chain.Current()) != t.reset {
-		asked, promised = p.witnesses(), false
+		asked, promised = p.witnesses(), 0
 	}
-	blank := 0
-	for _, witness := range asked {
-		if _, holds := t.holders[witness]; !holds || witness.removed {
-			blank++
-		}
-	}
-	return p.secluded() || !promised && blank >= min(pledge.ReadQuorum(len(asked)), len(asked))
+	blank, old := t.blank(asked, promised)
+	left := slices.DeleteFunc(slices.Clone(asked), func(witness *Node) bool { _, holds := t.holders[witness]; return holds && witness.removed })
+	// A node must notice that all who had to store it were removed, and may then go on only by its operator's word.
+	noticed := promised > 0 && old == 0 && !p.vouched && !p.node.disk.accepting
+	return p.secluded() || !noticed && blank >= min(pledge.ReadQuorum(len(asked)), len(left))
 }
 
-// secluded reports whether the process takes itself for the only member, and no other has reached it.
+// buried reports whether the witnesses of a silent node may all vouch, as of a time, for what came before a write. That takes
+// two old folders among them and the node, and a read quorum with no trace from which an old one can have merged.
+func (write *Write) buried(asOf time.Duration) bool {
+	n, t := write.Node, &write.traces
+	blank, old := t.blank(t.witnesses, t.promised)
+	if n.lacks(write) {
+		old++
+	}
+	untold := func(witness *Node) bool {
+		return slices.Contains(t.old, witness) && !n.world.inTouch(n, witness, asOf-servesWithin)
+	}
+	return old >= 2 && blank >= min(pledge.ReadQuorum(len(t.witnesses))+1, len(t.witnesses)) && slices.ContainsFunc(t.witnesses, untold)
+}
+
+// secluded reports whether the process's machine went back to when it was the only member, and faults have kept the others from it.
 // journal/bugs/founder-once-alone.md gives the two runs.
-func (p *process) secluded() bool { return len(p.chain.Current().Members) == 1 && !p.reached }
+func (p *process) secluded() bool {
+	n, w := p.node, p.node.world
+	dials := func(other *Node) bool {
+		return other != n && other.untouched(p.started) && other.process.links(n) && w.uncut(other, n, p.started)
+	}
+	return n.rolledBack && len(p.chain.Current().Members) == 1 && !p.reached && !slices.ContainsFunc(w.Nodes, dials)
+}
 
 // orphans reports whether a process that has just passed its first check by others did so without the witnesses that knew its past
-// settings: they were reset since the last pledge on its disk, or most were removed.
+// settings: a steward has reset them since the last pledge on its disk, or has removed most.
 func (p *process) orphans() bool {
 	n, r := p.node, p.chain.Current()
+	removed := func(id wire.NodeID) bool { _, stays := r.ByID(id); return !stays && int(id) < r.Slots() }
 	mostlyRemoved := func(held *pledge.Pledge) bool {
-		if held == nil {
-			return false
-		}
-		left := slices.DeleteFunc(slices.Clone(held.Witnesses), func(id wire.NodeID) bool { _, stays := r.ByID(id); return !stays })
-		return 2*len(left) < len(held.Witnesses)
+		return held != nil && 2*len(slices.DeleteFunc(slices.Clone(held.Witnesses), removed)) < len(held.Witnesses)
 	}
 	own, pending := p.Witness.Pledges()
 	reset := n.resetIn(r)
-	return reset > 0 && p.foundPledges[0].Number <= pledge.First(reset) || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
+	unpledged := reset > 0 && reset != n.disk.pledgedUnder && p.foundPledges[0].Number <= pledge.First(reset)
+	return unpledged || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
 }

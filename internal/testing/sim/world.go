@@ -47,6 +47,7 @@ type World struct {
 	garble    func([]byte) []byte              // if set, returns what arrives in place of each message
 	trace     uint64
 	violation error
+	outages
 }
 
 // New founds an alliance whose members pledge their manifests. None is running yet.
@@ -54,7 +55,7 @@ func New(seed uint64, members int) *World {
 	w := &World{
 		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
 		alliance: rostertest.New(members, seed), cuts: map[[2]wire.NodeID]time.Duration{},
-		heads: map[string]*manifest.Head{},
+		heads: map[string]*manifest.Head{}, outages: outages{healedAt: map[[2]wire.NodeID]time.Duration{}},
 	}
 	for range members {
 		w.addNode()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/core"
@@ -69,7 +70,8 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	if n.original != nil && n.original.doubled && n.loyal != nil { // both take the archive's writes
 		archive = n.original
 	}
-	write.Node = archive
+	write.Node, write.witnessed = archive, p.setting == pledge.Manifest && len(p.witnesses()) > 0
+	write.traces.madeAt = w.now
 	ack, err := p.Write(ops)
 	write.Token, write.Err = ack.Token, err
 	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
@@ -110,8 +112,10 @@ func (p *process) reply(write *Write, ack core.Ack, also func()) {
 		if write.Done, write.acked = true, w.now; !w.Unjudged {
 			p.trace(write)
 		}
-		write.traces.promised = ack.Ticket != nil && ack.Ticket.Witnessed
-		write.synced = !write.traces.promised
+		// The node is held to its setting, and also to whichever of the witnesses and the mark it says it has used.
+		if write.synced = ack.Ticket == nil || !ack.Ticket.Witnessed; write.witnessed || !write.synced {
+			write.traces.promised = min(pledge.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
+		}
 		also()
 	}
 	stepping, due := true, never
