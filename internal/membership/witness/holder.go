@@ -22,9 +22,10 @@ const (
 // holder is the owner's record of the addenda that it has sent to one witness, and of the receipts. rounds.mu guards
 // it.
 type holder struct {
-	id       wire.NodeID
-	nonce    uint64        // names the witness's process
-	echoedAt time.Duration // when its last echo came
+	id              wire.NodeID
+	nonce           uint64        // names the witness's process
+	echoedAt        time.Duration // when its last echo came
+	doubted, unsure bool          // as that echo said
 	// current is set once the witness has stored an addendum that repeats its nonce, and so may list this node.
 	current bool
 
@@ -49,6 +50,16 @@ type holder struct {
 }
 
 func (h *holder) overdueAt() time.Duration { return h.owedSince + 2*h.usual + overdueSlack }
+
+// hearEcho notes that the witness is running. What it lacks is sent at once if that process has only now been found to vote.
+// One that goes on echoing and stores nothing, as it does for 10 s after a loss of power, is asked once in retryMost.
+func (h *holder) hearEcho(c *contact) {
+	same := h.nonce == c.last.nonce
+	if h.retry = min(h.retry, retryMost); !same || h.doubted && !c.last.doubt || h.unsure && !c.last.unsure {
+		h.retry = 0
+	}
+	h.nonce, h.echoedAt, h.current, h.doubted, h.unsure = c.last.nonce, c.heardAt, h.current && same, c.last.doubt, c.last.unsure
+}
 
 // holds reports whether the witness has stored this round or a later one, recently enough to count toward a quorum.
 func (h *holder) holds(now clock.Instant, round uint64) bool {

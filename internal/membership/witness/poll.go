@@ -13,6 +13,7 @@ import (
 
 const (
 	pollEvery = 500 * time.Millisecond
+	restMost  = 2 * time.Second
 	// pollDials is the most members without a link that one poll asks, since each may cost a handshake.
 	pollDials = 8
 	// announceWait outlasts every beat by which a planner can have confirmed an earlier roster.
@@ -35,6 +36,9 @@ type echoedRoster struct {
 	sure    bool // the process that echoed it was not unsure; see voice
 	// everywhere is the last roster that it echoed while no other process with its key could be answering clients.
 	everywhere uint64
+	// asked is this node's roster at the last echo, which came at heardAt. All of these have been the same since changedAt.
+	asked              uint64
+	heardAt, changedAt time.Duration
 }
 
 func (p *poller) shows(id wire.NodeID) echoedRoster {
@@ -59,11 +63,20 @@ func (w *Witness) attested(id wire.NodeID) uint64 {
 
 // noteRoster records the roster that a member has echoed, if it is later than the one recorded. A recorded roster that
 // this node does not have is always replaced, since new stewards can drop it.
-func (w *Witness) noteRoster(id wire.NodeID, version uint64, sure bool) {
+func (w *Witness) noteRoster(now clock.Instant, id wire.NodeID, m *message) {
 	w.rosters = append(w.rosters, make([]echoedRoster, max(int(id)+1-len(w.rosters), 0))...)
-	if old := w.rosters[id].version; version > old || version == old && sure || !w.roster.Includes(old) {
-		w.rosters[id].version, w.rosters[id].sure = version, sure
+	e := &w.rosters[id]
+	old := *e
+	if m.roster > e.version || m.roster == e.version && !m.unsure || !w.roster.Includes(e.version) {
+		e.version, e.sure = m.roster, !m.unsure
 	}
+	if !m.unsure && !m.beside {
+		e.everywhere = m.roster
+	}
+	if e.asked = w.roster.Version(); *e != old {
+		e.changedAt = now.Mono
+	}
+	e.heardAt = now.Mono
 }
 
 // poll asks up to count of the members for which known gives a roster before oldest, and
@@ -75,7 +88,7 @@ func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest
 		for left := len(members); left > 0 && count > 0; left-- {
 			w.lastPoll = (w.lastPoll + 1) % len(members)
 			id := members[(int(w.cfg.Self)+len(members)-w.lastPoll)%len(members)].ID
-			if id == w.cfg.Self || known(id) >= oldest {
+			if id == w.cfg.Self || known(id) >= oldest || w.rests(now, id) {
 				continue
 			}
 			if w.contact(id) == nil {
@@ -90,6 +103,13 @@ func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest
 		}
 	}
 	w.dueBy(w.nextPoll)
+}
+
+// rests reports whether a member is to be left alone for now. One that keeps giving the same answer is asked again after half
+// as long as it has done so, and after restMost at the latest.
+func (w *Witness) rests(now clock.Instant, id wire.NodeID) bool {
+	e := w.shows(id)
+	return e.asked == w.roster.Version() && now.Mono < e.heardAt+min((e.heardAt-e.changedAt)/2, restMost)
 }
 
 // question asks a member for an echo. If the member is one of this node's witnesses, the next tell does the asking.

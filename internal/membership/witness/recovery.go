@@ -212,10 +212,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		if c != nil && c.shown != rival.name() {
 			c.shown, c.wait = rival.name(), 0 // it may now be sent the claim
 		}
-		w.noteRoster(from, m.roster, !m.unsure)
-		if !m.unsure && !m.beside {
-			w.rosters[from].everywhere = m.roster
-		}
+		w.noteRoster(now, from, m)
 	}
 	w.forGood = w.forGood || h.forGood()
 	if c != nil && w.mayHideLease(rival) {
@@ -245,8 +242,10 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
-		if !c.claimed || m.asker == 0 || m.nonce != c.last.nonce {
+		if !c.claimed || m.nonce != c.last.nonce {
 			c.wait = 0
+		} else if m.asker == 0 { // a witness that cannot store the tell yet calls again and again
+			c.wait = min(c.wait, retryMost)
 		}
 		c.claimed, c.poked, c.last, c.heardAt, c.askedAt = true, m.asker == 0, *m, now.Mono, now.Mono-quorumTime
 		if m.asker == w.wardship.nonce {

@@ -79,6 +79,7 @@ type Inquirer struct {
 	standings    []standing
 	asked        []sentInquiry // those of the last leaseTime
 	due          time.Duration
+	retry        time.Duration // the last wait for a lease, which doubles
 }
 
 // sentInquiry is one round of inquiries. Those that ask for a lease name themselves by nonce, and the others by nonce+1.
@@ -139,7 +140,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 		return renewEvery
 	}
 	if q.pledge == nil || q.pledge.Number != r.pledge.Number || (q.next == nil) != (r.next == nil) || q.owner != owner {
-		q.owner, q.pledge, q.next, q.standings, q.asked, q.due = owner, r.pledge, r.next, nil, nil, 0
+		q.owner, q.pledge, q.next, q.standings, q.asked, q.due, q.retry = owner, r.pledge, r.next, nil, nil, 0, 0
 		for _, id := range slices.Concat(q.pledge.Witnesses, q.newest().Witnesses) {
 			if q.standing(id) == nil {
 				q.standings = append(q.standings, standing{id: id})
@@ -156,8 +157,11 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 			}
 			q.net.Send(s.id, wire.Witness, m.encode())
 		}
-		if q.due = now.Mono + renewEvery; inStep && !q.Grant().Leased(now) {
-			q.due = now.Mono + retryFirst
+		if q.due = now.Mono + renewEvery; !inStep || q.Grant().Leased(now) {
+			q.retry = 0
+		} else {
+			q.retry = min(max(2*q.retry, retryFirst), renewEvery)
+			q.due = now.Mono + q.retry
 		}
 	}
 	return q.due - now.Mono

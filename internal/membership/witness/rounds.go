@@ -347,7 +347,7 @@ func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, set
 			r.holders = append(r.holders, h)
 		}
 		if h != nil && (h.echoedAt != c.heardAt || h.nonce == 0) {
-			h.nonce, h.echoedAt, h.current, h.retry = c.last.nonce, c.heardAt, h.current && h.nonce == c.last.nonce, 0
+			h.hearEcho(c)
 		}
 	}
 	if moved {

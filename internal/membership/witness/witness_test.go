@@ -364,7 +364,7 @@ func TestInALargeAllianceASampleStandsForHalfOfTheMembers(t *testing.T) {
 	confirmedBy := func(ids []wire.NodeID) bool {
 		n.open()
 		for _, id := range ids {
-			n.noteRoster(id, net.alliance.Roster.Version(), true)
+			n.noteRoster(clock.Instant{}, id, &message{roster: net.alliance.Roster.Version()})
 		}
 		need, _ := n.unconfirmed()
 		return need == 0
@@ -458,8 +458,8 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 
 func TestAMemberThatDropsALongerRosterConfirmsTheNodes(t *testing.T) {
 	n := newNet(t, 3).nodes[0]
-	n.noteRoster(1, 5<<32|7, true)
-	if n.noteRoster(1, n.roster.Version(), true); n.showed(1) != n.roster.Number {
+	n.noteRoster(clock.Instant{}, 1, &message{roster: 5<<32 | 7})
+	if n.noteRoster(clock.Instant{}, 1, &message{roster: n.roster.Version()}); n.showed(1) != n.roster.Number {
 		t.Errorf("it is taken to show roster %d", n.showed(1))
 	}
 }

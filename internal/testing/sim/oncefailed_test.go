@@ -11,7 +11,7 @@ import (
 // onceFailed has every seed that has ever failed, in any kind of run. Add each new one, and remove none.
 // A change to the product changes a seed's history, so a bug that a seed finds also needs a story in testdata.
 var onceFailed = []uint64{
-	2, 12, 31, 33, 160, 192, 224, 256, 263, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2604, 2897, 3004, 6353, 29893, 31939,
+	2, 12, 31, 33, 160, 192, 224, 256, 263, 405, 423, 681, 1200, 1295, 1457, 1598, 1817, 2130, 2604, 2726, 2897, 3004, 3099, 4306, 6353, 29893, 31939, 51036,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1021488, 1022752, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
 	31008267, 309457688, 422646265, 600039284, 600040131, 771300273,
@@ -43,12 +43,8 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 	}
 }
 
-const tooManyEvents = "was given up"
-
 // stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
-var stillFailing = map[string]map[uint64]string{
-	"TestMirrors": {2726: tooManyEvents, 3099: tooManyEvents, 4306: tooManyEvents, 51036: tooManyEvents},
-}
+var stillFailing = map[string]map[uint64]string{}
 
 // expectFailure returns an error unless a seed's outcome is the expected failure.
 func expectFailure(t *testing.T, seed uint64, cause string, outcome error) error {

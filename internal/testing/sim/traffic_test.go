@@ -21,3 +21,21 @@ func TestAWriteGoesToAWitnessWhoseReceiptsCrossed(t *testing.T) {
 		}
 	}
 }
+
+// For 10 s after a loss of power a witness answers, but stores nothing new. A newcomer waits 20 s for it.
+func TestAWitnessThatMustWaitIsNotAskedWithoutPause(t *testing.T) {
+	for name, c := range map[string]struct {
+		story string
+		most  int
+	}{
+		"by its ward":   {"found size=4; crash n1; set n0 pledge=area; restart n0; write n0 id=a text=erosion; set n0 pledge=manifest; restart n0; start n1; advance by=2s", 145},
+		"by a newcomer": {"found size=4; crash n0 n1 n2 n3; start n0 n1 n2 n3; advance by=11s; admit n0 count=1; advance by=2s", 170},
+		"by a mirror":   {"found size=4 mirrors=1; pause n1 n2 n3; advance by=5s", 70},
+	} {
+		s, sent := tell(t, c.story), 0
+		s.garble = func(body []byte) []byte { sent++; return body }
+		if s.Advance(6 * time.Second); sent > c.most || s.Err() != nil {
+			t.Errorf("%s: %d messages in 6 s; %v", name, sent, s.Err())
+		}
+	}
+}

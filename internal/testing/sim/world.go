@@ -99,7 +99,7 @@ func (w *World) Reset(n, via *Node) {
 
 // Submit hands a node every entry of the steward's that it lacks, if it is running.
 func (w *World) Submit(via *Node) {
-	if !via.Running() {
+	if w.roughAt = w.now; !via.Running() {
 		return
 	}
 	if err := via.process.Gossip.Submit(w.alliance.Roster.Entries(1)...); err != nil {
