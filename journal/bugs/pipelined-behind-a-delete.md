@@ -1,11 +1,17 @@
-# A read that is pipelined behind a delete is refused
+# A read that was pipelined behind a delete was refused
 
-**Found by** the independent tester of the fixes to answers. It is open.
+**Found by** the independent tester of the fixes to answers.
 
 **How it showed.** On one socket of a sound node, a `DELETE` that followed a `GET` of its record took 0.84 s, and the `GET`s behind it got 503: 134 of 492 replies.
 
-**Cause.** A delete waits until no earlier read can still send the record, which is that read's deadline plus 100 ms. Replies on a socket go in order, and a deadline runs from a request's arrival.
+**Cause.** A delete waits until no earlier read can still send the record, which is that read's deadline plus 100 ms. Replies on a socket go in order, and a deadline ran from a request's arrival.
+So the read had no time left when its turn came, and its refusal was no more timely than an answer.
 
-**Fix.** None was tried. A planner tells an owner that its reply has left only for a client on another machine, and then no earlier than the reply's end. Telling it always would shorten this wait, but not one for another client's read.
+**Fix.** A read whose deadline passes while a write before it on its connection is served gets its time anew, from that write's end. This holds whatever the write waited for.
 
-**Test.** `TestKnownRefusalOfAReadThatIsPipelinedBehindADelete` in `cmd/tidewater`, which is expected to fail.
+**Cost.** If the write ends in the 100 ms after the deadline, and a member is silent too, the read is late where it was refused just in time.
+
+**What was left alone.** A read that has any time left keeps its deadline, since it can still be answered or refused on time. Ending a hold as soon as its reply has left would shorten
+this delete, but not one that waits for another client's read, for witnesses or after a start.
+
+**Test.** `TestReadsThatArePipelinedBehindADeleteAreAnswered` in `cmd/tidewater`, `api.TestOnlyASearchThatAWriteHasLeftNoTimeGetsItsDeadlineAnew`.

@@ -47,6 +47,9 @@ func (s *server) forWriter(next handler, flags ...string) handler {
 		if err := checkFlags(r, flags...); err != nil {
 			return err
 		}
+		if c := clientOf(r); c != nil {
+			defer c.in.endWrite()
+		}
 		return s.admitUpload(w, r, next)
 	})
 }

@@ -43,23 +43,29 @@ type receipt struct {
 	ready time.Time
 	// read is when the node had read it.
 	read time.Time
+	// wrote is when the last write before it on its connection had been served, or zero.
+	wrote time.Time
 }
 
 func receiptOf(r *http.Request) receipt {
 	c, now := clientOf(r), time.Now()
 	if c == nil {
-		return receipt{now, now, now}
+		return receipt{whole: now, ready: now, read: now}
 	}
 	c.in.mu.Lock()
 	defer c.in.mu.Unlock()
-	return receipt{c.in.last, later(c.in.last, c.in.idle), now}
+	return receipt{c.in.last, later(c.in.last, c.in.idle), now, c.in.wrote}
 }
 
 // countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.
+// Replies go in order, and a write has no deadline. A search that has spent all of its time behind one is given that time anew.
 func countFrom(received receipt, req *planner.Request) (expires time.Time) {
-	now := time.Now()
+	now, from := time.Now(), received.whole
+	if received.wrote.After(from.Add(req.Deadline)) {
+		from = received.wrote
+	}
 	req.Waited = max(received.read.Sub(received.ready), 0)
-	req.Deadline = max(req.Deadline-now.Sub(received.whole), 0)
+	req.Deadline = max(req.Deadline-now.Sub(from), 0)
 	return now.Add(req.Deadline + leaveWithin)
 }
 

@@ -30,6 +30,7 @@ type inbound struct {
 
 	head     arrival   // of the request that is being read or served
 	idle     time.Time // when the request before it had been served
+	wrote    time.Time // when the last write before it had been served
 	serving  bool      // its head has been read
 	headRead bool      // some bytes were read for its head
 	whole    bool      // its body has been read too
@@ -197,6 +198,13 @@ func (in *inbound) declareLocked() {
 		close(in.declared)
 		in.declared = nil
 	}
+}
+
+// endWrite notes that a write has been served.
+func (in *inbound) endWrite() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.wrote = time.Now()
 }
 
 // reply notes that the node sends something.
