@@ -1,11 +1,16 @@
-# A listing that waits holds up large writes
+# A listing that waited held up large writes
 
-**Found by** the independent tester of the fixes to time. It is open. The charging of listings for memory brought it, before which forty at once took over 3 GB.
+**Found by** the independent tester of the fixes to time. The charging of listings for memory brought it, before which forty at once took over 3 GB.
 
 **How it showed.** Beside two slow listings, a bulk of 1.3 MB took 7 s in place of 0.03.
 
-**Cause.** Each listing is charged just over half of the line for large writes, even with `ids_only`, and for the whole of its scan. The line goes in order, so writes stand behind the listing that waits.
+**Cause.** Each listing was charged just over half of the line for large writes, even with `ids_only`, and for the whole of its scan. The line goes in order, so writes stood behind the listing that waited.
 
-**Fix.** None was tried. Listings should have a line of their own, or be charged as they gather records.
+**Fix.** A listing stands in no line of writes (`api/list.go`). Its scan finds only ids. It then reads one record at a time, and charges the budget of bytes in transit for what it makes of each.
+The page ends where that has no more room. Four listings are made at once, which bounds what cannot be charged in advance: a page's ids, and one record.
 
-**Test.** `bugs/run list-holds-loads`, which is expected to fail.
+The bulk takes 0.03 s again. Forty listings at once with `whole`, over records of 3 MB, were all answered in 9 s with a peak of 516 MiB, against 27 s and 609 MiB. Those are single runs on three cores.
+
+**Cost.** A page may be shorter while memory is scarce, and is a 503 if not even its first record fits. Each record is looked up once more: a page of 20,000 took 0.38 s in place of 0.32.
+
+**Test.** `api.TestListingsRunTogetherAndThoseThatWaitHoldUpNoWrite`, `TestAListingsPageEndsWhereItsMemoryDoes`.

@@ -50,7 +50,9 @@ type server struct {
 	transit *memory.Budget
 	uploads uploads
 	// parsers has a place for each core. More would only stand in line ahead of searches.
-	parsers  chan struct{}
+	parsers chan struct{}
+	// listings is the line of those that wait to be made. No write stands in it.
+	listings line
 	order    writeOrder
 	outlets  outlets
 	rewrites rewrites
@@ -77,7 +79,7 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
 		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
-		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings),
 	}
 }
 

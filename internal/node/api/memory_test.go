@@ -201,20 +201,23 @@ func TestSmallRequestsThatReadLargeRecordsWaitForMemory(t *testing.T) {
 	f, s := startWith(t, transitBudget)
 	f.call(200, bulk, padded(1, smallUpload)+padded(2, 10))
 	const patch = `{"properties":{"title":"patched"}}`
-	for request, body := range map[string]string{"PATCH" + items + "/r1": patch, strings.Replace(bulk, "bulk", "list", 1): `{"all":true,"whole":true}`} {
-		s.uploads.large.TryAcquire(s.uploads.large.size)
-		conn := f.begin(request, authorised+fmt.Sprint("Content-Length: ", len(body)))
-		f.transmit(conn, body)
-		f.call(200, "PATCH"+items+"/r2", patch)
-		_ = conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
-		if n, _ := conn.Read(make([]byte, 1)); n > 0 {
-			t.Fatalf("%s ran with no memory", request)
-		}
-		_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
-		if s.uploads.large.Release(s.uploads.large.size); f.status(conn) != 200 {
-			t.Errorf("%s failed once there was memory", request)
-		}
+	s.uploads.large.TryAcquire(s.uploads.large.size)
+	conn := f.begin("PATCH"+items+"/r1", sized(patch))
+	f.transmit(conn, patch)
+	f.call(200, "PATCH"+items+"/r2", patch)
+	f.wantNoReplyYet(conn)
+	if s.uploads.large.Release(s.uploads.large.size); f.status(conn) != 200 {
+		t.Error("the patch failed once there was memory")
 	}
+}
+
+func (f *fixture) wantNoReplyYet(conn net.Conn) {
+	f.t.Helper()
+	_ = conn.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+	if n, _ := conn.Read(make([]byte, 1)); n > 0 {
+		f.t.Fatal("the request did not wait for its turn")
+	}
+	_ = conn.SetReadDeadline(time.Now().Add(time.Minute))
 }
 
 func TestAHostThatNoNameCouldBeIsRefused(t *testing.T) {

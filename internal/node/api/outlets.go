@@ -40,8 +40,8 @@ type outlet struct {
 	gone   []removal // the deletes before it was filled
 	// withdrawn is the highest write sequence at which a delete that no longer waits found one of them gone.
 	withdrawn uint64
-	// ends, unless it is nil, returns where each record ends in the reply's body, by the hash of its id.
-	ends func() map[uint64]int
+	// ends, unless it is nil, has where each record ends in the reply's body, by the hash of its id.
+	ends map[uint64]int
 	sent int // bytes on the connection
 }
 
@@ -94,19 +94,19 @@ func (o *outlet) fill(ids idset.Set, seq uint64) []removal {
 
 func (o *outlet) losesLocked(r removal) bool { return r.seq > o.seq && r.ids.Overlaps(o.ids) }
 
-// locate lets the reply go on after the delete of a record that has left. ends is called only if there is a delete, and once.
-func (o *outlet) locate(ends func() map[uint64]int) {
+// locate lets the reply go on after the delete of a record that has left.
+func (o *outlet) locate(ends map[uint64]int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.ends = sync.OnceValue(ends)
+	o.ends = ends
 }
 
 func (o *outlet) hasYetToSendLocked(ids idset.Set) bool {
 	if o.ends == nil {
 		return true
 	}
-	ends, left := o.ends(), max(surelyLeft(o.sent), 0)
-	return slices.ContainsFunc(ids, func(id uint64) bool { return ends[id] > left })
+	left := max(surelyLeft(o.sent), 0)
+	return slices.ContainsFunc(ids, func(id uint64) bool { return o.ends[id] > left })
 }
 
 func (o *outlet) use(send func() int) bool {

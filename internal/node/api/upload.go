@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"strings"
 	"sync"
 	"time"
 
@@ -142,10 +141,7 @@ func (s *server) writeTooLarge(most int64) error {
 
 // storedBytesRead returns how many bytes of stored records a request will work on. They count as if it had sent them.
 func (s *server) storedBytesRead(r *http.Request) int64 {
-	switch {
-	case strings.HasSuffix(r.Pattern, "/list"):
-		return listBytes
-	case r.Method != http.MethodPatch:
+	if r.Method != http.MethodPatch {
 		return 0
 	}
 	s.parsers <- struct{}{}

@@ -1,0 +1,216 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"tidewater/internal/base/memory"
+	"tidewater/internal/model/idset"
+	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
+	"tidewater/internal/model/sources"
+	"tidewater/internal/search/ask"
+	"tidewater/internal/storage/store"
+)
+
+const (
+	// A page of a listing ends at listRecords, once its records' bodies come to listBytes, or where the memory for it ends.
+	listRecords = 20_000
+	listBytes   = 32 << 20
+	// listedTitle is how many characters of a title a listing shows.
+	listedTitle = 70
+	// maxListings is how many are made at once. That bounds what they hold before it can be charged: a page's ids, and one record.
+	maxListings = 4
+)
+
+// list replies with the versions of this archive's records that meet a selection. It asks no other archive.
+func (s *server) list(w http.ResponseWriter, r *http.Request) error {
+	var asked selection
+	if err := readStrictly(w, r, maxSearchSize, &asked); err != nil {
+		return err
+	}
+	q, err := s.selected(&asked)
+	if err != nil {
+		return err
+	}
+	page := query.Page{Limit: listRecords}
+	if asked.Cursor != "" {
+		if page, err = resume(page, q, asked.Cursor); err != nil {
+			return err
+		}
+	}
+	// A client that has only stopped sending looks like one that has left, so both are given the time of the longest search.
+	began, from := time.Now(), placeIn(r.Context()).from
+	abandoned := func() bool { return time.Since(began) > ask.MaxDeadline && from.hungUp() }
+	leave, err := s.awaitListing(r)
+	if err != nil {
+		return err
+	}
+	defer leave()
+	account, out := s.transit.Open(), s.outlets.add(r)
+	defer account.Release()
+	defer out.close()
+	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark()}
+	if err := s.scan(&l, q, page, abandoned); err != nil {
+		return err
+	}
+	if err := s.awaitSafe(w, r); err != nil {
+		return err
+	}
+	if err := l.dropDeleted(out); err != nil {
+		return err
+	}
+	body, ends := l.encode()
+	out.locate(ends)
+	leave()
+	sendSlowly(w, account, func() { sendRecords(w, r, out, func() { sendCompressed(w, r, account, jsonType, body) }) })
+	return nil
+}
+
+// awaitListing waits for a listing's turn to be made. leave ends that, and may be called again.
+func (s *server) awaitListing(r *http.Request) (leave func(), _ error) {
+	ctx, cancel := context.WithTimeout(r.Context(), uploadTime)
+	defer cancel()
+	if s.listings.Acquire(ctx, 1) != nil {
+		return nil, errNoRoom
+	}
+	done := working(r)
+	return sync.OnceFunc(func() {
+		done()
+		s.listings.Release(1)
+	}), nil
+}
+
+// listPage is a page of a listing that is being made. It is charged as it grows.
+type listPage struct {
+	asked   *selection
+	account *memory.Account
+	mark    listMark
+	entries []entry
+	size    int    // of the entries' text
+	next    string // the cursor of the next page, if there is one
+}
+
+// entry is one record of a listing.
+type entry struct {
+	id   uint64 // its hash
+	text []byte // a sources.Listed
+}
+
+// entryOverhead is the memory of an entry besides its text, and of what its outlet knows of it.
+const entryOverhead = 2*int(unsafe.Sizeof(entry{})) + 64
+
+// scan fills a listing from the store.
+func (s *server) scan(l *listPage, q *query.Query, page query.Page, stop func() bool) error {
+	snap, err := s.node.Snapshot()
+	if err != nil {
+		return problemf(http.StatusServiceUnavailable, "%v", err)
+	}
+	defer snap.Release()
+	l.mark.seq = snap.Seq()
+	var found store.Result
+	switch err := snap.Search(&found, q, page, store.Fetch{}, stop); {
+	case errors.Is(err, store.ErrStopped):
+		return notAcknowledged(err)
+	case err != nil:
+		return err
+	}
+	if err := l.gather(snap, found.Hits); err != nil {
+		return err
+	}
+	if n := len(l.entries); found.More || n < len(found.Hits) {
+		last := found.Hits[n-1]
+		l.next = query.Cursor{Order: query.Newest, After: query.Position{Rank: last.Rank, Archive: s.cfg.Archive, ID: last.ID}}.String()
+	}
+	return nil
+}
+
+// gather adds the first of some hits, as many as the page has room for. It fails if that is none of them.
+func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
+	mark, read := l.mark.String(), 0
+	for _, hit := range hits {
+		listed := sources.Listed{Version: sources.Version{ID: hit.ID}}
+		if !l.asked.IDsOnly {
+			if hit.Body, _, err = snap.Get(hit.ID); err != nil {
+				return err
+			}
+			listed = listedOf(hit, mark, l.asked.Whole)
+		}
+		text, err := encodeLarge(listed)
+		if err != nil {
+			return err
+		}
+		text = bytes.TrimSpace(text)
+		if !l.account.Take(2*len(text) + entryOverhead) { // it is copied into the reply
+			break
+		}
+		l.entries, l.size = append(l.entries, entry{idset.Hash(hit.ID), text}), l.size+len(text)
+		if read += len(hit.ID) + len(hit.Body); read >= listBytes {
+			break
+		}
+	}
+	if len(l.entries) == 0 && len(hits) > 0 {
+		return errNoRoom
+	}
+	return nil
+}
+
+func listedOf(hit store.Hit, mark string, whole bool) sources.Listed {
+	title := gjson.GetBytes(hit.Body, "properties.title").Str
+	start := []rune(title[:min(len(title), listedTitle*utf8.UTFMax)])
+	listed := sources.Listed{
+		Version:  sources.Version{ID: hit.ID, ETag: record.ETag(hit.Body), Listed: mark},
+		Datetime: record.Time(hit.Rank).String(), Title: string(start[:min(len(start), listedTitle)]),
+	}
+	if whole {
+		listed.Record = hit.Body
+	}
+	return listed
+}
+
+// dropDeleted fills an outlet with the listing's records, and leaves out those that have been deleted since they were read.
+func (l *listPage) dropDeleted(out *outlet) error {
+	hashes := make([]uint64, len(l.entries))
+	for i, e := range l.entries {
+		hashes[i] = e.id
+	}
+	var gone []uint64
+	for _, r := range out.fill(idset.Of(hashes), l.mark.seq) {
+		if r.seq == unknownSeq {
+			return notAcknowledged(errWithdrawn)
+		}
+		gone = append(gone, r.ids...)
+	}
+	deleted := idset.Of(gone)
+	l.entries = slices.DeleteFunc(l.entries, func(e entry) bool { return deleted.HasAny([]uint64{e.id}) })
+	return nil
+}
+
+// encode turns the entries into a sources.Listing, and also returns where each record ends in it, by the hash of its id.
+func (l *listPage) encode() (body []byte, ends map[uint64]int) {
+	const frame = `{"records":[],"next":""}` + "\n"
+	body, ends = make([]byte, 0, len(frame)+l.size+len(l.entries)+len(l.next)), make(map[uint64]int, len(l.entries))
+	body = append(body, `{"records":[`...)
+	for i, e := range l.entries {
+		if i > 0 {
+			body = append(body, ',')
+		}
+		body = append(body, e.text...)
+		ends[e.id] = len(body)
+	}
+	if body = append(body, ']'); l.next != "" {
+		body = appendString(append(body, `,"next":`...), l.next)
+	}
+	l.entries = nil
+	l.account.Give(l.size)
+	return append(body, "}\n"...), ends
+}
