@@ -9,7 +9,7 @@ We then found four more of the kind: a dropped reset did the same; a newcomer co
 
 **Fix.** Witnesses' word about a member counts only if the member is known to have had the last change of stewards. A planner looks for that in the member's manifest, in the one place through which pledges, empty newcomers and mirrors are vouched for.
 Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for its mirror or for `vouch`.
-A node keeps the keys whose admission it has dropped, in the new file `roster-dropped`, and lists none of them as empty. No message changes.
+A node keeps the keys whose admission it has dropped, in the new file `roster-dropped`, and is in doubt about each. So it lists none as empty, and confirms no empty disk or copy of one. No message changes.
 
 **Cost.** After any `set-stewards`, a member that has not run since spoils every search, and its mirror is not asked. The step does not say whether it dropped anything, and its signer need not know. Planners of earlier releases keep the bug.
 
@@ -19,4 +19,4 @@ The first version took a mark of 1a33730, which records no check, for a new one.
 Two cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
 And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
 
-**Test.** The six stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, and `sim.TestKnownIssues` for the snapshot.
+**Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, and `sim.TestKnownIssues` for the snapshot.

@@ -16,5 +16,6 @@ A loss of power hid the last 10 s from `mark`, so old `data` passed too.
 
 What remains has two runs that no node can tell apart. In one, a machine reboots. In the other its whole disk goes back to a snapshot, and all who heard of later writes are silent, or there are none.
 The node reads the same bytes, inodes and times in both, and must start in the first. So does a lone node that is set up again from its key, which looks like a first start.
+A node that reaches its witnesses tells them of each write within a second, and any one write since the snapshot exposes it. Waiting for them would close only that second, since these pledges promise writes while cut off.
 
 **Test.** The stories `witnessed-two-members` and `unproven-copied-folder`, and `witness.TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower`.

@@ -37,8 +37,9 @@ func (w *Witness) boundAmnesia() {
 	}
 }
 
-// mayHaveForgotten reports whether this node may have lost a ward for a member, which may be nil.
+// mayHaveForgotten reports whether this node may have lost a ward for a member, which may be nil. A ward goes too
+// when its owner's admission is dropped.
 func (w *Witness) mayHaveForgotten(m *roster.Member) bool {
 	upTo := w.wardship.forgotUpTo
-	return w.state.Amnesia && (upTo == 0 || m == nil || m.Admitted <= upTo || m.Contested)
+	return w.state.Amnesia && (upTo == 0 || m == nil || m.Admitted <= upTo || m.Contested) || m != nil && w.cfg.Chain.Dropped(m.Key)
 }

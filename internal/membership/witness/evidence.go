@@ -21,8 +21,8 @@ func (w *Witness) unproven() string {
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
-	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && w.predatesStewards() && !w.namesMirror():
-		return "this folder is new or a copy, and has not run since the stewards were changed, which may have dropped steps that gave the node other witnesses"
+	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()) && !w.namesMirror():
+		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
 	case !w.vetted && w.neverRan() && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
 		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
 	}
@@ -49,6 +49,13 @@ func (w *Witness) namesMirror() bool {
 // predatesStewards reports whether the stewards have changed since the node got its first witnesses, and its data has yet to note that.
 func (w *Witness) predatesStewards() bool {
 	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
+}
+
+// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Its witnesses then show doubt.
+func (w *Witness) mayBeReadmitted() bool {
+	return 0 < w.roster.StewardsSet && w.roster.StewardsSet < w.self().Admitted && !w.jointly(func(ids []wire.NodeID) bool {
+		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
+	})
 }
 
 // keptWriteHolder reports whether every write quorum of these witnesses has one that has not been removed.

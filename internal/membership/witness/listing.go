@@ -105,7 +105,7 @@ func (w *Witness) lookAtWards(now clock.Instant) {
 		case d.manifest != nil && !d.listed && w.mayBeRunning(now, d):
 		case d.manifest != nil && d.Stamps[header].exists():
 			w.list(d, member)
-		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated && !w.cfg.Chain.Dropped(member.Key):
+		case d.neverStarted() && d.viewed == nil && mayBeEmpty(member) && !w.state.Reseated:
 			d.listed, k.change = true, k.change || !d.listed
 		}
 	}
