@@ -35,7 +35,11 @@ type clientKey struct{}
 
 // withClient lets the requests of a connection find it.
 func withClient(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, clientKey{}, beneathTLS(conn))
+	plain := beneathTLS(conn)
+	if c, ok := plain.(*client); ok && plain != conn {
+		c.in.records = new(tlsRecords) // nothing has been read yet
+	}
+	return context.WithValue(ctx, clientKey{}, plain)
 }
 
 func beneathTLS(conn net.Conn) net.Conn {

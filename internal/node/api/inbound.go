@@ -28,6 +28,8 @@ type inbound struct {
 	read    uint64    // bytes so far
 	packets uint32    // how many had come when all were last known to be read
 
+	records *tlsRecords // nil without TLS
+
 	head     arrival   // of the request that is being read or served
 	idle     time.Time // when the request before it had been served
 	wrote    time.Time // when the last write before it had been served
@@ -78,7 +80,11 @@ func (in *inbound) take(fd int, p []byte) (int, error) {
 	before := time.Now()
 	n, stamp, err := readStamped(fd, p)
 	if n > 0 {
-		in.noteLocked(in.dateLocked(func() socketState { return stateOf(fd) }, n, stamp))
+		a := in.dateLocked(func() socketState { return stateOf(fd) }, n, stamp)
+		if in.records != nil {
+			a.earliest = in.records.follow(p[:n], a.earliest)
+		}
+		in.noteLocked(a)
 	}
 	if errors.Is(err, unix.EAGAIN) || n > 0 && n < len(p) {
 		in.emptyLocked(before)

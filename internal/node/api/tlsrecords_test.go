@@ -1,0 +1,91 @@
+package api
+
+import (
+	"bufio"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"testing"
+	"time"
+
+	"tidewater/internal/base/memory"
+)
+
+// corked is a connection that keeps what is written until it is next read.
+type corked struct {
+	net.Conn
+	kept []byte
+}
+
+func (c *corked) Write(p []byte) (int, error) {
+	c.kept = append(c.kept, p...)
+	return len(p), nil
+}
+
+func (c *corked) Read(p []byte) (int, error) {
+	c.sendAllBut(0)
+	return c.Conn.Read(p)
+}
+
+func (c *corked) sendAllBut(n int) {
+	_, _ = c.Conn.Write(c.kept[:len(c.kept)-n]) // the next read fails too
+	c.kept = c.kept[len(c.kept)-n:]
+}
+
+func TestAWriteWhoseTLSRecordWasReadInPartKeepsItsDate(t *testing.T) {
+	for _, behindARequest := range []bool{false, true} {
+		f := start(t)
+		srv := unstarted(t, f.handler(), memory.NewBudget(transitBudget))
+		srv.StartTLS()
+		dial := func() (*tls.Conn, *corked) {
+			plain, err := net.Dial("tcp", srv.Listener.Addr().String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = plain.Close() })
+			line := &corked{Conn: plain}
+			return tls.Client(line, &tls.Config{InsecureSkipVerify: true}), line //nolint:gosec // the test's own server
+		}
+		conn, line := dial()
+		if behindARequest {
+			f.transmit(conn, wholeRequest("GET /conformance", ""))
+		}
+		f.transmit(conn, wholeRequest(bulk, titled(1, "older")))
+		line.sendAllBut(20)
+		time.Sleep(2 * glance)
+		other, _ := dial()
+		f.transmit(other, wholeRequest(bulk, titled(1, "newer")))
+		newer, replies := f.status(other), bufio.NewReader(conn)
+		if behindARequest {
+			statusFrom(t, replies)
+		}
+		if older := statusFrom(t, replies); newer != 200 || older != 503 {
+			t.Errorf("behind a request %v: the newer write got %d, and the older %d", behindARequest, newer, older)
+		}
+		f.wantTitle("newer")
+	}
+}
+
+func TestTLSRecordsAreFollowedHoweverTheyAreCut(t *testing.T) {
+	dice := rand.New(rand.NewPCG(1, 2))
+	var stream []byte
+	var starts []int // of the record of each byte
+	for range 1000 {
+		size := dice.IntN(3) * dice.IntN(300)
+		for range 5 + size {
+			starts = append(starts, len(stream))
+		}
+		stream = append(append(stream, 23, 3, 3, byte(size>>8), byte(size)), make([]byte, size)...)
+	}
+	var records tlsRecords
+	var came []time.Time // by byte
+	for len(came) < len(stream) {
+		at, now := len(came), time.Unix(int64(len(came)), 0)
+		for range min(1+dice.IntN(1<<dice.IntN(10)), len(stream)-at) {
+			came = append(came, now)
+		}
+		if got := records.follow(stream[at:len(came)], now); !got.Equal(came[starts[at]]) {
+			t.Fatalf("byte %d is dated %d, and its record began at %d", at, got.Unix(), came[starts[at]].Unix())
+		}
+	}
+}
