@@ -75,6 +75,7 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,lat_deg,lat_min (S),lon_deg,lon_min_W\n2020,1,30,3,15\n", Options{}, "[-3.25,-1.5]", ""},
 		{"date,lat_deg_S,lat_min_S,lon_deg_W,lon_min_W\n2020,1,30,3,15\n", Options{}, "[-3.25,-1.5]", ""},
 		{"date,Lat D,Lat M,Lat S,Lon D,Lon M,Lon S (west)\n2020,1,30,36,3,15,36\n", Options{}, "[-3.26,1.51]", ""},
+		{"date,Lat degree(s),Lat minute(s),Lon deg,Lon min\n2020,1,30,3,15\n", Options{}, "[3.25,1.5]", ""},
 		{"date,Lat,Min(s),Long,Min(s)\n2020,1,30,3,15\n", Options{}, "[3.25,1.5]", ""},
 		{"date,lat_deg,lat_min,lat_sec_S,lon_deg,lon_min,lon_sec_W\n2020,1,30,36,3,15,36\n", Options{}, "[-3.26,-1.51]", ""},
 		{"date,lat_deg,lat_min (°S),lon_deg,lon_min (°W)\n2020,1,30,3,15\n", Options{}, "[-3.25,-1.5]", ""},

@@ -56,10 +56,11 @@ func key(name string) string {
 }
 
 var wordForms = sync.OnceValue(func() (forms struct {
-	marks     *strings.Replacer
-	humps, of *regexp.Regexp
+	marks             *strings.Replacer
+	plural, humps, of *regexp.Regexp
 }) {
 	forms.marks = strings.NewReplacer("'s ", " ", "’s ", " ", "°", " deg ", "º", " deg ", "''", " sec ", `"`, " sec ", "″", " sec ", "'", " min ", "′", " min ")
+	forms.plural = regexp.MustCompile(`(?i:(deg(?:ree)?|min(?:ute)?|sec(?:ond)?))\(s\)`)
 	forms.humps, forms.of = regexp.MustCompile(`(\p{Ll})(\p{Lu})|(\p{Lu})(\p{Lu}\p{Ll})`), regexp.MustCompile(`[\p{L}\d]+`)
 	return forms
 })
@@ -67,6 +68,7 @@ var wordForms = sync.OnceValue(func() (forms struct {
 // wordsOf cuts "GPSLat (°N)" into gps, lat, deg and n.
 func wordsOf(name string) []string {
 	forms := wordForms()
+	name = forms.plural.ReplaceAllString(name, "$1")
 	return forms.of.FindAllString(strings.ToLower(forms.humps.ReplaceAllString(forms.marks.Replace(name), "$1$3 $2$4")), -1)
 }
 

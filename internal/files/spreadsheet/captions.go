@@ -62,8 +62,8 @@ func sectionFor(sections []section, x float64) int {
 
 // captionOf returns what a format says of a value, and false if the value could stand beside any caption.
 func captionOf(sections []section, x float64) (caption string, counts bool) {
-	switch at := sectionFor(sections, x); {
-	case x < 0 && at >= 0 && at != sectionFor(sections, -x):
+	switch at, mirrored := sectionFor(sections, x), sectionFor(sections, -x); {
+	case x < 0 && at >= 0 && mirrored >= 0 && strings.HasPrefix(sections[mirrored].ofPositive, "°"): // otherwise a colour may stand for the minus
 		return cmp.Or(sections[at].ofNegative, plainNegative), true
 	case x < 0:
 		return plainNegative, true
