@@ -149,6 +149,9 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 		return c.readOne(strings.Replace(text, ":", "-", 2), clock)
 	}
 	dateText, ownClock := cutClock(text)
+	if len(ownClock) == 2 && leadingDigits(ownClock) == 2 && number(ownClock) <= 24 { // after a date, as in 20230422T14, that is the hour
+		ownClock += ":00"
+	}
 	if len(dateText) > 4 && strings.ContainsAny(dateText[len(dateText)-2:], "Xx?") && dateText[4] == '-' {
 		dateText = strings.NewReplacer("-XX", "-00", "-xx", "-00", "-??", "-00").Replace(dateText)
 	}

@@ -122,7 +122,14 @@ func (r Reader) at(d date, clock, text string) (record.Span, error) {
 	} else if r.Unzoned != nil {
 		return record.Span{}, r.Unzoned
 	}
-	t := record.TimeOf(time.Date(d.year, time.Month(d.month), d.day, c.hour, c.minute, c.second, c.nano, zone))
+	in := func(zone *time.Location) time.Time {
+		return time.Date(d.year, time.Month(d.month), d.day, c.hour, c.minute, c.second, c.nano, zone)
+	}
+	moment := in(zone)
+	if _, offset := moment.Zone(); in(time.UTC).Sub(moment) > time.Duration(offset)*time.Second { // clocks skipped it, so it is by one that was not yet put forward
+		moment = in(time.FixedZone("", offset))
+	}
+	t := record.TimeOf(moment)
 	return record.Span{Start: t, End: t}, nil
 }
 

@@ -222,7 +222,7 @@ func (c *converter) appendValue(b []byte, f field) []byte {
 		}
 		number = strings.Replace(number, ",", ".", 1)
 	}
-	if isPlainNumber(number) && f.name != c.layout.id {
+	if (isPlainNumber(number) || isScientific(number)) && f.name != c.layout.id {
 		return append(b, number...)
 	}
 	return appendString(b, f.text)

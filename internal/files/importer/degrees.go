@@ -61,6 +61,9 @@ func readDegrees(text, hemispheres string) (d degrees, ok bool) {
 		}
 	}
 	if strings.Count(text, ".") == 2 && !strings.ContainsAny(strings.TrimSpace(text), " °:-") { // 41.31.30
+		if _, rest, _ := strings.Cut(text, "."); strings.Index(rest, ".") == 3 { // 41.023.045 is a fraction that a spreadsheet took for thousands
+			return d, false
+		}
 		text = strings.ReplaceAll(text, ".", " ")
 	}
 	parts := strings.FieldsFunc(text, func(r rune) bool { return strings.ContainsRune(" \u00a0°º˚'′’\"″”:_-", r) })

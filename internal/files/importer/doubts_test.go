@@ -31,6 +31,28 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,time (hh:mm:ss)\n2023-04-02,1430\n", Options{}, "2023-04-02T14:30", ""},
 		{"date,time,shift\n2023-04-02,12:10,AM\n", Options{}, "2023-04-02T12:10", ""},
 		{"date,Time (U.S. Eastern)\n2023-04-02,930\n", newYork, "2023-04-02T13:30", ""},
+		{"date\n2023-03-12 02:30\n2023-03-12 01:30\n2023-03-12 03:30\n", newYork, "2023-03-12T07:30|2023-03-12T06:30|2023-03-12T07:30", ""},
+		{"date\n2023-03-26 01:30\n", london, "2023-03-26T01:30", ""},
+		// Numbers that may be years.
+		{"Survey date,Start,End\n2023-04-22,1400,1530\n", Options{}, "", "which of Start, Survey date"},
+		{"year,month,day,Start\n2023,4,22,1400\n", Options{}, "", "Rename Start"},
+		{"year,month,day,start_time,End\n2023,4,22,1400,1530\n", Options{}, "2023-04-22T14:00", ""},
+		{"Date,Start,End\n2023-04-22,2000,2030\n", Options{}, "2023-04-22", ""},
+		{"Date,End\n2023-04-22,2230\n", Options{}, "2023-04-22", ""},
+		{"Start,End\n1914,1918\n", Options{}, "1914-01-01..1918-12-31", ""},
+		{"Start,End,Date added\n1975,1978,2020-01-01\n", Options{}, "1975-01-01..1978-12-31", ""},
+		{"Start,End\n1914-07-28,1918\n", Options{}, "1914-07-28..1918-12-31", ""},
+		// Hours alone, and times of day with a date or a point.
+		{"date,time\n2023-04-22,9:30\n2023-04-22,14\n", Options{}, "2023-04-22T09:30|2023-04-22T14:00", ""},
+		{"date,time\n2023-04-22,dusk\n2023-04-22,14\n", Options{}, "2023-04-22|2023-04-22", ""},
+		{"date,time\n2023-04-22,9:30\n2023-04-22,930\n2023-04-22,14\n", Options{}, "2023-04-22T09:30|2023-04-22T09:30|2023-04-22T00:14", ""},
+		{"datetime,local_time\n2023-04-22 09:30,2023-04-22 05:30\n", Options{}, "2023-04-22T09:30", ""},
+		{"time\n1900-01-01 02:00:00\n", Options{}, "1900-01-01T02:00", ""},
+		{"date\n20230422T14\n", Options{}, "2023-04-22T14:00", ""},
+		{"date,hour,minute\n2023-04-22,9,30.0\n", Options{}, "2023-04-22T09:30", ""},
+		{"Survey date,time\n4/22/2023 0:00:00,12/30/1899 9:30:00\n4/22/2023,1900-01-01 02:00:00\n", Options{}, "2023-04-22T09:30|2023-04-22T02:00", ""},
+		{"date,time\n2023-04-22,2023-04-22 09:30:00\n", Options{}, "2023-04-22T09:30", ""},
+		{"id,collection,longitude,latitude,geometry,assets,datetime,end_date\na,b,,,,,2020-01-01T09:30:00Z,2030-01-01\n", Options{}, "2020-01-01T09:30", ""},
 		// Ranges and offsets.
 		{"date,time\n2023-01-02,09:30-11:00\n", london, "", "a range"},
 		{"date,time\n2023-01-02,0930-1100\n", Options{}, "", "a range"},
@@ -80,6 +102,7 @@ func TestPositionsThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"date,lat_deg,lat_min,lat_sec_S,lon_deg,lon_min,lon_sec_W\n2020,1,30,36,3,15,36\n", Options{}, "[-3.26,-1.51]", ""},
 		{"date,lat_deg,lat_min (°S),lon_deg,lon_min (°W)\n2020,1,30,3,15\n", Options{}, "[-3.25,-1.5]", ""},
 		{"date,west (DDD MM.MM),south (DD MM.MM),east (DDD MM.MM),north (DD MM.MM)\n2020,-71 42,-33 06,-71 30,-32 54\n", Options{}, box, ""},
+		{"date,lat,lon\n2020,41.023.045,7\n", Options{}, "", "not a latitude"},
 		{"date,xmin (m),ymin (m),xmax (m),ymax (m)\n2020,1,2,3,4\n", Options{}, "", ""},
 		{"date,wkt (°W)\n2020,POINT(71 33)\n", Options{}, "", "change their signs"},
 		{"Coordinates are in Kertau 1948\ndate,lat,lon\n2020,1,2\n", Options{}, "", "Kertau"},
@@ -146,5 +169,12 @@ func TestAnObjectKeepsItsOwnTitleAndTags(t *testing.T) {
 	r := load(t, text+`{"date":"2020","title":"t","description":"d","keywords":["k"],"instruments":["i"]}`, Options{})
 	if got := gjson.Get(r.records[sampleRows], "properties.[title,description,keywords,instruments]").Raw; got != `["t","d",["k"],["i"]]` {
 		t.Error(got)
+	}
+}
+
+func TestAQuantityWithAnExponentIsANumber(t *testing.T) {
+	r := load(t, "date,a,b,c,d\n2020,1e-07,-2.5E+16,3E-4,1E5\n", Options{})
+	if got := r.pick("properties.[a,b,c,d]"); got != `[1e-07,-2.5E+16,"3E-4","1E5"]` {
+		t.Errorf("got %s: %s", got, r.problems())
 	}
 }

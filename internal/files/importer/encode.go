@@ -15,6 +15,15 @@ func isPlainNumber(text string) bool {
 	return allDigits(whole) && len(whole) <= maxDigits && (whole[0] != '0' || len(whole) == 1) && (!hasPoint || allDigits(fraction))
 }
 
+// isScientific holds for 1e-05 and 2.5E+16, as programs write quantities, but not for a code such as 3E-4.
+func isScientific(text string) bool {
+	at := strings.IndexAny(text, "eE")
+	if at < 1 || len(text) < at+3 || len(text) > at+4 || text[at+1] != '-' && text[at+1] != '+' {
+		return false
+	}
+	return isPlainNumber(text[:at]) && allDigits(text[at+2:]) && (text[at] == 'e' || len(text) == at+4)
+}
+
 func allDigits(text string) bool {
 	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
 }

@@ -30,6 +30,7 @@ type layout struct {
 	// mayHaveCollections is set unless no row has one.
 	mayHaveCollections bool
 
+	commaIsFree  bool // the table is separated by something else, so 1,250 may have a fraction
 	decimalComma bool
 	exported     bool // the table is one that export wrote
 }
@@ -93,7 +94,8 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 	for _, name := range s.filter(namesZones) {
 		l.zoneColumns[name] = true
 	}
-	l.decimalComma = isTable && t.delimiter != ',' && (s.share(l.position.lat.degrees, hasComma) > 0 ||
+	l.commaIsFree = isTable && t.delimiter != ','
+	l.decimalComma = l.commaIsFree && (s.share(l.position.lat.degrees, hasComma) > 0 ||
 		slices.ContainsFunc(s.names, func(name string) bool { return s.share(name, provesDecimalComma) > 0.5 }))
 	return nil
 }

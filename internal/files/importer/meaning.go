@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/tidwall/gjson"
 	"github.com/zeebo/xxh3"
@@ -36,7 +39,7 @@ func (l *layout) meaningOf(rec gjson.Result, order dates.Order) xxh3.Uint128 {
 	}
 	var said []string
 	for name, value := range values {
-		if text := plainly(value, reader); text != "" {
+		if text := l.plainly(value, reader); text != "" {
 			said = append(said, strings.ToLower(name)+"\x00"+text)
 		}
 	}
@@ -71,7 +74,7 @@ func (l *layout) timeColumnsOf(properties gjson.Result) map[string]gjson.Result 
 }
 
 // plainly writes a value in one spelling of all those that a spreadsheet may give it.
-func plainly(value gjson.Result, reader dates.Reader) string {
+func (l *layout) plainly(value gjson.Result, reader dates.Reader) string {
 	text := value.Raw
 	switch value.Type {
 	case gjson.Null:
@@ -82,12 +85,13 @@ func plainly(value gjson.Result, reader dates.Reader) string {
 	case gjson.String:
 		text = strings.TrimSpace(value.Str)
 	}
-	if number, ok := plainNumber(text); ok {
-		return number
+	if allDigits(text) {
+		return cmp.Or(strings.TrimLeft(text, "0"), "0")
+	}
+	if number, ok := l.valueOf(text); ok {
+		return strconv.FormatFloat(number, 'f', -1, 64)
 	}
 	switch {
-	case allDigits(text):
-		return cmp.Or(strings.TrimLeft(text, "0"), "0")
 	case strings.EqualFold(text, "true") || strings.EqualFold(text, "false"):
 		return strings.ToLower(text)
 	case len(text) > 80 || !strings.ContainsAny(text, "0123456789"):
@@ -104,6 +108,26 @@ func plainly(value gjson.Result, reader dates.Reader) string {
 		}
 	}
 	return strings.ReplaceAll(text, "\r\n", "\n")
+}
+
+var numberSpellings = sync.OnceValue(func() (forms struct{ any, grouped *regexp.Regexp }) {
+	forms.any = regexp.MustCompile(`^[-+]?(?:\d{1,15}(?:[.,]\d*)?|[.,]\d+)(?:[eE][-+]?\d{1,3})?$`)
+	forms.grouped = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:,\d{3})+(?:\.\d+)?$`)
+	return forms
+})
+
+// valueOf reads a number as a spreadsheet does, to its 15 digits.
+func (l *layout) valueOf(text string) (number float64, ok bool) {
+	forms := numberSpellings()
+	if !l.commaIsFree && forms.grouped.MatchString(text) {
+		text = strings.ReplaceAll(text, ",", "")
+	}
+	if !forms.any.MatchString(text) {
+		return 0, false
+	}
+	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
+	number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'e', maxDigits-1, 64), 64) // it was just written
+	return number, err == nil
 }
 
 // orderProof gathers what values show about the order of day and month.

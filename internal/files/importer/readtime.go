@@ -120,9 +120,9 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 	if err := cmp.Or(t.starts.checkSeconds(columns, t.startClock), t.ends.checkSeconds(columns, t.endClock)); err != nil {
 		return span, err
 	}
-	clock := t.starts.clock(columns.value(t.startClock))
+	clock := t.starts.clock(t.clockIn(columns, t.startClock))
 	if t.startsInHours && clock != "" {
-		clock = fmt.Sprintf("%s:%02s:%02s", clock, columns.value(t.minute), columns.value(t.second))
+		clock = fmt.Sprintf("%s:%02s:%02s", withoutPoint(clock), withoutPoint(columns.value(t.minute)), withoutPoint(columns.value(t.second)))
 	}
 	if half := columns.value(t.half); clock != "" && half != "" && !strings.HasSuffix(strings.ToUpper(clock), "M") {
 		clock += " " + half
@@ -131,7 +131,7 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return span, fmt.Errorf("%s: %w", name, err)
 	}
 	var end record.Span
-	switch date, clock := columns.value(t.end), t.ends.clock(columns.value(t.endClock)); {
+	switch date, clock := columns.value(t.end), t.ends.clock(t.clockIn(columns, t.endClock)); {
 	case date != "":
 		end, err = t.zoned(&t.ends, columns).Read(date, clock)
 	case clock != "":
@@ -148,20 +148,4 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return span, fmt.Errorf("the end, %v, is before the start, %v", span.End, span.Start)
 	}
 	return span, nil
-}
-
-// checkSeconds refuses a time of day that casts doubt on how the first rows were read. It may as well be a slip, so it does not change them.
-func (c *timeColumn) checkSeconds(columns fields, name string) error {
-	if !c.lacksSeconds || !hasBareSeconds(columns.value(name)) {
-		return nil
-	}
-	return fmt.Errorf("%s: %s has seconds, but the first rows were read without, 130 as 01:30; put (hhmmss) or (hhmm) in the header to say which they are, and import again", name, columns.value(name))
-}
-
-// clock gives back the leading zeros of a time of day.
-func (c *timeColumn) clock(text string) string {
-	if len(text) < c.clockDigits && allDigits(text) {
-		return strings.Repeat("0", c.clockDigits-len(text)) + text
-	}
-	return text
 }

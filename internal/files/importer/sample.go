@@ -34,7 +34,7 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	s, p, size := new(sample), im.newPass(), 0
 	t, isTable := im.format.(*table)
 	if s.isTable = isTable; isTable {
-		s.names, s.units, s.captions, s.notes = t.names, t.units, im.captionsOf(t), t.notes
+		s.names, s.units, s.notes = t.names, t.units, t.notes
 	}
 	seen := map[string]bool{}
 	for r := range p.rows(im.format) {
@@ -65,21 +65,21 @@ func (im *Import) readSample(ctx context.Context) (*sample, error) {
 	if p.err != nil {
 		return nil, p.err
 	}
+	if isTable && im.worksheet != nil {
+		s.readCaptions(im.worksheet, t.headerLine)
+	}
 	return s, ctx.Err()
 }
 
-// captionsOf returns what a workbook's number formats say of its columns, such as °W or EST.
-func (im *Import) captionsOf(t *table) map[string]string {
-	if im.worksheet == nil {
-		return nil
-	}
-	captions := map[string]string{}
-	for i, name := range t.names {
-		if caption := im.worksheet.Caption(i, t.headerLine); !isZone(caption) || !slices.ContainsFunc(t.names, namesZones) { // a row's own zone counts for more
-			captions[name] = caption
+// readCaptions notes what a workbook's number formats say of its columns, such as °W or EST. A row's own zone counts for more than an abbreviation.
+func (s *sample) readCaptions(sheet *spreadsheet.Worksheet, headerLine int) {
+	hasZones := s.first(func(name string) bool { return namesZones(name) && len(s.values(name)) > 0 }) != ""
+	s.captions = map[string]string{}
+	for i, name := range s.names {
+		if caption := sheet.Caption(i, headerLine); !hasZones || !isZone(caption) || isCertainZone(caption) {
+			s.captions[name] = caption
 		}
 	}
-	return captions
 }
 
 // resolve spells the columns that flags name as the file does.

@@ -116,7 +116,7 @@ func TestACellIsReadAsItIsStored(t *testing.T) {
 		{styled{20230402, 14}, false, "20230402"}, {styled{"c. 1850", 14}, false, "c. 1850"},
 		{styled{9.5 / 24, 18}, false, "09:30:00"}, {styled{0, "hh:mm"}, true, "00:00:00"}, {styled{1.5, 46}, false, "36:00:00"},
 		{styled{1234.567, `#,##0.0 "days";[Red]-0`}, false, "1234.567"}, {styled{0.125, 9}, false, "0.125"}, {styled{2139, "00000"}, false, "02139"},
-		{0.30000000000000004, false, "0.3"}, {0.000012000000000000002, false, "0.000012"}, {123456789012345, false, "123456789012345"}, {"1E-05", false, "1E-05"},
+		{0.30000000000000004, false, "0.3"}, {0.000012000000000000002, false, "0.000012"}, {123456789012345, false, "123456789012345"}, {"1E-05", false, "0.00001"}, {"1E5", false, "1E5"},
 	} {
 		r := load(t, workbook(t, c.from1904, []any{"id", "date", "cell"}, []any{"a", "2020", c.cell}), Options{Time: "date"})
 		if got := r.pick("properties.cell"); got != c.want {
@@ -183,6 +183,12 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 	if r := load(t, workbook(t, false, append(header, "timezone"), append(row(west), "EDT")), Options{}); r.pick("properties.datetime") != "2023-04-02T16:00:00Z" {
 		t.Errorf("beside its own zone a row has %s, %s", r.records, r.problems())
 	}
+	if r := load(t, workbook(t, false, append(header, "timezone"), row(west)), Options{}); r.pick("properties.datetime") != "2023-04-02T17:00:00Z" {
+		t.Errorf("beside an empty column of zones a row has %s, %s", r.records, r.problems())
+	}
+	if r := load(t, workbook(t, false, []any{"date", "time"}, []any{"2020-01-01", styled{130, `00\:00\:00`}}), Options{}); r.pick("properties.datetime") != "2020-01-01T00:01:30Z" {
+		t.Errorf("digits that show as 00:01:30 gave %s, %s", r.records, r.problems())
+	}
 	if plain := load(t, "date,lat,lon,power\n2023-04-02 12:00:00,33.5,70.5,12.5\n", Options{}); r.pick("id") != plain.pick("id") {
 		t.Error("a format changed the row's id")
 	}
@@ -211,5 +217,16 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 	}
 	if r := load(t, workbook(t, false, inParts...), Options{}); len(r.records) > 0 {
 		t.Errorf("minutes of both hemispheres gave %s", r.records)
+	}
+}
+
+func TestLibreOfficeCountsEarlyDaysItsOwnWay(t *testing.T) {
+	for serial, want := range map[int]string{2: "1900-01-01", 59: "1900-02-27", 61: "1900-03-01", -115858: "1582-10-15", -115859: "1582-10-04", -148723: "1492-10-12"} {
+		book := rezip(t, workbook(t, false, []any{"date"}, []any{styled{serial, 14}}), func(_, part string) string {
+			return strings.Replace(part, `appName="xl"`, `appName="Calc"`, 1)
+		})
+		if r := load(t, book, Options{}); r.pick("properties.date") != want {
+			t.Errorf("day %d is %s, not %s: %s", serial, r.records, want, r.problems())
+		}
 	}
 }

@@ -19,8 +19,8 @@ import (
 func (c timeColumn) zonedBy(header string) timeColumn {
 	name := dates.ZoneIn(header)
 	zone, err := dates.Zone(name)
-	switch certain := name == "UTC" || strings.ContainsAny(name, "+-/"); {
-	case name == "" || c.flagged && (err != nil || !certain):
+	switch {
+	case name == "" || c.flagged && (err != nil || !isCertainZone(name)):
 	case err == nil:
 		c.Zone, c.Unzoned, c.zoneName = zone, nil, name
 	default:
@@ -29,6 +29,8 @@ func (c timeColumn) zonedBy(header string) timeColumn {
 	}
 	return c
 }
+
+func isCertainZone(name string) bool { return name == "UTC" || strings.ContainsAny(name, "+-/") }
 
 func hasColon(text string) bool { return strings.Contains(text, ":") }
 

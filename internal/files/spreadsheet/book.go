@@ -18,6 +18,9 @@ type book struct {
 	parts     map[string]*zip.File // by their names in lower case
 	relations []relation           // of the main part
 	main      struct {
+		Writer struct {
+			Name string `xml:"appName,attr"`
+		} `xml:"fileVersion"`
 		Properties struct {
 			From1904 bool `xml:"date1904,attr"`
 		} `xml:"workbookPr"`

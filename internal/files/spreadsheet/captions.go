@@ -86,6 +86,9 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 	}
 	before, _, hasValue := strings.Cut(shown, "\x00")
 	after := shown[strings.LastIndexByte(shown, 0)+1:]
+	if k == clock && strings.Contains(shown, "°") { // degrees, minutes and seconds
+		k = duration
+	}
 	switch {
 	case !hasValue:
 	case (k == moment || k == clock) && after == "Z":
@@ -93,6 +96,8 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 	case k == moment || k == clock:
 		return dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")"), ""
 	case k != number && k != duration:
+	case k == number && strings.Trim(shown, "\x00") == ":\x00\x00:": // the digits of a time of day
+		return "hhmmss", ""
 	case strings.TrimSpace(before) == "-":
 		return "shown negated", ""
 	default:

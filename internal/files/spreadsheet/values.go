@@ -42,6 +42,7 @@ type format struct {
 // values gives the numbers of a workbook as text.
 type values struct {
 	from1904 bool     // the workbook counts days from 1904, not from 1900
+	byCalc   bool     // LibreOffice wrote it
 	formats  []format // by style
 }
 
@@ -64,7 +65,7 @@ func (b *book) readFormats() (*values, error) {
 		codes[f.ID] = f.Code
 	}
 	literals := regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^]]*]|general|am/pm|a/p|;.*`) // these show no part of a date
-	v := &values{from1904: b.main.Properties.From1904}
+	v := &values{from1904: b.main.Properties.From1904, byCalc: b.main.Writer.Name == "Calc"}
 	for _, style := range styles.Cells {
 		code, ok := codes[style.ID]
 		if !ok {
@@ -214,10 +215,20 @@ func (v *values) time(days float64) time.Time {
 	epoch := time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
 	if v.from1904 {
 		epoch = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
-	} else if days >= 1 && days < 60 { // Excel counts a 29 February 1900
+	} else if days >= 1 && days < 60 && !v.byCalc { // Excel counts a 29 February 1900
 		days++
 	}
-	return time.UnixMilli(epoch.UnixMilli() + int64(math.Round(days*msPerDay))).UTC()
+	t := time.UnixMilli(epoch.UnixMilli() + int64(math.Round(days*msPerDay))).UTC()
+	if v.byCalc && t.Before(time.Date(1582, 10, 15, 0, 0, 0, 0, time.UTC)) {
+		return julian(t)
+	}
+	return t
+}
+
+// julian returns the date as LibreOffice shows it before the Gregorian reform. The calendars part by a day in three centuries of four.
+func julian(t time.Time) time.Time {
+	behind := func(t time.Time) int { year := t.AddDate(0, -2, 0).Year(); return year/100 - year/400 - 2 }
+	return t.AddDate(0, 0, -behind(t.AddDate(0, 0, -behind(t))))
 }
 
 // formatDate writes as much of a date as its format shows, and more if the rest is not zero.

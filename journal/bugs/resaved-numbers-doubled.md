@@ -1,0 +1,13 @@
+# A table that was saved again doubled its records
+
+**Found by** the independent tester of the clients and queries.
+
+**How it showed.** A table with no ids was opened in LibreOffice and saved. Each row with `1e-05`, `.5`, `1,250`, `+3`, `07.5` or 17 digits was then stored twice.
+
+**Cause.** Twins were compared by two spellings of numbers only.
+
+**Fix.** They are compared by value, to a spreadsheet's 15 digits. A comma before three digits marks thousands unless the table has another separator. Long whole numbers still count digit by digit. Derived ids are unchanged.
+
+**Cost.** Two rows with no ids that differ only in the 16th digit of a fraction count as one row.
+
+**Test.** `TestTheSameRowsAreNeverStoredTwice`.

@@ -1,0 +1,14 @@
+# A time of day was dropped or misread
+
+**Found by** the independent tester of the clients and queries.
+
+**How it showed.** `14` beside `9:30` was 00:14, as was `20230422T14`. Minutes of `30.0` were dropped. So were times of day with a date, as Access and R write them, and as a workbook has them past midnight.
+A format's zone was dropped beside an empty column of zones, and 130 shown as `00:01:30` was 01:30. 02:30 on the night that New York's clocks go forward was 01:30.
+
+**Cause.** Two digits were always minutes, and only bare times counted as times of day. A column of zones was known by its name alone.
+
+**Fix.** `clocks.go` decides the form of a column: hours if all else has colons, and no date if that is a program's zero or the row's own. A format's zone yields only as an abbreviation, and to a column that has values. A skipped time is by the clock before the change.
+
+**Cost.** None known. Writing a workbook's cell as a bare time would have changed derived ids, so the cell stays as it was.
+
+**Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestWhatAFormatSaysCountsAsPartOfTheHeader`.
