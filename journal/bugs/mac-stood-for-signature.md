@@ -14,4 +14,4 @@ Members of an earlier release can still list a version that is badly signed, so 
 of 1,000 busy nodes on one machine. `TestCosts` allowed 0.1 signatures a version, and now allows one.
 
 **Test.** `gossip.TestAnOwnerThatSignsBadlySilencesOnlyItself`, `TestAVersionThatFailsItsCheckDoesNotHoldUpAStart` and `TestTheListsOfAnEarlierReleaseAreSkipped`.
-The tester's script needed the bad version to spread, so it now goes on once the version is either taken or refused.
+The tester's script needed the bad version to spread, so it gives no verdict now. Another tester's copy, which goes on once the version is either taken or refused, holds.

@@ -10,6 +10,8 @@
 Joins that go one way only fell from 49 to 10. What is still not joined is other words with the same stem (`hire` and `hir`), verbs of two letters, and about ten rare spellings, such as `duetted` and `centreing`.
 A rule for those would add forms to very many words, and would take `readded` for a form of `read`.
 
+The independent tester of the clients and queries then found that `ebb` missed "ebbing". Our Snowball undoubles that to `eb`, which its later releases do not, and `stem` now follows them.
+
 **Cost.** 5% more forms, and up to 13 for a word. A paging token by relevance with `stem`, made by an earlier release for a word that has gained a form, gets a 400.
 
 **Test.** `words.TestFormsFindEachOther`.

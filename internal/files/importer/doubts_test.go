@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/tidwall/gjson"
@@ -176,5 +177,17 @@ func TestAQuantityWithAnExponentIsANumber(t *testing.T) {
 	r := load(t, "date,a,b,c,d\n2020,1e-07,-2.5E+16,3E-4,1E5\n", Options{})
 	if got := r.pick("properties.[a,b,c,d]"); got != `[1e-07,-2.5E+16,"3E-4","1E5"]` {
 		t.Errorf("got %s: %s", got, r.problems())
+	}
+}
+
+func TestAnExportWhoseDaysEndInALeapSecondLoads(t *testing.T) {
+	rec, err := record.Parse([]byte(`{"type":"Feature","id":"a","geometry":null,"properties":` +
+		`{"datetime":null,"start_datetime":"2020-01-01T00:00:00Z","end_datetime":"2020-01-01T23:59:59.999999Z"}}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	copied := strings.Replace(string(record.AppendItem(nil, rec.JSON, "harbor", rec.ID, "http://node")), "59.999999Z", "60Z", 1)
+	if r := load(t, copied+"\n", Options{}); r.pick("properties.end_datetime") != "2020-01-01T23:59:59.999999Z" {
+		t.Errorf("got %s: %s", r.records, r.problems())
 	}
 }

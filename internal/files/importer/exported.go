@@ -56,6 +56,11 @@ func (im *Import) takesAsItIs(it *item) bool {
 		return false
 	}
 	times, err := (&timeLayout{stac: true}).read(it.columns)
+	for i, name := range stacTimeNames { // GDAL rounds the end of a day to a leap second, which has to be mended
+		if times.values[i] != it.columns.get(name).text {
+			return false
+		}
+	}
 	return err == nil && times.stand
 }
 

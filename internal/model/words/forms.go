@@ -34,6 +34,10 @@ func Forms(word string) []string {
 func stem(word string) string {
 	env := snowballstem.NewEnv(word)
 	english.Stem(env)
+	// Later releases of Snowball keep the double letter of ebbing, added and erred.
+	if own := env.Current(); len(own) == 2 && len(word) > 3 && word[1] == word[2] && strings.IndexByte("aeo", word[0]) >= 0 {
+		return word[:3]
+	}
 	return env.Current()
 }
 

@@ -15,7 +15,7 @@ func TestFormsFindEachOther(t *testing.T) {
 		"spill spills spilled spilling", "bay bays", "erosion erosions", "glass glasses", "volcano volcanoes",
 		"channel channels channeled channelled", "agree agrees agreed agreeing", "herring herrings",
 		"refuel refuels refueled refuelled refuelling", "age ages aged aging ageing", "route routes routed routing routeing",
-		"birdie birdies birdied birdieing", "worry worries worrying worryings", "gyp gyps gypped gypping",
+		"birdie birdies birdied birdieing", "worry worries worrying worryings", "gyp gyps gypped gypping", "ebb ebbs ebbed ebbing", "add added adding",
 	} {
 		for _, word := range strings.Fields(family) {
 			forms := Forms(word)

@@ -59,24 +59,26 @@ func TestADeleteOutlivesTheRecordsThatShareItsCommit(t *testing.T) {
 	wantState(t, mustOpen(t, disk.Crash(1)), m)
 }
 
-// Two buffers were waiting for their flush, and are too large for one segment together.
+// Two buffers were waiting for their flush, and are too large for one segment together. A small first one is not flushed for its bytes.
 func TestAReplayMakesNoBufferTooLargeToFlush(t *testing.T) {
-	r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
-	s := mustOpen(t, disk)
-	var m model
-	for _, prefix := range []string{"a", "b"} {
-		inserts := upserts(r, prefix, smallLimits.segment*2/3)
-		for i := range inserts {
-			inserts[i].Kind = Insert
+	for _, sizes := range [][2]int{{smallLimits.segment * 2 / 3, smallLimits.segment * 2 / 3}, {20, smallLimits.segment - 5}} {
+		r, disk := rand.New(rand.NewPCG(1, 0)), vfs.NewMem()
+		s := mustOpen(t, disk)
+		var m model
+		for i, prefix := range []string{"a", "b"} {
+			inserts := upserts(r, prefix, sizes[i])
+			for i := range inserts {
+				inserts[i].Kind = Insert
+			}
+			m.apply(t, s, inserts)
 		}
-		m.apply(t, s, inserts)
-	}
-	s = mustOpen(t, disk)
-	settle(t, s)
-	wantState(t, mustOpen(t, disk), m)
-	for _, seg := range s.current.Load().shelf.segments {
-		if seg.Len() > smallLimits.segment {
-			t.Errorf("a segment has %d records", seg.Len())
+		s = mustOpen(t, disk)
+		settle(t, s)
+		wantState(t, mustOpen(t, disk), m)
+		for _, seg := range s.current.Load().shelf.segments {
+			if seg.Len() > smallLimits.segment {
+				t.Errorf("after writes of %v, a segment has %d records", sizes, seg.Len())
+			}
 		}
 	}
 }
