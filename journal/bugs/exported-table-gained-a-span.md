@@ -11,3 +11,5 @@
 **Cost.** A code such as `12e-3` becomes a number, in its own spelling.
 
 **Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestAQuantityWithAnExponentIsANumber`.
+
+The same tester saw a table that was pasted into a description outscore the export's header, and the keyword `[1]` taken for a list of numbers. An export's header now always wins, and its tags are read as tags (`TestTextInAnExportedTableStaysText`).

@@ -307,6 +307,14 @@ func TestAnExportedTableGivesBackItsFeatures(t *testing.T) {
 		`[{"c":{"href":"https://example.org/c"}},{"datetime":"2020-01-15T00:00:00Z","description":"d","notes":"e","id":"f","sizes":[1,2],"open":true,"tidewater:text":["id","notes"]}]`, ""}})
 }
 
+func TestTextInAnExportedTableStaysText(t *testing.T) {
+	pasted := "log\nid\tdate\tlat\tlon\ttitle\tname\tnotes\ttime\tyear\tmonth\tday\tkeywords\tend" + strings.Repeat("\na\t2021-01-01\t1\t2\tx\tx\tx\t1\t1\t1\t1\tx\tx", 3)
+	r := load(t, "id,collection,longitude,latitude,geometry,assets,datetime,description,keywords\na,b,,,,,2020-01-15T00:00:00Z,\""+pasted+"\",[1]\n", Options{})
+	if r.pick("properties.description") != pasted || r.pick("properties.keywords") != `["[1]"]` || len(r.bad) > 0 {
+		t.Errorf("got %s: %s", r.records, r.problems())
+	}
+}
+
 // The ids are those that version 0.2.0 gave, though it misread the rows. So importing again mends the records.
 func TestIDsOutliveABetterReading(t *testing.T) {
 	checkReadings(t, func(r gjson.Result) string { return r.Get("id").Str }, []reading{

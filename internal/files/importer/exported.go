@@ -10,12 +10,17 @@ import (
 	"tidewater/internal/model/record"
 )
 
+func isExportHeader(names []string) bool {
+	n := len(spreadsheet.FeatureColumns)
+	return len(names) > n && slices.Equal(names[:n], spreadsheet.FeatureColumns)
+}
+
 // restoreExported turns the cells of an exported row back into a Feature's
 // assets and properties, once its id and its geometry have been read.
 func (it *item) restoreExported() {
 	properties := it.columns[:0]
 	for _, f := range it.columns {
-		isText := f.name == "title" || f.name == "description"
+		isText := isOneOf(f.name, "title description keywords instruments")
 		if !isText && (f.text == "true" || f.text == "false" || strings.IndexAny(f.text, "{[") == 0 && gjson.Valid(f.text)) {
 			f.json = f.text
 		}

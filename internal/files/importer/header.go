@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 )
@@ -55,6 +56,9 @@ func firstRows(head string, delimiter byte) (rows []row, usual int) {
 
 // findHeader returns the row that is likeliest to be the header, and a score to compare with those of other delimiters.
 func (o *Options) findHeader(rows []row, usual int) (best int, bestScore []int) {
+	if len(rows) > 0 && isExportHeader(rows[0].cells) { // whatever its cells hold
+		return 0, []int{math.MaxInt}
+	}
 	asWide := 0
 	for _, r := range rows {
 		if len(r.cells) == usual && usual > 1 {

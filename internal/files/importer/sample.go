@@ -114,10 +114,7 @@ func (s *sample) header(name string) string {
 }
 
 // isExported holds for a table that export wrote.
-func (s *sample) isExported() bool {
-	n := len(spreadsheet.FeatureColumns)
-	return s.isTable && len(s.names) > n && slices.Equal(s.names[:n], spreadsheet.FeatureColumns)
-}
+func (s *sample) isExported() bool { return s.isTable && isExportHeader(s.names) }
 
 func (s *sample) hasMember(name string) bool {
 	return slices.ContainsFunc(s.items, func(it item) bool { return it.members.get(name).text != "" })
