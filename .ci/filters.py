@@ -59,8 +59,8 @@ def tearDownModule():
             requests.delete(url, headers={"Authorization": "Bearer " + node["token"]}).raise_for_status()
 
 
-def ogr(*options, address=""):
-    command = ["ogr2ogr", "--debug", "OAPIF", "-f", "GeoJSON", "/vsistdout/", "-oo", "PAGE_SIZE=13", "-oo", "INITIAL_REQUEST_PAGE_SIZE=13"]
+def ogr(*options, address="", paging=("-oo", "PAGE_SIZE=13", "-oo", "INITIAL_REQUEST_PAGE_SIZE=13")):
+    command = ["ogr2ogr", "--debug", "OAPIF", "-f", "GeoJSON", "/vsistdout/", *paging]
     done = subprocess.run([*command, "OAPIF:" + URL + address, "all", *options], capture_output=True, text=True, check=True)
     return [f["properties"] for f in json.loads(done.stdout)["features"]], done.stderr
 
@@ -117,6 +117,14 @@ class TestFilters(unittest.TestCase):
             with self.subTest(where):
                 rows, _ = ogr("-where", where)
                 self.assertEqual([row["id"] for row in rows], newest(keep))
+
+    def test_ogr2ogr_under_another_name(self):
+        where = ["-where", "id = 'f3' OR id = 'f199'"]
+        rows, _ = ogr("--config", "GDAL_HTTP_USERAGENT", "Mapper/1.0", *where, paging=())
+        self.assertEqual([row["id"] for row in rows], ["f199", "f3"])
+        with self.assertRaises(subprocess.CalledProcessError) as refusal:  # given the size of a page, it reads one before /api
+            ogr("--config", "GDAL_HTTP_USERAGENT", "Plotter/1.0", *where)
+        self.assertIn("write id IN", refusal.exception.stderr)
 
     def test_ogr2ogr_with_a_filter_in_its_address(self):
         rows, _ = ogr(address="/collections/all?filter=mag%3E4.5")

@@ -13,10 +13,14 @@ Its pages begin with padding. For any client, an id that several archives have i
 **Cost.** A `-where` now fetches the whole layer within `-spat`; a filter in the address is still tested by the node. Refusing `NOT` would have kept the speed of other conditions, but broken right ones such as `IS NOT NULL`.
 Any client with GDAL's `Accept` header gets the 6,000 bytes of padding.
 
-**What remains.** In a program that gives GDAL another `User-Agent`, `id = 'a' OR id = 'b'` still gives one row. It sends the same bytes as a client that reads a page and then asks for the record `b`,
-and that client must get its page with every id, and its record.
+**Under another name.** A program may give GDAL its own `User-Agent`, and its requests for pages and records are then those of any client. But before it acts on a condition it reads `/api`, with an `Accept` header
+that few others send. The node remembers the machine and the name that did. GDAL 3.13.3 reads that before its first page, and gets the right rows. GDAL 3.6.2 reads it after, as does 3.13.3 when it is given the size of a page, so its first `id =` gets a 400
+that says what to write, even where the one record would have been right.
+
+**What remains.** QGIS has a client of its own, which sends the same three `Accept` headers and needs every id in its place. So GDAL under that name is left alone, and `id = 'a' OR id = 'b'` gives one row.
+A node also forgets the names when it restarts, and GDAL reads `/api` once for each opening.
 
 **What failed.** A `null` before the first record made GDAL refuse the page. Spelling its member `Id` worked with 3.6.2, and blanked the other ids with 3.13.3.
 Ending each collection's `items` link in `?f=json` made the faulty request fail under any name, since GDAL appends the id to that link. But it failed the right `id = 'a'` too, and pystac-client's `get_item`, which appends it as well.
 
-**Test.** `api.TestGDALIsKeptFromItsFaultyPaths`, `TestAnIDOfSeveralArchivesNamesNoOneRecord` in `cmd/tidewater`, and `test_ogr2ogr_where` in `.ci/filters.py`, with the real GDAL.
+**Test.** `api.TestGDALIsKeptFromItsFaultyPaths`, `TestGDALIsKnownUnderAnotherName`, `TestAnIDOfSeveralArchivesNamesNoOneRecord` in `cmd/tidewater`, and `test_ogr2ogr_where` in `.ci/filters.py`, with the real GDAL.

@@ -57,6 +57,7 @@ type server struct {
 	outlets  outlets
 	rewrites rewrites
 
+	gdalAliases  aliases
 	unauthorized atomic.Uint64
 }
 

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/idset"
 	"tidewater/internal/search/planner"
 )
 
@@ -17,10 +19,46 @@ const gdalSniff = 6000
 // mayBeGDAL holds for a page that GDAL's driver for OGC API Features asks for, and for a few other clients.
 func mayBeGDAL(r *http.Request) bool { return r.Header.Get("Accept") == geoJSONType+", "+jsonType }
 
-// isGDAL leaves those others out, and so GDAL in a program that gives it another User-Agent. Before 3.7 it sends none.
-func isGDAL(r *http.Request) bool {
+// isGDAL leaves those others out. Before 3.7 GDAL sends no User-Agent, and a program may give it its own.
+func (s *server) isGDAL(r *http.Request) bool {
 	agent := r.UserAgent()
-	return mayBeGDAL(r) && (agent == "" || strings.Contains(agent, "GDAL/"))
+	return mayBeGDAL(r) && (agent == "" || strings.Contains(agent, "GDAL/") || s.gdalAliases.has(r))
+}
+
+const (
+	// gdalAPIAccept is how GDAL asks for the OpenAPI document, which it reads before it acts on any condition.
+	gdalAPIAccept = openAPIType + ", application/openapi+json;version=3.0, " + jsonType
+	maxAliases    = 1 << 14
+)
+
+// aliases are the programs that have asked for that document as GDAL does, each by the hash of its machine and its User-Agent.
+type aliases struct {
+	mu    sync.Mutex
+	known map[uint64]bool
+}
+
+func aliasOf(r *http.Request) uint64 {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr) // without one the name alone counts
+	return idset.Hash(host + " " + r.UserAgent())
+}
+
+// note takes a request for the OpenAPI document. QGIS has a client of its own that asks in the same way, and needs its ids in place.
+func (a *aliases) note(r *http.Request) {
+	if r.Header.Get("Accept") != gdalAPIAccept || strings.Contains(r.UserAgent(), "QGIS") {
+		return
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.known == nil || len(a.known) == maxAliases {
+		a.known = map[uint64]bool{}
+	}
+	a.known[aliasOf(r)] = true
+}
+
+func (a *aliases) has(r *http.Request) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.known[aliasOf(r)]
 }
 
 // appendGDALPadding keeps every record out of the start of a page. There, words such as "type": "Topology" would make GDAL take the page for another format.
@@ -44,7 +82,7 @@ var errGDALByID = badRequest("GDAL asks for just one record wherever a condition
 // hideIDFromGDAL moves the id of the first record of a search, which b holds from start on, among its properties. GDAL shows it in the same column.
 // If it found that id in its usual place, it would turn each id = 'a' in a condition, even under OR or NOT, into a request for that one record alone.
 func (s *search) hideIDFromGDAL(b []byte, start int) []byte {
-	if b[start-1] != '[' || s.Page.After != nil || !isGDAL(s.http) {
+	if b[start-1] != '[' || s.Page.After != nil || !s.forGDAL {
 		return b
 	}
 	feature := gjson.ParseBytes(b[start:])

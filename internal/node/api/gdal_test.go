@@ -40,11 +40,35 @@ func TestNoIDIsHiddenWhereGDALWouldMisreadIt(t *testing.T) {
 	}
 }
 
+// knowsGDAL reads the OpenAPI document under a name, and reports whether that name then gets GDAL's first page, and no record by id.
+func (f *fixture) knowsGDAL(agent, apiAccept string) bool {
+	const accept = "application/geo+json, application/json"
+	f.call(200, "GET /api", "", "Accept", apiAccept, "User-Agent", agent)
+	if f.call(200, "GET /collections/all/items", "", "Accept", accept, "User-Agent", agent).Get("features.0.id").Exists() {
+		f.call(200, "GET /collections/all/items/r1", "", "Accept", accept, "User-Agent", agent)
+		return false
+	}
+	f.call(400, "GET /collections/all/items/r1", "", "Accept", accept, "User-Agent", agent)
+	return true
+}
+
 func TestGDALIsKnownUnderAnotherName(t *testing.T) {
 	f := start(t)
 	f.call(200, bulk, feature(1))
-	if !f.call(200, "GET /collections/all/items", "", "Accept", "application/geo+json, application/json", "User-Agent", "Mapper/1.0").Get("features.0.id").Exists() {
-		t.Fatal("this known bug no longer shows: make this an ordinary test")
+	if !f.knowsGDAL("Mapper/1.0", "application/vnd.oai.openapi+json;version=3.0, application/openapi+json;version=3.0, application/json") {
+		t.Error("GDAL was not known")
 	}
-	t.Log("fails as expected: a program that gives GDAL its own User-Agent cannot be told from any other client")
+	if f.knowsGDAL("Other/1.0", openAPIType) {
+		t.Error("another client on its machine was taken for GDAL")
+	}
+	f.want(f.call(200, "GET /collections/all/items", "", "Accept", geoJSONType, "User-Agent", "Mapper/1.0"), "features.0.id", `"r1"`)
+}
+
+func TestGDALIsKnownUnderTheNameOfQGIS(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, feature(1))
+	if f.knowsGDAL("Mozilla/5.0 QGIS/34000", gdalAPIAccept) {
+		t.Fatal("this known bug no longer shows: check that QGIS's own client still gets its ids, and make this an ordinary test")
+	}
+	t.Log("fails as expected: GDAL inside QGIS cannot be told from QGIS's own client")
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *server) item(w http.ResponseWriter, r *http.Request) error {
-	if isGDAL(r) {
+	if s.isGDAL(r) {
 		return errGDALByID
 	}
 	received := receiptOf(r)

@@ -78,6 +78,7 @@ func (s *server) conformance(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (s *server) openAPI(w http.ResponseWriter, r *http.Request) error {
+	s.gdalAliases.note(r)
 	servers := append(appendString([]byte(`{"servers":[{"url":`), baseURL(r)), "}],"...)
 	return s.sendDocument(w, r, openAPIType, append(servers, openAPIDocument[1:]...))
 }

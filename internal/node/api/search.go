@@ -26,6 +26,7 @@ type search struct {
 	fields      *fieldRules  // nil for whole records
 	aggregation *aggregation // nil unless counts are wanted in place of records
 	received    receipt
+	forGDAL     bool
 	ends        []int  // of the hits in the part of the page that was made last
 	lease       *lease // of the records found
 }
@@ -75,7 +76,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	if err != nil {
 		return err
 	}
-	asked.Memory, asked.received = account, received
+	asked.Memory, asked.received, asked.forGDAL = account, received, s.isGDAL(r)
 	result, err := run(asked)
 	if err != nil {
 		return err
