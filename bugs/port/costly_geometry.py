@@ -1,13 +1,23 @@
-"""L2: a legal `within` whose area has parts that cross each other many millions of times is never answered, at any deadline.
+"""L2: a legal `within` whose area has thin parts that cross each other in all directions, many millions of times, is never answered, at any deadline.
 
 CONTROL=1 gives the area 40 parts in place of 19,000."""
+import random
 from lib import *
 
 a, b, c = cluster(3)
 n = 20 if CONTROL else 9500
 box = lambda west, south, east, north: [[[west, south], [east, south], [east, north], [west, north], [west, south]]]
-edges = [(round(10 * i / n, 6), round(10 * (i + 1.5) / n, 6)) for i in range(n)]
-strips = [box(low, 0, high, 10) for low, high in edges] + [box(0, low, 10, high) for low, high in edges]
+random.seed(1)
+
+
+def strip():
+    """It runs from one side of the square to the other, in any direction."""
+    start, end, width = random.uniform(-10, 20), random.uniform(-10, 20), 200 / n
+    ring = [[0, start], [10, end], [10, end + width], [0, start + width], [0, start]]
+    return [[p[::-1] for p in ring] if random.random() < 0.5 else ring]
+
+
+strips = [strip() for _ in range(2 * n)]
 token = b.load([dict(feature("plot"), geometry={"type": "Polygon", "coordinates": box(1, 1, 9, 9)})])
 time.sleep(3)
 r = a.search({"within": {"type": "MultiPolygon", "coordinates": strips}, "after": [token], "deadline_ms": 10_000})

@@ -93,6 +93,21 @@ func TestShapesOfManyLongEdgesTakeFarLessThanQuadraticWork(t *testing.T) {
 		x := float64(i) * step
 		return pathOf(shell, 4, func(corner int) point { return []point{{x, 0}, {x + 50, 50}, {x + step/4, 0}}[corner] })
 	})
+	// Strips of a width, in steps, lie side by side, and as many cross them. Their lengths differ.
+	grid := func(width, slant float64) Shape {
+		const strips, pitch = n / 8, 10.0 / (n / 8)
+		return repeated(2*strips, func(i int) Shape {
+			low, high, end := float64(i/2)*pitch, (float64(i/2)+width)*pitch, float64(i%7)/10
+			return pathOf(shell, 5, func(corner int) point {
+				p := []point{{low, -end}, {high, -end}, {high, 10 + end}, {low, 10 + end}}[corner]
+				if i%2 == 1 {
+					p = point{p.y, p.x}
+				}
+				return point{p.x + slant*p.y, p.y}
+			})
+		})
+	}
+	plot := pathOf(shell, 5, func(corner int) point { return []point{{2, 1}, {9, 1}, {9, 9}, {2, 9}}[corner] })
 	for name, c := range map[string]struct {
 		outer, inner       Shape
 		intersects, covers bool
@@ -104,6 +119,10 @@ func TestShapesOfManyLongEdgesTakeFarLessThanQuadraticWork(t *testing.T) {
 		"teeth between lines":         {strokes(0.75), comb(0, 0.5, -1, 50), false, false},
 		"lines in teeth":              {comb(0, 0.5, -1, 50), strokes(0.25), true, true},
 		"lines between slivers":       {slivers, strokes(0.75), false, false},
+		"a plot in a grid":            {grid(1.5, 0), plot, true, true},
+		"a plot in a slanted grid":    {grid(2.5, 0.1), plot, true, true},
+		"a plot in abutting strips":   {grid(1, 0), plot, true, true},
+		"a plot on a grid with gaps":  {grid(0.9, 0), plot, true, false},
 		"a comb in itself":            {comb(0, 0.5, -1, 50), comb(0, 0.5, -1, 50), true, true},
 	} {
 		t.Run(name, func(t *testing.T) {

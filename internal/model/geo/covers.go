@@ -35,7 +35,7 @@ func (r *Region) Covers(s Shape) bool {
 	}
 	for run := range r.near(box) {
 		for _, e := range run {
-			if e.ring && e.touchesBox(box) && !r.coversAlong(inner, e.segment) {
+			if e.ring && e.touchesBox(box) && !r.fewPartsCoverAlong(inner, e) && !r.coversAlong(inner, e.segment) {
 				return false
 			}
 		}
