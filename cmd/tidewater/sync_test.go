@@ -178,6 +178,8 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		{"date,a,b,c,d,e,f\n2023,1e-05,.5,\"1,250\",+3,07.5,0.30000000000000004\n", "date,a,b,c,d,e,f\n2023,1.00E-05,0.5,1250,3,7.5,0.3\n", nil, 1},
 		{"date;a;ok\n2023;1,250;true\n", "date;a;ok\n2023;1,25;TRUE\n", nil, 1},
 		// Rows that differ are no twins.
+		{"date,at\n2023,1700000000.123451\n", "date,at\n2023,1700000000.123454\n", nil, 2},
+		{"date,plot\n2023,2E1\n", "date,plot\n2023,20\n", nil, 2},
 		{"date,code\n2023,12345678901234567\n", "date,code\n2023,12345678901234568\n", nil, 2},
 		{"date,n\n2023-04-05,1\n", "date,n\n2023-05-04,1\n", nil, 2},
 		{"start_datetime,n\n2023-04-05 09:30,1\n", "start_datetime,n\n2023-04-05 09:31,1\n", nil, 2},

@@ -11,4 +11,6 @@ A format's zone was dropped beside an empty column of zones, and 130 shown as `0
 
 **Cost.** None known. Writing a workbook's cell as a bare time would have changed derived ids, so the cell stays as it was.
 
+**What failed.** The independent tester of this fix showed that a series from January 1900 passed for times of day, and rain of 12.0 `mm` for minutes. A zero date now counts only beside a row of another year, and a point only under a name in full.
+
 **Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestWhatAFormatSaysCountsAsPartOfTheHeader`.

@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 
@@ -14,35 +15,51 @@ var datedClock = sync.OnceValue(func() *regexp.Regexp {
 	return regexp.MustCompile(`^(?:(1899-12-3[01]|(?:12.3[01]|3[01].12).1899|190[04]-01-\d\d|0?1.0?1.(?:1900|1970)|1970-01-01)|([-/.\d]{8,10}))[ T](\d\d?:\d\d[\d:.]*(?: ?[AaPp][Mm])?)$`)
 })
 
-// withoutDate drops the date from a time of day if it only stands for none, as 1899-12-30 does, or repeats that of the row.
-func withoutDate(text, rowDate string) string {
+// cutDate returns a time of day without its date, and that date. It is blank if there is none, or if it only stands for none, as 1899-12-30 does
+// beside a row of any other year.
+func cutDate(text, rowDate string) (clock, date string) {
 	if len(text) < len("1/1/1900 9:30") {
-		return text
+		return text, ""
 	}
-	if day, clock, _ := strings.Cut(rowDate, " "); strings.Trim(clock, "0:") == "" {
-		rowDate = day
+	switch found := datedClock().FindStringSubmatch(text); {
+	case found == nil:
+		return text, ""
+	case found[1] != "" && !slices.ContainsFunc(wordsOf(found[1]), func(part string) bool { return len(part) == 4 && strings.Contains(rowDate, part) }):
+		return found[3], ""
+	default:
+		return found[3], found[1] + found[2]
 	}
-	if found := datedClock().FindStringSubmatch(text); found != nil && (found[1] != "" || found[2] == rowDate) {
-		return found[3]
-	}
-	return text
 }
 
-func isClock(text string) bool { return dates.IsClock(withoutDate(text, "")) }
-
-func (t *timeLayout) clockIn(columns fields, name string) string {
-	return withoutDate(columns.value(name), columns.value(t.start))
+// holdsOnlyClocks tells times of day from a series that begins in 1900 or 1970, in which each value has a date and none is of 1899.
+func holdsOnlyClocks(s *sample, name string) bool {
+	return s.share(name, func(v string) bool { clock, date := cutDate(v, ""); return date == "" && dates.IsClock(clock) }) >= 0.5 &&
+		s.share(name, func(v string) bool { return dates.IsClock(v) || strings.Contains(v, "1899") }) > 0
 }
 
-// holdsClocks holds if most values of a column are times of day. Those that repeat the row's date count only if all do.
-func (t *timeLayout) holdsClocks(s *sample, name string) bool {
-	clocks := 0
+// clockIn returns a row's time of day, and whether its cell has a date too. One of another day than the row's says nothing of it.
+func (t *timeLayout) clockIn(columns fields, name string) (clock string, dated bool) {
+	rowDate := columns.value(t.start)
+	clock, date := cutDate(columns.value(name), rowDate)
+	if day, own, _ := strings.Cut(rowDate, " "); date != "" && (date != day || strings.Trim(own, "0:") != "") {
+		return "", true
+	}
+	return clock, date != ""
+}
+
+// holdsClocks holds if most values of a column are times of day alone. If they may be dated, it also holds if all repeat the row's date.
+func (t *timeLayout) holdsClocks(s *sample, name string, mayBeDated bool) bool {
+	clocks := map[bool]int{}
 	for _, it := range s.items {
-		if dates.IsClock(t.clockIn(it.columns, name)) {
-			clocks++
+		if clock, dated := t.clockIn(it.columns, name); dates.IsClock(clock) {
+			clocks[dated]++
 		}
 	}
-	return s.share(name, isClock) > 0.5 || clocks > 0 && clocks == len(s.values(name))
+	values := len(s.values(name))
+	if s.share(name, func(v string) bool { clock, _ := cutDate(v, ""); return clock != v && strings.Trim(clock, "0:") == "" }) == 1 { // those are dates
+		return false
+	}
+	return clocks[false]*2 > values || mayBeDated && values > 0 && clocks[false]+clocks[true] == values
 }
 
 func mayBeHour(text string) bool {
@@ -61,7 +78,7 @@ func (c *timeColumn) readForm(s *sample, clock string) {
 	switch c.lacksSeconds = false; {
 	case has(func(v string) bool { return len(v) == len("0930") && v[0] == '0' }):
 	case strings.Contains(form, "hhmm"):
-		if strings.Count(form, "hhmm") == 1 && strings.Contains(form, "hhmmss") {
+		if strings.Count(form, "hhmm") == strings.Count(form, "hhmmss") {
 			c.clockDigits = len("150405")
 		}
 	case has(hasBareSeconds):
@@ -80,8 +97,9 @@ func (c *timeColumn) checkSeconds(columns fields, name string) error {
 	return fmt.Errorf("%s: %s has seconds, but the first rows were read without, 130 as 01:30; put (hhmmss) or (hhmm) in the header to say which they are, and import again", name, columns.value(name))
 }
 
-// clock gives back the zeros that a time of day has lost.
-func (c *timeColumn) clock(text string) string {
+// clockOf returns a row's time of day, with the zeros that it has lost.
+func (t *timeLayout) clockOf(c *timeColumn, columns fields, name string) string {
+	text, _ := t.clockIn(columns, name)
 	switch {
 	case c.bareHours && mayBeHour(text):
 		return text + ":00"

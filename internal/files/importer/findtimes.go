@@ -33,7 +33,7 @@ func mayBeYear(text string) bool {
 
 func (t *timeLayout) findStart(s *sample) error {
 	t.start = s.find(timeNames, func(name string) bool {
-		return s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || s.share(name, isClock) < 0.5)
+		return s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || !holdsOnlyClocks(s, name))
 	})
 	if t.start != "" && !holdsBareNumbers(s, t.start) {
 		return nil
@@ -46,7 +46,7 @@ func (t *timeLayout) findStart(s *sample) error {
 	switch {
 	case t.start != "" && year != "" && month != "":
 		return fmt.Errorf("is the time of a record in %s, or in %s and %s? Rename %[1]s, as to start_time, or name it with --time", t.start, year, month)
-	case t.start != "" && (len(named) == 0 || s.share(t.start, dates.IsClock) < 1 && s.share(t.start, mayBeYear) >= 0.9):
+	case t.start != "" && (len(named) == 0 || s.share(t.start, dates.IsClock) < 0.9 && s.share(t.start, func(v string) bool { return len(v) == 4 && v >= "1500" && mayBeYear(v) }) >= 0.9):
 	case t.start != "":
 		return fmt.Errorf("which of %s, %s is the time of a record? Name it with --time, and a time of day with --time-of-day", t.start, strings.Join(named, ", "))
 	case year != "" && (month != "" || len(named) == 0):
@@ -112,7 +112,7 @@ func (t *timeLayout) findCompanions(s *sample) {
 		own := *s
 		s, own.names = &own, s.filter(func(name string) bool { return slices.Contains(stacTimeNames[:], name) })
 	}
-	holdsClocks := func(name string) bool { return name != t.start && t.holdsClocks(s, name) }
+	holdsClocks := func(name string) bool { return name != t.start && t.holdsClocks(s, name, true) }
 	clockOf := func(date string) string { return strings.Replace(key(date), "date", "time", 1) }
 	zone := dates.ZoneIn(s.header(t.start))
 	// Of time_local and time_utc, the one that goes with date_utc is in its zone.
@@ -125,10 +125,10 @@ func (t *timeLayout) findCompanions(s *sample) {
 		return (strings.HasPrefix(key(name), "time") && dates.ZoneIn(name) != "" || isZone(name)) && s.share(name, hasColon) > 0.5 && suits(name)
 	}))
 	t.end = cmp.Or(t.end, s.find(endNames, func(name string) bool {
-		// After a day, bare numbers are no years if they are too large, or go with a time of day or with a start that is not the record's.
-		noYears := holdsBareNumbers(s, name) && (t.day != "" || s.share(t.start, isDate) > 0.5) && (s.share(name, mayBeYear) < 0.9 || t.startClock != "" && holdsClocks(name) ||
+		// After a day, bare numbers are no years if they are too large, or go with such times of day or with a start that is not the record's.
+		noYears := holdsBareNumbers(s, name) && (t.day != "" || s.share(t.start, isDate) > 0.5) && (s.share(name, mayBeYear) < 0.9 || s.share(t.startClock, allDigits) > 0.5 && holdsClocks(name) ||
 			s.find("start begin", func(start string) bool { return start != t.start && holdsBareNumbers(s, start) }) != "")
-		return name != t.start && s.share(name, isTime) > 0.5 && !noYears && (key(name) != "endtime" || !holdsClocks(name) || s.share(name, isClock) < 0.5)
+		return name != t.start && s.share(name, isTime) > 0.5 && !noYears && (key(name) != "endtime" || !t.holdsClocks(s, name, false))
 	}))
 	if t.startClock != "" {
 		t.endClock = cmp.Or(t.endClock, s.find("endtime timeend", func(name string) bool { return name != t.end && holdsClocks(name) }))
@@ -152,7 +152,12 @@ func (t *timeLayout) findCompanions(s *sample) {
 func (t *timeLayout) findHours(s *sample) {
 	below := func(limit int) func(name string) bool {
 		return func(name string) bool {
-			return name != t.month && s.share(name, func(v string) bool { n, err := strconv.Atoi(withoutPoint(v)); return err == nil && n >= 0 && n < limit }) > 0.9
+			// Under mm or min, 12.0 is a measurement.
+			mayHavePoint := isOneOf(key(name), "hour minute second") && s.share(name, func(v string) bool { return strings.Contains(withoutPoint(v), ".") }) == 0
+			return name != t.month && s.share(name, func(v string) bool {
+				n, err := strconv.Atoi(withoutPoint(v))
+				return err == nil && n >= 0 && n < limit && (mayHavePoint || v == withoutPoint(v))
+			}) > 0.9
 		}
 	}
 	hours := s.find("hour hh", below(25))

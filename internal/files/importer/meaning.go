@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -88,8 +89,8 @@ func (l *layout) plainly(value gjson.Result, reader dates.Reader) string {
 	if allDigits(text) {
 		return cmp.Or(strings.TrimLeft(text, "0"), "0")
 	}
-	if number, ok := l.valueOf(text); ok {
-		return strconv.FormatFloat(number, 'f', -1, 64)
+	if number, ok := l.plainValue(text); ok {
+		return number
 	}
 	switch {
 	case strings.EqualFold(text, "true") || strings.EqualFold(text, "false"):
@@ -111,23 +112,27 @@ func (l *layout) plainly(value gjson.Result, reader dates.Reader) string {
 }
 
 var numberSpellings = sync.OnceValue(func() (forms struct{ any, grouped *regexp.Regexp }) {
-	forms.any = regexp.MustCompile(`^[-+]?(?:\d{1,15}(?:[.,]\d*)?|[.,]\d+)(?:[eE][-+]?\d{1,3})?$`)
+	forms.any = regexp.MustCompile(`^[-+]?(?:\d{1,15}(?:[.,]\d*)?|[.,]\d+)(?:[eE][-+]\d{1,3})?$`)
 	forms.grouped = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}(?:,\d{3})+(?:\.\d+)?$`)
 	return forms
 })
 
-// valueOf reads a number as a spreadsheet does, to its 15 digits.
-func (l *layout) valueOf(text string) (number float64, ok bool) {
+// plainValue writes a number by its value. A small one is rounded to a spreadsheet's 15 digits, but in a Unix time more than those matter.
+func (l *layout) plainValue(text string) (plain string, ok bool) {
 	forms := numberSpellings()
 	if !l.commaIsFree && forms.grouped.MatchString(text) {
 		text = strings.ReplaceAll(text, ",", "")
 	}
 	if !forms.any.MatchString(text) {
-		return 0, false
+		return "", false
 	}
 	number, err := strconv.ParseFloat(strings.Replace(text, ",", ".", 1), 64)
-	number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'e', maxDigits-1, 64), 64) // it was just written
-	return number, err == nil
+	if math.Abs(number) < 1e6 {
+		number, _ = strconv.ParseFloat(strconv.FormatFloat(number, 'e', maxDigits-1, 64), 64) // it was just written
+	} else if plain, ok := plainNumber(text); ok {
+		return plain, true
+	}
+	return strconv.FormatFloat(number, 'f', -1, 64), err == nil
 }
 
 // orderProof gathers what values show about the order of day and month.

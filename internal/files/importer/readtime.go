@@ -120,7 +120,7 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 	if err := cmp.Or(t.starts.checkSeconds(columns, t.startClock), t.ends.checkSeconds(columns, t.endClock)); err != nil {
 		return span, err
 	}
-	clock := t.starts.clock(t.clockIn(columns, t.startClock))
+	clock := t.clockOf(&t.starts, columns, t.startClock)
 	if t.startsInHours && clock != "" {
 		clock = fmt.Sprintf("%s:%02s:%02s", withoutPoint(clock), withoutPoint(columns.value(t.minute)), withoutPoint(columns.value(t.second)))
 	}
@@ -131,7 +131,7 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 		return span, fmt.Errorf("%s: %w", name, err)
 	}
 	var end record.Span
-	switch date, clock := columns.value(t.end), t.ends.clock(t.clockIn(columns, t.endClock)); {
+	switch date, clock := columns.value(t.end), t.clockOf(&t.ends, columns, t.endClock); {
 	case date != "":
 		end, err = t.zoned(&t.ends, columns).Read(date, clock)
 	case clock != "":

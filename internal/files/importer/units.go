@@ -45,7 +45,7 @@ func (t *table) isUnitRow(cells []string, data pattern) bool {
 		places := isOneOf(name, timeNames+" "+lonNames+" "+latNames)
 		switch kind := kindOf(cell); {
 		case cell == "" || isOneOf(plain, noUnit) && !isUnit(cell):
-		case isUnit(cell) || places && dates.ZoneIn(cell) != "" && kind == textCell:
+		case isUnit(cell) || places && dates.ZoneIn(cell) != "" && kind == textCell && !allDigits(cell[:1]):
 			if units++; places {
 				placed++
 			}

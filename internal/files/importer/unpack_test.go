@@ -186,7 +186,8 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 	if r := load(t, workbook(t, false, append(header, "timezone"), row(west)), Options{}); r.pick("properties.datetime") != "2023-04-02T17:00:00Z" {
 		t.Errorf("beside an empty column of zones a row has %s, %s", r.records, r.problems())
 	}
-	if r := load(t, workbook(t, false, []any{"date", "time"}, []any{"2020-01-01", styled{130, `00\:00\:00`}}), Options{}); r.pick("properties.datetime") != "2020-01-01T00:01:30Z" {
+	if r := load(t, workbook(t, false, []any{"date", "time"}, []any{"2020-01-01", styled{130, `00\:00\:00`}}), Options{}); r.pick("properties.datetime") != "2020-01-01T00:01:30Z" ||
+		load(t, workbook(t, false, []any{"date", "time (hhmmss)"}, []any{"2020-01-01", styled{130, `00\:00\:00`}}), Options{}).pick("properties.datetime") != "2020-01-01T00:01:30Z" {
 		t.Errorf("digits that show as 00:01:30 gave %s, %s", r.records, r.problems())
 	}
 	if plain := load(t, "date,lat,lon,power\n2023-04-02 12:00:00,33.5,70.5,12.5\n", Options{}); r.pick("id") != plain.pick("id") {
@@ -200,8 +201,12 @@ func TestWhatAFormatSaysCountsAsPartOfTheHeader(t *testing.T) {
 		`0.00"°E";0.00"°W"`: "-7.5|70.5", `[<0]0.00"°W";0.00"°E"`: "-7.5|70.5", `0.00"°E";\-0.00"°E"`: "-7.5|70.5", `0.00"°E";@`: "-7.5|70.5",
 		`0.00"°E";−0.00"°E"`: "-7.5|70.5", `0.00"°E";[Red]0.00"°E"`: "-7.5|70.5",
 	} {
-		rows := [][]any{{"date", "lat", "lon" + map[bool]string{true: " (°W)"}[want[0] == '7']}, {"2020", 1, styled{-7.5, code}}, {"2020", 1, styled{70.5, code}}}
-		for n := 1; n <= 2; n++ {
+		for i := range 4 {
+			n, lon := 1+i%2, "lon"
+			if i >= 2 && want[0] == '7' {
+				lon = "lon (°W)"
+			}
+			rows := [][]any{{"date", "lat", lon}, {"2020", 1, styled{-7.5, code}}, {"2020", 1, styled{70.5, code}}}
 			r := load(t, workbook(t, false, rows[:n+1]...), Options{})
 			if got := r.pick("geometry.coordinates.0"); got != strings.Join(strings.Split(want, "|")[:n], "|") {
 				t.Errorf("%s in %d rows gave %s, %s", code, n, got, r.problems())

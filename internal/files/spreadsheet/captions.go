@@ -25,6 +25,8 @@ var captionForms = sync.OnceValue(func() (forms struct{ section, token, conditio
 const (
 	// Mixed is the caption of a column whose cells differ in theirs. It names no hemisphere or zone.
 	Mixed = "differently labelled cells"
+	// digitsOfClock is that of 130 shown as 00:01:30.
+	digitsOfClock = "hhmmss"
 	// These say that a sign means the opposite of the usual, and plainNegative that it means the usual.
 	negativeNorth, negativeEast = "negative °N", "negative °E"
 	plainNegative               = "-"
@@ -96,8 +98,8 @@ func captionsOf(section string, k kind) (ofPositive, ofNegative string) {
 	case k == moment || k == clock:
 		return dates.ZoneIn("time (" + strings.Trim(after, " ()") + ")"), ""
 	case k != number && k != duration:
-	case k == number && strings.Trim(shown, "\x00") == ":\x00\x00:": // the digits of a time of day
-		return "hhmmss", ""
+	case k == number && strings.Trim(shown, "\x00") == ":\x00\x00:":
+		return digitsOfClock, ""
 	case strings.TrimSpace(before) == "-":
 		return "shown negated", ""
 	default:
@@ -142,6 +144,9 @@ func (s *Worksheet) Caption(column, headerLine int) string {
 		implied = "°" // south or west, of a positive value
 	}
 	captions = slices.DeleteFunc(captions, func(caption string) bool { return strings.HasPrefix(caption, implied) })
+	if len(captions) > 1 { // a cell that lacks this one does not contradict it
+		captions = slices.DeleteFunc(captions, func(caption string) bool { return caption == digitsOfClock })
+	}
 	if len(captions) < 2 {
 		return strings.Join(captions, "")
 	}

@@ -97,7 +97,7 @@ func (v *values) localKind(style int, days float64) kind {
 	if days >= 0 && days < 1 {
 		return clock
 	}
-	if v.time(days).Day() == 1 {
+	if v.time(days, day).Day() == 1 {
 		f.first = true
 	} else {
 		f.later = true
@@ -174,9 +174,9 @@ func (v *values) appendNumber(dst, stored []byte, style int) []byte {
 		ms := int64(math.Round(math.Abs(x) * msPerDay))
 		return fmt.Appendf(dst, "%02d:%s", ms/3_600_000, time.UnixMilli(ms).UTC().Format("04:05.999"))
 	case f.kind == clock && x >= 0 && x < 1:
-		return v.time(x).AppendFormat(dst, "15:04:05.999")
+		return v.time(x, clock).AppendFormat(dst, "15:04:05.999")
 	case x != 0 || v.from1904:
-		return append(dst, formatDate(v.time(x), f.kind)...)
+		return append(dst, formatDate(v.time(x, f.kind), f.kind)...)
 	}
 	const digits = 15
 	switch {
@@ -211,11 +211,11 @@ func (v *values) appendISODate(dst, stored []byte, style int) []byte {
 
 const msPerDay = 86_400_000
 
-func (v *values) time(days float64) time.Time {
+func (v *values) time(days float64, k kind) time.Time {
 	epoch := time.Date(1899, 12, 30, 0, 0, 0, 0, time.UTC)
 	if v.from1904 {
 		epoch = time.Date(1904, 1, 1, 0, 0, 0, 0, time.UTC)
-	} else if days >= 1 && days < 60 && !v.byCalc { // Excel counts a 29 February 1900
+	} else if days >= 1 && days < 60 && (!v.byCalc || k == clock) { // Excel counts a 29 February 1900. A time of day has no date to mend, and its row's id follows the cell.
 		days++
 	}
 	t := time.UnixMilli(epoch.UnixMilli() + int64(math.Round(days*msPerDay))).UTC()
