@@ -186,6 +186,9 @@ func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step rost
 	default:
 		err = book.Exchange(ctx, o.node)
 	}
+	if err == nil && o.node.URL != "" && step.Action == roster.ResetWitnesses {
+		err = checkReset(ctx, o.node, book.Roster, step.Archive)
+	}
 	if err != nil {
 		return err
 	}

@@ -51,8 +51,13 @@ func ranked(r *roster.Roster, owner wire.NodeID, salt uint64, count int, eligibl
 }
 
 // First returns the witnesses that a member starts with, given the roster that admitted it or reset them.
-func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID {
-	ids := ranked(r, owner, r.Number, pledge.MaxWitnesses, func(wire.NodeID) bool { return true })
+func First(r *roster.Roster, owner wire.NodeID) []wire.NodeID { return draw(r, owner, r.Number) }
+
+// AfterReset returns the witnesses that a member would have if the step after r reset them.
+func AfterReset(r *roster.Roster, owner wire.NodeID) []wire.NodeID { return draw(r, owner, r.Number+1) }
+
+func draw(r *roster.Roster, owner wire.NodeID, salt uint64) []wire.NodeID {
+	ids := ranked(r, owner, salt, pledge.MaxWitnesses, func(wire.NodeID) bool { return true })
 	slices.Sort(ids)
 	return ids
 }

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/client"
+)
+
+// checkReset refuses a reset that would stop its node, since too many of the witnesses that it draws are down.
+func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archive string) error {
+	owner, ok := r.ByArchive(archive)
+	if !ok {
+		return nil // signing says so
+	}
+	network, err := node.Network(ctx)
+	if err != nil {
+		return err
+	}
+	drawn := witness.AfterReset(r, owner.ID)
+	var down []string
+	for _, seen := range network.Members {
+		if m, ok := r.ByArchive(seen.Archive); ok && slices.Contains(drawn, m.ID) && seen.Link == "down" && !seen.Unreachable {
+			down = append(down, m.Archive)
+		}
+	}
+	if len(down) == 0 || len(drawn)-len(down) >= pledge.ReadQuorum(len(drawn)) {
+		return nil
+	}
+	return fmt.Errorf("nothing was signed: a reset draws witnesses from all members, and would stop %s, since too many of its new ones are down: %s. "+
+		"Start them, or `tidewater steward remove` those that are gone for good", archive, strings.Join(down, ", "))
+}

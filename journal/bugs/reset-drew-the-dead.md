@@ -1,0 +1,15 @@
+# A reset drew the same dead witnesses
+
+**Found by** the independent tester of the operator's tools.
+
+**How it showed.** With three of seven members dead, a node answered but took no writes. A steward reset its witnesses, as the manual advised. It then stopped answering too, and after a restart it pledged `anything` for good.
+
+**Cause.** A reset draws six of all members by the roster alone, so that an empty disk knows them. Among seven those are the same six.
+
+**Fix.** With `--url`, the command works out the draw and signs nothing unless a read quorum of it may be up. It names the dead, and advises their removal, as the manual now does.
+
+**Cost.** One request. An offline steward is not checked, since it cannot know who is down.
+
+**What failed.** The step cannot name living witnesses, since earlier releases would draw others.
+
+**Test.** `TestAResetThatWouldDrawTheDeadIsRefused` in `cmd/tidewater`.
