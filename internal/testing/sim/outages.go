@@ -31,8 +31,12 @@ func (p *process) noteWeather() {
 // untouched reports whether the node has been answering since a time, as its key's only process, and no fault has struck it.
 func (n *Node) untouched(since time.Duration) bool {
 	p := n.process
-	alone := n.original == nil && (n.twin == nil || n.twin.process == nil && n.twin.stoppedAt < since)
-	return n.Running() && !n.removed && alone && p.answered && p.answeredAt < since && p.resumedAt < since && !p.diskHurt && !n.behind()
+	return n.Running() && !n.removed && n.single(since) && p.answered && p.answeredAt < since && p.resumedAt < since && !p.diskHurt && !n.behind()
+}
+
+// single reports whether no twin has run with the node's key since a time.
+func (n *Node) single(since time.Duration) bool {
+	return n.original == nil && (n.twin == nil || n.twin.process == nil && n.twin.stoppedAt < since)
 }
 
 // behind reports whether the node's disk lacks a write, even a refused one, that its operator has not given up.

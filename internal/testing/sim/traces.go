@@ -235,7 +235,7 @@ func (write *Write) buried(asOf time.Duration) bool {
 func (p *process) secluded() bool {
 	n, w := p.node, p.node.world
 	dials := func(other *Node) bool {
-		return other != n && other.untouched(p.started) && other.process.links(n) && w.uncut(other, n, p.started)
+		return other != n && n.single(p.started) && other.untouched(p.started) && other.process.links(n) && w.uncut(other, n, p.started)
 	}
 	return n.rolledBack && len(p.chain.Current().Members) == 1 && !p.reached && !slices.ContainsFunc(w.Nodes, dials)
 }
