@@ -127,16 +127,17 @@ func (r *rounds) holder(id wire.NodeID) *holder {
 // also gets one if its manifest has other folds, a name that has been dropped or earlier stewards, or differs and was sent over refreshAfter ago.
 //
 // A node that has lost its lease may be listed, and an addendum ends that. So until its beats have had time to spread
-// again, only a witness that lacks something gets one.
+// again, only a witness that lacks something gets one. One that owes the receipt for a pledge counts as such once the lease is back.
 func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.w.hasLease(now) {
+	leased := r.w.hasLease(now)
+	if !leased {
 		r.quietUntil = now.Mono + returnTime
 	}
 	due, begun := now.Mono+watchEvery, false
 	for _, h := range r.holders {
-		lacks := !h.current || h.outdated(own)
+		lacks := !h.current || h.outdated(own) || leased && !h.has(own)
 		if !lacks && now.Mono < r.quietUntil {
 			continue
 		}

@@ -39,3 +39,17 @@ func TestAWitnessThatMustWaitIsNotAskedWithoutPause(t *testing.T) {
 		}
 	}
 }
+
+// The node is cut off at each moment of a change of witnesses, until it has lost its lease.
+func TestAHandoverGoesOnOnceACutHasHealed(t *testing.T) {
+	for wait := time.Duration(0); wait < 40*time.Millisecond; wait += 2 * time.Millisecond {
+		s := tell(t, "found size=5; kill n4; remove n4 / n0")
+		s.Advance(wait)
+		for _, line := range []string{"cut n0 / others", "advance by=12s", "heal", "advance by=3s"} {
+			s.do(s.parse(line))
+		}
+		if _, pending := s.Nodes[0].process.Witness.Pledges(); pending != nil || s.Err() != nil {
+			t.Errorf("after a cut at %v, pledge %v is still pending; %v", wait, pending, s.Err())
+		}
+	}
+}
