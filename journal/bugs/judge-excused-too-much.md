@@ -15,7 +15,7 @@ What the witnesses say that they hold can only add to those. What is still excus
 | A lost write | The mark lost it too, and a whole read quorum of the witnesses may lack it. If a quorum had to store it, one must have gone back since, or a steward have reset them. A copy made file by file never excuses an unwitnessed write |
 | A repeated incarnation | The same holds of that start, and the clock has not passed it |
 | A search that rules out a silent node for a write | [The bound](bare-quorum.md) is passed: two folders among the node and its witnesses are old, and one witness more than a read quorum, or all, may lack the write. The node has been out of touch with an old one since |
-| A founder that leaves out later members | Its machine went back to a roster of one, no member has got through to that process, and faults have kept each away |
+| A founder that leaves out later members | Its machine went back to a roster of one, no member has got through to that process, and faults have kept each away. If it is a clone, the judge then ends its original, since it cannot follow two histories |
 | A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check with most of its witnesses removed, or after a reset under which its disk had had no time to pledge |
 | A clone that reports a loss, or a newer process | It lacks a write that its original took, or that original has run beside this process |
 

@@ -74,6 +74,10 @@ func (n *Node) auditCurrent(incarnation uint64) {
 	p.promiseStart()
 	p.alone = len(p.chain.Current().Members) == 1
 	n.orphaned = n.orphaned || p.orphans()
+	// A secluded founder cannot know of its original either. Each would go on with a history of its own, and the model holds one.
+	if p.secluded() {
+		n.endTwin()
+	}
 	for _, write := range n.writes {
 		held := n.process.Witness.Holds(write.Token.Incarnation, write.Token.Seq)
 		if write.acked != never && held != slices.Contains(n.disk.writes, write) {
