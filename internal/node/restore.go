@@ -48,6 +48,7 @@ func NewRestorer(dir string, cfg *config.Config, mend func() bool, log *slog.Log
 		Data: data, Acknowledged: lastWrite, Chain: chain, Mend: mend, Background: background,
 		Witnessed: err == nil && cfg.PledgeKind() == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(data),
 		Wake:      func() { notify(r.woken) }, Log: log,
+		Behind: func(seq uint64) error { return witness.NoteBehind(vfs.OS(dir), seq) },
 		Replacing: func() error {
 			withdrawn, err := witness.WithdrawAcceptance(vfs.OS(dir))
 			if withdrawn {

@@ -36,6 +36,7 @@ type Acknowledged struct {
 	accepting        bool
 	known            bool
 	generation       uint64
+	mirrored         uint64 // see NoteBehind
 }
 
 // ReadAcknowledged reads the mark of a node that may be running, and changes nothing.
@@ -52,7 +53,8 @@ func ReadAcknowledged(home vfs.FS) (a Acknowledged, err error) {
 	a.accepting, a.written, a.missing = request.accepting, v.written, v.missing
 	a.generation = v.generation
 	a.known = v.passed > 0 || v.written != position{}
-	return a, nil
+	a.mirrored, err = readBehind(home, v)
+	return a, err
 }
 
 // Known reports whether the mark tells what was acknowledged. One that is new does so only once the node has passed its check.
@@ -80,6 +82,9 @@ func (a Acknowledged) HeldBy(data vfs.FS, seq uint64) error {
 		if !s.Lineage.explains(p, seq) {
 			return fmt.Errorf("the data lacks write %d, which this node has acknowledged: it is an older copy or another history, and ends at write %d", p.seq, seq)
 		}
+	}
+	if seq < a.mirrored {
+		return fmt.Errorf("the data ends at write %d, and its mirror has write %d: it is an older copy, until the node has caught up", seq, a.mirrored)
 	}
 	return nil
 }

@@ -31,6 +31,8 @@ type RestorerConfig struct {
 	Overtaken func() error
 	// Replacing, if set, is called before the mirror's records take the place of others, or of a wiped folder. An error keeps the folder as it is.
 	Replacing func() error
+	// Behind, if set, is told the mirror's last batch before a copy brings later ones. An error keeps the folder as it is.
+	Behind func(seq uint64) error
 	// Mend, if set, repairs what damage it can without the mirror, and reports whether it did.
 	Mend func() bool
 	// Background is as for a Follower.
@@ -225,6 +227,11 @@ func (r *Restorer) compare(now clock.Instant, theirs *survey, otherAlliance bool
 		f.dropStaged()
 		r.end(nil)
 		return nil
+	}
+	if r.cfg.Behind != nil && theirs.Seq > ours.Seq {
+		if err := r.cfg.Behind(theirs.Seq); err != nil {
+			return err
+		}
 	}
 	stateOnly := ours.Damage == "" && ours.holds(theirs) && theirs.holds(ours)
 	if knownEmpty := ours.Seq == 0 && ours.Damage == "" && !ours.blank(); r.cfg.Replacing != nil && !stateOnly && !knownEmpty {
