@@ -72,7 +72,12 @@ func mergeVisits(parts []*Summary) visits {
 
 // normalize sorts any visits in place, and cuts each place to the depth.
 func (v visits) normalize() visits {
-	if !slices.IsSortedFunc(v, visit.compare) {
+	const mostCopied = 1 << 20 // the quicker sort takes three times their memory
+	switch {
+	case slices.IsSortedFunc(v, visit.compare):
+	case len(v) > mostCopied:
+		slices.SortFunc(v, visit.compare)
+	default:
 		radix.Sort(v, visit.key, visit.compare)
 	}
 	for depth := maxDepth; ; depth /= 2 {

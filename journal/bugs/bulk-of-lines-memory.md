@@ -8,7 +8,7 @@
 
 **Fix.** Both count the size of what they hold. Past 64 MiB the builder reduces its summaries, and the backlog keeps only the union of their outlines. The same bulk takes 775 MiB, in one run.
 
-That is still [more than a write is charged](writes-passed-their-budget.md).
+That is still [more than a write is charged](distinct-words-memory.md).
 
 **Cost.** The builder reduces more often. A node that is loaded with such records while it rebuilds its keys may match any word until the next rebuild.
 

@@ -1,4 +1,4 @@
-# Writes, listings and patches took more than their budget (open for some bulks)
+# Writes, listings and patches took more than their budget
 
 **Found by** the designers (K27, X16), and as leads by the independent tester of the HTTP port.
 
@@ -19,12 +19,9 @@ A batch of records to summarise also ends at a bound on its text, properties and
 
 **Cost.** By default a write may have 64 MiB, which is what was always promised, and no longer 256. Patches of large records wait behind loads. Each patch reads its record once more.
 
-**Under a cap.** With `GOMEMLIMIT` at 900 MiB and a watch that ends the node at 1 GiB, the scripts of port-5, -8, -9, -10 and -13 peaked at 714, 28, 91, 28 and 654 MiB.
-Bulks of 63 MiB of distinct words and of distinct property names peaked at 949 and 991. No run had a cgroup's limit.
+**Under a cap.** With `GOMEMLIMIT` at 900 MiB and a watch that ends the node at 1 GiB, the scripts of port-5, -8, -9, -10 and -13 peaked at 714, 28, 91, 28 and 654 MiB. No run had a cgroup's limit.
 
-**Still open.** The keys and the index of words that never repeat take several times the text, however they are batched. To charge for that, a node must count distinct words before it admits
-a write, and refuse some of 64 MiB, which it has promised to take. To fit it, segments must be built in pieces on disk. Neither was built.
-A bulk of 3,200 records of 1,000 long lines each took 1.2 GiB before batches were bounded, and over 100 s on one core. It was not run again.
+**Still open** for [some bulks](distinct-words-memory.md).
 
 **Test.** `api.TestTheLargestWriteFitsItsBudget`, `TestSmallRequestsThatReadLargeRecordsWaitForMemory`, `TestAHostThatNoNameCouldBeIsRefused`,
-`summary.TestFewRecordsOfManyWordsOrBoxesAreSummarisedInBatches`. `bugs/run distinct-words-memory` is expected to fail.
+`summary.TestFewRecordsOfManyWordsOrBoxesAreSummarisedInBatches`.

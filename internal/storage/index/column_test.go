@@ -201,3 +201,40 @@ func TestRecordsWithNoExtraPropertiesHaveNoColumns(t *testing.T) {
 		t.Errorf("the section has %d bytes", size)
 	}
 }
+
+func TestABlockHasBoundedColumnsAndStillFindsEveryProperty(t *testing.T) {
+	const each = 200
+	var a archive
+	docs := 0
+	write := func(names int) {
+		var records []*record.Record
+		for range names / each {
+			text := fmt.Appendf(nil, `{"type":"Feature","id":"%d","properties":{"datetime":"2020-01-01T00:00:00Z"`, docs)
+			for i := range each {
+				text = fmt.Appendf(text, `,"p%d_%d":%d`, docs, i, i)
+			}
+			records, docs = append(records, must(record.Parse(fmt.Appendf(text, `,"shared":%d}}`, docs%7)))), docs+1
+		}
+		a.write(records, nil)
+	}
+	check := func() {
+		for _, part := range a.parts {
+			section := part.Source.(*Segment).Section(columnsName, columnsVersion)
+			var count [4]byte
+			if must(section.ReadAt(count[:], 0)); le.Uint32(count[:]) > mostNames+1 {
+				t.Errorf("a block has %d columns", le.Uint32(count[:]))
+			}
+		}
+		for doc := 0; doc < docs; doc += 97 {
+			for _, filter := range []string{"p%d_5 = 5", "p%d_199 IS NULL", "NOT p%d_5 > 5", "shared = 3 AND p%d_0 IS NULL"} {
+				q, p := must(cql2.Text(fmt.Sprintf(filter, doc))).In(ownArchive), query.Page{Limit: 5, Count: true}
+				a.check(t, q, p, must(Search(a.parts, ownArchive, q, p, nil)))
+			}
+		}
+	}
+	write(mostNames * 5 / 4)
+	write(mostNames / 2)
+	check()
+	a.merge(nil)
+	check()
+}

@@ -3,17 +3,19 @@ package store
 import (
 	"cmp"
 	"io"
-	"strings"
+	"math/bits"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 )
 
-// leastRuns is how many runs a batch must fill before it is split. The merge costs CPU, which a usual bulk of 64 MiB is spared.
+// leastRuns is how many runs a batch must fill before it is always split. The merge costs CPU, which a usual bulk of 64 MiB is spared.
 const leastRuns = 8
 
 // writeRecords makes one durable segment of records with distinct ids. Indexing takes about 25 bytes of memory for each
-// word, so many words are indexed in runs, each to a file of its own, which are then merged.
+// word, and 200 more for each distinct one. So many words are indexed in runs, each to a file of its own, which are then merged.
 func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment, error) {
 	write := func(run []*record.Record, first *index.Segment) (*segment, error) {
 		return s.writeSegment(snap.basis(), func(w io.Writer, like *index.Segment) error {
@@ -22,7 +24,7 @@ func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment
 		})
 	}
 	runs := splitByWords(records, s.limits.run)
-	if len(runs) <= leastRuns {
+	if fitsAtOnce(len(runs), s.limits.run, jsonBytes(records)) {
 		return write(records, nil)
 	}
 	var parts []index.Part
@@ -42,15 +44,54 @@ func (s *Store) writeRecords(snap *Snapshot, records []*record.Record) (*segment
 	})
 }
 
-// splitByWords cuts records into runs of about so many words. With 0 it makes one run.
+// fitsAtOnce reports whether a batch of some bytes, which fills so many runs of some words, is spared the merge.
+// One that is dear for its size is not, since memory is granted to writes by their size.
+func fitsAtOnce(runs, words, bytes int) bool {
+	const leastWordBytes = 3
+	return runs <= leastRuns && (runs-1)*words*leastWordBytes <= bytes
+}
+
+func jsonBytes(records []*record.Record) (size int) {
+	for _, r := range records {
+		size += len(r.JSON)
+	}
+	return size
+}
+
+// splitByWords cuts records into runs that take about the memory of so many words that repeat. With 0 it makes one run.
 func splitByWords(records []*record.Record, most int) (runs [][]*record.Record) {
-	const perRecord = 4 // what a record costs besides its words, in words
+	// What a record costs besides its words, and a word more at its first use, in words. The latter is mostly its keys in the summary.
+	const perRecord, perNewWord = 4, 8
+	seen := make(seenWords, 1<<bits.Len(uint(jsonBytes(records)/8)))
 	start, words := 0, 0
+	count := func(word string) {
+		if words++; seen.add(word) {
+			words += perNewWord
+		}
+	}
 	for i, r := range records {
 		if words >= most && most > 0 {
 			runs, start, words = append(runs, records[start:i]), i, 0
 		}
-		words += perRecord + strings.Count(r.Text, " ") + strings.Count(r.Text, "\n") + len(r.Tags)
+		words += perRecord
+		for word := range r.Words() {
+			count(word)
+		}
+		for _, tag := range r.Tags {
+			count(tag)
+		}
 	}
 	return append(runs, records[start:])
+}
+
+// seenWords has a bit for the hash of each word. It takes few new words for seen, since it has a bit for each byte of their records.
+type seenWords []byte
+
+// add reports whether a word is new.
+func (s seenWords) add(word string) bool {
+	hash := xxh3.HashString(word)
+	at, bit := &s[hash>>3&uint64(len(s)-1)], byte(1)<<(hash%8)
+	isNew := *at&bit == 0
+	*at |= bit
+	return isNew
 }

@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -40,5 +42,27 @@ func TestABulkThatIsIndexedInRunsIsAllOrNothingAndLeavesOneSegment(t *testing.T)
 			}
 			return
 		}
+	}
+}
+
+func TestWordsThatNeverRepeatMakeShorterRuns(t *testing.T) {
+	runs := func(vocabulary int) (int, bool) {
+		records := make([]*record.Record, 1000)
+		for i := range records {
+			text := ""
+			for j := range 100 {
+				text += fmt.Sprintf("w%d ", (100*i+j)%vocabulary)
+			}
+			var err error
+			records[i], err = record.Parse(fmt.Appendf(nil, `{"type":"Feature","id":"r%d","properties":{"datetime":"2020-01-01T00:00:00Z","title":%q}}`, i, text))
+			must(t, err)
+		}
+		const words = 200_000
+		n := len(splitByWords(records, words))
+		return n, fitsAtOnce(n, words, jsonBytes(records))
+	}
+	usual, atOnce := runs(1000)
+	if distinct, alsoAtOnce := runs(1 << 30); !atOnce || alsoAtOnce || distinct < 4*usual {
+		t.Errorf("words that repeat make %d runs, and as many that do not %d", usual, distinct)
 	}
 }
