@@ -205,7 +205,9 @@ func (n *Node) Close() error {
 }
 
 func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
-	n.giveWay()
+	if n.member.Admission.DeadlinesAtStake(n.clock().Mono, n.mesh.Lag()) {
+		n.giveWay()
+	}
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()
 		if m, ok := n.chain.Current().ByID(from.Member()); ok {

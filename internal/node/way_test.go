@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/base/cpu"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
+	"tidewater/internal/transport/wire"
 )
 
 type lagging struct{ mesh }
@@ -71,4 +72,33 @@ func TestANodeThatItsOwnWorkKeepsBusyMakesNoAskWait(t *testing.T) {
 			t.Errorf("with %v of CPU in a second, giving way is %v", used, must)
 		}
 	}
+}
+
+type crowded struct{ mesh }
+
+func (crowded) Lag() time.Duration { return 100 * time.Millisecond }
+
+// A reader that gave way would hold up the answers that searches wait for, and its lag would raise the price.
+func TestACrowdedNodeReadsMessagesWhileOtherWorkGivesWay(t *testing.T) {
+	inAlliance(t, 1, func(t *testing.T, a *alliance) {
+		running := a.machines[0].node()
+		n := &Node{
+			member: running.member, mesh: crowded{}, givingWay: make(chan struct{}), // never free
+			share: &cpu.Share{Used: func() time.Duration { return 0 }}, clock: running.clock,
+			meters: running.meters, chain: running.chain, noisy: running.noisy,
+		}
+		if _, must := n.mustGiveWay(); !must {
+			t.Fatal("other work does not give way")
+		}
+		for _, kind := range []wire.Kind{wire.Ask, wire.Answer, wire.Witness, wire.Gossip} {
+			read := make(chan struct{})
+			go func() {
+				n.receive(0, kind, nil)
+				close(read)
+			}()
+			if !wait(t.Context(), read, time.Minute) {
+				t.Fatalf("a message of kind %d waits", kind)
+			}
+		}
+	})
 }

@@ -7,8 +7,11 @@ import (
 )
 
 const (
-	// crowdedFrom is the wait for a core from which other work gives way to clients' requests. Giving way takes CPU too.
-	crowdedFrom = Target / 4
+	// longTurn is a single wait for a core of which a search, with the default deadline, can bear only two.
+	longTurn = 300 * time.Millisecond
+	// ampleShare is the part of a core from which a process does not give way. Its waits then come from its own long work,
+	// which runs in turns of 10 ms. Each message and ask would stand behind several of those, and be refused for the delay.
+	ampleShare = 0.5
 	// leastPassage is how long other work goes on between two pauses, at least.
 	leastPassage = time.Millisecond
 	// peakMemory is the time in which the longest wait is forgotten. It holds the whole of a search.
@@ -19,14 +22,22 @@ const (
 // in turn, so a search would stand behind every message, ask and task that waits. Instead those give way: one of them
 // at a time goes to the back of the line, and the rest wait outside it. They then go on for half as long as that took,
 // so a flood of requests cannot stop gossip or witnessing.
+//
+// That delays the asks of searches which were let in, so it begins only above the waits that the price lets stand.
 
 // passage is when other work must next give way.
 type passage struct{ ends atomic.Int64 }
 
 // MustGiveWay reports whether work that is no client's request must first let all that can run go ahead. The caller
-// then calls GaveWay.
-func (c *Controller) MustGiveWay(now, lag time.Duration) bool {
-	return now >= time.Duration(c.passage.ends.Load()) && max(lag, c.longest.at(now)) >= crowdedFrom
+// then calls GaveWay. Share returns how many cores the process has lately had.
+func (c *Controller) MustGiveWay(now, lag time.Duration, share func(now time.Duration) float64) bool {
+	return now >= time.Duration(c.passage.ends.Load()) && (lag >= ownTarget || c.longest.at(now) >= behind) && share(now) < ampleShare
+}
+
+// DeadlinesAtStake reports whether even messages may have to give way. That is the last resort: searches wait for
+// them, and a reader that stands back adds to the lag, which raises the price.
+func (c *Controller) DeadlinesAtStake(now, lag time.Duration) bool {
+	return lag >= behind || c.longest.at(now) >= longTurn
 }
 
 // GaveWay takes the times between which other work stood back.

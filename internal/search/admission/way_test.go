@@ -5,15 +5,37 @@ import (
 	"time"
 )
 
+func noShare(time.Duration) float64 { return 0 }
+
+func TestNothingGivesWayInAnOverloadThatThePriceHolds(t *testing.T) {
+	b := newBench(8)
+	b.feed(Target, ms, time.Second)
+	if b.TurnWaited(b.now, 100*ms); b.MustGiveWay(b.now, Target, noShare) {
+		t.Error("asks and writes are delayed, though no search is near its deadline")
+	}
+}
+
+func TestMessagesGiveWayLast(t *testing.T) {
+	for _, c := range []struct {
+		lag, longest time.Duration
+		messages     bool
+	}{{100 * ms, 0, false}, {0, 250 * ms, false}, {behind, 0, true}, {0, longTurn, true}} {
+		b := newBench(8)
+		if b.TurnWaited(b.now, c.longest); !b.MustGiveWay(b.now, c.lag, noShare) || b.DeadlinesAtStake(b.now, c.lag) != c.messages {
+			t.Errorf("%+v does not hold", c)
+		}
+	}
+}
+
 func TestOtherWorkGivesWayOnlyWhileThereAreWaitsAndIsNeverShutOut(t *testing.T) {
 	b := newBench(8)
-	if b.MustGiveWay(b.now, crowdedFrom-1) || !b.MustGiveWay(b.now, crowdedFrom) {
+	if b.MustGiveWay(b.now, ownTarget-1, noShare) || !b.MustGiveWay(b.now, ownTarget, noShare) {
 		t.Error("it does not follow the lag")
 	}
-	b.TurnWaited(b.now, 100*ms)
+	b.TurnWaited(b.now, maxWait)
 	b.GaveWay(b.now-20*ms, b.now)
 	for after, want := range map[time.Duration]bool{10*ms - 1: false, 10 * ms: true, peakMemory: false} {
-		if got := b.MustGiveWay(b.now+after, 0); got != want {
+		if got := b.MustGiveWay(b.now+after, 0, noShare); got != want {
 			t.Errorf("%v after a pause of 20 ms: %v", after, got)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/base/cpu"
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
@@ -45,6 +46,8 @@ type workload struct {
 	scheduled int           // how many of its threads are running or runnable
 	overrun   time.Duration // of its past turns on a Fair machine
 	spent     time.Duration // by the piece of work in hand
+	used      time.Duration // by all its work
+	share     cpu.Share
 }
 
 // run does a piece of a process's work, once it has a core.
@@ -70,7 +73,15 @@ func (p *process) giveWay(do func()) {
 }
 
 func (p *process) mustGiveWay() bool {
-	return p.node.Machine != nil && p.Member != nil && p.Admission.MustGiveWay(p.clock().Mono, p.lag.At(p.node.world.now))
+	return p.node.Machine != nil && p.Member != nil && p.Admission.MustGiveWay(p.clock().Mono, p.lag.At(p.node.world.now), p.cores)
+}
+
+// cores is as a node measures its share.
+func (p *process) cores(now time.Duration) float64 {
+	if p.share.Used == nil {
+		p.share.Used = func() time.Duration { return p.used }
+	}
+	return p.share.At(now)
 }
 
 // resumeBehind lines up the first of the work that has given way.
@@ -95,7 +106,7 @@ func (p *process) resumeBehind() {
 // spend charges the piece of work in hand. The process's clock, and all that it sends from now on, are later by as much.
 func (p *process) spend(cost time.Duration) {
 	if p.node.Machine != nil {
-		p.spent += cost
+		p.spent, p.used = p.spent+cost, p.used+cost
 	}
 }
 
@@ -160,11 +171,16 @@ func (p *process) read(handle func()) {
 	w := p.node.world
 	arrived := w.now
 	p.run(func() {
-		p.giveWay(func() {
-			p.lag.Add(w.now, min(w.now-arrived, maxLag))
+		p.lag.Add(w.now, min(w.now-arrived, maxLag))
+		take := func() {
 			p.spend(receiveCost)
 			handle()
-		})
+		}
+		if p.Member != nil && p.Admission.DeadlinesAtStake(p.clock().Mono, p.lag.At(w.now)) {
+			p.giveWay(take)
+		} else {
+			take()
+		}
 	})
 }
 
