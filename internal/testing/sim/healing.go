@@ -169,7 +169,14 @@ func (w *World) unvouched(planner *Node) (reason string) {
 		for _, n := range members {
 			want := n.Setting
 			id, _ := n.idIn(v.Roster)
-			if len(members) <= pledge.MinWitnesses || onceAlone(v.Roster, id) {
+			if len(members) <= pledge.MinWitnesses {
+				continue
+			}
+			// With one witness it would lose its lease when that stops, and could not vouch for it.
+			if len(n.process.witnesses()) < pledge.MinWitnesses {
+				reason = n.Archive + " has too few witnesses"
+			}
+			if onceAlone(v.Roster, id) {
 				continue
 			}
 			p, _, ok := pledges.Of(id)
