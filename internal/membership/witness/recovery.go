@@ -210,7 +210,9 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	c := w.contact(from)
 	if m.asker == w.wardship.nonce {
 		if c != nil && c.shown != rival.name() {
-			c.shown, c.wait = rival.name(), 0 // it may now be sent the claim
+			if c.shown = rival.name(); w.Claimed() {
+				c.wait = 0 // it may now be sent the claim
+			}
 		}
 		w.noteRoster(now, from, m)
 	}
