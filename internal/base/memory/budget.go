@@ -26,13 +26,16 @@ const (
 //
 // Nothing waits for room, so requests that each hold a part cannot block one another.
 type Budget struct {
+	size    int64
 	mu      sync.Mutex
 	free    int64
 	holders map[*Account]struct{}
 }
 
 // NewBudget returns a budget of size bytes, of which one request can have half.
-func NewBudget(size int64) *Budget { return &Budget{free: size, holders: map[*Account]struct{}{}} }
+func NewBudget(size int64) *Budget {
+	return &Budget{size: size, free: size, holders: map[*Account]struct{}{}}
+}
 
 // Free returns the bytes that no request holds.
 func (b *Budget) Free() int64 {
@@ -63,6 +66,12 @@ func (a *Account) Take(n int) bool {
 	}
 	a.used.Add(-int64(n))
 	return false
+}
+
+// TakeSpare is Take for bytes that the request can do without. It gives up before anybody would be cut off, and leaves half of the budget free.
+func (a *Account) TakeSpare(n int) bool {
+	left := a.budget.Free() - int64(n)
+	return left >= max(a.budget.size/2, a.used.Load()+int64(n)) && a.Take(n)
 }
 
 // Give gives back n bytes that were taken.

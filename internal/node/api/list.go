@@ -26,6 +26,8 @@ const (
 	// A page of a listing ends at listRecords, once its records' bodies come to listBytes, or where the memory for it ends.
 	listRecords = 20_000
 	listBytes   = 32 << 20
+	// Past listClaim bytes of text, a page grows only into memory that nobody else is short of.
+	listClaim = 4 << 20
 	// listedTitle is how many characters of a title a listing shows.
 	listedTitle = 70
 	// maxListings is how many are made at once. That bounds what they hold before it can be charged: a page's ids, and one record.
@@ -150,7 +152,11 @@ func (l *listPage) gather(snap *store.Snapshot, hits []store.Hit) (err error) {
 			return err
 		}
 		text = bytes.TrimSpace(text)
-		if !l.account.Take(2*len(text) + entryOverhead) { // it is copied into the reply
+		take := l.account.Take
+		if l.size >= listClaim {
+			take = l.account.TakeSpare
+		}
+		if !take(2*len(text) + entryOverhead) { // it is copied into the reply
 			break
 		}
 		l.entries, l.size = append(l.entries, entry{idset.Hash(hit.ID), text}), l.size+len(text)

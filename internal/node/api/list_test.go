@@ -9,7 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/storage/store"
 )
 
@@ -91,5 +93,23 @@ func TestEveryByteOfAListingLeavesUnderItsPermit(t *testing.T) {
 				t.Errorf("%d records as %s: %d bytes came, %d under the permit, %v", records, encoding, got, out.sent, err)
 			}
 		}
+	}
+}
+
+func TestALongListingCutsOffNoSlowClient(t *testing.T) {
+	t.Parallel()
+	const budget = 40 * mib
+	f, s := startWith(t, budget)
+	for i := range 12 {
+		f.call(200, bulk, padded(i, mib))
+	}
+	until(func() bool { return s.transit.Free() == budget })
+	slow := s.transit.Open()
+	slow.Take(8 * mib)
+	slow.AwaitClient(func() {})
+	time.Sleep(memory.Patience)
+	page := f.call(200, listingOf, `{"all":true,"whole":true}`)
+	if !slow.Resume() || !page.Get("next").Exists() {
+		t.Errorf("a page of %s records took the memory of another", page.Get("records.#"))
 	}
 }
