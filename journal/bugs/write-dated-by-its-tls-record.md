@@ -10,6 +10,9 @@ that was made for it, which was that of the late packets. The same held for part
 
 **Fix.** The node follows the bounds of TLS records as it reads them (`api/tlsrecords.go`). The [earliest arrival](../write-order.md) of any byte is that of the first byte of its record. None of 10 was then undone.
 
-**Cost.** None known. Dating a connection's first request from its handshake would have been simpler, but would refuse writes on connections that were opened ahead of need.
+The independent reader of that fix showed the same with a head that is cut in two, whose first part comes with the handshake or the request before, with TLS or without. So the handshake is now read
+a record at a time, and takes nothing of a request with it. And a head of which `net/http` has four bytes without a read keeps the date of the request before it, as a whole one always did.
 
-**Test.** `api.TestAWriteWhoseTLSRecordWasReadInPartKeepsItsDate`, `TestTLSRecordsAreFollowedHoweverTheyAreCut`.
+**Cost.** A handshake takes a few more reads. Dating a connection's first request from its handshake would have been simpler, but would refuse writes on connections that were opened ahead of need.
+
+**Test.** `api.TestAWriteWhoseTLSRecordWasReadInPartKeepsItsDate`, `TestAWriteWhoseHeadWasReadInPartKeepsItsDate`, `TestTLSRecordsAreFollowedHoweverTheyAreCut`.

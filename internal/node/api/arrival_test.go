@@ -51,7 +51,7 @@ func wholeRequest(request, body string) string {
 	return request + " HTTP/1.1\r\nHost: localhost\r\n" + sized(body) + "\r\n\r\n" + body
 }
 
-func statusFrom(t *testing.T, replies *bufio.Reader) int {
+func statusFrom(t testing.TB, replies *bufio.Reader) int {
 	t.Helper()
 	reply, err := http.ReadResponse(replies, nil)
 	if err != nil {

@@ -33,6 +33,7 @@ type inbound struct {
 	head     arrival   // of the request that is being read or served
 	idle     time.Time // when the request before it had been served
 	wrote    time.Time // when the last write before it had been served
+	awaited  bool      // the server has begun to wait for it
 	serving  bool      // its head has been read
 	headRead bool      // some bytes were read for its head
 	whole    bool      // its body has been read too
@@ -76,6 +77,9 @@ func (in *inbound) take(fd int, p []byte) (int, error) {
 	// those that came with this request, and could not be dated apart from them.
 	if in.whole && in.replying && !stateOf(fd).hungUp {
 		return 0, unix.EAGAIN
+	}
+	if in.records != nil {
+		p = p[:in.records.limit(len(p))]
 	}
 	before := time.Now()
 	n, stamp, err := readStamped(fd, p)
@@ -151,6 +155,9 @@ func (c *client) SetWriteDeadline(t time.Time) error {
 	switch {
 	case t.IsZero():
 		in.serving, in.headRead, in.whole, in.replying, in.idle = false, false, false, false, time.Now()
+		if in.awaited = false; in.records != nil {
+			in.records.shaken = true
+		}
 	case !in.serving:
 		// A head for which nothing was read lay in a buffer. It came with the request before it, or since.
 		if in.serving = true; !in.headRead {
@@ -159,6 +166,20 @@ func (c *client) SetWriteDeadline(t time.Time) error {
 	}
 	in.mu.Unlock()
 	return c.TCPConn.SetWriteDeadline(t)
+}
+
+// SetReadDeadline is how net/http tells that it has the first bytes of a further request: it sets a deadline
+// before it waits for those, and another after.
+// If none was read since the last request, they came with that, and the rest of the head must not be taken for its start.
+func (c *client) SetReadDeadline(t time.Time) error {
+	in := &c.in
+	in.mu.Lock()
+	if in.awaited && !in.serving && !in.headRead {
+		in.headRead, in.head.latest = true, later(in.head.latest, in.last)
+	}
+	in.awaited = true
+	in.mu.Unlock()
+	return c.TCPConn.SetReadDeadline(t)
 }
 
 // watchBody returns a request that notes when it has been read whole.
