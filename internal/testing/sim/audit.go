@@ -141,7 +141,7 @@ func (n *Node) auditPledges() {
 			}
 			for _, id := range owner.ids {
 				allowed := func(r *record.Record) bool { return r == nil || allows(r) }
-				if !slices.ContainsFunc(owner.known(id, w.now-now.Age(asOf), nil), allowed) {
+				if !slices.ContainsFunc(owner.known(n, id, w.now-now.Age(asOf), nil), allowed) {
 					w.violate("%s trusts a pledge of %s which does not cover %s", n.Archive, owner.Archive, id)
 				}
 			}

@@ -110,7 +110,7 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		since = s.began
 	}
 	for _, id := range n.ids {
-		possible := n.known(id, since, s.after)
+		possible := n.known(s.planner, id, since, s.after)
 		if answered || !known {
 			possible = n.possible(id, since, s.after)
 		}

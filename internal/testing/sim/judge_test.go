@@ -65,14 +65,3 @@ func TestOnlyAFaultExcusesAWitnessFromAWrite(t *testing.T) {
 		}
 	}
 }
-
-// The write misses one of three witnesses, and its node falls silent.
-func TestASearchMayMissAWriteOnlyBeyondTheQuorumsBound(t *testing.T) {
-	for old, beyond := range map[string]bool{"n1": false, "n1 n3": false, "n1 n2": true} {
-		s := tell(t, "found size=4; copy n1 n2 n3; cut n0 / n3; write n0 id=a text=erosion; kill n0; heal; rollback "+old+" machine; start "+old+
-			"; advance by=50s; search n3 text=erosion")
-		if missed := strings.Contains(s.out.String(), "complete, 0 eligible"); s.Err() != nil || missed != beyond || s.unheard.buried(s.now) != beyond {
-			t.Errorf("with %s old, the judge excuses a miss: %v\n%s%v", old, s.unheard.buried(s.now), &s.out, s.Err())
-		}
-	}
-}

@@ -81,9 +81,9 @@ func (l *ledger) possible(id string, since time.Duration, seen *Write) []*record
 	return l.backTo(id, func(write *Write) bool { return write.acked < since || write == seen })
 }
 
-// known is possible for a planner that has only the word of the node's witnesses.
-func (l *ledger) known(id string, since time.Duration, seen *Write) []*record.Record {
-	return l.backTo(id, func(write *Write) bool { return write.acked < since && !write.buried(since) || write == seen })
+// known is possible for a planner that may have only the word of the node's witnesses.
+func (l *ledger) known(planner *Node, id string, since time.Duration, seen *Write) []*record.Record {
+	return l.backTo(id, func(write *Write) bool { return write.acked < since && !write.buried(planner, since) || write == seen })
 }
 
 func (l *ledger) backTo(id string, binds func(*Write) bool) (records []*record.Record) {

@@ -257,6 +257,9 @@ func (p *process) changed() {
 		p.answered, p.answeredAt = true, w.now
 		p.node.auditCurrent(status.Incarnation)
 	}
+	if n := p.node; !p.answered && status.Notice != "" { // a pledge that it has found at its witnesses is replaced before it answers
+		n.orphaned = n.orphaned || p.orphans()
+	}
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
 		p.alone, n.orphaned = false, n.orphaned || p.orphans()
 	}

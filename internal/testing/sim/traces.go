@@ -34,7 +34,8 @@ type traces struct {
 	// holders has those that know of it, or must, and since when.
 	holders map[*Node]time.Duration
 	// old has those to which the judge has since given an earlier disk, a clone or a lying twin.
-	old []*Node
+	// Of these, unaware has those that have nothing by which to notice.
+	old, unaware []*Node
 }
 
 func (n *Node) resetIn(r *roster.Roster) uint64 {
@@ -70,25 +71,30 @@ func (t *traces) look(p *process, due bool, knows func(witness *process) bool) {
 		case other.process != nil && (knows(other.process) || due && w.spared(p.node, other)):
 			t.holders[other] = w.now
 		case twin != nil && twin.process != nil && (other.doubled || twin.deceived == p.node) && knows(twin.process):
-			t.age(other) // only its original, or its lying twin, has it
+			t.age(other, true) // only its original, or its lying twin, has it
 		}
 	}
 }
 
-func (t *traces) age(witness *Node) {
+func (t *traces) age(witness *Node, unaware bool) {
 	if delete(t.holders, witness); !slices.Contains(t.old, witness) {
 		t.old = append(t.old, witness)
+	}
+	if unaware && !slices.Contains(t.unaware, witness) {
+		t.unaware = append(t.unaware, witness)
 	}
 }
 
 // trace looks for the traces of a write that the process has acknowledged, or found on its disk.
 func (p *process) trace(write *Write) {
-	write.traces.look(p, write.witnessed || write.acked < p.node.world.now-toldWithin, func(witness *process) bool {
-		id, known := p.node.idIn(witness.chain.Current())
-		_, incarnation, seq := witness.Witness.Heard(id)
-		made := write.Token.Incarnation % (1 << 32)
-		return known && (incarnation > made || incarnation == made && seq >= write.Token.Seq)
-	})
+	write.traces.look(p, write.witnessed || write.acked < p.node.world.now-toldWithin, write.heardBy)
+}
+
+func (write *Write) heardBy(witness *process) bool {
+	id, known := write.Node.idIn(witness.chain.Current())
+	_, incarnation, seq := witness.Witness.Heard(id)
+	made := write.Token.Incarnation % (1 << 32)
+	return known && (incarnation > made || incarnation == made && seq >= write.Token.Seq)
 }
 
 // traceStart looks for the traces of the process's start.
@@ -177,10 +183,10 @@ func (w *World) loseUnsaved(p *process) {
 }
 
 // loseSince takes away all that a witness has learnt since the time of the disk that it is given.
-func (w *World) loseSince(witness *Node, since time.Duration) {
+func (w *World) loseSince(witness *Node, since time.Duration, unaware bool) {
 	w.eachTraces(func(t *traces) {
 		if at, holds := t.holders[witness]; !holds || at >= since {
-			t.age(witness)
+			t.age(witness, unaware)
 		}
 	})
 	for _, n := range w.Nodes {
@@ -214,20 +220,6 @@ func (t *traces) hidden(p *process) bool {
 	// A node must notice that all who had to store it were removed, and may then go on only by its operator's word.
 	noticed := promised > 0 && old == 0 && !p.vouched && !p.node.disk.accepting
 	return p.secluded() || !noticed && blank >= min(pledge.ReadQuorum(len(asked)), len(left))
-}
-
-// buried reports whether the witnesses of a silent node may all vouch, as of a time, for what came before a write. That takes
-// two old folders among them and the node, and a read quorum with no trace from which an old one can have merged.
-func (write *Write) buried(asOf time.Duration) bool {
-	n, t := write.Node, &write.traces
-	blank, old := t.blank(t.witnesses, t.promised)
-	if n.lacks(write) {
-		old++
-	}
-	untold := func(witness *Node) bool {
-		return slices.Contains(t.old, witness) && !n.world.inTouch(n, witness, asOf-servesWithin)
-	}
-	return old >= 2 && blank >= min(pledge.ReadQuorum(len(t.witnesses))+1, len(t.witnesses)) && slices.ContainsFunc(t.witnesses, untold)
 }
 
 // secluded reports whether the process's machine went back to when it was the only member, and faults have kept the others from it.

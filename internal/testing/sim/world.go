@@ -108,7 +108,11 @@ func (w *World) Submit(via *Node) {
 }
 
 // Advance runs the world for d, or until a promise is broken.
-func (w *World) Advance(d time.Duration) { w.Await(d, func() bool { return false }) }
+func (w *World) Advance(d time.Duration) {
+	if w.Await(d, func() bool { return false }); !w.Unjudged {
+		w.mendOld()
+	}
+}
 
 // Await runs the world until done, which it asks after each event, and reports false if limit passed first.
 func (w *World) Await(limit time.Duration, done func() bool) bool {
