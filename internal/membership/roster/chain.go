@@ -115,13 +115,23 @@ func (c *Chain) Current() *Roster { return c.current.Load() }
 
 // Owed returns the entries after roster held that the holder of key may be shown: all for
 // a member or its mirror, those up to its removal for one that was, and none for a stranger.
-func (c *Chain) Owed(key ed25519.PublicKey, held uint64) [][]byte {
+// Version is that roster's, or 0 if it is not known. It tells which entries one side of a merged fork lacks.
+func (c *Chain) Owed(key ed25519.PublicKey, held, version uint64) (owed [][]byte) {
 	r := c.Current()
 	last := r.removedBy(key)
 	if _, member := r.MachineOf(key); member {
 		last = r.Number
 	}
-	return r.Entries(0)[min(held, last):last]
+	theirs := r.branch(version)
+	if theirs == nil {
+		return r.Entries(0)[min(held, last):last]
+	}
+	for _, e := range r.entries[:last] {
+		if !slices.Contains(theirs, e) {
+			owed = append(owed, e.whole)
+		}
+	}
+	return owed
 }
 
 // File returns the current roster as a roster file.

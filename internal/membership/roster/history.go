@@ -48,6 +48,27 @@ func (r *Roster) Rivals(version uint64) bool {
 	return NumberOf(version)-1 < r.Number && !r.Includes(version)
 }
 
+// branch returns the entries of a roster that is across a fork from r, if r has merged that and it has one newest entry.
+func (r *Roster) branch(version uint64) []*entry {
+	if !r.Rivals(version) {
+		return nil
+	}
+	g := r.graph()
+	for _, head := range r.entries {
+		if head.number != NumberOf(version) {
+			continue
+		}
+		order, hash := g.order([]Digest{head.digest}), r.charter.hash
+		for _, e := range order[1:] {
+			hash ^= e.hash()
+		}
+		if hash == uint32(version) {
+			return order
+		}
+	}
+	return nil
+}
+
 // Forks returns how many forks r has merged.
 func (r *Roster) Forks() int { return r.forks }
 
@@ -88,10 +109,7 @@ func (r *Roster) With(signed ...[]byte) (*Roster, error) { return r.with(signed,
 
 // with is With. If trusted, the entries come from the operator, who may hand the alliance to new stewards.
 func (r *Roster) with(signed [][]byte, trusted bool) (_ *Roster, err error) {
-	g := graph{}
-	for _, e := range r.entries {
-		g[e.digest] = e
-	}
+	g := r.graph()
 	last, handover := r, r.handover
 	for _, b := range signed {
 		var e *entry
@@ -158,6 +176,14 @@ func (r *Roster) authenticate(e *entry, g graph, trusted bool) error {
 
 // graph holds verified entries, together with all their ancestors.
 type graph map[Digest]*entry
+
+func (r *Roster) graph() graph {
+	g := graph{}
+	for _, e := range r.entries {
+		g[e.digest] = e
+	}
+	return g
+}
 
 // heads returns the entries that are nobody's parent.
 func (g graph) heads() (heads []Digest) {

@@ -3,6 +3,7 @@ package sim
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // Each of these stories ends in a broken promise, mostly since a node sees just what it would see in another run.
@@ -70,6 +71,27 @@ func TestKnownIssues(t *testing.T) {
 			t.Logf("expected to fail:\n%s", &s.out)
 		})
 	}
+}
+
+// Each side of a fork removes one of the other two members that n1 knows, and no steward hands either side the other's steps.
+func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
+	s := tell(t, "found size=3; cut n1 / n0 n2")
+	member := s.Nodes[1]
+	s.Fork(func() { s.Remove(s.Nodes[0], member) }, func() {
+		s.Admit(s.Nodes[2]).Start()
+		s.Remove(s.Nodes[2], s.Nodes[3])
+	})
+	s.Nodes[0].Kill()
+	s.Nodes[2].Kill()
+	s.Heal()
+	merged := func() bool { return member.process.links(s.Nodes[3]) }
+	if s.Await(time.Minute, merged) {
+		t.Fatal("the fork merges, so the README should not say that it does not")
+	}
+	if s.Submit(s.Nodes[3]); !s.Await(time.Minute, merged) {
+		t.Fatalf("a steward does not end it: %v", s.Err())
+	}
+	t.Log("fails as expected")
 }
 
 // tell plays a story whose commands a semicolon divides.

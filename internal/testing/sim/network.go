@@ -154,8 +154,11 @@ func (p *process) refuse(dialler *Node) {
 	}
 	for _, pair := range [][2]*process{{p, dialler.process}, {dialler.process, p}} {
 		from, to := pair[0], pair[1]
-		key := to.node.identity()
-		if owed := from.chain.Owed(key, to.chain.Current().Number); len(owed) > 0 {
+		key, version := to.node.identity(), uint64(0)
+		if to == p { // only the acceptor names its version
+			version = p.chain.Current().Version()
+		}
+		if owed := from.chain.Owed(key, to.chain.Current().Number, version); len(owed) > 0 {
 			w.after(w.Weather.Delay+w.upTo(w.Weather.Jitter), to, func() {
 				to.reached = true
 				for _, entry := range owed {

@@ -47,7 +47,7 @@ func (m *Mesh) takeRefusal(c *conn) error {
 // catchUp is bounded by the handshake's timeout. What was stored by then is kept for the next dial.
 func (m *Mesh) catchUp(c *conn, own uint64) error {
 	if theirs := c.peer.process; theirs <= own {
-		_, err := c.tls.Write(encodeSteps(m.cfg.Chain.Owed(mtls.Key(c.tls.ConnectionState()), theirs)))
+		_, err := c.tls.Write(encodeSteps(m.cfg.Chain.Owed(mtls.Key(c.tls.ConnectionState()), theirs, c.peer.roster)))
 		return err
 	}
 	// Each step must add a roster, or anyone who knows one could repeat it at the speed of the line.

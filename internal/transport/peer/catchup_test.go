@@ -47,6 +47,18 @@ func TestANodeThatIsAloneLearnsOfAMemberThatDialsIt(t *testing.T) {
 	founder.reaches(t, member)
 }
 
+func TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt(t *testing.T) {
+	a := newAlliance(t, 3)
+	short := *a
+	short.Step(roster.Step{Action: roster.Remove, Archive: "a0000"})
+	a.Admit(freeAddr(t))
+	a.Step(roster.Step{Action: roster.Remove, Archive: "a0002"})
+	a.Merge(short.Roster)
+	member, newcomer := start(t, &short, 1), start(t, a, 3)
+	newcomer.await(t, 1, wire.Up)
+	member.reaches(t, newcomer)
+}
+
 func TestAStepThatIsForgedOrRepeatedEndsTheCatchingUp(t *testing.T) {
 	for _, name := range []string{"forged", "repeated"} {
 		a := newAlliance(t, 1)

@@ -1,0 +1,14 @@
+# A member on one side of a fork never learnt of the other
+
+**Found by** seed 1024304 of the simulation's `TestForks`.
+
+**How it showed.** Each side of a fork removed one of the two other members that a node knew. Eleven newcomers had the merged roster and dialled it, but it refused them for good, and they waited for it.
+
+**Cause.** A dialler that is refused sends the steps that the other lacks. It went by the roster's number, and so left out the first steps of the side that the other had never seen.
+
+**Fix.** The refusal already names the roster's version. The dialler finds that side among its own steps, and sends all the others. No message changed, and it costs nothing.
+
+**What remains.** A dialler that has not merged the two sides cannot tell where they part. It could send every step, but the receiver hangs up at one that it knows, or any stranger could keep it busy.
+The cure is a further message, which we did not add for a case that loses nothing and that one `steward submit` ends.
+
+**Test.** The story `roster-fork-strands-a-member`, `peer.TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt`, and `sim.TestKnownForkThatDoesNotMergeUnaided` for what remains.
