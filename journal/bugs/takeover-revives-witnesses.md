@@ -16,7 +16,11 @@ A node keeps the keys whose admission it has dropped, in the new file `roster-dr
 **What failed.** Our first plan was for each witness to doubt its wards on taking a takeover. A ward that still runs under the dropped steps would end that doubt, and could leave the witness afterwards. And witnesses that were off never learn that anything was dropped.
 The first version took a mark of 1a33730, which records no check, for a new one. The independent tester of the operator's tools showed that such a node then waited for `vouch` at its upgrade. A mark that has a write, or the data's last start, now counts as used.
 
+The independent tester of members then showed that four members who joined after the takeover outvoted three who knew of a dropped admission. Their testimony no longer ends that doubt, and one witness in doubt holds back a new folder.
+So a later newcomer also waits while one of its witnesses is found old. **Still open:** if five of the six witnesses joined later, it is listed as empty, and if all that answer did, its empty disk passes.
+Telling later members of dropped keys needs a new message, and was not tried. Having them doubt every newcomer would make each need `vouch`, for good.
+
 Two cases have runs that no node can tell apart. A machine reboots after a takeover that dropped nothing; or it goes back to a snapshot, and its later witnesses are silent or there were none. Only `vouch` at every member of the alliance would cover that.
 And if operators give up steps for a file with no new change of stewards, members that those steps removed see just what they would if none had been signed. The manual says to sign one.
 
-**Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, and `sim.TestKnownIssues` for the snapshot.
+**Test.** The stories `stewards-*`, `witness.TestOnlyANewFolderWaitsAfterAChangeOfStewards`, and `sim.TestKnownIssues` for what remains.

@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/transport/wire"
 )
@@ -51,9 +53,14 @@ func (w *Witness) predatesStewards() bool {
 	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
 }
 
-// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Its witnesses then show doubt.
+// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Its witnesses then show doubt,
+// but only those that were members at the time. So one that is in doubt and holds no header is enough.
 func (w *Witness) mayBeReadmitted() bool {
-	return 0 < w.roster.StewardsSet && w.roster.StewardsSet < w.self().Admitted && !w.jointly(func(ids []wire.NodeID) bool {
+	if w.roster.StewardsSet == 0 || w.self().Admitted < w.roster.StewardsSet {
+		return false
+	}
+	forgetful := func(c *contact) bool { return c.claimed && c.last.doubt && !c.last.stamps[header].exists() }
+	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
 		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
 	})
 }

@@ -168,7 +168,7 @@ func (w *Witness) hearTestimony(from wire.NodeID, m *message) {
 			return
 		}
 	}
-	if len(sets) > 0 && (d.Stamps[header].exists() || d.viewed == nil && d.hint == nil) {
+	if len(sets) > 0 && (d.Stamps[header].exists() || d.viewed == nil && d.hint == nil && !w.cfg.Chain.Dropped(owner.Key)) {
 		w.confirm(d, true, true)
 		d.merge, w.wardship.nextLook = merge{}, 0
 		w.counts.merges.Add(1)

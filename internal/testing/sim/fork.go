@@ -22,7 +22,7 @@ func (w *World) Fork(first, second func()) {
 // SetStewards has a steward sign a change of stewards on an earlier roster, which drops the steps since. It tells no node.
 func (w *World) SetStewards(trusted *roster.Roster) {
 	a := w.alliance
-	a.Roster = trusted
+	a.Roster, w.forked = trusted, w.forked || trusted.Slots() < a.Roster.Slots() // IDs will be given again
 	a.Step(roster.Step{Action: roster.SetStewards, Stewards: trusted.Stewards})
 	for _, n := range w.Nodes {
 		_, member := a.Roster.ByKey(n.identity())
