@@ -27,6 +27,8 @@ type inbound struct {
 	last    time.Time // all that has been read came by then
 	read    uint64    // bytes so far
 	packets uint32    // how many had come when all were last known to be read
+	counted milestone // the bytes that the kernel had at an earlier read, and when
+	ahead   readAhead
 
 	records *tlsRecords // nil without TLS
 
@@ -78,16 +80,18 @@ func (in *inbound) take(fd int, p []byte) (int, error) {
 	if in.whole && in.replying && !stateOf(fd).hungUp {
 		return 0, unix.EAGAIN
 	}
+	held := uint64(plainAhead)
 	if in.records != nil {
-		p = p[:in.records.limit(len(p))]
+		p, held = p[:in.records.limit(min(len(p), secureRead))], secureAhead
 	}
-	before := time.Now()
+	before, offset := time.Now(), in.read
 	n, stamp, err := readStamped(fd, p)
 	if n > 0 {
 		a := in.dateLocked(func() socketState { return stateOf(fd) }, n, stamp)
 		if in.records != nil {
 			a.earliest = in.records.follow(p[:n], a.earliest)
 		}
+		in.ahead.note(milestone{offset, a.earliest}, in.read, held)
 		in.noteLocked(a)
 	}
 	if errors.Is(err, unix.EAGAIN) || n > 0 && n < len(p) {
@@ -106,6 +110,10 @@ func (in *inbound) emptyLocked(at time.Time) {
 func (in *inbound) dateLocked(askKernel func() socketState, n int, stamp time.Time) arrival {
 	now := time.Now() // first, or a pause just after the kernel's answer would be left out
 	state := askKernel()
+	if in.read >= in.counted.offset && state.bytes > in.read { // a socket that is never seen empty still has later bytes
+		in.emptyLocked(in.counted.after)
+		in.counted = milestone{state.bytes, now}
+	}
 	a := arrival{earliest: in.empty, noticed: now}
 	if !in.noticed.IsZero() {
 		a.noticed, in.noticed = in.noticed, time.Time{}
@@ -155,6 +163,7 @@ func (c *client) SetWriteDeadline(t time.Time) error {
 	switch {
 	case t.IsZero():
 		in.serving, in.headRead, in.whole, in.replying, in.idle = false, false, false, false, time.Now()
+		in.head.earliest = later(in.head.earliest, in.ahead.passed.after)
 		if in.awaited = false; in.records != nil {
 			in.records.shaken = true
 		}
