@@ -1,4 +1,4 @@
-# A bulk of words or names that never repeat took far more memory than it was charged (open for long lines and tags)
+# A bulk of words or names that never repeat took far more memory than it was charged (open for long lines, tags and names)
 
 **Found by** us, among [the writes that passed their budget](writes-passed-their-budget.md).
 
@@ -7,7 +7,7 @@
 | | before | after |
 | --- | --- | --- |
 | Words of 32 letters that never repeat | 661 MiB | 294 MiB |
-| 100 property names a record, likewise | 709 MiB | 318 MiB |
+| 100 property names a record, likewise | 709 MiB | 589 MiB, for a like bulk |
 | 100 keywords a record, likewise | 594 MiB | 496 MiB |
 | Lines of 10 to 20 degrees | 1,013 MiB | 701 MiB |
 
@@ -17,13 +17,15 @@ The lines' first run had a heap profiler beside it.
 And a summary's millions of visits to places were sorted through two copies.
 
 **Fix.** Runs are cut by a count in which a word's first use weighs more (`store/runs.go`). A bulk that is dear for its size is split however small it is, which took twelve of 5 MiB at once from 641 MiB to 396.
-A block has at most 65,536 columns, in merges too. A record with a further name gets the mark that one with too many values has always had, so filters read the record itself, and the format is the same.
 A long list of visits is sorted in place.
 
-**Cost.** Each word of a bulk is hashed once more: an ordinary one of 63 MiB took 3.5 s in place of 3.3. More bulks are written twice, as runs and merged. Filters are slower on the marked records.
+**Cost.** Each word of a bulk is hashed once more: an ordinary one of 63 MiB took 3.5 s in place of 3.3. More bulks are written twice, as runs and merged.
+
+**What failed.** A limit of 65,536 columns a block, with the mark of too many values for the other records, brought the names to 318 MiB. The independent tester of that fix showed that the mark counts for every property:
+a filter on a common one went from 1 ms to a refusal, in any search that asked such an archive. That is worse than the memory, so we undid it. A mark for missing columns alone would be a new format.
 
 **Still open.** The visits of long lines are bounded for each summary, but only at some millions, and a builder holds several. Splitting such a bulk would not help, since a merge reads the visits of all its inputs.
 To bound them lower would change what summaries can rule out. The parsed records of short tags alone take 4.5 times their text. Refusing either bulk would break the promise to take any 64 MiB.
 
-**Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`, `index.TestABlockHasBoundedColumnsAndStillFindsEveryProperty`. The sort gives the same order as before, and was only measured.
-`bugs/run long-lines-memory` is expected to fail.
+**Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`. The sort gives the same order as before, and was only measured.
+`bugs/run long-lines-memory distinct-names-memory` is expected to fail.

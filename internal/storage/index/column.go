@@ -38,14 +38,12 @@ const (
 	cutValue = 64
 	// mostValues is how many values of one record are kept.
 	mostValues = 1024
-	// mostNames is how many properties of one block have a column. Each takes about 250 bytes while the block is built.
-	mostNames = 1 << 16
 )
 
 // The column whose name is empty has these two values.
 const (
 	undatedDocs  property.Value = "d" // their datetime is null
-	overflowDocs property.Value = "o" // some of their values are left out, past mostValues or mostNames
+	overflowDocs property.Value = "o" // they have more than mostValues
 )
 
 // blockMasks is some of the docs of one block.

@@ -162,14 +162,9 @@ type valueUse struct {
 	doc  uint16
 }
 
-// intern returns the term of a value, or that of overflowDocs if its property can have no column.
 func (b *blockBuilder) intern(name string, v property.Value) uint32 {
 	if b.names.len() == 0 || string(b.names.text(b.recent)) != name {
-		key := NewKey(name)
-		if name != "" && b.names.len() >= mostNames && *b.names.slotFor(key) == 0 {
-			return b.intern("", overflowDocs)
-		}
-		b.recent = b.names.intern(key)
+		b.recent = b.names.intern(NewKey(name))
 	}
 	b.term = append(le.AppendUint32(b.term[:0], b.recent), v[:min(len(v), cutValue)]...)
 	return b.terms.intern(keyOf(b.term))
