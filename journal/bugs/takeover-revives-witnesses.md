@@ -8,7 +8,7 @@ We then found four more of the kind: a dropped reset did the same; a newcomer co
 **Cause.** A removal or a reset lets a node leave its witnesses without telling them. Only the roster records that their word no longer counts, and a change of stewards can drop that record.
 
 **Fix.** Witnesses' word about a member counts only if the member is known to have had the last change of stewards. A planner looks for that in the member's manifest, in the one place through which pledges, empty newcomers and mirrors are vouched for.
-Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for its mirror or for `vouch`.
+Witnesses keep a manifest that shows it. A node notes it in its data, and a copy, a backup in a new folder or an empty disk that lacks the note waits for `vouch`, unless its mirror brings the note. At first any named mirror excused it, but the node may have left that under dropped steps too.
 A node keeps the keys whose admission it has dropped, in the new file `roster-dropped`, and is in doubt about each. So it lists none as empty, and confirms no empty disk or copy of one. No message changes.
 
 **Cost.** After any `set-stewards`, a member that has not run since spoils every search, and its mirror is not asked. The step does not say whether it dropped anything, and its signer need not know. Planners of earlier releases keep the bug.

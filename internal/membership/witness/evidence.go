@@ -23,7 +23,7 @@ func (w *Witness) unproven() string {
 		return "this whole folder is an earlier copy, and the node has since run under a pledge whose writes its witnesses may not have heard of"
 	case !w.vetted && !w.jointly(w.keptWriteHolder):
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
-	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()) && !w.namesMirror():
+	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()):
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
 	case !w.vetted && w.neverRan() && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
 		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
@@ -40,12 +40,7 @@ func (w *Witness) writesKnownElsewhere() bool {
 	own, newest := w.state.Own.p, w.newestPledge().Kind // the process may have committed a pending pledge since
 	bySetting := w.witnessed && !w.forGood && (newest == pledge.Manifest || newest == pledge.Anything)
 	witnessed := own.Kind == pledge.Manifest && newest == pledge.Manifest || bySetting
-	return len(own.Witnesses) > 0 && (witnessed || w.namesMirror())
-}
-
-// namesMirror reports whether the folder's pledge names the mirror in the settings.
-func (w *Witness) namesMirror() bool {
-	return w.state.Own.p.Mirror != 0 && w.state.Own.p.Mirror == pledge.NameOf(w.cfg.Mirror)
+	return len(own.Witnesses) > 0 && (witnessed || own.Mirror != 0 && own.Mirror == pledge.NameOf(w.cfg.Mirror))
 }
 
 // predatesStewards reports whether the stewards have changed since the node got its first witnesses, and its data has yet to note that.

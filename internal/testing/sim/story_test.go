@@ -257,6 +257,7 @@ func (s *story) doAt(n *Node, c command) {
 		"overtake":     func() { n.Overtake(s.copies[n], c.second) },
 		"stray":        func() { n.Stray(s.copies[n], c.second) },
 		"unmirror":     func() { n.Mirror = nil },
+		"remirror":     func() { n.Mirror = n.mirrors[0] },
 		"new-mirror":   func() { n.NewMirror() },
 		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },
 		"reply":        func() { s.awaitReply(n, c, s.now, s.unheard) },
