@@ -18,6 +18,18 @@ We could not repeat the run at its size. These are real processes on 5 cores, wi
 
 At these sizes a start's own polls make nearly every link, even with the warmer slowed down, so the effect is small. The two at 170 came within 20 s of a restart, and we did not find their cause.
 
+**The cause is not confirmed.** `bench/coldlinks.py` restarts such an alliance, and sends 400 searches of three archives each as soon as it is ready. On 3 cores:
+
+| Build | Nodes | Ready after | Links not yet dialled | Incomplete |
+| --- | --- | --- | --- | --- |
+| 3b1e79d | 150 | 23 s | none | 0 |
+| 3b1e79d | 200 | 88 s | none | 0 |
+| With the fix | 150 | 40 s | none | 0 |
+| 3b1e79d | 240 | not within 4 minutes | | |
+
+We also tried a scale model of both builds, with a sample of 8 and the warmer at its slowest. Among 100 nodes all links were still made, and no answer was incomplete; 220 were not ready in time.
+A trace of its dials shows why: the polls, the witnesses' messages and gossip's choice of neighbours dial over 30 members in all at each start. So the test needs far more members than three cores bear.
+
 **Fix.** A node with any member 50 ms or more away is ready only once it has dialled every member, or after 5 minutes. Each link has two ends, so all have been tried when all nodes are ready.
 
 **Wrong guess.** That keepers which lack layers after a load make searches too wide. With no distance, no answer was incomplete.
@@ -27,4 +39,4 @@ Nor was any of 2,000 in the simulation of 1,000 members in three sites, 23 s aft
 
 **Cost.** Such a node is ready later: among 1,000, after at least 15 s, by the pace of its dials. It answers meanwhile.
 
-**Test.** `peer.TestAMeshWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll`.
+**Test.** `peer.TestAMeshWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll`. `bench/coldlinks.py` is the test at size.
