@@ -85,7 +85,8 @@ In six earlier pairs at 1,000 to 1,300 those were 94% and 78% of writes, so the 
 ## Giving way
 
 A price bounds the work that is let in, but not the order in which it is done, and a deadline is a matter of order. Go has no priorities. So each piece of work that is no client's search
-first passes a gate. While waits are short it is open. Otherwise one goroutine at a time goes behind all that can run or whose socket is ready, and the others are parked.
+first passes a gate. While the lag is under 80 ms and no recent wait has reached 120, it is open, and for messages up to 120 and 300 ms. [Lower bounds cost answers](bugs/gave-way-too-soon.md).
+It is also open in a process that gets half a core. Otherwise one goroutine at a time goes behind all that can run or whose socket is ready, and the others are parked.
 The gate then stays open for half as long as that took, and at least 1 ms, so that a flood of searches cannot stop gossip.
 
 Nothing is held while the work runs. A semaphore with a place for each core would bound the line more tightly, but handlers wait for locks and disks, and would keep their places meanwhile.

@@ -14,15 +14,14 @@ had from none to five, and flipped with any change to the product. `bugs/run lat
 
 **Fix.**
 
-1. Once work waits 10 ms for a core, all but clients' searches [gives way](../admission.md#giving-way).
+1. Once waits for a core grow long, all but clients' searches [gives way](../admission.md#giving-way).
 2. The margin is at least twice the longest wait of the last 2 s.
 3. A write of over 8 KB borrows threads as it is admitted. Only nodes that a launcher has tuned borrow any, since others have a thread for each core.
 4. A loan is made on another goroutine, and is extended while it is wanted.
 
 The simulation's model of a process follows the first of these, by the product's own rule. Its rates, seeds and costs are unchanged.
 
-**Result.** No plant of under 1,000 members has a late reply. `small crowd`, sent straight to four times its rate for 6 s, had none with any of 24 seeds.
-`1000` and `1000 storm` pass too. `1000 few slow` still has 145 late at four times, against 2,371 at 3b1e79d. The least room is in `crowd`, whose onset has 930 good answers a second where it must have 908, and had 1,209.
+**Result.** No plant of under 1,000 members has a late reply. `1000` and `1000 storm` pass too. `1000 few slow` still has 397 late at four times, against 2,371 at 3b1e79d, and is slow to recover.
 
 On real processes the gain is small, and the machine's speed varied by up to twice between runs.
 
@@ -35,10 +34,8 @@ On real processes the gain is small, and the machine's speed varied by up to twi
 These runs came before the last form of the fourth fix, and before the exception for half a core.
 
 The independent tester of these fixes then ran 8 real nodes on one core, both builds side by side. At four times their capacity, 15 of 77,000 replies were late, against 642 at 3125d45.
-At twice it none was late in either, but a quarter fewer answers were complete and half as many writes were acknowledged, in ten pairs of runs. A build that never gave way did no better, so the cause is not known; the wider margin is the next suspect.
-At five times, for 12 s, there was no clear gain in late replies, 12,654 against 18,075 of 288,000 and worse in four pairs of six, and 63% fewer answers were complete.
-Another tester starved 8 members beside busy loops: 34% of searches were incomplete and 78% of writes refused, against 13% and 48% at 3125d45, in four noisy runs each.
-With the exception for half a core added to the simulation, `few slow` still passed, and `crowd` had no late reply but missed its goodput, by 905 to 908.
+At five times, for 12 s, there was no clear gain: 12,654 against 18,075 of 288,000, and worse in four pairs of six.
+Those builds also [refused more](gave-way-too-soon.md), and that entry has the later figures.
 
 **Still open.** In the last row of the table the busiest nodes have a thirty-second of a core, and spend most of it on refusing writes. At the starved start, a server that only reads each request and
 answers 503 is on time, with a third of our CPU. So this is not impossible: a refusal has to cost less, and a collection must not hold up a starved process. One mark phase took 0.5 s.
@@ -49,9 +46,10 @@ answers 503 is on time, with a third of our CPU. So this is not impossible: a re
 
 - `runtime.Gosched` as the way to stand back made the starved start worse. While any goroutine can run, Go looks at its sockets only every 10 ms, so the requests were not in the line at all.
 - At first a node gave way however much CPU it had. Beside long asks each message then waited for several of Go's turns, and a flood from one member (faulty-L6) had 80 of 90 sound requests refused.
-  A process that gets half a core now never gives way. The simulation lacks that exception, so `storm`, `one hot` and the fast machines of `few slow` may give way there and not in fact.
+  A process that gets half a core now never gives way.
   On a busy machine that script then had 21 and 9 refused, against 7 with no giving way and 6 at 3125d45. It allows 3.
 - Holding large writes by the longest recent wait, under a price, left the crowds late: those writes come before there is a price.
+- No bound for giving way cures the starved start. With seven settings, from 10 to 300 ms and with or without messages, nearly every run had late replies. It is worst where messages never give way.
 - Five threads in place of one at the starved start gave ten times as many answers that were no refusal, and 24 to 95 late of 800.
 
 **Test.** `sim.TestOverload`, `node.TestARequestInItsSocketGoesBeforeTheWorkThatWaits`, `admission.TestTheMarginHasRoomForTheLongestRecentWait`. `bugs/run late-at-a-starved-start` is expected to fail.
