@@ -93,7 +93,7 @@ def main() -> int:
         print(f"ready after {time.monotonic() - began:.0f} s, with {cold_share(nodes):.1%} of the links not yet made", flush=True)
         incomplete = count_incomplete(nodes)
         print(f"{incomplete} of {SEARCHES} answers were incomplete", flush=True)
-        return int(incomplete > SEARCHES / 100)
+    return int(incomplete > SEARCHES / 100)
 
 
 sys.exit(main())

@@ -18,7 +18,7 @@ Runs on separate cores differed by more than the effect. So two alliances of 8 s
 | The fix against d996993 | +28%; +61% | +11%; +27% |
 | The fix against 3125d45 | -13%; +21%; +15% | -17%; 0; -11% |
 
-A row with several figures has one for each pair. With four alliances on a busy core, the builds did not differ beyond the noise, so the second tester's figure was not reproduced.
+A row with several figures has one for each pair. With three or four alliances on a core beside busy loops, the builds did not differ beyond the noise, so the second tester's figure was not reproduced.
 
 **Fix.** Tasks and writes give way from a lag of 80 ms, or one wait of 120. Messages do so from 120 and 300 ms.
 
