@@ -58,3 +58,23 @@ func TestAWriteOfManyTurnsBorrowsThreadsBeforeItStarvesItsNode(t *testing.T) {
 		}
 	}
 }
+
+// Both halves are expected to fail, as the README's known issues say.
+func TestKnownDelaysOfWrites(t *testing.T) {
+	const gone = "this known bug no longer shows: make it an ordinary test, and correct the README's known issues"
+	b := newBench(8)
+	if b.TurnWaited(b.now, maxWait); !b.MustGiveWay(b.now, 0, noShare) {
+		t.Fatal(gone)
+	}
+	t.Log("fails as expected: a write's own wait makes work give way, though no search has come")
+
+	b.feed(300*ms, ms, time.Second)
+	began := b.now
+	for w := NewWrite(b.now, loadBytes+1, 0.5); b.Try(b.now, w) == Held; {
+		b.feed(300*ms, ms, RetryAfter+200*ms) // each try has given way too
+	}
+	if b.now-began <= holdTime+time.Second {
+		t.Fatal(gone)
+	}
+	t.Logf("fails as expected: a write is held for %v", b.now-began)
+}
