@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,7 +48,7 @@ func (s *Search) judge(p *process) {
 	case !slices.IsSortedFunc(s.Hits, func(a, b planner.Hit) int { return a.Compare(b.Position) }):
 		fail("the page is out of order")
 	}
-	if c.Status == coverage.Refused || p.node.removed {
+	if c.Status == coverage.Refused || cmp.Or(p.node.original, p.node).removed {
 		return
 	}
 	for _, n := range w.Nodes {
