@@ -77,6 +77,7 @@ func (c *Controller) note(now, lag, wait time.Duration) {
 
 // AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price.
 func (c *Controller) AdmitAsk(now, lag, queued time.Duration, bid Bid) bool {
+	c.passage.noteSearch(now)
 	c.note(now, lag, lag+queued)
 	return bid.Meets(c.OwnPrice(now))
 }

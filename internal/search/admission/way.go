@@ -26,11 +26,21 @@ const (
 // That delays the asks of searches which were let in, so it begins only above the waits that the price lets stand.
 
 // passage is when other work must next give way.
-type passage struct{ ends atomic.Int64 }
+type passage struct {
+	ends atomic.Int64
+	// Until these times a search or an ask, and a write, count as having come lately.
+	searching, writing atomic.Int64
+}
+
+func (p *passage) noteSearch(now time.Duration) { p.searching.Store(int64(now + peakMemory)) }
 
 // MustGiveWay reports whether work that is no client's request must first let all that can run go ahead. The caller
 // then calls GaveWay. Share returns how many cores the process has lately had.
 func (c *Controller) MustGiveWay(now, lag time.Duration, share func(now time.Duration) float64) bool {
+	// Among writes alone there is no deadline to save, and their witnessing would stand behind further writes.
+	if now < time.Duration(c.passage.writing.Load()) && now >= time.Duration(c.passage.searching.Load()) {
+		return false
+	}
 	return now >= time.Duration(c.passage.ends.Load()) && (lag >= ownTarget || c.longest.at(now) >= behind) && share(now) < ampleShare
 }
 
@@ -45,8 +55,17 @@ func (c *Controller) GaveWay(from, to time.Duration) {
 	c.passage.ends.Store(int64(to + min(max((to-from)/2, leastPassage), Target)))
 }
 
-// TurnWaited notes how long after it was due a client's request got a core.
-func (c *Controller) TurnWaited(now, waited time.Duration) { c.longest.add(now, min(waited, maxWait)) }
+// TurnWaited notes how long after it was due a search got a core.
+func (c *Controller) TurnWaited(now, waited time.Duration) {
+	c.passage.noteSearch(now)
+	c.longest.add(now, min(waited, maxWait))
+}
+
+// WriteWaited is TurnWaited for a client's write.
+func (c *Controller) WriteWaited(now, waited time.Duration) {
+	c.passage.writing.Store(int64(now + peakMemory))
+	c.longest.add(now, min(waited, maxWait))
+}
 
 // peak is the longest recent wait. It is safe for concurrent use.
 type peak struct {

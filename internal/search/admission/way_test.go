@@ -59,22 +59,25 @@ func TestAWriteOfManyTurnsBorrowsThreadsBeforeItStarvesItsNode(t *testing.T) {
 	}
 }
 
-// Both halves are expected to fail, as the README's known issues say.
-func TestKnownDelaysOfWrites(t *testing.T) {
-	const gone = "this known bug no longer shows: make it an ordinary test, and correct the README's known issues"
+func TestWorkGivesWayToWritesOnlyBesideSearches(t *testing.T) {
 	b := newBench(8)
-	if b.TurnWaited(b.now, maxWait); !b.MustGiveWay(b.now, 0, noShare) {
-		t.Fatal(gone)
+	if b.WriteWaited(b.now, maxWait); b.MustGiveWay(b.now, behind, noShare) {
+		t.Error("a write's own wait makes work give way, though no search has come")
 	}
-	t.Log("fails as expected: a write's own wait makes work give way, though no search has come")
+	if b.TurnWaited(b.now, 0); !b.MustGiveWay(b.now, 0, noShare) {
+		t.Error("a write's wait does not count beside a search")
+	}
+}
 
+func TestAHoldEndsByTheClock(t *testing.T) {
+	const eachTry = RetryAfter + 200*ms // it has given way too
+	b := newBench(8)
 	b.feed(300*ms, ms, time.Second)
 	began := b.now
 	for w := NewWrite(b.now, loadBytes+1, 0.5); b.Try(b.now, w) == Held; {
-		b.feed(300*ms, ms, RetryAfter+200*ms) // each try has given way too
+		b.feed(300*ms, ms, eachTry)
 	}
-	if b.now-began <= holdTime+time.Second {
-		t.Fatal(gone)
+	if held := b.now - began; held < holdTime || held > holdTime+eachTry {
+		t.Errorf("a write is held for %v", held)
 	}
-	t.Logf("fails as expected: a write is held for %v", b.now-began)
 }

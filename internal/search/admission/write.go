@@ -26,7 +26,8 @@ type Write struct {
 	// patience is the longest wait for a core at which it may start. A large write takes many turns, each
 	// after such a wait, and its process does nothing else meanwhile.
 	patience time.Duration
-	waited   time.Duration
+	held     bool
+	holdEnds time.Duration
 	due      time.Duration // when it arrived, or should be tried again
 }
 
@@ -58,8 +59,10 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 	own := c.OwnPrice(now)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if w.waited > 0 {
+	if w.held {
 		c.held--
+	} else {
+		w.holdEnds = now + holdTime
 	}
 	c.stepLocked(now)
 	price := max(c.price, own)
@@ -73,8 +76,8 @@ func (c *Controller) Try(now time.Duration, w *Write) Verdict {
 			c.loanEnds = now + LoanTime
 		}
 		return Admitted
-	case w.waited < holdTime && (w.load || c.held < maxHeld && (now-c.free < holdTime || w.bid.Meets(c.lasting))):
-		c.held, w.waited, w.due = c.held+1, w.waited+RetryAfter, now+RetryAfter
+	case now < w.holdEnds && (w.load || c.held < maxHeld && (now-c.free < holdTime || w.bid.Meets(c.lasting))):
+		c.held, w.held, w.due = c.held+1, true, now+RetryAfter
 		return Held
 	case w.load:
 		return Admitted

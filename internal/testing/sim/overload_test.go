@@ -176,7 +176,7 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 		}
 	}
 	p.run(func() {
-		p.Admission.TurnWaited(p.clock().Mono, p.clock().Mono-arrived)
+		p.Admission.WriteWaited(p.clock().Mono, p.clock().Mono-arrived)
 		p.spend(requestCost / 4) // its head is read before it is known to be a write
 		p.giveWay(func() {
 			p.spend(requestCost / 4)
