@@ -1,41 +1,93 @@
 package main
 
 import (
+	"crypto/ed25519"
+	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
+	"tidewater/internal/membership/steward"
 	"tidewater/internal/node/config"
 	"tidewater/internal/testing/cluster"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
-func TestAFolderThatItsMirrorShowsToBeOldDoesNotPassForWhole(t *testing.T) {
+func TestANodeIsNotRefilledUnderTheCharterThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	c.Up()
+	l, dir, saved, second := newLedger(t, c.Nodes[0]), c.Folder(0), t.TempDir(), t.TempDir()
+	l.write("early", 1)
+	copyRoster(t, dir, saved)
+	useRoster := func(from string) {
+		c.Stop(0)
+		copyRoster(t, from, dir)
+		check(t, os.RemoveAll(filepath.Join(dir, "roster")))
+	}
+	key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
+	check(t, err)
+	card := steward.Card{Archive: c.Nodes[0].Archive, Key: key.Public().(ed25519.PublicKey), Addr: c.Nodes[0].PeerAddr}
+	check(t, card.Write(filepath.Join(dir, "card.json")))
+	clustertest.MustRun(t, "steward", "init", "--dir", second)
+	clustertest.MustRun(t, "steward", "found", "--dir", second, "--name", "Second", filepath.Join(dir, "card.json"))
+	useRoster(second)
+	c.Launch(0)
+	l.write("late", 1)
+
+	useRoster(saved)
+	check(t, os.RemoveAll(filepath.Join(dir, config.DataDir)))
+	c.Launch(0)
+	l.waitsFor("another alliance")
+
+	useRoster(second)
+	c.Launch(0)
+	l.write("last", 1)
+	l.verify("the refill")
+}
+
+func TestARestoreAfterAMoveOfTheRunningNodeIsNotLeftBehind(t *testing.T) {
 	t.Parallel()
 	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
 	c.Up()
-	l, dir, old := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "old")
+	l, backup := newLedger(t, c.Nodes[0]), filepath.Join(t.TempDir(), "backup")
 	l.write("early", 1)
+	clustertest.MustRun(t, "backup", "--dir", c.Folder(0), "--to", backup)
 	c.Stop(0)
-	check(t, os.CopyFS(old, os.DirFS(dir)))
 	c.Up()
 	l.write("late", 1)
+	host, port, err := net.SplitHostPort(c.Nodes[0].PeerAddr)
+	check(t, err)
+	sameSocket := net.JoinHostPort(host, "0"+port)
+	clustertest.MustRun(t, "steward", "move", "--dir", c.Dir, c.Nodes[0].Archive, sameSocket, "--url", c.Nodes[0].URL)
 	c.Stop(0)
-	for _, name := range []string{"mark", config.DataDir} {
-		check(t, os.RemoveAll(filepath.Join(dir, name)))
-		check(t, os.Rename(filepath.Join(old, name), filepath.Join(dir, name)))
-	}
-	obstacle := filepath.Join(dir, config.DataDir, "incoming-history") // the copy cannot end while this is a folder
-	check(t, os.MkdirAll(filepath.Join(obstacle, "full"), 0o700))
-	c.Launch(0)
-	l.waitsFor("incoming-history")
-	wantFailure(t, exitFailure, "its mirror has", "backup", "--dir", dir, "--to", filepath.Join(t.TempDir(), "during"))
-	c.Kill(0)
-	wantFailure(t, exitFailure, "its mirror has", "purge", "--dir", dir)
-	wantFailure(t, exitPartial, "a0000", "export", "--dir", dir, "-o", filepath.Join(t.TempDir(), "all.ndjson"))
-
-	check(t, os.RemoveAll(obstacle))
+	clustertest.MustRun(t, "restore", "--dir", c.Folder(0), "--from", backup)
 	c.Up()
-	l.verify("the refill")
-	clustertest.MustRun(t, "backup", "--dir", dir, "--to", filepath.Join(t.TempDir(), "after"))
+	l.verify("the restore")
+}
+
+func TestTheOldCopyOfAMovedMirrorExits(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 3, Mirrors: true})
+	c.Up()
+	n, place := c.Nodes[0], newOutsider(t, "unused")
+	old, moved := c.Folder(c.MirrorOf(0)), filepath.Join(t.TempDir(), "moved")
+	c.Stop(c.MirrorOf(0))
+	c.Stop(0)
+	check(t, os.CopyFS(moved, os.DirFS(old)))
+	settings, err := os.ReadFile(filepath.Join(moved, config.MirrorSettingsFile))
+	check(t, err)
+	settings = []byte(strings.NewReplacer(n.MirrorAddr, place.addr, strings.TrimPrefix(n.MirrorURL, "http://"), place.listen).Replace(string(settings)))
+	check(t, os.WriteFile(filepath.Join(moved, config.MirrorSettingsFile), settings, 0o600))
+	relisten(t, c.Folder(0), n.MirrorAddr, place.addr)
+	serveFolder(t, moved)
+	c.Launch(0)
+	clustertest.MustRun(t, "mirror", "card", "--dir", moved, "--addr", place.addr)
+	clustertest.MustRun(t, "steward", "admit-mirror", "--dir", c.Dir, filepath.Join(moved, "card.json"), "--url", c.Nodes[1].URL)
+	newLedger(t, n).write("r", 1)
+	c.Kill(0)
+
+	wantFailure(t, exitFailure, "already running at "+place.addr, "serve", "--dir", old)
+	wantComplete(t, c.Nodes[1].URL, n.Archive)
 }
