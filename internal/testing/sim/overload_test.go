@@ -53,7 +53,7 @@ type plant struct {
 	mostLate int
 	// mayServeFewer says that its bug is also that too few searches or writes pass.
 	mayServeFewer bool
-	// slowToRecover says that its bug is also that too few pass for a while after four times its rate. No lease may lapse.
+	// slowToRecover says that its bug is also that too few pass for a while after four times its rate. No lease may lapse, and three quarters must pass.
 	slowToRecover bool
 	// quick says that it is tested without -large.
 	quick bool
@@ -294,7 +294,7 @@ func (r *overloadRun) overload(times, peak float64) {
 	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(r.Nodes)/2 }) == 0 {
 		r.fault("broad searches starved")
 	}
-	if r.slowToRecover && times == 4 && !over.lapsed && !after.passes() {
+	if r.slowToRecover && times == 4 && !over.lapsed && !after.passes() && after.goodput() >= 0.75*after.rate && 4*after.acked >= 3*after.writes {
 		r.faults = append(r.faults, "at 4 times, the overload outlasted its cause")
 	} else if over.lapsed || !after.passes() {
 		r.fault("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
