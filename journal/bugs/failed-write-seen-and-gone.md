@@ -21,3 +21,5 @@ which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that l
 Or both machines could hide a write until the witnesses have it, which needs a store that serves an earlier state, after a restart too. Neither was built.
 
 **Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, which is expected to fail.
+
+Two independent testers under load saw the same of a write that was still under way, and was then acknowledged. No read that began after the acknowledgement was stale.

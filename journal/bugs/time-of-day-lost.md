@@ -12,5 +12,8 @@ A format's zone was dropped beside an empty column of zones, and 130 shown as `0
 **Cost.** None known. Writing a workbook's cell as a bare time would have changed derived ids, so the cell stays as it was.
 
 **What failed.** The independent tester of this fix showed that a series from January 1900 passed for times of day, and rain of 12.0 `mm` for minutes. A zero date now counts only beside a row of another year, and a point only under a name in full.
+A later tester showed that this brought back `1900-01-01 09:30:00`, as pandas writes a time of day. A column that is all of that day now yields to `year` and `month`, and is a question beside another date.
 
 **Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestWhatAFormatSaysCountsAsPartOfTheHeader`.
+
+**What remains.** `30.0` under `min` may be a measurement, and 1970-01-01 in a row of 1970 a real date. Both are passed over (`TestKnownMisreadings`).

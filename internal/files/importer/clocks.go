@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater/internal/files/dates"
 )
@@ -35,6 +36,16 @@ func cutDate(text, rowDate string) (clock, date string) {
 func holdsOnlyClocks(s *sample, name string) bool {
 	return s.share(name, func(v string) bool { clock, date := cutDate(v, ""); return date == "" && dates.IsClock(clock) }) >= 0.5 &&
 		s.share(name, func(v string) bool { return dates.IsClock(v) || strings.Contains(v, "1899") }) > 0
+}
+
+// standInYear returns the year of a column whose values all have the date that programs give to a bare time of day, or "".
+func standInYear(s *sample, name string) string {
+	for _, year := range []string{"1900", "1970"} {
+		if s.share(name, func(v string) bool { return len(v) > len(time.DateOnly) && strings.HasPrefix(v, year+"-01-01") }) == 1 {
+			return year
+		}
+	}
+	return ""
 }
 
 // clockIn returns a row's time of day, and whether its cell has a date too. One of another day than the row's says nothing of it.
