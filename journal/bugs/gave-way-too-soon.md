@@ -29,8 +29,8 @@ With that exception and the earlier bounds, `crowd` missed its goodput, by 905 t
 
 - At about four times capacity, 68 of 63,000 real replies were late, against 13 at d996993. In another pair 1,576 were, against 4,483 at 3125d45.
 - The starved start had 112 to 362 late of 600, against 21 to 236 at d996993 and 440 to 511 at 3125d45.
-- `1000 few slow` has 397 late at four times, where it had 145. From 5 to 9 s afterwards only 83% of its answers are good, which is new, and is marked as expected.
-  We did not find whether the new bounds or the truer model did that.
+- `1000 few slow` had 397 late at four times, where it had 145, and from 5 to 9 s afterwards only 83% of its answers were good. We marked that as expected for a while.
+  Since [the fixes for writes](writes-give-way.md) it has 45 late and 99.9% good, so the mark is gone. That is one seed, and we do not know that those fixes are the cause.
 
 About a tenth fewer writes than at 3125d45 may remain.
 

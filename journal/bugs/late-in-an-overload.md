@@ -21,7 +21,7 @@ had from none to five, and flipped with any change to the product. `bugs/run lat
 
 The simulation's model of a process follows the first of these, by the product's own rule. Its rates, seeds and costs are unchanged.
 
-**Result.** No plant of under 1,000 members has a late reply. `1000` and `1000 storm` pass too. `1000 few slow` still has 397 late at four times, against 2,371 at 3b1e79d, and is slow to recover.
+**Result.** No plant of under 1,000 members has a late reply. `1000` and `1000 storm` pass too. `1000 few slow` still has 45 late at four times, against 2,371 at 3b1e79d.
 
 On real processes the gain is small, and the machine's speed varied by up to twice between runs.
 

@@ -12,4 +12,6 @@ A hold counted its tries and not the time, and each try gives way.
 
 **Cost.** The first search to reach such a node waits its turn among the writes. A held write gets fewer tries in an overload, and its last can still wait for a core.
 
+An independent tester then ran both scripts. Writes alone got 2,093 refusals, against 1,548 at 3125d45. Ten held writes took over 2.5 s, the slowest 2.63, against none.
+
 **Test.** `admission.TestWorkGivesWayToWritesOnlyBesideSearches` and `TestAHoldEndsByTheClock`, which were expected failures before.

@@ -53,8 +53,6 @@ type plant struct {
 	mostLate int
 	// mayServeFewer says that its bug is also that too few searches or writes pass.
 	mayServeFewer bool
-	// slowToRecover says that its bug is also that too few pass for a while after four times its rate. No lease may lapse, and three quarters must pass.
-	slowToRecover bool
 	// quick says that it is tested without -large.
 	quick bool
 }
@@ -88,7 +86,7 @@ var plants = []plant{
 	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600, passing: 4685, peak: 5060},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800, passing: 2563, peak: 2869},
-	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 4800, slowToRecover: true},
+	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 4800},
 }
 
 func (p plant) start(t *testing.T) (*loaded, holdings) {
@@ -244,7 +242,6 @@ type overloadRun struct {
 	*loaded
 	from, passing float64
 	mayServeFewer bool
-	slowToRecover bool
 	mostLate      int
 	t             *testing.T
 	held          holdings
@@ -294,9 +291,7 @@ func (r *overloadRun) overload(times, peak float64) {
 	if times == 2 && over.count(func(s *Search) bool { return good(s) && s.Coverage.Eligible > len(r.Nodes)/2 }) == 0 {
 		r.fault("broad searches starved")
 	}
-	if r.slowToRecover && times == 4 && !over.lapsed && !after.passes() && after.goodput() >= 0.75*after.rate && 4*after.acked >= 3*after.writes {
-		r.faults = append(r.faults, "at 4 times, the overload outlasted its cause")
-	} else if over.lapsed || !after.passes() {
+	if over.lapsed || !after.passes() {
 		r.fault("at %v times, a lease lapsed (%v) or the overload outlasted its cause", times, over.lapsed)
 	}
 	for _, tr := range []*trial{onset, over, easing} {
@@ -311,7 +306,7 @@ func TestOverload(t *testing.T) {
 				t.Skip("takes long")
 			}
 			t.Parallel()
-			r := &overloadRun{from: p.from, passing: p.passing, mostLate: p.mostLate, mayServeFewer: p.mayServeFewer, slowToRecover: p.slowToRecover, t: t}
+			r := &overloadRun{from: p.from, passing: p.passing, mostLate: p.mostLate, mayServeFewer: p.mayServeFewer, t: t}
 			r.loaded, r.held = p.start(t)
 			peak := max(r.climb(), p.peak)
 			for _, times := range []float64{2, 4} {
