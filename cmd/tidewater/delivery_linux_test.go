@@ -160,3 +160,48 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 		wantBeforeItsDelete(t, owner, c.Nodes[1], "r5", "GET "+items+"r5"+patient, "", func() { c.Pause(1) })
 	})
 }
+
+func TestA503DoesNotWaitForAClientOnAnotherMachine(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 3)
+	at, items := c.Nodes[0], "/collections/a0000/items/"
+	owner := newLedger(t, at)
+	owner.write("r", 3)
+	owner.delete("r2") // which waits out the start
+	echoed := time.Now()
+	for _, id := range []string{"r0", "r1"} {
+		deaf := dialFromAfar(t, at)
+		deaf.deafen()
+		deaf.send("PATCH "+items+id, at.Token, "{}")
+		clustertest.Eventually(t, "the echo is on its way", deaf.hasDropped)
+	}
+	status := func(method, path, body string, ifMatch ...string) int {
+		request, err := http.NewRequestWithContext(t.Context(), method, at.URL+path, strings.NewReader(body))
+		check(t, err)
+		request.Header = http.Header{"Authorization": {"Bearer " + at.Token}, "If-Match": ifMatch}
+		reply, err := http.DefaultClient.Do(request)
+		check(t, err)
+		defer reply.Body.Close()
+		return reply.StatusCode
+	}
+	c.Pause(1)
+	c.Pause(2)
+	began := time.Now()
+	wantRefused := func(what string, got int) {
+		if took := time.Since(began); got != http.StatusServiceUnavailable || took > ask.Linger*2/3 {
+			t.Errorf("the %s got %d after %v", what, got, took)
+		}
+	}
+	var both sync.WaitGroup
+	both.Go(func() { wantRefused("patch", status(http.MethodPatch, items+"r0", "{}", `"stale"`)) })
+	both.Go(func() { wantRefused("delete", status(http.MethodDelete, items+"r1", "")) })
+	both.Wait()
+	c.Resume(1)
+	c.Resume(2)
+	clustertest.Eventually(t, "earlier deletes are acknowledged", func() bool {
+		return status(http.MethodPost, "/collections/a0000/delete", `{"records":[]}`) == http.StatusOK
+	})
+	if took := time.Since(echoed); took < ask.Linger {
+		t.Errorf("the delete was acknowledged after %v, with the record still on its way", took)
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/storage/store"
 )
 
-// witnessWait is how long a write waits for its witnesses, to store a wider pledge or an addendum, before it is
+// witnessWait is how long a write waits in all for its witnesses, to store a wider pledge and an addendum, before it is
 // turned away. That normally takes one round trip and a sync. But a load can stall disks, so a
 // long write waits on while the witnesses are heard from, up to longWitnessWait. It waits as long for a mirror behind a slow link.
 const (
@@ -44,7 +44,8 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	defer bug.Fatal()
 	began, long := n.waitBegan(ctx), len(ops) >= longWrite || recordBytes(ops) >= longBytes
 	queued := watchQueued(ops)
-	for {
+	var waited time.Duration // before the last try, since the store's own work is no wait for others
+	for ; ; waited = time.Since(began) {
 		changed := n.nextChange()
 		if ack, err = n.apply(ops); !passing(err) || *queued || !n.mayWait(ctx, began, long) {
 			break
@@ -53,7 +54,7 @@ func (n *Node) Write(ctx context.Context, ops []store.Op) (ack core.Ack, err err
 	}
 	if ack.Ticket != nil {
 		applied := time.Now()
-		if unstored := n.await(ctx, ack.Ticket, long); unstored != nil {
+		if unstored := n.await(ctx, ack.Ticket, waited, long); unstored != nil {
 			ack, err = core.Ack{}, unstored
 		} else {
 			ack.Wait = max(ack.Wait-time.Since(applied), ack.Ticket.Held()-n.clock().Mono, 0)
@@ -93,8 +94,9 @@ func passing(err error) bool {
 	return errors.Is(err, witness.ErrPending) || errors.Is(err, witness.ErrCutOff) || errors.Is(err, store.ErrNoHold)
 }
 
-func (n *Node) await(ctx context.Context, ticket *core.Ticket, long bool) error {
-	began, woken := n.waitBegan(ctx), make(chan struct{}, 1)
+// await waits for a ticket, for what is left of the time of a write that has waited already.
+func (n *Node) await(ctx context.Context, ticket *core.Ticket, waited time.Duration, long bool) error {
+	began, woken := time.Now().Add(-max(waited, time.Since(n.waitBegan(ctx)))), make(chan struct{}, 1)
 	for shipped := began; ; {
 		next, done, err := ticket.Step(n.clock(), func() { notify(woken) })
 		if done {

@@ -125,3 +125,40 @@ func TestARetriedDeleteIsNotToldDoneWithoutTheWitnesses(t *testing.T) {
 		a.eventually("the record is known to be gone", func() bool { return errors.Is(remove(), store.ErrNotFound) })
 	})
 }
+
+func TestTheWaitsBeforeAndAfterTheStoreShareOneLimit(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		n, witnesses := a.machines[0].node(), a.machines[1:]
+		a.machines[0].mustWrite(put("dune", "first"))
+		for _, m := range witnesses {
+			if err := m.stop(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		a.lose(func(_, _ wire.NodeID, kind wire.Kind, body []byte) bool {
+			return kind == wire.Witness && witness.IsAddendum(body)
+		})
+		time.Sleep(time.Second)
+		time.AfterFunc(witnessWait*2/3, func() {
+			for _, m := range witnesses {
+				m.start()
+			}
+		})
+		began := time.Now()
+		if _, err := write(t.Context(), n, put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) != witnessWait {
+			t.Errorf("the write gave %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+// A write may stand behind a load for longer than it would wait for its witnesses.
+func TestTimeInTheStoreIsNoWaitForTheWitnesses(t *testing.T) {
+	inAlliance(t, 4, func(t *testing.T, a *alliance) {
+		ops := put("dune", "r")
+		ops[0].Queued = func() { time.Sleep(2 * witnessWait) }
+		began := time.Now()
+		if a.machines[0].mustWrite(ops); time.Since(began) < 2*witnessWait {
+			t.Error("the store did not hold the write up")
+		}
+	})
+}

@@ -131,7 +131,11 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	})
 	held := time.Now().Add(ack.Wait) // it is waited out after the turn, so that it holds up no other write
 	if endDelete != nil {
-		endDelete(removalBy(b.ops, ack, err))
+		if r := removalBy(b, ack, err); r.seq == unknownSeq {
+			go endDelete(r) // a 503 promises nothing, and whatever acknowledges the delete later waits too
+		} else {
+			endDelete(r)
+		}
 	}
 	waitOut(held, ack.Holds)
 	if err != nil {
@@ -154,14 +158,14 @@ func waitOut(end time.Time, holds *core.Holds) {
 }
 
 // removalBy returns what the outcome of some deletes says of their records.
-func removalBy(deletes []store.Op, ack core.Ack, err error) removal {
+func removalBy(b batch, ack core.Ack, err error) removal {
 	switch {
 	case err == nil, errors.Is(err, store.ErrNotFound):
-		return removal{idsOf(deletes), ack.Token.Seq}
-	case store.Refused(err):
+		return removal{idsOf(b.ops), ack.Token.Seq}
+	case store.Refused(err), b.echo != nil: // a patch is a delete only to be refused
 		return removal{}
 	}
-	return removal{idsOf(deletes), unknownSeq}
+	return removal{idsOf(b.ops), unknownSeq}
 }
 
 // refusal words the failure of a write for its client.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/store"
 )
@@ -155,5 +156,28 @@ func TestAClientThatDoesNotReadItsEchoHoldsUpNoLargeWrite(t *testing.T) {
 	f.slowly("PUT"+items+"/r1", large)
 	if !s.uploads.large.TryAcquire(1) {
 		t.Error("the write still has its place in the line")
+	}
+}
+
+// unwitnessed is a node that acknowledges no delete.
+type unwitnessed struct{ *fakeNode }
+
+func (n unwitnessed) Write(ctx context.Context, ops []store.Op) (core.Ack, error) {
+	if ops[0].Kind == store.Delete {
+		return core.Ack{}, witness.ErrUnwitnessed
+	}
+	return n.fakeNode.Write(ctx, ops)
+}
+
+func TestAFailedPatchCutsOffNoReply(t *testing.T) {
+	t.Parallel()
+	f := start(t)
+	f.call(200, bulk, feature(0))
+	f.pause(Handler(f.cfg, unwitnessed{f.fakeNode}, slog.New(slog.DiscardHandler)))()
+	rest := f.slowly("PUT"+items+"/r0", secret)
+	f.call(503, "PATCH"+items+"/r0", "{}", "If-Match", `"stale"`)
+	time.Sleep(2 * outletWait)
+	if text, err := rest(); err != nil {
+		t.Errorf("the echo ended after %d bytes: %v", len(text), err)
 	}
 }

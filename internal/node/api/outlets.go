@@ -119,7 +119,7 @@ func (o *outlet) use(send func() int) bool {
 	return true
 }
 
-// beginDelete is called before a delete is written. The caller calls end before it replies, and after that no outlet sends the records.
+// beginDelete is called before a delete is written. The caller calls end, before it replies unless the delete failed, and after that no outlet sends the records.
 func (s *outlets) beginDelete() (end func(removal)) {
 	done := make(chan struct{})
 	s.mu.Lock()
