@@ -39,7 +39,7 @@ func parseFields(paths []string) (*fieldRules, error) {
 
 // pathsOf reports whether one of paths ends with a member's name, and returns those that lead on into the member.
 func (f fieldRules) pathsOf(paths []string, name string) (named bool, deeper []string) {
-	if len(paths) == 0 || strings.Contains(name, ".") {
+	if len(paths) == 0 {
 		return false, nil
 	}
 	from := func(text string) int {
