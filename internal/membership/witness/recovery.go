@@ -56,6 +56,7 @@ type owner struct {
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
 	wentBack       bool   // see Status.WentBack
+	notedUnder     uint64 // the content of resetFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
 	header         stamp  // of the newest pledge, once this process may tell it
@@ -79,6 +80,9 @@ type owner struct {
 
 func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
+		return err
+	}
+	if err := w.readReset(); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -362,16 +366,6 @@ func (w *Witness) pass(now clock.Instant) {
 	w.phase, w.vetted, w.sole, w.nextWatch = checked, true, true, now.Mono
 	w.vettedByOthers, w.leaseWaived = w.vettedByOthers || len(w.roster.Members) > 1, w.vouched
 	w.passed, w.place, w.rival, w.forgotNewest = w.incarnation, uint64(w.cfg.Place), false, false
-}
-
-// orphaned reports whether the witnesses that knew the node's past were reset or mostly
-// removed. They may have been alone in knowing that it once pledged anything for good.
-func (w *Witness) orphaned() bool {
-	reset := w.self().WitnessReset
-	if first := pledge.First(reset); reset > 0 && w.state.Own.p.Number == first && w.newest.Major < first {
-		return true
-	}
-	return !w.jointly(func(ids []wire.NodeID) bool { return 2*w.remaining(ids) >= len(ids) })
 }
 
 // awaitStragglers reports whether to keep waiting for witnesses that may be up and have not echoed the claim; see

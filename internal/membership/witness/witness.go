@@ -203,6 +203,9 @@ func (w *Witness) save() error {
 	if err := w.saveTakeover(); err != nil {
 		return err
 	}
+	if err := w.saveReset(); err != nil {
+		return err
+	}
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}
