@@ -19,15 +19,14 @@ const (
 )
 
 // Chain holds one node's roster. It only gains entries, and a roster is on disk before
-// anyone sees it. It is safe for concurrent use, and readers never wait for the disk.
+// anyone sees it. It is safe for concurrent use, and readers of the roster never wait for the disk.
 type Chain struct {
 	fs      vfs.FS
 	current atomic.Pointer[Roster]
-	dropped []ed25519.PublicKey // set only by OpenChain; see Dropped
+	dropped dropped
 
-	mu             sync.Mutex // orders the writes of the files
-	stored         *Roster
-	droppedUnsaved bool
+	mu     sync.Mutex // orders the writes of the file
+	stored *Roster
 }
 
 // OpenChain merges the rosters stored in disk with those in seed, which is the roster file of the node's

@@ -1,19 +1,39 @@
 package roster
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"tidewater/internal/storage/vfs"
 )
 
 // An operator's file can drop the step that admitted a member, and a later step can admit it again, by a card which says that
 // it has never run. So a node remembers such keys. The stored chain shows them until it is next saved, and droppedName from then on.
+// Members that never stored the step learn them from those that did.
 
-// droppedName is the file that holds those keys, end to end.
-const droppedName = "roster-dropped"
+const (
+	// droppedName is the file that holds those keys, end to end.
+	droppedName = "roster-dropped"
+	// MaxDropped bounds the keys that a node tells others of, and takes from them.
+	MaxDropped = 256
+)
+
+type dropped struct {
+	mu      sync.Mutex // also orders the writes of the file
+	keys    []ed25519.PublicKey
+	unsaved bool
+}
+
+func (d *dropped) add(key ed25519.PublicKey) (added bool) {
+	if added = !hasKey(d.keys, key); added {
+		d.keys, d.unsaved = append(d.keys, bytes.Clone(key)), true
+	}
+	return added
+}
 
 // openDropped finds the keys that the file holds, or that only the stored chain has admitted. That may be nil.
 func (c *Chain) openDropped(stored *Roster) error {
@@ -22,7 +42,7 @@ func (c *Chain) openDropped(stored *Roster) error {
 		return err
 	}
 	for key := range slices.Chunk(keys, ed25519.PublicKeySize) {
-		c.dropped = append(c.dropped, key)
+		c.dropped.keys = append(c.dropped.keys, key)
 	}
 	if stored == nil {
 		return nil
@@ -32,8 +52,8 @@ func (c *Chain) openDropped(stored *Roster) error {
 		kept[e.digest] = true
 	}
 	for _, e := range stored.entries {
-		if e.step.Action == Admit && !kept[e.digest] && !c.Dropped(e.step.Key) {
-			c.dropped, c.droppedUnsaved = append(c.dropped, e.step.Key), true
+		if e.step.Action == Admit && !kept[e.digest] {
+			c.dropped.add(e.step.Key)
 		}
 	}
 	return nil
@@ -41,13 +61,40 @@ func (c *Chain) openDropped(stored *Roster) error {
 
 // saveDropped must come before the stored chain is replaced.
 func (c *Chain) saveDropped() error {
-	if !c.droppedUnsaved {
+	d := &c.dropped
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !d.unsaved {
 		return nil
 	}
-	err := vfs.WriteFile(c.fs, droppedName, slices.Concat(c.dropped...))
-	c.droppedUnsaved = err != nil
+	err := vfs.WriteFile(c.fs, droppedName, slices.Concat(d.keys...))
+	d.unsaved = err != nil
 	return err
 }
 
-// Dropped reports whether this node has stored an admission of key that its roster no longer has.
-func (c *Chain) Dropped(key ed25519.PublicKey) bool { return hasKey(c.dropped, key) }
+// Dropped reports whether this node knows of an admission of key that was dropped.
+func (c *Chain) Dropped(key ed25519.PublicKey) bool {
+	c.dropped.mu.Lock()
+	defer c.dropped.mu.Unlock()
+	return hasKey(c.dropped.keys, key)
+}
+
+// DroppedKeys returns the newest of those keys, for another member's NoteDropped.
+func (c *Chain) DroppedKeys() []ed25519.PublicKey {
+	c.dropped.mu.Lock()
+	defer c.dropped.mu.Unlock()
+	return slices.Clone(c.dropped.keys[max(len(c.dropped.keys)-MaxDropped, 0):])
+}
+
+// NoteDropped takes another member's word that admissions of these keys were dropped, and reports whether any is news.
+func (c *Chain) NoteDropped(keys []ed25519.PublicKey) (news bool) {
+	c.dropped.mu.Lock()
+	for _, key := range keys {
+		news = len(c.dropped.keys) < MaxDropped && c.dropped.add(key) || news
+	}
+	c.dropped.mu.Unlock()
+	if news {
+		_ = c.saveDropped() // a full disk must not hold up a start, which hears of them again
+	}
+	return news
+}

@@ -43,3 +43,17 @@ func (w *Witness) mayHaveForgotten(m *roster.Member) bool {
 	upTo := w.wardship.forgotUpTo
 	return w.state.Amnesia && (upTo == 0 || m == nil || m.Admitted <= upTo || m.Contested) || m != nil && w.cfg.Chain.Dropped(m.Key)
 }
+
+// hearDropped learns from an echo whose admissions were dropped. Each start needs echoes from half of the members, so one
+// that joined later knows before it lists anyone. A running witness takes back what it has made of such a ward's silence.
+func (w *Witness) hearDropped(m *message) {
+	if !w.cfg.Chain.NoteDropped(m.dropped) {
+		return
+	}
+	for _, d := range w.state.Wards {
+		if owner, ok := w.roster.ByID(d.Owner); ok && !d.Stamps[header].exists() && w.cfg.Chain.Dropped(owner.Key) {
+			d.Doubt, d.confirmed, d.current, w.dirty = true, false, false, true
+			w.unlist(d)
+		}
+	}
+}

@@ -48,13 +48,17 @@ func (w *Witness) predatesStewards() bool {
 	return w.roster.StewardsSet > w.origin() && !w.settled(w.roster.StewardsSet)
 }
 
-// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Its witnesses then show doubt,
-// but only those that were members at the time. So one that is in doubt and holds no header is enough.
+// mayBeReadmitted reports whether new stewards may have dropped an earlier admission of this node. Echoes then name its key.
+// Witnesses of earlier releases only show doubt, and only if they stored that admission, so one that holds no header is enough.
 func (w *Witness) mayBeReadmitted() bool {
+	blank := func(c *contact) bool { return c.claimed && !c.last.stamps[header].exists() }
+	if w.cfg.Chain.Dropped(w.publicKey()) && slices.ContainsFunc(w.contacts, blank) {
+		return true
+	}
 	if w.roster.StewardsSet == 0 || w.self().Admitted < w.roster.StewardsSet {
 		return false
 	}
-	forgetful := func(c *contact) bool { return c.claimed && c.last.doubt && !c.last.stamps[header].exists() }
+	forgetful := func(c *contact) bool { return blank(c) && c.last.doubt }
 	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
 		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
 	})

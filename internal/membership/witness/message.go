@@ -161,6 +161,8 @@ type message struct {
 	beside  bool     // in an echo, an earlier process with its key may still be answering clients
 	current bool     // in an echo, the sender answers searches, and roster is the newest that it has stored
 	leases  leases   // in a receipt, those that it has lately given to the owner's mirror
+	// dropped has, in an echo, the keys whose admission the sender knows to have been dropped.
+	dropped []ed25519.PublicKey
 }
 
 // The fields of a message. A stamp is as stamp.append gives it.
@@ -188,6 +190,7 @@ const (
 	tagExtent    = 24*wire.Field | wire.Blob
 	tagCurrent   = 25*wire.Field | wire.Number
 	tagLeases    = 30*wire.Field | wire.Blob
+	tagDropped   = 31*wire.Field | wire.Blob // one for each
 )
 
 // maxSteps bounds the roster steps in one testimony.
@@ -212,6 +215,9 @@ func (m *message) encode() []byte {
 	}
 	for _, step := range m.steps {
 		dst = wire.AppendBlob(dst, tagStep, step)
+	}
+	for _, key := range m.dropped {
+		dst = wire.AppendBlob(dst, tagDropped, key)
 	}
 	if m.have != nil {
 		dst = wire.AppendBlob(dst, tagHave, m.have)
@@ -279,6 +285,12 @@ func decode(body []byte) (m message, err error) {
 		case tagStep:
 			if len(m.steps) < maxSteps {
 				m.steps = append(m.steps, copyBlob(&f, math.MaxUint16))
+			}
+		case tagDropped:
+			if len(f.Blob()) != ed25519.PublicKeySize {
+				f.Fail()
+			} else if len(m.dropped) < roster.MaxDropped {
+				m.dropped = append(m.dropped, slices.Clone(f.Blob()))
 			}
 		case tagHave:
 			m.have = copyBlob(&f, manifest.MaxHead)

@@ -58,6 +58,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 	case in.parting:
 		w.hearParting(now, in.from, &in.message)
 	case in.kind == echo:
+		w.hearDropped(&in.message)
 		w.hearExtent(in.from, &in.message)
 		w.hearRollCall(now, in.from, &in.message)
 		w.hearEcho(now, in.from, &in.message)

@@ -346,6 +346,7 @@ func FuzzReceive(f *testing.F) {
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
 		mutate.Add(f, (&message{kind: kind, stamps: [slots]stamp{s, s, s}, nonce: 1, about: 1, head: make([]byte, 70), have: []byte{}}).encode())
 	}
+	mutate.Add(f, (&message{kind: echo, dropped: rostertest.New(1, 2).Roster.Stewards}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		net := newNet(t, 2)
 		net.nodes[1].Send(0, wire.Witness, body)

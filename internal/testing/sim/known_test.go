@@ -37,11 +37,6 @@ func TestKnownIssues(t *testing.T) {
 				"set-stewards; handover n0..n5; start n0 n2..n5; ready n0; search n0 text=erosion of=a0000",
 			"complete, 0 eligible",
 		},
-		"a second admission whose witnesses never stored the first": {
-			"found size=3; trust; admit n0 count=1; ready n3; advance by=35s; write n3 id=a text=erosion; kill n0..n3; set-stewards; handover n0..n2; start n0..n2; advance by=30s; " +
-				"admit n0 count=14; advance by=60s; readmit n3 / n0; advance by=60s; search n0 text=erosion",
-			"complete, 0 eligible",
-		},
 		"a refused write that turns up after a restore": {
 			"found size=4; copy n0; cut n0 / n2 n3; write n0 id=a text=erosion; rollback n0 machine; heal; cut n0 / n1; start n0; ready n0; heal; advance by=15s; status n0",
 			"answers=false",
