@@ -27,5 +27,5 @@ a filter on a common one went from 1 ms to a refusal, in any search that asked s
 **Still open.** The visits of long lines are bounded for each summary, but only at some millions, and a builder holds several. Splitting such a bulk would not help, since a merge reads the visits of all its inputs.
 To bound them lower would change what summaries can rule out. The parsed records of short tags alone take 4.5 times their text. Refusing either bulk would break the promise to take any 64 MiB.
 
-**Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`. The sort gives the same order as before, and was only measured.
+**Test.** `store.TestWordsThatNeverRepeatMakeShorterRuns`, and `TestABulkOfWordsThatNeverRepeatTakesBoundedMemory` in `cmd/tidewater`, which measures a real node. The sort gives the same order as before, and was only measured.
 `bugs/run long-lines-memory distinct-names-memory` is expected to fail.
