@@ -133,10 +133,12 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 	var shown node.Versions
 	for {
 		var n *node.Node
+		opened := config.NoteOpening(dir)
 		err := restoreFromMirror(ctx, dir, cfg, log)
 		if err == nil {
 			n, err = openNode(ctx, dir, cfg, log)
 		}
+		opened()
 		if n == nil {
 			if ctx.Err() != nil {
 				err = errors.Join(err, node.NoteStop(dir, cfg))

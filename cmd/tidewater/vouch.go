@@ -49,6 +49,10 @@ func runVouch(dir string, out io.Writer) error {
 	if !errors.Is(err, config.ErrClaimed) {
 		return err
 	}
+	if config.Opening(dir) {
+		return fmt.Errorf("%s has not opened its data, so your word would have no effect: it may be waiting for its mirror, or copying from it. "+
+			"See why with `tidewater status`, and vouch once that asks for it", settings.Archive)
+	}
 	if err := vouchFor(vfs.OS(dir), dataOf(dir)); err != nil {
 		return err
 	}

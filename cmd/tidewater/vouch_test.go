@@ -1,10 +1,15 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
+	"tidewater/internal/node/config"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/testing/cluster"
+	"tidewater/internal/testing/cluster/clustertest"
 )
 
 func TestVouchWorksOnAFullDisk(t *testing.T) {
@@ -14,4 +19,20 @@ func TestVouchWorksOnAFullDisk(t *testing.T) {
 	check(t, vfs.WriteFile(home, "mark", nil))
 	home.SetCapacity(home.Used())
 	check(t, vouchFor(home, data))
+}
+
+func TestVouchFailsUntilARefillHasEnded(t *testing.T) {
+	t.Parallel()
+	c := clustertest.New(t, cluster.Spec{Nodes: 1, Mirrors: true})
+	c.Up()
+	l, vouch := newLedger(t, c.Nodes[0]), []string{"vouch", "--dir", c.Folder(0)}
+	l.write("r", 1)
+	c.Stop(0)
+	c.Stop(c.MirrorOf(0))
+	check(t, os.RemoveAll(filepath.Join(c.Folder(0), config.DataDir)))
+	c.Launch(0)
+	l.waitsFor("mirror")
+	wantFailure(t, exitFailure, "has not opened its data", vouch...)
+	c.Up()
+	clustertest.MustRun(t, vouch...)
 }
