@@ -10,6 +10,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/client"
+	"tidewater/internal/node/schema"
 )
 
 // checkReset refuses a reset that would stop its node, since too many of the witnesses that it draws are down.
@@ -23,9 +24,12 @@ func checkReset(ctx context.Context, node client.Client, r *roster.Roster, archi
 		return err
 	}
 	drawn := witness.AfterReset(r, owner.ID)
+	// One that hangs keeps its link. So does one that waits for a reset of its own, so silence counts only against a node that works.
+	works := slices.ContainsFunc(network.Members, func(seen schema.Member) bool { return seen.Archive == archive && seen.Fresh })
 	var down []string
 	for _, seen := range network.Members {
-		if m, ok := r.ByArchive(seen.Archive); ok && slices.Contains(drawn, m.ID) && seen.Link == "down" && !seen.Unreachable {
+		gone := seen.Link == "down" && !seen.Unreachable || works && !seen.Fresh && seen.AgeMS != nil
+		if m, ok := r.ByArchive(seen.Archive); ok && slices.Contains(drawn, m.ID) && gone {
 			down = append(down, m.Archive)
 		}
 	}

@@ -1,10 +1,16 @@
 package main
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/node/client"
+	"tidewater/internal/node/schema"
 	"tidewater/internal/testing/cluster/clustertest"
 )
 
@@ -25,4 +31,19 @@ func TestAResetThatWouldDrawTheDeadIsRefused(t *testing.T) {
 	newLedger(t, c.Nodes[0]).write("r", 1)
 	kill(2)
 	wantFailure(t, exitFailure, "are down: a0002, a0003", reset...)
+}
+
+func TestAResetThatWouldDrawTheSilentIsRefusedIfItsNodeWorks(t *testing.T) {
+	r := rostertest.New(7, 1).Roster
+	for _, works := range []bool{true, false} {
+		var network schema.Network
+		for i, m := range r.Members {
+			network.Members = append(network.Members, schema.Member{Archive: m.Archive, Link: "up", Fresh: i < 4 && (i > 0 || works), AgeMS: new(int64)})
+		}
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(w).Encode(network) }))
+		if err := checkReset(t.Context(), client.Client{URL: node.URL}, r, "a0000"); (err != nil) != works {
+			t.Errorf("works %v: %v", works, err)
+		}
+		node.Close()
+	}
 }
