@@ -17,6 +17,7 @@ What the witnesses say that they hold can only add to those. What is still excus
 | A search that rules out a silent node for a write | [The bound](bare-quorum.md) is passed for a witnessed write: two folders among the node and its witnesses are old at one time, and an old witness can have merged from a read quorum that lack the write and cannot know it. A fault has kept the node from the planner |
 | A founder that leaves out later members | Its machine went back to a roster of one, no member has got through to that process, and faults have kept each away. If it is a clone, the judge then ends its original, since it cannot follow two histories |
 | A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check with most of its witnesses removed, or after a reset under which its disk had had no time to pledge |
+| A restored node that reports a loss | It lacks a write that it took since its last `accept-loss`, or its data went back to before that, since only the data records what was given up |
 | A clone that reports a loss, or a newer process | It lacks a write that its original took, or that original has run beside this process |
 
 Stories now name each archive that was outranked while it could not have answered.

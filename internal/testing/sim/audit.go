@@ -70,6 +70,9 @@ func (n *Node) auditCurrent(incarnation uint64) {
 			w.violate("the incarnation of %s went from %d to %d", n.Archive, n.incarnation, incarnation)
 		}
 	}
+	if n.disk.accepting {
+		n.disk.acceptedAt = n.acceptedAt
+	}
 	n.disk.accepting, n.incarnation, n.startMarked = false, incarnation, true
 	p.promiseStart()
 	p.alone = len(p.chain.Current().Members) == 1

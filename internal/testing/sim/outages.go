@@ -46,6 +46,9 @@ func (n *Node) behind() bool {
 	})
 }
 
+// forgotLoss reports whether the node's data went back to before its last accept-loss, which only the data records.
+func (n *Node) forgotLoss() bool { return n.restored && n.disk.acceptedAt < n.acceptedAt }
+
 // uncut reports whether the network has carried every message between two nodes since a time.
 func (w *World) uncut(a, b *Node, since time.Duration) bool {
 	return w.roughAt < since && !w.cut(a, b) && !w.cut(b, a) && max(w.healedAt[[2]wire.NodeID{a.ID, b.ID}], w.healedAt[[2]wire.NodeID{b.ID, a.ID}]) < since
