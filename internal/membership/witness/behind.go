@@ -35,3 +35,16 @@ func readBehind(home vfs.FS, v markValues) (seq uint64, err error) {
 	}
 	return note.Seq, nil
 }
+
+// expectMirrored is expect for the write in a note, which outlasts the mirror that showed it.
+func (w *Witness) expectMirrored() error {
+	seq, err := readBehind(w.cfg.Home, w.mark.markValues)
+	switch {
+	case seq <= w.cfg.Store.Seq():
+	case w.waives(0):
+		w.loss.Acknowledged = max(w.loss.Acknowledged, seq)
+	default:
+		w.phase, w.mirrored = lost, seq
+	}
+	return err
+}

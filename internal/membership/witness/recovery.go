@@ -64,6 +64,7 @@ type owner struct {
 	contacts       []*contact
 
 	checkingSince time.Duration
+	mirrored      uint64 // the mirror's last write, if the disk lacks it; see expectMirrored
 	// told is the last write that the mark or a witness is known to have been told of. withheld is the disk's last, while
 	// that is later and the mirror may lack it.
 	told, withheld uint64
@@ -108,6 +109,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.expect(w.mark.written)
 	if !w.waives(0) && w.inherited() {
 		w.phase = lost
+	}
+	if err := w.expectMirrored(); err != nil {
+		return err
 	}
 	if w.openPledger(now); w.rival && w.renamed() {
 		w.rival, w.renamedFrom = false, w.place

@@ -187,6 +187,11 @@ func (w *Witness) describeLoss() string {
 			"If no newer copy exists, stop the node and run `tidewater accept-loss`: records written after this copy then stay lost, "+
 			"and records deleted since come back", w.cfg.Store.Seq())
 	}
+	if w.mirrored > w.missing.seq {
+		return fmt.Sprintf("recovering: the data folder ends at write %d, and its mirror has shown write %d. Restart the node with that mirror, or stop it and "+
+			"restore a copy that holds the write, or run `tidewater accept-loss` to go on with what is there: "+
+			"later records then stay lost, and records deleted since come back", w.cfg.Store.Seq(), w.mirrored)
+	}
 	if own := w.state.Lineage.position(w.cfg.Store.Seq()); own.incarnation > w.missing.incarnation {
 		return fmt.Sprintf("recovering: a witness knows of write %d of an earlier process (incarnation %d), which this folder lacks, and which may have been refused. "+
 			"This folder has taken writes of its own since, so restore nothing over it. If the other folder exists, save its records with `tidewater export --dir`. "+
