@@ -51,7 +51,7 @@ func OpenChain(disk vfs.FS, seed []byte) (*Chain, error) {
 		r = reconcile(r, stored)
 	}
 	c := &Chain{fs: disk, stored: r}
-	if err := c.openDropped(stored); err != nil {
+	if err := c.openDropped(stored, c.givenUp(r)); err != nil {
 		return nil, fmt.Errorf("read %s: %w", droppedName, err)
 	}
 	c.current.Store(r)

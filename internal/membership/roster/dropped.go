@@ -35,8 +35,8 @@ func (d *dropped) add(key ed25519.PublicKey) (added bool) {
 	return added
 }
 
-// openDropped finds the keys that the file holds, or that only the stored chain has admitted. That may be nil.
-func (c *Chain) openDropped(stored *Roster) error {
+// openDropped finds the keys that the file holds, or that only earlier rosters have admitted. Those may be nil.
+func (c *Chain) openDropped(earlier ...*Roster) error {
 	keys, err := vfs.ReadFile(c.fs, droppedName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -44,22 +44,21 @@ func (c *Chain) openDropped(stored *Roster) error {
 	for key := range slices.Chunk(keys, ed25519.PublicKeySize) {
 		c.dropped.keys = append(c.dropped.keys, key)
 	}
-	if stored == nil {
-		return nil
-	}
 	kept := map[Digest]bool{}
 	for _, e := range c.stored.entries {
 		kept[e.digest] = true
 	}
-	for _, e := range stored.entries {
-		if e.step.Action == Admit && !kept[e.digest] {
-			c.dropped.add(e.step.Key)
+	for _, r := range slices.DeleteFunc(earlier, func(r *Roster) bool { return r == nil }) {
+		for _, e := range r.entries {
+			if e.step.Action == Admit && !kept[e.digest] {
+				c.dropped.add(e.step.Key)
+			}
 		}
 	}
 	return nil
 }
 
-// saveDropped must come before the stored chain is replaced.
+// saveDropped must come before the stored chain, or its copy, is replaced.
 func (c *Chain) saveDropped() error {
 	d := &c.dropped
 	d.mu.Lock()

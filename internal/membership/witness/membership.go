@@ -66,6 +66,7 @@ func draw(r *roster.Roster, owner wire.NodeID, salt uint64) []wire.NodeID {
 // witnesses, it begins a new chain of pledges. The first of a chain allows anything and is computed from the roster
 // alone, so a node with an empty disk knows it.
 func (w *Witness) restart(now clock.Instant) {
+	_ = w.cfg.Chain.NoteHeld() // a full disk must not hold up a start, and the next tries again
 	s, first := &w.state, pledge.First(w.self().WitnessReset)
 	if s.Own.p == nil || s.Own.p.Number < first {
 		if first > 0 {

@@ -2,7 +2,9 @@ package datadir
 
 import (
 	"path"
+	"strings"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
 )
@@ -21,7 +23,7 @@ func ReserveSize(segmentBytes int64) int64 {
 
 // Backed returns a node's folder and its data folder, with the files that deletes and starts need backed by the reserve.
 func Backed(home, data vfs.FS, reserve *vfs.Reserve) (backedHome, backedData vfs.FS) {
-	backedHome = reserve.Backing(home, func(string) (int64, bool) { return 0, true })
+	backedHome = reserve.Backing(home, func(name string) (int64, bool) { return 0, !strings.HasPrefix(name, roster.HeldName) })
 	return backedHome, reserve.Backing(data, func(name string) (leave int64, may bool) {
 		if path.Dir(name) == StoreDir {
 			return startRoom, store.TakesDeletes(name)

@@ -1,0 +1,38 @@
+package roster_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/roster/rostertest"
+	"tidewater/internal/storage/vfs"
+)
+
+func TestADroppedAdmissionIsKnownWithoutTheStoredChain(t *testing.T) {
+	a, successor := rostertest.New(3, 1), keyOf(9)
+	takeover := roster.Step{Action: roster.SetStewards, Stewards: []ed25519.PublicKey{rostertest.Public(successor)}}
+	admit, other := admission("x", 1), admission("y", 2)
+	admitted, taken := after(a.Roster, a.Steward, admit), after(a.Roster, successor, takeover)
+	retired := after(admitted, successor, takeover)
+	for name, c := range map[string]struct {
+		held, next *roster.Roster
+		dropped    bool
+	}{
+		"a takeover from before it":         {admitted, taken, true},
+		"that, with a second admission":     {admitted, after(taken, successor, admit), true},
+		"a side that is given up":           {retired, after(a.Roster, a.Steward, other), true},
+		"a takeover from after it":          {admitted, retired, false},
+		"an earlier file":                   {retired, a.Roster, false},
+		"a step signed again after another": {admitted, after(after(a.Roster, a.Steward, other), a.Steward, admit), false},
+		"a new charter":                     {admitted, rostertest.New(3, 2).Roster, false},
+	} {
+		disk := vfs.NewMem()
+		for i, r := range []*roster.Roster{c.held, c.next, c.next} {
+			chain := must(roster.OpenChain(disk, r.File()))
+			if err := chain.NoteHeld(); err != nil || chain.Dropped(admit.Key) != (c.dropped && i > 0) {
+				t.Errorf("%s: at start %d Dropped is %v: %v", name, i, chain.Dropped(admit.Key), err)
+			}
+		}
+	}
+}
