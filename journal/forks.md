@@ -55,4 +55,4 @@ A node with 1,000 members merges a stale step under 500 later ones in 76 ms, and
 
 ## Later
 
-Two holes were left here, and are closed: [a newcomer hidden by the roster's quorums](bugs/newcomer-hidden.md), and [a renumbered newcomer with an empty disk](bugs/silence-passed-for-proof.md).
+A merge can still [leave out the settled one of two namesakes](bugs/namesake-answered-after-a-merge.md). Two other holes are closed: [a newcomer hidden by the roster's quorums](bugs/newcomer-hidden.md), and [a renumbered newcomer with an empty disk](bugs/silence-passed-for-proof.md).

@@ -11,5 +11,6 @@
 **Cost.** One request. An offline steward is not checked, since it cannot know who is down.
 
 **What failed.** The step cannot name living witnesses, since earlier releases would draw others.
+At first only a link that was down counted. The independent tester of stewards showed that a hung member keeps its link. Silent ones now count too, but only while the node itself works, since members that all need a reset are silent as well.
 
-**Test.** `TestAResetThatWouldDrawTheDeadIsRefused` in `cmd/tidewater`.
+**Test.** `TestAResetThatWouldDrawTheDeadIsRefused` and `TestAResetThatWouldDrawTheSilentIsRefusedIfItsNodeWorks` in `cmd/tidewater`.

@@ -229,6 +229,10 @@ func (r *Roster) rebuild(order []*entry) *Roster {
 		if err := next.apply(e); err != nil {
 			next = built.after(e)
 			next.Skipped = append(slices.Clip(built.Skipped), fmt.Errorf("step %d has no effect: %w", next.Number, err))
+			if m, ok := next.ByArchive(e.step.Archive); ok && e.step.Action == Admit && !m.Key.Equal(e.step.Key) {
+				next.Members = slices.Clone(next.Members)
+				next.Members[next.byID[m.ID]].Namesake = true
+			}
 		}
 		built = next
 	}

@@ -40,6 +40,8 @@ type Member struct {
 	EverMirrored bool
 	// Contested says that it was admitted on one side of a fork, and so may have run under another ID or number.
 	Contested bool
+	// Namesake says that the other side of a fork admitted another key under its name, which the merge has left out.
+	Namesake bool
 	// Used says that it may have had records when it was admitted.
 	Used bool
 	// OnceAlone says that a roster had it alone, or with one other member that has since been removed. A snapshot from

@@ -25,6 +25,10 @@ func (w *Witness) unproven() string {
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
 	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()):
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
+	case !w.vetted && w.self().Namesake && !w.admitted():
+		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
+	case !w.vetted && w.rosterWentBack():
+		return "its data names members that its roster has never had, as when the file `roster` was lost. Start another member, or copy in the steward's current roster.pem and restart"
 	case !w.vetted && w.neverRan() && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
 		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
 	}
@@ -61,6 +65,17 @@ func (w *Witness) mayBeReadmitted() bool {
 	forgetful := func(c *contact) bool { return blank(c) && c.last.doubt }
 	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
 		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
+	})
+}
+
+// rosterWentBack reports whether the data has had other members, and no change of stewards since explains that the roster has none.
+// In a larger one the members show a later roster.
+func (w *Witness) rosterWentBack() bool {
+	if len(w.roster.Members) > 1 || w.roster.StewardsSet > 0 && !w.settled(w.roster.StewardsSet) {
+		return false
+	}
+	return w.wardship.strays || !w.jointly(func(witnesses []wire.NodeID) bool {
+		return !slices.ContainsFunc(witnesses, func(id wire.NodeID) bool { return int(id) >= w.roster.Slots() })
 	})
 }
 

@@ -88,6 +88,7 @@ type wardship struct {
 
 	openedAt, mergeFrom, nextLook time.Duration
 	forgotUpTo                    uint64 // the roster in amnesiaFile, or 0
+	strays                        bool   // this start has dropped a ward that no member of its roster signed
 }
 
 // reply is a receipt or a testimony that is due.
@@ -118,7 +119,7 @@ func (k *wardship) call(owner wire.NodeID) {
 func (w *Witness) openWardship(now clock.Instant) (err error) {
 	w.wardship.nonce = w.cfg.Rand.Uint64() | 1
 	w.wardship.openedAt, w.wardship.mergeFrom = now.Mono, now.Mono+mergeWait
-	dropped := w.reseatWards()
+	w.wardship.strays = w.reseatWards()
 	var heard [][]byte
 	if w.wardship.heard, heard, err = openSlots(w.cfg.Data, heardFile); err != nil {
 		return err
@@ -135,7 +136,7 @@ func (w *Witness) openWardship(now clock.Instant) (err error) {
 	whole, err := w.openAddenda()
 	w.wentBack = w.state.Generation < w.mark.generation
 	old := !whole || w.wentBack
-	err = errors.Join(err, w.openAmnesia(old || dropped || w.state.Generation == 0))
+	err = errors.Join(err, w.openAmnesia(old || w.wardship.strays || w.state.Generation == 0))
 	if old {
 		w.state.Generation, w.state.Amnesia = max(w.state.Generation, w.mark.generation), true
 		w.dirty, w.wardship.unlogged = true, !whole

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +74,7 @@ func TestKnownIssues(t *testing.T) {
 	}
 }
 
-// Each side of a fork removes one of the other two members that n1 knows, and no steward hands either side the other's steps.
+// Each side of a fork removes one of the other two members that n1 knows, and no operator hands either side the other's steps.
 func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
 	s := tell(t, "found size=3; cut n1 / n0 n2")
 	member := s.Nodes[1]
@@ -88,8 +89,11 @@ func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
 	if s.Await(time.Minute, merged) {
 		t.Fatal("the fork merges, so the README should not say that it does not")
 	}
-	if s.Submit(s.Nodes[3]); !s.Await(time.Minute, merged) {
-		t.Fatalf("a steward does not end it: %v", s.Err())
+	newcomer := s.Nodes[3]
+	newcomer.seed = slices.Concat(newcomer.seed, member.process.chain.File())
+	newcomer.Kill()
+	if newcomer.Start(); !s.Await(time.Minute, merged) {
+		t.Fatalf("the other side's roster file does not end it: %v", s.Err())
 	}
 	t.Log("fails as expected")
 }
