@@ -16,6 +16,7 @@ const (
 	earthRadius = 6371008.8 // metres, of the sphere on which distances are taken
 	maxRadius   = 1000e3
 	circleSides = 64
+	sliver      = 1e-12 // square degrees
 )
 
 // units gives the metres in each unit of a radius.
@@ -56,11 +57,16 @@ func Around(places []Place, metres float64) (json.RawMessage, error) {
 		return nil, err
 	}
 	angle := metres / earthRadius
-	var parts []geom.Geometry
+	var parts, beside []geom.Geometry
 	for _, part := range whole.Force2D().Dump() {
 		outlines := []geom.Geometry{part}
 		if part.IsPolygon() {
-			parts, outlines = append(parts, part), part.Boundary().Dump()
+			// A union goes wrong with rings that cross themselves or have next to no area, and a node does not. So those are sent as they are.
+			if outlines = part.Boundary().Dump(); part.Validate() == nil && part.Area() > sliver {
+				parts = append(parts, part)
+			} else {
+				beside = append(beside, part)
+			}
 		}
 		for _, outline := range outlines {
 			if parts, err = appendBand(parts, outline.DumpCoordinates(), angle); err != nil {
@@ -74,6 +80,9 @@ func Around(places []Place, metres float64) (json.RawMessage, error) {
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(beside) > 0 {
+		area = geom.NewGeometryCollection(append(beside, area)).AsGeometry()
 	}
 	return area.MarshalJSON()
 }
@@ -134,7 +143,9 @@ func wrapped(area geom.Geometry) (geom.Geometry, error) {
 		}
 		parts = append(parts, part)
 	}
-	return unite(parts)
+	area, err := unite(parts)
+	// A cut can be rounded to just beyond the edge.
+	return area.TransformXY(func(p geom.XY) geom.XY { return geom.XY{X: min(max(p.X, -180), 180), Y: p.Y} }), err
 }
 
 // unite joins shapes two at a time. geom.UnionMany can leave a hole where one shape covers a gap between others.

@@ -55,6 +55,32 @@ func TestAroundAnAreaHoldsItAndItsBorder(t *testing.T) {
 	}
 }
 
+func TestAroundAnAreaHoldsItWhateverItsRings(t *testing.T) {
+	for rings, inside := range map[string][2]float64{
+		`[[[0,0],[2,0],[2,2],[0,2],[-0.1,2.1],[0.1,2.1],[0,1.9],[0,0]]]`:        {1, 1},
+		`[[[0,0],[2,0],[2,2.1],[2.1,2],[0,2],[0,0]]]`:                           {1, 1},
+		`[[[0,0],[2,2],[2,0],[0,2],[0,0]]]`:                                     {1.7, 1},
+		`[[[178,0],[180,2],[180,0],[178,2],[178,0]]]`:                           {179.7, 1},
+		`[[[73.0357,6.223],[73.0285,6.2196],[73.0321,6.2213],[73.0357,6.223]]]`: {73.0321, 6.2213},
+	} {
+		t.Run(rings, func(t *testing.T) {
+			for _, metres := range []float64{100, 20e3} {
+				region := regionAround(t, []Place{{Geometry: []byte(`{"type":"Polygon","coordinates":` + rings + `}`)}}, metres)
+				if !region.Intersects(geo.Point(inside[0], inside[1])) || region.Intersects(geo.Point(inside[0]-0.7, inside[1]+2)) {
+					t.Errorf("the area within %v m is wrong", metres)
+				}
+			}
+		})
+	}
+}
+
+func TestAroundALineOnTheAntimeridianStaysOnTheMap(t *testing.T) {
+	line := `{"type":"LineString","coordinates":[[-179.44,65.31],[-177.62,64.15],[-176.65,63.27],[-180,68.02],[-180,61.68]]}`
+	if !regionAround(t, []Place{{Geometry: []byte(line)}}, 20e3).Intersects(geo.Point(179.9, 65)) {
+		t.Error("the other side is left out")
+	}
+}
+
 func TestAroundALongEdgeIsNoWiderInItsMiddle(t *testing.T) {
 	region := regionAround(t, []Place{{Geometry: []byte(`{"type":"LineString","coordinates":[[5,-30],[5,80]]}`)}}, 20e3)
 	for lat := -30.0; lat <= 80; lat++ {
