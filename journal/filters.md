@@ -61,7 +61,7 @@ a node stopped. A filter alone left 6.4 archives eligible, of which 5.2 held a m
 
 ## GDAL
 
-GDAL sends a comparison on any date column as `datetime=`, unless the API offers CQL2's first draft. So we read that draft, and list for GDAL only the names that it writes safely.
+GDAL sends a comparison on any date column as `datetime=`, unless the API offers one of two early filter languages. So we offer [the one in which it sends no unlisted column](bugs/gdal-sent-is-null.md), and list none.
 That mends dates, and `-where "mag > 4"` over 400,000 records takes 0.2 s. It also wakes two faults of GDAL 3.13.3 that no server can see, both reproduced:
 
 - `id = 'a' OR id = 'b'` fetches only `b`.

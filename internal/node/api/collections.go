@@ -156,6 +156,7 @@ func describe(m node.Member, base string) map[string]any {
 			{Rel: "items", Type: geoJSONType, Href: self + "/items"},
 			{Rel: queryablesRel, Type: schemaType, Href: self + "/queryables"},
 			{Rel: "describedby", Type: schemaType, Href: self + "/schema"},
+			{Rel: "describedBy", Type: schemaType, Href: self + "/schema"}, // GDAL 3.6 knows only this spelling
 		}, aggregationLinks(self)...),
 	}
 	if providers := providersOf(m); providers != nil {

@@ -11,7 +11,7 @@ import (
 const crs84 = "http://www.opengis.net/def/crs/OGC/1.3/CRS84"
 
 var filterLanguages = map[string]func(string) (*query.Query, error){
-	"cql2-text": cql2.Text, "cql2-json": cql2.JSON, "cql-text": cql2.DraftText,
+	"cql2-text": cql2.Text, "cql2-json": cql2.JSON, "cql-text": cql2.DraftText, "json-filter-expr": gdalConstants,
 }
 
 // filter reads a search's filter, or returns nil if it has none.

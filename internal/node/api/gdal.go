@@ -1,15 +1,19 @@
 package api
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/model/cql2"
 	"tidewater/internal/model/idset"
+	"tidewater/internal/model/query"
 	"tidewater/internal/search/planner"
 )
 
@@ -59,6 +63,18 @@ func (a *aliases) has(r *http.Request) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.known[aliasOf(r)]
+}
+
+var equalNumbers = regexp.MustCompile(`^\["==",(-?\d+),(-?\d+)\]$`)
+
+// gdalConstants reads a filter in json-filter-expr. That language is offered because GDAL sends in it no condition on a column
+// that is not listed, and none is. What it still sends compares constants, as the 1=1 with which programs begin a condition.
+func gdalConstants(text string) (*query.Query, error) {
+	numbers := equalNumbers.FindStringSubmatch(text)
+	if numbers == nil {
+		return nil, errors.New("json-filter-expr takes only 1=1 and the like. With GDAL, leave out other comparisons that name no column; otherwise use cql2-json")
+	}
+	return cql2.Text(strconv.FormatBool(numbers[1] == numbers[2]))
 }
 
 // appendGDALPadding keeps every record out of the start of a page. There, words such as "type": "Topology" would make GDAL take the page for another format.

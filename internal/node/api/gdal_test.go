@@ -72,3 +72,22 @@ func TestGDALIsKnownUnderTheNameOfQGIS(t *testing.T) {
 	}
 	t.Log("fails as expected: GDAL inside QGIS cannot be told from QGIS's own client")
 }
+
+func TestGDALIsOfferedNoLanguageInWhichItSendsAColumn(t *testing.T) {
+	f := start(t)
+	f.call(200, bulk, feature(1))
+	f.want(f.call(200, "GET /api", ""), "components.parameters.filter-lang.schema.enum|@ugly", `["cql2-text","cql2-json","json-filter-expr"]`)
+	filter := func(language, text string) string {
+		return "GET /collections/all/items?filter-lang=" + language + "&filter=" + url.QueryEscape(text)
+	}
+	f.want(f.call(200, filter("json-filter-expr", `["==",1,1]`), ""), "numberReturned", "1")
+	f.want(f.call(200, filter("json-filter-expr", `["==",1,0]`), ""), "numberReturned", "0")
+	f.call(400, filter("json-filter-expr", `["!",["==",1,1]]`), "") // the rest of an AND may have been dropped
+	f.want(f.call(200, filter("cql-text", "(wave height IS NULL)"), ""), "numberReturned", "1")
+}
+
+func TestTheSchemaIsLinkedInBothSpellings(t *testing.T) {
+	f := start(t)
+	schema := `"` + f.url + `/collections/all/schema"`
+	f.want(f.call(200, "GET /collections/all", ""), `links.#(rel=="describedby").href`, schema, `links.#(rel=="describedBy").href`, schema)
+}

@@ -38,7 +38,7 @@ var conformsTo = []string{
 
 // openAPIDocument lists the options of a search of items under that path, and not under its GET. GDAL takes
 // each parameter of the GET for a filter on the property of that name, and then leaves the filtering to us.
-// Only filter-lang is there, since GDAL otherwise sends a condition on any date as datetime.
+// Only filter-lang is there, since GDAL otherwise sends a condition on any date as datetime. It must not list cql-text, in which GDAL sends every IS NULL.
 //
 //go:embed openapi.json
 var openAPIDocument []byte
