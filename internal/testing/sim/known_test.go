@@ -98,6 +98,29 @@ func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
 	t.Log("fails as expected")
 }
 
+// The longer side of a fork comes first, so the merge gives a settled reset a higher number, which makes it a second one.
+func TestKnownMergeThatRepeatsAReset(t *testing.T) {
+	for _, merges := range []bool{false, true} {
+		s := tell(t, "found size=8; cut n1 / others")
+		n := s.Nodes[5]
+		s.Fork(func() {
+			s.Reset(s.Nodes[1], s.Nodes[1])
+			s.Reset(s.Nodes[1], s.Nodes[1])
+		}, func() { s.Reset(n, s.Nodes[0]) })
+		s.Advance(30 * time.Second)
+		if n.Kill(); merges {
+			s.Heal()
+		}
+		s.Advance(time.Minute)
+		n.Start()
+		s.Await(time.Minute, n.Ready)
+		if status := n.process.Witness.Status(); !status.Answers || strings.Contains(status.Notice, "still pledges anything") != merges {
+			t.Fatalf("merged %v, and the README should say otherwise: %+v, %v", merges, status, s.Err())
+		}
+	}
+	t.Log("fails as expected")
+}
+
 // tell plays a story whose commands a semicolon divides.
 func tell(t *testing.T, commands string) *story {
 	s := &story{t: t, copies: map[*Node]Disk{}}
