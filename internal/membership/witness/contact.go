@@ -102,7 +102,7 @@ func (w *Witness) mayClaim(c *contact) bool { return w.claimed.Load() && c.shown
 
 // sendTells writes to each witness that is behind, or has yet to be heard.
 func (w *Witness) sendTells(now clock.Instant) {
-	if w.phase > checked {
+	if w.phase > checked || w.headerWaitsForMirror() {
 		return
 	}
 	longest, waiting := watchEvery, w.phase == checking || w.state.Pending.p != nil

@@ -62,6 +62,12 @@ func (w *Witness) mirrorLacksPending() bool {
 	return level && saves < w.proposedIn
 }
 
+// headerWaitsForMirror reports whether the witnesses are not yet to be told of the pending pledge. Only under manifest do they
+// go on giving a lease to a mirror that lacks it. The commit waits for the mirror in any case.
+func (w *Witness) headerWaitsForMirror() bool {
+	return w.phase == checked && w.handsOver() && w.state.Own.p.Kind != pledge.Manifest && w.mirrorLacksPending()
+}
+
 // mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
 func (w *Witness) mayName() bool {
 	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror.Key)
