@@ -1,6 +1,6 @@
 // The area of a search: a named place, a box or a polygon.
 import type { Geometry } from "geojson";
-import { intersection } from "polyclip-ts";
+import { intersection, setPrecision, xor } from "polyclip-ts";
 import * as api from "./api";
 import { FieldError } from "./faults";
 import { boxOf } from "./geometry";
@@ -13,12 +13,16 @@ export type AreaField = (typeof areaFields)[number];
 /** Keyed by folded name. Places that share a name are joined. */
 export type Places = Map<string, { name: string; geometries: Geometry[] }>;
 
+/** Accents, optional vowel points and variation selectors, as a node ignores them. Other marks are part of a spelling. */
+const ignoredMarks =
+  /[\u0300-\u036f\u0591-\u05bd\u05bf\u05c1\u05c2\u05c4\u05c5\u05c7\u064b-\u065f\u0670\u1ab0-\u1aff\u1dc0-\u1dff\u20d0-\u20ff\ufe00-\ufe0f\ufe20-\ufe2f\u{e0100}-\u{e01ef}]/gu;
+
 function fold(name: string): string {
   return name
     .normalize("NFKD")
     .toLowerCase()
-    .replace(/\p{M}/gu, "")
-    .replace(/[^\p{L}\p{N}]+/gu, " ")
+    .replace(ignoredMarks, "")
+    .replace(/[^\p{L}\p{N}\p{M}]+/gu, " ")
     .trim();
 }
 
@@ -94,6 +98,15 @@ function shiftsOf(west: number, east: number): number[] {
   return Array.from({ length: last - first + 1 }, (_, i) => -360 * (first + i));
 }
 
+// With no tolerance the clipper can fail where three edges cross in one point.
+setPrecision(1e-12);
+
+/** What a ring encloses an odd number of times, which is how a node reads it. The clipper would fill its overlaps. */
+function enclosedOddly(ring: Ring): ReturnType<typeof xor> {
+  const [first, ...rest] = ring.slice(2, -1).map((corner, i) => [[ring[0], ring[i + 1], corner, ring[0]]]);
+  return xor(first, ...rest);
+}
+
 /** Cuts a polygon, which may run onto the copies of the world on either side, into parts within ±180°. */
 function polygonShape(corners: Ring): Geometry {
   const [west, south, east, north] = boxOf(corners);
@@ -102,7 +115,7 @@ function polygonShape(corners: Ring): Geometry {
     const ring: Ring = [...corners, corners[0]].map(([lon, lat]) => [lon + shift, lat]);
     return shifts.length === 1 && south >= -90 && north <= 90
       ? [[ring]]
-      : intersection([ring], [boxRing([-180, -90, 180, 90])]);
+      : intersection(enclosedOddly(ring), [boxRing([-180, -90, 180, 90])]);
   });
   if (coordinates.length === 0) throw new FieldError("place", "The area lies off the map, or has no inside.");
   return { type: "MultiPolygon", coordinates };

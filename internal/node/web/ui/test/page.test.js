@@ -506,6 +506,25 @@ scenario("a polygon with a notch on the antimeridian leaves the notch out, on an
   }
 });
 
+scenario(
+  "a polygon that overlaps itself on the antimeridian leaves the overlap out, as it does elsewhere",
+  async (page) => {
+    await open(page, { q: "notch", polygon: "195,0,168,9,185,-14,185,14,168,-9" });
+    await shows(page, "#records li:only-child", "Notch -170");
+  },
+);
+
+scenario("places whose names differ only in their vowel signs are not joined", async (page) => {
+  const features = Object.entries({ पटना: -170, पाटन: 180 }).map(([name, lon]) => ({
+    type: "Feature",
+    properties: { name },
+    geometry: { type: "Point", coordinates: [lon, 0] },
+  }));
+  await page.route("**/places", (route) => route.fulfill({ json: { type: "FeatureCollection", features } }));
+  await open(page, { q: "notch", place: "पटना" });
+  await shows(page, "#records li:only-child", "Notch -170");
+});
+
 scenario("a bad instant marks its own field, and a mistyped property is pointed out", async (page) => {
   for (const until of ["2024-06-01T12:00", "2023-02-30T00:00:00Z"]) {
     await open(page, { since: "2020-01-01T00:00:00+02:00", until });
