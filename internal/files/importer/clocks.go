@@ -6,14 +6,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"tidewater/internal/files/dates"
 )
 
 // datedClock matches a time of day after a date. The first group is set for a date near the zero of a spreadsheet, a database or Unix.
 var datedClock = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(?:(1899-12-3[01]|(?:12.3[01]|3[01].12).1899|190[04]-01-\d\d|0?1.0?1.(?:1900|1970)|1970-01-01)|([-/.\d]{8,10}))[ T](\d\d?:\d\d[\d:.]*(?: ?[AaPp][Mm])?)$`)
+	return regexp.MustCompile(`^(?:(1899-12-3[01]|(?:12.3[01]|3[01].12).1899|190[04]-01-\d\d|0?1.0?1.(?:190[04]|1970)|1970-01-01)|([-/.\d]{8,10}))[ T](\d\d?:\d\d[\d:.]*(?: ?[AaPp][Mm]|Z)?)$`)
 })
 
 // cutDate returns a time of day without its date, and that date. It is blank if there is none, or if it only stands for none, as 1899-12-30 does
@@ -23,7 +22,7 @@ func cutDate(text, rowDate string) (clock, date string) {
 		return text, ""
 	}
 	switch found := datedClock().FindStringSubmatch(text); {
-	case found == nil:
+	case found == nil, found[1] == "" && strings.HasSuffix(text, "Z"): // a whole moment
 		return text, ""
 	case found[1] != "" && !slices.ContainsFunc(wordsOf(found[1]), func(part string) bool { return len(part) == 4 && strings.Contains(rowDate, part) }):
 		return found[3], ""
@@ -38,11 +37,16 @@ func holdsOnlyClocks(s *sample, name string) bool {
 		s.share(name, func(v string) bool { return dates.IsClock(v) || strings.Contains(v, "1899") }) > 0
 }
 
-// standInYear returns the year of a column whose values all have the date that programs give to a bare time of day, or "".
+// standInYear returns the year of a column whose values mostly have one date that programs give to a bare time of day, or "".
 func standInYear(s *sample, name string) string {
-	for _, year := range []string{"1900", "1970"} {
-		if s.share(name, func(v string) bool { return len(v) > len(time.DateOnly) && strings.HasPrefix(v, year+"-01-01") }) == 1 {
-			return year
+	values, counts := s.values(name), map[string]int{}
+	for _, v := range values {
+		found := datedClock().FindStringSubmatch(v)
+		if found == nil || found[1] == "" {
+			continue
+		}
+		if counts[found[1]]++; 2*counts[found[1]] > len(values) {
+			return slices.MaxFunc(wordsOf(found[1]), func(a, b string) int { return len(a) - len(b) })
 		}
 	}
 	return ""

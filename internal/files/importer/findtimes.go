@@ -21,6 +21,12 @@ func isTime(text string) bool {
 // isDate holds only for what can be nothing else.
 func isDate(text string) bool { return len(text) >= 8 && !isPlainNumber(text) && isTime(text) }
 
+// holdsDates holds for a column that its values, or they and its name, show to be of dates.
+func holdsDates(s *sample, name string) bool {
+	k := key(name)
+	return s.share(name, isDate) > 0.5 || (strings.Contains(k, "date") || strings.Contains(k, "timestamp")) && s.share(name, isTime) > 0.5
+}
+
 // holdsBareNumbers holds for a column such as Start or End whose 1400 may be a year, a time of day or a distance.
 func holdsBareNumbers(s *sample, name string) bool {
 	return isOneOf(key(name), "start begin end epoch") && !strings.Contains(strings.ToLower(s.header(name)), "year") &&
@@ -37,21 +43,20 @@ func (t *timeLayout) findStart(s *sample) error {
 	})
 	if standIn := standInYear(s, t.start); standIn != "" {
 		differs := func(name string) bool {
-			return s.share(name, func(v string) bool { return !strings.Contains(v, standIn) }) > 0.5
+			return s.share(name, func(v string) bool { return !strings.Contains(v, standIn) && v != standIn[2:] }) > 0.5
 		}
 		if s.find("year", differs) != "" && s.find("month", nil) != "" {
 			t.start = ""
-		} else if other := s.first(func(name string) bool { return s.share(name, isDate) > 0.5 && differs(name) }); other != "" {
+		} else if other := s.first(func(name string) bool { return holdsDates(s, name) && differs(name) }); other != "" {
 			return fmt.Errorf("is %s all of one day in %s, or the time of day of %s? Give --time %[1]q, or --time %[3]q --time-of-day %[1]q", t.start, standIn, other)
+		} else if year := s.find(yearNames, differs); year != "" && s.share(year, isTime) > 0.5 {
+			t.start = year
 		}
 	}
 	if t.start != "" && !holdsBareNumbers(s, t.start) {
 		return nil
 	}
-	named := s.filter(func(name string) bool {
-		k := key(name)
-		return s.share(name, isDate) > 0.5 || (strings.Contains(k, "date") || strings.Contains(k, "timestamp")) && s.share(name, isTime) > 0.5
-	})
+	named := s.filter(func(name string) bool { return holdsDates(s, name) })
 	year, month := s.find("year", nil), s.find("month", nil)
 	switch {
 	case t.start != "" && year != "" && month != "":
