@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
 	"tidewater/internal/testing/cluster"
 )
 
@@ -56,8 +58,22 @@ func claimToServe(dir string) (release func(), err error) {
 	if err := refuseRootBy(dir, config.LockFile, config.KeyFile); err != nil {
 		return nil, err
 	}
-	if release, err = claim(dir); err == nil {
-		_ = cluster.AwaitFreePorts(dir) // listening reports a port that stays taken
+	data := filepath.Join(dir, config.DataDir)
+	_, noData := os.Stat(data)
+	if release, err = claim(dir); err != nil {
+		return nil, err
 	}
-	return release, err
+	_ = cluster.AwaitFreePorts(dir) // listening reports a port that stays taken
+	if noData == nil {
+		return release, nil
+	}
+	_ = vfs.MakeDir(data) // opening the store reports any error
+	releaseFolder := release
+	releaseData, err := config.ClaimData(dir)
+	release = func() { releaseData(); releaseFolder() }
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
 }

@@ -64,3 +64,31 @@ func TestRootIsFirstToRunANodeOnlyIfItMadeThatNode(t *testing.T) {
 	}
 	c.Up()
 }
+
+func TestDataThatIsInUseIsNotRepairedThroughAnotherLock(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 1)
+	l, dir, other, backup := newLedger(t, c.Nodes[0]), c.Folder(0), filepath.Join(t.TempDir(), "copy"), filepath.Join(t.TempDir(), "backup")
+	l.write("early", 1)
+	clustertest.MustRun(t, "backup", "--dir", dir, "--to", backup)
+	check(t, os.Mkdir(other, 0o700))
+	for _, name := range []string{config.SettingsFile, config.KeyFile, config.RosterFile, "mark"} {
+		content, err := os.ReadFile(filepath.Join(dir, name))
+		check(t, errors.Join(err, os.WriteFile(filepath.Join(other, name), content, 0o600)))
+	}
+	check(t, os.Symlink(filepath.Join(dir, config.DataDir), filepath.Join(other, config.DataDir)))
+	lock, aside := filepath.Join(dir, config.LockFile), filepath.Join(dir, "aside")
+	check(t, os.Rename(lock, aside))
+	t.Cleanup(func() { _ = os.Rename(aside, lock) }) // by which the cluster finds its node
+
+	for _, folder := range []string{other, dir} {
+		wantFailure(t, exitFailure, "already running", "restore", "--dir", folder, "--from", backup)
+		wantFailure(t, exitFailure, "already running", "accept-loss", "--dir", folder)
+		clustertest.MustRun(t, "purge", "--dir", folder)
+	}
+	check(t, os.Rename(aside, lock))
+	l.write("late", 1)
+	c.Stop(0)
+	c.Up()
+	l.verify("the purges")
+}

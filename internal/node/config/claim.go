@@ -23,7 +23,7 @@ const LockFile = "lock"
 var ErrClaimed = errors.New("a node is already running")
 
 // Claim takes a node's folder for this process and writes its pid file. It
-// fails if another process has the folder.
+// fails if another process has the folder, or its data.
 func Claim(dir string) (release func(), err error) {
 	lock, err := os.OpenFile(filepath.Join(dir, LockFile), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
@@ -35,6 +35,10 @@ func Claim(dir string) (release func(), err error) {
 		pid, _ := holder(lock, dir)
 		err = fmt.Errorf("%w in %s as process %d: stop it first", ErrClaimed, dir, pid)
 	}
+	releaseData := func() {}
+	if err == nil {
+		releaseData, err = ClaimData(dir)
+	}
 	if err == nil {
 		reserve := vfs.NewReserve(vfs.OS(filepath.Join(dir, DataDir)), datadir.ReserveFile)
 		err = reserve.Insist(0, func() error { return os.WriteFile(pidFile+".new", fmt.Appendln(nil, os.Getpid()), 0o644) })
@@ -43,13 +47,25 @@ func Claim(dir string) (release func(), err error) {
 		err = os.Rename(pidFile+".new", pidFile)
 	}
 	if err != nil {
+		releaseData()
 		_ = lock.Close()
 		return nil, err
 	}
 	return func() {
 		_ = os.Remove(pidFile)
+		releaseData()
 		_ = lock.Close()
 	}, nil
+}
+
+// ClaimData is the part of Claim that takes the data, if there is any. LockFile cannot stand for that: it may have been
+// removed, and the data may be a link that a copy of the folder shares. Where a folder cannot be locked, only LockFile guards it.
+func ClaimData(dir string) (release func(), err error) {
+	data := filepath.Join(dir, DataDir)
+	if release, err = lockFolder(data, unix.LOCK_EX); errors.Is(err, unix.EWOULDBLOCK) {
+		return release, fmt.Errorf("%w on %s, perhaps from another folder: stop it first", ErrClaimed, data)
+	}
+	return release, nil
 }
 
 // LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.
