@@ -29,8 +29,8 @@ func (w *Witness) unproven() string {
 		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
 	case !w.vetted && w.rosterWentBack():
 		return "its data names members that its roster has never had, as when the file `roster` was lost. Start another member, or copy in the steward's current roster.pem and restart"
-	case !w.vetted && w.neverRan() && len(w.state.Own.p.Witnesses) == 0 && len(w.newest.Witnesses) == 0 && w.roster.Slots() > len(w.roster.Members):
-		return "it has never run, nobody knows of a witness of this node, and a member that was removed may have been the only one"
+	case !w.vetted && w.missedRemoval():
+		return "nobody knows of a witness of this node, and a member that was removed meanwhile may have been the only one"
 	}
 	return ""
 }

@@ -33,13 +33,12 @@ func (w *Witness) resetNoted() bool {
 	return w.roster.Includes(w.notedUnder) && roster.NumberOf(w.notedUnder) >= w.self().WitnessReset
 }
 
-// readReset takes a damaged note for a missing one, which is the safe side.
-func (w *Witness) readReset() error {
-	err := vfs.LoadCBOR(w.cfg.Home, resetFile, resetFormat, &w.notedUnder)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) {
-		return nil
+// readNote loads a small file that lies beside the mark. It takes a damaged one for a missing one.
+func (w *Witness) readNote(name string, format uint16, into any) (found bool, err error) {
+	if err = vfs.LoadCBOR(w.cfg.Home, name, format, into); errors.Is(err, fs.ErrNotExist) || errors.Is(err, vfs.ErrCorrupt) {
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 func (w *Witness) saveReset() error {

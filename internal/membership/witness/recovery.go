@@ -45,6 +45,7 @@ type owner struct {
 	acceptance
 	Origin
 	loss           Loss
+	removals       removals
 	ranBefore      bool   // set only by Open
 	marksData      bool   // the mark has a write, or the data's last start: all that one of 1a33730 or before says of a check
 	vetted         bool   // this process has passed a check, and so knows what its key has pledged
@@ -83,7 +84,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
 		return err
 	}
-	if err := w.readReset(); err != nil {
+	if _, err := w.readNote(resetFile, resetFormat, &w.notedUnder); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -98,6 +99,9 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	w.claimIncarnation(now, max(used+1, w.upTo+1, incarnationAt(now.Wall)))
 	w.missing, w.unbound, w.passed, w.place = w.mark.missing, w.mark.unbound, w.mark.passed, w.mark.place
 	w.pledged = w.mark.pledged
+	if err := w.readRemovals(); err != nil {
+		return err
+	}
 	tickBegins := time.Duration((incarnationEpoch+int64(w.incarnation)*incarnationEvery)*1e6-now.Wall) * time.Microsecond
 	w.shownFrom = now.Mono + tickBegins
 	if w.place != 0 {

@@ -206,6 +206,9 @@ func (w *Witness) save() error {
 	if err := w.saveReset(); err != nil {
 		return err
 	}
+	if err := w.saveRemovals(); err != nil {
+		return err
+	}
 	if err := w.mark.reserve(w.reservation); err != nil {
 		return err
 	}

@@ -1,0 +1,16 @@
+# A snapshot from when a founder was alone passed once its witnesses were removed
+
+**Found by** seed 2080 of `TestSeeds`, after another fix had changed its history.
+
+**How it showed.** A founder admitted two members and acknowledged writes that they had stored. Its machine went back to when it was alone. Others joined, and both witnesses were removed. The founder then answered without those writes.
+
+**Cause.** A node waits for `vouch` if too many of its witnesses were removed, but it goes by those that its folder names. This folder named none. Only a folder that had never run took any removal for that of a witness.
+
+**Fix.** That rule now holds for every folder whose pledge has no witnesses, and for each removal that it did not see while it was known to be current. The new file `removals` holds the count, so that a restart does not end the doubt and a node that was left alone restarts unaided.
+
+**Cost.** One small file at a node with no witnesses. Such a node needs `vouch` if a member was removed while it was down, even one that never was its witness.
+
+**What remains.** A folder with no such file counts the removals in its roster as seen, since otherwise each node that was left alone under an earlier release would need `vouch`.
+So a snapshot from an earlier release still passes if the operator copies the newer roster into it before its first start. Its files are then those of a node that was left alone before it could pledge to anyone.
+
+**Test.** The story `found-lone-snapshot-outlives-its-witnesses`.
