@@ -17,7 +17,7 @@ What the witnesses say that they hold can only add to those. What is still excus
 | A search that rules out a silent node for a write | [The bound](bare-quorum.md) is passed for a witnessed write: two folders among the node and its witnesses are old at one time, and an old witness can have merged from a read quorum that lack the write and cannot know it. A fault has kept the node from the planner |
 | A founder that leaves out later members | Its machine went back to a roster of one, no member has got through to that process, and faults have kept each away. If it is a clone, the judge then ends its original, since it cannot follow two histories |
 | A node that pledges `anything` against its setting, or whose mirror is not named | It says so, and either once had that setting, or passed a check with most of its witnesses removed, or after a reset under which its disk had had no time to pledge |
-| A restored node that reports a loss | It lacks a write that it took since its last `accept-loss`, or its data went back to before that, since only the data records what was given up |
+| A restored node that reports a loss | It lacks a write that it took since its last `accept-loss`, or its data went back to before that, since only the data records what was given up. Or it lacks the empty batch by which a 404 outnumbered a write that may have failed |
 | A clone that reports a loss, or a newer process | It lacks a write that its original took, or that original has run beside this process |
 
 Stories now name each archive that was outranked while it could not have answered.
@@ -34,6 +34,6 @@ The judge still reads from a node who its witnesses are, and which roster it has
 To try the rule of 15 s, we made each witness that it wrongly held to a write a failure. In 2,800 seeds that showed two that needed more than our first guess of 12 s, and [a bug](overtaken-receipt.md).
 
 Seed 3536 of `TestClones` found [a wiped founder](wiped-founder-passed.md), and 1000056 [a copy that passed](copy-after-a-change-of-pledge.md). In 3748 a write missed one of three witnesses and both others went back, which is beyond the bound.
-Seeds 1032561 of `TestSeeds`, 2604 of `TestCopies`, 33, 1004560, 1004976 and 1021938 of `TestForks`, 405 of `TestMirrors` and 1713 and 1005680 of `TestClones` were the judge's mistakes. In 1713 it took the original of a removed node for a member.
+Seeds 1032561 of `TestSeeds`, 2604 of `TestCopies`, 33, 1004560, 1004976 and 1021938 of `TestForks`, 405 of `TestMirrors` and 1713 and 1005680 of `TestClones` were the judge's mistakes. In 1713 it took the original of a removed node for a member. In 640, 1417 and 3633 of `TestForks`, and 455 of `TestClones`, it did not know that a 404 can take a sequence number.
 
 **Test.** `sim/judge_test.go`, `sim.TestClones`, and the seeds in `oncefailed_test.go`.

@@ -71,7 +71,7 @@ func (n *Node) auditCurrent(incarnation uint64) {
 		}
 	}
 	if n.disk.accepting {
-		n.disk.acceptedAt = n.acceptedAt
+		n.disk.notedAt = n.notedAt
 	}
 	n.disk.accepting, n.incarnation, n.startMarked = false, incarnation, true
 	p.promiseStart()

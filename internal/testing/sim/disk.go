@@ -14,8 +14,8 @@ type Disk struct {
 	home, data *vfs.Mem
 	writes     []*Write
 	accepting  bool // accept-loss is yet to take effect
-	// acceptedAt is when the last loss that the data knows of was accepted.
-	acceptedAt time.Duration
+	// notedAt is the ledger's, as far as this data has it.
+	notedAt time.Duration
 	// pledgedUnder is the reset of the node's witnesses after which it has had time to pledge.
 	pledgedUnder uint64
 	// A copy was taken at this time, and by files if it is no snapshot, of a folder that has run.
@@ -73,7 +73,7 @@ func (n *Node) FailDisk(share float64) {
 
 // Copy returns a snapshot of the node's whole folder.
 func (n *Node) Copy() Disk {
-	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.disk.acceptedAt, n.disk.pledgedUnder, n.world.now, false}
+	return Disk{n.disk.home.Clone(), n.disk.data.Clone(), slices.Clip(n.disk.writes), n.disk.accepting, n.disk.notedAt, n.disk.pledgedUnder, n.world.now, false}
 }
 
 // ByFiles returns the folder as a copy of its files would leave it, where Copy is a snapshot of their disk.
@@ -90,7 +90,7 @@ func (n *Node) Restore(d Disk, whole bool) {
 	n.Kill()
 	n.world.logf("%s gets a disk with %d of its %d writes (whole machine: %v)", n.Archive, len(d.writes), len(n.writes), whole)
 	n.disk.data, n.disk.writes, n.disk.pledgedUnder, n.restored = d.data.Clone(), d.writes, d.pledgedUnder, true
-	n.disk.acceptedAt = d.acceptedAt
+	n.disk.notedAt = d.notedAt
 	n.disk.accepting = n.disk.accepting || d.accepting // the copy may have been told already
 	n.world.loseSince(n, d.takenAt, whole && d.takenAt > 0)
 	if whole {
@@ -108,7 +108,7 @@ func (n *Node) AcceptLoss() {
 	if err := witness.AcceptLoss(n.disk.home, false, time.UnixMicro(epoch).Add(n.world.now+n.Skew)); err != nil {
 		panic(err)
 	}
-	n.disk.accepting, n.acceptedAt = true, n.world.now
+	n.disk.accepting, n.acceptedAt, n.notedAt = true, n.world.now, n.world.now
 }
 
 // Vouch runs the command of that name beside the running node.

@@ -198,7 +198,7 @@ func (f *faults) attend(n *Node) {
 	problem := n.process.Witness.Status().Problem
 	taken, ok := f.current[n]
 	switch lost := strings.Contains(problem, "accept-loss"); {
-	case lost && !n.behind() && !n.forgotLoss():
+	case lost && !n.behind() && !n.lacksNote():
 		f.violate("%s reports a loss that never happened: %s", n.Archive, problem)
 	case lost && ok && taken.writes == len(n.writes) && f.chance(0.5):
 		n.Restore(taken.Disk, false)

@@ -24,6 +24,9 @@ type ledger struct {
 	roamed     bool          // it has run with the setting anything
 	orphaned   bool          // see process.orphans
 	acceptedAt time.Duration // when its operator last accepted a loss
+	// notedAt is when its data last had to take something that changes no record: such a loss, or the empty
+	// batch by which a refused delete outnumbers a write that may have failed.
+	notedAt time.Duration
 	// incarnation is the last under which it answered, and start and startMarked say where that is known.
 	incarnation uint64
 	start       traces

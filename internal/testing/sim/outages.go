@@ -46,8 +46,8 @@ func (n *Node) behind() bool {
 	})
 }
 
-// forgotLoss reports whether the node's data went back to before its last accept-loss, which only the data records.
-func (n *Node) forgotLoss() bool { return n.restored && n.disk.acceptedAt < n.acceptedAt }
+// lacksNote reports whether the node's data went back to before ledger.notedAt.
+func (n *Node) lacksNote() bool { return n.restored && n.disk.notedAt < n.notedAt }
 
 // uncut reports whether the network has carried every message between two nodes since a time.
 func (w *World) uncut(a, b *Node, since time.Duration) bool {

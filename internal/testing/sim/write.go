@@ -72,7 +72,11 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	}
 	write.Node, write.witnessed = archive, p.setting == pledge.Manifest && len(p.witnesses()) > 0
 	write.traces.madeAt = w.now
+	before := p.Store.Seq()
 	ack, err := p.Write(ops)
+	if err != nil && p.Store.Seq() > before {
+		archive.notedAt, n.disk.notedAt = w.now, w.now
+	}
 	write.Token, write.Err = ack.Token, err
 	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
 	switch {
