@@ -16,3 +16,4 @@ What remains cannot be cured. In one run a witness was off and never got the wri
 A liar is an old disk that does not restart. And a reset is a steward's word that the old witnesses are not to be waited for: the new ones show the same whether or not the node has gone back.
 
 **Test.** The story `witnessed-by-all-that-answer`.
+Seed 700003587 of `TestClones` is a case of what remains: of three members one missed a write, and all three went back. The judge's excuse does not reach that far and was not widened, so the seed is an expected failure.

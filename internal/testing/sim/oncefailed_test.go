@@ -14,7 +14,7 @@ var onceFailed = []uint64{
 	2, 12, 31, 33, 160, 192, 224, 256, 263, 405, 423, 640, 681, 1200, 1295, 1417, 1457, 1598, 1817, 2080, 2130, 2604, 2726, 2897, 3004, 3099, 3633, 4306, 5091, 6353, 29893, 31939, 51036,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1001664, 1004560, 1004976, 1021488, 1021938, 1022752, 1024304, 1032561, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
-	31008267, 309457688, 422646265, 600039284, 600040131, 700007533, 771300273,
+	31008267, 309457688, 422646265, 600039284, 600040131, 700004800, 700007533, 700012881, 771300273,
 }
 
 // failedWithClones has those that have failed only in TestClones.
@@ -44,7 +44,10 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 }
 
 // stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
-var stillFailing = map[string]map[uint64]string{}
+var stillFailing = map[string]map[uint64]string{
+	// All three members go back to snapshots, which is beyond the quorums: journal/bugs/bare-quorum.md.
+	"TestClones": {700003587: "trusts a pledge of a0001 which does not cover r10"},
+}
 
 // expectFailure returns an error unless a seed's outcome is the expected failure.
 func expectFailure(t *testing.T, seed uint64, cause string, outcome error) error {
