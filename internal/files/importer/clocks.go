@@ -6,13 +6,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tidewater/internal/files/dates"
 )
 
 // datedClock matches a time of day after a date. The first group is set for a date near the zero of a spreadsheet, a database or Unix.
 var datedClock = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`^(?:(1899-12-3[01]|(?:12.3[01]|3[01].12).1899|190[04]-01-\d\d|0?1.0?1.(?:190[04]|1970)|1970-01-01)|([-/.\d]{8,10}))[ T](\d\d?:\d\d[\d:.]*(?: ?[AaPp][Mm]|Z)?)$`)
+	return regexp.MustCompile(`^(?:(1899-12-3[01]|(?:12.3[01]|3[01].12).1899|190[04]-01-\d\d|0?1.0?1.(?:190[04]|1970)|1970-01-01)|([-/.\d]{8,10}))[ T](\d\d?:\d\d[\d:.]*(?: ?[AaPp][Mm])?)$`)
 })
 
 // cutDate returns a time of day without its date, and that date. It is blank if there is none, or if it only stands for none, as 1899-12-30 does
@@ -22,7 +23,7 @@ func cutDate(text, rowDate string) (clock, date string) {
 		return text, ""
 	}
 	switch found := datedClock().FindStringSubmatch(text); {
-	case found == nil, found[1] == "" && strings.HasSuffix(text, "Z"): // a whole moment
+	case found == nil:
 		return text, ""
 	case found[1] != "" && !slices.ContainsFunc(wordsOf(found[1]), func(part string) bool { return len(part) == 4 && strings.Contains(rowDate, part) }):
 		return found[3], ""
@@ -37,16 +38,29 @@ func holdsOnlyClocks(s *sample, name string) bool {
 		s.share(name, func(v string) bool { return dates.IsClock(v) || strings.Contains(v, "1899") }) > 0
 }
 
-// standInYear returns the year of a column whose values mostly have one date that programs give to a bare time of day, or "".
+// standInDays are the dates that programs give to a bare time of day.
+var standInDays = []string{"1899-12-30", "1899-12-31", "1900-01-01", "1904-01-01", "1970-01-01"}
+
+var dayAndClock = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(.{8,11})[ T](\d\d?:[\d:]+)`) })
+
+// standInYear returns the year of a column whose values all have one of standInDays, or mostly do with a time after midnight. Otherwise it returns "".
 func standInYear(s *sample, name string) string {
-	values, counts := s.values(name), map[string]int{}
+	values, all, timed := s.values(name), map[string]int{}, map[string]int{}
 	for _, v := range values {
-		found := datedClock().FindStringSubmatch(v)
-		if found == nil || found[1] == "" {
+		found := dayAndClock().FindStringSubmatch(v)
+		if found == nil {
 			continue
 		}
-		if counts[found[1]]++; 2*counts[found[1]] > len(values) {
-			return slices.MaxFunc(wordsOf(found[1]), func(a, b string) int { return len(a) - len(b) })
+		span, err := dates.Reader{}.Read(found[1], "")
+		day := time.UnixMicro(int64(span.Start)).UTC().Format(time.DateOnly)
+		if err != nil || !slices.Contains(standInDays, day) {
+			continue
+		}
+		if all[day]++; strings.Trim(found[2], "0:") != "" {
+			timed[day]++
+		}
+		if all[day] == len(values) || 2*timed[day] > len(values) {
+			return day[:len("1900")]
 		}
 	}
 	return ""

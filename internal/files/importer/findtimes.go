@@ -41,13 +41,13 @@ func (t *timeLayout) findStart(s *sample) error {
 	t.start = s.find(timeNames, func(name string) bool {
 		return s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || !holdsOnlyClocks(s, name))
 	})
-	if standIn := standInYear(s, t.start); standIn != "" {
+	if standIn := standInYear(s, t.start); standIn != "" && !s.isExported() {
 		differs := func(name string) bool {
 			return s.share(name, func(v string) bool { return !strings.Contains(v, standIn) && v != standIn[2:] }) > 0.5
 		}
 		if s.find("year", differs) != "" && s.find("month", nil) != "" {
 			t.start = ""
-		} else if other := s.first(func(name string) bool { return holdsDates(s, name) && differs(name) }); other != "" {
+		} else if other := s.first(func(name string) bool { return holdsDates(s, name) && differs(name) && !isOneOf(key(name), endNames) }); other != "" {
 			return fmt.Errorf("is %s all of one day in %s, or the time of day of %s? Give --time %[1]q, or --time %[3]q --time-of-day %[1]q", t.start, standIn, other)
 		} else if year := s.find(yearNames, differs); year != "" && s.share(year, isTime) > 0.5 {
 			t.start = year
