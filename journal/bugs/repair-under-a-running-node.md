@@ -8,6 +8,8 @@
 
 **Fix.** Whoever claims a folder also locks the folder `data`, which follows a link and cannot be removed alone. A node that has no data yet makes the folder and locks it. `purge` then asks the running node, and the others refuse.
 
+Its tester showed the same with `data/store` as the link, so that is locked too.
+
 **Cost.** None known. A running node of an earlier release holds no such lock, and a filesystem that cannot lock a folder has only `lock`, as before.
 
 **Test.** `TestDataThatIsInUseIsNotRepairedThroughAnotherLock` in `cmd/tidewater`.

@@ -59,13 +59,15 @@ func Claim(dir string) (release func(), err error) {
 }
 
 // ClaimData is the part of Claim that takes the data, if there is any. LockFile cannot stand for that: it may have been
-// removed, and the data may be a link that a copy of the folder shares. Where a folder cannot be locked, only LockFile guards it.
+// removed, and the data or its store may be a link that a copy of the folder shares. Where a folder cannot be locked, only LockFile guards it.
 func ClaimData(dir string) (release func(), err error) {
 	data := filepath.Join(dir, DataDir)
-	if release, err = lockFolder(data, unix.LOCK_EX); errors.Is(err, unix.EWOULDBLOCK) {
-		return release, fmt.Errorf("%w on %s, perhaps from another folder: stop it first", ErrClaimed, data)
+	releaseData, dataErr := lockFolder(data, unix.LOCK_EX)
+	releaseStore, storeErr := lockFolder(filepath.Join(data, datadir.StoreDir), unix.LOCK_EX)
+	if errors.Is(errors.Join(dataErr, storeErr), unix.EWOULDBLOCK) {
+		err = fmt.Errorf("%w on %s, perhaps from another folder: stop it first", ErrClaimed, data)
 	}
-	return release, nil
+	return func() { releaseStore(); releaseData() }, err
 }
 
 // LockName returns the device and the inode of a claimed folder's lock, which tell it from that of a copy.
