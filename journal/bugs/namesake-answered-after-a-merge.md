@@ -10,6 +10,8 @@
 
 **Cost.** Such a member needs `vouch` at its first start even if its namesake never ran. One that runs an earlier release keeps the bug.
 
+**What failed.** The first version asked whether its last reset had settled too. The independent tester of the fixes showed that the right node then waited after a later reset.
+
 **What remains.** The settled node may still be the one that is left out, and nobody tells it. Two runs in which opposite sides settled give a third member the same entries, and all members, of earlier releases too, must make one roster of those.
 Its disk is whole, and a second admission brings its records back.
 

@@ -25,7 +25,7 @@ func (w *Witness) unproven() string {
 		return "so many of this node's witnesses were removed that none of the rest may have heard of its last write"
 	case !w.vetted && (w.copied || w.forgotNewest || w.neverRan()) && (w.predatesStewards() || w.mayBeReadmitted()):
 		return "this folder is new or a copy, and the stewards were changed, which may have dropped steps that gave the node other witnesses"
-	case !w.vetted && w.self().Namesake && !w.admitted():
+	case w.mayBeWrongNamesake():
 		return "another node was admitted under this name across a fork, and may have the archive's records. If it does, a steward removes this one, and admits that node's card again"
 	case !w.vetted && w.rosterWentBack():
 		return "its data names members that its roster has never had, as when the file `roster` was lost. Start another member, or copy in the steward's current roster.pem and restart"
@@ -66,6 +66,11 @@ func (w *Witness) mayBeReadmitted() bool {
 	return slices.ContainsFunc(w.contacts, forgetful) || !w.jointly(func(ids []wire.NodeID) bool {
 		return w.quorum(pledge.ReadQuorum, ids, func(c *contact) bool { return c.claimed && !c.last.doubt })
 	})
+}
+
+// mayBeWrongNamesake reports whether a merge has kept this node of two under one name, and its admission had not settled by then.
+func (w *Witness) mayBeWrongNamesake() bool {
+	return !w.vetted && w.self().Namesake && !w.settled(w.self().Admitted)
 }
 
 // rosterWentBack reports whether the data has had other members, and no change of stewards since explains that the roster has none.

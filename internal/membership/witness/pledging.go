@@ -90,7 +90,7 @@ func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.Truste
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
 	// A namesake's check goes by whether its admission was settled before the merge; see unproven.
-	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && (w.vetted || !w.self().Namesake) && w.stored(now, n) && w.announced(now) {
+	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && !w.mayBeWrongNamesake() && w.stored(now, n) && w.announced(now) {
 		w.settle(n)
 	}
 	if debt := w.gate.takeDebt(); debt > 0 {

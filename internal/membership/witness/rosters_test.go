@@ -54,7 +54,11 @@ func TestTheNodeThatAMergeKeepsOfTwoNamesakesWaitsUnlessItHadSettled(t *testing.
 			net.join()
 			net.wantWrites("its admission")
 		}
-		if a.Merge(other.Roster); settled {
+		a.Merge(other.Roster)
+		if a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0003"}); settled { // which changes neither outcome
+			for _, n := range net.nodes[:3] {
+				n.open()
+			}
 			net.nodes[3].open()
 			net.run(5 * time.Second)
 		} else {
