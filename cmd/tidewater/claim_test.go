@@ -77,12 +77,6 @@ func TestDataThatIsInUseIsNotRepairedThroughAnotherLock(t *testing.T) {
 		check(t, errors.Join(err, os.WriteFile(filepath.Join(other, name), content, 0o600)))
 	}
 	check(t, os.Symlink(filepath.Join(dir, config.DataDir), filepath.Join(other, config.DataDir)))
-	deep := filepath.Join(t.TempDir(), "deep")
-	check(t, os.CopyFS(deep, os.DirFS(other)))
-	check(t, os.Remove(filepath.Join(deep, config.DataDir)))
-	check(t, os.Mkdir(filepath.Join(deep, config.DataDir), 0o700))
-	check(t, os.Symlink(filepath.Join(dir, config.DataDir, "store"), filepath.Join(deep, config.DataDir, "store")))
-	wantFailure(t, exitFailure, "already running", "accept-loss", "--dir", deep)
 	lock, aside := filepath.Join(dir, config.LockFile), filepath.Join(dir, "aside")
 	check(t, os.Rename(lock, aside))
 	t.Cleanup(func() { _ = os.Rename(aside, lock) }) // by which the cluster finds its node
@@ -97,4 +91,12 @@ func TestDataThatIsInUseIsNotRepairedThroughAnotherLock(t *testing.T) {
 	c.Stop(0)
 	c.Up()
 	l.verify("the purges")
+
+	// A store that is a link is there when its node starts, as this one now was.
+	deep := filepath.Join(t.TempDir(), "deep")
+	check(t, os.CopyFS(deep, os.DirFS(other)))
+	check(t, os.Remove(filepath.Join(deep, config.DataDir)))
+	check(t, os.Mkdir(filepath.Join(deep, config.DataDir), 0o700))
+	check(t, os.Symlink(filepath.Join(dir, config.DataDir, "store"), filepath.Join(deep, config.DataDir, "store")))
+	wantFailure(t, exitFailure, "already running", "accept-loss", "--dir", deep)
 }
