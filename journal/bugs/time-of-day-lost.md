@@ -14,7 +14,7 @@ A format's zone was dropped beside an empty column of zones, and 130 shown as `0
 **What failed.** The independent tester of this fix showed that a series from January 1900 passed for times of day, and rain of 12.0 `mm` for minutes. A zero date now counts only beside a row of another year, and a point only under a name in full.
 A later tester showed that this brought back `1900-01-01 09:30:00`, as pandas writes a time of day. A column that is all of that day now yields to `year` and `month`, and is a question beside another date.
 The independent tester of queries then showed seven other spellings that still dated every row 1900. The rule now reads each date, goes by most of the column, and counts any other column of dates or years but an end.
-Its first version missed times with an offset, took R's `Z` for a true zone, refused spans from 1970 and took all of January 1900 for stand-ins. The independent tester of that fix showed all four. A stand-in with a zone now gives the whole day, or a question.
+Its first version missed times with an offset, took R's `Z` for a true zone, refused spans from 1970 and took all of January 1900 for stand-ins. The independent tester of that fix showed all four, and then a span from 1970 that yielded to a column of years. A stand-in with a zone now gives the whole day, or a question.
 
 **Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestWhatAFormatSaysCountsAsPartOfTheHeader`.
 

@@ -68,6 +68,7 @@ func TestTimesThatHaveTwoReadingsAreNotGuessed(t *testing.T) {
 		{"Sample Date,time\n2023-04-22,1900/01/01 09:30:00\n", Options{}, "", "--time-of-day"},
 		{"Sample Date,time\n2023-04-22,01-Jan-1900 09:30:00\n", Options{}, "", "--time-of-day"},
 		{"start,end\n1970-01-01 09:30,2020-12-31 09:30\n", Options{}, "1970-01-01T09:30..2020-12-31T09:30", ""},
+		{"start,end,year\n1970-01-01 09:30,2020-12-31 09:30,2015\n", Options{}, "1970-01-01T09:30..2020-12-31T09:30", ""},
 		{"year,time\n2023,1900-01-17 09:30:00\n", Options{}, "1900-01-17T09:30", ""},
 		{"year,month,day,time\n2023,4,22,1/1/1900 9:30\n", Options{}, "2023-04-22T09:30", ""},
 		{"year,doy,time\n2023,112,1900-01-01 09:30:00\n", Options{}, "2023-04-22T09:30", ""},

@@ -49,7 +49,7 @@ func (t *timeLayout) findStart(s *sample) error {
 			t.start = ""
 		} else if other := s.first(func(name string) bool { return holdsDates(s, name) && differs(name) && !isOneOf(key(name), endNames) }); other != "" {
 			return fmt.Errorf("is %s all of one day in %s, or the time of day of %s? Give --time %[1]q, or --time %[3]q --time-of-day %[1]q", t.start, standIn, other)
-		} else if year := s.find(yearNames, differs); year != "" && s.share(year, isTime) > 0.5 {
+		} else if year := s.find(yearNames, differs); year != "" && s.share(year, isTime) > 0.5 && s.find(endNames, differs) == "" {
 			t.start = year
 		}
 	}
