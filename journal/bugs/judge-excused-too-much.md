@@ -34,6 +34,6 @@ The judge still reads from a node who its witnesses are, and which roster it has
 To try the rule of 15 s, we made each witness that it wrongly held to a write a failure. In 2,800 seeds that showed two that needed more than our first guess of 12 s, and [a bug](overtaken-receipt.md).
 
 Seed 3536 of `TestClones` found [a wiped founder](wiped-founder-passed.md), and 1000056 [a copy that passed](copy-after-a-change-of-pledge.md). In 3748 a write missed one of three witnesses and both others went back, which is beyond the bound.
-Seeds 1032561 of `TestSeeds`, 2604 of `TestCopies`, 33, 1004560, 1004976 and 1021938 of `TestForks`, 405 of `TestMirrors` and 1713 and 1005680 of `TestClones` were the judge's mistakes. In 1713 it took the original of a removed node for a member. In 640, 1417 and 3633 of `TestForks`, and 455 of `TestClones`, it did not know that a 404 can take a sequence number.
+Seeds 1032561 of `TestSeeds`, 2604 of `TestCopies`, 33, 1004560, 1004976 and 1021938 of `TestForks`, 405 of `TestMirrors` and 1713 and 1005680 of `TestClones` were the judge's mistakes. In 1713 it took the original of a removed node for a member. In 640, 1417 and 3633 of `TestForks`, and 455 of `TestClones`, it did not know that a 404 can take a sequence number. In 6112 of `TestSeeds` it then let such a number stand for an accepted loss that the data lacked.
 
 **Test.** `sim/judge_test.go`, `sim.TestClones`, and the seeds in `oncefailed_test.go`.

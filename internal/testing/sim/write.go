@@ -75,7 +75,10 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 	before := p.Store.Seq()
 	ack, err := p.Write(ops)
 	if err != nil && p.Store.Seq() > before {
-		archive.notedAt, n.disk.notedAt = w.now, w.now
+		if n.disk.notedAt == archive.notedAt { // a new note does not bring back one that the data lacks
+			n.disk.notedAt = w.now
+		}
+		archive.notedAt = w.now
 	}
 	write.Token, write.Err = ack.Token, err
 	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
