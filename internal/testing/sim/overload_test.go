@@ -86,7 +86,7 @@ var plants = []plant{
 	{name: "crowd", members: 400, machine: shared(6), fair: true, askCost: 1200 * time.Microsecond, from: 600, passing: 961, peak: 1009},
 	{name: "1000", members: 1000, machine: shared(30), askCost: 600 * time.Microsecond, from: 2600, passing: 4685, peak: 5060},
 	{name: "1000 storm", members: 1000, mix: "storm", machine: shared(30), askCost: 600 * time.Microsecond, from: 1800, passing: 2563, peak: 2869},
-	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 4800},
+	{name: "1000 few slow", members: 1000, machine: fewSlow(2, 8), askCost: 2 * time.Millisecond, sites: ThreeSites, from: 300, passing: 4004, peak: 4315, knownBug: true, mostLate: 100},
 }
 
 func (p plant) start(t *testing.T) (*loaded, holdings) {
