@@ -11,4 +11,7 @@ and a member that holds more gives one up for a member that holds less. Far more
 
 **Cost.** An ask that gives up its place is begun again later.
 
+**Still open.** On a busy machine the finder's script, which allows 3 of 90 sound requests to be refused, had 3, 8, 11, 15 and 21 refused at 6dd4d3b, and 25 to 36 at 228e898. Admission is the same in both, so the difference is probably the machine's.
+The refusals are `busy`, and no answer is wrong. Their cause is not established: the flood may simply overload the owner, whose price then falls on every member. The script needs a faulty build and does not fail every time, so it is not among the expected failures.
+
 **Test.** `admission.TestOneMembersLongJobsLeaveOthersTheirShareOfThePlaces`, `admission.TestAMembersPatientJobDoesNotKeepItsUrgentOneWaiting`.
