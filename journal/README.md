@@ -95,6 +95,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [simulation](simulation.md) | The real code under a seed |
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [chance](chance.md) | Tests that failed by chance |
+| [last-check](last-check.md) | Each promise on the last code: cases and violations |
 | [checks](checks.md) | Checks side by side, and tests of whole nodes |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |

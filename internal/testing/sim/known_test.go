@@ -59,6 +59,10 @@ func TestKnownIssues(t *testing.T) {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",
 		},
+		"a write after a reset of witnesses, with a mirror": {
+			"found size=8 mirrors=1; reset n0 / n0; advance by=20s; write n0 id=a text=erosion; advance by=40s; write n0 id=a text=erosion",
+			"this node has dropped a mirror",
+		},
 		"another host name after a crash, under the pledge area": {
 			"found size=3 pledge=area; crash n0; rename n0; start n0; advance by=30s; status n0",
 			"answers=false",
