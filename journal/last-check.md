@@ -107,14 +107,26 @@ In one run beside other load, 130 of 143 held.
 
 | Scripts | Why not |
 | --- | --- |
-| K22, search-7 | No cure is possible; their entries in [bugs](bugs) give the reasons |
+| K22, search-7 | No cure is possible: [quorums](bugs/what-the-quorums-cannot-bear.md) and [weights](bugs/weights-not-of-one-index.md) |
 | members-11 | A false alarm |
-| K3, K10, storage-11, members-8, members-12, operator-14, faulty-L1, faulty-L5 | No verdict, since the fixes defeat their set-up. A tester's adapted versions held at an earlier commit |
+| K3, K10, storage-11, members-8, members-12, operator-14, faulty-L1, faulty-L5 | No verdict, since the fixes defeat their set-up. All eight hold as a tester has adapted them |
 | faulty-L6 | [Still open](bugs/long-asks-starved.md) on a busy machine |
 | faulty-2 | One page of ten lacked a sound archive. The cause is not established. Six runs on cores of their own then held, as did six of 228e898 |
 
 ## Fresh seeds
 
-Not yet counted.
+The aim of 100,000 seeds of each kind **was not reached**, for lack of time.
+
+| Code | Seeds | Failed |
+| --- | --- | --- |
+| 6dd4d3b, from 800,000,000 | 14,000 of `TestSeeds`, and 12,000 of each other kind | 800008770 of `TestForks` |
+| 228e898, from 700,000,000 | 24,000 of `TestSeeds`, and 22,000 of each other kind | The other four below |
+
+| Seed | What happened | Outcome |
+| --- | --- | --- |
+| 800008770 of `TestForks` | A node and the only witness that had its wider pledge both lost their data, and both operators accepted the loss. A planner trusted the earlier pledge before the node answered again | [Beyond the quorums](bugs/bare-quorum.md); an expected failure |
+| 700003587 of `TestClones` | Both holders of a write went back at once | The same |
+| 700007533 of `TestForks` | A node pledged `anything` for good | [Partly fixed](bugs/restart-amid-a-reset.md) |
+| 700004800 and 700012881 of `TestMirrors` | They reached the limit of 150,000 events. With ten times that they end, and pass, at 181,000 and 164,000 | The limit stands. They pass now only because their histories changed |
 
 A seed's healing hands a node the steward's steps past the check that makes a real node refuse a fork. So the seeds do not show that `steward submit` ends one; [it does not](bugs/fork-stranded-a-member.md).

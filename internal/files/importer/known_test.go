@@ -15,6 +15,7 @@ func TestKnownMisreadings(t *testing.T) {
 		"a datum in a bare name":                   {"date,lat_Kertau,lon_Kertau\n2020,3.1,101.7\n", Options{Lat: "lat_Kertau", Lon: "lon_Kertau"}},
 		"minutes with a point, under a short name": {"date,hour,min\n2020-01-01,9.0,30.0\n", Options{}},
 		"a stand-in date of the row's own year":    {"date,time\n1970-06-01,1970-01-01 09:30:00\n", Options{}},
+		"a span from 1970 beside a year and month": {"start,end,year,month\n1970-01-01 00:00,2020-12-31 00:00,2015,6\n", Options{}},
 		"two stray quotes in only text":            {"id,title\na,\"Big rock\nb,pipe of 3\"\nc,Pier\n", Options{Undated: "2020"}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -63,6 +63,10 @@ func TestKnownIssues(t *testing.T) {
 			"found size=8 mirrors=1; reset n0 / n0; advance by=20s; write n0 id=a text=erosion; advance by=40s; write n0 id=a text=erosion",
 			"this node has dropped a mirror",
 		},
+		"a restart after a reset that drew too few running witnesses": {
+			"found size=4 pledge=area; kill n2 n3; reset n0 / n0; advance by=10s; kill n0; start n0 n2 n3; advance by=60s; pledge n0 / n1",
+			"pledge n0: anything",
+		},
 		"another host name after a crash, under the pledge area": {
 			"found size=3 pledge=area; crash n0; rename n0; start n0; advance by=30s; status n0",
 			"answers=false",

@@ -47,6 +47,8 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 var stillFailing = map[string]map[uint64]string{
 	// All three members go back to snapshots, which is beyond the quorums: journal/bugs/bare-quorum.md.
 	"TestClones": {700003587: "trusts a pledge of a0001 which does not cover r10"},
+	// So is this: a node and the only witness that stored its pledge both lose their data.
+	"TestForks": {800008770: "trusts a pledge of a0002 which does not cover r14"},
 }
 
 // expectFailure returns an error unless a seed's outcome is the expected failure.
@@ -62,7 +64,7 @@ func TestSeedsThatStillFail(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes long under the race detector")
 	}
-	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestMirrors": RunMirrored, "TestClones": RunCloning} {
+	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestForks": RunForking, "TestMirrors": RunMirrored, "TestClones": RunCloning} {
 		for seed, cause := range stillFailing[kind] {
 			if err := expectFailure(t, seed, cause, play(seed, 0, nil).Err()); err != nil {
 				t.Errorf("seed %d: %v", seed, err)
