@@ -1,6 +1,6 @@
 # The last check
 
-All of this is of 6dd4d3b. Later commits change only tests and documents.
+All of this is of 6dd4d3b. Later commits change only tests, documents and [how the demo finds free ports](bugs/demo-took-a-peer-port.md).
 
 ## Clients' records
 

@@ -37,7 +37,7 @@ func (p *Ports) claim(n int) bool {
 			return false
 		}
 		p.claims = append(p.claims, claim)
-		if tryListen(addr) != nil {
+		if tryListen(fmt.Sprint(":", port)) != nil { // peer ports lie on other addresses
 			return false
 		}
 	}
