@@ -36,7 +36,7 @@ func TestAFailedWriteThatWasReadStaysVisible(t *testing.T) {
 	c.Kill(0)
 	c.Launch(c.MirrorOf(0))
 	if second := read(); first != http.StatusOK || second != http.StatusNotFound {
-		t.Fatalf("got %d and then %d. If this known bug no longer shows, make this an ordinary test, and take it out of the README's known issues", first, second)
+		t.Fatalf("got %d and then %d. If this known bug no longer shows, make this an ordinary test, and take it out of docs/known-issues.md", first, second)
 	}
 	t.Log("fails as expected: the node gave the record, and then its mirror a 404")
 }

@@ -21,7 +21,7 @@ func TestKnownMergeThatLeavesOutASettledNamesake(t *testing.T) {
 		}
 	}
 	if leftOut == 0 {
-		t.Fatal("the settled member stays, so the README should not say that it may not")
+		t.Fatal("the settled member stays, so docs/known-issues.md should not say that it may not")
 	}
 	t.Log("fails as expected")
 }

@@ -151,7 +151,7 @@ func TestALossOfPowerAtAnyStepLeavesTheFolderAnOriginal(t *testing.T) {
 	runIn(t, home, 2, 2)
 }
 
-// This is expected to fail, as the README's known issues say.
+// This is expected to fail, as docs/known-issues.md says.
 func TestACopyFromAnEarlierReleaseShowsWithNeitherItsTimesNorBirths(t *testing.T) {
 	dir, fresh := t.TempDir(), t.TempDir()
 	m, err := openMark(vfs.OS(dir), false)
@@ -159,7 +159,7 @@ func TestACopyFromAnEarlierReleaseShowsWithNeitherItsTimesNorBirths(t *testing.T
 	must(t, m.reserve(reservation{incarnation: 1}))
 	must(t, m.file.close())
 	if copyFiles(t, fresh, dir, false); runIn(t, birthless{vfs.OS(fresh)}, 2, 0) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected: the copy passes for the folder")
 }

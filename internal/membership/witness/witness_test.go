@@ -452,7 +452,7 @@ func TestASnapshotWithItsClockSetBackKeepsItsVersionRising(t *testing.T) {
 	before := n.Status().Incarnation
 	n.home, n.data, net.now.Wall = home, data, incarnationEpoch*1e6
 	if n.open(); n.Status().Incarnation > before {
-		t.Fatal("the version no longer dips, so the README should not say that it does")
+		t.Fatal("the version no longer dips, so docs/known-issues.md should not say that it does")
 	}
 	t.Logf("expected to fail: incarnation %d is followed by %d", before, n.Status().Incarnation)
 }

@@ -75,14 +75,14 @@ func TestWhatIsNoOverloadRefusesNothing(t *testing.T) {
 	}
 }
 
-// The first half of this is expected to fail, as the README's known issues say. A burst is no overload, but begins like one.
+// The first half of this is expected to fail, as docs/known-issues.md says. A burst is no overload, but begins like one.
 func TestABurstAtMostOfALargeAllianceRefusesNothing(t *testing.T) {
 	for _, members := range []int{64, 1000} {
 		b := newBench(members)
 		b.hear(0, Report{}, Report{}, time.Second)
 		during := b.hear(0, Report{}, Report{Lag: 60 * ms}, 200*ms)
 		if NewTicket(members, 0).Budget(during) >= members {
-			t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+			t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 		}
 		t.Logf("fails as expected: among %d, the price is %.1f in the burst", members, during)
 		if after := b.hear(0, Report{}, Report{}, 500*ms); after > 0 {

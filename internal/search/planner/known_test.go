@@ -11,7 +11,7 @@ import (
 func expectFailure(t *testing.T, right bool, format string, args ...any) {
 	t.Helper()
 	if right {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Logf("fails as expected: "+format, args...)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // Each of these stories ends in a broken promise, mostly since a node sees just what it would see in another run.
-// They are expected to fail, as the README's known issues say.
+// They are expected to fail, as docs/known-issues.md says.
 func TestKnownIssues(t *testing.T) {
 	for name, c := range map[string]struct{ story, wrong string }{
 		"a snapshot of a lone node": {
@@ -75,7 +75,7 @@ func TestKnownIssues(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := tell(t, c.story)
 			if !strings.Contains(s.out.String(), c.wrong) {
-				t.Fatalf("the story no longer goes wrong, so the README should not say that it does:\n%s%v", &s.out, s.Err())
+				t.Fatalf("the story no longer goes wrong, so docs/known-issues.md should not say that it does:\n%s%v", &s.out, s.Err())
 			}
 			t.Logf("expected to fail:\n%s", &s.out)
 		})
@@ -95,7 +95,7 @@ func TestKnownForkThatDoesNotMergeUnaided(t *testing.T) {
 	s.Heal()
 	merged := func() bool { return member.process.links(s.Nodes[3]) }
 	if s.Await(time.Minute, merged) {
-		t.Fatal("the fork merges, so the README should not say that it does not")
+		t.Fatal("the fork merges, so docs/known-issues.md should not say that it does not")
 	}
 	newcomer := s.Nodes[3]
 	newcomer.seed = slices.Concat(newcomer.seed, member.process.chain.File())
@@ -123,7 +123,7 @@ func TestKnownMergeThatRepeatsAReset(t *testing.T) {
 		n.Start()
 		s.Await(time.Minute, n.Ready)
 		if status := n.process.Witness.Status(); !status.Answers || strings.Contains(status.Notice, "still pledges anything") != merges {
-			t.Fatalf("merged %v, and the README should say otherwise: %+v, %v", merges, status, s.Err())
+			t.Fatalf("merged %v, and docs/known-issues.md should say otherwise: %+v, %v", merges, status, s.Err())
 		}
 	}
 	t.Log("fails as expected")

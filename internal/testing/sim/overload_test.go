@@ -47,7 +47,7 @@ type plant struct {
 	from, passing, peak float64
 	// seed, if set, replaces the first seed.
 	seed uint64
-	// knownBug says that the plant is expected to fail, as the README's known issues say. Its answers must still be right,
+	// knownBug says that the plant is expected to fail, as docs/known-issues.md says. Its answers must still be right,
 	// its goodput must hold, and no overload may have more late replies than mostLate, which is about twice today's.
 	knownBug bool
 	mostLate int
@@ -316,7 +316,7 @@ func TestOverload(t *testing.T) {
 			case r.Err() != nil:
 				t.Error(r.Err())
 			case p.knownBug && len(r.faults) == 0:
-				t.Error("this plant now passes: clear its knownBug, and correct the README's known issues")
+				t.Error("this plant now passes: clear its knownBug, and correct docs/known-issues.md")
 			case p.knownBug:
 				t.Logf("fails as expected: %q", r.faults)
 			case len(r.faults) > 0:

@@ -7,7 +7,7 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
-// This is expected to fail, as the README's known issues say. The victim hears what it would have heard two leases earlier.
+// This is expected to fail, as docs/known-issues.md says. The victim hears what it would have heard two leases earlier.
 func TestALiarThatIsTheOnlyNeighbourOfAWrongClockCannotMakeAnOldBeatYoung(t *testing.T) {
 	n := settled(t, 3, 1)
 	owner, relay, victim := n.nodes[0], n.nodes[1], n.nodes[2]
@@ -18,7 +18,7 @@ func TestALiarThatIsTheOnlyNeighbourOfAWrongClockCannotMakeAnOldBeatYoung(t *tes
 	victim.start()
 	n.within(2*time.Second, "hearing", victim.Heard)
 	if e := victim.entry(owner.id); !e.Fresh(victim.clock()) {
-		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of the README's known issues")
+		t.Fatal("this known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md")
 	}
 	t.Log("fails as expected: a member that stopped two leases ago is fresh")
 }

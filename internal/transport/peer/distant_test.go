@@ -54,7 +54,7 @@ func copyLate(to, from net.Conn, delay time.Duration) {
 	}
 }
 
-// This is expected to fail, as the README's known issues say.
+// This is expected to fail, as docs/known-issues.md says.
 func TestAFirstAskOfADistantMemberIsAnsweredWithinTheDeadline(t *testing.T) {
 	t.Parallel()
 	const trip = 200 * time.Millisecond
@@ -72,7 +72,7 @@ func TestAFirstAskOfADistantMemberIsAnsweredWithinTheDeadline(t *testing.T) {
 	}
 	first := answered()
 	if first <= ask.DefaultDeadline {
-		t.Fatalf("it took %v. This known bug no longer shows: make this an ordinary test, and take it out of the README's known issues", first)
+		t.Fatalf("it took %v. This known bug no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", first)
 	}
 	eventually(t, "an ask over the same link is answered in time", func() bool {
 		began = time.Now()
