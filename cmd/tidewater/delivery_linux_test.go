@@ -130,19 +130,6 @@ func TestADeleteWaitsUntilAClientOnAnotherMachineHasItsRecord(t *testing.T) {
 			})
 		})
 	}
-	all.Go(func() {
-		t.Run("known issue", func(t *testing.T) {
-			deaf := dialFromAfar(t, c.Nodes[2])
-			deaf.deafen()
-			deaf.send("GET "+items+"r6"+patient, c.Nodes[2].Token, "")
-			clustertest.Eventually(t, "the reply is on its way", deaf.hasDropped)
-			began := time.Now()
-			if status := owner.item(http.MethodDelete, "r6"); status != http.StatusNoContent || time.Since(began) < ask.Linger/2 {
-				t.Fatalf("the delete got %d after %v", status, time.Since(began))
-			}
-			t.Logf("fails as expected: after %v the delete was acknowledged, with the record still on its way", time.Since(began))
-		})
-	})
 	all.Wait()
 
 	t.Run("from the mirror", func(t *testing.T) {

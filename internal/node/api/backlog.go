@@ -29,6 +29,9 @@ const (
 	shortWait = 100 * time.Millisecond
 )
 
+// keepAlive has the defaults, by which a client that has vanished is found in 150 s.
+var keepAlive = net.KeepAliveConfig{Enable: true}
+
 // backlog is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
 // A node that wakes from a pause finds hundreds. One goroutine at a time may call Accept.
 type backlog struct {
@@ -73,7 +76,7 @@ func (b *backlog) Accept() (net.Conn, error) {
 	} else {
 		conn, b.fresh[0], b.fresh = b.fresh[0], nil, b.fresh[1:]
 	}
-	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true}) // fails only if the client has left
+	_ = conn.SetKeepAliveConfig(keepAlive) // fails only if the client has left
 	conn.backlog = b
 	return conn, nil
 }

@@ -20,13 +20,17 @@ const (
 	leastRoomPoll, mostRoomPoll = 50 * time.Microsecond, 100 * time.Millisecond
 )
 
+// windowProbes asks a client that has no room whether it has some now, in case its own word of that was lost.
+// The kernel asks by itself only while it holds bytes for which there is no room, and it is given none.
+var windowProbes = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 127}
+
 var errWithdrawn = errors.New("a record of the reply may have been deleted")
 
 // permit is leave to send some records.
 type permit interface {
 	// use calls send, which does not wait, if no delete of the records has been acknowledged. It reports whether it did.
-	// send returns how many bytes left.
-	use(send func() int) bool
+	// send takes the time until which deletes wait for a client on another machine, and returns how many bytes left.
+	use(send func(due time.Time) int) bool
 }
 
 // surelyLeft returns how much of a body has left, at least, once so many bytes have on the connection.
@@ -88,21 +92,27 @@ func (c *client) releaseLocked() error {
 
 // passLocked sends bytes under the permit, as the client has room for them. After an error it hangs up.
 func (c *client) passLocked(p []byte) (sent int, err error) {
+	stalled := false
 	for since := time.Now(); sent < len(p) && err == nil; {
 		var n int
 		if n, err = c.offerLocked(p[sent:]); n > 0 {
 			sent, since = sent+n, time.Now()
 			c.moved.Add(1)
 		} else if err == nil {
+			if !stalled && time.Since(since) > windowProbes.Idle/2 {
+				stalled = true
+				_ = c.SetKeepAliveConfig(windowProbes) // it fails only if the client has left
+			}
 			time.Sleep(min(max(time.Since(since)/8, leastRoomPoll), mostRoomPoll))
 		}
 	}
+	if stalled {
+		_ = c.SetKeepAliveConfig(keepAlive)
+	}
 	if err != nil {
-		_ = c.raw.Control(func(fd uintptr) {
-			if queuedIn(int(fd)) > 0 { // a reset drops them, but may keep the client from reading the reply's status
-				_ = c.SetLinger(0)
-			}
-		})
+		if state, _ := c.sendState(); state.queued > 0 { // a reset drops them, but may keep the client from reading the reply's status
+			_ = c.SetLinger(0)
+		}
 		_ = c.Close()
 	}
 	return sent, err
@@ -110,21 +120,16 @@ func (c *client) passLocked(p []byte) (sent int, err error) {
 
 // offerLocked sends as much as the client and the network have room for now, which may be nothing.
 func (c *client) offerLocked(p []byte) (n int, err error) {
-	room := len(p)
 	// Unlike Control, Write fails once the connection's deadline has passed.
-	if err := c.raw.Write(func(fd uintptr) bool {
-		if c.windowKnown {
-			room = min(room, roomOf(int(fd)))
-		}
-		return true
-	}); err != nil || room <= 0 {
+	if err := c.raw.Write(func(uintptr) bool { return true }); err != nil {
 		return 0, err
 	}
-	if !c.permit.use(func() int {
-		err = net.ErrClosed
-		_ = c.raw.Control(func(fd uintptr) { n, err = syscall.Write(int(fd), p[:room]) })
-		n = max(n, 0)
-		c.out.written.Add(int64(n))
+	state, err := c.sendState()
+	if err != nil || state.room <= 0 {
+		return 0, err
+	}
+	if !c.permit.use(func(due time.Time) int {
+		n, err = c.transmit(p[:min(len(p), state.room)], due, state.resendAfter)
 		return n
 	}) {
 		return 0, errWithdrawn

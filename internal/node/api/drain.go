@@ -27,7 +27,12 @@ func drain(ctx context.Context, srv *http.Server, l *lookout, patience time.Dura
 			}
 		}
 	}()
-	return srv.Shutdown(ctx)
+	err := srv.Shutdown(ctx)
+	// The end of the process would reset these connections, and cut off replies that are on their way.
+	for l.delivering.Load() > 0 && ctx.Err() == nil {
+		time.Sleep(leastDeliveryPoll)
+	}
+	return err
 }
 
 // progress returns a number that changes whenever a connection reads or writes.

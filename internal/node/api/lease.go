@@ -22,6 +22,10 @@ import (
 const (
 	// leaveWithin is how long after a search's deadline its records may be handed to the kernel.
 	leaveWithin = ask.Hold - 10*time.Millisecond
+	// heldOverRestart is how long after an ask its records are held, at least, by an owner that restarts and forgets the ask.
+	heldOverRestart = ask.MaxDeadline + ask.Hold
+	// leastPatience is the time that the first bytes of a reply have to arrive, if its search left less of heldOverRestart.
+	leastPatience = 2 * time.Second
 	// An owner that does not answer for its records is asked again after renewPause, for up to renewWithin.
 	renewPause, renewWithin = 250 * time.Millisecond, 30 * time.Second
 )
@@ -40,6 +44,7 @@ type lease struct {
 	server   *server
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
+	asked    time.Time     // when the one began that holds the hits
 	hits     []planner.Hit
 	// Bytes of hits[from:to] are being sent. Those before have left, and hits[from:held] are held until expires.
 	from, to, held int
@@ -58,7 +63,7 @@ func (s *server) leaseFor(r *http.Request) *lease {
 // start starts the clock of the first search.
 func (l *lease) start(received receipt, req *planner.Request) {
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
-	l.expires = countFrom(received, req)
+	l.asked, l.expires = l.searched, countFrom(received, req)
 }
 
 // search runs a search whose hits will not be sent after expires, unless they are held anew.
@@ -107,7 +112,7 @@ func (l *lease) count(bytes int) {
 
 func (l *lease) expired() bool { return time.Now().After(l.expires) }
 
-func (l *lease) use(send func() int) bool {
+func (l *lease) use(send func(due time.Time) int) bool {
 	for began := time.Now(); !l.sendIfHeld(send); {
 		if !l.begun || time.Since(began) > renewWithin { // a reply that begins so late is of no use
 			return false
@@ -125,14 +130,15 @@ func (l *lease) use(send func() int) bool {
 	return true
 }
 
-func (l *lease) sendIfHeld(send func() int) bool {
+func (l *lease) sendIfHeld(send func(due time.Time) int) bool {
 	l.sending.Lock()
 	defer l.sending.Unlock()
-	if l.expired() || l.to > l.held {
+	patience := min(ask.Linger, time.Until(l.asked.Add(heldOverRestart)))
+	if l.expired() || l.to > l.held || l.begun && l.far != nil && patience < ask.Linger/2 {
 		return false
 	}
 	l.begun = true
-	l.count(send())
+	l.count(send(time.Now().Add(max(patience, leastPatience))))
 	return true
 }
 
@@ -143,14 +149,15 @@ func (l *lease) renew() error {
 	for _, hit := range l.hits[l.from:end] {
 		byArchive[hit.Archive] = append(byArchive[hit.Archive], hit)
 	}
-	expires := time.Now().Add(l.deadline + leaveWithin)
+	asked := time.Now()
+	expires := asked.Add(l.deadline + leaveWithin)
 	var asking errgroup.Group
 	for archive, hits := range byArchive {
 		asking.Go(func() error { return l.confirm(archive, hits, expires) })
 	}
 	err := asking.Wait()
 	if l.renewedAt = l.from; err == nil {
-		l.held, l.expires = end, expires
+		l.held, l.asked, l.expires = end, asked, expires
 	}
 	return err
 }

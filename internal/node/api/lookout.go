@@ -32,6 +32,8 @@ type lookout struct {
 	rawQueue syscall.RawConn
 	// working counts the writes that wait for the node.
 	working atomic.Int64
+	// delivering counts the connections with records that their clients have yet to acknowledge.
+	delivering atomic.Int64
 
 	mu        sync.Mutex
 	clients   map[*client]struct{}

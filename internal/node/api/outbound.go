@@ -1,28 +1,53 @@
 package api
 
 import (
+	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
-
-	"tidewater/internal/search/ask"
 )
 
-// A wait for a client's acknowledgement looks again after twice as long each time, within these bounds.
-const leastDeliveryPoll, mostDeliveryPoll = 2 * time.Millisecond, 100 * time.Millisecond
+const (
+	// A wait for a client's acknowledgement looks again after twice as long each time, within these bounds.
+	leastDeliveryPoll, mostDeliveryPoll = 2 * time.Millisecond, 100 * time.Millisecond
+	// resetAhead is how long before records are due their connection is reset. It covers late timers, and the last packet's way.
+	resetAhead = 500 * time.Millisecond
+	// longestQueue is how long records may be unacknowledged before no more are sent. TCP alone would fill
+	// the queues of a slow link until records took longer to cross it than they are held.
+	longestQueue = time.Second
+	// flightSpan is the time within which writes count as one flight.
+	flightSpan = 50 * time.Millisecond
+)
 
-// outbound tells how much of what was written to a connection has reached the client's machine. Until then it may wait in
-// the queue of a network card, from which nothing can take it back, or be sent again.
+// outbound tracks the records that were written to a connection until the client's machine acknowledges them. Until then
+// the kernel may send them again. Each write is due by a time, after which its records may be deleted. Three things end it by then:
+//
+//   - A process that runs resets the connection (settleLocked).
+//   - The kernel resets it for a process that is paused, by a limit on retransmission.
+//   - The kernel resets it when the process dies, since it is set not to linger.
+//
+// The last two hold only while records are unacknowledged, so a client may stop reading for as long as it likes.
 type outbound struct {
 	far     bool         // the client is on another machine
 	written atomic.Int64 // bytes, counted once the kernel has them
 
 	mu        sync.Mutex
-	delivered int64 // at least
+	flights   []flight  // unacknowledged, oldest first
+	delivered int64     // bytes, at least
+	recordEnd int64     // the bytes up to the last that was part of a record
+	lastDue   time.Time // of any flight
 	followers int
 	closed    bool // by the server. The socket stays open while there are followers.
+}
+
+// flight is bytes with records that were written at about one time.
+type flight struct {
+	end       int64 // of the connection's bytes
+	sent, due time.Time
 }
 
 func isFar(conn *net.TCPConn) bool {
@@ -43,7 +68,9 @@ func follow(r *http.Request) *client {
 	return c
 }
 
+// unfollow waits for delivery first, since closing the socket would reset it.
 func (c *client) unfollow() {
+	c.awaitDelivery(nil)
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
 	if c.out.followers--; c.out.followers == 0 && c.out.closed {
@@ -62,11 +89,95 @@ func (c *client) closeUnlessFollowed() error {
 	return nil
 }
 
-// awaitDelivery returns once the client's machine has acknowledged all that has been written so far, or after ask.Linger.
-// It also returns once moot is closed, which may be nil.
+// sendState returns the kernel's state, with no room while earlier records are slow to arrive.
+func (c *client) sendState() (sendState, error) {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	state, err := c.settleLocked()
+	if !c.windowKnown {
+		state.room = math.MaxInt
+	}
+	if len(c.out.flights) > 0 && time.Since(c.out.flights[0].sent) > longestQueue {
+		state.room = 0
+	}
+	return state, err
+}
+
+// transmit gives the kernel as many bytes of records as it takes at once. They must arrive by a time or never.
+func (c *client) transmit(p []byte, due time.Time, resendAfter time.Duration) (n int, err error) {
+	out := &c.out
+	out.mu.Lock()
+	defer out.mu.Unlock()
+	now := time.Now()
+	err = net.ErrClosed
+	_ = c.raw.Control(func(fd uintptr) {
+		if out.far {
+			// The kernel counts from its first retransmission, which follows a probe and a timeout.
+			limitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
+		}
+		n, err = syscall.Write(int(fd), p)
+	})
+	n = max(n, 0)
+	if end := out.written.Add(int64(n)); out.far {
+		if len(out.flights) == 0 {
+			c.lookout.delivering.Add(1)
+		}
+		out.addLocked(flight{end, now, due})
+	}
+	return n, err
+}
+
+// patienceLocked returns the least time that any flight was given, counting a new one.
+func (out *outbound) patienceLocked(least time.Duration) time.Duration {
+	for _, f := range out.flights {
+		least = min(least, f.due.Sub(f.sent))
+	}
+	return least
+}
+
+func (out *outbound) addLocked(f flight) {
+	out.recordEnd, out.lastDue = f.end, later(out.lastDue, f.due)
+	if last := len(out.flights) - 1; last >= 0 && f.sent.Sub(out.flights[last].sent) < flightSpan {
+		out.flights[last].end, out.flights[last].due = f.end, sooner(out.flights[last].due, f.due)
+		return
+	}
+	out.flights = append(out.flights, f)
+}
+
+// settleLocked forgets the flights that have been acknowledged, and resets the connection if another is about to be due.
+func (c *client) settleLocked() (state sendState, err error) {
+	out := &c.out
+	written, flying := out.written.Load(), len(out.flights) > 0
+	err = c.raw.Control(func(fd uintptr) {
+		state = sendStateOf(int(fd))
+		out.delivered = max(out.delivered, written-int64(state.queued))
+		out.flights = slices.DeleteFunc(out.flights, func(f flight) bool { return f.end <= out.delivered })
+		if flying && len(out.flights) == 0 {
+			unlimitSending(int(fd))
+		}
+	})
+	overdue := slices.ContainsFunc(out.flights, func(f flight) bool { return time.Until(f.due) < resetAhead })
+	// A broken socket will acknowledge no more, and many clients that give up must not use up the files.
+	if err != nil || overdue || state.broken && out.closed {
+		_ = c.TCPConn.Close() // with flights, that is a reset
+		out.flights, err = nil, net.ErrClosed
+	}
+	if flying && len(out.flights) == 0 {
+		c.lookout.delivering.Add(-1)
+	}
+	return state, err
+}
+
+// awaitDelivery returns once the client's machine has acknowledged the records written so far, or they are due and will
+// not be sent again. It also returns once moot is closed, which may be nil.
 func (c *client) awaitDelivery(moot <-chan struct{}) {
-	written, limit := c.out.written.Load(), time.Now().Add(ask.Linger)
-	for pause := leastDeliveryPoll; c.delivered() < written && time.Now().Before(limit); pause = min(2*pause, mostDeliveryPoll) {
+	c.out.mu.Lock()
+	end, due := c.out.recordEnd, c.out.lastDue
+	c.out.mu.Unlock()
+	for pause := leastDeliveryPoll; ; pause = min(2*pause, mostDeliveryPoll) {
+		if left := time.Until(due); c.hasDelivered(end) || left <= 0 {
+			return
+		}
 		select {
 		case <-time.After(pause):
 		case <-moot:
@@ -75,13 +186,11 @@ func (c *client) awaitDelivery(moot <-chan struct{}) {
 	}
 }
 
-func (c *client) delivered() int64 {
+func (c *client) hasDelivered(end int64) bool {
 	c.out.mu.Lock()
 	defer c.out.mu.Unlock()
-	written, broken := c.out.written.Load(), c.out.closed && inspect(c).closed
-	_ = c.raw.Control(func(fd uintptr) { c.out.delivered = max(c.out.delivered, written-int64(queuedIn(int(fd)))) })
-	if broken { // it will acknowledge no more, and many clients that give up must not use up the files
-		_ = c.TCPConn.Close()
+	if len(c.out.flights) > 0 {
+		_, _ = c.settleLocked() // a closed socket delivers no more
 	}
-	return c.out.delivered
+	return c.out.delivered >= end
 }

@@ -69,9 +69,8 @@ func (o *outlet) close() {
 		return
 	}
 	go func() {
-		o.far.awaitDelivery(nil)
-		o.forget()
 		o.far.unfollow()
+		o.forget()
 	}()
 }
 
@@ -109,13 +108,13 @@ func (o *outlet) hasYetToSendLocked(ids idset.Set) bool {
 	return slices.ContainsFunc(ids, func(id uint64) bool { return o.ends[id] > left })
 }
 
-func (o *outlet) use(send func() int) bool {
+func (o *outlet) use(send func(due time.Time) int) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.withdrawn > o.seq {
 		return false
 	}
-	o.sent += send()
+	o.sent += send(time.Now().Add(ask.Linger))
 	return true
 }
 

@@ -24,6 +24,26 @@ type socketState struct {
 	queued  int    // connections that a listener has yet to accept
 }
 
+// sendState is what the kernel knows of a connection's sending half.
+type sendState struct {
+	queued int // bytes that have been written, and not acknowledged
+	// room is how many more both the other end and the network have room for now. A broken connection has room, so that a write fails.
+	room        int
+	resendAfter time.Duration // the timeout of retransmission
+	broken      bool
+}
+
+// limitSending makes the kernel reset a connection once it has retransmitted for some time, or when the socket is closed.
+func limitSending(fd int, limit time.Duration) {
+	setRetransmitLimit(fd, max(limit, time.Millisecond))
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // it fails for no open connection
+}
+
+func unlimitSending(fd int) {
+	setRetransmitLimit(fd, 0)
+	_ = unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{})
+}
+
 // inspect asks the kernel about a TCP socket. One that this process has closed has the zero state.
 func inspect(socket syscall.Conn) (state socketState) {
 	if raw, err := socket.SyscallConn(); err == nil {

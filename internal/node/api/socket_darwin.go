@@ -23,19 +23,22 @@ func stateOf(fd int) (state socketState) {
 	return state
 }
 
-// queuedIn returns how many bytes have been written to a connection, and not acknowledged.
-func queuedIn(fd int) int {
+func sendStateOf(fd int) sendState {
 	queued, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) // it fails for no open connection
-	return queued
-}
-
-// roomOf returns how many more bytes both the other end and the network have room for now. A broken connection has room, so that a write fails.
-func roomOf(fd int) int {
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil || info.State == tcpClosed {
-		return math.MaxInt
+		return sendState{queued: queued, room: math.MaxInt, broken: true}
 	}
-	return int(min(info.Snd_wnd, info.Snd_cwnd)) - int(info.Snd_sbbytes)
+	room := int(min(info.Snd_wnd, info.Snd_cwnd)) - int(info.Snd_sbbytes)
+	return sendState{queued: queued, room: room, resendAfter: time.Duration(info.Rto) * time.Millisecond}
+}
+
+// setRetransmitLimit takes 0 for the system's default. macOS counts whole seconds.
+func setRetransmitLimit(fd int, limit time.Duration) {
+	if limit > 0 {
+		limit = max(limit, time.Second)
+	}
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(limit/time.Second)) // it fails for no open connection
 }
 
 func stampPackets(int) {}

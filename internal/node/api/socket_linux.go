@@ -29,21 +29,23 @@ func stateOf(fd int) (state socketState) {
 	return state
 }
 
-// queuedIn returns how many bytes have been written to a connection, and not acknowledged.
-func queuedIn(fd int) int {
-	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // it fails for no open connection
-	return queued
-}
-
-// roomOf returns how many more bytes both the other end and the network have room for now. A broken connection has room, so that a write fails.
-func roomOf(fd int) int {
-	queued := queuedIn(fd) // first, so that an acknowledgement in between only makes the room seem less
+func sendStateOf(fd int) sendState {
+	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // first, so that an acknowledgement in between only makes the room seem less
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || info.State == unix.BPF_TCP_CLOSE {
-		return math.MaxInt
+		return sendState{queued: queued, room: math.MaxInt, broken: err == nil}
 	}
 	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
-	return min(int(info.Snd_wnd)-queued, (int(info.Snd_cwnd)-inFlight)*int(info.Snd_mss)-int(info.Notsent_bytes))
+	room := min(int(info.Snd_wnd)-queued, (int(info.Snd_cwnd)-inFlight)*int(info.Snd_mss)-int(info.Notsent_bytes))
+	if info.Notsent_bytes == 1 && queued == 1 && info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
+		queued = 0 // the end of the stream counts as a byte, and waits for room like one
+	}
+	return sendState{queued: queued, room: room, resendAfter: time.Duration(info.Rto) * time.Microsecond}
+}
+
+// setRetransmitLimit takes 0 for the system's default.
+func setRetransmitLimit(fd int, limit time.Duration) {
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // it fails for no open connection
 }
 
 // stampPackets makes the kernel note when each packet arrives for a listener's connections. Without that, arrivals are only known less closely.
