@@ -62,7 +62,7 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 		return nil, err
 	}
 	if _, admitted := m.core.Self(); admitted {
-		if err := peer.CheckAlone(context.Background(), cfg.Key, m.core.Chain()); err != nil {
+		if _, err := peer.CheckAlone(context.Background(), cfg.Key, m.core.Chain()); err != nil { // AwaitTwin follows
 			return nil, err
 		}
 	}

@@ -98,9 +98,11 @@ func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 
 // listen opens the node's peer port, unless another process is running with its key.
 func listen(cfg peer.Config) (mesh, error) {
-	if err := peer.CheckAlone(context.Background(), cfg.Key, cfg.Chain); err != nil {
+	checked, err := peer.CheckAlone(context.Background(), cfg.Key, cfg.Chain)
+	if err != nil {
 		return nil, err
 	}
+	cfg.TwinUnchecked = !checked
 	return peer.New(cfg)
 }
 

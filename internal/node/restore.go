@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/dial"
 )
 
 // Restorer makes the data of a node that has a mirror as new as the mirror's, before the node is opened.
@@ -92,10 +93,10 @@ func (r *Restorer) Run(ctx context.Context) error {
 // dialMirror keeps port connected to the node's mirror until ctx ends.
 // On one machine it dials from the loopback address that the node has for peers, so that a firewall rule can cut the two apart.
 func dialMirror(ctx context.Context, cfg *config.Config, port *mirror.Port) {
-	var dialer net.Dialer
+	dialer := dial.Dialer{TCP: net.Dialer{Timeout: mirror.ConnectTimeout}}
 	if local, err := net.ResolveTCPAddr("tcp", cfg.PeerListen); err == nil && local.IP.IsLoopback() && config.IsLoopback(cfg.Mirror) {
-		dialer.LocalAddr = &net.TCPAddr{IP: local.IP}
+		dialer.TCP.LocalAddr = &net.TCPAddr{IP: local.IP}
 	}
-	dial := func(ctx context.Context) (net.Conn, error) { return dialer.DialContext(ctx, "tcp", cfg.Mirror) }
-	mirror.Dial(ctx, dial, mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, port)
+	connect := func(ctx context.Context) (net.Conn, error) { return dialer.Dial(ctx, cfg.Mirror) }
+	mirror.Dial(ctx, connect, mirror.Keys{Own: cfg.Key, Other: cfg.MirrorKey.Key()}, port)
 }

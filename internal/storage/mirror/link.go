@@ -28,6 +28,8 @@ const (
 	// Each end sends an empty message every pingEvery, and hangs up once nothing has moved for silence.
 	pingEvery = time.Second
 	silence   = 5 * time.Second
+	// ConnectTimeout is how long the mirror has to accept a connection.
+	ConnectTimeout = silence
 	// A node that has no session tries again after a pause that doubles from minPause. Writes are refused meanwhile, so
 	// it stops at maxPause while the mirror cannot be reached. It goes on to refusedPause while sessions end at once.
 	minPause     = 100 * time.Millisecond
@@ -98,7 +100,7 @@ func (w *watched) hangUpIfStale(ctx context.Context, reach func() error, hangUp 
 	}
 }
 
-// Dial keeps a node's port connected to its mirror until ctx ends.
+// Dial keeps a node's port connected to its mirror until ctx ends. dial must give up by itself, ConnectTimeout after it has an address.
 func Dial(ctx context.Context, dial func(context.Context) (net.Conn, error), keys Keys, port *Port) {
 	for pause := minPause; ctx.Err() == nil; pause *= 2 {
 		began := time.Now()
@@ -122,9 +124,7 @@ func dialOnce(ctx context.Context, dial func(context.Context) (net.Conn, error),
 	defer hangUp()
 	name := newLabel().Link
 	connect := func(l label) (*tls.Conn, error) {
-		patience, cancel := context.WithTimeout(ctx, silence)
-		defer cancel()
-		raw, err := dial(patience)
+		raw, err := dial(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -43,16 +43,19 @@ func (l *link) dialLocked(tentative bool) bool {
 }
 
 func (l *link) dialUntilAnswered(ctx context.Context, a *attempt, addr string) error {
+	select {
+	case <-l.mesh.alone:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 	leave, ok := l.mesh.dials.enter(ctx)
 	if !ok {
 		return ctx.Err()
 	}
 	defer leave()
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	for {
+	for began := time.Now(); ; {
 		err := l.dial(ctx, a, addr)
-		if !errors.Is(err, errDeclined) {
+		if !errors.Is(err, errDeclined) || time.Since(began) >= handshakeTimeout {
 			return err
 		}
 		l.mu.Lock()
@@ -86,10 +89,12 @@ func (l *link) dialFailed(a *attempt, tentative bool) (down bool) {
 // dial makes one connection and installs it.
 func (l *link) dial(ctx context.Context, a *attempt, addr string) (err error) {
 	m := l.mesh
-	tcp, err := m.dialer.DialContext(ctx, "tcp", addr)
+	tcp, err := m.dialer.Dial(ctx, addr)
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
 	defer func() {
 		if err != nil && keep() {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 
 	"tidewater/internal/base/ratelimit"
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/dial"
 	"tidewater/internal/transport/wire"
 )
 
@@ -24,7 +26,7 @@ import (
 // be dialled, so it must keep the router from forgetting its connections, and find those whose other end has gone.
 const keepAlive = time.Minute
 
-// Config is what a Mesh needs. Every field but Listener, GiveWay, IsRequest and Parted is required.
+// Config is what a Mesh needs. Every field but Listener, TwinUnchecked, GiveWay, IsRequest and Parted is required.
 type Config struct {
 	Key ed25519.PrivateKey
 	// Chain gives the first roster, and the steps for nodes that are behind. SetRoster must follow its growth.
@@ -37,6 +39,8 @@ type Config struct {
 	Listen string
 	// Listener, if set, is a socket on Listen that is open already.
 	Listener net.Listener
+	// TwinUnchecked says that CheckAlone could not be done. Run then does it before any dial, and returns its error.
+	TwinUnchecked bool
 	// Handle takes each message. body is valid only during the call. While it
 	// runs, that one connection is not read, or for a datagram no other datagram.
 	// Up to 65 calls may overlap, so it must not wait for another message.
@@ -59,7 +63,7 @@ type Mesh struct {
 	tls      *tls.Config
 	speaks   versions
 	listener net.Listener
-	dialer   net.Dialer
+	dialer   dial.Dialer
 	began    time.Time
 
 	port    *port // nil if there can be no datagrams
@@ -79,6 +83,7 @@ type Mesh struct {
 	process uint64
 	tickets atomic.Uint64
 
+	alone          chan struct{} // closed once dials may begin
 	dials, accepts gate
 	// turn is held by the one handshake that may compute. A node that starts makes hundreds at once, and if
 	// all were runnable, each step of a search would wait for them all. A handshake writes too little to block.
@@ -118,7 +123,7 @@ func New(cfg Config) (*Mesh, error) {
 	}
 	m := &Mesh{
 		cfg: cfg, self: self, speaks: spoken, lag: ratelimit.Mean{Memory: lagMemory}, process: rand.Uint64(), joined: make(chan struct{}, 1),
-		began: time.Now(), dials: newGate(), accepts: newGate(), turn: &turn{make(chan struct{}, 1), cfg.GiveWay}, readers: newReaders(),
+		began: time.Now(), alone: make(chan struct{}), dials: newGate(), accepts: newGate(), turn: &turn{make(chan struct{}, 1), cfg.GiveWay}, readers: newReaders(),
 	}
 	if m.tls, err = m.newTLSConfig(); err != nil {
 		return nil, err
@@ -128,13 +133,13 @@ func New(cfg Config) (*Mesh, error) {
 			return nil, err
 		}
 	}
-	m.dialer = net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
+	m.dialer.TCP = net.Dialer{KeepAlive: -1, Timeout: connectTimeout}
 	local := m.listener.Addr().(*net.TCPAddr)
 	if !local.IP.IsUnspecified() {
-		m.dialer.LocalAddr, m.dialer.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, shareSourcePorts
+		m.dialer.TCP.LocalAddr, m.dialer.TCP.Control = &net.TCPAddr{IP: local.IP, Zone: local.Zone}, shareSourcePorts
 	}
 	if !local.IP.IsLoopback() {
-		m.dialer.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: ackTimeout}
+		m.dialer.TCP.KeepAliveConfig = net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: ackTimeout}
 	}
 	if m.port, err = openPort(local); err != nil {
 		cfg.Log.Warn("cannot open the peer port for UDP, so all messages take TCP", "cause", err)
@@ -165,10 +170,13 @@ func (m *Mesh) Run(ctx context.Context) error {
 	if m.port != nil {
 		m.tasks.Go(func() { m.port.receive(m.receiveDatagram) })
 	}
-	<-ctx.Done()
+	err := m.checkAloneLate(ctx)
+	if err == nil {
+		<-ctx.Done()
+	}
 
 	m.stop()
-	err := m.listener.Close()
+	err = errors.Join(err, m.listener.Close())
 	m.changing.Lock()
 	for _, l := range m.table.Load().links {
 		l.retire()

@@ -95,6 +95,8 @@ func (c *conn) writeNowLocked(kind wire.Kind, body []byte) error {
 	}
 	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && (c.exchanges == nil || !c.exchanges.proven) {
 		c.link.rtt.Store(int64(c.socket.roundTrip()))
+	} else {
+		c.socket.followRoundTrip()
 	}
 	return nil
 }
@@ -124,6 +126,7 @@ func (c *conn) refill(b *burst, err error) bool {
 	l := c.link
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	c.socket.followRoundTrip()
 	b.encrypted = b.encrypted[:0]
 	for err == nil && l.conn == c && l.backlog != nil && len(b.encrypted) < burstSize {
 		frame, freed := l.backlog.appendFrame(b.frame[:0])

@@ -40,6 +40,10 @@ type socket struct {
 	unsent   []byte
 	mustWait bool
 	writeErr error
+
+	// Guarded by link.mu once the handshake is over; see roundtrip.go.
+	measured    time.Time
+	resendLimit time.Duration
 }
 
 func newSocket(tcp net.Conn) (*socket, error) {
@@ -149,10 +153,4 @@ func (s *socket) writeOnce(p []byte, mustWait bool) (int, error) {
 		err = s.writeErr
 	}
 	return n, err
-}
-
-// roundTrip is the kernel's estimate, which costs no traffic.
-func (s *socket) roundTrip() (rtt time.Duration) {
-	_ = s.raw.Control(func(fd uintptr) { rtt = kernelRoundTrip(fd) }) // fails only once closed
-	return max(rtt, time.Microsecond)
 }

@@ -43,10 +43,14 @@ func writeNow(fd uintptr, p []byte) (int, error) {
 	return max(n, 0), err
 }
 
-func kernelRoundTrip(fd uintptr) time.Duration {
+// limitResendWait has no counterpart on macOS.
+func limitResendWait(uintptr, time.Duration) {}
+
+// kernelRoundTrip also returns the longest that an acknowledgement is expected to take (RFC 6298).
+func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
 	info, err := unix.GetsockoptTCPConnectionInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil {
-		return 0
+		return 0, 0
 	}
-	return time.Duration(info.Srtt) * time.Millisecond
+	return time.Duration(info.Srtt) * time.Millisecond, time.Duration(info.Srtt+4*info.Rttvar) * time.Millisecond
 }

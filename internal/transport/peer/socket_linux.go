@@ -14,7 +14,7 @@ import (
 // calls here are raw ones, which leave it asleep.
 
 const (
-	// tcpRTOMaxMS caps the backoff of retransmissions, since Linux 6.15.
+	// tcpRTOMaxMS caps the wait before a retransmission, since Linux 6.15.
 	tcpRTOMaxMS = 44
 	// ackDelay is what a delayed acknowledgement can add to the kernel's smoothed round trip.
 	ackDelay = 40 * time.Millisecond
@@ -23,7 +23,6 @@ const (
 // tune sets options that only make a link faster, so a kernel may refuse any.
 func tune(fd uintptr) {
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int32(ackTimeout.Milliseconds()))
-	setOption(fd, unix.IPPROTO_TCP, tcpRTOMaxMS, 1000)
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
 	setOption(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
@@ -80,12 +79,18 @@ func writeNow(fd uintptr, p []byte) (int, error) {
 	return 0, errno
 }
 
-func kernelRoundTrip(fd uintptr) time.Duration {
+// limitResendWait sets the longest that the kernel waits before it sends a segment again.
+func limitResendWait(fd uintptr, limit time.Duration) {
+	setOption(fd, unix.IPPROTO_TCP, tcpRTOMaxMS, int32(limit.Milliseconds()))
+}
+
+// kernelRoundTrip also returns the longest that an acknowledgement is expected to take (RFC 6298).
+func kernelRoundTrip(fd uintptr) (usual, longest time.Duration) {
 	var info unix.TCPInfo
 	size := uint32(unsafe.Sizeof(info))
 	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	// The minimum is exact but takes minutes to rise; the smoothed figure follows a slower path sooner.
 	smoothed := time.Duration(info.Rtt) * time.Microsecond
-	return max(min(time.Duration(info.Min_rtt)*time.Microsecond, smoothed), smoothed-ackDelay)
+	return max(min(time.Duration(info.Min_rtt)*time.Microsecond, smoothed), smoothed-ackDelay), smoothed + 4*time.Duration(info.Rttvar)*time.Microsecond
 }
