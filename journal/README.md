@@ -71,6 +71,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [waking](waking.md) | A planner that wakes from a pause |
 | [mirror](mirror.md) | The mirror, and backups |
 | [answering-mirrors](answering-mirrors.md) | Mirrors that answer searches |
+| [machines](machines.md) | Telling an archive from its machines |
 | [read-leases](read-leases.md) | Fencing a second process of a mirror |
 | [mirrors-across-sites](mirrors-across-sites.md) | Mirrors on separate machines, behind NAT, and filling a large one |
 

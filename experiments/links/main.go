@@ -95,9 +95,9 @@ func runNode() {
 	var mesh *peer.Mesh
 	mesh, err := peer.New(peer.Config{
 		Key: a.Keys[*process], Chain: a.Chain(vfs.NewMem()), Listen: addrs[*process], Log: slog.Default(),
-		LinkDown: func(wire.NodeID) {}, CatchUp: func([]byte) error { return nil },
+		LinkDown: func(wire.MachineID) {}, CatchUp: func([]byte) error { return nil },
 		IsRequest: func(kind wire.Kind, _ []byte) bool { return *datagrams && kind == wire.Ask },
-		Handle: func(from wire.NodeID, kind wire.Kind, _ []byte) {
+		Handle: func(from wire.MachineID, kind wire.Kind, _ []byte) {
 			if kind == wire.Ask {
 				mesh.Send(from, wire.Answer, answer)
 			}
@@ -126,7 +126,7 @@ func ask(mesh *peer.Mesh) {
 	request := make([]byte, 300)
 	for end := time.Now().Add(*window); time.Now().Before(end); {
 		for range *fanout {
-			mesh.Send(wire.NodeID(rand.IntN(*nodes)), wire.Ask, request)
+			mesh.Send(wire.MachineID(rand.IntN(*nodes)), wire.Ask, request)
 		}
 		time.Sleep(min(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second)), time.Until(end)))
 	}

@@ -177,12 +177,12 @@ func (m *machine) logged() string {
 // links is a process's mesh. A message takes oneWay, and is lost if the receiver's inbox is full.
 type links struct{ *process }
 
-func (l links) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (l links) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	a, from := l.machine.alliance, l.machine.id
 	if l.Link(to).State == wire.Down {
 		return false
 	}
-	if drop := a.drop.Load(); drop != nil && (*drop)(from, to, kind, body) {
+	if drop := a.drop.Load(); drop != nil && (*drop)(from, to.Member(), kind, body) {
 		return true
 	}
 	if receiver := a.machines[to].running.Load(); receiver != nil {
@@ -194,7 +194,7 @@ func (l links) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	return true
 }
 
-func (l links) Link(to wire.NodeID) wire.Link {
+func (l links) Link(to wire.MachineID) wire.Link {
 	if all := l.machine.alliance.machines; int(to) >= len(all) || all[to].running.Load() == nil {
 		return wire.Link{State: wire.Down}
 	}
@@ -210,7 +210,7 @@ func (l links) Run(ctx context.Context) error {
 				select {
 				case d := <-l.inbox:
 					time.Sleep(time.Until(d.due))
-					l.peer.Handle(d.from, d.kind, d.body)
+					l.peer.Handle(d.from.FirstMachine(), d.kind, d.body)
 					clear(d.body)
 				case <-ctx.Done():
 					return
@@ -225,8 +225,8 @@ func (l links) Run(ctx context.Context) error {
 func (links) Abandon() error                                               { return nil }
 func (links) SetRoster(*roster.Roster)                                     {}
 func (links) Introduced() bool                                             { return true }
-func (links) StopReading(wire.NodeID, time.Duration)                       {}
-func (links) DownFor(wire.NodeID) time.Duration                            { return 0 }
+func (links) StopReading(wire.MachineID, time.Duration)                    {}
+func (links) DownFor(wire.MachineID) time.Duration                         { return 0 }
 func (links) Lag() time.Duration                                           { return 0 }
 func (links) Stats() peer.Stats                                            { return peer.Stats{} }
 func (links) Part(context.Context, *roster.Member, []byte) (uint64, error) { return 0, nil }

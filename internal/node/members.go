@@ -95,7 +95,7 @@ func (n *Node) Members() []Member {
 			e := &state.Entries[rm.ID]
 			m := Member{
 				key: string(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
-				Link: n.mesh.Link(rm.ID), Load: n.member.Planner.Load(now.Mono, rm.ID),
+				Link: n.mesh.Link(rm.ID.FirstMachine()), Load: n.member.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
@@ -109,9 +109,9 @@ func (n *Node) Members() []Member {
 				}
 			}
 			m.Roster = max(m.Roster, n.leaving.rosterOf(rm.ID))
-			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID)
-			if rm.Mirror.Key != nil {
-				id := rm.ID.Mirror()
+			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
+			if rm.Mirror().Key != nil {
+				id := rm.Mirror().ID
 				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Link(id), n.member.Planner.Load(now.Mono, id)}
 			}
 			if rm.ID == self {

@@ -127,8 +127,8 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	known := chain.Current()
 	self, _ := m.core.Self()
 	mesh, err := peer.New(peer.Config{
-		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.NodeID) {},
-		Handle: func(from wire.NodeID, kind wire.Kind, body []byte) {
+		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
+		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
 				m.noisy.Warn("rejected a message", "member", from, "error", err)
 			}
@@ -198,12 +198,12 @@ func (m *Mirror) WriteMetrics(w io.Writer) {
 // mirrorNet is whichever mesh a mirror has.
 type mirrorNet struct{ *Mirror }
 
-func (n mirrorNet) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (n mirrorNet) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	mesh := n.mesh.Load()
 	return mesh != nil && mesh.Send(to, kind, body)
 }
 
-func (n mirrorNet) Link(to wire.NodeID) wire.Link {
+func (n mirrorNet) Link(to wire.MachineID) wire.Link {
 	if mesh := n.mesh.Load(); mesh != nil {
 		return mesh.Link(to)
 	}

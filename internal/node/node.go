@@ -74,8 +74,8 @@ type mesh interface {
 	SetRoster(*roster.Roster)
 	Part(context.Context, *roster.Member, []byte) (uint64, error)
 	Introduced() bool
-	DownFor(wire.NodeID) time.Duration
-	StopReading(wire.NodeID, time.Duration)
+	DownFor(wire.MachineID) time.Duration
+	StopReading(wire.MachineID, time.Duration)
 	Lag() time.Duration
 	Stats() peer.Stats
 }
@@ -129,7 +129,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest, GiveWay: n.giveWay,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
-		Handle:  n.receive, LinkDown: func(id wire.NodeID) { n.member.LinkDown(id) },
+		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },
 	})
 	if err != nil {
 		return nil, err
@@ -206,7 +206,7 @@ func (n *Node) Close() error {
 	return n.member.Close()
 }
 
-func (n *Node) receive(from wire.NodeID, kind wire.Kind, body []byte) {
+func (n *Node) receive(from wire.MachineID, kind wire.Kind, body []byte) {
 	if n.member.Admission.DeadlinesAtStake(n.clock().Mono, n.mesh.Lag()) {
 		n.giveWay()
 	}

@@ -13,8 +13,16 @@ import (
 type Charter struct {
 	Name     string
 	Stewards []ed25519.PublicKey
-	// Founders need only Archive, Key and Addr, and may have a Mirror. They get IDs in this order.
-	Founders []Member
+	// Founders get IDs in this order.
+	Founders []Founder
+}
+
+// Founder is a member as the charter names it.
+type Founder struct {
+	Archive string
+	Key     ed25519.PublicKey
+	Addr    string
+	Mirror  Mirror
 }
 
 // Sign returns the charter as entry 1. The signer must be one of its stewards.
@@ -63,11 +71,14 @@ func found(signed []byte) (*Roster, error) {
 	}
 	r.Members = make([]Member, in.Count(ed25519.PublicKeySize))
 	for i := range r.Members {
-		r.Members[i] = Member{ID: wire.NodeID(i), Archive: in.Text(), Key: in.Bytes(), Addr: in.Text(), Admitted: 1, OnceAlone: len(r.Members) == 1}
+		m := &r.Members[i]
+		*m = Member{ID: wire.NodeID(i), Archive: in.Text(), Key: in.Bytes(), Admitted: 1, OnceAlone: len(r.Members) == 1}
+		m.setMachine(nodeOrdinal, m.Key, in.Text())
 	}
 	for in.Len() > 0 && in.Err() == nil && len(r.Members) > 0 {
 		m := &r.Members[in.Int(len(r.Members)-1)]
-		m.Mirror, m.EverMirrored = Mirror{Key: in.Bytes(), Addr: in.Text()}, true
+		m.setMachine(mirrorOrdinal, in.Bytes(), in.Text())
+		m.EverMirrored = true
 	}
 	if err := in.Done(); err != nil {
 		return nil, fmt.Errorf("charter: %w", err)
@@ -90,13 +101,13 @@ func (r *Roster) checkFounders() error {
 			return err
 		}
 		if m.EverMirrored {
-			if _, taken := r.ByKey(m.Mirror.Key); taken || mirrors[string(m.Mirror.Key)] {
+			if _, taken := r.ByKey(m.Mirror().Key); taken || mirrors[string(m.Mirror().Key)] {
 				return fmt.Errorf("the charter holds the key of the mirror of %s twice", m.Archive)
 			}
-			if err := m.Mirror.check(m.Archive); err != nil {
+			if err := m.checkMirror(); err != nil {
 				return err
 			}
-			mirrors[string(m.Mirror.Key)] = true
+			mirrors[string(m.Mirror().Key)] = true
 		}
 		byArchive, _ := r.ByArchive(m.Archive)
 		byKey, _ := r.ByKey(m.Key)

@@ -107,5 +107,5 @@ func (m *Member) check() error {
 	if len(m.Key) != ed25519.PublicKeySize {
 		return fmt.Errorf("the key of %s is not an Ed25519 public key", m.Archive)
 	}
-	return errors.Join(CheckArchive(m.Archive), CheckAddr(m.Addr))
+	return errors.Join(CheckArchive(m.Archive), CheckAddr(m.Addr()))
 }

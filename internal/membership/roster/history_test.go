@@ -95,7 +95,7 @@ func TestAMergedStepNeverStrikesANamesake(t *testing.T) {
 
 func TestAStepHoldsInOneAllianceOnly(t *testing.T) {
 	a := rostertest.New(2, 1)
-	charter := roster.Charter{Name: "another", Stewards: a.Roster.Stewards, Founders: a.Roster.Members}
+	charter := roster.Charter{Name: "another", Stewards: a.Roster.Stewards, Founders: a.Founders()}
 	other := must(roster.ParseFile(roster.EncodeFile(must(charter.Sign(a.Steward)))))
 	if r, err := other.With(a.Admit("h:1")); err == nil || r != other {
 		t.Errorf("the same steward's step for another alliance gave roster %d, %v", r.Number, err)

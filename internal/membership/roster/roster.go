@@ -22,20 +22,20 @@ var ErrRemoved = errors.New("a steward has removed this node from the alliance. 
 // Digest is the SHA-256 of a signed entry.
 type Digest = [sha256.Size]byte
 
-// Member is one archive's node.
+// Member is one archive.
 type Member struct {
 	ID      wire.NodeID
 	Archive string
-	Key     ed25519.PublicKey
-	// Addr is the host and port at which other members reach it.
-	Addr string
+	// Key signs for the archive, and is also the key of its first machine.
+	Key ed25519.PublicKey
+	// Machines are in order of ID. The first is its node, which every member has.
+	Machines []Machine
 	// Admitted is the number of the first roster that holds it: 1 for a founder.
 	Admitted uint64
 	// WitnessReset is the number of the last roster that reset its witnesses, or 0.
 	WitnessReset uint64
 	// EarlierKeys counts the removed members whose archive had the same name.
 	EarlierKeys uint64
-	Mirror      Mirror
 	// EverMirrored says that this roster or an earlier one gives it a mirror.
 	EverMirrored bool
 	// Contested says that it was admitted on one side of a fork, and so may have run under another ID or number.

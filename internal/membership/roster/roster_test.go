@@ -43,10 +43,10 @@ func TestStepsSurviveACrash(t *testing.T) {
 	if m, ok := r.ByKey(rostertest.Public(a.Keys[3])); !ok || m.ID != 3 || m.Admitted != 3 {
 		t.Errorf("newcomer = %+v", m)
 	}
-	if r.Members[0].Addr != "moved.invalid:2" || r.Members[1].WitnessReset != 5 {
+	if r.Members[0].Addr() != "moved.invalid:2" || r.Members[1].WitnessReset != 5 {
 		t.Errorf("members = %+v", r.Members)
 	}
-	if first := r.At(1); len(first.Members) != 3 || first.Members[0].Addr == "moved.invalid:2" || r.At(6) != nil {
+	if first := r.At(1); len(first.Members) != 3 || first.Members[0].Addr() == "moved.invalid:2" || r.At(6) != nil {
 		t.Errorf("roster 1 = %+v", first)
 	}
 }

@@ -154,7 +154,9 @@ func (r *Roster) apply(e *entry) error {
 	}
 	r.Members = slices.Clone(r.Members)
 	if s.Action == Admit {
-		return r.admit(Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Addr: s.Addr, Admitted: r.Number, Contested: e.number < r.Number, Used: s.Used})
+		m := Member{ID: wire.NodeID(r.Slots()), Archive: s.Archive, Key: s.Key, Admitted: r.Number, Contested: e.number < r.Number, Used: s.Used}
+		m.setMachine(nodeOrdinal, s.Key, s.Addr)
+		return r.admit(m)
 	}
 	m, ok := r.ByArchive(s.Archive)
 	if !ok || !m.Key.Equal(e.subject) {
@@ -162,7 +164,7 @@ func (r *Roster) apply(e *entry) error {
 	}
 	switch s.Action {
 	case Move:
-		m.Addr = s.Addr
+		m.setMachine(nodeOrdinal, m.Key, s.Addr)
 		return m.check()
 	case SetMirror:
 		return r.setMirror(m, Mirror{s.Key, s.Addr})

@@ -58,7 +58,7 @@ func Found(dir, name string, otherStewards []ed25519.PublicKey, founders []Card)
 	}
 	charter := roster.Charter{Name: name, Stewards: append([]ed25519.PublicKey{ed25519.PublicKey(key[ed25519.SeedSize:])}, otherStewards...)}
 	for _, c := range founders {
-		charter.Founders = append(charter.Founders, roster.Member{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
+		charter.Founders = append(charter.Founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
 	}
 	entry, err := charter.Sign(key)
 	if err != nil {

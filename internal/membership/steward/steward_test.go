@@ -57,7 +57,7 @@ func found(t *testing.T, members int) (dir string, node *fakeNode) {
 	must(t, err)
 	var cards []Card
 	for _, m := range rostertest.New(members, 1).Roster.Members {
-		cards = append(cards, Card{Archive: m.Archive, Key: m.Key, Addr: m.Addr})
+		cards = append(cards, Card{Archive: m.Archive, Key: m.Key, Addr: m.Addr()})
 	}
 	b, err := Found(dir, "test", nil, cards)
 	must(t, err)
@@ -130,7 +130,7 @@ func TestAnotherStepUnderTheSameNumberSettlesNothing(t *testing.T) {
 	node.numbers, node.rivals = map[string]uint64{"a0000": 3, "a0001": 3}, nil
 	for _, folder := range []string{dir, rival} {
 		must(t, open(t, folder).Submit(t.Context(), node, 0))
-		if r := open(t, folder).Roster; r.Number != 3 || r.Members[0].Addr != "h:1" || r.Members[0].WitnessReset == 0 {
+		if r := open(t, folder).Roster; r.Number != 3 || r.Members[0].Addr() != "h:1" || r.Members[0].WitnessReset == 0 {
 			t.Errorf("after the merge a steward has roster %d, with %+v", r.Number, r.Members[0])
 		}
 	}

@@ -76,7 +76,7 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 		w.wardship.unlogged, answer.confirmed = true, d.current
 		answer.leases = w.wardship.leasesFor(d, now)
 	}
-	w.wardship.replies = append(w.wardship.replies, reply{d.Owner, answer})
+	w.wardship.replies = append(w.wardship.replies, reply{d.Owner.FirstMachine(), answer})
 }
 
 // hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later

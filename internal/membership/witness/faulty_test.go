@@ -11,7 +11,7 @@ import (
 
 func TestAMirrorGetsNoLeaseForAnotherArchiveAndTellsNothing(t *testing.T) {
 	net := newNet(t, 4)
-	n, mirror := net.nodes[0], wire.NodeID(1).Mirror()
+	n, mirror := net.nodes[0], wire.NodeID(1).Machine(1)
 	saves := n.Stats().Saves
 	n.drops = func([]byte) bool { return true }
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
@@ -38,7 +38,7 @@ func TestAnOwnerThatNamesEveryMemberCostsEachOneWard(t *testing.T) {
 			m := message{kind: tell, nonce: n.wardship.nonce, confirmed: true}
 			m.stamps[claim] = owner.signer.sign(claim, stamp{Major: 1<<20 + number})
 			m.stamps[header] = owner.signer.sign(header, stamp{Major: pledge.First(0) + 100 + number, Tag: 3, Witnesses: []wire.NodeID{n.id}})
-			must(t, n.Receive(net.now, owner.id, m.encode()))
+			must(t, n.Receive(net.now, owner.id.FirstMachine(), m.encode()))
 		}
 		net.run(20 * time.Millisecond)
 	}

@@ -81,7 +81,7 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 		ids := slices.Concat(w.mergeSets(d, member)...)
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 			if id != w.cfg.Self && !d.counts(id) {
-				w.cfg.Net.Send(id, wire.Witness, m.encode())
+				w.cfg.Net.Send(id.FirstMachine(), wire.Witness, m.encode())
 			}
 		}
 		d.askedAt, d.wait = now.Mono, min(max(2*d.wait, retryFirst), lookEvery)
@@ -92,13 +92,14 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 // hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
 // witnesses that restarted together would wait for each other for ever. That is safe since one that merges adds its own
 // disk to a read quorum of others. A mirror adds none, so to it a witness that abstains says that it is in doubt.
-func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
+func (w *Witness) hearInquiry(now time.Duration, from wire.MachineID, m *message) {
 	owner, member := w.roster.ByID(m.about)
 	if !member || m.about == w.cfg.Self {
 		return
 	}
-	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.mayHaveForgotten(owner) || from.IsMirror()}
-	if held := w.roster.Shared(m.roster); held > 0 && from == m.about.Mirror() {
+	ownMirror := from.Member() == m.about && !from.IsFirst()
+	answer := message{kind: testimony, about: m.about, asker: m.asker, roster: w.roster.Version(), doubt: w.mayHaveForgotten(owner) || !from.IsFirst()}
+	if held := w.roster.Shared(m.roster); held > 0 && ownMirror {
 		owed := w.roster.Entries(held)
 		answer.steps = owed[:min(len(owed), maxSteps)]
 	}
@@ -112,11 +113,11 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.NodeID, m *message) {
 	}
 	if i >= 0 {
 		d := w.state.Wards[i]
-		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || from.IsMirror() && (!d.confirmed || !d.current)
-		if answer.joint = d.joint; from == m.about.Mirror() {
+		answer.stamps, answer.doubt = d.Stamps, d.Doubt || w.voice() != voting || !from.IsFirst() && (!d.confirmed || !d.current)
+		if answer.joint = d.joint; ownMirror {
 			d.leases.add(lease{m.nonce, now})
 		}
-		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && !from.IsMirror() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
+		if theirs, err := manifest.ReadAuthenticated(m.head); d.manifest != nil && from.IsFirst() && (err != nil || theirs.Edition().Before(d.manifest.Edition())) {
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
 		}
 	}

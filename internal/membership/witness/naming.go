@@ -70,7 +70,7 @@ func (w *Witness) headerWaitsForMirror() bool {
 
 // mayName reports whether a steward has admitted the mirror in the settings, and the pledge allows one.
 func (w *Witness) mayName() bool {
-	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror.Key)
+	return w.cfg.Mirror != nil && !w.forGood && w.cfg.Mirror.Equal(w.self().Mirror().Key)
 }
 
 // drop notes that planners may go on asking a mirror that the newest pledge no longer names.
@@ -131,7 +131,7 @@ func (w *Witness) judgeMirror(s *Status, refusal error) error {
 func NamingPledge(v *view.State, id wire.NodeID) *pledge.Pledge {
 	member, ok := v.Roster.ByID(id)
 	m := entry(v, id).Manifest
-	if !ok || m == nil || m.Standing.Own == nil || member.Mirror.Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror.Key) {
+	if !ok || m == nil || m.Standing.Own == nil || member.Mirror().Key == nil || m.Standing.Own.Mirror != pledge.NameOf(member.Mirror().Key) {
 		return nil
 	}
 	unfenced := func(id wire.NodeID) bool {

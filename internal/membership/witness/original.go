@@ -60,11 +60,11 @@ func handled(mark vfs.Stat, incarnation uint64) bool {
 // LeftBehind is for a folder which has found that a later process has run with its key. It returns an error if the roster has
 // moved the node meanwhile: that process then ran from a copy at the new address, and this one must not take its place.
 func (o Origin) LeftBehind(self *roster.Member) error {
-	if o.copied || o.ranAt == "" || o.ranAt == self.Addr {
+	if o.copied || o.ranAt == "" || o.ranAt == self.Addr() {
 		return nil
 	}
 	return fmt.Errorf("%s has moved from %s to %s and has run there, so this folder is the copy that was left behind: delete it. "+
-		"If the node is to run from here after all, stop it there and delete the file %q here", self.Archive, o.ranAt, self.Addr, originalFile)
+		"If the node is to run from here after all, stop it there and delete the file %q here", self.Archive, o.ranAt, self.Addr(), originalFile)
 }
 
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.

@@ -252,7 +252,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
 	if c == nil && m.asker == 0 && w.header.exists() && !w.dirty && w.mark.reserved == w.reservation {
-		w.cfg.Net.Send(from, wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+		w.cfg.Net.Send(from.FirstMachine(), wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
@@ -382,7 +382,7 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 	if w.stragglersBy == 0 {
 		w.stragglersBy = now.Mono + stragglerWait
 	}
-	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Link(c.id).State != wire.Down }
+	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Link(c.id.FirstMachine()).State != wire.Down }
 	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
 		return false
 	}
@@ -409,7 +409,7 @@ func (w *Witness) begin(now clock.Instant) {
 		w.dueBy(now.Mono + 10*time.Millisecond)
 		return
 	}
-	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr}
+	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
 	w.noteOriginal()
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}

@@ -155,7 +155,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 			if s.ahead && !inStep {
 				m.asker, m.nonce = next.nonce+1, 0
 			}
-			q.net.Send(s.id, wire.Witness, m.encode())
+			q.net.Send(s.id.FirstMachine(), wire.Witness, m.encode())
 		}
 		if q.due = now.Mono + renewEvery; !inStep || q.Grant().Leased(now) {
 			q.retry = 0
@@ -169,7 +169,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 
 // Receive takes a testimony. No one witness decides anything, so no signature needs a check. Reached is the sequence of
 // the mirror's store. It returns any steps of the roster that the witness has sent, which the node cannot while it is away.
-func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached uint64) (steps [][]byte, err error) {
+func (q *Inquirer) Receive(from wire.MachineID, body []byte, r *Replica, reached uint64) (steps [][]byte, err error) {
 	m, err := decode(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		return nil, nil
@@ -177,10 +177,10 @@ func (q *Inquirer) Receive(from wire.NodeID, body []byte, r *Replica, reached ui
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	at := slices.IndexFunc(q.asked, func(s sentInquiry) bool { return s.nonce == m.asker&^1 })
-	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || q.standing(from) == nil {
+	if err != nil || m.kind != testimony || at < 0 || m.about != q.owner || !from.IsFirst() || q.standing(from.Member()) == nil {
 		return nil, err
 	}
-	s, h, sent := q.standing(from), m.stamps[header], q.asked[at]
+	s, h, sent := q.standing(from.Member()), m.stamps[header], q.asked[at]
 	inForce := h.Major <= q.pledge.Number || m.joint && h.Major == q.pledge.Number+1 && q.pledge.Kind == pledge.Manifest
 	pending := q.next != nil && h.Major == q.next.Number && h.Tag|1 == digest(q.next)
 	s.ahead = !inForce && !pending || !r.lineage.explains(m.stamps[progress].position(), reached)

@@ -168,7 +168,7 @@ func TestANewCharterKeepsKeysAndRecords(t *testing.T) {
 		net.run(time.Second)
 		// The last three go on, under other IDs.
 		a := net.alliance
-		charter := roster.Charter{Name: "anew", Stewards: a.Roster.Stewards, Founders: a.Roster.Members[4:]}
+		charter := roster.Charter{Name: "anew", Stewards: a.Roster.Stewards, Founders: a.Founders()[4:]}
 		entry, err := charter.Sign(a.Steward)
 		must(t, err)
 		if net.nodes = net.nodes[4:]; format1 {

@@ -66,7 +66,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.hearTestimony(in.from, &in.message)
 	case v == mute:
 	case in.kind == inquiry:
-		w.hearInquiry(now.Mono, in.from, &in.message)
+		w.hearInquiry(now.Mono, in.machine, &in.message)
 	case v == voting && !w.outrunsOriginal(now, in):
 		w.hearTell(now, in.from, &in.message)
 	default:
@@ -93,7 +93,7 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 }
 
 // reply sends an echo, a receipt or a testimony, marked with the voice that the process has now.
-func (w *Witness) reply(to wire.NodeID, m *message) {
+func (w *Witness) reply(to wire.MachineID, m *message) {
 	v := w.voice()
 	if v == mute || v != voting && m.kind == receipt {
 		return

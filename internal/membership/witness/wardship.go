@@ -93,7 +93,7 @@ type wardship struct {
 
 // reply is a receipt or a testimony that is due.
 type reply struct {
-	to wire.NodeID
+	to wire.MachineID
 	message
 }
 
@@ -263,7 +263,7 @@ func (w *Witness) sendReplies(now clock.Instant) {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
-		w.reply(due.owner, &m)
+		w.reply(due.owner.FirstMachine(), &m)
 	}
 	for _, r := range w.wardship.replies {
 		w.reply(r.to, &r.message)

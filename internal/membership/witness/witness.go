@@ -130,7 +130,7 @@ type Witness struct {
 func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	w := &Witness{cfg: cfg, roster: cfg.Chain.Current()}
 	w.signer = signer{cfg.Key, contextOf(w.roster.Alliance())}
-	w.rounds.w, w.inbox.budgets = w, map[wire.NodeID]ratelimit.Bucket{}
+	w.rounds.w, w.inbox.budgets = w, map[wire.MachineID]ratelimit.Bucket{}
 	w.warmingUp.Store(new(storingPledge))
 	var err error
 	if w.state, err = loadState(cfg.Data); err != nil {

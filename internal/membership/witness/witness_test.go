@@ -51,10 +51,10 @@ type testNode struct {
 	drops      func(body []byte) bool // which of its messages are lost
 }
 
-func (n *testNode) Start(incarnation uint64)  { n.publisher.Start(incarnation) }
-func (n *testNode) Version() manifest.Version { return n.publisher.Version() }
-func (n *testNode) Halt()                     { n.publisher.Halt() }
-func (*testNode) Link(wire.NodeID) wire.Link  { return wire.Link{} }
+func (n *testNode) Start(incarnation uint64)    { n.publisher.Start(incarnation) }
+func (n *testNode) Version() manifest.Version   { return n.publisher.Version() }
+func (n *testNode) Halt()                       { n.publisher.Halt() }
+func (*testNode) Link(wire.MachineID) wire.Link { return wire.Link{} }
 
 func (n *testNode) Addendum(now clock.Instant) (*manifest.Manifest, error) {
 	return n.publisher.Addendum(now)
@@ -65,14 +65,14 @@ func (n *testNode) SetStanding(s pledge.Standing) {
 	n.publisher.SetStanding(s)
 }
 
-func (n *testNode) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (n *testNode) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if n.drops != nil && n.drops(body) {
 		return true
 	}
 	if n.net.clock == nil {
-		return n.net.nodes[to].Receive(n.net.advance(0), n.id, body) == nil
+		return n.net.nodes[to].Receive(n.net.advance(0), n.id.FirstMachine(), body) == nil
 	}
-	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id, body) == nil
+	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id.FirstMachine(), body) == nil
 }
 
 func must(t *testing.T, err error) {

@@ -33,8 +33,8 @@ type rig struct {
 
 type noNet struct{}
 
-func (noNet) Send(wire.NodeID, wire.Kind, []byte) bool { return true }
-func (noNet) Link(wire.NodeID) wire.Link               { return wire.Link{} }
+func (noNet) Send(wire.MachineID, wire.Kind, []byte) bool { return true }
+func (noNet) Link(wire.MachineID) wire.Link               { return wire.Link{} }
 
 func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) {
 	r := &rig{t: t, disk: disk, now: clock.Instant{Wall: 1_800_000_000_000_000}}
@@ -235,7 +235,7 @@ func TestAMirrorIsHeardOnlyInAnswersAndByWitnesses(t *testing.T) {
 		if err := r.Receive(1, kind, garbage); err == nil {
 			t.Errorf("garbage of kind %d from a node passed", kind)
 		}
-		if err := r.Receive(wire.NodeID(1).Mirror(), kind, garbage); (err != nil) != heard {
+		if err := r.Receive(wire.NodeID(1).Machine(1), kind, garbage); (err != nil) != heard {
 			t.Errorf("garbage of kind %d from a mirror gave %v", kind, err)
 		}
 	}

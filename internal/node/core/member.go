@@ -51,7 +51,7 @@ type Config struct {
 	// Lag returns how long messages have lately waited for this process to read them.
 	Lag func() time.Duration
 	// StopReading is as for gossip.
-	StopReading func(wire.NodeID, time.Duration)
+	StopReading func(wire.MachineID, time.Duration)
 	// Entropy seeds hash chains and random choices.
 	Entropy   io.Reader
 	Pledge    pledge.Kind
@@ -179,7 +179,7 @@ func Open(cfg Config) (_ *Member, err error) {
 		m.Answerer.Inherit(cfg.Clock())
 	}
 	m.Planner = planner.New(planner.Config{
-		Self: self.ID, View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
+		Self: self.ID.FirstMachine(), View: m.View, Layers: m.Gossip.Layers(), Net: net, JudgeSelf: m.judgeSelf, Lag: cfg.Lag, Rand: newRand(),
 		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission, Clock: cfg.Clock, Within: cfg.Within,
 	})
 	return m, nil
@@ -229,14 +229,14 @@ func (m *Member) Ready() error {
 
 // Receive takes a message from an authenticated peer. An error means that the
 // peer sent something that no sound member would.
-func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
+func (m *Member) Receive(from wire.MachineID, kind wire.Kind, body []byte) error {
 	now := m.cfg.Clock()
-	if from.IsMirror() && kind != wire.Answer && kind != wire.Witness {
+	if !from.IsFirst() && kind != wire.Answer && kind != wire.Witness {
 		return nil
 	}
 	switch kind {
 	case wire.Gossip, wire.Bulk:
-		return m.Gossip.Receive(now, from, body)
+		return m.Gossip.Receive(now, from.Member(), body)
 	case wire.Witness:
 		return m.Witness.Receive(now, from, body)
 	case wire.Ask:
@@ -248,7 +248,7 @@ func (m *Member) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
 }
 
 // LinkDown says that messages to a peer may have been lost.
-func (m *Member) LinkDown(peer wire.NodeID) { m.Planner.LinkDown(peer) }
+func (m *Member) LinkDown(peer wire.MachineID) { m.Planner.LinkDown(peer) }
 
 func (m *Member) rosterChanged(r *roster.Roster) {
 	m.Witness.RosterChanged()
@@ -277,15 +277,15 @@ type loopback struct {
 	member *Member
 }
 
-func (l loopback) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
-	if to == l.member.Self.ID {
+func (l loopback) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+	if to == l.member.Self.ID.FirstMachine() {
 		return l.member.Receive(to, kind, body) == nil
 	}
 	return l.Net.Send(to, kind, body)
 }
 
-func (l loopback) Link(to wire.NodeID) wire.Link {
-	if to == l.member.Self.ID {
+func (l loopback) Link(to wire.MachineID) wire.Link {
+	if to == l.member.Self.ID.FirstMachine() {
 		return wire.Link{State: wire.Up}
 	}
 	return l.Net.Link(to)

@@ -85,11 +85,11 @@ func (m *Mirror) Close() error { return m.Follower.Close() }
 func (m *Mirror) Chain() *roster.Chain { return m.chain.Load() }
 
 // Self returns the mirror's ID, if a steward has admitted it.
-func (m *Mirror) Self() (id wire.NodeID, admitted bool) {
+func (m *Mirror) Self() (id wire.MachineID, admitted bool) {
 	if chain := m.Chain(); chain != nil {
 		id, admitted = chain.Current().MachineOf(m.cfg.Key.Public().(ed25519.PublicKey))
 	}
-	return id, admitted && id.IsMirror()
+	return id, admitted && !id.IsFirst()
 }
 
 // Store returns the store, or nil while it is closed. It may be closed at any moment.
@@ -143,7 +143,7 @@ func (m *Mirror) Run(task Task) time.Duration {
 }
 
 // Receive takes a message from a member's node.
-func (m *Mirror) Receive(from wire.NodeID, kind wire.Kind, body []byte) error {
+func (m *Mirror) Receive(from wire.MachineID, kind wire.Kind, body []byte) error {
 	switch s := m.serving.Load(); {
 	case kind == wire.Ask:
 		return s.answerer.Receive(m.cfg.Clock(), from, body)

@@ -32,8 +32,8 @@ func (m *Member) restarts(old, next *roster.Roster) bool {
 	switch {
 	case !next.Keeps(old):
 		m.cfg.Restart(fmt.Sprintf("roster %d merges a fork, and gives members other IDs", next.Number))
-	case stays && is.Addr != was.Addr && !m.Witness.Claimed():
-		m.cfg.Restart(fmt.Sprintf("roster %d has moved this node to %s", next.Number, is.Addr))
+	case stays && is.Addr() != was.Addr() && !m.Witness.Claimed():
+		m.cfg.Restart(fmt.Sprintf("roster %d has moved this node to %s", next.Number, is.Addr()))
 	default:
 		return false
 	}

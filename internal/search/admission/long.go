@@ -28,7 +28,7 @@ func (j *Job[T]) outranks(other *Job[T], at time.Duration) bool {
 // held counts the places of a member's jobs. If beside is not nil, it leaves out the jobs which that one outranks.
 func (q *Queue[T]) held(now time.Duration, member wire.NodeID, beside *Job[T]) (places int) {
 	for _, j := range q.running {
-		if j.placed && j.From == member && (beside == nil || !beside.outranks(j, now)) {
+		if j.placed && j.member() == member && (beside == nil || !beside.outranks(j, now)) {
 			places++
 		}
 	}
@@ -41,13 +41,13 @@ func (q *Queue[T]) nextLong(now time.Duration) (at int, entitled bool) {
 	var room [8]wire.NodeID
 	full := room[:0] // members that have their share, and so also for any later deadline
 	for i, j := range q.long {
-		if slices.Contains(full, j.From) {
+		if slices.Contains(full, j.member()) {
 			continue
 		}
-		if q.held(now, j.From, j) < q.share() {
+		if q.held(now, j.member(), j) < q.share() {
 			return i, true
 		}
-		full = append(full, j.From)
+		full = append(full, j.member())
 	}
 	return 0, false
 }
@@ -62,15 +62,15 @@ func (q *Queue[T]) displaces(now time.Duration, j *Job[T]) bool {
 	lastOfAll := true
 	for _, other := range q.running {
 		if other.placed && other.Deadline > j.Deadline {
-			if lastOfAll = false; other.From == j.From {
+			if lastOfAll = false; other.member() == j.member() {
 				return false
 			}
 		}
 	}
 	at, entitled := q.nextLong(now)
-	next, holds := q.long[at], q.held(now, j.From, nil)
-	if lastOfAll && next.outranks(j, j.started) && (entitled || next.From == j.From || holds > q.share()) {
+	next, holds := q.long[at], q.held(now, j.member(), nil)
+	if lastOfAll && next.outranks(j, j.started) && (entitled || next.member() == j.member() || holds > q.share()) {
 		return true
 	}
-	return holds > q.share() && q.held(now, next.From, nil) < q.share()
+	return holds > q.share() && q.held(now, next.member(), nil) < q.share()
 }

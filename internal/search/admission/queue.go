@@ -19,8 +19,8 @@ const (
 // Job is some work that a member wants done by a deadline.
 type Job[T any] struct {
 	Work              T
-	From              wire.NodeID
-	ID                uint64 // the member's name for it
+	From              wire.MachineID
+	ID                uint64 // that machine's name for it
 	Bytes             int
 	Arrived, Deadline time.Duration
 
@@ -31,6 +31,9 @@ type Job[T any] struct {
 	// cancelled says that the member no longer wants it.
 	cancelled atomic.Bool
 }
+
+// member returns whose share the job counts against. A member's machines have one share between them.
+func (j *Job[T]) member() wire.NodeID { return j.From.Member() }
 
 // Long reports whether the job has outrun its slice, in this run or an earlier one.
 func (j *Job[T]) Long() bool { return j.long.Load() }
@@ -86,7 +89,7 @@ func Workers(cores int) int { return cores + longPlaces(cores) }
 func (q *Queue[T]) Push(j *Job[T]) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	f := q.flowOf(j.From)
+	f := q.flowOf(j.member())
 	// Each turn of this flow comes after one turn of every other.
 	place, size := placeOf(f.jobs, j), j.Bytes+jobBytes
 	ahead := min(q.jobs, (place+1)*len(q.waiting))
@@ -175,7 +178,7 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if !j.long.Swap(true) {
-		q.countLong(j.From, 1)
+		q.countLong(j.member(), 1)
 	}
 	if !j.placed && q.placed < longPlaces(q.cores) {
 		j.placed, q.placed = true, q.placed+1
@@ -196,13 +199,13 @@ func (q *Queue[T]) Done(now time.Duration, j *Job[T], again bool) (more bool) {
 	if j.placed {
 		j.placed, q.placed = false, q.placed-1
 	}
-	f, took := q.flows[j.From], min(now-j.started, slice)
+	f, took := q.flows[j.member()], min(now-j.started, slice)
 	if again {
 		q.long = slices.Insert(q.long, placeOf(q.long, j), j)
 	} else {
 		f.bytes, q.bytes = f.bytes-j.Bytes-jobBytes, q.bytes-j.Bytes-jobBytes
 		if j.Long() {
-			q.countLong(j.From, -1)
+			q.countLong(j.member(), -1)
 		}
 	}
 	// One slow job, or a pause of the process, must not make the node look busy for long.
@@ -215,10 +218,10 @@ func (q *Queue[T]) Done(now time.Duration, j *Job[T], again bool) (more bool) {
 }
 
 // Cancel makes a job stop, now or as soon as it starts.
-func (q *Queue[T]) Cancel(from wire.NodeID, id uint64) {
+func (q *Queue[T]) Cancel(from wire.MachineID, id uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for _, jobs := range [...][]*Job[T]{q.running, q.long, q.flowOf(from).jobs} {
+	for _, jobs := range [...][]*Job[T]{q.running, q.long, q.flowOf(from.Member()).jobs} {
 		for _, j := range jobs {
 			if j.From == from && j.ID == id {
 				j.cancelled.Store(true)

@@ -12,7 +12,7 @@ import (
 
 type job = Job[struct{}]
 
-func push(t *testing.T, q *Queue[struct{}], from wire.NodeID, id uint64, deadline time.Duration) *job {
+func push(t *testing.T, q *Queue[struct{}], from wire.MachineID, id uint64, deadline time.Duration) *job {
 	t.Helper()
 	j := &job{From: from, ID: id, Deadline: deadline}
 	if !q.Push(j) {
@@ -143,7 +143,7 @@ func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			tick := func() time.Duration { return time.Duration(now.Add(random.Int64N(int64(slice)))) }
 			for i := uint64(0); i < 2000 || open.Load() > 0; i++ {
-				from, at := wire.NodeID(random.IntN(3)), tick()
+				from, at := wire.MachineID(random.IntN(3)), tick()
 				if i < 2000 && q.Push(&job{From: from, ID: i, Arrived: at, Deadline: at + time.Duration(random.IntN(10_000))*ms}) {
 					open.Add(1)
 				}
@@ -167,9 +167,9 @@ func BenchmarkAnAskThatMeetsNoOther(b *testing.B) {
 	q := NewQueue[struct{}](1)
 	for now := time.Hour; b.Loop(); now += 100 * time.Microsecond {
 		c.AdmitAsk(now, 0, q.Delay(now), 0)
-		q.Push(&job{From: wire.NodeID(now>>10) % 1000, Arrived: now, Deadline: now + time.Second})
+		q.Push(&job{From: wire.MachineID(now>>10) % 1000, Arrived: now, Deadline: now + time.Second})
 		j := q.Pop(now)
-		c.Heard(now, j.From, c.Report(now))
+		c.Heard(now, j.member(), c.Report(now))
 		q.Stops(now, j)
 		q.Done(now, j, false)
 	}

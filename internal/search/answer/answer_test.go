@@ -28,7 +28,7 @@ type bench struct {
 	store   *store.Store
 	current bool
 	replies []ask.Reply
-	to      []wire.NodeID
+	to      []wire.MachineID
 }
 
 func newBench(t *testing.T, ids ...string) *bench {
@@ -76,9 +76,9 @@ func (b *bench) delete(id string) time.Duration {
 	return b.Deleted(b.now, b.apply(store.Op{Kind: store.Delete, ID: id}), id)
 }
 
-func (b *bench) Link(wire.NodeID) wire.Link { return wire.Link{} }
+func (b *bench) Link(wire.MachineID) wire.Link { return wire.Link{} }
 
-func (b *bench) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
+func (b *bench) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
 	reply, err := ask.ParseReply(slices.Clone(body))
 	b.replies, b.to = append(b.replies, reply), append(b.to, to)
 	return err == nil
@@ -86,7 +86,7 @@ func (b *bench) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
 
 var firstPage = query.Page{Limit: 10}
 
-func (b *bench) ask(from wire.NodeID, bodies int) {
+func (b *bench) ask(from wire.MachineID, bodies int) {
 	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{}).Append(nil)}
 	req := ask.Request{Op: ask.OpSearch, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
 	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {

@@ -101,7 +101,7 @@ func (a *Answerer) Inherit(now clock.Instant) {
 }
 
 // Receive queues an ask, or turns it away at once.
-func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
 	req, err := ask.ParseRequest(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		a.Stats.Unsupported.Add(1)
@@ -129,7 +129,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.NodeID, body []byte) err
 	return nil
 }
 
-func (a *Answerer) turnAway(now time.Duration, from wire.NodeID, reply ask.Reply) {
+func (a *Answerer) turnAway(now time.Duration, from wire.MachineID, reply ask.Reply) {
 	reply.Report, reply.Roster = a.cfg.Admission.Report(now), a.cfg.Roster()
 	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 }
@@ -190,7 +190,7 @@ func (a *Answerer) answer(j *job, now time.Duration, s *scratch) (ask.Status, []
 		return ask.Unsupported, nil
 	}
 	a.Stats.Failed.Add(1)
-	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.From, err))
+	a.cfg.Failed(fmt.Errorf("answering member %d: %w", j.From.Member(), err))
 	return ask.Failed, nil
 }
 

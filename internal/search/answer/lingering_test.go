@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-func (b *bench) receive(from wire.NodeID, req ask.Request) {
+func (b *bench) receive(from wire.MachineID, req ask.Request) {
 	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
 	}

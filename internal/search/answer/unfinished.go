@@ -27,7 +27,7 @@ type unfinished struct {
 
 // askName is a planner, and the ID of one of its requests. A page goes by the request that began it.
 type askName struct {
-	from wire.NodeID
+	from wire.MachineID
 	id   uint64
 }
 
@@ -64,10 +64,10 @@ func (u *unfinishedPages) keep(name askName, page *unfinished, now time.Duration
 	}
 	counts := map[wire.NodeID]int{}
 	for name := range u.pages {
-		counts[name.from]++
+		counts[name.from.Member()]++
 	}
 	u.dropLocked(slices.MaxFunc(slices.Collect(maps.Keys(u.pages)), func(a, b askName) int {
-		return cmp.Or(counts[a.from]-counts[b.from], cmp.Compare(a.from, b.from), cmp.Compare(b.id, a.id))
+		return cmp.Or(counts[a.from.Member()]-counts[b.from.Member()], cmp.Compare(a.from, b.from), cmp.Compare(b.id, a.id))
 	}))
 }
 

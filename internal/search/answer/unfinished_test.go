@@ -23,7 +23,7 @@ func (b *bench) writeLarge(id, letter string) {
 }
 
 // piece asks for a first reply or, if resumes is not zero, for the piece after the record "a".
-func (b *bench) piece(from wire.NodeID, id, resumes uint64) ask.Hits {
+func (b *bench) piece(from wire.MachineID, id, resumes uint64) ask.Hits {
 	search := ask.Search{Bodies: 10, Page: firstPage, Resumes: resumes, Query: query.All().Append(nil)}
 	if resumes != 0 {
 		search.Bytes, search.Page.After = ask.MaxBytes, &query.Position{Rank: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro(), Archive: "a", ID: "a"}

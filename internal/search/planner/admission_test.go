@@ -116,7 +116,7 @@ func TestRepliesThatAreLateOrWereNeverAskedForNameNoPrice(t *testing.T) {
 	s.Step(w.now)
 	for i := range uint64(3000) {
 		reply := ask.Reply{ID: s.calls.serial<<callBits - 1000 + i, Status: ask.Busy, Load: 255, Report: alarming}
-		must(t, w.planner.Receive(w.now, wire.NodeID(1+i%2), reply.Append(nil)))
+		must(t, w.planner.Receive(w.now, wire.NodeID(1+i%2).FirstMachine(), reply.Append(nil)))
 	}
 	if len(s.calls.inbox.events) > 1 {
 		t.Errorf("the search holds %d replies", len(s.calls.inbox.events))

@@ -22,10 +22,7 @@ func (el *eliminator) findBystanders(state *view.State) {
 		if t.id != el.self && t.records == 0 && t.coveredBy(e) && el.isEmpty(e.Manifest) && (!t.silent || el.vouchedFor(t.id)) {
 			continue
 		}
-		if member.Mirror.Key != nil {
-			t.mirror, t.firstEra = el.mirror(t.id, e)
-			p.mirrored = p.mirrored || t.mirror != nil
-		}
+		t.copies = el.copiesOf(member, e)
 		p.bystanders = append(p.bystanders, t)
 	}
 }

@@ -19,7 +19,7 @@ type racingNet struct {
 	replying sync.WaitGroup
 }
 
-func (n *racingNet) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
+func (n *racingNet) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
 	body = slices.Clone(body)
 	for range 2 {
 		n.replying.Go(func() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
 	"tidewater/internal/summary/manifest"
@@ -67,10 +68,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 			p.ruledOut.byManifest(id, t.judgement.Cause)
 		} else if eligible {
 			member, _ := el.roster.ByID(id)
-			if t.archive = member.Archive; member.Mirror.Key != nil {
-				t.mirror, t.firstEra = el.mirror(id, e)
-				p.mirrored = p.mirrored || t.mirror != nil
-			}
+			t.archive, t.copies = member.Archive, el.copiesOf(member, e)
 			p.targets = append(p.targets, t)
 		}
 	}
@@ -175,18 +173,22 @@ func (el *eliminator) readPledges() {
 	}
 }
 
-// mirror returns the pledge that lets this search ask a member's mirror, or nil, and what the mirror must hold.
-func (el *eliminator) mirror(id wire.NodeID, e *view.Entry) (*pledge.Pledge, manifest.Era) {
-	p := witness.NamingPledge(el.state, id)
+// copiesOf returns the terms on which this search may ask a member's other machines, and notes in the plan if it may.
+func (el *eliminator) copiesOf(member *roster.Member, e *view.Entry) copies {
+	if len(member.Machines) == 1 || el.Undeleted > 0 {
+		return copies{}
+	}
+	p := witness.NamingPledge(el.state, member.ID)
 	if p == nil {
-		return nil, manifest.Era{}
+		return copies{}
 	}
 	if !e.Fresh(el.start) {
-		if el.readPledges(); !el.pledges.Newest(id, p) {
-			return nil, manifest.Era{}
+		if el.readPledges(); !el.pledges.Newest(member.ID, p) {
+			return copies{}
 		}
 	}
-	return p, e.Manifest.FirstEra
+	el.plan.copied = true
+	return copies{naming: p, firstEra: e.Manifest.FirstEra}
 }
 
 // readArchives notes which members the search covers.

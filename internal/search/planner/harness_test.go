@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/pledge"
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -42,15 +44,16 @@ type owner struct {
 
 type parcel struct {
 	at   time.Duration
-	to   wire.NodeID
+	to   wire.MachineID
 	body []byte
 }
 
 // world is one planner, member 0, among owners, in virtual time.
 type world struct {
-	t       *testing.T
+	t       testing.TB
 	now     clock.Instant
 	owners  []*owner
+	copies  map[wire.MachineID]*owner // the machines other than the members' first
 	view    *view.Table
 	planner *Planner
 	members *rostertest.Alliance
@@ -62,8 +65,8 @@ type world struct {
 	perReading time.Duration
 }
 
-func newWorld(t *testing.T, n int, seed uint64) *world {
-	w := &world{t: t, now: clock.Instant{Wall: 1.8e15, Mono: time.Hour}, members: rostertest.New(n, 1)}
+func newWorld(t testing.TB, n int, seed uint64) *world {
+	w := &world{t: t, now: clock.Instant{Wall: 1.8e15, Mono: time.Hour}, members: rostertest.New(n, 1), copies: map[wire.MachineID]*owner{}}
 	w.view = view.New(w.members.Roster)
 	for _, m := range w.members.Roster.Members {
 		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Link{State: wire.Up, RTT: time.Millisecond}})
@@ -138,24 +141,53 @@ func (k keeper) Layer(owner wire.NodeID, root manifest.Digest) *manifest.Layer {
 	return nil
 }
 
-func (w *world) Link(to wire.NodeID) wire.Link { return w.owners[to].link }
+// copy gives a member one more machine, with the same records, and returns that.
+func (w *world) copy(member wire.NodeID) *owner {
+	m := &w.members.Roster.Members[member]
+	id := member.Machine(len(m.Machines))
+	m.Machines = append(m.Machines, roster.Machine{ID: id})
+	w.copies[id] = new(*w.owners[member])
+	return w.copies[id]
+}
 
-func (w *world) Send(to wire.NodeID, _ wire.Kind, body []byte) bool {
-	if o := w.owners[to]; !o.paused {
+func (w *world) machine(id wire.MachineID) *owner {
+	if id.IsFirst() {
+		return w.owners[id.Member()]
+	}
+	return w.copies[id]
+}
+
+// start starts a search as if the pledges named all copies.
+func (w *world) start(req Request) *Search {
+	s := w.planner.Start(w.now, req, func() {})
+	for i, t := range s.plan.targets {
+		if w.copies[t.id.Machine(1)] != nil {
+			s.plan.targets[i].copies.naming, s.plan.copied = &namingPledge, true
+		}
+	}
+	return s
+}
+
+var namingPledge = pledge.Pledge{Number: 1, Mirror: 1}
+
+func (w *world) Link(to wire.MachineID) wire.Link { return w.machine(to).link }
+
+func (w *world) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
+	if o := w.machine(to); !o.paused {
 		w.mail = append(w.mail, parcel{w.now.Mono + o.link.RTT + o.delay, to, slices.Clone(body)})
 	}
 	return true
 }
 
 func (w *world) answer(l parcel) {
-	o := w.owners[l.to]
+	o := w.machine(l.to)
 	req, err := ask.ParseRequest(l.body)
 	must(w.t, err)
 	reply := ask.Reply{ID: req.ID, Status: ask.OK, Roster: w.members.Roster.Version()}
 	switch req.Op {
 	case ask.OpProve:
 		w.probes++
-		reply.Payload, err = manifest.Prove(nil, req.Payload, keeper{w, l.to})
+		reply.Payload, err = manifest.Prove(nil, req.Payload, keeper{w, l.to.Member()})
 		must(w.t, err)
 	case ask.OpStats:
 		reply.Payload = o.stats(w.decode(req.Payload))
@@ -255,7 +287,7 @@ func (w *world) request(text string, limit int) Request {
 // run steps a search to its end.
 func (w *world) run(req Request) *Search {
 	w.mail = nil
-	s := w.planner.Start(w.now, req, func() {})
+	s := w.start(req)
 	for {
 		wait, done := s.Step(w.now)
 		if done {
@@ -313,7 +345,7 @@ func judge(req Request, r Result, owners []*owner) error {
 	return nil
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -17,30 +17,30 @@ const (
 	callMask = 1<<callBits - 1
 )
 
-// replied replaces the member's id in inbox.awaited once its reply has come.
-const replied wire.NodeID = math.MaxUint32
+// replied replaces the machine's id in inbox.awaited once its reply has come.
+const replied wire.MachineID = math.MaxUint32
 
 // event is a reply, or the news that a link broke.
 type event struct {
-	from     wire.NodeID
+	from     wire.MachineID
 	reply    ask.Reply
 	linkDown bool
 	noRoom   bool // the reply's payload was discarded for lack of memory
 }
 
 // inbox holds what arrives for a search between its steps. It takes one reply to each request, from the
-// member that was asked, so that nobody can fill it or answer for another. It is safe for concurrent use.
+// machine that was asked, so that nobody can fill it or answer for another. It is safe for concurrent use.
 type inbox struct {
 	wake   func()
 	memory *memory.Account
 
 	mu      sync.Mutex
-	awaited []wire.NodeID // by the index of the request
+	awaited []wire.MachineID // by the index of the request
 	events  []event
 }
 
 // await notes who may answer the search's next request.
-func (in *inbox) await(from wire.NodeID) {
+func (in *inbox) await(from wire.MachineID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.awaited = append(in.awaited, from)
@@ -54,7 +54,7 @@ func (in *inbox) awaits(index int) bool {
 }
 
 // postReply keeps a copy of a reply if it was awaited, and reports whether it was.
-func (in *inbox) postReply(from wire.NodeID, reply ask.Reply) bool {
+func (in *inbox) postReply(from wire.MachineID, reply ask.Reply) bool {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	index := int(reply.ID & callMask)
@@ -82,7 +82,7 @@ func (in *inbox) close() {
 	in.awaited = nil
 }
 
-func (in *inbox) postLinkDown(peer wire.NodeID) {
+func (in *inbox) postLinkDown(peer wire.MachineID) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if slices.Contains(in.awaited, peer) {

@@ -16,8 +16,7 @@ const (
 	heardMemory = 30 * time.Second
 )
 
-// peer is what past requests have shown of one machine: a member's node or its mirror. Each reply from it resets every
-// field.
+// peer is what past requests have shown of one machine. Each reply from it resets every field.
 type peer struct {
 	heardAt time.Duration // of the last reply; zero for none
 	load    time.Duration // the wait in its queue, as it last reported
@@ -51,24 +50,24 @@ func (p peer) heardLately(now time.Duration) bool {
 // peers holds the peer of each machine, for all searches. It is safe for concurrent use.
 type peers struct {
 	mu   sync.Mutex
-	byID []peer // by NodeID.Place
+	byID []peer // by MachineID.Index
 }
 
 // at returns a peer's slot. The caller holds mu.
-func (ps *peers) at(id wire.NodeID) *peer {
-	if short := id.Place() + 1 - len(ps.byID); short > 0 {
+func (ps *peers) at(id wire.MachineID) *peer {
+	if short := id.Index() + 1 - len(ps.byID); short > 0 {
 		ps.byID = append(ps.byID, make([]peer, short)...)
 	}
-	return &ps.byID[id.Place()]
+	return &ps.byID[id.Index()]
 }
 
-func (ps *peers) get(id wire.NodeID) peer {
+func (ps *peers) get(id wire.MachineID) peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	return *ps.at(id)
 }
 
-func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
+func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
@@ -76,7 +75,7 @@ func (ps *peers) heard(id wire.NodeID, now time.Duration, reply *ask.Reply) {
 }
 
 // asking notes a request to a peer, and returns what was known of it before.
-func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
+func (ps *peers) asking(id wire.MachineID, now time.Duration) peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
@@ -86,14 +85,14 @@ func (ps *peers) asking(id wire.NodeID, now time.Duration) peer {
 }
 
 // linkBroke stops counting a peer's requests as unanswered, since they may never have reached it.
-func (ps *peers) linkBroke(id wire.NodeID) {
+func (ps *peers) linkBroke(id wire.MachineID) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.at(id).owedSince = 0
 }
 
 // stall marks a peer as stalled, unless it has replied to anything since the time sent.
-func (ps *peers) stall(id wire.NodeID, sent time.Duration) {
+func (ps *peers) stall(id wire.MachineID, sent time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.at(id); p.heardAt <= sent {

@@ -30,8 +30,8 @@ type plan struct {
 	// closed says that the search names only this node's own archive. Any other may have a new node in a later roster.
 	closed bool
 	// oldest is the age, at the start, of the oldest beat that the search relies on.
-	oldest   time.Duration
-	mirrored bool // some target has a mirror
+	oldest time.Duration
+	copied bool // some target has a copy that may be asked
 	// refused says that admission has turned the search away, perhaps before its manifests were opened, or has ended it.
 	refused bool
 }
@@ -72,17 +72,24 @@ type target struct {
 	// judgement is what that version proves. It is zero unless somebody vouches for the
 	// version, and the version covers the writes that the search must see.
 	judgement manifest.Judgement
-	mirror    *pledge.Pledge // the pledge that lets this search ask its mirror, or nil
-	firstEra  manifest.Era   // what that mirror must hold
-	machine   *wire.NodeID   // of those two, the one that last answered, if either has
-	watched   bool           // Request.After has a token for it
-	silent    bool           // it has no live beat
-	vouched   bool           // it is silent, but its witnesses vouch for its manifest
-	weighs    bool           // it holds no match, and is eligible only since the weights of words lack its statistics
-	confirms  bool           // it is counted in plan.confirmed
+	copies    copies
+	watched   bool // Request.After has a token for it
+	silent    bool // it has no live beat
+	vouched   bool // it is silent, but its witnesses vouch for its manifest
+	weighs    bool // it holds no match, and is eligible only since the weights of words lack its statistics
+	confirms  bool // it is counted in plan.confirmed
 
 	watch
 	fate
+}
+
+// copies says on what terms a search may ask a member's machines other than its leader. By the zero value it may not.
+type copies struct {
+	naming   *pledge.Pledge // lets them answer
+	firstEra manifest.Era   // what they must hold
+	// answerer is the machine that has last answered an ask of this search, if pinned says that one has.
+	answerer wire.MachineID
+	pinned   bool
 }
 
 // fate is what became of a target. At the end it has answered, or is outranked, or is missing for a reason.

@@ -12,6 +12,7 @@
 //
 //	target     a member that is eligible: nothing has proved that it holds no match
 //	bystander  a searched member that has records and is no target; a search by relevance needs its word statistics
+//	leader     the machine of a member that takes its writes and sends its beats
 //	silent     said of a member with no beat younger than the lease
 //	ask        a request for a member's matches
 //	probe      a request to a keeper, which holds other members' filters, for proofs
@@ -49,7 +50,7 @@ import (
 
 // Config is what a Planner needs from its node.
 type Config struct {
-	Self   wire.NodeID
+	Self   wire.MachineID
 	View   *view.Table
 	Layers manifest.Layers
 	// Net must also carry messages from Self to Self.
@@ -110,7 +111,7 @@ func New(cfg Config) *Planner {
 
 // Receive passes a reply to the search that waits for it. If none does, the reply only updates what is known of its
 // sender.
-func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) error {
+func (p *Planner) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
 	reply, err := ask.ParseReply(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		reply.Status = ask.Unsupported
@@ -122,13 +123,13 @@ func (p *Planner) Receive(now clock.Instant, from wire.NodeID, body []byte) erro
 	in := p.inboxes[reply.ID>>callBits]
 	p.mu.Unlock()
 	if in != nil && in.postReply(from, reply) {
-		p.cfg.Admission.Heard(now.Mono, from.Member(), reply.Report) // a node and its mirror count as one
+		p.cfg.Admission.Heard(now.Mono, from.Member(), reply.Report) // a member's machines count as one
 	}
 	return nil
 }
 
 // LinkDown tells the searches in progress that the link to a peer broke, so their requests to it may have been lost.
-func (p *Planner) LinkDown(peer wire.NodeID) {
+func (p *Planner) LinkDown(peer wire.MachineID) {
 	p.peers.linkBroke(peer)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -138,8 +139,8 @@ func (p *Planner) LinkDown(peer wire.NodeID) {
 	}
 }
 
-// Load returns the wait in a member's queue, if it has reported one lately.
-func (p *Planner) Load(now time.Duration, id wire.NodeID) time.Duration {
+// Load returns the wait in a machine's queue, if it has reported one lately.
+func (p *Planner) Load(now time.Duration, id wire.MachineID) time.Duration {
 	return p.peers.get(id).loadAt(now)
 }
 

@@ -32,7 +32,7 @@ type Request struct {
 	After   []Token
 	Explain bool
 	// Undeleted, if not zero, leaves out all of an archive's hits unless it knows that none was deleted for so long before it is asked.
-	// Only its node can know that, so its mirror is not asked.
+	// Only its leader can know that, so no other machine is asked.
 	Undeleted time.Duration
 	// ETags asks for each record's ETag as its Body. An owner of an earlier release sends the record. Neither is checked, so no client may get it.
 	ETags bool

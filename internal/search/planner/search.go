@@ -53,7 +53,7 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 	s := &Search{planner: p, pruner: manifest.NewPruner(req.Query, req.Page), scratch: scratches.Get().(*scratch), due: never}
 	s.job = job{
 		Request: req, encoded: req.Query.Append(nil), start: now, deadline: now.Mono + req.Deadline, lag: p.cfg.Lag(),
-		self: p.cfg.Self, net: &s.calls, ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
+		self: p.cfg.Self.Member(), net: &s.calls, ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
 	s.calls.serial, s.job.rand = p.register(s.calls.inbox)

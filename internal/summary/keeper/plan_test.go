@@ -14,8 +14,8 @@ import (
 // nowhere is a node with no layers of its own and no way to its peers.
 type nowhere struct{}
 
-func (nowhere) Send(wire.NodeID, wire.Kind, []byte) bool           { return false }
-func (nowhere) Link(wire.NodeID) wire.Link                         { return wire.Link{} }
+func (nowhere) Send(wire.MachineID, wire.Kind, []byte) bool        { return false }
+func (nowhere) Link(wire.MachineID) wire.Link                      { return wire.Link{} }
 func (nowhere) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
 
 func lonely(t *testing.T, members *view.Table) *Keeper {

@@ -70,13 +70,27 @@ func (f *faults) fork(n *Node) {
 	f.after(f.upTo(time.Minute), nil, f.Heal)
 }
 
-// Node.ID is a node's place in World.Nodes. Until a fork it is also its ID in every roster.
+// Node.ID is a node's place in World.Nodes, and a mirror has its node's. Until a fork it is also the member's ID in every roster.
 
-// idIn returns the node's ID in r.
-func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
+// machineID returns the machine's ID by Node.ID.
+func (n *Node) machineID() wire.MachineID {
+	if n.of != nil {
+		return n.ID.Machine(1)
+	}
+	return n.ID.FirstMachine()
+}
+
+// machineIn returns the ID in r of a node or a mirror.
+func (n *Node) machineIn(r *roster.Roster) (wire.MachineID, bool) {
 	if n.of != nil {
 		return r.MachineOf(n.public())
 	}
+	id, ok := n.idIn(r)
+	return id.FirstMachine(), ok
+}
+
+// idIn returns the ID in r of a node's member.
+func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
 	if !n.world.forked {
 		_, ok := r.ByID(n.ID)
 		return n.ID, ok
@@ -88,12 +102,17 @@ func (n *Node) idIn(r *roster.Roster) (wire.NodeID, bool) {
 	return m.ID, true
 }
 
+// machineAt returns the node or mirror that has an ID in the process's roster.
+func (p *process) machineAt(id wire.MachineID) *Node {
+	if id.IsFirst() {
+		return p.peer(id.Member())
+	}
+	return p.peer(id.Member()).mirrorIn(p.chain.Current())
+}
+
 // peer returns the node that has an ID in the process's roster.
 func (p *process) peer(id wire.NodeID) *Node {
 	w := p.node.world
-	if id.IsMirror() {
-		return p.peer(id.Member()).mirrorIn(p.chain.Current())
-	}
 	if m, ok := p.chain.Current().ByID(id); ok && w.forked {
 		for _, n := range w.Nodes {
 			if n.Archive == m.Archive {

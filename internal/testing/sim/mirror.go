@@ -20,7 +20,7 @@ import (
 // NewMirrored is New with a mirror for each of the members that mirrored picks.
 func NewMirrored(seed uint64, members int, mirrored func(int) bool) *World {
 	w := New(seed, members)
-	charter := roster.Charter{Name: "test", Stewards: w.alliance.Roster.Stewards, Founders: slices.Clone(w.alliance.Roster.Members)}
+	charter := roster.Charter{Name: "test", Stewards: w.alliance.Roster.Stewards, Founders: w.alliance.Founders()}
 	for i, n := range w.Nodes {
 		if mirrored(i) {
 			charter.Founders[i].Mirror = roster.Mirror{Key: n.NewMirror().public(), Addr: "spare:1"}
@@ -41,7 +41,7 @@ func NewMirrored(seed uint64, members int, mirrored func(int) bool) *World {
 // NewMirror makes a mirror and puts it in the node's settings. It is not running, and no steward has admitted it.
 func (n *Node) NewMirror() *Node {
 	n.Mirror = &Node{
-		ID: n.ID.Mirror(), Archive: n.Archive + "'s mirror", world: n.world, disk: EmptyDisk(),
+		ID: n.ID, Archive: n.Archive + "'s mirror", world: n.world, disk: EmptyDisk(),
 		of: n, key: n.world.alliance.MirrorKey(n.Archive, len(n.mirrors)),
 	}
 	n.mirrors = append(n.mirrors, n.Mirror)
@@ -75,11 +75,11 @@ func (w *World) Machines() []*Node {
 // mirrorIn returns the one of the node's mirrors that a roster has, or else one that never ran.
 func (n *Node) mirrorIn(r *roster.Roster) *Node {
 	for _, m := range n.mirrors {
-		if _, ok := m.idIn(r); ok {
+		if _, ok := m.machineIn(r); ok {
 			return m
 		}
 	}
-	return &Node{ID: n.ID.Mirror(), world: n.world, of: n, key: n.world.alliance.Steward, stoppedAt: -time.Hour}
+	return &Node{ID: n.ID, world: n.world, of: n, key: n.world.alliance.Steward, stoppedAt: -time.Hour}
 }
 
 var noLog = slog.New(slog.DiscardHandler)
@@ -125,7 +125,7 @@ func (n *Node) restore() {
 	p.wake(core.Mirroring)
 }
 
-func (r restorer) Receive(wire.NodeID, wire.Kind, []byte) error { return nil }
+func (r restorer) Receive(wire.MachineID, wire.Kind, []byte) error { return nil }
 
 func (r restorer) Run(core.Task) time.Duration {
 	p, n := r.process, r.process.node

@@ -54,12 +54,17 @@ const (
 	noticeAfter = 2 * time.Second
 )
 
+// direction is the way from one machine to another.
+type direction [2]wire.MachineID
+
+func between(from, to *Node) direction { return direction{from.machineID(), to.machineID()} }
+
 // Cut loses what each of from sends to each of to, until Heal.
 func (w *World) Cut(from, to []*Node) {
 	for _, a := range from {
 		for _, b := range to {
 			if a != b {
-				w.cuts[[2]wire.NodeID{a.ID, b.ID}] = w.now
+				w.cuts[between(a, b)] = w.now
 			}
 		}
 	}
@@ -76,11 +81,11 @@ func (w *World) Heal() {
 }
 
 // Send implements wire.Net. A message can reach a later process than the one that it was meant for.
-func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (p *process) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if p.chain == nil {
 		return false
 	}
-	w, from, dest := p.node.world, p.node, p.peer(to)
+	w, from, dest := p.node.world, p.node, p.machineAt(to)
 	if !p.links(dest) || p.dead || from.hidden(dest, kind) || from.deceived != nil && !isReply(body) {
 		return false
 	}
@@ -91,7 +96,7 @@ func (p *process) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {
 		w.onWitness(p.node)
 	}
-	if _, cut := w.cuts[[2]wire.NodeID{from.ID, dest.ID}]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
+	if _, cut := w.cuts[between(from, dest)]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
 		return true
 	}
 	delay := p.spent + w.delay(from, dest) + w.upTo(w.Weather.Jitter)
@@ -131,7 +136,7 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 		return
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
-	id, _ := from.idIn(p.chain.Current())
+	id, _ := from.machineIn(p.chain.Current())
 	if err := p.core.Receive(id, kind, body); err != nil && !from.repeated && !p.node.world.forked {
 		p.failed(err)
 	}
@@ -139,16 +144,16 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 
 // links reports whether the process's roster has both itself and peer.
 func (p *process) links(peer *Node) bool {
-	_, self := p.node.idIn(p.chain.Current())
-	_, other := peer.idIn(p.chain.Current())
+	_, self := p.node.machineIn(p.chain.Current())
+	_, other := peer.machineIn(p.chain.Current())
 	return self && other
 }
 
 // refuse does what a mesh does with a dialler that it has no link for: whichever is ahead tells the other.
 func (p *process) refuse(dialler *Node) {
 	w := p.node.world
-	_, there := w.cuts[[2]wire.NodeID{dialler.ID, p.node.ID}]
-	_, back := w.cuts[[2]wire.NodeID{p.node.ID, dialler.ID}]
+	_, there := w.cuts[between(dialler, p.node)]
+	_, back := w.cuts[between(p.node, dialler)]
 	if there || back || !dialler.Running() || dialler.process.chain == nil || !dialler.process.links(p.node) {
 		return
 	}
@@ -188,8 +193,8 @@ func (p *process) part(id wire.NodeID, wait time.Duration) {
 	w, dest := p.node.world, p.peer(id)
 	w.after(wait, p, func() {
 		body, ok := p.Witness.Parting(id)
-		_, there := w.cuts[[2]wire.NodeID{p.node.ID, dest.ID}]
-		_, back := w.cuts[[2]wire.NodeID{dest.ID, p.node.ID}]
+		_, there := w.cuts[between(p.node, dest)]
+		_, back := w.cuts[between(dest, p.node)]
 		if to := dest.process; ok && !there && !back && dest.Running() {
 			if from, removed := to.chain.Current().RemovedID(p.Self.Key); removed {
 				w.after(w.delay(p.node, dest), to, func() { to.Witness.Parted(to.clock(), from, body) })
@@ -201,13 +206,13 @@ func (p *process) part(id wire.NodeID, wait time.Duration) {
 }
 
 // Link implements wire.Net.
-func (p *process) Link(to wire.NodeID) wire.Link {
-	w, peer := p.node.world, p.peer(to)
+func (p *process) Link(to wire.MachineID) wire.Link {
+	w, peer := p.node.world, p.machineAt(to)
 	link := wire.Link{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}
-	for _, way := range [][2]wire.NodeID{{p.node.ID, peer.ID}, {peer.ID, p.node.ID}} {
+	for _, way := range []direction{between(p.node, peer), between(peer, p.node)} {
 		if since, cut := w.cuts[way]; cut && w.now-since > noticeAfter {
 			link.State = wire.Down
 		}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewater/internal/membership/pledge"
-	"tidewater/internal/transport/wire"
 )
 
 // The judge's own record of the faults that it has caused. It takes a witness to have missed something only if one of them
@@ -16,8 +15,8 @@ const servesWithin = 15 * time.Second
 
 // outages says when faults last ended. Those of one machine are in its process.
 type outages struct {
-	roughAt  time.Duration                    // the weather was not calm, a clock was wrong, or a step of the roster was on its way
-	healedAt map[[2]wire.NodeID]time.Duration // by sender and receiver
+	roughAt  time.Duration               // the weather was not calm, a clock was wrong, or a step of the roster was on its way
+	healedAt map[direction]time.Duration // by sender and receiver
 }
 
 // noteWeather is called for each message that the process sends.
@@ -51,7 +50,7 @@ func (n *Node) lacksNote() bool { return n.restored && n.disk.notedAt < n.notedA
 
 // uncut reports whether the network has carried every message between two nodes since a time.
 func (w *World) uncut(a, b *Node, since time.Duration) bool {
-	return w.roughAt < since && !w.cut(a, b) && !w.cut(b, a) && max(w.healedAt[[2]wire.NodeID{a.ID, b.ID}], w.healedAt[[2]wire.NodeID{b.ID, a.ID}]) < since
+	return w.roughAt < since && !w.cut(a, b) && !w.cut(b, a) && max(w.healedAt[between(a, b)], w.healedAt[between(b, a)]) < since
 }
 
 // inTouch reports whether no fault has struck either node, or the network between them, since a time.

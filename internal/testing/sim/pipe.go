@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/storage/mirror"
-	"tidewater/internal/transport/wire"
 )
 
 // As on a real link to a mirror, a connection ends after pipeSilence, and a node that has none dials again within redialAfter.
@@ -56,7 +55,7 @@ func (p *process) dial(m *Node, port *mirror.Port, wait time.Duration) {
 }
 
 func (w *World) cut(from, to *Node) bool {
-	_, cut := w.cuts[[2]wire.NodeID{from.ID, to.ID}]
+	_, cut := w.cuts[between(from, to)]
 	return cut
 }
 

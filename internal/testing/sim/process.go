@@ -59,7 +59,7 @@ type process struct {
 	mirror       *core.Mirror
 	core         interface {
 		Run(core.Task) time.Duration
-		Receive(wire.NodeID, wire.Kind, []byte) error
+		Receive(wire.MachineID, wire.Kind, []byte) error
 	}
 	pipes []*pipe
 	workload
@@ -174,7 +174,7 @@ func (n *Node) Kill() {
 	for _, peer := range w.Nodes {
 		if other := peer.process; other != nil {
 			w.after(w.Weather.Delay, other, func() {
-				if id, ok := n.idIn(other.chain.Current()); ok || !w.forked && n.of == nil {
+				if id, ok := n.machineIn(other.chain.Current()); ok || !w.forked && n.of == nil {
 					other.LinkDown(id)
 				}
 			})

@@ -40,11 +40,11 @@ type World struct {
 	now       time.Duration
 	events    events
 	scheduled uint64
-	maxEvents uint64                           // if set, turns a run that would never end into a failure
-	cuts      map[[2]wire.NodeID]time.Duration // since when, by sender and receiver
-	heads     map[string]*manifest.Head        // those verified, by key and bytes
-	onWitness func(*Node)                      // if set, is told of each message that a witness or its ward sends
-	garble    func([]byte) []byte              // if set, returns what arrives in place of each message
+	maxEvents uint64                      // if set, turns a run that would never end into a failure
+	cuts      map[direction]time.Duration // since when, by sender and receiver
+	heads     map[string]*manifest.Head   // those verified, by key and bytes
+	onWitness func(*Node)                 // if set, is told of each message that a witness or its ward sends
+	garble    func([]byte) []byte         // if set, returns what arrives in place of each message
 	trace     uint64
 	violation error
 	outages
@@ -54,8 +54,8 @@ type World struct {
 func New(seed uint64, members int) *World {
 	w := &World{
 		Weather: Calm, founders: members, rng: rand.New(rand.NewPCG(seed, 0x71de)),
-		alliance: rostertest.New(members, seed), cuts: map[[2]wire.NodeID]time.Duration{},
-		heads: map[string]*manifest.Head{}, outages: outages{healedAt: map[[2]wire.NodeID]time.Duration{}},
+		alliance: rostertest.New(members, seed), cuts: map[direction]time.Duration{},
+		heads: map[string]*manifest.Head{}, outages: outages{healedAt: map[direction]time.Duration{}},
 	}
 	for range members {
 		w.addNode()

@@ -30,7 +30,7 @@ func (g *Gossip) admit(from wire.NodeID, bytes int) bool {
 	if wait <= 0 {
 		peerBudget.Spend(&p.budget, now, cost)
 	} else if g.cfg.StopReading != nil {
-		g.cfg.StopReading(from, wait)
+		g.cfg.StopReading(from.FirstMachine(), wait)
 	}
 	return wait <= 0
 }

@@ -42,7 +42,7 @@ type Config struct {
 	// Wake asks for an early Tick. It must not block.
 	Wake func()
 	// StopReading, if set, is told for how long nothing more need be read from a member. It must not block.
-	StopReading func(wire.NodeID, time.Duration)
+	StopReading func(wire.MachineID, time.Duration)
 	// RosterChanged is told of each newly stored roster, in order.
 	RosterChanged func(*roster.Roster)
 	// Restarts, if set, reports whether the node must restart to use a roster that it has stored. If so, gossip goes on
@@ -264,7 +264,7 @@ func (g *Gossip) member(id wire.NodeID) bool {
 func (g *Gossip) send(to wire.NodeID, kind wire.Kind) {
 	const retained = 32 << 10
 	g.stats.BytesSent += uint64(len(g.out))
-	g.cfg.Net.Send(to, kind, g.out)
+	g.cfg.Net.Send(to.FirstMachine(), kind, g.out)
 	if cap(g.out) > retained {
 		g.out, g.part = nil, nil
 	}

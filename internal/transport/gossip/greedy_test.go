@@ -90,8 +90,8 @@ func TestAMemberCannotPushMoreThanItsBudget(t *testing.T) {
 		n.expectErrors = true
 		owner, victim := n.nodes[0], n.nodes[1]
 		stops := 0
-		victim.cfg.StopReading = func(id wire.NodeID, d time.Duration) {
-			if stops++; id != owner.id || d > 2*time.Second {
+		victim.cfg.StopReading = func(id wire.MachineID, d time.Duration) {
+			if stops++; id.Member() != owner.id || d > 2*time.Second {
 				t.Fatalf("%s: member %d is left unread for %v", name, id, d)
 			}
 		}

@@ -323,10 +323,10 @@ func (a *node) maintain() {
 	}
 }
 
-func (a *node) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (a *node) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	n := a.net
 	if body = bytes.Clone(body); n.tamper != nil {
-		body = n.tamper(a.id, to, body)
+		body = n.tamper(a.id, to.Member(), body)
 	}
 	if body == nil || int(to) >= len(n.nodes) {
 		return true
@@ -349,7 +349,7 @@ func (a *node) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
 }
 
 // Link never says that a peer is down, which is the hardest case.
-func (a *node) Link(wire.NodeID) wire.Link { return wire.Link{State: wire.Up} }
+func (a *node) Link(wire.MachineID) wire.Link { return wire.Link{State: wire.Up} }
 
 // write stores a record of new words, and returns one of them.
 func (a *node) write(words int) (word string) {

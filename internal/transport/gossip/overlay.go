@@ -55,7 +55,7 @@ func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
 }
 
 func (g *Gossip) alive(id wire.NodeID) bool {
-	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Link(id).State != wire.Down
+	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Link(id.FirstMachine()).State != wire.Down
 }
 
 // markAlive records an answer to something that we sent lag ago.

@@ -64,7 +64,7 @@ func TestAStepThatIsForgedOrRepeatedEndsTheCatchingUp(t *testing.T) {
 		a := newAlliance(t, 1)
 		founder := start(t, a, 0)
 		config := founder.tls.Clone() // with its own key, which it has no link for
-		secured, err := tls.Dial("tcp", a.Roster.Members[0].Addr, config)
+		secured, err := tls.Dial("tcp", a.Roster.Members[0].Addr(), config)
 		if err != nil {
 			t.Fatal(err)
 		}

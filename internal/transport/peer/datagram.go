@@ -66,7 +66,7 @@ type label struct {
 
 type header struct {
 	label
-	from          wire.NodeID
+	from          wire.MachineID
 	dialler       bool
 	index, length int
 }
@@ -91,7 +91,7 @@ func parseHeader(datagram []byte) (h header, ok bool) {
 	}
 	rest, flags := binary.LittleEndian.Uint64(datagram[4:]), datagram[9]
 	h = header{
-		label: label{rest & maxNumber, flags&replyFlag != 0}, from: wire.NodeID(binary.LittleEndian.Uint32(datagram)),
+		label: label{rest & maxNumber, flags&replyFlag != 0}, from: wire.MachineID(binary.LittleEndian.Uint32(datagram)),
 		dialler: flags&diallerFlag != 0, index: int(flags & indexMask), length: int(rest >> 48),
 	}
 	count := divideUp(h.length, size)

@@ -59,7 +59,7 @@ func TestAFirstAskOfADistantMemberIsAnsweredWithinTheDeadline(t *testing.T) {
 	t.Parallel()
 	const trip = 200 * time.Millisecond
 	a, behind := newAlliance(t, 2), freeAddr(t)
-	relayDistantly(t, a.Roster.Members[1].Addr, behind, trip)
+	relayDistantly(t, a.Roster.Members[1].Addr(), behind, trip)
 	owner := startAt(t, a, 1, behind)
 	began := time.Now()
 	asker := startAt(t, a, 0, freeAddr(t)) // where the owner cannot dial it

@@ -14,7 +14,7 @@ import (
 )
 
 func connInto(m *Mesh, handle func(wire.Kind, []byte)) *conn {
-	m.cfg.Handle = func(_ wire.NodeID, kind wire.Kind, body []byte) { handle(kind, body) }
+	m.cfg.Handle = func(_ wire.MachineID, kind wire.Kind, body []byte) { handle(kind, body) }
 	return &conn{link: &link{mesh: m}}
 }
 

@@ -36,7 +36,7 @@ func (m *Mesh) newTLSConfig() (*tls.Config, error) {
 func (m *Mesh) identify(key ed25519.PublicKey) *link {
 	t := m.table.Load()
 	if id, ok := t.roster.MachineOf(key); ok {
-		return t.links[id.Place()]
+		return t.links[id.Index()]
 	}
 	return nil
 }

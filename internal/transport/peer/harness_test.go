@@ -19,7 +19,7 @@ import (
 const patience = 30 * time.Second
 
 type delivery struct {
-	from wire.NodeID
+	from wire.MachineID
 	kind wire.Kind
 	body []byte
 }
@@ -28,7 +28,7 @@ type testNode struct {
 	*Mesh
 	chain *roster.Chain
 	inbox chan delivery
-	downs chan wire.NodeID
+	downs chan wire.MachineID
 	// While paused is locked the node reads nothing.
 	paused sync.RWMutex
 	stop   func()
@@ -71,21 +71,21 @@ func newAlliance(t testing.TB, n int) *rostertest.Alliance {
 func start(t testing.TB, a *rostertest.Alliance, id wire.NodeID, adjust ...func(*Mesh)) *testNode {
 	t.Helper()
 	member, _ := a.Roster.ByID(id)
-	return startAt(t, a, id, member.Addr, adjust...)
+	return startAt(t, a, id, member.Addr(), adjust...)
 }
 
 func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string, adjust ...func(*Mesh)) *testNode {
 	t.Helper()
-	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.NodeID, 1<<10), chain: a.Chain(vfs.NewMem())}
+	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.MachineID, 1<<10), chain: a.Chain(vfs.NewMem())}
 	var err error
 	n.Mesh, err = New(Config{
 		Key: a.Keys[id], Chain: n.chain, Listen: listen, Log: slog.New(slog.DiscardHandler),
-		Handle: func(from wire.NodeID, kind wire.Kind, body []byte) {
+		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
 			n.paused.RLock()
 			defer n.paused.RUnlock()
 			n.inbox <- delivery{from, kind, bytes.Clone(body)}
 		},
-		LinkDown:  func(id wire.NodeID) { n.downs <- id },
+		LinkDown:  func(id wire.MachineID) { n.downs <- id },
 		CatchUp:   n.store,
 		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
 	})
@@ -131,7 +131,7 @@ func eventually(t testing.TB, what string, holds func() bool) {
 	}
 }
 
-func (n *testNode) await(t testing.TB, id wire.NodeID, state wire.LinkState) {
+func (n *testNode) await(t testing.TB, id wire.MachineID, state wire.LinkState) {
 	t.Helper()
 	eventually(t, "the link reaches its state", func() bool { return n.Link(id).State == state })
 }

@@ -21,7 +21,7 @@ var (
 // not retired is connected, dialling, waiting to redial, or cold and left to the warmer.
 type link struct {
 	mesh *Mesh
-	id   wire.NodeID
+	id   wire.MachineID
 	// status and rtt are written under mu, and read without it.
 	status atomic.Uint32
 	rtt    atomic.Int64
@@ -183,7 +183,7 @@ func (l *link) retire() {
 }
 
 // DownFor returns how long the link to a peer has been down, or zero.
-func (m *Mesh) DownFor(id wire.NodeID) time.Duration {
+func (m *Mesh) DownFor(id wire.MachineID) time.Duration {
 	l := m.linkTo(id)
 	if l == nil || l.state() != wire.Down {
 		return 0

@@ -44,7 +44,7 @@ type Config struct {
 	// Handle takes each message. body is valid only during the call. While it
 	// runs, that one connection is not read, or for a datagram no other datagram.
 	// Up to 65 calls may overlap, so it must not wait for another message.
-	Handle func(from wire.NodeID, kind wire.Kind, body []byte)
+	Handle func(from wire.MachineID, kind wire.Kind, body []byte)
 	// IsRequest reports whether a message will soon be answered by one other: an Ask by an Answer, and
 	// the rest by their own kind. Such pairs may go as datagrams. A wrong guess costs only time.
 	IsRequest func(kind wire.Kind, body []byte) bool
@@ -52,14 +52,14 @@ type Config struct {
 	GiveWay func()
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call to the Mesh.
-	LinkDown func(wire.NodeID)
+	LinkDown func(wire.MachineID)
 	Log      *slog.Logger
 }
 
 // Mesh is one node's links to all other members. It implements wire.Net.
 type Mesh struct {
 	cfg      Config
-	self     wire.NodeID
+	self     wire.MachineID
 	tls      *tls.Config
 	speaks   versions
 	listener net.Listener
@@ -98,7 +98,7 @@ type Mesh struct {
 	counters
 }
 
-// table is immutable. links is indexed by NodeID.Place. A node has one to every other
+// table is immutable. links is indexed by MachineID.Index. A node has one to every other
 // member's node and to every mirror, and a mirror has one to every node. The rest are nil.
 type table struct {
 	roster *roster.Roster
@@ -106,7 +106,7 @@ type table struct {
 }
 
 // ownID returns the ID of the node or mirror that has key.
-func ownID(r *roster.Roster, key ed25519.PrivateKey) (wire.NodeID, error) {
+func ownID(r *roster.Roster, key ed25519.PrivateKey) (wire.MachineID, error) {
 	if id, ok := r.MachineOf(key.Public().(ed25519.PublicKey)); ok {
 		return id, nil
 	}
@@ -197,24 +197,25 @@ func (m *Mesh) SetRoster(r *roster.Roster) {
 	if m.ctx.Err() != nil || old.roster != nil && r.Number <= old.roster.Number {
 		return
 	}
-	links := make([]*link, 2*r.Slots())
+	links := make([]*link, wire.MaxMachines*r.Slots())
 	copy(links, old.links)
 	own, err := ownID(r, m.cfg.Key)
 	stays := err == nil && own == m.self
 	for member := range wire.NodeID(r.Slots()) {
-		for _, id := range [...]wire.NodeID{member, member.Mirror()} {
-			l := &links[id.Place()]
-			addr, ok := r.Machine(id)
-			if wanted := ok && stays && id != m.self && (!id.IsMirror() || !m.self.IsMirror()); !wanted || *l != nil && rekeyed(old.roster, r, id) {
+		for ordinal := range wire.MaxMachines {
+			id := member.Machine(ordinal)
+			l := &links[id.Index()]
+			machine, ok := r.Machine(id)
+			if wanted := ok && stays && id != m.self && (id.IsFirst() || m.self.IsFirst()); !wanted || *l != nil && rekeyed(old.roster, machine) {
 				(*l).retire()
 				if *l = nil; !wanted {
 					continue
 				}
 			}
 			if *l == nil {
-				*l = &link{mesh: m, id: id, addr: addr}
+				*l = &link{mesh: m, id: id, addr: machine.Addr()}
 			}
-			(*l).move(addr)
+			(*l).move(machine.Addr())
 		}
 	}
 	m.table.Store(&table{r, links})
@@ -224,15 +225,14 @@ func (m *Mesh) SetRoster(r *roster.Roster) {
 	}
 }
 
-// rekeyed reports whether id is that of a mirror which has been replaced by another. Both rosters have its member.
-func rekeyed(old, next *roster.Roster, id wire.NodeID) bool {
-	was, _ := old.ByID(id.Member())
-	is, _ := next.ByID(id.Member())
-	return id.IsMirror() && !was.Mirror.Key.Equal(is.Mirror.Key)
+// rekeyed reports whether a machine is a mirror that has replaced another since the old roster.
+func rekeyed(old *roster.Roster, is roster.Machine) bool {
+	was, _ := old.Machine(is.ID)
+	return !is.ID.IsFirst() && !was.Key.Equal(is.Key)
 }
 
 // Link reports what is known of the way to a peer. It takes no lock.
-func (m *Mesh) Link(to wire.NodeID) wire.Link {
+func (m *Mesh) Link(to wire.MachineID) wire.Link {
 	l := m.linkTo(to)
 	if l == nil {
 		return wire.Link{State: wire.Down}
@@ -241,9 +241,9 @@ func (m *Mesh) Link(to wire.NodeID) wire.Link {
 	return wire.Link{State: state, RTT: time.Duration(l.rtt.Load()), Unsupported: state != wire.Up && l.unsupported.Load()}
 }
 
-func (m *Mesh) linkTo(id wire.NodeID) *link {
-	if links := m.table.Load().links; id.Place() < len(links) {
-		return links[id.Place()]
+func (m *Mesh) linkTo(id wire.MachineID) *link {
+	if links := m.table.Load().links; id.Index() < len(links) {
+		return links[id.Index()]
 	}
 	return nil
 }

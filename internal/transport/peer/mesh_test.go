@@ -46,7 +46,7 @@ func TestCrossedDialsLoseNothing(t *testing.T) {
 		var senders sync.WaitGroup
 		for _, node := range nodes {
 			senders.Go(func() {
-				for to := range wire.NodeID(n) {
+				for to := range wire.MachineID(n) {
 					node.Send(to, wire.Gossip, nil)
 				}
 			})
@@ -84,7 +84,7 @@ func TestAMeshIsIntroducedOnceItHasTriedEveryMember(t *testing.T) {
 	nodes := []*testNode{start(t, a, 0), start(t, a, 1), start(t, a, 2), start(t, a, 3)}
 	last := nodes[3]
 	eventually(t, "it is introduced", last.Introduced)
-	for id := range wire.NodeID(3) {
+	for id := range wire.MachineID(3) {
 		if l := last.linkTo(id); !l.dialing() && l.state() != wire.Up {
 			t.Errorf("member %d has not been dialled", id)
 		}
@@ -192,11 +192,11 @@ func TestRosterChanges(t *testing.T) {
 func TestOnlyTheRightKeyIsTrusted(t *testing.T) {
 	a := newAlliance(t, 3)
 	node := start(t, a, 0)
-	impostor := startAt(t, a, 2, a.Roster.Members[1].Addr)
+	impostor := startAt(t, a, 2, a.Roster.Members[1].Addr())
 	node.Send(1, wire.Ask, []byte("for member 1"))
 	for next(t, node.downs) != 1 {
 	}
-	foreign := rostertest.NewAt([]string{a.Roster.Members[0].Addr, freeAddr(t)}, 2)
+	foreign := rostertest.NewAt([]string{a.Roster.Members[0].Addr(), freeAddr(t)}, 2)
 	stranger := start(t, foreign, 1)
 	stranger.Send(0, wire.Ask, nil)
 	next(t, stranger.downs)

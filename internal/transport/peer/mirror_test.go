@@ -10,7 +10,7 @@ import (
 
 func TestAMirrorIsLinkedWhileTheRosterHasItsKey(t *testing.T) {
 	a := newAlliance(t, 2)
-	node, id := start(t, a, 0), wire.NodeID(1).Mirror()
+	node, id := start(t, a, 0), wire.NodeID(1).Machine(1)
 	var mirrors []*testNode
 	for n := range 2 {
 		key, addr := a.MirrorKey("a0001", n), freeAddr(t)
@@ -24,7 +24,7 @@ func TestAMirrorIsLinkedWhileTheRosterHasItsKey(t *testing.T) {
 		mirrors[n].reaches(t, node)
 	}
 	mirrors[0].await(t, 0, wire.Down)
-	if mirrors[1].self != id || mirrors[1].Send(wire.NodeID(0).Mirror(), wire.Ask, nil) {
+	if mirrors[1].self != id || mirrors[1].Send(wire.NodeID(0).Machine(1), wire.Ask, nil) {
 		t.Errorf("the mirror is %d, or sends to another mirror", mirrors[1].self)
 	}
 }

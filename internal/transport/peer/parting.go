@@ -13,7 +13,7 @@ import (
 // carries body there and the version of the member's roster back. The member takes body only if that roster has the removal.
 // The version is 0 from a release that tells none.
 func (m *Mesh) Part(ctx context.Context, to *roster.Member, body []byte) (version uint64, err error) {
-	tcp, err := m.dialer.Dial(ctx, to.Addr)
+	tcp, err := m.dialer.Dial(ctx, to.Addr())
 	if err != nil {
 		return 0, err
 	}

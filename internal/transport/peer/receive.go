@@ -153,7 +153,7 @@ func (c *conn) handleFrame(frame []byte) error {
 }
 
 // deliver hands a message over, unless its kind is of a later release.
-func (m *Mesh) deliver(from wire.NodeID, kind wire.Kind, body []byte) {
+func (m *Mesh) deliver(from wire.MachineID, kind wire.Kind, body []byte) {
 	if knownKind(kind) {
 		m.received[kind].Add(1)
 		m.cfg.Handle(from, kind, body)

@@ -27,7 +27,7 @@ var bursts = sync.Pool{New: func() any { return new(burst) }}
 // a copy. It reports false if the message was dropped: the queue is full, to is
 // not another member, or its link is down and a dial has only just failed.
 // After true, a message is either delivered or followed by LinkDown.
-func (m *Mesh) Send(to wire.NodeID, kind wire.Kind, body []byte) bool {
+func (m *Mesh) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if l := m.linkTo(to); l == nil || !knownKind(kind) || len(body) > wire.MaxBody || !l.send(kind, body) {
 		m.dropped.Add(1)
 		return false

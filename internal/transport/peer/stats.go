@@ -48,7 +48,7 @@ func (m *Mesh) Stats() Stats {
 		s.Received[kind] = m.received[kind].Load()
 	}
 	for _, l := range m.table.Load().links {
-		if l == nil || l.id.IsMirror() {
+		if l == nil || !l.id.IsFirst() {
 			continue
 		}
 		switch l.state() {

@@ -38,8 +38,8 @@ func checkAlone(ctx context.Context, dialer *dial.Dialer, key ed25519.PrivateKey
 	if err != nil {
 		return false, err
 	}
-	addr, _ := chain.Current().Machine(id)
-	host, _, _ := net.SplitHostPort(addr) // the roster has checked it
+	self, _ := chain.Current().Machine(id)
+	host, _, _ := net.SplitHostPort(self.Addr()) // the roster has checked it
 	briefly, cancel := context.WithTimeout(ctx, twinTimeout)
 	defer cancel()
 	if _, err := dialer.Resolve(briefly, host); err != nil {
@@ -70,13 +70,13 @@ func (m *Mesh) AwaitTwin(ctx context.Context, suspect func() bool) error {
 	for clock.Sleep(ctx, twinTimeout) {
 		r := m.cfg.Chain.Current()
 		id, removed := ownID(r, m.cfg.Key)
-		if addr, _ := r.Machine(id); removed == nil && addr != own && suspect() {
+		if self, _ := r.Machine(id); removed == nil && self.Addr() != own && suspect() {
 			itself, err := lookAt(ctx, dialer, m.tls, r, id)
 			if err != nil {
 				return err
 			}
 			if itself {
-				own = addr
+				own = self.Addr()
 			}
 		}
 	}
@@ -85,9 +85,10 @@ func (m *Mesh) AwaitTwin(ctx context.Context, suspect func() bool) error {
 
 // lookAt dials the address of a machine whose certificate is in config. It reports whether that very certificate answers,
 // and returns an error if another with its key does.
-func lookAt(ctx context.Context, dialer *dial.Dialer, config *tls.Config, r *roster.Roster, id wire.NodeID) (itself bool, _ error) {
+func lookAt(ctx context.Context, dialer *dial.Dialer, config *tls.Config, r *roster.Roster, id wire.MachineID) (itself bool, _ error) {
 	self, _ := r.ByID(id.Member())
-	addr, _ := r.Machine(id)
+	machine, _ := r.Machine(id)
+	addr := machine.Addr()
 	tcp, err := dialer.Dial(ctx, addr)
 	if err != nil {
 		return false, nil //nolint:nilerr // nobody answers there

@@ -14,7 +14,7 @@ var errUnread = errors.New("the peer is over its budget")
 const endPoll = 50 * time.Millisecond
 
 // StopReading leaves a peer's connection unread for a while, and any that replaces it. TCP then holds the peer back.
-func (m *Mesh) StopReading(id wire.NodeID, d time.Duration) {
+func (m *Mesh) StopReading(id wire.MachineID, d time.Duration) {
 	if l := m.linkTo(id); l != nil {
 		l.readFrom.Store(int64(m.uptime() + d))
 	}

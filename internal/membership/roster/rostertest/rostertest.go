@@ -68,6 +68,14 @@ func (a *Alliance) Admit(addr string) []byte {
 	return a.Step(roster.Step{Action: roster.Admit, Archive: m.Archive, Key: m.Key, Addr: m.Addr})
 }
 
+// Founders returns the newest roster's members, for another charter. They have no mirrors.
+func (a *Alliance) Founders() (founders []roster.Founder) {
+	for _, m := range a.Roster.Members {
+		founders = append(founders, roster.Founder{Archive: m.Archive, Key: m.Key, Addr: m.Addr()})
+	}
+	return founders
+}
+
 // MirrorKey returns the key of a member's nth mirror.
 func (a *Alliance) MirrorKey(archive string, n int) ed25519.PrivateKey {
 	return a.key(fmt.Sprint("mirror ", n, " of ", archive))
@@ -78,11 +86,11 @@ func Public(key ed25519.PrivateKey) ed25519.PublicKey {
 	return ed25519.PublicKey(key[ed25519.SeedSize:])
 }
 
-func (a *Alliance) newMember(addr string) roster.Member {
+func (a *Alliance) newMember(addr string) roster.Founder {
 	archive := fmt.Sprintf("a%04d", len(a.Keys))
 	key := a.key(archive)
 	a.Keys = append(a.Keys, key)
-	return roster.Member{Archive: archive, Key: Public(key), Addr: addr}
+	return roster.Founder{Archive: archive, Key: Public(key), Addr: addr}
 }
 
 func (a *Alliance) key(owner string) ed25519.PrivateKey {

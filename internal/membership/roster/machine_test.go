@@ -2,6 +2,7 @@ package roster_test
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"testing"
 
 	"tidewater/internal/membership/roster"
@@ -11,7 +12,7 @@ import (
 func TestAMirrorIsAMachineAndNoMember(t *testing.T) {
 	a := rostertest.New(2, 1)
 	key := rostertest.Public(a.MirrorKey("a0001", 0))
-	founders := append([]roster.Member(nil), a.Roster.Members...)
+	founders := a.Founders()
 	founders[1].Mirror = roster.Mirror{Key: key, Addr: "spare:1"}
 	charter, err := roster.Charter{Stewards: a.Roster.Stewards, Founders: founders}.Sign(a.Steward)
 	if err != nil {
@@ -22,9 +23,9 @@ func TestAMirrorIsAMachineAndNoMember(t *testing.T) {
 
 	for _, r := range []*roster.Roster{founded, a.Roster} {
 		id, known := r.MachineOf(key)
-		addr, _ := r.Machine(id)
-		if _, member := r.ByKey(key); !known || member || len(r.Members) != 2 || !id.IsMirror() || id.Member() != 1 || addr != "spare:1" {
-			t.Errorf("roster %d has the mirror as %d at %q", r.Number, id, addr)
+		machine, _ := r.Machine(id)
+		if _, member := r.ByKey(key); !known || member || len(r.Members) != 2 || id != r.Members[1].ID.Machine(1) || machine.Addr() != "spare:1" {
+			t.Errorf("roster %d has the mirror as %d at %q", r.Number, id, machine.Addrs)
 		}
 	}
 	for name, step := range map[string]roster.Step{
@@ -42,5 +43,29 @@ func TestAMirrorIsAMachineAndNoMember(t *testing.T) {
 	a.Step(roster.Step{Action: roster.SetMirror, Archive: "a0001"})
 	if _, known := a.Roster.MachineOf(key); known || !a.Roster.Members[1].EverMirrored {
 		t.Errorf("after its removal the member is %+v", a.Roster.Members[1])
+	}
+}
+
+func TestAStepLeavesTheMachinesOfEarlierRostersAlone(t *testing.T) {
+	a := rostertest.NewAt([]string{"node:1"}, 1)
+	rosters := []*roster.Roster{a.Roster}
+	for _, step := range []roster.Step{
+		{Action: roster.SetMirror, Key: rostertest.Public(a.MirrorKey("a0000", 0)), Addr: "spare:1"},
+		{Action: roster.Move, Addr: "node:2"},
+		{Action: roster.SetMirror, Key: rostertest.Public(a.MirrorKey("a0000", 1)), Addr: "spare:2"},
+		{Action: roster.SetMirror},
+	} {
+		step.Archive = "a0000"
+		a.Step(step)
+		rosters = append(rosters, a.Roster)
+	}
+	for i, want := range [][]string{{"node:1"}, {"node:1", "spare:1"}, {"node:2", "spare:1"}, {"node:2", "spare:2"}, {"node:2"}} {
+		var addrs []string
+		for _, machine := range rosters[i].Members[0].Machines {
+			addrs = append(addrs, machine.Addrs...)
+		}
+		if !slices.Equal(addrs, want) {
+			t.Errorf("roster %d has machines at %v, want %v", i+1, addrs, want)
+		}
 	}
 }
