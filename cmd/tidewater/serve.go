@@ -130,7 +130,6 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 	if err := steward.NoteUse(dir); err != nil {
 		return err
 	}
-	var shown node.Versions
 	for {
 		var n *node.Node
 		opened := config.NoteOpening(dir)
@@ -145,7 +144,6 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 			}
 			return err
 		}
-		n.Follow(shown)
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
 		err = serveOver(ctx, n.Run, func(serving context.Context) error {
 			err := api.Serve(serving, cfg, n, log)
@@ -154,7 +152,6 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 			}
 			return err
 		})
-		shown = n.Versions()
 		if closeErr := n.Close(); closeErr != nil || !errors.Is(err, node.ErrRestart) {
 			log.Info("stopped")
 			return errors.Join(err, closeErr)

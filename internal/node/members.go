@@ -1,11 +1,10 @@
 package node
 
 import (
-	"context"
+	"encoding/hex"
 	"runtime/debug"
 	"time"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/about"
@@ -19,9 +18,9 @@ import (
 
 // Member is one member of the roster as this node sees it.
 type Member struct {
-	key     string
+	key     string // its public key, in hex
 	Archive string
-	// Version is the newest manifest version seen, or zero. It never decreases. For
+	// Version is the newest manifest version seen, or zero. From ShowMembers it never decreases. For
 	// the node itself it is the one that others must hold to know of all its writes.
 	// Each new key of an archive counts on from above all that the last could sign.
 	Version uint64
@@ -62,29 +61,6 @@ type MemberMirror struct {
 	Load  time.Duration
 }
 
-// AwaitOwnVersion returns once Members may be shown to a client, or ctx has ended. That is up to 4 s after a start: the node's
-// own version could otherwise fall, if its machine went back to a snapshot.
-func (n *Node) AwaitOwnVersion(ctx context.Context) {
-	const poll = 20 * time.Millisecond
-	for !n.member.Witness.ShowsVersion(n.clock()) && clock.Sleep(ctx, poll) {
-	}
-}
-
-// Versions holds a Member.Version for each key.
-type Versions map[string]uint64
-
-// Versions returns all that Members has shown. The process passes them to Follow if it opens the node again.
-func (n *Node) Versions() Versions {
-	shown := Versions{}
-	for _, m := range n.Members() {
-		shown[m.key] = m.Version
-	}
-	return shown
-}
-
-// Follow keeps Members from showing lower versions than these. It must come before Run.
-func (n *Node) Follow(shown Versions) { n.shownBefore = shown }
-
 // Members lists the roster.
 func (n *Node) Members() []Member {
 	var members []Member
@@ -94,7 +70,7 @@ func (n *Node) Members() []Member {
 		for i, rm := range state.Roster.Members {
 			e := &state.Entries[rm.ID]
 			m := Member{
-				key: string(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
+				key: hex.EncodeToString(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
 				Link: n.mesh.Link(rm.ID.FirstMachine()), Load: n.member.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
@@ -119,7 +95,7 @@ func (n *Node) Members() []Member {
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
 				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
 			}
-			m.Version = max(m.Version+rm.EarlierKeys<<manifest.VersionBits, n.shownBefore[string(rm.Key)])
+			m.Version += rm.EarlierKeys << manifest.VersionBits
 			members[i] = m
 		}
 	})

@@ -89,6 +89,7 @@ func (s exposition) answerer(a *answer.Answerer) {
 	s.counter(`asks_received_total{outcome="failed"}`, answers.Failed.Load())
 	s.counter("asks_yielded_total", answers.Yielded.Load())
 	s.counter("asks_cached_total", answers.Cached.Load())
+	s.counter("asks_parked_total", answers.Parked.Load())
 	s.gauge("ask_queue_seconds", a.Load().Seconds())
 }
 

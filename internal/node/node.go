@@ -62,7 +62,7 @@ type Node struct {
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
-	shownBefore Versions
+	shown       shownVersions
 	leaving     leaving
 }
 
@@ -119,6 +119,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	})
 	n.longWrites = make(chan struct{}, cores+1)
 
+	n.shown.home = home // which needs no reserve
 	reserve := vfs.NewReserve(data, datadir.ReserveFile)
 	home, data = datadir.Backed(home, data, reserve)
 	var err error
@@ -148,6 +149,9 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		return nil, errors.Join(err, n.member.Close(), n.mesh.Abandon())
 	}
 	n.registerMetrics()
+	if err := n.shown.load(); err != nil {
+		n.failed(err)
+	}
 	return n, nil
 }
 

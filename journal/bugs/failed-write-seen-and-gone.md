@@ -1,9 +1,9 @@
-# With a mirror, an unacknowledged write shows in one read and not in the next (open)
+# With a mirror, a failed write shows in one read and not in the next (open)
 
 **Found by** us (N6), and seen in the independent record of a cluster under faults.
 
 **How it showed.** The mirror hangs, a write gets a 503, and the node serves its record. The node then stops, and the mirror comes back and gives a 404. No acknowledged write is involved, and the contract allows it.
-Two independent testers under load saw the same of a write that was still in flight, and was then acknowledged. No read that began after the acknowledgement was stale.
+The same of a write that is in flight, with no fault, [is cured](reads-went-back.md).
 
 **Cause.** The node applies a write before it ships it, and each machine answers from its own store.
 
@@ -20,8 +20,5 @@ and the story `mirror-answers` failed. Any mirror that dies under a load does th
 A third party could break the tie: the node would tell its witnesses of the write before serving it, and a mirror that lacks it would refuse. But then one failed write silences the mirror for as long as the node is down,
 which [was itself a bug](failed-write-silenced-the-mirror.md), and a node that loses its disk could not be refilled without `accept-loss`. That gives up acknowledged data's protection for the sake of a write that nobody was promised.
 Or both machines could hide a write until the witnesses have it, which needs a store that serves an earlier state, after a restart too. Neither was built.
-
-For a write in flight, the node could hold each answer until the mirror has all that it shows. But it cannot tell a slow mirror from one that has stopped.
-With no limit, that is the cure which failed above; with one, the bug is back, and searches beside writes pay a round trip and a sync. So we did not build it.
 
 **Test.** `TestAFailedWriteThatWasReadStaysVisible` in `cmd/tidewater`, which is expected to fail.

@@ -33,7 +33,7 @@ type Node interface {
 	Snapshot() (*store.Snapshot, error)
 	Ready() error
 	Members() []node.Member
-	AwaitOwnVersion(context.Context)
+	ShowMembers(context.Context) []node.Member
 	Chain() *roster.Chain
 	SubmitRoster(entry []byte) error
 	Metrics() *metrics.Set

@@ -119,7 +119,7 @@ func (n *fakeNode) Snapshot() (*store.Snapshot, error) {
 	return n.store.Snapshot(), nil
 }
 
-func (n *fakeNode) AwaitOwnVersion(context.Context) {}
+func (n *fakeNode) ShowMembers(context.Context) []node.Member { return n.Members() }
 
 func (n *fakeNode) Members() (members []node.Member) {
 	for _, m := range n.chain.Current().Members {

@@ -23,9 +23,9 @@ func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
 var linkNames = [...]string{wire.Cold: "cold", wire.Up: "up", wire.Down: "down"}
 
 func (s *server) network(w http.ResponseWriter, r *http.Request) error {
-	s.node.AwaitOwnVersion(r.Context())
+	members := s.node.ShowMembers(r.Context())
 	reply := schema.Network{Archive: s.cfg.Archive, ForksMerged: s.node.Chain().Current().Forks()}
-	for _, m := range s.node.Members() {
+	for _, m := range members {
 		out := schema.Member{
 			Archive: m.Archive, ManifestVersion: m.Version, Fresh: m.Fresh, Synced: m.Synced, Records: m.Records,
 			Roster: roster.NumberOf(m.Roster), RosterVersion: m.Roster, Forked: m.Forked, OnceAlone: m.OnceAlone,

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"time"
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/mirror"
@@ -31,6 +32,18 @@ func (m *Member) openLeader() error {
 		},
 	})
 	return err
+}
+
+// lead is the Mirroring task: it ships to the mirror, and sends the replies that waited for its receipts.
+func (m *Member) lead() time.Duration {
+	if m.Leader == nil {
+		return Idle
+	}
+	wait := m.Leader.Tick(m.cfg.Clock())
+	if deadline, pending := m.Answerer.Release(m.cfg.Clock().Mono); pending {
+		return min(wait, deadline)
+	}
+	return wait
 }
 
 func (m *Member) standing() mirror.Standing {

@@ -169,11 +169,16 @@ func Open(cfg Config) (_ *Member, err error) {
 	if err := m.openLeader(); err != nil {
 		return nil, errors.Join(fmt.Errorf("noting this start: %w", err), m.Witness.Close())
 	}
+	var showable func() uint64
+	if m.Leader != nil {
+		showable = m.Leader.Showable
+	}
 	net := loopback{cfg.Net, m}
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
 		Cores: cfg.Cores, Lasting: cfg.LastingAsk, Admission: m.Admission, Wake: waker(Answering), Failed: cfg.Failed,
+		Showable: showable, WakeRelease: waker(Mirroring),
 	})
 	if m.Store.Seq() > 0 || m.Witness.RanBefore() {
 		m.Answerer.Inherit(cfg.Clock())

@@ -51,10 +51,7 @@ func (m *Member) Run(task Task) time.Duration {
 		m.Answerer.Sweep(m.cfg.Clock().Mono)
 		return m.upkeep.compact(m.Store)
 	case Mirroring:
-		if m.Leader == nil {
-			return Idle
-		}
-		return m.Leader.Tick(m.cfg.Clock())
+		return m.lead()
 	default:
 		return m.upkeep.next("answering", m.Answerer.Serve(), nil)
 	}

@@ -34,6 +34,10 @@ type Config struct {
 	// Current reports whether the store is known to hold every acknowledged
 	// write, and those that a request names in particular.
 	Current func(*ask.Request) bool
+	// Showable, if not nil, returns the last write that a reply may show. The archive's other machine could answer a later
+	// ask without any after it. A reply that shows more is parked, and WakeRelease then asks for a call of Release. Neither may block.
+	Showable    func() uint64
+	WakeRelease func()
 	// HearsOfAllDeletes says that Deleted is called for every delete that the store applies. At a mirror it is not.
 	HearsOfAllDeletes bool
 	// Incarnation returns the one under which the node answers. A mirror has nil.
@@ -55,7 +59,7 @@ const lastingAfter = 200 * time.Millisecond
 
 // Stats counts asks by outcome.
 type Stats struct {
-	Answered, Cached, Shed, Yielded, Unsupported, Failed atomic.Uint64
+	Answered, Cached, Parked, Shed, Yielded, Unsupported, Failed atomic.Uint64
 }
 
 // Answerer answers other nodes' asks. It is safe for concurrent use.
@@ -69,6 +73,7 @@ type Answerer struct {
 	lately     lately
 	cache      cache
 	unfinished unfinishedPages
+	parked     parked
 	scratch    sync.Pool
 	help       help
 	queue      *admission.Queue[ask.Request]
@@ -143,12 +148,15 @@ func (a *Answerer) Serve() (more bool) {
 	}
 	s := a.scratch.Get().(*scratch)
 	reply := ask.Reply{ID: j.ID, Load: ask.Millis(start - j.Arrived), Report: a.cfg.Admission.Report(start)}
+	s.readAt = 0
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again := reply.Status == ask.Busy && j.Yields()
 	if !again {
 		reply.Roster, reply.Rate = a.cfg.Roster(), a.rate.perSecond.Load()
-		s.frame = reply.Append(s.frame[:0])
-		a.cfg.Net.Send(j.From, wire.Answer, s.frame)
+		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
+			s.frame = reply.Append(s.frame[:0])
+			a.cfg.Net.Send(j.From, wire.Answer, s.frame)
+		}
 	}
 	if cap(s.frame) <= maxScratch {
 		a.scratch.Put(s)

@@ -19,6 +19,7 @@ type scratch struct {
 	found
 	result store.Result
 	frame  []byte
+	readAt uint64 // the write sequence of the reply's records and counts, or zero if it has none
 }
 
 // search answers OpSearch. The reply is valid until s is used again.
@@ -27,6 +28,7 @@ func (a *Answerer) search(j *job, start time.Duration, s *scratch) ([]byte, erro
 		seq := a.cfg.Store.Seq()
 		if f, cached := a.cache.get(j.Work.Payload, seq); cached {
 			if a.Stats.Cached.Add(1); a.handouts.hand(f.handed, seq, a.cfg.Clock().Mono, j) {
+				s.readAt = seq
 				return f.payload, nil
 			}
 		} else if handed, err := a.read(j, now, s); handed || err != nil {
@@ -66,6 +68,7 @@ func (a *Answerer) read(j *job, began time.Duration, s *scratch) (handed bool, e
 	if err = page.snap.Search(&s.result, q, req.Page, fetch, func() bool { return a.stops(j, began) }); err != nil {
 		return false, err
 	}
+	s.readAt = seq
 	more := s.encode(&req, seq, page.held)
 	if now = a.cfg.Clock().Mono; !more && req.Resumes == 0 && req.Undeleted == 0 && now-began > worthCaching {
 		a.cache.put(j.Work.Payload, seq, s.found)

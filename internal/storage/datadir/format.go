@@ -12,11 +12,14 @@ import (
 	"tidewater/internal/summary/manifest"
 )
 
+// ShownFile, beside a node's key, has the manifest versions that it has shown to clients.
+const ShownFile, ShownFormat = "versions", 1
+
 // CheckFormats returns vfs.ErrNewerFormat if a later version wrote any file of a node's or mirror's
 // folder, or of the data folder in it. It changes nothing, and returns no other error.
 // Whatever may change a folder calls it first.
 func CheckFormats(home, data vfs.FS) error {
-	return errors.Join(roster.CheckFormat(home), witness.CheckHomeFormat(home), CheckDataFormats(data))
+	return errors.Join(roster.CheckFormat(home), witness.CheckHomeFormat(home), vfs.CheckFormat(home, ShownFile, ShownFormat), CheckDataFormats(data))
 }
 
 // CheckDataFormats is CheckFormats for a data folder alone, or a backup.

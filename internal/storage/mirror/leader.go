@@ -76,6 +76,9 @@ type Leader struct {
 
 	room atomic.Int64 // as the mirror last reported it
 	hold hold
+	// confirmed is the last batch that the mirror has said it stores, and named says that a Standing has been Named.
+	confirmed atomic.Uint64
+	named     atomic.Bool
 
 	history History // as saved
 	state   *state  // the witness file as last read, or nil
@@ -123,6 +126,15 @@ func (l *Leader) Status() Status {
 	return l.status
 }
 
+// Showable returns the last batch that a read at the node may show, so that no later read at the mirror lacks it. It rises only
+// in a Tick. While the mirror is away all may be shown, since the archive would otherwise be missing until that is back.
+func (l *Leader) Showable() uint64 {
+	if s := l.Status(); !s.Awaited || s.Problem != nil || !l.named.Load() && !l.cfg.Standing().Named {
+		return math.MaxUint64
+	}
+	return l.confirmed.Load()
+}
+
 func (l *Leader) update(change func(*Status)) {
 	l.mu.Lock()
 	before := l.status
@@ -136,6 +148,9 @@ func (l *Leader) update(change func(*Status)) {
 
 // Tick handles what was received, and ships what is new. It is also due whenever the Standing or the roster has changed.
 func (l *Leader) Tick(now clock.Instant) time.Duration {
+	if l.cfg.Standing().Named {
+		l.named.Store(true)
+	}
 	if err := l.recallMirror(); err != nil {
 		l.end(err)
 	}

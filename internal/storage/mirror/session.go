@@ -162,6 +162,7 @@ func (l *Leader) confirm(now clock.Instant, reply *stored) error {
 		return errOutOfTurn
 	}
 	l.noteRoom(now, reply)
+	l.confirmed.Store(reply.Seq)
 	var last *round
 	for range reply.Ships {
 		f := s.flights[0]

@@ -77,21 +77,21 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 	c, q := &s.Coverage, s.request.Query
 	missing := s.lacks(n.Archive)
 	answered := !missing && slices.Contains(c.EligibleArchives, n.Archive) && !slices.Contains(c.OutrankedArchives, n.Archive)
-	returned := map[string]bool{}
+	returned := map[string][]byte{}
 	for _, hit := range s.Hits {
 		if hit.Archive != n.Archive {
 			continue
 		}
 		possible := n.possible(hit.ID, s.began, nil)
 		switch i := slices.IndexFunc(possible, sameRecord(hit.Body)); {
-		case !answered || returned[hit.ID]:
+		case !answered || returned[hit.ID] != nil:
 			fail("%s/%s is repeated, or comes from a node that did not answer", n.Archive, hit.ID)
 		case i < 0 || possible[i] == nil || !q.Match(possible[i]):
 			fail("%s/%s is deleted, replaced or no match: %s", n.Archive, hit.ID, hit.Body)
 		case n.deleted(possible[i]):
 			fail("%s/%s is returned after its delete was acknowledged", n.Archive, hit.ID)
 		}
-		returned[hit.ID] = true
+		returned[hit.ID] = hit.Body
 	}
 	// A machine that was rolled back to when it was the only member thinks itself all that there is, until a member reaches it.
 	_, known := n.idIn(s.roster)
@@ -115,8 +115,14 @@ func (s *Search) judgeArchive(n *Node, fail func(string, ...any)) {
 		if answered || !known {
 			possible = n.possible(id, since, s.after)
 		}
-		if !returned[id] && !slices.ContainsFunc(possible, func(r *record.Record) bool { return !s.belongs(n, r) }) {
-			fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
+		fits := sameRecord(returned[id])
+		if returned[id] == nil {
+			if fits = func(r *record.Record) bool { return !s.belongs(n, r) }; !slices.ContainsFunc(possible, fits) {
+				fail("%s/%s is left out: %s", n.Archive, id, possible[0].JSON)
+			}
+		}
+		if answered && !n.readForward(id, since, n.world.now, fits) {
+			fail("%s/%s is as it was before a write that an earlier search has shown", n.Archive, id)
 		}
 	}
 }

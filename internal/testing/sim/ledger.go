@@ -51,6 +51,8 @@ type Write struct {
 
 	values       []idValue
 	began, acked time.Duration
+	shownAt      time.Duration // when the first search that showed it ended
+	pairing      pairing
 	patience     time.Duration // how much longer it waits for its witnesses, as a long write does
 	durable      bool          // the store has said so
 	marked       bool          // the mark surely holds it, or shows that it is a copy

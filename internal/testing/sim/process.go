@@ -83,6 +83,7 @@ type process struct {
 	aged         []*Node                   // the members that got an earlier disk during its check
 	answered     bool                      // its disk has been audited as current
 	answeredAt   time.Duration
+	mirrorAwayAt time.Duration      // when its link to the mirror was last broken, or never while it is
 	alone        bool               // it was the only member then, and no other has changed its status or its pledge since
 	reached      bool               // a member that its roster lacks has got through to it
 	tick         uint64             // the incarnation that the clock gave at its start
@@ -251,6 +252,7 @@ func (p *process) changed() {
 	if p.dead || p.Member == nil {
 		return
 	}
+	p.mirrorChanged()
 	w, status := p.node.world, p.Witness.Status()
 	w.logf("%s: %+v", p.node.Archive, status)
 	if status.Answers && !p.answered {

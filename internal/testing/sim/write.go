@@ -45,7 +45,7 @@ func putDated(id, text string, at *[2]float64, times string) store.Op {
 // Write sends the node a batch. The result is filled in as the world advances,
 // and is never Done if the node dies first.
 func (n *Node) Write(ops ...store.Op) *Write {
-	write := &Write{Node: n, acked: never}
+	write := &Write{Node: n, acked: never, shownAt: never}
 	if !n.Running() {
 		write.Err, write.Done = ErrNoReply, true
 		return write
@@ -71,7 +71,7 @@ func (p *process) attempt(write *Write, ops []store.Op) {
 		archive = n.original
 	}
 	write.Node, write.witnessed = archive, p.setting == pledge.Manifest && len(p.witnesses()) > 0
-	write.traces.madeAt = w.now
+	write.traces.madeAt, write.pairing = w.now, n.pairing()
 	before := p.Store.Seq()
 	ack, err := p.Write(ops)
 	if err != nil && p.Store.Seq() > before {

@@ -20,9 +20,10 @@ const maxExamples = 5
 type judge struct {
 	*history.History
 	*model
-	faults *faults
-	clocks *clocks
-	report *Report
+	faults    *faults
+	clocks    *clocks
+	sightings sightings
+	report    *Report
 }
 
 // Judge returns the verdict on a history. With ownClocks, each node's clock may be set to anything, and as_of is
@@ -39,6 +40,7 @@ func Judge(h *history.History, ownClocks bool) (*Report, error) {
 	}
 	j.faults = readFaults(h)
 	j.model = newModel(h, j.faults.losses)
+	j.sightings = j.readSightings()
 	if ownClocks {
 		j.clocks = readClocks(h)
 	}
@@ -182,6 +184,7 @@ func (j *judge) absent(call *history.Call, k *key) {
 		check = Deleted
 	}
 	j.expect(check, call, slices.Contains(k.possible(call.Sent, call.Done, nil), nil), "%s of %s is saved, but got a 404", k.id, j.Archives[k.archive])
+	j.forward(call, k, func(state *version) bool { return state == nil })
 }
 
 // returned judges a record in a reply, and gives its version unless nobody wrote it.
@@ -197,6 +200,7 @@ func (j *judge) returned(call *history.Call, item history.Item) *version {
 	}
 	j.expect(check, call, slices.Contains(v.key.possible(call.Sent, call.Done, nil), v),
 		"%s of %s, as sent at %d, was returned though it was deleted, replaced or never taken", v.ID, j.Archives[item.Archive], v.write.Sent)
+	j.forward(call, v.key, func(state *version) bool { return state == v })
 	return v
 }
 

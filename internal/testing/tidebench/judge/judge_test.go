@@ -67,6 +67,29 @@ func (s *story) racingGet(done float64) *history.Get {
 	return g
 }
 
+// get reads the record that is deleted between 60.1 and 60.8.
+func (s *story) get(sent float64, status int) {
+	g := s.racingGet(sent + 0.01)
+	if g.Sent, g.Status = at(sent), status; status == 404 {
+		g.Item = nil
+	}
+}
+
+// slowWrite returns a write that a get shows before the later search, and that ends after it.
+func (s *story) slowWrite() *history.Write {
+	w := s.write(0, 64, "t7", "a3")
+	w.Done, s.Searches, s.Polls = at(66), s.Searches[:4], s.Polls[:3]
+	s.Gets = append(s.Gets, &history.Get{Call: call(1, 64.5, 200), ID: "a3", Item: &s.items("a3")[0]})
+	return w
+}
+
+// restartOnOldDisk returns the second poll of the first node, which has got a copy of its folder since the first.
+func (s *story) restartOnOldDisk() *history.Poll {
+	s.Faults = append(s.Faults, &history.Fault{At: at(20.5), Kind: history.OldDisk, Archives: []string{"a"}, Copied: at(15)})
+	s.Polls[1].Connection = 9
+	return s.Polls[1]
+}
+
 // story is an honest history of two archives, in which every check has something to judge.
 type story struct {
 	history.History
@@ -200,8 +223,13 @@ func TestEachCheckCatchesItsPlantedFault(t *testing.T) {
 		"a next link is lacking":                      {func(s *story) { s.first.Next = false }, []Check{Lease}},
 		"the count is off":                            {func(s *story) { *s.first.Matched++ }, []Check{Count}},
 		"a version falls":                             {func(s *story) { s.Polls[1].Versions[1] = 4 }, []Check{ForwardOnly}},
-		"after a restart it may":                      {func(s *story) { s.Polls[1].Versions[1], s.Polls[1].Connection = 4, 9 }, nil},
-		"but not the node's own":                      {func(s *story) { s.Polls[1].Versions[0], s.Polls[1].Connection = 4, 9 }, []Check{OwnVersion}},
+		"or over a restart":                           {func(s *story) { s.Polls[1].Versions[1], s.Polls[1].Connection = 4, 9 }, []Check{ForwardOnly}},
+		"on an old disk it may":                       {func(s *story) { s.restartOnOldDisk().Versions[1] = 4 }, nil},
+		"but not the node's own":                      {func(s *story) { s.restartOnOldDisk().Versions[0] = 4 }, []Check{OwnVersion}},
+		"a get goes back":                             {func(s *story) { s.get(60.2, 404); s.get(60.3, 200) }, []Check{ReadsForward}},
+		"unless the two overlap":                      {func(s *story) { s.get(60.2, 404); s.get(60.205, 200) }, nil},
+		"a search goes back":                          {func(s *story) { s.slowWrite(); s.later.Items = s.items("b2", "b1", "a1") }, []Check{ReadsForward}},
+		"unless the write failed":                     {func(s *story) { s.slowWrite().Status = 503; s.later.Items = s.items("b2", "b1", "a1") }, nil},
 		"a reply is late":                             {func(s *story) { stall(s.later, 65.9, 65.76, 65.8) }, []Check{OnTime}},
 		"a planner hangs up late":                     {func(s *story) { s.later.Failure, s.later.Status, s.later.Done = history.Broken, 0, at(65.9) }, []Check{OnTime}},
 		"a stalled one may be":                        {func(s *story) { stall(s.later, 65.9, 65.76, 65.82); s.pause(65.76, 65.82) }, nil},

@@ -57,8 +57,12 @@ func (k *key) possible(from, to history.Time, known []*history.Write) (states []
 
 // mayHaveFound reports whether a write can have found the key present, or absent, when its turn came.
 func (k *key) mayHaveFound(w *history.Write, present bool) bool {
-	others := key{changes: slices.DeleteFunc(slices.Clone(k.changes), func(c change) bool { return c.write == w })}
-	return slices.ContainsFunc(others.possible(w.Sent, w.Done, nil), func(v *version) bool { return v != nil == present })
+	return slices.ContainsFunc(k.without(w).possible(w.Sent, w.Done, nil), func(v *version) bool { return v != nil == present })
+}
+
+// without returns the key as it would be had a write never been sent.
+func (k *key) without(w *history.Write) *key {
+	return &key{changes: slices.DeleteFunc(slices.Clone(k.changes), func(c change) bool { return c.write == w })}
 }
 
 // deleted reports whether any delete of the key was acknowledged by then.

@@ -26,6 +26,7 @@ const (
 	ExactPage       Check = "exact page"
 	Paging          Check = "paging"
 	Count           Check = "count"
+	ReadsForward    Check = "reads go forward"
 	ForwardOnly     Check = "forward only"
 	OwnVersion      Check = "forward only, own"
 	OnTime          Check = "on time"
@@ -35,7 +36,7 @@ const (
 
 // Checks lists them in the order of a report.
 var Checks = []Check{Saved, Deleted, DeletedInFlight, Lease, AsOf, After, TrueCoverage, ExactPage, Paging, Count,
-	ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership}
+	ReadsForward, ForwardOnly, OwnVersion, OnTime, OldDisk, Heals, Writes, Errors, Membership}
 
 // Tally is the outcome of one check.
 type Tally struct {

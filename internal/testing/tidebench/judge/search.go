@@ -179,6 +179,9 @@ func (j *judge) omissions(p *page) {
 		} else if !deleted && part == answered && k.deleted(p.Sent) {
 			deleted = j.expect(Deleted, &p.Call, true, "") // had it been shown, returned would have said so
 		}
+		if part == answered && !p.shows(k) {
+			j.forward(&p.Call, k, func(v *version) bool { return !matches(v) || !j.belongs(p, v) })
+		}
 		states := k.possible(from, p.Done, p.known)
 		if part == stranger || !all(states, matches) {
 			continue

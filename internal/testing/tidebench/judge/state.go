@@ -23,7 +23,7 @@ func (j *judge) polls() {
 		if len(p.Versions) != len(j.Archives) {
 			continue
 		}
-		if before := previous[p.Node]; before != nil && before.Connection == p.Connection {
+		if before := previous[p.Node]; before != nil && (before.Connection == p.Connection || j.keptFolder(before, p)) {
 			for a, version := range p.Versions {
 				if version >= 0 || !j.rekeyed(a, before.Sent-admissionUnheard, p.Done) {
 					j.expect(ForwardOnly, &p.Call, version >= reached[p.Node][a], "the version of %s fell from %d to %d", j.Archives[a], reached[p.Node][a], version)
@@ -46,6 +46,15 @@ func (j *judge) polls() {
 		}
 		shown = append(shown, p)
 	}
+}
+
+// keptFolder reports whether a node had the same folder at two polls, and ran a release that saves the versions which it shows.
+func (j *judge) keptFolder(before, after *history.Poll) bool {
+	swapped := slices.ContainsFunc(j.Faults, func(f *history.Fault) bool {
+		return (f.Kind == history.OldDisk || f.Kind == history.Restore) && f.Detail != "data" &&
+			before.Sent <= f.At && f.At <= after.Done && slices.Contains(f.Archives, j.Archives[after.Node])
+	})
+	return !swapped && !j.rekeyed(after.Node, before.Sent, after.Done) && before.Sent > j.faults.upgraded
 }
 
 // healing judges the audit: every node must have passed each of its steps.
