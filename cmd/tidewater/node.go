@@ -31,7 +31,7 @@ func newNodeCommand() *cobra.Command {
 	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which other members will reach the node")
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
-	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, area, sealed or anything, which cannot be undone")
+	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
 	card := &cobra.Command{
 		Use: "card", Short: "Write a node's card again, for a mirror or a new charter", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return runNodeCard(o.dir, o.addr, cmd.OutOrStdout()) },
@@ -74,6 +74,9 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 	card := filepath.Join(o.dir, steward.CardFile)
 	if err := (steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr, New: true}).Write(card); err != nil {
 		return err
+	}
+	if notice := o.settings.PledgeNotice(); notice != "" {
+		fmt.Fprintln(out, notice)
 	}
 	_, err = fmt.Fprintf(out, `Made %s, with the key %s
 Next:

@@ -89,6 +89,9 @@ func loadNode(dir string, limits memory.Limits, hangUps <-chan os.Signal, logTo 
 	for _, path := range cfg.Exposed {
 		log.Warn("other users of this machine can read a secret; run chmod 600 on it", "file", path)
 	}
+	if notice := cfg.PledgeNotice(); notice != "" {
+		log.Warn(notice)
+	}
 	return func(ctx context.Context) error {
 		ctx, stop := context.WithCancel(ctx)
 		defer stop()

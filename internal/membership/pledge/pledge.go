@@ -6,37 +6,26 @@ package pledge
 import (
 	"crypto/ed25519"
 	"encoding/binary"
-	"fmt"
-	"slices"
 
-	"tidewater/internal/model/geo"
-	"tidewater/internal/model/query"
 	"tidewater/internal/transport/wire"
 )
 
 // Kind says what a pledge allows.
 type Kind uint8
 
-// The kinds of pledge.
+// The kinds of pledge. The numbers between them are Retired.
 const (
-	Anything Kind = iota // every write
-	Area                 // writes inside a set of cells, and deletes
-	Sealed               // deletes only
-	Manifest             // writes that a quorum of witnesses can describe
+	Anything Kind = 0 // every write
+	Manifest Kind = 3 // writes that a quorum of witnesses can describe
 )
 
-var kindNames = [...]string{Anything: "anything", Area: "area", Sealed: "sealed", Manifest: "manifest"}
-
-func (k Kind) String() string { return kindNames[k] }
-
-// ParseKind reads the name of a kind.
-func ParseKind(name string) (Kind, error) {
-	i := slices.Index(kindNames[:], name)
-	if i < 0 {
-		return 0, fmt.Errorf("pledge %q is not one of manifest, area, anything and sealed", name)
-	}
-	return Kind(i), nil
+// String names the kind as a planner takes it.
+func (k Kind) String() string {
+	return [...]string{Anything: "anything", RetiredArea: "anything", RetiredSealed: "sealed", Manifest: "manifest"}[k]
 }
+
+// KeepsToManifest reports whether the owner acknowledges no record outside the manifest that its witnesses vouch for.
+func (k Kind) KeepsToManifest() bool { return k == Manifest || k == RetiredSealed }
 
 // Pledge is immutable once it is shared.
 type Pledge struct {
@@ -45,10 +34,9 @@ type Pledge struct {
 	Kind   Kind
 	// Witnesses are in ascending order. A write quorum of them store the next pledge before it binds.
 	Witnesses []wire.NodeID
-	// Cells cover every record that the owner holds or may acknowledge, if Kind is Area.
-	Cells Cells
 	// Mirror, unless it is zero, names a mirror that stores each write before it is acknowledged. Planners may ask it.
 	Mirror MirrorName
+	area   edges
 }
 
 // MirrorName stands for a mirror's key.
@@ -70,22 +58,10 @@ const hasMirror = 8
 // number even if those are all forgotten.
 func First(reset uint64) uint64 { return reset << 32 }
 
-// Allows reports whether a record with this footprint is inside the pledge.
-func (p *Pledge) Allows(s geo.Shape) bool {
-	return p.Kind == Anything || p.Kind == Manifest || p.Kind == Area && p.Cells.Covers(s)
-}
-
-// RulesOut reports whether the pledged area proves that no record matches q.
-func (p *Pledge) RulesOut(q *query.Query) bool {
-	misses := func(r *geo.Region) bool { return r != nil && !p.Cells.Touches(r) }
-	parts := q.Split()
-	return p.Kind == Area && (misses(parts.Intersects) || misses(parts.Within))
-}
-
 // Append encodes the pledge, in unsigned varints:
 //
 //	number | kind | mirror u64, if the kind says so | witness count | witness... | edge count | gap to each edge...
-func (p *Pledge) Append(dst []byte) []byte { return p.Cells.append(p.appendTerms(dst)) }
+func (p *Pledge) Append(dst []byte) []byte { return p.area.append(p.appendTerms(dst)) }
 
 func (p *Pledge) appendTerms(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Number)
@@ -100,7 +76,35 @@ func (p *Pledge) appendTerms(dst []byte) []byte {
 // Read decodes what Append wrote. The result does not alias the input.
 func Read(r *wire.Reader) *Pledge {
 	p := readTerms(r)
-	p.Cells = readCells(r)
+	p.area = readEdges(r)
+	return p
+}
+
+// Part encodes the pledge for a manifest, or gives nil for no pledge. That part is a list of entries, of which the last counts:
+//
+//	number | kind and mirror | witnesses | length | the edges gained or lost since the entry before
+//
+// Only release 0.3.0 and earlier write more than one.
+func (p *Pledge) Part() []byte {
+	if p == nil {
+		return nil
+	}
+	return wire.AppendBytes(p.appendTerms(nil), p.area.append(nil))
+}
+
+// ReadPart decodes a Part, to the end of the input.
+func ReadPart(r *wire.Reader) (p *Pledge) {
+	var changed edges
+	for r.Len() > 0 {
+		p = readTerms(r)
+		change := wire.NewReader(r.Bytes())
+		if changed = append(changed, readEdges(&change)...); change.Done() != nil {
+			r.Fail()
+		}
+	}
+	if p != nil {
+		p.area = changed.unpaired()
+	}
 	return p
 }
 

@@ -23,11 +23,10 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// witnessedNet is a net whose first node pledges its manifest.
+// witnessedNet is a net whose first node has just restarted.
 func witnessedNet(t *testing.T, size int) (*testNet, *testNode) {
 	net := newNet(t, size)
 	n := net.nodes[0]
-	n.setting = pledge.Manifest
 	n.open()
 	net.run(time.Second)
 	return net, n

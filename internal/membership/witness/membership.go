@@ -141,8 +141,6 @@ func (w *Witness) watch(now clock.Instant) {
 		}
 		w.chooseSuccessors(now, v, kept)
 	})
-	w.gate.countDown()
-	w.considerScan()
 }
 
 // gossiped returns the highest version under this node's key that it has signed or heard of.

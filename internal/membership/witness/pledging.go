@@ -11,23 +11,6 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-const (
-	// The debt measures how fast the area is growing. Each write that enlarges the area adds growthDebt, plus
-	// recordDebt for each record, and the debt falls as time passes. Above mostDebt the node is taken to be under a
-	// bulk load.
-	growthDebt = 400 * time.Millisecond
-	recordDebt = 5 * time.Millisecond
-	mostDebt   = 3 * time.Second
-	// The allowance is a budget of time, refilled as time passes, for pledges that writes wait for. Each costs
-	// growthDebt after a write of bulkRecords or more and smallCost after another, but at least waitCost times as long
-	// as it took. If a load uses it up, the node pledges anything, and narrows again once the debt is zero. So beyond a
-	// burst a load causes at most one pledge per growthDebt, and spends only a small part of its time waiting.
-	allowance   = 12 * time.Second
-	smallCost   = 3 * growthDebt
-	waitCost    = 8
-	bulkRecords = 64
-)
-
 // pledger is the state from which the node's next pledge is decided.
 //
 // A pledge changes in two steps. propose makes it pending: it is saved and its header is sent, and writes must then fit
@@ -36,25 +19,17 @@ const (
 type pledger struct {
 	chosen     *pledge.Pledge // a pending pledge that both quorums have stored, and that the manifest therefore shows
 	successors *[]wire.NodeID // the witnesses to name next, if they are to change
-	calmAt     time.Duration  // when the debt reaches zero
-	loading    bool           // the last write that enlarged the area took the debt above mostDebt
-	paidUntil  time.Duration  // when the allowance is full again
 	proposedIn uint64         // Stats.Saves once the pending pledge is saved, if this process proposed it
-	proposedAt time.Duration  // of a pending pledge that a write waits for, or else 0
 	// forGood keeps the pledge at anything for the life of the key. Under that setting a node writes without waiting
 	// for its check. An old copy of its folder could do so at any time, out of reach, and would never hear of a
 	// narrower pledge.
 	forGood  bool
 	wishedAt time.Duration // since when a pledge has been wanted that no write is waiting for, or 0
 	dropEnds time.Duration // when the wait for state.Dropped ends, or 0 until it has begun
-	removed  uint64        // the store's count of removals at the last scan
 	parter
 }
 
 func (w *Witness) openPledger(now clock.Instant) {
-	snap := w.cfg.Store.Snapshot()
-	defer snap.Release()
-	w.removed, w.gate.whole = snap.Removed(), snap.Records() == 0
 	w.spreadAt = now.Mono
 	w.restart(now)
 }
@@ -92,10 +67,6 @@ func (w *Witness) stepPledge(now clock.Instant) {
 	// A namesake's check goes by whether its admission was settled before the merge; see unproven.
 	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && !w.mayBeWrongNamesake() && w.stored(now, n) && w.announced(now) {
 		w.settle(n)
-	}
-	if debt := w.gate.takeDebt(); debt > 0 {
-		debt += max(w.calmAt-now.Mono, 0)
-		w.calmAt, w.loading = now.Mono+min(debt, mostDebt), debt > mostDebt
 	}
 	if w.phase != checked || !w.begun() || !w.admitted() {
 		return
@@ -137,16 +108,6 @@ func (w *Witness) stepPledge(now clock.Instant) {
 // judged by one pledge or the other.
 func (w *Witness) handsOver() bool { return w.state.Pending.p != nil && w.trusted() }
 
-// pay draws on the allowance for a pledge that a write has waited for.
-func (w *Witness) pay(now clock.Instant) {
-	cost := smallCost
-	if w.gate.area().bulk {
-		cost = growthDebt
-	}
-	cost = max(cost, waitCost*(now.Mono-w.proposedAt))
-	w.paidUntil, w.proposedAt = min(max(w.paidUntil, now.Mono)+cost, now.Mono+allowance+mostDebt), 0
-}
-
 // released reports whether the committed pledge may be replaced: half of its witnesses have stored the new header, or
 // enough members store the current roster. The second case is for when most of them were removed. They may still be
 // vouching for the old pledge, to a planner or an old copy of this node that has an earlier roster.
@@ -175,9 +136,6 @@ func (w *Witness) commit(now clock.Instant) {
 		}
 	}
 	w.counts.pledges.Add(1)
-	if w.proposedAt != 0 {
-		w.pay(now)
-	}
 	if s.Own.p.Mirror != s.Pending.p.Mirror {
 		w.drop(s.Own.p.Mirror)
 	}
@@ -190,18 +148,14 @@ func (w *Witness) commit(now clock.Instant) {
 
 func (w *Witness) propose(now clock.Instant) {
 	own := w.state.Own.p
-	if w.trusted() && own.Kind == pledge.Area {
-		w.gate.assume(own.Cells)
-	}
-	area := w.gate.area()
 	witnesses := own.Witnesses
 	if w.successors != nil {
 		witnesses = *w.successors
 	}
-	kind, mirror := w.wantedKind(now, len(witnesses), area), w.wantedMirror(now)
+	kind, mirror := w.wantedKind(len(witnesses)), w.wantedMirror(now)
 	switch {
-	case !w.trusted() || area.outgrown || kind == pledge.Manifest && own.Kind != kind || w.pairing.wantsPledge(own):
-	case kind == own.Kind && mirror == own.Mirror && w.successors == nil && (kind != pledge.Area || !area.shrunk):
+	case !w.trusted() || kind == pledge.Manifest && own.Kind != kind || w.pairing.wantsPledge(own):
+	case kind == own.Kind && mirror == own.Mirror && w.successors == nil:
 		w.wishedAt = 0
 		return
 	case !w.reachable(now):
@@ -210,9 +164,6 @@ func (w *Witness) propose(now clock.Instant) {
 	next := &pledge.Pledge{Number: own.Number + 1, Kind: kind, Witnesses: witnesses, Mirror: mirror}
 	w.gate.propose(next)
 	w.pairing.propose(own, next.Number)
-	if w.proposedAt = 0; area.outgrown {
-		w.proposedAt = now.Mono
-	}
 	w.state.Pending.p, w.dirty, w.wishedAt, w.proposedIn = next, true, 0, w.counts.saves.Load()+1
 	w.signHeader(now)
 	if len(w.contacts) == 0 {
@@ -220,27 +171,16 @@ func (w *Witness) propose(now clock.Instant) {
 	}
 }
 
-func (w *Witness) mayNarrow(witnesses int) bool {
-	return witnesses >= pledge.MinWitnesses && w.trusted() && !w.forGood
-}
-
-func (w *Witness) wantedKind(now clock.Instant, witnesses int, area areaState) pledge.Kind {
-	switch own := w.state.Own.p; {
-	case !w.mayNarrow(witnesses):
-		return pledge.Anything
-	case w.cfg.Setting != pledge.Area:
-		return w.cfg.Setting
-	case !area.whole || area.outgrown && w.loading && w.paidUntil > now.Mono+allowance:
-		return pledge.Anything
-	case own.Kind == pledge.Anything && now.Mono < w.calmAt:
-		w.dueBy(w.calmAt)
+// wantedKind returns the kind for the next pledge, if that has so many witnesses.
+func (w *Witness) wantedKind(witnesses int) pledge.Kind {
+	if witnesses < pledge.MinWitnesses || !w.trusted() || w.forGood {
 		return pledge.Anything
 	}
-	return pledge.Area
+	return w.cfg.Setting
 }
 
 // reachable reports whether a write quorum has echoed since wishedAt. The first call sets that time and pokes the
-// witnesses. A pending pledge restricts writes at once, so a node that is cut off must not propose a narrower one.
+// witnesses. A pending pledge cannot be withdrawn and may hold up writes, so a node that is cut off must not propose one.
 func (w *Witness) reachable(now clock.Instant) bool {
 	if w.wishedAt == 0 {
 		w.wishedAt = now.Mono + 1

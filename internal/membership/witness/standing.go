@@ -53,7 +53,7 @@ func (ps Pledges) older(a, b clock.Instant) clock.Instant {
 }
 
 // Of returns the pledge by which a silent node may be judged: every write that it acknowledged before asOf
-// is inside it. Under Sealed and Manifest, the view's manifest of the node covers those writes too.
+// is inside it. If its kind KeepsToManifest, the view's manifest of the node covers those writes too.
 // That holds while a read quorum of the pledge's witnesses are fresh and hold nothing newer,
 // since any write quorum that stored something newer shares a witness with them.
 // It never holds for a member that was once alone, which a snapshot could take back to writing without witnesses.

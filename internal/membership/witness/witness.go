@@ -67,8 +67,9 @@ type Config struct {
 	Machine wire.NodeID
 	// System stands for that name less the host name, or is 0; see SystemOf.
 	System uint64
-	// Setting is the kind of pledge that the operator asks for.
+	// Setting is the kind of pledge that the operator asks for. Sealed refuses every write but deletes.
 	Setting pledge.Kind
+	Sealed  bool
 	// Mirror is the key of the mirror in the settings, or nil. MirrorLevel reports whether that mirror has every write
 	// so far, and later writes will wait for it. It also gives Stats.Saves as of the state file that the mirror has.
 	Mirror      ed25519.PublicKey
@@ -80,9 +81,8 @@ type Config struct {
 	View       *view.Table
 	Net        wire.Net
 	Rand       *rand.Rand
-	// Wake asks for an early Tick, and WakeMaintain for a call of Maintain. Changed
-	// says that the status or the pledge has moved. None of them may block.
-	Wake, WakeMaintain, Changed func()
+	// Wake asks for an early Tick. Changed says that the status or the pledge has moved. Neither may block.
+	Wake, Changed func()
 	// Stop asks for the process to end, and says why. It must not block.
 	Stop func(error)
 	// Announce starts gossiping the publisher's newest version at once.
@@ -96,7 +96,7 @@ type Config struct {
 // Receive queues messages. Each Tick handles them, saves what has changed, updates the status and the manifest, and
 // only then sends. Writes do not wait for a Tick: they call Admit, then Committed, then Ticket.Step.
 //
-// It is safe for concurrent use. Only Tick, Maintain and Close wait for a disk sync, and Committed if writes are not witnessed.
+// It is safe for concurrent use. Only Tick and Close wait for a disk sync, and Committed if writes are not witnessed.
 type Witness struct {
 	cfg        Config
 	signer     signer
@@ -252,8 +252,7 @@ func (w *Witness) Finish(now clock.Instant) (judged bool) {
 	defer w.cfg.Wake()
 	defer w.mu.Unlock()
 	w.nextWatch = now.Mono
-	kind := w.state.Own.p.Kind
-	return w.Status().Answers && w.hasLease(now) && (kind == pledge.Manifest || kind == pledge.Sealed)
+	return w.Status().Answers && w.hasLease(now) && w.state.Own.p.Kind.KeepsToManifest()
 }
 
 // Claimed reports whether this process may have told a witness that it speaks for the node's key.

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -15,7 +14,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -45,7 +43,7 @@ type testNode struct {
 	id         wire.NodeID
 	home, data *vfs.Mem
 	standing   pledge.Standing
-	setting    pledge.Kind // Area if left out
+	setting    pledge.Kind
 	publisher  *manifest.Publisher
 	place      Place
 	drops      func(body []byte) bool // which of its messages are lost
@@ -82,10 +80,12 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newNet(t *testing.T, size int) *testNet {
+func newNet(t *testing.T, size int) *testNet { return newNetUnder(t, size, pledge.Manifest) }
+
+func newNetUnder(t *testing.T, size int, setting pledge.Kind) *testNet {
 	net := &testNet{t: t, alliance: rostertest.New(size, 1), rng: rand.New(rand.NewPCG(1, 1))}
 	for id := range size {
-		net.nodes = append(net.nodes, &testNode{net: net, id: wire.NodeID(id), home: vfs.NewMem(), data: vfs.NewMem()})
+		net.nodes = append(net.nodes, &testNode{net: net, id: wire.NodeID(id), home: vfs.NewMem(), data: vfs.NewMem(), setting: setting})
 		net.nodes[id].open()
 	}
 	net.run(time.Second)
@@ -102,9 +102,9 @@ func (n *testNode) open() {
 	}, net.now)
 	chain := net.alliance.Chain(n.data)
 	n.Witness, err = Open(Config{
-		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: cmp.Or(n.setting, pledge.Area),
+		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
 		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: n,
-		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, WakeMaintain: nothing, Changed: nothing, Announce: nothing,
+		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},
 	}, net.now)
 	must(net.t, err)
@@ -123,7 +123,6 @@ func (net *testNet) run(d time.Duration) {
 	for end := net.now.Mono + d; net.now.Mono < end; net.advance(10 * time.Millisecond) {
 		for _, n := range net.nodes {
 			n.Tick(net.now)
-			must(net.t, n.Maintain())
 		}
 	}
 }
@@ -139,12 +138,25 @@ func (n *testNode) write(now clock.Instant, id string, lon, lat float64) error {
 		return err
 	}
 	defer release()
+	widened := n.publisher.Widen([]*record.Record{r})
 	seq, err := n.cfg.Store.Apply([]store.Op{{ID: id, Record: r}})
+	widened()
 	if err != nil {
 		return err
 	}
-	_, err = n.Committed(now, seq)
-	return err
+	ticket, err := n.Committed(now, seq)
+	for range 50 {
+		if ticket == nil || err != nil {
+			return err
+		}
+		var done bool
+		if _, done, err = ticket.Step(n.net.now, func() {}); done {
+			return err
+		}
+		n.net.run(10 * time.Millisecond)
+	}
+	ticket.Abandon()
+	return ErrUnwitnessed
 }
 
 // insist repeats a write until the pledge allows it.
@@ -159,64 +171,8 @@ func (n *testNode) insist(id string, lon, lat float64) {
 	n.net.t.Fatalf("the pledge never came to allow %s", id)
 }
 
-func TestLoadingAndRoamingMakeFewPledges(t *testing.T) {
-	net := newNet(t, 6)
-	n := net.nodes[0]
-	n.insist("first", 0, 0)
-	net.run(time.Second)
-	for i := range 500 {
-		n.insist(fmt.Sprint("scattered", i), net.rng.Float64()*360-180, net.rng.Float64()*40+40)
-		net.run(20 * time.Millisecond)
-	}
-	net.run(4 * time.Second)
-	loaded := n.Stats().Pledges
-	if own := n.standing.Own; loaded > 15 || own.Kind != pledge.Area || own.Allows(geo.Point(0, -40)) {
-		t.Fatalf("500 scattered records made %d pledges, and the last is of kind %v", loaded, own.Kind)
-	}
-	for i := range 500 {
-		n.insist(fmt.Sprint("track", i), float64(i)*0.02, 0)
-		net.run(100 * time.Millisecond)
-	}
-	if roamed := n.Stats().Pledges - loaded; roamed > 15 || n.standing.Own.Kind != pledge.Area {
-		t.Fatalf("a track of ten degrees made %d pledges, and the last is of kind %v", roamed, n.standing.Own.Kind)
-	}
-}
-
-// load admits batches that each lie in a new place, over witnesses that take lag to answer. It returns the kinds of pledge that they got.
-func (n *testNode) load(batches int, lag time.Duration) (kinds []pledge.Kind) {
-	for i := range batches {
-		batch := slices.Repeat([]*record.Record{{Shape: geo.Point(float64(i), 0)}}, 1000)
-		release, err := n.Admit(batch)
-		for ; errors.Is(err, ErrPending); release, err = n.Admit(batch) {
-			n.Tick(n.net.now)
-			n.net.now = n.net.now.Add(lag)
-			n.net.run(10 * time.Millisecond)
-		}
-		must(n.net.t, err)
-		release()
-		kinds = append(kinds, n.standing.Own.Kind)
-		n.net.run(10 * time.Millisecond)
-	}
-	return kinds
-}
-
-func TestALoadKeepsToItsAreaWhileThatIsCheap(t *testing.T) {
-	for lag, want := range map[time.Duration][2]int{0: {30, 36}, 250 * time.Millisecond: {3, 8}} {
-		net := newNet(t, 6)
-		n := net.nodes[0]
-		n.insist("first", 0, 0)
-		kinds := n.load(100, lag)
-		if exact := slices.Index(kinds, pledge.Anything); exact < want[0] || exact > want[1] || slices.Contains(kinds[exact:], pledge.Area) {
-			t.Errorf("with a lag of %v, the batches had the pledges %v", lag, kinds)
-		}
-		if net.run(4 * time.Second); !n.standing.Own.Allows(geo.Point(99, 0)) || n.standing.Own.Allows(geo.Point(5, 0.5)) {
-			t.Errorf("with a lag of %v, the load left a pledge of kind %v that does not fit it", lag, n.standing.Own.Kind)
-		}
-	}
-}
-
 func TestBusyNodeCoalescesReports(t *testing.T) {
-	net := newNet(t, 2)
+	net := newNetUnder(t, 2, pledge.Anything)
 	owner, witness := net.nodes[0], net.nodes[1]
 	saves := witness.Stats().Saves
 	for i := range 100 {
@@ -249,13 +205,13 @@ func TestForgedEchoIsIgnored(t *testing.T) {
 func TestNewerProcessFencesOlder(t *testing.T) {
 	net := newNet(t, 3)
 	older := net.nodes[0]
-	newer := &testNode{net: net, home: older.home.Clone(), data: older.data.Clone()}
+	newer := &testNode{net: net, setting: older.setting, home: older.home.Clone(), data: older.data.Clone()}
 	newer.open()
 	net.nodes[0] = newer
 	net.run(time.Second)
 	net.nodes[0] = older
-	if err := older.write(net.now, "late", 0, 0); !errors.Is(err, ErrPending) {
-		t.Errorf("a write outside the pledge gave %v", err)
+	if err := older.write(net.now, "late", 0, 0); err == nil {
+		t.Error("the older process has acknowledged a write")
 	}
 	net.run(time.Second)
 	if s := older.Status(); s.Answers || s.Writes || !strings.Contains(s.Problem, "newer process") {
@@ -268,10 +224,17 @@ func TestFullDiskHoldsBackThePledge(t *testing.T) {
 	n := net.nodes[0]
 	n.insist("first", 0, 0)
 	net.run(time.Second)
-	n.data.SetHook(func(vfs.Op, string) error { return syscall.ENOSPC })
+	n.data.SetHook(func(_ vfs.Op, name string) error {
+		if strings.HasPrefix(name, "store") {
+			return nil
+		}
+		return syscall.ENOSPC
+	})
+	n.successors = new(n.state.Own.p.Witnesses[1:])
+	net.run(time.Second)
 	for range 3 {
 		if err := n.write(net.now, "far", 50, 50); err == nil {
-			t.Fatal("a write outside the saved pledge was acknowledged")
+			t.Fatal("a write was acknowledged under a pledge that is not saved")
 		}
 		net.run(time.Second)
 	}
@@ -281,31 +244,6 @@ func TestFullDiskHoldsBackThePledge(t *testing.T) {
 	n.data.SetHook(nil)
 	net.run(time.Second)
 	n.insist("far", 50, 50)
-}
-
-func TestConcurrentWritesStayInsideThePledge(t *testing.T) {
-	net := newNet(t, 6)
-	n := net.nodes[0]
-	var writers sync.WaitGroup
-	for w := range 4 {
-		writers.Go(func() {
-			for i := range 200 {
-				if err := n.write(clock.Instant{}, fmt.Sprint(w, i%20), float64(w*20), float64(i/4)); err != nil && !errors.Is(err, ErrPending) {
-					t.Error(err)
-				}
-			}
-		})
-	}
-	net.run(5 * time.Second)
-	writers.Wait()
-	net.run(15 * time.Second)
-	snap := n.cfg.Store.Snapshot()
-	defer snap.Release()
-	must(t, snap.Footprints(func(s geo.Shape, _ record.Span) {
-		if own := n.standing.Own; own.Kind != pledge.Area || !own.Allows(s) {
-			t.Errorf("a pledge of kind %v does not allow %v", own.Kind, s.Bounds())
-		}
-	}))
 }
 
 func TestLossWithGapsHoldsNoEarlierWrite(t *testing.T) {
@@ -481,7 +419,7 @@ func TestAPledgeFromAResetThatWasDroppedIsTakenUp(t *testing.T) {
 }
 
 func TestAnUnwitnessedWriteIsInTheMarkAfterALossOfPower(t *testing.T) {
-	n := newNet(t, 3).nodes[0]
+	n := newNetUnder(t, 3, pledge.Anything).nodes[0]
 	n.insist("first", 0, 0)
 	n.net.run(time.Second)
 	n.insist("second", 0, 0)

@@ -2,7 +2,7 @@ package geo
 
 import "math"
 
-// Grid is one level of the fixed grid that summaries and pledges share. At level 0 a square
+// Grid is one level of the fixed grid of summaries. At level 0 a square
 // is 1/128 of a degree, or about 870 m, and each further level doubles its side, up to level 9.
 //
 // Scaling by a power of two is exact and keeps order. So a position always lies in

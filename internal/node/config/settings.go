@@ -51,12 +51,6 @@ func Defaults() Settings {
 // KeptBytes is the budget for keeping other members' word filters.
 func (s *Settings) KeptBytes() int64 { return s.KeptMiB << 20 }
 
-// PledgeKind is the pledge setting, which loading has checked.
-func (s *Settings) PledgeKind() pledge.Kind {
-	kind, _ := pledge.ParseKind(s.Pledge)
-	return kind
-}
-
 // LoadSettings reads the settings of the node in dir.
 func LoadSettings(dir string) (Settings, error) {
 	s, path := Defaults(), filepath.Join(dir, SettingsFile)
@@ -98,8 +92,7 @@ func (s *Settings) Check() error {
 	if s.KeptMiB < 0 || s.KeptMiB > 1<<30 {
 		return fmt.Errorf("kept_mib = %d is out of range", s.KeptMiB)
 	}
-	_, err := pledge.ParseKind(s.Pledge)
-	return errors.Join(err, s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
+	return errors.Join(s.checkPledge(), s.CheckText(), checkBaseURL(s.BaseURL), s.checkMirror(), roster.CheckArchive(s.Archive), checkListen("listen", s.Listen), checkListen("peer_listen", s.PeerListen))
 }
 
 func checkBaseURL(text string) error {

@@ -55,6 +55,7 @@ type Config struct {
 	// Entropy seeds hash chains and random choices.
 	Entropy   io.Reader
 	Pledge    pledge.Kind
+	Sealed    bool // refuses every write but deletes
 	KeptBytes int64
 	// Mirror is the key of the mirror in the settings, or nil. The caller connects the Leader to it.
 	Mirror ed25519.PublicKey
@@ -158,7 +159,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), WakeMaintain: waker(Summarising), Changed: cfg.Changed, Stop: cfg.Stop,
+		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: cfg.Changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },

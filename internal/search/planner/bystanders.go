@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/summary/manifest"
 	"tidewater/internal/summary/view"
 	"tidewater/internal/transport/wire"
@@ -39,5 +38,5 @@ func (el *eliminator) vouchedFor(id wire.NodeID) bool {
 		return true
 	}
 	p, _, ok := el.pledges.Of(id)
-	return ok && (p.Kind == pledge.Sealed || p.Kind == pledge.Manifest)
+	return ok && p.Kind.KeepsToManifest()
 }

@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/query"
@@ -61,7 +60,7 @@ func (el *eliminator) run(ids []wire.NodeID) (own *manifest.Manifest) {
 			own = e.Manifest
 			el.judgeSelf(&t)
 		case !p.refused || t.silent:
-			eligible = el.judge(e, &t)
+			el.judge(e, &t)
 		}
 		t.confirms = el.confirm(id, e, t.silent)
 		if t.judgement.RuledOut() {
@@ -137,34 +136,25 @@ func (el *eliminator) judgeSelf(t *target) {
 }
 
 // judge sets t.judgement from a member's manifest, if the member or its witnesses vouch for that and it covers the
-// writes that the search must see. It reports false if a pledge rules the member out.
-func (el *eliminator) judge(e *view.Entry, t *target) (eligible bool) {
+// writes that the search must see.
+func (el *eliminator) judge(e *view.Entry, t *target) {
 	if !t.coveredBy(e) {
-		return true
+		return
 	}
 	if t.silent {
 		el.readPledges()
 		if asOf, ok := el.pledges.NeverStarted(t.id); ok {
 			el.plan.oldest, t.judgement.Cause = max(el.plan.oldest, el.start.Age(asOf)), manifest.Empty
-			return true
+			return
 		}
 		p, asOf, ok := el.pledges.Of(t.id)
-		if !ok {
-			return true
+		if t.vouched = ok && p.Kind.KeepsToManifest(); !t.vouched {
+			return
 		}
-		t.vouched = p.Kind == pledge.Sealed || p.Kind == pledge.Manifest
 		el.plan.oldest = max(el.plan.oldest, el.start.Age(asOf))
-		if p.RulesOut(el.Query) {
-			el.plan.ruledOut.byPledge(t.id)
-			return false
-		}
-		if !t.vouched {
-			return true
-		}
 	}
 	t.judgement = el.pruner.Judge(e.Manifest, el.cfg.Layers)
 	el.judged(t.judgement, t.records)
-	return true
 }
 
 func (el *eliminator) readPledges() {

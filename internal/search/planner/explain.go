@@ -55,10 +55,6 @@ func (v *verdicts) notSearched(id wire.NodeID) {
 	v.note(id, &v.counts.Collections, "ruled out: the search leaves this collection out")
 }
 
-func (v *verdicts) byPledge(id wire.NodeID) {
-	v.note(id, &v.counts.Pledge, "ruled out: it is silent, but its witnesses vouch that it has pledged to hold nothing in this area")
-}
-
 func (v *verdicts) byManifest(id wire.NodeID, cause manifest.Cause) {
 	switch cause {
 	case manifest.Area:

@@ -103,7 +103,7 @@ func (m *Manifest) decodePart(tag wire.Tag) (sound bool) {
 	r := wire.NewReader(m.part(tag))
 	switch tag {
 	case partPledge:
-		m.Standing.Own = pledge.ReadLog(&r)
+		m.Standing.Own = pledge.ReadPart(&r)
 	case partHeld:
 		s := pledge.ReadStanding(&r)
 		m.Standing.Held, m.Standing.Site = s.Held, s.Site

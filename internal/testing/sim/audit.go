@@ -135,8 +135,6 @@ func (n *Node) auditPledges() {
 				continue
 			case empty:
 				asOf, allows = emptyAsOf, func(*record.Record) bool { return false }
-			case ok && p.Kind == pledge.Area:
-				allows = func(r *record.Record) bool { return p.Allows(r.Shape) }
 			case ok && p.Kind != pledge.Anything:
 				allows = func(r *record.Record) bool { return n.process.covers(v.Entries[id].Manifest, r) }
 			default:

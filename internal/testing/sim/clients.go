@@ -97,7 +97,7 @@ func (c *clients) write(n *Node) *Write {
 	return c.send(n, ops...)
 }
 
-// leap writes a record that lies outside any pledged area.
+// leap writes a record that lies outside the node's manifest.
 func (c *clients) leap(n *Node) *Write {
 	c.serial++
 	return c.send(n, Put(fmt.Sprint("r", c.serial), "survey leap", new(c.anywhere()), c.serial))

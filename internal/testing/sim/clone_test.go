@@ -24,7 +24,7 @@ func TestACloneWithAnotherSettingStillWaitsOutItsOriginalsLease(t *testing.T) {
 	for _, size := range []string{"2", "5"} {
 		s := tell(t, "found size="+size)
 		n := s.Nodes[0]
-		n.Setting = pledge.Area
+		n.Setting = pledge.Anything
 		original := n.Clone(nil)
 		if !s.Await(time.Minute, n.Ready) || original.process.Reads() == nil {
 			t.Errorf("among %s the clone is ready: %v, and the original reads: %v; %v", size, n.Ready(), original.process.Reads(), s.Err())
@@ -63,9 +63,13 @@ func TestACopyThatMustWaitLeavesTheMirrorToItsOriginal(t *testing.T) {
 
 // The clone and one other witness would be a write quorum, and the original and the third a read quorum.
 func TestTheCloneOfAWitnessConfirmsNothingNewWhileItsOriginalVouches(t *testing.T) {
-	for _, setting := range []string{"manifest", "area"} {
-		s := tell(t, "found size=4; set n0 pledge="+setting+"; restart n0; advance by=25s; cut n0 / n3")
+	for _, setting := range []string{"manifest", "old-area"} {
+		s := tell(t, "found size=4; set n0 pledge="+setting+"; restart n0; advance by=25s; set n0 pledge=manifest; cut n0 / n3")
 		original := s.Nodes[1].Clone([]*Node{s.Nodes[3]})
+		if setting != "manifest" { // the write then waits for a new pledge too
+			s.Nodes[0].Kill()
+			s.Nodes[0].Start()
+		}
 		s.Advance(time.Second)
 		var write *Write
 		for range 10 {
@@ -73,6 +77,7 @@ func TestTheCloneOfAWitnessConfirmsNothingNewWhileItsOriginalVouches(t *testing.
 			if s.Await(time.Minute, func() bool { return write.Done }); write.acked != never {
 				break
 			}
+			s.Await(time.Minute, s.Nodes[0].Ready)
 		}
 		if write.acked == never || original.process.Reads() == nil {
 			t.Errorf("under %s the write is acknowledged: %v, and the original has its lease: %v; %v", setting, write.acked != never, original.process.Reads() == nil, s.Err())

@@ -14,7 +14,7 @@ func (n *Node) Clone(loyal []*Node) (original *Node) {
 	n.world.logf("%s is cloned, and %v stay with the original", n.Archive, loyal)
 	p.traceAll()
 	n.twin = &Node{
-		ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: n.host, boots: n.boots,
+		ID: n.ID, Archive: n.Archive, Setting: n.Setting, Sealed: n.Sealed, world: n.world, seed: n.seed, original: n, host: n.host, boots: n.boots,
 		loyal: append([]*Node{}, loyal...), disk: n.disk, process: p,
 	}
 	p.node, n.process, n.disk, n.doubled = n.twin, nil, d, true

@@ -9,7 +9,7 @@ import (
 
 // The folder is copied at each moment of a change from the pledge manifest. The node then takes a delete while it is cut off, and the copy is put back.
 func TestACopyFromAChangeOfPledgeIsNotTakenForWitnessed(t *testing.T) {
-	for _, setting := range []pledge.Kind{pledge.Sealed, pledge.Area, pledge.Anything} {
+	for _, setting := range []pledge.Kind{pledge.RetiredSealed, pledge.RetiredArea, pledge.Anything} {
 		for wait := time.Duration(0); wait < 30*time.Millisecond; wait += 3 * time.Millisecond {
 			s := tell(t, "found size=4; kill n0")
 			n := s.Nodes[0]

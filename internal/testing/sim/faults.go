@@ -86,7 +86,20 @@ func (f *faults) failDisk(n *Node) {
 	n.FailDisk(pick(f.World, []float64{0.1, 1}))
 	f.later(func() { n.FailDisk(0) })
 }
-func (f *faults) reconfigure(n *Node) { n.Setting = pledge.Kind(f.rng.IntN(4)); f.kill(n) }
+
+// reconfigure restarts a node with another setting. One that plays an earlier release is upgraded after a while.
+func (f *faults) reconfigure(n *Node) {
+	n.Setting = pick(f.World, []pledge.Kind{pledge.Anything, pledge.RetiredArea, pledge.RetiredSealed, pledge.Manifest})
+	n.Sealed = n.Setting == pledge.Manifest && f.chance(0.3)
+	if f.kill(n); n.Setting.Retired() {
+		f.after(f.upTo(time.Minute), nil, func() {
+			if !f.calm && n.Setting.Retired() {
+				n.Setting = pledge.Manifest
+				f.kill(n)
+			}
+		})
+	}
+}
 
 func (f *faults) crashMidway(n *Node) {
 	if n.process != nil {
@@ -113,8 +126,8 @@ func (f *faults) outside(side []*Node) []*Node {
 	return slices.DeleteFunc(f.Machines(), func(n *Node) bool { return slices.Contains(side, n) })
 }
 
-// widenAndVanish lets only some witnesses hear of a wider pledge, and nobody of the
-// manifest that has it. Then another node, which may be one of those, forgets.
+// widenAndVanish lets only some witnesses hear of a wider manifest, and nobody else.
+// Then another node, which may be one of those, forgets.
 func (f *faults) widenAndVanish(n *Node) {
 	before := f.victim.Copy()
 	f.Cut([]*Node{n}, f.some(0.4))

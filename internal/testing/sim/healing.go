@@ -76,7 +76,7 @@ func (w *World) checkHealing(c *clients, f *faults) {
 	if reason != "" {
 		w.violate("the alliance has not healed: %s", reason)
 	}
-	if n := pick(w, members); n.Setting != pledge.Sealed {
+	if n := pick(w, members); !n.Sealed && !n.Setting.Retired() {
 		write := c.leap(n)
 		if !w.Await(staleLimit, func() bool { return write.Done }) || write.Err != nil {
 			w.violate("%s takes no write after healing: %v", n.Archive, write.Err)

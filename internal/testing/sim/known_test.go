@@ -20,8 +20,8 @@ func TestKnownIssues(t *testing.T) {
 				"rollback n0 machine; start n0; ready n0; search n0 text=erosion",
 			"complete, 0 eligible",
 		},
-		"a clone under the pledge area": {
-			"found size=3 pledge=area; copy n0; twin n0 image / n1 n2; await n0.twin; delete n0 id=first",
+		"a clone under the pledge anything": {
+			"found size=3 pledge=anything; copy n0; twin n0 image / n1 n2; await n0.twin; delete n0 id=first",
 			"delete n0: acknowledged",
 		},
 		"a liar behind a write that a witness missed": {
@@ -64,11 +64,11 @@ func TestKnownIssues(t *testing.T) {
 			"this node has dropped a mirror",
 		},
 		"a restart after a reset that drew too few running witnesses": {
-			"found size=4 pledge=area; kill n2 n3; reset n0 / n0; advance by=10s; kill n0; start n0 n2 n3; advance by=60s; pledge n0 / n1",
+			"found size=4 pledge=anything but=n0; kill n2 n3; reset n0 / n0; advance by=10s; kill n0; start n0 n2 n3; advance by=60s; pledge n0 / n1",
 			"pledge n0: anything",
 		},
-		"another host name after a crash, under the pledge area": {
-			"found size=3 pledge=area; crash n0; rename n0; start n0; advance by=30s; status n0",
+		"another host name after a crash, under the pledge anything": {
+			"found size=3 pledge=anything; crash n0; rename n0; start n0; advance by=30s; status n0",
 			"answers=false",
 		},
 	} {

@@ -14,13 +14,13 @@ var onceFailed = []uint64{
 	2, 12, 31, 33, 160, 192, 224, 256, 263, 405, 423, 640, 681, 1200, 1295, 1417, 1457, 1598, 1817, 2080, 2130, 2604, 2726, 2897, 3004, 3099, 3633, 4306, 5091, 6112, 6353, 29893, 31939, 51036,
 	222465, 266128, 292327, 301488, 311664, 333840, 339608, 348743, 352288, 355840, 357120, 363488, 371927, 372026, 374272, 377332, 385680,
 	1001664, 1004560, 1004976, 1021488, 1021938, 1022752, 1024304, 1032561, 1060471, 1116432, 1155367, 1166240, 8067104, 9007536, 9104917,
-	31008267, 309457688, 422646265, 600039284, 600040131, 700004800, 700007533, 700012881, 771300273,
+	31008267, 309457688, 422646265, 600039284, 600040131, 700004800, 700007533, 700012881, 771300273, 800008770,
 }
 
 // failedWithClones has those that have failed only in TestClones.
 var failedWithClones = []uint64{
 	17, 23, 31, 59, 60, 77, 90, 99, 110, 123, 139, 141, 155, 188, 207, 219, 222, 237, 247, 252, 266, 286, 303, 344, 353, 366, 377, 393, 397, 455, 482, 946, 1221, 1347, 1713,
-	3536, 3748, 5441, 5523, 5553, 5832, 5906, 20306, 20851, 1000056, 1005680,
+	3536, 3748, 5441, 5523, 5553, 5832, 5906, 20306, 20851, 1000056, 1005680, 700003587,
 }
 
 func TestEverySeedThatOnceFailed(t *testing.T) {
@@ -44,12 +44,7 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 }
 
 // stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
-var stillFailing = map[string]map[uint64]string{
-	// All three members go back to snapshots, which is beyond the quorums: journal/bugs/bare-quorum.md.
-	"TestClones": {700003587: "trusts a pledge of a0001 which does not cover r10"},
-	// So is this: a node and the only witness that stored its pledge both lose their data.
-	"TestForks": {800008770: "trusts a pledge of a0002 which does not cover r14"},
-}
+var stillFailing = map[string]map[uint64]string{}
 
 // expectFailure returns an error unless a seed's outcome is the expected failure.
 func expectFailure(t *testing.T, seed uint64, cause string, outcome error) error {

@@ -22,9 +22,10 @@ import (
 type Node struct {
 	ID      wire.NodeID
 	Archive string
-	// Setting, Mirror and KeptBytes take effect at the next Start.
+	// Setting, Sealed, Mirror and KeptBytes take effect at the next Start.
 	Mirror    *Node
-	Setting   pledge.Kind
+	Setting   pledge.Kind // a retired kind plays a node of release 0.3.0 that is sent no record which its pledge allows
+	Sealed    bool
 	KeptBytes int64
 	// Skew is how wrong the wall clock is. It may change at any moment.
 	Skew time.Duration
@@ -121,7 +122,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
 		Home: n.disk.home, Data: n.disk.data,
-		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, KeptBytes: n.KeptBytes, Cores: 1,
+		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,

@@ -75,11 +75,11 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
 	}
-	usual := pick(w, []pledge.Kind{pledge.Manifest, pledge.Manifest, pledge.Manifest, pledge.Area})
+	usual := pick(w, []pledge.Kind{pledge.Manifest, pledge.Manifest, pledge.Manifest, pledge.Anything})
 	for _, n := range w.Nodes {
 		n.KeptBytes = pick(w, []int64{0, 1 << 20})
 		if n.Setting = usual; w.chance(0.2) {
-			n.Setting = pick(w, []pledge.Kind{pledge.Anything, pledge.Area})
+			n.Setting = pick(w, []pledge.Kind{pledge.Anything, pledge.Manifest})
 		}
 		for _, machine := range append([]*Node{n}, n.mirrors...) {
 			w.after(w.upTo(time.Second), nil, machine.Start)

@@ -11,14 +11,14 @@ import (
 func TestANodeThatStopsAtABadMomentIsRuledOut(t *testing.T) {
 	const restart = "kill n0; start n0"
 	for name, start := range map[string]string{
-		"from area to manifest":    "found size=4 pledge=area; set n0 pledge=manifest; " + restart,
-		"from manifest to area":    "found size=4; set n0 pledge=area; " + restart,
-		"from manifest to sealed":  "found size=7; set n0 pledge=sealed; " + restart,
-		"from sealed to manifest":  "found size=3 pledge=sealed empty; set n0 pledge=manifest; " + restart,
-		"to a wider area":          "found size=4 pledge=area; write n0 id=a text=erosion at=-100,10 unheard",
-		"a mirror is dropped":      "found size=4 mirrors=1; kill m0; unmirror n0; " + restart,
-		"a joint restart of three": "found size=3; kill n0 n1 n2; start n0 n1 n2",
-		"a loss of power to three": "found size=3; cut n0 / n2; write n0 id=a text=erosion; crash n0 n1 n2; heal; start n0 n1 n2",
+		"from old sealed to manifest": "found size=3; set n0 pledge=old-sealed; restart n0; advance by=15s; set n0 pledge=manifest; " + restart,
+		"from old sealed to sealed":   "found size=7; set n0 pledge=old-sealed; restart n0; advance by=15s; set n0 pledge=sealed; " + restart,
+		"from manifest to sealed":     "found size=7; set n0 pledge=sealed; " + restart,
+		"from sealed to manifest":     "found size=3 pledge=sealed empty; set n0 pledge=manifest; " + restart,
+		"to a wider manifest":         "found size=4; write n0 id=a text=erosion at=-100,10 unheard",
+		"a mirror is dropped":         "found size=4 mirrors=1; kill m0; unmirror n0; " + restart,
+		"a joint restart of three":    "found size=3; kill n0 n1 n2; start n0 n1 n2",
+		"a loss of power to three":    "found size=3; cut n0 / n2; write n0 id=a text=erosion; crash n0 n1 n2; heal; start n0 n1 n2",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

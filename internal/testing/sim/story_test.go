@@ -151,6 +151,17 @@ func (c command) place() *[2]float64 {
 	return &at
 }
 
+// setPledge gives a node a setting, or with "old-" that of release 0.3.0.
+func (c command) setPledge(n *Node) {
+	kind, ok := map[string]pledge.Kind{
+		"manifest": pledge.Manifest, "sealed": pledge.Manifest, "anything": pledge.Anything, "old-area": pledge.RetiredArea, "old-sealed": pledge.RetiredSealed,
+	}[c.options["pledge"]]
+	if !ok {
+		panic("unknown pledge " + c.options["pledge"])
+	}
+	n.Setting, n.Sealed = kind, c.options["pledge"] == "sealed"
+}
+
 func (s *story) printf(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
 
 func (s *story) do(c command) {
@@ -207,6 +218,7 @@ func (s *story) step(nodes []*Node) {
 }
 
 // found starts an alliance. Unless it is empty, node i has one record "survey" at i*10,50.
+// The node that "but" names keeps the default pledge.
 func (s *story) found(c command) {
 	s.World = NewMirrored(1, c.number("size"), func(i int) bool { return c.has("mirrors") && i < c.number("mirrors") })
 	if testing.Verbose() {
@@ -219,8 +231,8 @@ func (s *story) found(c command) {
 		if !c.has("lean") { // a lean node keeps only the filters that fall to its group
 			n.KeptBytes = 1 << 20
 		}
-		if c.has("pledge") {
-			n.Setting = must(pledge.ParseKind(c.options["pledge"]))
+		if c.has("pledge") && c.options["but"] != fmt.Sprint("n", n.ID) {
+			c.setPledge(n)
 		}
 		n.Start()
 	}
@@ -249,7 +261,7 @@ func (s *story) doAt(n *Node, c command) {
 		"restart":      func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
 		"mute":         func() { n.process.muted = true },
 		"skew":         func() { n.Skew = c.duration("by") },
-		"set":          func() { n.Setting = must(pledge.ParseKind(c.options["pledge"])) },
+		"set":          func() { c.setPledge(n) },
 		"remove":       func() { s.Remove(n, c.second[0]) },
 		"readmit":      func() { s.Readmit(n, c.second[0]) },
 		"reset":        func() { s.Reset(n, c.second[0]) },
@@ -266,7 +278,7 @@ func (s *story) doAt(n *Node, c command) {
 		"await":        func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
 		"status":       func() { s.status(n, c.has("why")) },
 		"touch":        func() { s.printf("touch n%d: %v", n.ID, n.process.Witness.InTouch(n.process.clock())) },
-		"pledge":       func() { s.pledge(n, c.second[0]) },
+		"pledge":       func() { s.pledge(n, c.second[0], c.has("held")) },
 		"write":        func() { s.send(n, c, s.puts(c)...) },
 		"delete":       func() { s.send(n, c, store.Op{Kind: store.Delete, ID: c.options["id"]}) },
 		"search":       func() { s.report(s.search(n, c)) },
@@ -383,13 +395,17 @@ func (s *story) status(n *Node, why bool) {
 	s.printf("%s", line)
 }
 
-// pledge prints the pledge by which planner could judge n.
-func (s *story) pledge(n, planner *Node) {
+// pledge prints the pledge by which planner could judge n. Witnesses list no owner that is running, so with held
+// it is enough that all of them vouch for the pledge's number.
+func (s *story) pledge(n, planner *Node, held bool) {
 	planner.process.View.Read(func(v *view.State) {
 		p, _, ok := witness.ReadPledges(v, planner.process.clock()).Of(n.ID)
 		if m := v.Entries[n.ID].Manifest; !ok && onceAlone(v.Roster, n.ID) && m != nil && m.Standing.Own != nil {
 			s.printf("pledge n%d: %v, witnesses %v, but it was once alone", n.ID, m.Standing.Own.Kind, m.Standing.Own.Witnesses)
 			return
+		}
+		if m := v.Entries[n.ID].Manifest; held && m != nil && m.Standing.Own != nil {
+			p, ok = m.Standing.Own, holdsPledge(v, n.ID, m.Standing.Own)
 		}
 		if !ok {
 			s.printf("pledge n%d: none usable", n.ID)

@@ -13,7 +13,7 @@ func TestAtMostOneProcessWithAKeyAnswers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		w := New(seed, 2+int(seed%6))
 		for _, n := range w.Nodes {
-			n.Setting = pick(w, []pledge.Kind{pledge.Manifest, pledge.Area})
+			n.Setting = pick(w, []pledge.Kind{pledge.Manifest, pledge.Anything})
 			n.Start()
 		}
 		w.AwaitReady(10 * time.Second)

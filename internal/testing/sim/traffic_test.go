@@ -28,7 +28,7 @@ func TestAWitnessThatMustWaitIsNotAskedWithoutPause(t *testing.T) {
 		story string
 		most  int
 	}{
-		"by its ward":   {"found size=4; crash n1; set n0 pledge=area; restart n0; write n0 id=a text=erosion; set n0 pledge=manifest; restart n0; start n1; advance by=2s", 145},
+		"by its ward":   {"found size=4; crash n1; set n0 pledge=old-area; restart n0; delete n0 id=first; set n0 pledge=manifest; restart n0; start n1; advance by=2s", 145},
 		"by a newcomer": {"found size=4; crash n0 n1 n2 n3; start n0 n1 n2 n3; advance by=11s; admit n0 count=1; advance by=2s", 170},
 		"by a mirror":   {"found size=4 mirrors=1; pause n1 n2 n3; advance by=5s", 70},
 	} {

@@ -19,7 +19,7 @@ func (n *Node) Twin(d Disk, image bool, loyal ...*Node) *Node {
 }
 
 func (n *Node) startTwin(d Disk, host, boots int, loyal []*Node) *Node {
-	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, world: n.world, seed: n.seed, original: n, host: host, names: n.names, boots: boots, loyal: loyal}
+	n.twin = &Node{ID: n.ID, Archive: n.Archive, Setting: n.Setting, Sealed: n.Sealed, world: n.world, seed: n.seed, original: n, host: host, names: n.names, boots: boots, loyal: loyal}
 	n.twin.disk = Disk{home: d.home.Clone(), data: d.data.Clone()}
 	n.twin.Start()
 	return n.twin
