@@ -32,6 +32,7 @@ func (r *recording) register(cmd *cobra.Command) {
 	flags.Float64Var(&r.Writes, "writes", 40, "write requests a second")
 	flags.IntVar(&r.Ballast, "ballast", 2000, "each archive's first records that no search matches, and the most of them in a later bulk")
 	flags.DurationVar(&r.Healing, "healing", time.Minute, "how long the cluster has to become whole after the load")
+	flags.BoolVar(&r.SameAddress, "same-address", false, sameAddressUsage)
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 }
 

@@ -17,16 +17,18 @@ import (
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
+const sameAddressUsage = "be a client on the address of each node of this machine, as a proxy is, and not a remote one"
+
 type runOptions struct {
 	judging
-	plan                driver.Plan
-	rates               []float64
-	refine              int
-	keepGoing           bool
-	settle              time.Duration
-	share, save         string
-	avoid, near         []string
-	deadline, maxFanout int
+	plan                   driver.Plan
+	rates                  []float64
+	refine                 int
+	keepGoing, sameAddress bool
+	settle                 time.Duration
+	share, save            string
+	avoid, near            []string
+	deadline, maxFanout    int
 }
 
 func newRunCommand() *cobra.Command {
@@ -60,6 +62,7 @@ or a blend such as field:99,everything:1.`,
 	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
 	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
+	flags.BoolVar(&o.sameAddress, "same-address", false, sameAddressUsage)
 	flags.StringSliceVar(&o.near, "near", nil, "send searches only to the nodes of these hosts")
 	flags.StringSliceVar(&o.avoid, "avoid", nil, "archives to send no request to, such as those that are down already")
 	flags.StringVar(&o.save, "save", "", "save the last rate's log in this file, for a later --baseline")
@@ -107,6 +110,9 @@ func (o *runOptions) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	if o.sameAddress {
+		d.ShareAddresses()
+	}
 	if len(o.near) > 0 {
 		if err := d.AskOnly(o.near); err != nil {
 			return err
@@ -150,7 +156,11 @@ func (o *runOptions) offer(cmd *cobra.Command, d *driver.Driver, rate float64) (
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
 	debug.FreeOSMemory() // the oracle's, after the rate before
 	o.plan.Rate = rate
-	return d.Run(cmd.Context(), o.plan)
+	log, err := d.Run(cmd.Context(), o.plan)
+	if !o.sameAddress && !d.WasRemote() {
+		cmd.PrintErrln("some searches came from their node's own address, as this machine has no other for it, so they cost less than a remote client's")
+	}
+	return log, err
 }
 
 // climb finds the highest passing rate.

@@ -69,6 +69,13 @@ func Open(cluster *testbed.Cluster, options string, avoid []string) (*Driver, er
 	return d, nil
 }
 
+// ShareAddresses has the driver reach the nodes of its own machine from their addresses, as a proxy there would.
+// Otherwise it is a remote client of every node, as far as package apart can make it one.
+func (d *Driver) ShareAddresses() { d.searches.dialer.Control, d.writes.dialer.Control = nil, nil }
+
+// WasRemote reports whether all searches so far came from another address than their node's.
+func (d *Driver) WasRemote() bool { return !d.searches.local.Load() }
+
 // AskOnly sends searches to the nodes of some hosts, as analysts use a node near them. Writes still go everywhere.
 func (d *Driver) AskOnly(hosts []string) error {
 	d.asked = slices.DeleteFunc(slices.Clone(d.asked), func(number int) bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"tidewater/internal/testing/tidebench/apart"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -30,6 +31,8 @@ type pool struct {
 	clients []*client // by node
 	most    int64
 	open    atomic.Int64
+	dialer  net.Dialer
+	local   atomic.Bool // some connection had its node's own address
 
 	mu    sync.Mutex
 	swept time.Time
@@ -43,7 +46,7 @@ func connectionsFor(pools int) (int64, error) {
 }
 
 func newPool(nodes []testbed.Node, most int64) (*pool, error) {
-	p := &pool{most: most}
+	p := &pool{most: most, dialer: net.Dialer{Control: apart.Control}}
 	for _, node := range nodes {
 		c, err := newClient(node, p)
 		if err != nil {
@@ -62,10 +65,15 @@ func (p *pool) dial(address string, timeout time.Duration) (net.Conn, error) {
 		p.open.Add(-1)
 		return nil, fasthttp.ErrNoFreeConns
 	}
-	conn, err := fasthttp.DialTimeout(address, timeout)
+	dialer := p.dialer
+	dialer.Timeout = timeout
+	conn, err := dialer.Dial("tcp", address)
 	if err != nil {
 		p.open.Add(-1)
 		return nil, err
+	}
+	if !apart.IsRemote(conn) {
+		p.local.Store(true)
 	}
 	return &counted{Conn: conn, release: sync.OnceFunc(func() { p.open.Add(-1) })}, nil
 }

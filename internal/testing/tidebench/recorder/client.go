@@ -17,8 +17,8 @@ import (
 // patience outlasts the nemesis's longest pause, so that nearly every request has a known end.
 const patience = 75 * time.Second
 
-func newClient() *http.Client {
-	return &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 16}}
+func (cfg Config) newClient() *http.Client {
+	return &http.Client{Timeout: patience, Transport: &http.Transport{DialContext: cfg.dial, MaxIdleConnsPerHost: 16}}
 }
 
 // send makes a request of call.Node and notes its fate in call. The header is nil if no whole reply came.

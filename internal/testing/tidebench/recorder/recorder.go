@@ -23,6 +23,8 @@ type Config struct {
 	Searches, Writes float64       // a second; pages, gets and polls come on top
 	Ballast          int           // each archive's first records that no search matches, and the most of them in a later bulk
 	Healing          time.Duration // how long the audit waits for the cluster to be whole
+	// SameAddress has clients reach the nodes of this machine from those nodes' addresses, and not as remote ones.
+	SameAddress bool
 }
 
 type recorder struct {
@@ -42,11 +44,11 @@ type recorder struct {
 // Record gives each archive its first records, keeps the cluster under load for as long as during runs, and then
 // audits it. Every fault must be undone when during returns.
 func Record(ctx context.Context, nodes []cluster.Node, config Config, log *history.Log, during func() error) error {
-	r := &recorder{Config: config, nodes: nodes, log: log, client: newClient(), quickest: make([]atomic.Int64, len(nodes)),
+	r := &recorder{Config: config, nodes: nodes, log: log, client: config.newClient(), quickest: make([]atomic.Int64, len(nodes)),
 		mark: "run" + strconv.FormatInt(int64(log.Now()), 36)}
 	pollers := make([]*poller, len(nodes))
 	for i, node := range nodes {
-		r.archives, pollers[i] = append(r.archives, node.Archive), &poller{recorder: r, node: i, own: newClient()}
+		r.archives, pollers[i] = append(r.archives, node.Archive), &poller{recorder: r, node: i, own: config.newClient()}
 	}
 	log.Add(history.Event{Run: &history.Run{Format: history.Format, Seed: r.Seed, Archives: r.archives, Mirrors: nodes[0].MirrorAddr != ""}})
 	for node := range nodes {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/testing/tidebench/apart"
 )
 
 // timestamps say when the latest bytes of a call left this machine and reached it.
@@ -23,8 +25,13 @@ type timedConn struct {
 	call atomic.Pointer[timestamps]
 }
 
-func dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: 3 * time.Second, Control: func(_, _ string, raw syscall.RawConn) error {
+func (cfg Config) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: 3 * time.Second, Control: func(network, to string, raw syscall.RawConn) error {
+		if !cfg.SameAddress {
+			if err := apart.Control(network, to, raw); err != nil {
+				return err
+			}
+		}
 		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1) })
 	}}
 	conn, err := dialer.DialContext(ctx, network, addr)

@@ -6,10 +6,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
+
+	"tidewater/internal/testing/tidebench/apart"
 )
 
 // pid returns the process id that a node keeps in its folder, or 0.
@@ -22,10 +23,6 @@ func (c *Cluster) pid(node Node) int {
 // RequireRunning fails if one of the nodes belongs on this machine and does not run. Its port may then be
 // another program's, which must get neither the node's token nor a benchmark's traffic.
 func (c *Cluster) RequireRunning(nodes []int) error {
-	own, err := net.InterfaceAddrs()
-	if err != nil {
-		return err
-	}
 	local := map[string]bool{} // by host
 	for _, number := range nodes {
 		node := c.Nodes[number]
@@ -35,20 +32,15 @@ func (c *Cluster) RequireRunning(nodes []int) error {
 			if err != nil {
 				return fmt.Errorf("the url of %s: %w", node.Archive, err)
 			}
-			local[host] = slices.ContainsFunc(ips, func(ip net.IP) bool { return isOwn(ip, own) })
+			if local[host], err = apart.IsOwn(ips...); err != nil {
+				return err
+			}
 		}
 		if local[host] && !alive(c.pid(node)) {
 			return fmt.Errorf("%s is not running; `tidewater cluster up --dir %s` starts it", node.Archive, c.dir)
 		}
 	}
 	return nil
-}
-
-func isOwn(ip net.IP, own []net.Addr) bool {
-	return ip.IsLoopback() || ip.IsUnspecified() || slices.ContainsFunc(own, func(address net.Addr) bool {
-		network, ok := address.(*net.IPNet)
-		return ok && network.IP.Equal(ip)
-	})
 }
 
 // alive takes another user's process for alive too.
