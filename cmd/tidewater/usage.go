@@ -25,13 +25,10 @@ func misuse(err error) error {
 	return usageError{err}
 }
 
-// checkCommonFlags refuses an empty path, which an unset variable gives and which would mean the current folder, and a
-// URL that can lead to no node.
+// checkCommonFlags refuses a path that is not one of this machine, and a URL that can lead to no node.
 func checkCommonFlags(cmd *cobra.Command) error {
-	for _, name := range []string{"dir", "to", "from", "card"} {
-		if f := cmd.Flag(name); f != nil && f.Changed && f.Value.String() == "" {
-			return fmt.Errorf("--%s is empty", name)
-		}
+	if err := checkPaths(cmd); err != nil {
+		return err
 	}
 	if f := cmd.Flag("url"); f != nil && f.Value.String() != "" {
 		return client.CheckURL(f.Value.String())

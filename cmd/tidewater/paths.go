@@ -1,0 +1,61 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// pathFlags are the flags, of any command, that name a file or a folder.
+var pathFlags = []string{"dir", "to", "from", "card", "output", "file", "token-file", "backup-dir", "places", "area"}
+
+// pathArgument matches the usage line of a command whose arguments are files.
+var pathArgument = regexp.MustCompile(` (FILE|CARD)\b`)
+
+// checkPaths refuses a command line on which a path cannot be meant as one of this machine.
+func checkPaths(cmd *cobra.Command) error {
+	for _, name := range pathFlags {
+		if f := cmd.Flag(name); f != nil && f.Changed {
+			if err := checkPath(f.Value.String()); err != nil {
+				return fmt.Errorf("--%s %w", name, err)
+			}
+		}
+	}
+	if pathArgument.MatchString(cmd.Use) {
+		for _, arg := range cmd.Flags().Args() {
+			if err := checkPath(arg); err != nil {
+				return fmt.Errorf("the file %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+var (
+	// remotePath matches a URL, scp's host:/folder, a Windows share and GDAL's /vsis3/bucket.
+	remotePath = regexp.MustCompile(`^([^/]*:/|\\\\|/vsi\w+/)`)
+	timeOfDay  = regexp.MustCompile(`\d\d(:\d\d)+(\D|$)`)
+)
+
+// checkPath refuses what the system would take for a local path, though its writer meant another place. An unset variable
+// gives an empty path, which would mean the current folder. A path that starts with ./ is always taken as it is.
+func checkPath(path string) error {
+	first, _, _ := strings.Cut(path, "/")
+	_, absent := os.Lstat(path)
+	// As in host:folder. The colons of a time of day, which names many a backup, are no sign of that.
+	hasHost := strings.Contains(timeOfDay.ReplaceAllString(first, ""), ":")
+	switch {
+	case path == "":
+		return errors.New("is empty")
+	case remotePath.MatchString(path), hasHost && absent != nil:
+		return fmt.Errorf("%s is an address, and this command takes only a path on this machine. Mount that place, or copy to or from it "+
+			"with another program. For a local path of that name, write ./%[1]s", path)
+	case first == "~" && absent != nil:
+		return fmt.Errorf("%s begins with a ~ that the shell has not replaced: write the home folder out", path)
+	}
+	return nil
+}
