@@ -26,7 +26,7 @@ type Aggregation struct {
 
 // Aggregate returns the aggregations in the order of their names, and a page that has the coverage and no records.
 func (c Client) Aggregate(ctx context.Context, a Aggregate) ([]Aggregation, *Page, error) {
-	page, err := c.post(ctx, "/aggregate", a)
+	page, err := c.post(ctx, "/aggregate", a.DeadlineMS, a)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -9,7 +9,7 @@ import (
 
 // Network returns the members as the node sees them.
 func (c Client) Network(ctx context.Context) (network schema.Network, err error) {
-	_, reply, err := c.do(ctx, http.MethodGet, "/network", nil)
+	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/network", nil)
 	if err != nil {
 		return network, err
 	}

@@ -16,7 +16,7 @@ import (
 // no conflicts. With dryRun, nothing is written. After an Error with status 503, the same call may be made again.
 func (c Client) Import(ctx context.Context, archive string, lines []byte, replace, dryRun bool) (result sources.Imported, err error) {
 	options := url.Values{"replace": {strconv.FormatBool(replace)}, "dry_run": {strconv.FormatBool(dryRun)}}
-	_, reply, err := c.do(ctx, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
+	_, reply, err := c.do(ctx, writePatience, http.MethodPost, "/collections/"+archive+"/import?"+options.Encode(), lines)
 	if err != nil {
 		return result, err
 	}
@@ -45,7 +45,7 @@ func (c Client) exchange(ctx context.Context, path string, request, into any) er
 	if err != nil {
 		return fmt.Errorf("encoding the request: %w", err)
 	}
-	_, reply, err := c.do(ctx, http.MethodPost, path, body)
+	_, reply, err := c.do(ctx, writePatience, http.MethodPost, path, body)
 	if err != nil {
 		return err
 	}

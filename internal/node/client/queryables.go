@@ -10,7 +10,7 @@ import (
 
 // Queryables returns the names that the node lists for filters, in order.
 func (c Client) Queryables(ctx context.Context) ([]string, error) {
-	_, reply, err := c.do(ctx, http.MethodGet, "/queryables", nil)
+	_, reply, err := c.do(ctx, readPatience, http.MethodGet, "/queryables", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -9,13 +9,13 @@ import (
 
 // RosterFile returns the chain of rosters that the node holds.
 func (c Client) RosterFile(ctx context.Context) ([]byte, error) {
-	_, file, err := c.do(ctx, http.MethodGet, "/roster", nil)
+	_, file, err := c.do(ctx, readPatience, http.MethodGet, "/roster", nil)
 	return file, err
 }
 
 // SubmitRoster has the node store and spread one signed entry.
 func (c Client) SubmitRoster(ctx context.Context, entry []byte) error {
-	_, _, err := c.do(ctx, http.MethodPost, "/roster", entry)
+	_, _, err := c.do(ctx, readPatience, http.MethodPost, "/roster", entry)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"tidewater/internal/search/coverage"
 
@@ -55,15 +56,15 @@ type Page struct {
 
 // Search returns one page. A refusal for lack of coverage is a page, not an error.
 func (c Client) Search(ctx context.Context, s Search) (*Page, error) {
-	return c.post(ctx, "/search", s)
+	return c.post(ctx, "/search", s.DeadlineMS, s)
 }
 
-func (c Client) post(ctx context.Context, path string, s any) (*Page, error) {
+func (c Client) post(ctx context.Context, path string, deadlineMS int64, s any) (*Page, error) {
 	body, err := json.Marshal(s)
 	if err != nil {
 		return nil, fmt.Errorf("encoding the search: %w", err)
 	}
-	_, reply, err := c.do(ctx, http.MethodPost, path, body)
+	_, reply, err := c.do(ctx, readPatience+time.Duration(deadlineMS)*time.Millisecond, http.MethodPost, path, body)
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 		reply = refusal.body
 	} else if err != nil {

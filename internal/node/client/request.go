@@ -1,0 +1,126 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"tidewater/internal/node/config"
+)
+
+// A request's patience is how long the node may stay silent, before its reply and within it. A reply that keeps coming may take any time.
+const (
+	// readPatience leaves room for a name server that is down. A search adds its deadline.
+	readPatience = 20 * time.Second
+	// writePatience leaves room for a bulk that waits behind others.
+	writePatience = 5 * time.Minute
+	// slowestUplink, in bytes a second, gives a request's body further time to arrive.
+	slowestUplink = 8 << 10
+)
+
+const maxRedirects = 10
+
+var httpClient = &http.Client{CheckRedirect: followSameRequest}
+
+// CheckURL returns an error unless a node can be at this URL.
+func CheckURL(url string) error {
+	scheme, rest, found := strings.Cut(url, "://")
+	if !found {
+		rest = url
+	}
+	if !found || !strings.EqualFold(scheme, "http") && !strings.EqualFold(scheme, "https") {
+		return fmt.Errorf("the node's URL must start with http:// or https://, as in http://%s", rest)
+	}
+	if strings.ContainsAny(url, "?#") {
+		return errors.New("the node's URL must have no ? or #: give the address at which its API begins")
+	}
+	return nil
+}
+
+// do returns the header and body of a 2xx reply, and an *Error for any other. The path may have a query.
+func (c Client) do(ctx context.Context, patience time.Duration, method, path string, body []byte) (http.Header, []byte, error) {
+	if err := CheckURL(c.URL); err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, pathKey{}, path))
+	defer cancel(nil)
+	silence := time.AfterFunc(patience+time.Duration(len(body)/slowestUplink)*time.Second, func() {
+		cancel(fmt.Errorf("it sent nothing for %v", patience))
+	})
+	defer silence.Stop()
+
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, nil, fmt.Errorf("the node's URL is not valid: %w", err)
+	}
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	if config.IsLoopback(req.URL.Host) { // where compressing a page costs more than it saves
+		req.Header.Set("Accept-Encoding", "identity")
+	}
+	resp, err := httpClient.Do(req)
+	if redirected, ok := errors.AsType[*Error](err); ok {
+		return nil, nil, redirected
+	}
+	if err != nil && errors.Is(context.Cause(ctx), context.Canceled) {
+		return nil, nil, context.Canceled
+	}
+	if err != nil {
+		return nil, nil, fmt.Errorf("no node answered; check that one is running at %s, or give another --url: %w", c.URL, err)
+	}
+	defer resp.Body.Close()
+	reply, err := io.ReadAll(io.TeeReader(resp.Body, postponer{silence, patience}))
+	if err != nil {
+		return nil, nil, fmt.Errorf("reading the reply of %s: %w", c.URL, err)
+	}
+	if resp.StatusCode/100 != 2 {
+		var problem struct{ Description string }
+		if json.Unmarshal(reply, &problem) != nil || problem.Description == "" {
+			problem.Description = c.URL + " did not answer like a Tidewater node"
+		}
+		return nil, nil, &Error{resp.StatusCode, problem.Description, reply}
+	}
+	return resp.Header, reply, nil
+}
+
+// postponer restarts a timer whenever it is written to.
+type postponer struct {
+	timer *time.Timer
+	by    time.Duration
+}
+
+func (p postponer) Write(b []byte) (int, error) {
+	p.timer.Reset(p.by)
+	return len(b), nil
+}
+
+// pathKey holds, in a request's context, the part of its URL that follows the node's.
+type pathKey struct{}
+
+// followSameRequest follows a redirect only if it leads to the same request at another address. After a 301, 302 or 303,
+// net/http would repeat a POST as a GET with no body, which a node answers as a search with no conditions.
+func followSameRequest(next *http.Request, earlier []*http.Request) error {
+	first, path := earlier[0], next.Context().Value(pathKey{}).(string)
+	node, samePath := strings.CutSuffix(next.URL.Redacted(), path)
+	refuse := func(format string, args ...any) error {
+		return &Error{Status: next.Response.StatusCode, Description: fmt.Sprintf(format, args...)}
+	}
+	switch {
+	case len(earlier) > maxRedirects:
+		return refuse("%s redirects without end", first.URL.Redacted())
+	case !samePath:
+		return refuse("%s redirects to %s, which is another request; give the node's own address as --url", first.URL.Redacted(), next.URL.Redacted())
+	case next.Method != first.Method:
+		return refuse("the node has moved, and its redirect would lose the request's body; give --url %s", node)
+	case first.URL.Scheme == "https" && next.URL.Scheme != "https":
+		return refuse("the node redirects to an address that is not encrypted; to use it, give --url %s", node)
+	}
+	return nil
+}
