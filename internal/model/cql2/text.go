@@ -8,7 +8,6 @@ import (
 
 	"github.com/alecthomas/participle/v2"
 	"github.com/alecthomas/participle/v2/lexer"
-	"github.com/peterstace/simplefeatures/geom"
 
 	"tidewater/internal/model/property"
 )
@@ -59,7 +58,7 @@ var tokens = lexer.MustStateful(lexer.Rules{
 		{Name: "String", Pattern: `'(?:[^'\\]|''|\\(?s:.))*'`},
 		{Name: "Comparison", Pattern: `<>|!=|<=|>=|[=<>]`},
 		{Name: "Quoted", Pattern: `"(?:[^"]|"")*"`},
-		{Name: "Geometry", Pattern: `(?i:(?:MULTI)?(?:POINT|LINESTRING|POLYGON)|GEOMETRYCOLLECTION)(?:\s+[zZ])?\s*\(`, Action: lexer.Push("Outer")},
+		{Name: "Geometry", Pattern: `(?i:(?:MULTI)?(?:POINT|LINESTRING|POLYGON)|GEOMETRYCOLLECTION)(?:\s*[zZ])?\s*\(`, Action: lexer.Push("Outer")},
 		{Name: "Name", Pattern: `(?:\p{L}|[_:])(?:[\p{L}\p{M}\p{N}]|[_:.])*`},
 	},
 	"Outer":  {{Name: "End", Pattern: `\)`, Action: lexer.Pop()}, lexer.Include("Within")},
@@ -190,11 +189,14 @@ func (t *tail) node(subject term) (node, error) {
 	return nodesOf("in", subject, term{Name: "list", Args: t.List})
 }
 
-// unquote makes one backslash of two, which QGIS writes. That leaves \% and \_ as they are.
-var unquote = strings.NewReplacer(`''`, `'`, `\'`, `'`, `\\`, `\`)
+// unescaper reads the escapes of a string, and two backslashes as the given text. Any other backslash stays, as those of \% and \_ must.
+func unescaper(twoBackslashes string) *strings.Replacer {
+	return strings.NewReplacer(`''`, `'`, `\'`, `'`, `\\`, twoBackslashes,
+		`\a`, "\a", `\b`, "\b", `\t`, "\t", `\n`, "\n", `\v`, "\v", `\f`, "\f", `\r`, "\r")
+}
 
-// unquotePattern leaves two backslashes for the pattern to read as one.
-var unquotePattern = strings.NewReplacer(`''`, `'`, `\'`, `'`, `\\`, `\\`)
+// A pattern keeps both backslashes, and reads them as one itself.
+var unquote, unquotePattern = unescaper(`\`), unescaper(`\\`)
 
 func inner(quoted string) string { return quoted[1 : len(quoted)-1] }
 
@@ -234,16 +236,4 @@ func callNode(name string, args []term) (node, error) {
 		return n, fmt.Errorf("%s takes one string, in single quotes", strings.ToUpper(name))
 	}
 	return timeNode(n.args[0].text(), want)
-}
-
-func wktNode(text string) (node, error) {
-	g, err := geom.UnmarshalWKT(strings.ToUpper(text), geom.NoValidate{})
-	if err != nil {
-		return node{}, fmt.Errorf("the geometry %.30q: %w", text, err)
-	}
-	geoJSON, err := g.MarshalJSON()
-	if err != nil {
-		return node{}, err
-	}
-	return shapeNode(geoJSON)
 }
