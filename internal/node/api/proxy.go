@@ -31,14 +31,26 @@ func underBase(setting string, mux *http.ServeMux) http.Handler {
 	text, depth := base.String(), strings.Count(base.EscapedPath(), "/")
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(context.WithValue(r.Context(), baseKey{}, text))
-		given := r.URL
+		given, asked := cleaned(r.URL), r.URL
 		if r.URL = below(given, base.Path, depth); r.URL != given {
 			if _, pattern := mux.Handler(r); pattern == "/" { // which takes whatever no other does
 				r.URL = given
 			}
 		}
+		if given != asked { // the mux's own redirect would leave the base
+			http.Redirect(w, r, text+r.URL.RequestURI(), http.StatusTemporaryRedirect)
+			return
+		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// cleaned returns u without the empty and dot segments of its path, or u itself if it has none.
+func cleaned(u *url.URL) *url.URL {
+	if clean := u.JoinPath(); clean.EscapedPath() != u.EscapedPath() {
+		return clean
+	}
+	return u
 }
 
 // below returns u without the first depth segments of its path if they spell prefix, however they are escaped.

@@ -65,6 +65,16 @@ func TestRedirectsStayUnderTheBaseURL(t *testing.T) {
 			t.Errorf("%s leads to %q", path, w.Header().Get("Location"))
 		}
 	}
+	for path, want := range map[string]string{
+		"/coast//search?q=kelp": "/search?q=kelp", "//search": "/search", "//coast/search": "/search", "/coast/map/../map//": "/map/",
+		"/coast//collections/a0000/items/a%2F%2Fb": "/collections/a0000/items/a%2F%2Fb",
+	} {
+		w := httptest.NewRecorder()
+		f.handler().ServeHTTP(w, httptest.NewRequest(http.MethodPost, "http://localhost"+path, nil))
+		if w.Code != http.StatusTemporaryRedirect || w.Header().Get("Location") != f.cfg.BaseURL+want {
+			t.Errorf("%s: %d to %q", path, w.Code, w.Header().Get("Location"))
+		}
+	}
 }
 
 // GDAL sends -where "NAME = 1" as ?NAME=1 if the operation itself lists such a parameter.
