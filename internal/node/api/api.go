@@ -57,7 +57,7 @@ type server struct {
 	outlets  outlets
 	rewrites rewrites
 
-	gdalAliases  aliases
+	gdalAliases  *aliases
 	unauthorized atomic.Uint64
 }
 
@@ -80,7 +80,7 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
 		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
-		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings),
+		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings), gdalAliases: openAliases(cfg.Dir, logs.Bounded(log)),
 	}
 }
 

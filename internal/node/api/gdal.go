@@ -2,7 +2,6 @@ package api
 
 import (
 	"errors"
-	"net"
 	"net/http"
 	"regexp"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"tidewater/internal/model/cql2"
-	"tidewater/internal/model/idset"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/planner"
 )
@@ -23,46 +21,14 @@ const gdalSniff = 6000
 // mayBeGDAL holds for a page that GDAL's driver for OGC API Features asks for, and for a few other clients.
 func mayBeGDAL(r *http.Request) bool { return r.Header.Get("Accept") == geoJSONType+", "+jsonType }
 
-// isGDAL leaves those others out. Before 3.7 GDAL sends no User-Agent, and a program may give it its own.
+// isGDAL leaves those others out. A program may give GDAL its own User-Agent.
 func (s *server) isGDAL(r *http.Request) bool {
-	agent := r.UserAgent()
-	return mayBeGDAL(r) && (agent == "" || strings.Contains(agent, "GDAL/") || s.gdalAliases.has(r))
+	return mayBeGDAL(r) && (namesGDAL(r) || s.gdalAliases.has(r))
 }
 
-const (
-	// gdalAPIAccept is how GDAL asks for the OpenAPI document, which it reads before it acts on any condition.
-	gdalAPIAccept = openAPIType + ", application/openapi+json;version=3.0, " + jsonType
-	maxAliases    = 1 << 14
-)
-
-// aliases are the programs that have asked for that document as GDAL does, each by the hash of its machine and its User-Agent.
-type aliases struct {
-	mu    sync.Mutex
-	known map[uint64]bool
-}
-
-func aliasOf(r *http.Request) uint64 {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr) // without one the name alone counts
-	return idset.Hash(host + " " + r.UserAgent())
-}
-
-// note takes a request for the OpenAPI document. QGIS has a client of its own that asks in the same way, and needs its ids in place.
-func (a *aliases) note(r *http.Request) {
-	if r.Header.Get("Accept") != gdalAPIAccept || strings.Contains(r.UserAgent(), "QGIS") {
-		return
-	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.known == nil || len(a.known) == maxAliases {
-		a.known = map[uint64]bool{}
-	}
-	a.known[aliasOf(r)] = true
-}
-
-func (a *aliases) has(r *http.Request) bool {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.known[aliasOf(r)]
+// namesGDAL holds for GDAL's own User-Agent. Before 3.7 it sends none.
+func namesGDAL(r *http.Request) bool {
+	return r.UserAgent() == "" || strings.Contains(r.UserAgent(), "GDAL/")
 }
 
 var equalNumbers = regexp.MustCompile(`^\["==",(-?\d+),(-?\d+)\]$`)

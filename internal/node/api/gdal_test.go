@@ -1,9 +1,15 @@
 package api
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"tidewater/internal/node/config"
+	"tidewater/internal/storage/vfs"
 )
 
 func TestGDALIsKeptFromItsFaultyPaths(t *testing.T) {
@@ -62,6 +68,28 @@ func TestGDALIsKnownUnderAnotherName(t *testing.T) {
 		t.Error("another client on its machine was taken for GDAL")
 	}
 	f.want(f.call(200, "GET /collections/all/items", "", "Accept", geoJSONType, "User-Agent", "Mapper/1.0"), "features.0.id", `"r1"`)
+}
+
+func TestGDALIsStillKnownAfterARestart(t *testing.T) {
+	f := start(t)
+	f.cfg.Dir = t.TempDir()
+	if err := vfs.MakeDir(filepath.Join(f.cfg.Dir, config.DataDir)); err != nil {
+		t.Fatal(err)
+	}
+	f.call(200, bulk, feature(1))
+	get := func(node http.Handler, path, accept, agent string) int {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil)
+		r.Header = http.Header{"Accept": {accept}, "User-Agent": {agent}}
+		node.ServeHTTP(w, r)
+		return w.Code
+	}
+	get(f.handler(), "/api", gdalAPIAccept, "Mapper/1.0")
+	get(f.handler(), "/api", gdalAPIAccept, "Plotter/2.0")
+	for agent, want := range map[string]int{"Mapper/1.0": 400, "Plotter/2.0": 400, "Other/1.0": 200} {
+		if got := get(f.handler(), "/collections/all/items/r1", geoJSONType+", "+jsonType, agent); got != want {
+			t.Errorf("%s got %d for one record, want %d", agent, got, want)
+		}
+	}
 }
 
 func TestGDALIsKnownUnderTheNameOfQGIS(t *testing.T) {
