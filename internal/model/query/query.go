@@ -52,6 +52,7 @@ const (
 	ID                   // the id passes Test
 	Archive              // the name of the record's archive passes Test; see In
 	Sequence             // a phrase with a choice of words at each place: two or more Kids, each an Or of Words
+	Centred              // the footprint's centre, by which it is counted in a tile, lies in Region
 
 	ops
 )
@@ -114,6 +115,12 @@ func Intersecting(r *geo.Region) *Query { return unless(r == nil, Query{Op: Inte
 // Inside is the condition that a whole footprint lies in r.
 func Inside(r *geo.Region) *Query { return unless(r == nil, Query{Op: Within, Region: r}) }
 
+// CentredIn is the condition that the centre of a footprint lies in r. The footprint itself, if it is bent, need not touch r.
+func CentredIn(r *geo.Region) *Query { return unless(r == nil, Query{Op: Centred, Region: r}) }
+
+// hasRegion reports whether a node of this kind has a Region.
+func (o Op) hasRegion() bool { return o == Intersects || o == Within || o == Centred }
+
 // Overlapping is the condition that a record's time overlaps s.
 func Overlapping(s record.Span) *Query {
 	return unless(s == record.AllTime, Query{Op: During, Span: s})
@@ -158,6 +165,8 @@ func (q *Query) MatchMetered(r *record.Record, m work.Meter) bool {
 	case Within:
 		region := q.Region.Metered(m)
 		return region.Covers(r.Shape)
+	case Centred:
+		return len(r.Shape) > 0 && q.Region.HasPoint(r.Shape.Centre())
 	case During:
 		return q.Span.Overlaps(r.Span)
 	case Property:

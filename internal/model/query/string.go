@@ -12,7 +12,7 @@ func (q *Query) String() string {
 		parts = append(parts, kid.String())
 	}
 	switch q.Op {
-	case Intersects, Within:
+	case Intersects, Within, Centred:
 		parts = append(parts, fmt.Sprint(q.Region.Bounds()))
 	case Property, ID, Archive:
 		parts = append(parts, q.Test.String())
@@ -24,6 +24,6 @@ func (q *Query) String() string {
 
 var formats = [ops]string{
 	And: "and(%s)", Or: "or(%s)", Not: "not(%s)", Word: "%s", Phrase: `"%s"`, Prefix: "%s*", Tags: "tags(%q)", IDs: "ids(%q)",
-	Intersects: "intersects(%s)", Within: "within(%s)", During: "during(%s)",
+	Intersects: "intersects(%s)", Within: "within(%s)", Centred: "centred(%s)", During: "during(%s)",
 	Property: "property(%s)", ID: "id(%s)", Archive: "archive(%s)", Sequence: "sequence(%s)",
 }

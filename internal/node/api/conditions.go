@@ -48,6 +48,12 @@ func (p params) query() (*query.Query, error) {
 			return nil, badRequest("bbox: %v", err)
 		}
 	}
+	var centres *geo.Region
+	if box := p["centroid_bbox"]; box != nil {
+		if centres, err = parseBox(box); err != nil {
+			return nil, badRequest("centroid_bbox: %v", err)
+		}
+	}
 	filter, err := p.filter()
 	if err != nil {
 		return nil, err
@@ -62,7 +68,7 @@ func (p params) query() (*query.Query, error) {
 		return nil, badRequest("ids, instruments and keywords are longer than %d MiB together", maxListsSize>>20)
 	}
 	return query.All(query.AnyID(ids...), text, query.AnyTag(instruments...), query.AnyTag(keywords...),
-		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within), filter), nil
+		query.Overlapping(span), query.Intersecting(intersects), query.Inside(within), query.CentredIn(centres), filter), nil
 }
 
 // archives reads which archives a search covers.

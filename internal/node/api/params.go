@@ -39,7 +39,7 @@ type params map[string][]string
 const cursorParam = "token"
 
 var forms = map[string]form{
-	"q": texts, "stem": boolean, "bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
+	"q": texts, "stem": boolean, "bbox": numbers, "centroid_bbox": numbers, "intersects": geometry, "within": geometry, "datetime": text,
 	"instruments": list, "keywords": list, "collections": list, "exclude_collections": list, "ids": list,
 	"filter": expression, "filter-lang": text, "filter-crs": text,
 	"limit": number, "sortby": sortKeys, "fields": fieldSets, "count": boolean, cursorParam: text,

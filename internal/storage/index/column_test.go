@@ -83,7 +83,7 @@ func (m *maker) filter(depth int) string {
 // filtered adds a filter to q, perhaps with a place or a time under an OR or a NOT.
 func (m *maker) filtered(q *query.Query) *query.Query {
 	filter := must(cql2.Text(m.filter(m.IntN(4))))
-	if other := []*query.Query{query.Intersecting(m.region()), query.Inside(m.region()), query.Overlapping(m.span()), m.text(1)}[m.IntN(4)]; other != nil && m.IntN(3) == 0 {
+	if other := []*query.Query{query.Intersecting(m.region()), query.Inside(m.region()), query.CentredIn(m.region()), query.Overlapping(m.span()), m.text(1)}[m.IntN(5)]; other != nil && m.IntN(3) == 0 {
 		filter = query.Any(filter, []*query.Query{other, query.Negated(other)}[m.IntN(2)])
 	}
 	if m.IntN(2) == 0 {

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"unicode"
 
+	"tidewater/internal/model/geo"
 	"tidewater/internal/model/property"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
@@ -40,8 +41,8 @@ type testable interface {
 	// sortedIn returns the docs of a mask whose sort time is in span.
 	sortedIn(leaf uint32, mask uint64, span record.Span) uint64
 	sortOf(doc uint32) record.Time
-	// mayMeet is false only if no doc of a leaf meets a condition of place or time.
-	mayMeet(q *query.Query, leaf uint32) bool
+	// relate says whether no doc of a leaf meets a condition of place or time (Outside), or every one does (Inside).
+	relate(q *query.Query, leaf uint32) geo.Relation
 	meets(t *docTest, doc uint32, s *searcher) bool
 }
 
@@ -151,8 +152,13 @@ func (t *docTest) sort(leaf uint32, want uint64) (sure, unsure uint64) {
 			want = keep(leaf, want, func(doc uint32) bool { return t.query.Test.Has(property.OfTime(t.source.sortOf(doc))) })
 		}
 		return want &^ t.unsure[i], want & t.unsure[i]
-	case op != query.Property && op != query.ID && !t.source.mayMeet(t.query, leaf):
-		return 0, 0
+	case op != query.Property && op != query.ID:
+		switch t.source.relate(t.query, leaf) {
+		case geo.Outside:
+			return 0, 0
+		case geo.Inside:
+			return want, 0
+		}
 	}
 	return 0, want
 }
@@ -183,12 +189,17 @@ func (seg *reader) sortOf(doc uint32) record.Time {
 	return rows.sort(doc)
 }
 
-func (seg *reader) mayMeet(q *query.Query, leaf uint32) bool {
+func (seg *reader) relate(q *query.Query, leaf uint32) geo.Relation {
 	var sum envelope
-	if seg.envelope(0, leaf, &sum); q.Op == query.During {
-		return q.Span.Overlaps(sum.spans)
+	switch seg.envelope(0, leaf, &sum); {
+	case q.Op == query.During && q.Span.Overlaps(sum.spans):
+		return geo.Crosses
+	case q.Op == query.During, sum.traits&hasShape == 0, !q.Region.Bounds().Intersects(sum.box):
+		return geo.Outside
+	case sum.traits&hasNull == 0 && q.Region.IsBox() && q.Region.Bounds().Contains(sum.box):
+		return geo.Inside
 	}
-	return sum.traits&hasShape != 0 && q.Region.Bounds().Intersects(sum.box)
+	return geo.Crosses
 }
 
 func (seg *reader) meets(t *docTest, doc uint32, s *searcher) bool {
@@ -239,7 +250,7 @@ func (v *View) sortedIn(leaf uint32, mask uint64, span record.Span) uint64 {
 
 func (v *View) sortOf(doc uint32) record.Time { return v.docs[doc].sort }
 
-func (v *View) mayMeet(*query.Query, uint32) bool { return true }
+func (v *View) relate(*query.Query, uint32) geo.Relation { return geo.Crosses }
 
 func (v *View) meets(t *docTest, doc uint32, s *searcher) bool {
 	if t.query.Op == query.Property {

@@ -61,7 +61,7 @@ func TestFootprintsAcrossAnOutline(t *testing.T) {
 				p[0][0], p[0][1], p[1][0], p[1][1], p[2][0], p[2][1])))
 		}
 		region, page := must(geo.NewRegion(area)), query.Page{Limit: 10, Count: true}
-		for _, q := range []*query.Query{query.Intersecting(region), query.Inside(region), query.All(query.Intersecting(region), query.Inside(region))} {
+		for _, q := range []*query.Query{query.Intersecting(region), query.Inside(region), query.CentredIn(region), query.Negated(query.CentredIn(region)), query.All(query.Intersecting(region), query.Inside(region))} {
 			a.check(t, q, page, must(Search(a.parts, ownArchive, q, page, nil)))
 		}
 	}

@@ -3,6 +3,7 @@ package manifest
 import (
 	"math"
 
+	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
@@ -108,6 +109,9 @@ func (p *Pruner) judge(c *cover, layers Layers) (j Judgement) {
 func (p *Pruner) judgeCells(c *cover, j *Judgement) Cause {
 	if c.cells.Empty() {
 		return Empty
+	}
+	if p.centres != nil && p.centres.Relate(c.cells.Box()) == geo.Outside {
+		return Area
 	}
 	for i := range p.searches {
 		var goal cells.Goal

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/words"
@@ -21,6 +22,8 @@ type Pruner struct {
 	searches []cells.Search
 	placed   bool       // the query has a region
 	goal     cells.Goal // of the first search
+	// centres holds the centre of every match, unless it is nil. No cell need cover a centre, but the box around all cells does.
+	centres *geo.Region
 
 	keys       []summary.Key
 	neighbours []summary.Neighbours // that each key must have. A word of a phrase is another key than the word alone
@@ -45,6 +48,9 @@ func NewPruner(whole *query.Query, page query.Page) *Pruner {
 	}
 	if q.Within != nil {
 		p.searches = append(p.searches, cells.NewSearch(q.Within, q.Span))
+	}
+	if i := slices.IndexFunc(q.Rest, func(c *query.Query) bool { return c.Op == query.Centred }); i >= 0 {
+		p.centres = q.Rest[i].Region
 	}
 	// Lists go first, since one that does not fit whole is left out.
 	isList := func(c *query.Query) bool { return c.Op == query.Tags || c.Op == query.IDs }
