@@ -5,9 +5,7 @@ import { boxShape } from "./area";
 import { Density, tileBox, zoomFor } from "./density";
 import { byId } from "./dom";
 import { boxText } from "./draw";
-import { andTouching } from "./filter";
 import { counted, messageOf, number } from "./format";
-import { boxOf, enclose, partsOf, positionsOf, shiftTowards } from "./geometry";
 import { map } from "./map";
 import type { Conditions } from "./query";
 import { Timeline, wantsDays } from "./timeline";
@@ -138,15 +136,9 @@ export class Overview {
 const countTiles = (conditions: Conditions, zoom: number, signal: AbortSignal): Promise<api.Aggregates> =>
   api.aggregate({ ...conditions, aggregations: [byTile], [`${byTile}_precision`]: zoom }, signal);
 
-/** Narrows a search to a little more than the map shows, so that the tiles in sight are whole. */
-function inView(conditions: Conditions): Conditions & { bbox?: number[] } {
+/** Narrows a search to the matches whose tiles are in sight, and a little more, so that those tiles are whole. */
+function inView(conditions: Conditions): Conditions & { centroid_bbox?: number[] } {
   const view = map.getBounds().pad(0.1);
   if (view.getEast() - view.getWest() >= 360) return conditions;
-  const bbox = boxText(view).split(",").map(Number) as api.Box;
-  const { intersects, filter } = conditions;
-  if (!intersects) return { ...conditions, bbox };
-  const area = enclose(partsOf(intersects).map((part) => boxOf(positionsOf(part))));
-  const shift = shiftTowards(view.getCenter().lng, area);
-  if (view.contains([area[1], area[0] + shift]) && view.contains([area[3], area[2] + shift])) return conditions;
-  return { ...conditions, filter: andTouching(bbox, filter) };
+  return { ...conditions, centroid_bbox: boxText(view).split(",").map(Number) };
 }

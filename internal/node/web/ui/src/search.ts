@@ -23,6 +23,7 @@ const mostOutlines = 20;
 
 /** The fields of a link that say which page it is. "gap" means that a page on the way to it was partial. */
 const pagingFields = ["from", "gap", "token"];
+const firstPageOf = (fields: URLSearchParams) => [...fields].filter(([name]) => !pagingFields.includes(name));
 
 /** The fields of the pages that led to this one. It is kept in the browser's history, since a cursor only goes forward. */
 export type Trail = string[];
@@ -39,6 +40,8 @@ export class SearchView {
   private loadedPlaces?: Promise<Places>;
   /** The area that the map was last moved to, or that was drawn on it. Paging leaves the map alone. */
   private framed = "";
+  /** The fields of the first page of the search that is shown or awaited. */
+  private shown = "";
   /** The conditions that the overview shows. */
   private counted = "";
   /** The time was chosen on the timeline, which leaves the map alone too. */
@@ -75,14 +78,28 @@ export class SearchView {
   clear(): void {
     this.running.abort();
     this.drawing.take();
-    this.framed = this.counted = "";
+    this.framed = "";
+    this.withdrawAnswer();
+    byId("results").ariaBusy = "false";
+  }
+
+  /** Takes off the page all that describes or acts on another search than this one. Another page of the same search stays. */
+  private withdraw(fields: URLSearchParams): void {
+    const search = `${new URLSearchParams(firstPageOf(fields))}`;
+    if (search !== this.shown) this.withdrawAnswer();
+    this.shown = search;
+  }
+
+  private withdrawAnswer(): void {
+    this.shown = this.counted = "";
+    map.closePopup();
     showRecords([]);
     this.overview.clear();
     offerToSave();
     this.area.show([]);
     this.outline([]);
+    fill(byId("funnel"));
     byId("tally").textContent = "";
-    byId("results").ariaBusy = "false";
     byId("previous").hidden = byId("next").hidden = true;
   }
 
@@ -147,6 +164,7 @@ export class SearchView {
   private async run(fields: URLSearchParams, trail: Trail, deadline: number): Promise<void> {
     this.running.abort();
     const { signal } = (this.running = new AbortController());
+    this.withdraw(fields);
     byId("results").ariaBusy = "true";
     showVerdict("waiting", "Searching…");
     try {
@@ -217,7 +235,7 @@ export class SearchView {
       button.onclick = () => to && this.go(to, trail);
     };
     const token = api.nextToken(links);
-    const first = [...fields].filter(([name]) => !pagingFields.includes(name));
+    const first = firstPageOf(fields);
     // The token is last, so a link that is cut short cannot lose the gap and keep its place.
     const gap = partial || fields.has("gap") ? [["gap", "1"]] : [];
     const next = token

@@ -231,7 +231,9 @@ scenario("the timeline and the density count every match, and a brush narrows th
   for (const key of ["ArrowRight", "Shift+ArrowRight", "Enter"]) await page.locator("#bars").press(key);
   await shows(page, "#tally", "1–6 of 6");
 
-  const tiles = page.waitForResponse((r) => r.url().endsWith("aggregate") && r.request().postDataJSON().bbox?.[0] > 0);
+  const tiles = page.waitForResponse(
+    (r) => r.url().endsWith("aggregate") && r.request().postDataJSON().centroid_bbox?.[0] > 0,
+  );
   await page.goto("/map/#q=buoy");
   /** @type {{frequency: number}[]} */
   const buckets = (await (await tiles).json()).aggregations[0].buckets;
@@ -467,14 +469,36 @@ scenario("a timeline of too many months is drawn by year, and is whole", async (
   await shows(page, "#brushed", /^Drag across/);
 });
 
-scenario("known issue: a track loses its tile once its line is out of sight", async (page) => {
+scenario("a track keeps its tile once its line is out of sight", async (page) => {
   await open(page, { q: "dogleg" });
   await shows(page, "#scale", "1 matches a tile");
+  /** @type {object[]} */
+  let tiles = [];
   for (let i = 0; i < 4; i++) {
+    const counted = page.waitForResponse("**/aggregate");
     await page.locator(".leaflet-control-zoom-in").click();
+    tiles = (await (await counted).json()).aggregations[0].buckets;
     await page.waitForTimeout(400);
   }
-  await page.locator("#scale").waitFor({ state: "hidden" }); // fails as expected, since the centre of its box is still in sight
+  assert.equal(tiles.length, 1);
+  await shows(page, "#scale:visible", "1 matches a tile");
+});
+
+scenario("while a search waits, nothing acts on the one before or describes it", async (page) => {
+  await open(page, { q: "erosion" });
+  await page.locator("#next").waitFor();
+  await page.locator("#scale").waitFor();
+  const releases = [await hold(page, "**/search"), await hold(page, "**/aggregate")];
+  await page.getByLabel("Words", { exact: true }).fill("reef");
+  await page.keyboard.press("Enter");
+  await shows(page, "#verdict", "Searching…");
+  for (const stale of ["#next", "#save button", "#records li", "#scale", "#funnel .figure"]) {
+    assert.equal(await page.locator(`${stale}:visible`).count(), 0, stale);
+  }
+  assert.equal(await page.locator("#tally").innerText(), "");
+  for (const release of releases) release();
+  await shows(page, "#tally", "1–2 of 2");
+  assert.equal(JSON.parse(await saved(page, "GeoJSON")).features.length, 2);
 });
 
 scenario("quotes inside a filter's strings stay as they are", async (page) => {
@@ -563,7 +587,7 @@ scenario("a tile is searched within the search's area, whichever way the filter 
   await page.waitForURL(/s_intersects/);
   await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
 
-  const narrowed = page.waitForResponse((r) => /s_intersects.*s_intersects/i.test(r.request().postData() ?? ""));
+  const narrowed = page.waitForResponse((r) => /s_intersects.*centroid_bbox/i.test(r.request().postData() ?? ""));
   for (let i = 0; i < 4; i++) await page.locator(".leaflet-control-zoom-in").click({ delay: 300 });
   assert.equal((await narrowed).status(), 200);
 });
