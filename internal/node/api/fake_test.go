@@ -151,7 +151,7 @@ type fixture struct {
 func start(t testing.TB) *fixture {
 	f := &fixture{t: t, alliance: rostertest.New(5, 1), cfg: &config.Config{Credentials: config.Credentials{WriteToken: "secret"}}}
 	f.fakeNode = &fakeNode{chain: f.alliance.Chain(vfs.NewMem()), records: map[string]*record.Record{}, deleted: map[string]bool{}}
-	f.cfg.Archive = "a0000"
+	f.cfg.Archive, f.cfg.Dir = "a0000", t.TempDir()
 	var err error
 	if f.store, err = store.Open(store.Config{FS: vfs.NewMem(), Archive: f.cfg.Archive}); err != nil {
 		t.Fatal(err)

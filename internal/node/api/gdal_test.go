@@ -4,12 +4,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
-	"path/filepath"
 	"strings"
 	"testing"
-
-	"tidewater/internal/node/config"
-	"tidewater/internal/storage/vfs"
 )
 
 func TestGDALIsKeptFromItsFaultyPaths(t *testing.T) {
@@ -72,10 +68,6 @@ func TestGDALIsKnownUnderAnotherName(t *testing.T) {
 
 func TestGDALIsStillKnownAfterARestart(t *testing.T) {
 	f := start(t)
-	f.cfg.Dir = t.TempDir()
-	if err := vfs.MakeDir(filepath.Join(f.cfg.Dir, config.DataDir)); err != nil {
-		t.Fatal(err)
-	}
 	f.call(200, bulk, feature(1))
 	get := func(node http.Handler, path, accept, agent string) int {
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "http://localhost"+path, nil)
