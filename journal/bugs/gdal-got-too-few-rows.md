@@ -24,3 +24,6 @@ A node also forgets the names when it restarts, and GDAL reads `/api` once for e
 Ending each collection's `items` link in `?f=json` made the faulty request fail under any name, since GDAL appends the id to that link. But it failed the right `id = 'a'` too, and pystac-client's `get_item`, which appends it as well.
 
 **Test.** `api.TestGDALIsKeptFromItsFaultyPaths`, `TestGDALIsKnownUnderAnotherName`, `TestAnIDOfSeveralArchivesNamesNoOneRecord` in `cmd/tidewater`, and `test_ogr2ogr_where` in `.ci/filters.py`, with the real GDAL.
+
+**After a restart.** The node forgot which programs it had recognised, and GDAL reads the API's document only once for a layer. They are now saved in `data/gdal-aliases` before that document is sent.
+A full list drops its oldest entry, where it used to drop all. `api.TestGDALIsStillKnownAfterARestart`.

@@ -10,6 +10,6 @@
 
 **Cost.** One more request for such a timeline.
 
-**What remains.** Tiles are counted over the matches that touch the view, so a track whose box has its centre in sight, and whose line is not, drops out. Counting without the view would lose tiles past 10,000 instead, and the API has no condition on centres.
+A track also [dropped out of its tile](map-lost-a-tracks-tile.md).
 
 **Test.** `internal/node/web/ui/test/page.test.js`.
