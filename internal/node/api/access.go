@@ -7,15 +7,15 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"tidewater/internal/node/port"
 )
 
 // forReaders lets in anyone on a public node, the holders of a token where
 // there is a file of reader tokens, and otherwise only programs on this machine.
 func (s *server) forReaders(next handler) handler {
 	return func(w http.ResponseWriter, r *http.Request) error {
-		if c := clientOf(r); c != nil {
-			c.in.declare()
-		}
+		port.NoWrite(r)
 		switch current := s.cfg.Current(); {
 		case s.cfg.Public:
 		case current.ReaderTokens != nil:
@@ -47,9 +47,7 @@ func (s *server) forWriter(next handler, flags ...string) handler {
 		if err := checkFlags(r, flags...); err != nil {
 			return err
 		}
-		if c := clientOf(r); c != nil {
-			defer c.in.endWrite()
-		}
+		defer port.EndWrite(r)
 		return s.admitUpload(w, r, next)
 	})
 }

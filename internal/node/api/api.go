@@ -21,6 +21,8 @@ import (
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/writeorder"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 )
@@ -53,8 +55,8 @@ type server struct {
 	parsers chan struct{}
 	// listings is the line of those that wait to be made. No write stands in it.
 	listings line
-	order    writeOrder
-	outlets  outlets
+	order    writeorder.Order
+	permits  permit.Registry
 	rewrites rewrites
 
 	gdalAliases  *aliases

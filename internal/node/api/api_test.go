@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/node/port"
+
 	"github.com/tidwall/gjson"
 )
 
@@ -118,7 +120,7 @@ func TestTLS(t *testing.T) {
 	f, lender := start(t), httptest.NewTLSServer(nil) // lends its certificate, and a client that trusts it
 	defer lender.Close()
 	f.cfg.Listen, f.cfg.Certificate = "127.0.0.1:0", &lender.TLS.Certificates[0]
-	listener, err := listenWithBacklog(f.cfg.Listen)
+	listener, err := port.Listen(f.cfg.Listen)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -2,11 +2,16 @@ package api
 
 import (
 	"fmt"
+	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
-	"tidewater/internal/search/planner"
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/node/port/socket"
+	"tidewater/internal/node/writeorder"
 )
 
 func TestTheDeadlineRunsWhileASearchLiesInItsSocket(t *testing.T) {
@@ -14,7 +19,7 @@ func TestTheDeadlineRunsWhileASearchLiesInItsSocket(t *testing.T) {
 	f := start(t)
 	wake := f.pause(f.handler())
 	conn := f.begin(fmt.Sprint("GET /search?deadline_ms=", deadline.Milliseconds()), "Accept: */*")
-	time.Sleep(deadline + 3*kernelTick) // the kernel's clock cannot be faked
+	time.Sleep(deadline + 3*socket.Tick) // the kernel's clock cannot be faked
 	wake()
 	if status := f.status(conn); status != http.StatusOK {
 		t.Fatal(status)
@@ -24,31 +29,69 @@ func TestTheDeadlineRunsWhileASearchLiesInItsSocket(t *testing.T) {
 	}
 }
 
-func TestAPauseWhileReadingTheArrivalCountsAgainstTheDeadline(t *testing.T) {
-	for _, quiet := range []time.Duration{0, time.Microsecond} {
-		var in inbound
-		var paused time.Time
-		arrived := in.dateLocked(func() socketState { // the process stands still on its way back from the kernel
-			paused = time.Now()
-			time.Sleep(time.Millisecond)
-			return socketState{quiet: quiet}
-		}, 1, time.Time{})
-		if at := later(arrived.latest, in.last); at.After(paused) {
-			t.Errorf("the request arrived %v after the pause began", at.Sub(paused))
+func sendWrite(t *testing.T, f *fixture, title string) *net.TCPConn {
+	t.Helper()
+	dialled, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = dialled.Close() })
+	conn, body := dialled.(*net.TCPConn), titled(1, title)
+	f.transmit(conn, fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", bulk, f.cfg.WriteToken, len(body), body))
+	return conn
+}
+
+// The node wakes to two writes, and reads the older only once the newer is acknowledged.
+func TestAWriteThatLayInItsSocketCannotUndoALaterOne(t *testing.T) {
+	for name, giveUp := range map[string]func(*net.TCPConn){
+		"with no sign": func(*net.TCPConn) { time.Sleep(writeorder.Glance + 3*socket.Tick) }, // the kernel's clock cannot be faked
+		"at once": func(conn *net.TCPConn) {
+			_ = conn.CloseWrite()
+			awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
+		},
+	} {
+		f := start(t)
+		var older *net.TCPConn
+		handler, acknowledged := f.handler(), make(chan struct{})
+		wake := f.pause(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.RemoteAddr == older.LocalAddr().String() {
+				<-acknowledged
+			}
+			handler.ServeHTTP(w, r)
+		}))
+		older = sendWrite(t, f, "older")
+		giveUp(older)
+		newer := sendWrite(t, f, "newer")
+		wake()
+		first := f.status(newer)
+		close(acknowledged)
+		if second := f.status(older); first != 200 || second != 503 {
+			t.Errorf("giving up %s: got %d and %d", name, first, second)
 		}
+		f.want(f.call(200, "GET"+items+"/r1", ""), "properties.title", `"newer n1"`)
 	}
 }
 
-func TestOnlyASearchThatAWriteHasLeftNoTimeGetsItsDeadlineAnew(t *testing.T) {
-	const deadline = time.Hour
-	ago := func(minutes float64) time.Time { return time.Now().Add(-time.Duration(minutes) * time.Minute) }
-	for _, c := range []struct{ whole, wrote, left float64 }{
-		{whole: 90, wrote: 10, left: 50}, {whole: 50, wrote: 10, left: 10}, {whole: 90, wrote: 40, left: 0}, {whole: 90, wrote: 100, left: 0},
-	} {
-		req := planner.Request{Deadline: deadline}
-		countFrom(receipt{whole: ago(c.whole), wrote: ago(c.wrote)}, &req)
-		if req.Deadline.Round(time.Minute).Minutes() != c.left {
-			t.Errorf("%v minutes after it came, and %v after a write, a search has %v", c.whole, c.wrote, req.Deadline)
-		}
+func TestAClientThatOnlyStopsSendingIsServed(t *testing.T) {
+	f := start(t)
+	wake := f.pause(f.handler())
+	conn := sendWrite(t, f, "only")
+	_ = conn.CloseWrite()
+	awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
+	time.Sleep(2 * writeorder.Glance)
+	wake()
+	if status := f.status(conn); status != 200 {
+		t.Error(status)
+	}
+}
+
+func awaitState(t *testing.T, conn net.Conn, want uint8) {
+	t.Helper()
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	for info := new(unix.TCPInfo); err == nil && info.State != want; time.Sleep(time.Millisecond) {
+		_ = raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
+	}
+	if err != nil {
+		t.Fatal(err)
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/writeorder"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -76,7 +78,7 @@ func TestAnUploadThatBeganDuringAPauseDoesNotUndoAWriteThatCameBeforeItsEnd(t *t
 	slow := f.begin(bulk, "Slow: yes\r\n"+sized(older))
 	quick := f.begin(bulk, sized(newer))
 	f.transmit(quick, newer)
-	time.Sleep(2 * glance)
+	time.Sleep(2 * writeorder.Glance)
 	f.transmit(slow, older)
 	wake()
 	first := f.status(quick)
@@ -118,7 +120,7 @@ func TestAPipelinedWriteIsNotDatedByWhatFollowsIt(t *testing.T) {
 			f.transmit(conn, first)
 			<-held
 			f.transmit(conn, second)
-			time.Sleep(2 * glance)
+			time.Sleep(2 * writeorder.Glance)
 			f.transmit(other, wholeRequest(bulk, titled(1, "newer")))
 			newer := f.status(other)
 			f.transmit(conn, wholeRequest("GET /conformance", ""))
@@ -157,7 +159,7 @@ func TestWritesSentAfterEachOthersRepliesAreNeverRefused(t *testing.T) {
 		f := start(t)
 		dial := dialer(t, f.handler(), secure)
 		kept := []net.Conn{dial(), dial(), dial()}
-		time.Sleep(2 * glance)
+		time.Sleep(2 * writeorder.Glance)
 		for i := range 40 {
 			conn := kept[i%3]
 			if i%4 == 3 {
@@ -182,7 +184,7 @@ func TestAWriteIsNotDatedByTheRequestBeforeItWhoseHandlerLingers(t *testing.T) {
 		handler, release := f.handler(), make(chan struct{})
 		dial := dialer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if handler.ServeHTTP(w, r); r.Header.Get("Slow") != "" {
-				sendSoFar(w, r)
+				port.SendSoFar(w, r)
 				<-release // as if it had lost its core on sending the reply
 			}
 		}), secure)
@@ -191,9 +193,9 @@ func TestAWriteIsNotDatedByTheRequestBeforeItWhoseHandlerLingers(t *testing.T) {
 		f.status(conn)
 		f.transmit(other, wholeRequest(bulk, feature(1)))
 		f.status(other)
-		time.Sleep(2 * glance)
+		time.Sleep(2 * writeorder.Glance)
 		f.transmit(conn, wholeRequest(bulk, titled(1, "newest")))
-		time.Sleep(glance)
+		time.Sleep(writeorder.Glance)
 		if close(release); f.status(conn) != 200 {
 			t.Errorf("TLS %v: the newest write was refused", secure)
 		}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/bug"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/store"
 )
@@ -46,7 +47,7 @@ func (s *server) readLines(body io.Reader) ([]store.Op, error) {
 	var chunks []*chunk
 	var readErr error
 	for in, line := bufio.NewReader(body), 1; readErr == nil && failed.Err() == nil; {
-		text := takeBuffer()
+		text := memory.TakeBuffer()
 		if readErr = readChunk(in, text); readErr != nil && !errors.Is(readErr, io.EOF) {
 			chunks = append(chunks, &chunk{err: unreadable(readErr)})
 			break
@@ -54,7 +55,7 @@ func (s *server) readLines(body io.Reader) ([]store.Op, error) {
 		c := &chunk{firstLine: line}
 		chunks, line = append(chunks, c), line+bytes.Count(text.Bytes(), []byte{'\n'})
 		parse := func() error {
-			defer returnBuffer(text)
+			defer memory.ReturnBuffer(text)
 			c.err = c.parse(text.Bytes())
 			return c.err
 		}

@@ -8,11 +8,15 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/writeorder"
 	"tidewater/internal/storage/store"
 )
 
@@ -27,33 +31,13 @@ type placeKey struct{}
 // withPlace gives a request its place in the order of writes, before its body is read.
 // Its context does not end when its client stops sending, since that client may still listen.
 func (s *server) withPlace(r *http.Request) (_ *http.Request, leave func()) {
-	var from origin = unwatched{}
-	if c := clientOf(r); c != nil {
-		from = c
-	}
-	p := s.order.join(arrivalOf(r), from)
-	return r.WithContext(context.WithValue(context.WithoutCancel(r.Context()), placeKey{}, p)), p.leave
+	p := s.order.Join(port.OriginOf(r))
+	return r.WithContext(context.WithValue(context.WithoutCancel(r.Context()), placeKey{}, p)), p.Leave
 }
-
-func (c *client) serial() uint64 { return c.number }
-
-func (c *client) hungUp() bool { return inspect(c).hungUp }
-
-func (c *client) awaitEarlier(arrived time.Time) {
-	c.in.declare()
-	c.lookout.awaitEarlier(arrived)
-}
-
-// unwatched is the origin of a request that did not come through Serve.
-type unwatched struct{}
-
-func (unwatched) serial() uint64         { return 0 }
-func (unwatched) hungUp() bool           { return false }
-func (unwatched) awaitEarlier(time.Time) {}
 
 // placeIn returns the place that withPlace gave a request.
-func placeIn(ctx context.Context) *place {
-	p, _ := ctx.Value(placeKey{}).(*place)
+func placeIn(ctx context.Context) *writeorder.Place {
+	p, _ := ctx.Value(placeKey{}).(*writeorder.Place)
 	return p
 }
 
@@ -97,16 +81,16 @@ type batch struct {
 	ids  idset.Set
 	ops  []store.Op
 	plan plan
-	// echo, unless it is nil, is the outlet by which the record will be sent back.
-	echo *outlet
+	// echo, unless it is nil, is the permit by which the record will be sent back.
+	echo *permit.Local
 }
 
 func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) error {
-	defer working(r)()
+	defer port.Working(r)()
 	var ack core.Ack
-	var endDelete func(removal)
+	var endDelete func(permit.Removal)
 	ctx := node.WaitingSince(r.Context(), time.Now())
-	err := placeIn(ctx).inTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
+	err := placeIn(ctx).InTurn(b.ids, b.plan != nil, func(queued func()) (err error) {
 		if b.plan != nil {
 			if b.ops, err = s.choose(b.plan); err != nil {
 				return err
@@ -114,14 +98,14 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 		}
 		if len(b.ops) > 0 {
 			if b.ops[0].Queued = queued; b.ops[0].Kind == store.Delete {
-				endDelete = s.outlets.beginDelete()
+				endDelete = s.permits.BeginDelete()
 			}
 		}
 		if b.echo != nil {
-			b.echo.fill(b.ids, 0) // a delete that ends from now on waits for the echo
+			b.echo.Fill(b.ids, 0) // a delete that ends from now on waits for the echo
 		}
 		if ack, err = s.node.Write(ctx, b.ops); b.echo != nil {
-			b.echo.fill(b.ids, ack.Token.Seq)
+			b.echo.Fill(b.ids, ack.Token.Seq)
 		}
 		// An import with no ops acknowledges records that it found unchanged.
 		if endDelete == nil && !store.Refused(err) && len(b.ids) > 0 {
@@ -131,7 +115,7 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 	})
 	held := time.Now().Add(ack.Wait) // it is waited out after the turn, so that it holds up no other write
 	if endDelete != nil {
-		if r := removalBy(b, ack, err); r.seq == unknownSeq {
+		if r := removalBy(b, ack, err); r.Seq == permit.UnknownSeq {
 			go endDelete(r) // a 503 promises nothing, and whatever acknowledges the delete later waits too
 		} else {
 			endDelete(r)
@@ -152,20 +136,20 @@ func waitOut(end time.Time, holds *core.Holds) {
 	for holds != nil && time.Until(end) > holdPoll {
 		time.Sleep(holdPoll)
 		left := holds.Left()
-		end = sooner(end, time.Now().Add(left))
+		end = clock.Sooner(end, time.Now().Add(left))
 	}
 	time.Sleep(time.Until(end))
 }
 
 // removalBy returns what the outcome of some deletes says of their records.
-func removalBy(b batch, ack core.Ack, err error) removal {
+func removalBy(b batch, ack core.Ack, err error) permit.Removal {
 	switch {
 	case err == nil, errors.Is(err, store.ErrNotFound):
-		return removal{idsOf(b.ops), ack.Token.Seq}
+		return permit.Removal{IDs: idsOf(b.ops), Seq: ack.Token.Seq}
 	case store.Refused(err), b.echo != nil: // a patch is a delete only to be refused
-		return removal{}
+		return permit.Removal{}
 	}
-	return removal{idsOf(b.ops), unknownSeq}
+	return permit.Removal{IDs: idsOf(b.ops), Seq: permit.UnknownSeq}
 }
 
 // refusal words the failure of a write for its client.

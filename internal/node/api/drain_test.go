@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node/port"
 	"tidewater/internal/storage/store"
 )
 
@@ -14,7 +15,7 @@ func TestAStoppingNodeWaitsForRequestsThatGetSomewhereAndNoOthers(t *testing.T) 
 	f, body := start(t), feature(1)
 	f.beforeWrite = func([]store.Op) { time.Sleep(patience * 3 / 2) }
 	srv := unstarted(t, f.handler(), memory.NewBudget(transitBudget))
-	b := srv.Listener.(*backlog)
+	b := srv.Listener.(*port.Listener)
 	srv.Start()
 	f.url = srv.URL
 	steady, stalled := f.begin(bulk, "Expect: 100-continue\r\n"+sized(body)), f.begin(bulk, "Expect: 100-continue\r\n"+sized(body))
@@ -23,7 +24,7 @@ func TestAStoppingNodeWaitsForRequestsThatGetSomewhereAndNoOthers(t *testing.T) 
 	f.status(stalled)
 	stopped := make(chan error)
 	go func() {
-		err := drain(t.Context(), srv.Config, b.lookout, patience)
+		err := b.Drain(t.Context(), srv.Config, patience)
 		_ = srv.Config.Close()
 		stopped <- err
 	}()

@@ -27,6 +27,7 @@ import (
 	"tidewater/internal/node"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/port"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -165,18 +166,18 @@ func start(t testing.TB) *fixture {
 // afterItsSender tells the race detector that a request follows its sending. The detector learns that from syscall.Read, which the node does not use.
 func afterItsSender(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = clientOf(r).raw.Control(func(fd uintptr) { _, _ = syscall.Read(int(fd), nil) })
+		_, _ = syscall.Read(syscall.Stdin, nil) // any file will do
 		next.ServeHTTP(w, r)
 	})
 }
 
 // unstarted returns a server that listens as a node does. Until it is started it is like a node that is paused.
 func unstarted(t testing.TB, handler http.Handler, transit *memory.Budget) *httptest.Server {
-	b, err := listenWithBacklog("127.0.0.1:0")
+	b, err := port.Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	srv := &httptest.Server{Listener: b, Config: newHTTPServer(afterItsSender(handler), transit, slog.New(slog.DiscardHandler))}
+	srv := &httptest.Server{Listener: b, Config: port.NewServer(afterItsSender(handler), transit, slog.New(slog.DiscardHandler))}
 	t.Cleanup(srv.Close)
 	return srv
 }

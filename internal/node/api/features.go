@@ -11,6 +11,8 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -18,17 +20,17 @@ import (
 // itemOverhead is about what record.AppendItem adds to a body.
 const itemOverhead = 640
 
-// reply sends a page. One that is larger than maxGathered is made as the client reads it, so it is never held twice.
+// reply sends a page. One that is larger than delivery.MaxGathered is made as the client reads it, so it is never held twice.
 func (s *search) reply(w http.ResponseWriter, result *planner.Result, buffer *bytes.Buffer) (sent *planner.Result) {
 	size := 0
 	for _, hit := range result.Hits {
 		size += len(hit.Body) + itemOverhead
 	}
 	buffer.Reset()
-	buffer.Grow(min(size, maxGathered) + len(result.Coverage.Missing)*coverage.MissingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
+	buffer.Grow(min(size, delivery.MaxGathered) + len(result.Coverage.Missing)*coverage.MissingSize + len(s.body.Raw) + 2*len(s.http.URL.RawQuery) + 2*itemOverhead)
 	page, rest := s.appendHits(s.appendHead(buffer.AvailableBuffer(), result), result, result.Hits)
 	switch {
-	case len(result.Hits) > 0 && s.lease.expired(): // a refusal tells more than hanging up would
+	case len(result.Hits) > 0 && s.lease.Expired(): // a refusal tells more than hanging up would
 		return s.reply(w, result.Withheld(), buffer)
 	case result.Coverage.Status == coverage.Refused:
 		sendSlowly(w, s.Memory, func() { send(w, http.StatusServiceUnavailable, geoJSONType, page) })
@@ -47,9 +49,9 @@ func (s *search) sendUnlessExpired(w http.ResponseWriter, result *planner.Result
 		if len(result.Hits) == 0 { // only records expire
 			write()
 		} else {
-			s.lease.cover(result.Hits)
-			s.lease.advance(s.ends, len(rest))
-			sendRecords(w, s.http, s.lease, write)
+			s.lease.Cover(result.Hits)
+			s.lease.Advance(s.ends, len(rest))
+			port.SendRecords(w, s.http, s.lease, write)
 		}
 	})
 }
@@ -63,12 +65,12 @@ func (s *search) stream(w http.ResponseWriter, result *planner.Result, part []by
 	w.Header().Set("Content-Type", geoJSONType)
 	for {
 		_, err := w.Write(part)
-		sendSoFar(w, s.http) // so that no buffer keeps bytes of a record for which the lease is no longer renewed
+		port.SendSoFar(w, s.http) // so that no buffer keeps bytes of a record for which the lease is no longer renewed
 		if err != nil || len(rest) == 0 {
 			return
 		}
 		part, rest = s.appendHits(append(part[:0], ','), result, rest)
-		s.lease.advance(s.ends, len(rest))
+		s.lease.Advance(s.ends, len(rest))
 	}
 }
 
@@ -86,14 +88,14 @@ func (s *search) appendHead(b []byte, result *planner.Result) []byte {
 	return append(b, `,"features":[`...)
 }
 
-// appendHits splices stored bodies into a page until b holds maxGathered, and returns the hits that are left.
+// appendHits splices stored bodies into a page until b holds delivery.MaxGathered, and returns the hits that are left.
 // After the last it ends the page. Only fields makes it parse them.
 func (s *search) appendHits(b []byte, result *planner.Result, hits []planner.Hit) (_ []byte, rest []planner.Hit) {
 	base := baseURL(s.http)
 	s.ends = s.ends[:0]
 	for i, hit := range hits {
 		if i > 0 {
-			if len(b) >= maxGathered {
+			if len(b) >= delivery.MaxGathered {
 				return b, hits[i:]
 			}
 			b = append(b, ',')

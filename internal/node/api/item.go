@@ -7,6 +7,8 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -15,7 +17,7 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if s.isGDAL(r) {
 		return errGDALByID
 	}
-	received := receiptOf(r)
+	received := port.ReceiptOf(r)
 	p, err := urlParams(r.URL)
 	if err != nil {
 		return err
@@ -24,9 +26,9 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	held := s.leaseFor(r)
-	defer held.end()
-	held.start(received, &req)
+	held := permit.NewLease(r, s.node, s.transit, s.log)
+	defer held.Close()
+	held.Start(received, &req)
 	req.Memory = s.transit.Open()
 	defer req.Memory.Release()
 	hit, err := s.find(context.WithoutCancel(r.Context()), held, req, r.PathValue("archive"), r.PathValue("id"))
@@ -35,15 +37,15 @@ func (s *server) item(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.Header().Set("ETag", record.ETag(hit.Body))
 	body := record.AppendItem(nil, hit.Body, hit.Archive, hit.ID, baseURL(r))
-	held.cover([]planner.Hit{hit})
+	held.Cover([]planner.Hit{hit})
 	// It is not compressed, since the ETag is that of these bytes.
-	sendSlowly(w, req.Memory, func() { sendRecords(w, r, held, func() { send(w, http.StatusOK, geoJSONType, body) }) })
+	sendSlowly(w, req.Memory, func() { port.SendRecords(w, r, held, func() { send(w, http.StatusOK, geoJSONType, body) }) })
 	return nil
 }
 
 // find reads one record from its owner. A manifest may lag a write, so it is no
 // proof of absence: a token for no write at all makes the planner ask anyway.
-func (s *server) find(ctx context.Context, held *lease, req planner.Request, archive, id string) (planner.Hit, error) {
+func (s *server) find(ctx context.Context, held *permit.Lease, req planner.Request, archive, id string) (planner.Hit, error) {
 	req.Query = query.AnyID(id)
 	req.Page, req.MinCoverage = query.Page{Limit: 1}, 1
 	known := s.isCollection(archive)
@@ -55,7 +57,7 @@ func (s *server) find(ctx context.Context, held *lease, req planner.Request, arc
 	} else if req.Archives.Only = []string{archive}; known {
 		req.After = append(req.After, planner.Token{Archive: archive})
 	}
-	switch result := held.search(ctx, req, held.expires); {
+	switch result := held.Search(ctx, req); {
 	case len(result.Hits) > 1:
 		return planner.Hit{}, problemf(http.StatusConflict, "%s and %s each have a record %.200q; name the archive, or search with ids",
 			result.Hits[0].Archive, result.Hits[1].Archive, id)

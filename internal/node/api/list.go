@@ -18,6 +18,9 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/model/sources"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/storage/store"
 )
@@ -51,16 +54,16 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 		}
 	}
 	// A client that has only stopped sending looks like one that has left, so both are given the time of the longest search.
-	began, from := time.Now(), placeIn(r.Context()).from
-	abandoned := func() bool { return time.Since(began) > ask.MaxDeadline && from.hungUp() }
+	began, from := time.Now(), placeIn(r.Context()).Origin()
+	abandoned := func() bool { return time.Since(began) > ask.MaxDeadline && from.HungUp() }
 	leave, err := s.awaitListing(r)
 	if err != nil {
 		return err
 	}
 	defer leave()
-	account, out := s.transit.Open(), s.outlets.add(r)
+	account, out := s.transit.Open(), s.permits.Open(r)
 	defer account.Release()
-	defer out.close()
+	defer out.Close()
 	l := listPage{asked: &asked, account: account, mark: s.rewrites.mark()}
 	if err := s.scan(&l, q, page, abandoned); err != nil {
 		return err
@@ -72,9 +75,9 @@ func (s *server) list(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	body, ends := l.encode()
-	out.locate(ends)
+	out.Locate(ends)
 	leave()
-	sendSlowly(w, account, func() { sendRecords(w, r, out, func() { sendCompressed(w, r, account, jsonType, body) }) })
+	sendSlowly(w, account, func() { port.SendRecords(w, r, out, func() { sendCompressed(w, r, account, jsonType, body) }) })
 	return nil
 }
 
@@ -85,7 +88,7 @@ func (s *server) awaitListing(r *http.Request) (leave func(), _ error) {
 	if s.listings.Acquire(ctx, 1) != nil {
 		return nil, errNoRoom
 	}
-	done := working(r)
+	done := port.Working(r)
 	return sync.OnceFunc(func() {
 		done()
 		s.listings.Release(1)
@@ -108,7 +111,7 @@ type entry struct {
 	text []byte // a sources.Listed
 }
 
-// entryOverhead is the memory of an entry besides its text, and of what its outlet knows of it.
+// entryOverhead is the memory of an entry besides its text, and of what its permit knows of it.
 const entryOverhead = 2*int(unsafe.Sizeof(entry{})) + 64
 
 // scan fills a listing from the store.
@@ -183,18 +186,18 @@ func listedOf(hit store.Hit, mark string, whole bool) sources.Listed {
 	return listed
 }
 
-// dropDeleted fills an outlet with the listing's records, and leaves out those that have been deleted since they were read.
-func (l *listPage) dropDeleted(out *outlet) error {
+// dropDeleted fills a permit with the listing's records, and leaves out those that have been deleted since they were read.
+func (l *listPage) dropDeleted(out *permit.Local) error {
 	hashes := make([]uint64, len(l.entries))
 	for i, e := range l.entries {
 		hashes[i] = e.id
 	}
 	var gone []uint64
-	for _, r := range out.fill(idset.Of(hashes), l.mark.seq) {
-		if r.seq == unknownSeq {
-			return notAcknowledged(errWithdrawn)
+	for _, r := range out.Fill(idset.Of(hashes), l.mark.seq) {
+		if r.Seq == permit.UnknownSeq {
+			return notAcknowledged(delivery.ErrWithdrawn)
 		}
-		gone = append(gone, r.ids...)
+		gone = append(gone, r.IDs...)
 	}
 	deleted := idset.Of(gone)
 	l.entries = slices.DeleteFunc(l.entries, func(e entry) bool { return deleted.HasAny([]uint64{e.id}) })

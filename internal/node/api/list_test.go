@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"net"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,17 +78,14 @@ func TestEveryByteOfAListingLeavesUnderItsPermit(t *testing.T) {
 		for _, encoding := range []string{"identity", "gzip"} {
 			f := start(t)
 			f.call(200, bulk, lines(records))
-			s, opened := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler)), make(chan *outlet, 1)
-			f.beforeWrite = func([]store.Op) { opened <- slices.Collect(maps.Keys(s.outlets.open))[0] }
+			s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
 			f.pause(s.handler())()
 			const all = `{"all":true,"whole":true}`
 			conn := f.begin(listingOf, "Connection: close\r\nAccept-Encoding: "+encoding+"\r\n"+sized(all))
 			f.transmit(conn, all)
 			text, err := io.ReadAll(conn)
-			out := <-opened
-			<-out.closed
-			if got := len(strings.TrimSuffix(string(text), lastChunk)); err != nil || got == 0 || got != out.sent {
-				t.Errorf("%d records as %s: %d bytes came, %d under the permit, %v", records, encoding, got, out.sent, err)
+			if got := int64(len(strings.TrimSuffix(string(text), lastChunk))); err != nil || got == 0 || got != s.permits.Sent() {
+				t.Errorf("%d records as %s: %d bytes came, %d under the permit, %v", records, encoding, got, s.permits.Sent(), err)
 			}
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 
-	"tidewater/internal/base/bug"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -53,16 +52,4 @@ func (missing missingLog) LogValue() slog.Value {
 		names = append(names, fmt.Sprintf("and %d more", more))
 	}
 	return slog.StringValue(strings.Join(names, ", "))
-}
-
-// connectionLog takes the lines of net/http, such as one for each failed TLS handshake.
-type connectionLog struct{ log *slog.Logger }
-
-func (c connectionLog) Write(line []byte) (int, error) {
-	if strings.HasPrefix(string(line), "http: panic serving") { // outside any route
-		c.log.Error("request failed", "error", fmt.Errorf("%w: %s", bug.ErrPanic, line))
-		return len(line), nil
-	}
-	c.log.Warn("a client's connection failed", "error", strings.TrimSpace(string(line)))
-	return len(line), nil
 }

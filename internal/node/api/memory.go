@@ -5,12 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"runtime"
-	"sync"
 	"time"
 
 	"tidewater/internal/base/memory"
-	"tidewater/internal/base/ratelimit"
+	"tidewater/internal/node/port"
 )
 
 const (
@@ -23,28 +21,6 @@ const (
 
 var errNoRoom = problemf(http.StatusServiceUnavailable, "this node is busy with other large requests")
 
-// Large heads and bodies that anybody may send are read at intakeRate bytes a second for each core, in steps of at
-// most intakeStep. Unpaced, a few fast senders keep it from all other requests.
-const intakeRate, intakeStep = 64 << 20, 64 << 10
-
-// intake is shared by the whole process, as its cores are.
-var intake = struct {
-	sync.Mutex
-	began  time.Time
-	bucket ratelimit.Bucket
-}{began: time.Now()}
-
-// paceIntake waits for the turn of n bytes that have been read.
-func paceIntake(n int) {
-	limit := ratelimit.Limit{PerSecond: intakeRate * int64(runtime.GOMAXPROCS(0)), Burst: 16 * intakeStep}
-	intake.Lock()
-	now := time.Since(intake.began)
-	limit.Borrow(&intake.bucket, now, int64(n))
-	paid := limit.When(intake.bucket, 0)
-	intake.Unlock()
-	time.Sleep(paid - now)
-}
-
 // metered is a request's body, whose bytes are charged as they arrive.
 type metered struct {
 	io.Reader
@@ -53,12 +29,12 @@ type metered struct {
 }
 
 func (m *metered) Read(p []byte) (int, error) {
-	n, err := m.Reader.Read(p[:min(len(p), intakeStep)])
+	n, err := m.Reader.Read(p[:min(len(p), port.IntakeStep)])
 	if !m.account.Take(2 * n) { // it is copied once it is whole
 		return n, errNoRoom
 	}
 	if m.size += n; m.size > memory.Allowance {
-		paceIntake(n)
+		port.PaceIntake(n)
 	}
 	return n, err
 }
@@ -67,9 +43,9 @@ func (m *metered) Read(p []byte) (int, error) {
 // doubled would be cleared and copied in stretches of many milliseconds, which nothing can interrupt.
 func gather(into *bytes.Buffer, body io.Reader) error {
 	var steps [][]byte
-	_, err := io.CopyN(into, body, intakeStep)
+	_, err := io.CopyN(into, body, port.IntakeStep)
 	for err == nil {
-		step, filled := make([]byte, intakeStep), 0
+		step, filled := make([]byte, port.IntakeStep), 0
 		for n := 0; filled < len(step) && err == nil; filled += n {
 			n, err = body.Read(step[filled:])
 		}
@@ -78,7 +54,7 @@ func gather(into *bytes.Buffer, body io.Reader) error {
 	if !errors.Is(err, io.EOF) {
 		return err
 	}
-	into.Grow(len(steps) * intakeStep)
+	into.Grow(len(steps) * port.IntakeStep)
 	for _, step := range steps {
 		into.Write(step)
 	}

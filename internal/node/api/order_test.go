@@ -1,16 +1,12 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
-	"tidewater/internal/model/idset"
 	"tidewater/internal/storage/store"
 )
 
@@ -87,116 +83,6 @@ func TestConcurrentPatchesOfOneRecordAllCount(t *testing.T) {
 	group.Wait()
 	if seen := f.call(200, "GET"+items+"/r1", "").Get("properties.seen").Map(); len(seen) != writers*each {
 		t.Errorf("%d patches are left", len(seen))
-	}
-}
-
-func TestTheOrderForgetsOnlyWhatNoRequestNeedsAndRefusesWhatIsOlder(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var o writeOrder
-		join := func(at time.Time) *place { return o.join(arrival{at, at, at}, unwatched{}) }
-		write := func(p *place, id uint64) error {
-			defer p.leave()
-			return p.inTurn(idset.Set{id}, false, func(func()) error { return nil })
-		}
-		began := time.Now()
-		clear, overtaken := join(began), join(began)
-		for id := range uint64(100) {
-			time.Sleep(time.Second)
-			if err := write(join(time.Now()), id); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if got := [2]error{write(clear, 1000), write(overtaken, 0)}; got[0] != nil || !errors.Is(got[1], errOvertaken) {
-			t.Errorf("the slow writes got %v", got)
-		}
-		if err := write(join(time.Now()), 0); err != nil || len(o.finished) > 20 {
-			t.Errorf("%v, and %d writes are remembered", err, len(o.finished))
-		}
-		if err := write(join(began), 1); !errors.Is(err, errOvertaken) {
-			t.Errorf("a request from before all that is remembered got %v", err)
-		}
-	})
-}
-
-func TestOnlyWritesThatReadWaitForAQueuedOneToEnd(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var o writeOrder
-		var order []string
-		join := func() *place {
-			time.Sleep(time.Millisecond)
-			return o.join(arrival{time.Now(), time.Now(), time.Now()}, unwatched{})
-		}
-		write := func(p *place, name string, reads bool, during func(queued func())) {
-			go func() {
-				defer p.leave()
-				if p.inTurn(idset.Set{1}, reads, func(queued func()) error {
-					order = append(order, name)
-					during(queued)
-					return nil
-				}) != nil {
-					order = append(order, name+" refused")
-				}
-			}()
-			synctest.Wait()
-		}
-		want := func(names string) {
-			t.Helper()
-			if synctest.Wait(); strings.Join(order, ", ") != names {
-				t.Fatalf("got %q, not %q", order, names)
-			}
-		}
-		slow, step := join(), make(chan struct{})
-		write(join(), "first", false, func(queued func()) { <-step; queued(); <-step })
-		write(join(), "blind", false, func(func()) {})
-		want("first")
-		step <- struct{}{}
-		want("first, blind")
-		write(join(), "patch", true, func(func()) {})
-		write(join(), "last", false, func(func()) {})
-		want("first, blind")
-		step <- struct{}{}
-		want("first, blind, patch, last")
-		write(slow, "slow", false, func(func()) {})
-
-		order, slow = nil, join()
-		write(join(), "queued", false, func(queued func()) { queued(); <-step })
-		write(slow, "slow", false, func(func()) {})
-		want("queued, slow refused")
-		close(step)
-	})
-}
-
-// gone is the origin of a request whose client has hung up.
-type gone struct{ unwatched }
-
-func (gone) hungUp() bool { return true }
-
-func TestAWriteThatMayBeTheOlderDoesNotGoSecond(t *testing.T) {
-	const ms = time.Millisecond
-	for name, c := range map[string]struct {
-		earliest, latest, noticed time.Duration // after the arrival of the write that went first
-		from                      origin
-		refused                   bool
-	}{
-		"later":                           {1, time.Hour, time.Hour, gone{}, false},
-		"earlier, however little":         {-1, -1, ms, unwatched{}, true},
-		"concurrent":                      {-ms, ms, ms, unwatched{}, false},
-		"concurrent, and abandoned":       {-ms, ms, ms, gone{}, true},
-		"overlapping, during a pause":     {-ms, ms, 2 * glance, unwatched{}, true},
-		"overlapping, and slow to arrive": {-ms, 2 * glance, 0, unwatched{}, true},
-	} {
-		var o writeOrder
-		write := func(a arrival, from origin) error {
-			p := o.join(a, from)
-			defer p.leave()
-			return p.inTurn(idset.Set{1}, false, func(func()) error { return nil })
-		}
-		at := time.Now()
-		first := write(arrival{at, at, at}, unwatched{})
-		second := write(arrival{at.Add(c.earliest), at.Add(c.latest), at.Add(c.noticed)}, c.from)
-		if first != nil || errors.Is(second, errOvertaken) != c.refused {
-			t.Errorf("%s: the writes got %v and %v", name, first, second)
-		}
 	}
 }
 

@@ -36,7 +36,7 @@ func TestAPanicCostsOnlyItsRequestAndIsLoggedAsABug(t *testing.T) {
 	f.call(200, bulk, feature(1))
 	f.call(500, "GET /search", "")
 	f.call(500, "PATCH"+items+"/r1", "{}")
-	f.call(204, "DELETE"+items+"/r1", "") // the record's turn and its outlet were given back
+	f.call(204, "DELETE"+items+"/r1", "") // the record's turn and its permit were given back
 	log.Lock()
 	defer log.Unlock()
 	for _, want := range []string{"level=ERROR", bug.ErrPanic.Error() + ": in a search", "panic_test.go"} {

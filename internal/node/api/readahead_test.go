@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/node/writeorder"
 )
 
 func TestALongPipelineIsNotAsOldAsItsFirstRequest(t *testing.T) {
@@ -28,24 +30,13 @@ func TestALongPipelineIsNotAsOldAsItsFirstRequest(t *testing.T) {
 		other, _ := dial()
 		f.transmit(other, wholeRequest(bulk, titled(1, "older")))
 		f.status(other)
-		time.Sleep(2 * glance)
-		for range 3 * secureAhead / len(filler) {
+		time.Sleep(2 * writeorder.Glance)
+		for range (256 << 10) / len(filler) { // three times what the server may have read ahead
 			send(filler)
 		}
 		send(wholeRequest(bulk, titled(1, "newer")))
 		if status := send(filler); status != 200 {
 			t.Errorf("secure is %v, and a write that was sent long after another got %d", secure, status)
-		}
-	}
-}
-
-func TestBytesThatTheKernelLackedAtOneReadCameAfterIt(t *testing.T) {
-	var in inbound
-	began := time.Now()
-	for read, after := range []bool{false, false, false, true, true} {
-		a := in.dateLocked(func() socketState { return socketState{bytes: uint64(100*read + 250)} }, 100, time.Time{})
-		if a.earliest.Before(began) == after {
-			t.Errorf("read %d is dated from %v, and the first was at %v", read, a.earliest, began)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"tidewater/internal/storage/vfs"
 )
@@ -114,21 +113,6 @@ func unreadable(err error) error {
 		return tooLarge(over.Limit)
 	}
 	return badRequest("reading the request: %v", err)
-}
-
-var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-
-func takeBuffer() *bytes.Buffer {
-	b, _ := buffers.Get().(*bytes.Buffer)
-	return b
-}
-
-// returnBuffer keeps only buffers of everyday size.
-func returnBuffer(b *bytes.Buffer) {
-	if b.Cap() <= 256<<10 {
-		b.Reset()
-		buffers.Put(b)
-	}
 }
 
 type link struct {

@@ -9,8 +9,12 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/query"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/arrival"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
@@ -25,20 +29,20 @@ type search struct {
 	body        gjson.Result // of a POST
 	fields      *fieldRules  // nil for whole records
 	aggregation *aggregation // nil unless counts are wanted in place of records
-	received    receipt
+	received    arrival.Receipt
 	forGDAL     bool
-	ends        []int  // of the hits in the part of the page that was made last
-	lease       *lease // of the records found
+	ends        []int         // of the hits in the part of the page that was made last
+	lease       *permit.Lease // of the records found
 }
 
 func (s *server) search(w http.ResponseWriter, r *http.Request) error {
-	held := s.leaseFor(r)
-	defer held.end()
+	held := permit.NewLease(r, s.node, s.transit, s.log)
+	defer held.Close()
 	return s.serveSearch(w, r, s.node.Chain(), func(asked *search) (*planner.Result, error) {
 		asked.lease = held
-		held.start(asked.received, &asked.Request)
-		wanted, done := whileWanted(r, asked.Deadline)
-		result := held.search(wanted, asked.Request, held.expires)
+		held.Start(asked.received, &asked.Request)
+		wanted, done := port.WhileWanted(r, asked.Deadline)
+		result := held.Search(wanted, asked.Request)
 		done()
 		if archive := r.PathValue("archive"); archive != "" && s.provesUnknown(&result, archive) {
 			return nil, noCollection(archive)
@@ -50,7 +54,7 @@ func (s *server) search(w http.ResponseWriter, r *http.Request) error {
 // serveSearch reads a search if there is room for it, and replies with what run makes of it.
 func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *roster.Chain, run func(*search) (*planner.Result, error)) error {
 	r = r.WithContext(context.WithoutCancel(r.Context())) // a client that closes its sending half still listens
-	account, buffer := s.transit.Open(), takeBuffer()
+	account, buffer := s.transit.Open(), memory.TakeBuffer()
 	defer account.Release()
 	switch err := receive(w, r, account, buffer, maxSearchSize); {
 	case errors.Is(err, errNoRoom):
@@ -70,8 +74,8 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 	case err != nil:
 		return err
 	}
-	defer returnBuffer(buffer)
-	received := receiptOf(r)
+	defer memory.ReturnBuffer(buffer)
+	received := port.ReceiptOf(r)
 	asked, err := parseSearch(r, bytes.TrimPrefix(buffer.Bytes(), []byte(byteOrderMark)))
 	if err != nil {
 		return err
@@ -94,7 +98,7 @@ func (s *server) serveSearch(w http.ResponseWriter, r *http.Request, chain *rost
 
 // archivesOfUnread returns the archives of a search that there is no room to parse, as far as its address and the start of its body tell.
 func archivesOfUnread(r *http.Request, body []byte) (archives query.Archives) {
-	start := string(body[:min(len(body), intakeStep)])
+	start := string(body[:min(len(body), port.IntakeStep)])
 	p, err := urlParams(r.URL)
 	for _, name := range []string{"collections", "exclude_collections"} {
 		if list := gjson.Get(start, name).Raw; err == nil && gjson.Valid(list) {

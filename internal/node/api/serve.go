@@ -5,18 +5,22 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	stdlog "log"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
-	"tidewater/internal/base/logs"
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/port"
 )
 
-const maxHeaderSize = 1 << 20 // room for a detailed outline in a URL
+const (
+	// A node that is stopping cuts its requests off once none has got anywhere for stillFor, which outlasts the longest search.
+	stillFor = 11 * time.Second
+	// longestDrain outlasts the longest upload, and its wait for witnesses.
+	longestDrain = uploadTime + 2*time.Minute
+)
 
 // Serve answers clients until ctx ends, then lets requests in progress finish.
 func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
@@ -25,11 +29,11 @@ func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) er
 }
 
 func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler, transit *memory.Budget) error {
-	b, err := listenWithBacklog(cfg.Listen)
+	b, err := port.Listen(cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("listening for clients: %w", err)
 	}
-	srv := newHTTPServer(handler, transit, log)
+	srv := port.NewServer(handler, transit, log)
 	defer srv.Close()
 	failed := make(chan error, 1)
 	go func() { failed <- srv.Serve(withTLS(cfg, b)) }()
@@ -38,29 +42,15 @@ func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler ht
 		return fmt.Errorf("serving clients: %w", err)
 	case <-ctx.Done():
 	}
-	if err := drain(ctx, srv, b.lookout, stillFor); err != nil {
+	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestDrain)
+	defer cancel()
+	if err := b.Drain(draining, srv, stillFor); err != nil {
 		log.Warn("cutting off requests that did not finish", "error", err)
 	}
 	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serving clients: %w", err)
 	}
 	return nil
-}
-
-// newHTTPServer returns a server for the connections of a backlog.
-func newHTTPServer(handler http.Handler, transit *memory.Budget, log *slog.Logger) *http.Server {
-	srv := &http.Server{
-		Handler:           handler,
-		ReadHeaderTimeout: 30 * time.Second,
-		ReadTimeout:       time.Minute,     // writes extend both of these
-		WriteTimeout:      5 * time.Minute, // client.SetWriteDeadline needs there to be one
-		IdleTimeout:       5 * time.Minute,
-		MaxHeaderBytes:    maxHeaderSize,
-		ConnContext:       withClient,
-		ErrorLog:          stdlog.New(connectionLog{logs.Bounded(log)}, "", 0),
-	}
-	chargeHeads(srv, transit)
-	return srv
 }
 
 // withTLS adds TLS to a listener if the node has a certificate.

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/port"
 	"tidewater/internal/node/schema"
 	"tidewater/internal/transport/wire"
 )
 
 func (s *server) ready(w http.ResponseWriter, r *http.Request) error {
-	awaitBacklog(r) // a node that still owes replies from before a pause should be sent no more
+	port.AwaitBacklog(r) // a node that still owes replies from before a pause should be sent no more
 	if err := s.node.Ready(); err != nil {
 		return problemf(http.StatusServiceUnavailable, "%v", err)
 	}

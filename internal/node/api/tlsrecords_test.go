@@ -3,13 +3,13 @@ package api
 import (
 	"bufio"
 	"crypto/tls"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"testing"
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node/writeorder"
 )
 
 // corked is a connection that keeps what is written until it is next read.
@@ -57,7 +57,7 @@ func corkedDialer(t *testing.T, handler http.Handler, secure bool) func() (net.C
 
 // wantOvertaken writes a record by a new connection, and then lets the rest of an older write of it through.
 func (f *fixture) wantOvertaken(conn net.Conn, dial func() (net.Conn, *corked), behindARequest bool) {
-	time.Sleep(2 * glance)
+	time.Sleep(2 * writeorder.Glance)
 	other, _ := dial()
 	f.transmit(other, wholeRequest(bulk, titled(1, "newer")))
 	newer, replies := f.status(other), bufio.NewReader(conn)
@@ -81,30 +81,6 @@ func TestAWriteWhoseTLSRecordWasReadInPartKeepsItsDate(t *testing.T) {
 		f.transmit(conn, wholeRequest(bulk, titled(1, "older")))
 		line.sendAllBut(20)
 		f.wantOvertaken(conn, dial, behindARequest)
-	}
-}
-
-func TestTLSRecordsAreFollowedHoweverTheyAreCut(t *testing.T) {
-	dice := rand.New(rand.NewPCG(1, 2))
-	var stream []byte
-	var starts []int // of the record of each byte
-	for range 1000 {
-		size := dice.IntN(3) * dice.IntN(300)
-		for range 5 + size {
-			starts = append(starts, len(stream))
-		}
-		stream = append(append(stream, 23, 3, 3, byte(size>>8), byte(size)), make([]byte, size)...)
-	}
-	var records tlsRecords
-	var came []time.Time // by byte
-	for len(came) < len(stream) {
-		at, now := len(came), time.Unix(int64(len(came)), 0)
-		for range min(1+dice.IntN(1<<dice.IntN(10)), len(stream)-at) {
-			came = append(came, now)
-		}
-		if got := records.follow(stream[at:len(came)], now); !got.Equal(came[starts[at]]) {
-			t.Fatalf("byte %d is dated %d, and its record began at %d", at, got.Unix(), came[starts[at]].Unix())
-		}
 	}
 }
 

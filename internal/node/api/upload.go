@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/port"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -121,7 +122,7 @@ func (s *server) admitUpload(w http.ResponseWriter, r *http.Request, next handle
 	}
 	r, leavePlace := s.withPlace(r)
 	defer leavePlace()
-	if err := s.node.AdmitWrite(r.ContentLength, receiptOf(r).ready); err != nil {
+	if err := s.node.AdmitWrite(r.ContentLength, port.ReceiptOf(r).Ready); err != nil {
 		return notAcknowledged(err)
 	}
 	stored := s.storedBytesRead(r)
@@ -190,7 +191,7 @@ func (s *server) inLine(w http.ResponseWriter, r *http.Request, most, stored int
 			return notAcknowledged(errNoRoom)
 		}
 	}
-	done := working(r)
+	done := port.Working(r)
 	leave := sync.OnceFunc(func() {
 		done()
 		u.close()

@@ -10,13 +10,14 @@ import (
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/port"
 	"tidewater/internal/storage/store"
 )
 
 // writeAndEcho writes one record, and replies with it. The record is read from op once it has been written.
 func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int, b batch, op *store.Op) error {
-	b.echo = s.outlets.add(r)
-	defer b.echo.close()
+	b.echo = s.permits.Open(r)
+	defer b.echo.Close()
 	if err := s.writeInTurn(w, r, b); err != nil {
 		return err
 	}
@@ -29,7 +30,7 @@ func (s *server) writeAndEcho(w http.ResponseWriter, r *http.Request, status int
 	if !account.Take(len(body) + len(rec.JSON)) { // it is too late to refuse
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(memory.Patience))
 	}
-	sendSlowly(w, account, func() { sendRecords(w, r, b.echo, func() { send(w, status, geoJSONType, body) }) })
+	sendSlowly(w, account, func() { port.SendRecords(w, r, b.echo, func() { send(w, status, geoJSONType, body) }) })
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package api
+package socket
 
 import (
 	"math"
@@ -10,27 +10,28 @@ import (
 // The states of a connection, from netinet/tcp_fsm.h.
 const tcpClosed, tcpListening, tcpEstablished = 0, 1, 4
 
-// stateOf has no times, since macOS does not say when a stream's data arrived.
-func stateOf(fd int) (state socketState) {
+// StateOf has no times, since macOS does not say when a stream's data arrived.
+func StateOf(fd int) (state State) {
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil || info.State != tcpListening { // a connection that was reset has no information
-		state.hungUp = err != nil || info.State != tcpEstablished
-		state.closed = err != nil || info.State == tcpClosed
+		state.HungUp = err != nil || info.State != tcpEstablished
+		state.Closed = err != nil || info.State == tcpClosed
 	}
 	if err == nil {
-		state.window = info.Snd_wnd
+		state.Window = info.Snd_wnd
 	}
 	return state
 }
 
-func sendStateOf(fd int) sendState {
+// SendStateOf asks the kernel about a connection.
+func SendStateOf(fd int) SendState {
 	queued, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NWRITE) // it fails for no open connection
 	info, err := unix.GetsockoptTCPConnectionInfo(fd, unix.IPPROTO_TCP, unix.TCP_CONNECTION_INFO)
 	if err != nil || info.State == tcpClosed {
-		return sendState{queued: queued, room: math.MaxInt, broken: true}
+		return SendState{Queued: queued, Room: math.MaxInt, Broken: true}
 	}
 	room := int(min(info.Snd_wnd, info.Snd_cwnd)) - int(info.Snd_sbbytes)
-	return sendState{queued: queued, room: room, resendAfter: time.Duration(info.Rto) * time.Millisecond}
+	return SendState{Queued: queued, Room: room, ResendAfter: time.Duration(info.Rto) * time.Millisecond}
 }
 
 // setRetransmitLimit takes 0 for the system's default. macOS counts whole seconds.
@@ -41,9 +42,11 @@ func setRetransmitLimit(fd int, limit time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RXT_CONNDROPTIME, int(limit/time.Second)) // it fails for no open connection
 }
 
-func stampPackets(int) {}
+// StampPackets does nothing, since macOS stamps no packets of a stream.
+func StampPackets(int) {}
 
-func readStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
+// ReadStamped reads, and returns no stamp.
+func ReadStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
 	n, err = unix.Read(fd, p)
 	return n, stamp, err
 }

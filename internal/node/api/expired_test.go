@@ -10,13 +10,25 @@ import (
 	"time"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/search/planner"
 )
 
-// fetchRecords gets body through sendRecords, from a server that listens as a node does.
+// leaseOf returns a lease that expires after some time, or has expired.
+func leaseOf(r *http.Request, left time.Duration) *permit.Lease {
+	lease := permit.NewLease(r, nil, nil, nil)
+	if left > 0 {
+		lease.Start(port.ReceiptOf(r), &planner.Request{Deadline: left})
+	}
+	return lease
+}
+
+// fetchRecords gets body through port.SendRecords, from a server that listens as a node does.
 func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([]byte, error) {
 	srv := unstarted(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		sendRecords(w, r, &lease{expires: time.Now().Add(left)}, func() { send(w, http.StatusOK, geoJSONType, body) })
+		port.SendRecords(w, r, leaseOf(r, left), func() { send(w, http.StatusOK, geoJSONType, body) })
 	}), memory.NewBudget(transitBudget))
 	if secure {
 		srv.StartTLS()
@@ -40,7 +52,7 @@ func fetchRecords(t *testing.T, secure bool, left time.Duration, body []byte) ([
 
 func TestRecordsThatHaveExpiredAreNotSent(t *testing.T) {
 	for _, secure := range []bool{false, true} {
-		for _, size := range []int{10, 20_000, maxGathered, 5 * maxGathered} {
+		for _, size := range []int{10, 20_000, delivery.MaxGathered, 5 * delivery.MaxGathered} {
 			body := bytes.Repeat([]byte("0123456789"), size/10)
 			if got, err := fetchRecords(t, secure, time.Hour, body); err != nil || !bytes.Equal(got, body) {
 				t.Errorf("TLS %v, in time: got %d of %d bytes, and %v", secure, len(got), len(body), err)
@@ -53,7 +65,8 @@ func TestRecordsThatHaveExpiredAreNotSent(t *testing.T) {
 }
 
 func TestAPageThatExpiresWhileItIsMadeIsRefused(t *testing.T) {
-	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil), lease: &lease{expires: time.Now().Add(-time.Millisecond)}}
+	w, s := httptest.NewRecorder(), &search{http: httptest.NewRequest(http.MethodGet, "/search", nil)}
+	s.lease = leaseOf(s.http, -time.Millisecond)
 	s.Memory = memory.NewBudget(0).Open()
 	found := &planner.Result{Hits: []planner.Hit{{Body: []byte(`{"type":"Feature","id":"gone","geometry":null,"properties":{}}`)}}}
 	s.reply(w, found, new(bytes.Buffer))

@@ -15,6 +15,8 @@ import (
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
+	"tidewater/internal/node/permit"
+	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/storage/store"
 )
 
@@ -48,10 +50,10 @@ func TestASlowReplyIsCutOffOnlyIfItsRecordIsDeleted(t *testing.T) {
 			t.Run(request+" "+deleted, func(t *testing.T) {
 				t.Parallel()
 				f := start(t)
-				f.call(200, bulk, secret+padded(1, maxGathered)+padded(2, maxGathered))
+				f.call(200, bulk, secret+padded(1, delivery.MaxGathered)+padded(2, delivery.MaxGathered))
 				rest := f.slowly(request, body)
 				f.call(200, bulk, feature(99))
-				time.Sleep(300*time.Millisecond + leaveWithin) // as the owner would hold the delete
+				time.Sleep(300*time.Millisecond + permit.LeaveWithin) // as the owner would hold the delete
 				f.call(204, "DELETE"+items+"/"+deleted, "")
 				text, err := rest()
 				if whole := deleted != "r0"; strings.Contains(text, "secret") != whole || (err == nil) != whole || whole && !gjson.Valid(text) {
@@ -68,7 +70,7 @@ func TestASlowReplyGoesOnIfARecordThatHasLeftIsDeleted(t *testing.T) {
 		f := start(t)
 		f.call(200, bulk, secret+feature(1))
 		rest := f.slowly(request, body)
-		time.Sleep(300*time.Millisecond + leaveWithin)
+		time.Sleep(300*time.Millisecond + permit.LeaveWithin)
 		f.call(204, "DELETE"+items+"/r1", "")
 		if text, err := rest(); err != nil || !gjson.Valid(text) {
 			t.Errorf("%s: got %d bytes, and %v", request, len(text), err)
@@ -82,7 +84,7 @@ func TestASlowPageOutlivesAReplacementAndNotADeleteThatIsWrittenOver(t *testing.
 		f := start(t)
 		f.call(200, bulk, secret)
 		rest := f.slowly("GET /search?deadline_ms=300", "")
-		if time.Sleep(300*time.Millisecond + leaveWithin); deleted {
+		if time.Sleep(300*time.Millisecond + permit.LeaveWithin); deleted {
 			f.call(204, "DELETE"+items+"/r0", "")
 		}
 		f.call(200, bulk, feature(0))
@@ -103,8 +105,8 @@ func TestASlowPageWaitsForAnOwnerThatIsAwayForAMoment(t *testing.T) {
 		f.trouble = err
 	}
 	trouble(io.EOF)
-	time.Sleep(300*time.Millisecond + leaveWithin)
-	time.AfterFunc(renewPause, func() { trouble(nil) })
+	time.Sleep(300*time.Millisecond + permit.LeaveWithin)
+	time.AfterFunc(permit.RenewPause, func() { trouble(nil) })
 	if text, err := rest(); err != nil || !gjson.Valid(text) {
 		t.Errorf("got %d bytes, and %v", len(text), err)
 	}
@@ -176,7 +178,7 @@ func TestAFailedPatchCutsOffNoReply(t *testing.T) {
 	f.pause(Handler(f.cfg, unwitnessed{f.fakeNode}, slog.New(slog.DiscardHandler)))()
 	rest := f.slowly("PUT"+items+"/r0", secret)
 	f.call(503, "PATCH"+items+"/r0", "{}", "If-Match", `"stale"`)
-	time.Sleep(2 * outletWait)
+	time.Sleep(2 * permit.DeleteWait)
 	if text, err := rest(); err != nil {
 		t.Errorf("the echo ended after %d bytes: %v", len(text), err)
 	}

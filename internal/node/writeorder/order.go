@@ -1,4 +1,5 @@
-package api
+// Package writeorder makes the writes to each record take effect in the order in which they reached the machine.
+package writeorder
 
 import (
 	linked "container/list"
@@ -9,12 +10,14 @@ import (
 	"time"
 
 	"tidewater/internal/base/bug"
+	"tidewater/internal/base/clock"
 	"tidewater/internal/model/idset"
+	"tidewater/internal/node/port/arrival"
 )
 
 const (
-	// glance is the longest that the node may have failed to look at a socket, for requests that it found there to count as concurrent.
-	glance = 50 * time.Millisecond
+	// Glance is the longest that the node may have failed to look at a socket, for requests that it found there to count as concurrent.
+	Glance = 50 * time.Millisecond
 	// unreadFor is how long a finished write is remembered for the sake of requests that the node has yet to read.
 	unreadFor = 15 * time.Second
 	// maxRemembered bounds the ids of finished writes, at 8 bytes each. A write counts for entryCost more.
@@ -22,10 +25,11 @@ const (
 	entryCost     = 16
 )
 
-var errOvertaken = errors.New("one of its records was written by another request while this one was on its way; nothing was written")
+// ErrOvertaken refuses a write that might undo a later one.
+var ErrOvertaken = errors.New("one of its records was written by another request while this one was on its way; nothing was written")
 
-// writeOrder makes the writes to each id take effect in the order of their arrival, so that one which
-// its client gave up on cannot undo the next. The node does not know who gave up, and need not.
+// Order is the order of one archive's writes. It keeps one that its client gave up on from undoing the next.
+// The node does not know who gave up, and need not. The zero value is ready for use.
 //
 // A write takes a place when its head has been read, and names its ids once it is read whole. It gives the requests
 // that arrived before it a moment to name theirs. It then waits for the writes that have named one of its ids and
@@ -35,7 +39,7 @@ var errOvertaken = errors.New("one of its records was written by another request
 //
 // Concurrent writers send requests whose arrivals overlap, and one of those must go second. It may if it is the last to have
 // been seen arriving, its client is still connected, and the node looked away for no more than a glance.
-type writeOrder struct {
+type Order struct {
 	mu     sync.Mutex
 	places linked.List // of *place, in the order taken
 	named  linked.List // of *turn: those that are not over
@@ -47,22 +51,34 @@ type writeOrder struct {
 	recent     recentTurns
 }
 
-// place is one request's place in the order.
-type place struct {
-	order   *writeOrder
+// Place is one request's place in the order.
+type Place struct {
+	order   *Order
 	element *linked.Element
-	arrived arrival
-	from    origin
+	arrived arrival.Window
+	from    Origin
 }
 
-// origin is the connection that a request came by.
-type origin interface {
-	// serial is the same only for requests of one connection, which are served in order. It may be 0, for unknown.
-	serial() uint64
-	hungUp() bool
-	// awaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
-	awaitEarlier(time.Time)
+// Origin is the connection that a request came by.
+type Origin interface {
+	// Serial is the same only for requests of one connection, which are served in order. It may be 0, for unknown.
+	Serial() uint64
+	HungUp() bool
+	// AwaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
+	AwaitEarlier(time.Time)
 }
+
+// Unknown is the origin of a request whose connection is not watched.
+type Unknown struct{}
+
+// Serial is 0.
+func (Unknown) Serial() uint64 { return 0 }
+
+// HungUp is false.
+func (Unknown) HungUp() bool { return false }
+
+// AwaitEarlier returns at once.
+func (Unknown) AwaitEarlier(time.Time) {}
 
 // turn is one write of a request, from when it names its ids. The order's lock guards it.
 type turn struct {
@@ -79,30 +95,34 @@ type turn struct {
 	changed    chan struct{} // nil, or closed when it is next queued or over
 }
 
-// join gives a request a place, which it must leave.
-func (o *writeOrder) join(arrived arrival, from origin) *place {
+// Join gives a request a place, which it must leave.
+func (o *Order) Join(arrived arrival.Window, from Origin) *Place {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p := &place{order: o, arrived: arrived, from: from}
+	p := &Place{order: o, arrived: arrived, from: from}
 	p.element = o.places.PushBack(p)
 	return p
 }
 
-func (p *place) leave() {
+// Origin returns what the request came by.
+func (p *Place) Origin() Origin { return p.from }
+
+// Leave gives up the place.
+func (p *Place) Leave() {
 	p.order.mu.Lock()
 	defer p.order.mu.Unlock()
 	p.order.places.Remove(p.element)
 	p.element.Value = nil // finished writes keep the element
 }
 
-// inTurn calls write after the earlier writes to any of ids, unless p has been overtaken. Later ones wait until
+// InTurn calls write after the earlier writes to any of ids, unless p has been overtaken. Later ones wait until
 // it returns, or until it calls queued if they read nothing.
-func (p *place) inTurn(ids idset.Set, reads bool, write func(queued func()) error) error {
+func (p *Place) InTurn(ids idset.Set, reads bool, write func(queued func()) error) error {
 	o := p.order
 	t, named := p.name(ids, reads)
 	defer o.end(t, named)
-	if p.from.awaitEarlier(t.arrived); !p.await(t) {
-		return errOvertaken
+	if p.from.AwaitEarlier(t.arrived); !p.await(t) {
+		return ErrOvertaken
 	}
 	return write(func() {
 		o.mu.Lock()
@@ -112,21 +132,21 @@ func (p *place) inTurn(ids idset.Set, reads bool, write func(queued func()) erro
 	})
 }
 
-func (p *place) name(ids idset.Set, reads bool) (*turn, *linked.Element) {
+func (p *Place) name(ids idset.Set, reads bool) (*turn, *linked.Element) {
 	defer bug.Fatal()
 	o := p.order
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.turns++
-	t := &turn{by: p.element, number: o.turns, connection: p.from.serial(), arrived: p.arrived.latest, earliest: p.arrived.earliest, ids: ids, reads: reads}
-	oldest, _ := o.places.Front().Value.(*place)
-	o.recent.drop(oldest.arrived.latest)
+	t := &turn{by: p.element, number: o.turns, connection: p.from.Serial(), arrived: p.arrived.Latest, earliest: p.arrived.Earliest, ids: ids, reads: reads}
+	oldest, _ := o.places.Front().Value.(*Place)
+	o.recent.drop(oldest.arrived.Latest)
 	o.recent.add(t)
 	return t, o.named.PushBack(t)
 }
 
 // await returns once no turn is ahead of t, and reports whether t may run.
-func (p *place) await(t *turn) bool {
+func (p *Place) await(t *turn) bool {
 	defer bug.Fatal()
 	o := p.order
 	o.mu.Lock()
@@ -157,7 +177,7 @@ func (t *turn) announceLocked() {
 }
 
 // rivalsLocked yields at least the turns that share an id with t, and are not over or have finished since it may have arrived.
-func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
+func (o *Order) rivalsLocked(t *turn) iter.Seq[*turn] {
 	if len(t.ids) <= mostListed && o.recent.dropped.Before(t.earliest) {
 		return o.recent.sharing(t.ids)
 	}
@@ -176,7 +196,7 @@ func (o *writeOrder) rivalsLocked(t *turn) iter.Seq[*turn] {
 }
 
 // aheadLocked returns a turn that t must wait for, or nil. It prefers the last, so that a line wakes one at a time.
-func (o *writeOrder) aheadLocked(t *turn) (ahead *turn) {
+func (o *Order) aheadLocked(t *turn) (ahead *turn) {
 	for other := range o.rivalsLocked(t) {
 		if other.at.IsZero() && (t.reads || !other.queued) && (other.running || other.before(t)) && (ahead == nil || other.number > ahead.number) {
 			ahead = other
@@ -186,7 +206,7 @@ func (o *writeOrder) aheadLocked(t *turn) (ahead *turn) {
 }
 
 // overtakenLocked reports whether a write that may have arrived after t has gone before it.
-func (p *place) overtakenLocked(t *turn) bool {
+func (p *Place) overtakenLocked(t *turn) bool {
 	if len(t.ids) > 0 && t.earliest.Before(p.order.forgotten) {
 		return true
 	}
@@ -201,12 +221,12 @@ func (p *place) overtakenLocked(t *turn) bool {
 		}
 		unsure = true
 	}
-	return unsure && (later(p.arrived.noticed, t.arrived).Sub(t.earliest) > glance || p.from.hungUp())
+	return unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUp())
 }
 
 // end remembers a turn that ran, whatever came of it: a write that failed may still
 // have happened, and a delete that found nothing has told its client so.
-func (o *writeOrder) end(t *turn, named *linked.Element) {
+func (o *Order) end(t *turn, named *linked.Element) {
 	defer bug.Fatal()
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -222,11 +242,11 @@ func (o *writeOrder) end(t *turn, named *linked.Element) {
 	o.forgetLocked()
 }
 
-func (o *writeOrder) forgetLocked() {
-	oldest, _ := o.places.Front().Value.(*place)
-	needed := oldest.arrived.latest.Add(-unreadFor)
+func (o *Order) forgetLocked() {
+	oldest, _ := o.places.Front().Value.(*Place)
+	needed := oldest.arrived.Latest.Add(-unreadFor)
 	for len(o.finished) > 0 && (o.finished[0].at.Before(needed) || o.remembered > maxRemembered) {
-		o.forgotten = later(o.forgotten, o.finished[0].arrived)
+		o.forgotten = clock.Later(o.forgotten, o.finished[0].arrived)
 		o.remembered -= len(o.finished[0].ids) + entryCost
 		o.finished[0] = nil
 		o.finished = o.finished[1:]

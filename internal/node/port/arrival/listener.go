@@ -1,4 +1,4 @@
-package api
+package arrival
 
 import (
 	"maps"
@@ -6,9 +6,11 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/node/port/socket"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,21 +24,17 @@ const (
 	acceptPoll = 100 * time.Microsecond
 )
 
-// lookout accepts a listener's connections, and sweeps them: it asks the kernel which have unread bytes.
+// Listener accepts a listener's connections, and sweeps them: it asks the kernel which have unread bytes.
 // A sweep comes before each write. So a request that is sent after a write was acknowledged is known
 // to be the later one, and one that arrived before the write is found and can be waited for.
-type lookout struct {
+type Listener struct {
 	*net.TCPListener
 	// queue is a second descriptor of the listener, by which to wait for a connection without taking it.
 	queue    *os.File
 	rawQueue syscall.RawConn
-	// working counts the writes that wait for the node.
-	working atomic.Int64
-	// delivering counts the connections with records that their clients have yet to acknowledge.
-	delivering atomic.Int64
 
 	mu        sync.Mutex
-	clients   map[*client]struct{}
+	clients   map[*Conn]struct{}
 	accepted  uint64    // so far
 	accepting bool      // a connection may have left the queue, and not be among the clients yet
 	empty     time.Time // all connections in the queue came after it
@@ -51,33 +49,36 @@ type lookout struct {
 type sweep struct {
 	began      time.Time
 	accepted   uint64
-	undeclared []*client
+	undeclared []*Conn
 }
 
-func newLookout(listener *net.TCPListener) (*lookout, error) {
+// NewListener takes over a listener.
+func NewListener(listener *net.TCPListener) (*Listener, error) {
 	queue, err := listener.File()
 	if err != nil {
 		return nil, err
 	}
-	l := &lookout{TCPListener: listener, queue: queue, clients: map[*client]struct{}{}}
+	l := &Listener{TCPListener: listener, queue: queue, clients: map[*Conn]struct{}{}}
 	if l.rawQueue, err = queue.SyscallConn(); err != nil {
 		return nil, err
 	}
-	return l, l.rawQueue.Control(func(fd uintptr) { stampPackets(int(fd)) })
+	return l, l.rawQueue.Control(func(fd uintptr) { socket.StampPackets(int(fd)) })
 }
 
-func (l *lookout) SetDeadline(t time.Time) error {
+// SetDeadline bounds the wait of Take.
+func (l *Listener) SetDeadline(t time.Time) error {
 	_ = l.queue.SetReadDeadline(t) // it fails as the other does
 	return l.TCPListener.SetDeadline(t)
 }
 
-func (l *lookout) Close() error {
+// Close stops listening.
+func (l *Listener) Close() error {
 	_ = l.queue.Close()
 	return l.TCPListener.Close()
 }
 
-// accept waits for a connection. One goroutine at a time may call it.
-func (l *lookout) accept() (*client, socketState, error) {
+// Take waits for a connection, and also returns its state. One goroutine at a time may call it.
+func (l *Listener) Take() (*Conn, socket.State, error) {
 	_ = l.rawQueue.Read(l.hasQueued) // at a deadline or a Close, AcceptTCP fails too
 	l.mu.Lock()
 	l.accepting = true
@@ -94,57 +95,55 @@ func (l *lookout) accept() (*client, socketState, error) {
 }
 
 // next takes a connection that joined the queue after a time.
-func (l *lookout) next(after time.Time) (*client, socketState, error) {
+func (l *Listener) next(after time.Time) (*Conn, socket.State, error) {
 	conn, err := l.AcceptTCP()
 	if err != nil {
-		return nil, socketState{}, err
+		return nil, socket.State{}, err
 	}
-	c := &client{TCPConn: conn, lookout: l}
-	c.out.far = isFar(conn)
+	c := &Conn{TCPConn: conn, listener: l}
 	c.raw, _ = conn.SyscallConn() // neither fails on an open connection
 	_ = c.raw.Control(func(fd uintptr) { c.fd = fd })
-	now, state := time.Now(), inspect(conn)
-	if c.in.empty, c.in.looked = after, after; state.age > 0 {
-		c.in.empty = later(after, now.Add(-state.age))
+	now, state := time.Now(), socket.Inspect(conn)
+	if c.in.empty, c.in.looked = after, after; state.Age > 0 {
+		c.in.empty = clock.Later(after, now.Add(-state.Age))
 	}
-	c.in.head, c.windowKnown = arrival{c.in.empty, c.in.empty, now}, state.window > 0
+	c.in.head = Window{c.in.empty, c.in.empty, now}
 	return c, state, nil
 }
 
 // hasQueued reports whether a connection waits to be accepted, and notes if none does.
-func (l *lookout) hasQueued(fd uintptr) bool {
+func (l *Listener) hasQueued(fd uintptr) bool {
 	now := time.Now()
-	if readable(fd) {
+	if socket.Readable(fd) {
 		return true
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.empty = later(l.empty, now)
+	l.empty = clock.Later(l.empty, now)
 	return false
 }
 
 // unaccepted reports whether a connection has come and is not yet among the clients, and how many have been accepted.
-func (l *lookout) unaccepted() (some bool, accepted uint64) {
+func (l *Listener) unaccepted() (some bool, accepted uint64) {
 	_ = l.rawQueue.Control(func(fd uintptr) { some = l.hasQueued(fd) }) // a closed listener has none
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return some || l.accepting, l.accepted
 }
 
-func (l *lookout) forget(c *client) {
+func (l *Listener) forget(c *Conn) {
 	l.mu.Lock()
+	defer l.mu.Unlock()
 	delete(l.clients, c)
-	l.mu.Unlock()
-	c.in.declare()
 }
 
 // awaitEarlier returns once every request that arrived by a time has named its records or is known to be no write,
 // or after declareWithin. One that takes longer is overtaken, so the wait spares refusals and is not needed for safety.
-func (l *lookout) awaitEarlier(arrived time.Time) {
+func (l *Listener) awaitEarlier(arrived time.Time) {
 	limit := time.Now().Add(declareWithin)
 	some, accepted := l.unaccepted()
 	if some {
-		queued := inspect(l.TCPListener).queued
+		queued := socket.Inspect(l.TCPListener).Queued
 		some, accepted = l.unaccepted()
 		for all := accepted + uint64(queued) + 1; some && accepted < all && time.Now().Before(limit); some, accepted = l.unaccepted() {
 			time.Sleep(acceptPoll)
@@ -161,7 +160,7 @@ func (l *lookout) awaitEarlier(arrived time.Time) {
 	}
 }
 
-func (l *lookout) watch() {
+func (l *Listener) watch() {
 	l.unaccepted()
 	l.sweepSince(time.Now().Add(-watchEvery/2), 0)
 	l.mu.Lock()
@@ -172,24 +171,24 @@ func (l *lookout) watch() {
 }
 
 // sweepSince returns a sweep that began after a time, when at least so many connections had been accepted.
-func (l *lookout) sweepSince(t time.Time, accepted uint64) sweep {
+func (l *Listener) sweepSince(t time.Time, accepted uint64) sweep {
 	l.sweeping.Lock()
 	defer l.sweeping.Unlock()
 	if l.swept.began.After(t) && l.swept.accepted >= accepted {
 		return l.swept
 	}
 	l.mu.Lock()
-	clients := slices.AppendSeq(make([]*client, 0, len(l.clients)), maps.Keys(l.clients))
+	clients := slices.AppendSeq(make([]*Conn, 0, len(l.clients)), maps.Keys(l.clients))
 	l.swept = sweep{began: time.Now(), accepted: l.accepted}
 	l.mu.Unlock()
 	// A descriptor may be closed and used again meanwhile. What is learnt then goes to a client that reads no more.
 	sockets, read := make([]unix.PollFd, len(clients)), make([]uint64, len(clients))
 	for i, c := range clients {
 		c.in.mu.Lock()
-		sockets[i], read[i] = forReading(c.fd), c.in.read
+		sockets[i], read[i] = socket.ForReading(c.fd), c.in.read
 		c.in.mu.Unlock()
 	}
-	poll(sockets)
+	socket.Poll(sockets)
 	now := time.Now()
 	for i, c := range clients {
 		if c.in.swept(l.swept.began, now, sockets[i].Revents != 0, read[i]) {

@@ -1,4 +1,4 @@
-package api
+package port
 
 import (
 	"bytes"
@@ -25,16 +25,16 @@ type head struct {
 
 // chargeHeads makes a server charge each head as it arrives, until its request has ended.
 func chargeHeads(srv *http.Server, budget *memory.Budget) {
-	srv.ConnState = func(conn net.Conn, state http.ConnState) {
-		if c, ok := beneathTLS(conn).(*client); ok && state != http.StateActive {
-			c.head.begin(budget, conn != net.Conn(c))
+	srv.ConnState = func(served net.Conn, state http.ConnState) {
+		if c, ok := beneathTLS(served).(*conn); ok && state != http.StateActive {
+			c.head.begin(budget, served != net.Conn(c))
 		}
 	}
 	next := srv.Handler
 	srv.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c, ok := r.Context().Value(clientKey{}).(*client); ok {
+		if c, ok := r.Context().Value(connKey{}).(*conn); ok {
 			c.head.end()
-			r = c.in.watchBody(r)
+			r = c.WatchBody(r)
 		}
 		next.ServeHTTP(w, r)
 	})
@@ -59,20 +59,20 @@ func (h *head) end() {
 }
 
 // Read hangs up on a head that finds no room, since there is no request to reply to yet.
-func (c *client) Read(p []byte) (int, error) {
-	n, err := c.receive(p)
-	c.moved.Add(uint64(n))
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.listener.bytesRead.Add(uint64(n))
 	switch charged, fits := c.chargeHead(p[:n]); {
 	case !fits:
 		_ = c.Close()
 		return 0, net.ErrClosed
 	case charged:
-		paceIntake(n)
+		PaceIntake(n)
 	}
 	return n, err
 }
 
-func (c *client) chargeHead(p []byte) (charged, fits bool) {
+func (c *conn) chargeHead(p []byte) (charged, fits bool) {
 	h := &c.head
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -1,4 +1,4 @@
-package api
+package arrival
 
 import (
 	"encoding/binary"

@@ -1,4 +1,4 @@
-package api
+package socket
 
 import (
 	"encoding/binary"
@@ -8,39 +8,38 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// kernelTick is the coarsest step in which Linux counts a socket's times.
-const kernelTick = 10 * time.Millisecond
-
-func stateOf(fd int) (state socketState) {
+// StateOf is Inspect for a descriptor.
+func StateOf(fd int) (state State) {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	switch {
 	case err != nil:
 	case info.State == unix.BPF_TCP_LISTEN:
-		state.queued = int(info.Unacked) // the field's other meaning
+		state.Queued = int(info.Unacked) // the field's other meaning
 	default:
-		state.quiet = max(time.Duration(info.Last_data_recv)*time.Millisecond-kernelTick, 0)
+		state.Quiet = max(time.Duration(info.Last_data_recv)*time.Millisecond-Tick, 0)
 		if info.Data_segs_in > 0 { // a kernel that keeps no counts keeps no times either
-			state.age = time.Duration(info.Last_data_sent)*time.Millisecond + kernelTick
+			state.Age = time.Duration(info.Last_data_sent)*time.Millisecond + Tick
 		}
-		state.bytes, state.packets, state.window = info.Bytes_received, info.Data_segs_in, info.Snd_wnd
-		state.hungUp = info.State != unix.BPF_TCP_ESTABLISHED
-		state.closed = info.State == unix.BPF_TCP_CLOSE
+		state.Bytes, state.Packets, state.Window = info.Bytes_received, info.Data_segs_in, info.Snd_wnd
+		state.HungUp = info.State != unix.BPF_TCP_ESTABLISHED
+		state.Closed = info.State == unix.BPF_TCP_CLOSE
 	}
 	return state
 }
 
-func sendStateOf(fd int) sendState {
+// SendStateOf asks the kernel about a connection.
+func SendStateOf(fd int) SendState {
 	queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ) // first, so that an acknowledgement in between only makes the room seem less
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || info.State == unix.BPF_TCP_CLOSE {
-		return sendState{queued: queued, room: math.MaxInt, broken: err == nil}
+		return SendState{Queued: queued, Room: math.MaxInt, Broken: err == nil}
 	}
 	inFlight := int(info.Unacked) - int(info.Sacked) - int(info.Lost) + int(info.Retrans)
 	room := min(int(info.Snd_wnd)-queued, (int(info.Snd_cwnd)-inFlight)*int(info.Snd_mss)-int(info.Notsent_bytes))
 	if info.Notsent_bytes == 1 && queued == 1 && info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT {
 		queued = 0 // the end of the stream counts as a byte, and waits for room like one
 	}
-	return sendState{queued: queued, room: room, resendAfter: time.Duration(info.Rto) * time.Microsecond}
+	return SendState{Queued: queued, Room: room, ResendAfter: time.Duration(info.Rto) * time.Microsecond}
 }
 
 // setRetransmitLimit takes 0 for the system's default.
@@ -48,12 +47,12 @@ func setRetransmitLimit(fd int, limit time.Duration) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds())) // it fails for no open connection
 }
 
-// stampPackets makes the kernel note when each packet arrives for a listener's connections. Without that, arrivals are only known less closely.
-func stampPackets(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }
+// StampPackets makes the kernel note when each packet arrives for a listener's connections. Without that, arrivals are only known less closely.
+func StampPackets(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }
 
-// readStamped also returns a time on the wall clock by which the bytes had arrived, or zero.
+// ReadStamped also returns a time on the wall clock by which the bytes had arrived, or zero.
 // Packets that wait in a socket are joined, and take the stamp of the last.
-func readStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
+func ReadStamped(fd int, p []byte) (n int, stamp time.Time, err error) {
 	var control [64]byte
 	n, size, _, _, err := unix.Recvmsg(fd, p, control[:], 0)
 	if err != nil || size == 0 {

@@ -1,4 +1,4 @@
-package api
+package port
 
 import (
 	"bufio"
@@ -16,7 +16,7 @@ func TestALongSearchEndsIfItsClientLeavesButNotIfItOnlyStopsSending(t *testing.T
 		b, running, abandoned := asleep(t), make(chan struct{}), make(chan bool, 1)
 		conn := join(t, b)
 		wake(t, b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			wanted, done := whileWanted(r, ask.MaxDeadline)
+			wanted, done := WhileWanted(r, ask.MaxDeadline)
 			close(running)
 			work := 10 * resetPoll
 			if leaves {
@@ -37,7 +37,7 @@ func TestALongSearchEndsIfItsClientLeavesButNotIfItOnlyStopsSending(t *testing.T
 			_ = conn.CloseWrite()
 		}
 		if got := <-abandoned; got != leaves {
-			t.Fatalf("the client left: %v; the search ended early: %v", leaves, got)
+			t.Fatalf("the conn left: %v; the search ended early: %v", leaves, got)
 		}
 		if leaves {
 			continue

@@ -1,4 +1,4 @@
-package api
+package writeorder
 
 import (
 	"iter"

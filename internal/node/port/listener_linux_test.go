@@ -1,7 +1,6 @@
-package api
+package port
 
 import (
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -14,12 +13,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/node/port/socket"
 )
 
 // asleep returns a listener that nobody accepts from yet, as in a paused node.
-func asleep(t *testing.T) *backlog {
+func asleep(t *testing.T) *Listener {
 	t.Helper()
-	b, err := listenWithBacklog("127.0.0.1:0")
+	b, err := Listen("127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -27,28 +27,28 @@ func asleep(t *testing.T) *backlog {
 	return b
 }
 
-func wake(t *testing.T, b *backlog, handler http.Handler) {
-	srv := newHTTPServer(afterItsSender(handler), memory.NewBudget(transitBudget), slog.New(slog.DiscardHandler))
+func wake(t *testing.T, b *Listener, handler http.Handler) {
+	srv := NewServer(handler, memory.NewBudget(1<<20), slog.New(slog.DiscardHandler))
 	t.Cleanup(func() { _ = srv.Close() })
 	go func() { _ = srv.Serve(b) }()
 }
 
 // join returns a connection once it stands in the kernel's queue.
-func join(t *testing.T, b *backlog) *net.TCPConn {
+func join(t *testing.T, b *Listener) *net.TCPConn {
 	t.Helper()
-	before := inspect(b).queued
+	before := socket.Inspect(b).Queued
 	conn, err := net.DialTCP("tcp", nil, b.Addr().(*net.TCPAddr))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	for inspect(b).queued == before {
+	for socket.Inspect(b).Queued == before {
 		time.Sleep(time.Millisecond)
 	}
 	return conn
 }
 
-func wantNext(t *testing.T, b *backlog, want net.Conn) {
+func wantNext(t *testing.T, b *Listener, want net.Conn) {
 	t.Helper()
 	got, err := b.Accept()
 	if err != nil {
@@ -61,7 +61,7 @@ func wantNext(t *testing.T, b *backlog, want net.Conn) {
 }
 
 // lie lets the connections that have joined grow stale. The kernel's clock cannot be faked.
-func lie() { time.Sleep(staleAfter + 3*kernelTick) }
+func lie() { time.Sleep(staleAfter + 3*socket.Tick) }
 
 func TestAfterAPauseFreshConnectionsGoFirstAndNoneIsLost(t *testing.T) {
 	t.Parallel()
@@ -71,7 +71,7 @@ func TestAfterAPauseFreshConnectionsGoFirstAndNoneIsLost(t *testing.T) {
 	_ = reset.SetLinger(0)
 	_ = reset.Close()
 	first, second := join(t, b), join(t, b)
-	if err := b.take(); err != nil {
+	if err := b.fill(); err != nil {
 		t.Fatal(err)
 	}
 	b.due = time.Now().Add(time.Hour)
@@ -120,7 +120,7 @@ func TestAWakingNodeIsReadyOnceItHasServedItsBacklog(t *testing.T) {
 	}
 	lie()
 	began := time.Now()
-	wake(t, b, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { awaitBacklog(r) }))
+	wake(t, b, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { AwaitBacklog(r) }))
 	reply, err := http.Get("http://" + b.Addr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -144,63 +144,5 @@ func TestAFullBacklogNeedsNoLargerTableOfDescriptors(t *testing.T) {
 	size, _ := strconv.ParseUint(string(regexp.MustCompile(`FDSize:\s*(\d+)`).FindSubmatch(status)[1]), 10, 64)
 	if size < min(limit.Cur, 2*maxWaiting) {
 		t.Errorf("the table has %d places", size)
-	}
-}
-
-func sendWrite(t *testing.T, f *fixture, b *backlog, title string) *net.TCPConn {
-	t.Helper()
-	conn, body := join(t, b), titled(1, title)
-	f.transmit(conn, fmt.Sprintf("%s HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", bulk, f.cfg.WriteToken, len(body), body))
-	return conn
-}
-
-// The node wakes to two writes, and reads the older only once the newer is acknowledged.
-func TestAWriteThatLayInItsSocketCannotUndoALaterOne(t *testing.T) {
-	for name, giveUp := range map[string]func(*net.TCPConn){
-		"with no sign": func(*net.TCPConn) { time.Sleep(glance + 3*kernelTick) }, // the kernel's clock cannot be faked
-		"at once": func(conn *net.TCPConn) {
-			_ = conn.CloseWrite()
-			awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
-		},
-	} {
-		f, b := start(t), asleep(t)
-		older := sendWrite(t, f, b, "older")
-		giveUp(older)
-		newer, handler, acknowledged := sendWrite(t, f, b, "newer"), f.handler(), make(chan struct{})
-		wake(t, b, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.RemoteAddr == older.LocalAddr().String() {
-				<-acknowledged
-			}
-			handler.ServeHTTP(w, r)
-		}))
-		first := f.status(newer)
-		close(acknowledged)
-		if second := f.status(older); first != 200 || second != 503 {
-			t.Errorf("giving up %s: got %d and %d", name, first, second)
-		}
-		f.want(f.call(200, "GET"+items+"/r1", ""), "properties.title", `"newer n1"`)
-	}
-}
-
-func TestAClientThatOnlyStopsSendingIsServed(t *testing.T) {
-	f, b := start(t), asleep(t)
-	conn := sendWrite(t, f, b, "only")
-	_ = conn.CloseWrite()
-	awaitState(t, conn, unix.BPF_TCP_FIN_WAIT2)
-	time.Sleep(shortWait)
-	wake(t, b, f.handler())
-	if status := f.status(conn); status != 200 {
-		t.Error(status)
-	}
-}
-
-func awaitState(t *testing.T, conn net.Conn, want uint8) {
-	t.Helper()
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	for info := new(unix.TCPInfo); err == nil && info.State != want; time.Sleep(time.Millisecond) {
-		_ = raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) })
-	}
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -1,4 +1,4 @@
-package api
+package port
 
 import (
 	"context"
@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/port/delivery"
+	"tidewater/internal/node/port/socket"
 	"tidewater/internal/search/ask"
 
 	"golang.org/x/sys/unix"
@@ -29,20 +32,22 @@ const (
 	shortWait = 100 * time.Millisecond
 )
 
-// keepAlive has the defaults, by which a client that has vanished is found in 150 s.
-var keepAlive = net.KeepAliveConfig{Enable: true}
-
-// backlog is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
+// Listener is a listener that serves fresh connections at once, and stale ones at a slow pace, the newest first.
 // A node that wakes from a pause finds hundreds. One goroutine at a time may call Accept.
-type backlog struct {
-	*lookout
-	fresh, stale []*client // in order of arrival
+type Listener struct {
+	*arrival.Listener
+	writers   delivery.Group
+	bytesRead atomic.Uint64
+	working   atomic.Int64 // requests that wait for the node
+
+	fresh, stale []*conn   // in order of arrival
 	due          time.Time // for the next stale one
 	// cleared is nil unless there are stale connections, and is closed once there are none.
 	cleared atomic.Pointer[chan struct{}]
 }
 
-func listenWithBacklog(address string) (*backlog, error) {
+// Listen opens a port for a server of NewServer.
+func Listen(address string) (*Listener, error) {
 	// Both defaults would slow the accepting, which stands between a node's waking and its first reply.
 	options := net.ListenConfig{KeepAlive: -1}
 	options.SetMultipathTCP(false)
@@ -50,83 +55,84 @@ func listenWithBacklog(address string) (*backlog, error) {
 	if err != nil {
 		return nil, err
 	}
-	l, err := newLookout(listener.(*net.TCPListener))
+	dated, err := arrival.NewListener(listener.(*net.TCPListener))
 	if err != nil {
 		return nil, errors.Join(err, listener.Close())
 	}
-	b := &backlog{lookout: l}
-	b.reserveDescriptors()
-	return b, nil
+	l := &Listener{Listener: dated}
+	l.reserveDescriptors()
+	return l, nil
 }
 
-func (b *backlog) Accept() (net.Conn, error) {
-	for len(b.fresh) == 0 && !b.staleIsDue() {
+// Accept returns the next connection to serve.
+func (l *Listener) Accept() (net.Conn, error) {
+	for len(l.fresh) == 0 && !l.staleIsDue() {
 		// Without stale connections the time is zero, which means no deadline.
-		_ = b.SetDeadline(b.due)
-		if err := b.take(); err != nil {
-			if len(b.stale) == 0 {
+		_ = l.SetDeadline(l.due)
+		if err := l.fill(); err != nil {
+			if len(l.stale) == 0 {
 				return nil, err
 			}
-			time.Sleep(time.Until(b.due)) // if descriptors ran out, serving frees some
+			time.Sleep(time.Until(l.due)) // if descriptors ran out, serving frees some
 		}
 	}
-	var conn *client
-	if b.staleIsDue() {
-		conn = b.release()
+	var c *conn
+	if l.staleIsDue() {
+		c = l.release()
 	} else {
-		conn, b.fresh[0], b.fresh = b.fresh[0], nil, b.fresh[1:]
+		c, l.fresh[0], l.fresh = l.fresh[0], nil, l.fresh[1:]
 	}
-	_ = conn.SetKeepAliveConfig(keepAlive) // fails only if the client has left
-	conn.backlog = b
-	return conn, nil
+	_ = c.SetKeepAliveConfig(delivery.KeepAlive) // fails only if the client has left
+	return c, nil
 }
 
-func (b *backlog) staleIsDue() bool { return len(b.stale) > 0 && !time.Now().Before(b.due) }
+func (l *Listener) staleIsDue() bool { return len(l.stale) > 0 && !time.Now().Before(l.due) }
 
-// take waits for a connection, and goes on through the queue until it finds a fresh one.
-func (b *backlog) take() error {
+// fill waits for a connection, and goes on through the queue until it finds a fresh one.
+func (l *Listener) fill() error {
 	for left := 1; left > 0; left-- {
-		conn, state, err := b.accept()
+		taken, state, err := l.Take()
 		if err != nil {
 			return err
 		}
-		if len(b.stale) == maxWaiting || state.quiet < staleAfter {
-			b.fresh = append(b.fresh, conn)
+		c := &conn{Conn: taken, out: l.writers.NewWriter(taken.TCPConn, state), listener: l}
+		if len(l.stale) == maxWaiting || state.Quiet < staleAfter {
+			l.fresh = append(l.fresh, c)
 			return nil
 		}
-		if b.stale = append(b.stale, conn); len(b.stale) == 1 {
-			b.due = time.Now()
-			b.cleared.Store(new(make(chan struct{})))
+		if l.stale = append(l.stale, c); len(l.stale) == 1 {
+			l.due = time.Now()
+			l.cleared.Store(new(make(chan struct{})))
 		}
 		if left == 1 {
-			left += inspect(b.TCPListener).queued
-			_ = b.SetDeadline(time.Now().Add(shortWait))
+			left += socket.Inspect(l.TCPListener).Queued
+			_ = l.SetDeadline(time.Now().Add(shortWait))
 		}
 	}
 	return nil
 }
 
-func (b *backlog) release() *client {
-	last := len(b.stale) - 1
-	conn := b.stale[last]
-	b.stale[last], b.stale = nil, b.stale[:last]
-	if b.due = b.due.Add(releaseEvery); time.Since(b.due) > releaseBurst*releaseEvery {
-		b.due = time.Now().Add(-(releaseBurst - 1) * releaseEvery)
+func (l *Listener) release() *conn {
+	last := len(l.stale) - 1
+	c := l.stale[last]
+	l.stale[last], l.stale = nil, l.stale[:last]
+	if l.due = l.due.Add(releaseEvery); time.Since(l.due) > releaseBurst*releaseEvery {
+		l.due = time.Now().Add(-(releaseBurst - 1) * releaseEvery)
 	}
 	if last == 0 {
-		b.due = time.Time{}
-		close(*b.cleared.Swap(nil))
+		l.due = time.Time{}
+		close(*l.cleared.Swap(nil))
 	}
-	return conn
+	return c
 }
 
-// awaitBacklog returns once the node has served every stale connection, or the request has ended.
-func awaitBacklog(r *http.Request) {
-	c := clientOf(r)
+// AwaitBacklog returns once the node has served every stale connection, or the request has ended.
+func AwaitBacklog(r *http.Request) {
+	c := connOf(r)
 	if c == nil {
 		return
 	}
-	if cleared := c.backlog.cleared.Load(); cleared != nil {
+	if cleared := c.listener.cleared.Load(); cleared != nil {
 		select {
 		case <-*cleared:
 		case <-r.Context().Done():
@@ -136,9 +142,9 @@ func awaitBacklog(r *http.Request) {
 
 // reserveDescriptors grows the process's table of descriptors ahead of need. Linux doubles it on
 // demand from 64, and each time holds up whoever needs one for 10 to 30 ms. That only costs time, so it may fail.
-func (b *backlog) reserveDescriptors() {
+func (l *Listener) reserveDescriptors() {
 	var limit unix.Rlimit
-	raw, err := b.SyscallConn()
+	raw, err := l.SyscallConn()
 	if err != nil || unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return
 	}

@@ -1,14 +1,16 @@
-package api
+package delivery
 
 import (
 	"math"
 	"net"
-	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater/internal/base/clock"
+	"tidewater/internal/node/port/socket"
 )
 
 const (
@@ -56,71 +58,70 @@ func isFar(conn *net.TCPConn) bool {
 	return local == nil || remote == nil || !local.IP.Equal(remote.IP)
 }
 
-// follow returns a request's client, which can be asked for awaitDelivery until unfollow. It is nil if no record can wait on its way there.
-func follow(r *http.Request) *client {
-	c := clientOf(r)
-	if c == nil || !c.out.far {
-		return nil
+// Follow keeps the socket open until Unfollow, so that Await can be called. It reports false, and does nothing, for a client on this machine.
+func (w *Writer) Follow() bool {
+	if !w.out.far {
+		return false
 	}
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	c.out.followers++
-	return c
+	w.out.mu.Lock()
+	defer w.out.mu.Unlock()
+	w.out.followers++
+	return true
 }
 
-// unfollow waits for delivery first, since closing the socket would reset it.
-func (c *client) unfollow() {
-	c.awaitDelivery(nil)
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	if c.out.followers--; c.out.followers == 0 && c.out.closed {
-		_ = c.TCPConn.Close()
+// Unfollow waits for delivery first, since closing the socket would reset it.
+func (w *Writer) Unfollow() {
+	w.Await(nil)
+	w.out.mu.Lock()
+	defer w.out.mu.Unlock()
+	if w.out.followers--; w.out.followers == 0 && w.out.closed {
+		_ = w.conn.Close()
 	}
 }
 
-// closeUnlessFollowed leaves a socket that is followed open, though both ends see it as closed.
-func (c *client) closeUnlessFollowed() error {
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	if c.out.closed = true; c.out.followers == 0 {
-		return c.TCPConn.Close()
+// Close leaves a socket that is followed open, though both ends see it as closed.
+func (w *Writer) Close() error {
+	w.out.mu.Lock()
+	defer w.out.mu.Unlock()
+	if w.out.closed = true; w.out.followers == 0 {
+		return w.conn.Close()
 	}
-	_, _ = c.CloseWrite(), c.CloseRead() // each fails only if the client has left
+	_, _ = w.conn.CloseWrite(), w.conn.CloseRead() // each fails only if the client has left
 	return nil
 }
 
 // sendState returns the kernel's state, with no room while earlier records are slow to arrive.
-func (c *client) sendState() (sendState, error) {
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	state, err := c.settleLocked()
-	if !c.windowKnown {
-		state.room = math.MaxInt
+func (w *Writer) sendState() (socket.SendState, error) {
+	w.out.mu.Lock()
+	defer w.out.mu.Unlock()
+	state, err := w.settleLocked()
+	if !w.windowKnown {
+		state.Room = math.MaxInt
 	}
-	if len(c.out.flights) > 0 && time.Since(c.out.flights[0].sent) > longestQueue {
-		state.room = 0
+	if len(w.out.flights) > 0 && time.Since(w.out.flights[0].sent) > longestQueue {
+		state.Room = 0
 	}
 	return state, err
 }
 
 // transmit gives the kernel as many bytes of records as it takes at once. They must arrive by a time or never.
-func (c *client) transmit(p []byte, due time.Time, resendAfter time.Duration) (n int, err error) {
-	out := &c.out
+func (w *Writer) transmit(p []byte, due time.Time, resendAfter time.Duration) (n int, err error) {
+	out := &w.out
 	out.mu.Lock()
 	defer out.mu.Unlock()
 	now := time.Now()
 	err = net.ErrClosed
-	_ = c.raw.Control(func(fd uintptr) {
+	_ = w.raw.Control(func(fd uintptr) {
 		if out.far {
 			// The kernel counts from its first retransmission, which follows a probe and a timeout.
-			limitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
+			socket.LimitSending(int(fd), out.patienceLocked(due.Sub(now))-resetAhead-2*resendAfter)
 		}
 		n, err = syscall.Write(int(fd), p)
 	})
 	n = max(n, 0)
 	if end := out.written.Add(int64(n)); out.far {
 		if len(out.flights) == 0 {
-			c.lookout.delivering.Add(1)
+			w.group.inFlight.Add(1)
 		}
 		out.addLocked(flight{end, now, due})
 	}
@@ -136,46 +137,46 @@ func (out *outbound) patienceLocked(least time.Duration) time.Duration {
 }
 
 func (out *outbound) addLocked(f flight) {
-	out.recordEnd, out.lastDue = f.end, later(out.lastDue, f.due)
+	out.recordEnd, out.lastDue = f.end, clock.Later(out.lastDue, f.due)
 	if last := len(out.flights) - 1; last >= 0 && f.sent.Sub(out.flights[last].sent) < flightSpan {
-		out.flights[last].end, out.flights[last].due = f.end, sooner(out.flights[last].due, f.due)
+		out.flights[last].end, out.flights[last].due = f.end, clock.Sooner(out.flights[last].due, f.due)
 		return
 	}
 	out.flights = append(out.flights, f)
 }
 
 // settleLocked forgets the flights that have been acknowledged, and resets the connection if another is about to be due.
-func (c *client) settleLocked() (state sendState, err error) {
-	out := &c.out
+func (w *Writer) settleLocked() (state socket.SendState, err error) {
+	out := &w.out
 	written, flying := out.written.Load(), len(out.flights) > 0
-	err = c.raw.Control(func(fd uintptr) {
-		state = sendStateOf(int(fd))
-		out.delivered = max(out.delivered, written-int64(state.queued))
+	err = w.raw.Control(func(fd uintptr) {
+		state = socket.SendStateOf(int(fd))
+		out.delivered = max(out.delivered, written-int64(state.Queued))
 		out.flights = slices.DeleteFunc(out.flights, func(f flight) bool { return f.end <= out.delivered })
 		if flying && len(out.flights) == 0 {
-			unlimitSending(int(fd))
+			socket.UnlimitSending(int(fd))
 		}
 	})
 	overdue := slices.ContainsFunc(out.flights, func(f flight) bool { return time.Until(f.due) < resetAhead })
 	// A broken socket will acknowledge no more, and many clients that give up must not use up the files.
-	if err != nil || overdue || state.broken && out.closed {
-		_ = c.TCPConn.Close() // with flights, that is a reset
+	if err != nil || overdue || state.Broken && out.closed {
+		_ = w.conn.Close() // with flights, that is a reset
 		out.flights, err = nil, net.ErrClosed
 	}
 	if flying && len(out.flights) == 0 {
-		c.lookout.delivering.Add(-1)
+		w.group.inFlight.Add(-1)
 	}
 	return state, err
 }
 
-// awaitDelivery returns once the client's machine has acknowledged the records written so far, or they are due and will
+// Await returns once the client's machine has acknowledged the records written so far, or they are due and will
 // not be sent again. It also returns once moot is closed, which may be nil.
-func (c *client) awaitDelivery(moot <-chan struct{}) {
-	c.out.mu.Lock()
-	end, due := c.out.recordEnd, c.out.lastDue
-	c.out.mu.Unlock()
+func (w *Writer) Await(moot <-chan struct{}) {
+	w.out.mu.Lock()
+	end, due := w.out.recordEnd, w.out.lastDue
+	w.out.mu.Unlock()
 	for pause := leastDeliveryPoll; ; pause = min(2*pause, mostDeliveryPoll) {
-		if left := time.Until(due); c.hasDelivered(end) || left <= 0 {
+		if left := time.Until(due); w.hasDelivered(end) || left <= 0 {
 			return
 		}
 		select {
@@ -186,11 +187,11 @@ func (c *client) awaitDelivery(moot <-chan struct{}) {
 	}
 }
 
-func (c *client) hasDelivered(end int64) bool {
-	c.out.mu.Lock()
-	defer c.out.mu.Unlock()
-	if len(c.out.flights) > 0 {
-		_, _ = c.settleLocked() // a closed socket delivers no more
+func (w *Writer) hasDelivered(end int64) bool {
+	w.out.mu.Lock()
+	defer w.out.mu.Unlock()
+	if len(w.out.flights) > 0 {
+		_, _ = w.settleLocked() // a closed socket delivers no more
 	}
-	return c.out.delivered >= end
+	return w.out.delivered >= end
 }

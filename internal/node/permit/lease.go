@@ -1,9 +1,10 @@
-package api
+package permit
 
 import (
 	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"slices"
 	"sync"
@@ -12,36 +13,42 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/bug"
+	"tidewater/internal/base/memory"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/node/port"
+	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/port/delivery"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
 const (
-	// leaveWithin is how long after a search's deadline its records may be handed to the kernel.
-	leaveWithin = ask.Hold - 10*time.Millisecond
+	// LeaveWithin is how long after a search's deadline its records may be handed to the kernel.
+	LeaveWithin = ask.Hold - 10*time.Millisecond
 	// heldOverRestart is how long after an ask its records are held, at least, by an owner that restarts and forgets the ask.
 	heldOverRestart = ask.MaxDeadline + ask.Hold
 	// leastPatience is the time that the first bytes of a reply have to arrive, if its search left less of heldOverRestart.
 	leastPatience = 2 * time.Second
-	// An owner that does not answer for its records is asked again after renewPause, for up to renewWithin.
-	renewPause, renewWithin = 250 * time.Millisecond, 30 * time.Second
+	// RenewPause is when an owner that does not answer for its records is asked again, for up to renewWithin.
+	RenewPause, renewWithin = 250 * time.Millisecond, 30 * time.Second
 )
 
 var errUnconfirmed = errors.New("an archive did not answer for its records")
 
-// lease is the permit for what a search found. The owners hold back deletes of those records until it expires.
+// Lease is the permit for what a search found. The owners hold back deletes of those records until it expires.
 // A reply that takes longer searches for them again, a stretch at a time, which makes the owners hold them anew.
 // For a client on another machine each hold lasts on, until that has all that was sent under it.
-type lease struct {
-	far       *client       // nil unless there is such a client
-	ended     chan struct{} // closed once the reply sends no more
+type Lease struct {
+	far       *delivery.Writer // nil unless there is such a client
+	ended     chan struct{}    // closed once the reply sends no more
 	releasing sync.WaitGroup
 	sending   sync.Mutex // held from a look at expires until the kernel has the bytes
 
-	server   *server
+	node     Searcher
+	budget   *memory.Budget
+	log      *slog.Logger
 	deadline time.Duration // of each such search
 	searched time.Time     // when the first began
 	asked    time.Time     // when the one began that holds the hits
@@ -55,21 +62,31 @@ type lease struct {
 	begun          bool
 }
 
-// leaseFor returns the lease of the records that a request will get. The caller ends it.
-func (s *server) leaseFor(r *http.Request) *lease {
-	return &lease{server: s, far: follow(r), ended: make(chan struct{})}
+// Searcher is the node whose searches make owners hold records.
+type Searcher interface {
+	Search(context.Context, planner.Request) planner.Result
 }
 
-// start starts the clock of the first search.
-func (l *lease) start(received receipt, req *planner.Request) {
+// NewLease returns the lease of the records that a request will get. Its renewals are charged to a budget. The caller closes it.
+func NewLease(r *http.Request, node Searcher, budget *memory.Budget, log *slog.Logger) *Lease {
+	return &Lease{node: node, budget: budget, log: log, far: port.Follow(r), ended: make(chan struct{})}
+}
+
+// Start starts the clock of the first search, and shortens its deadline by the time since it arrived.
+func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
 	l.asked, l.expires = l.searched, countFrom(received, req)
 }
 
+// Search runs the first search.
+func (l *Lease) Search(ctx context.Context, req planner.Request) planner.Result {
+	return l.search(ctx, req, l.expires)
+}
+
 // search runs a search whose hits will not be sent after expires, unless they are held anew.
-func (l *lease) search(ctx context.Context, req planner.Request, expires time.Time) planner.Result {
+func (l *Lease) search(ctx context.Context, req planner.Request, expires time.Time) planner.Result {
 	req.Linger = l.far != nil
-	result := l.server.node.Search(ctx, req)
+	result := l.node.Search(ctx, req)
 	if release := result.Release; release != nil {
 		l.releasing.Go(func() {
 			select {
@@ -78,63 +95,67 @@ func (l *lease) search(ctx context.Context, req planner.Request, expires time.Ti
 			}
 			l.sending.Lock()
 			l.sending.Unlock() //nolint:staticcheck // it waits out a send that began in time
-			l.far.awaitDelivery(nil)
+			l.far.Await(nil)
 			release()
 		})
 	}
 	return result
 }
 
-func (l *lease) end() {
+// Close ends the reply. The owners go on holding its records until its client has all that was sent.
+func (l *Lease) Close() {
 	if close(l.ended); l.far != nil {
 		go func() {
 			l.releasing.Wait()
-			l.far.unfollow()
+			l.far.Unfollow()
 		}()
 	}
 }
 
-func (l *lease) cover(hits []planner.Hit) { l.hits, l.to, l.held = hits, len(hits), len(hits) }
+// Cover names the hits that the reply will send, in order.
+func (l *Lease) Cover(hits []planner.Hit) { l.hits, l.to, l.held = hits, len(hits), len(hits) }
 
-// advance says that all that was written has left. It takes where each hit ends in what is written next, and how many follow those.
-func (l *lease) advance(ends []int, after int) {
+// Advance says that all that was written has left. It takes where each hit ends in what is written next, and how many follow those.
+func (l *Lease) Advance(ends []int, after int) {
 	l.to, l.ends, l.sent = len(l.hits)-after, ends, 0
 	l.from = l.to - len(ends)
 }
 
 // count notes that bytes have left.
-func (l *lease) count(bytes int) {
+func (l *Lease) count(bytes int) {
 	l.sent += bytes
 	for len(l.ends) > 0 && l.ends[0] < surelyLeft(l.sent) {
 		l.from, l.ends = l.from+1, l.ends[1:]
 	}
 }
 
-func (l *lease) expired() bool { return time.Now().After(l.expires) }
+// Expired reports whether the owners may have stopped holding the hits.
+func (l *Lease) Expired() bool { return time.Now().After(l.expires) }
 
-func (l *lease) use(send func(due time.Time) int) bool {
+// Use sends while the hits are held. Once the reply has begun, it has them held anew if need be.
+func (l *Lease) Use(send func(due time.Time) int) bool {
 	for began := time.Now(); !l.sendIfHeld(send); {
 		if !l.begun || time.Since(began) > renewWithin { // a reply that begins so late is of no use
 			return false
 		}
 		switch err := l.renew(); {
-		case errors.Is(err, errWithdrawn):
+		case errors.Is(err, delivery.ErrWithdrawn):
 			return false
 		case errors.Is(err, bug.ErrPanic):
-			l.server.log.Error("request failed", "error", err)
+			l.log.Error("request failed", "error", err)
 			return false
 		case err != nil:
-			time.Sleep(renewPause)
+			time.Sleep(RenewPause)
 		}
 	}
 	return true
 }
 
-func (l *lease) sendIfHeld(send func(due time.Time) int) bool {
+func (l *Lease) sendIfHeld(send func(due time.Time) int) bool {
 	l.sending.Lock()
 	defer l.sending.Unlock()
 	patience := min(ask.Linger, time.Until(l.asked.Add(heldOverRestart)))
-	if l.expired() || l.to > l.held || l.begun && l.far != nil && patience < ask.Linger/2 {
+	if l.Expired() || l.to > l.held || l.begun && l.far != nil && patience < ask.Linger/2 {
 		return false
 	}
 	l.begun = true
@@ -143,14 +164,14 @@ func (l *lease) sendIfHeld(send func(due time.Time) int) bool {
 }
 
 // renew holds the hits that are being sent, and twice as many more as the client has taken since the last time.
-func (l *lease) renew() error {
+func (l *Lease) renew() error {
 	end := min(l.to+2*(l.from-l.renewedAt), len(l.hits))
 	byArchive := map[string][]planner.Hit{}
 	for _, hit := range l.hits[l.from:end] {
 		byArchive[hit.Archive] = append(byArchive[hit.Archive], hit)
 	}
 	asked := time.Now()
-	expires := asked.Add(l.deadline + leaveWithin)
+	expires := asked.Add(l.deadline + LeaveWithin)
 	var asking errgroup.Group
 	for archive, hits := range byArchive {
 		asking.Go(func() error { return l.confirm(archive, hits, expires) })
@@ -163,7 +184,7 @@ func (l *lease) renew() error {
 }
 
 // confirm makes their owner hold hits anew.
-func (l *lease) confirm(archive string, hits []planner.Hit, expires time.Time) (err error) {
+func (l *Lease) confirm(archive string, hits []planner.Hit, expires time.Time) (err error) {
 	defer bug.Contain(&err)
 	differing, err := l.reread(archive, hits, expires, 0)
 	if len(differing) > 0 {
@@ -175,14 +196,14 @@ func (l *lease) confirm(archive string, hits []planner.Hit, expires time.Time) (
 }
 
 // reread searches for the ETags of hits, and returns the hits that have changed. It fails unless all are found.
-func (l *lease) reread(archive string, hits []planner.Hit, expires time.Time, undeleted time.Duration) (differing []planner.Hit, _ error) {
+func (l *Lease) reread(archive string, hits []planner.Hit, expires time.Time, undeleted time.Duration) (differing []planner.Hit, _ error) {
 	bodies, ids := make(map[string][]byte, len(hits)), make([]string, len(hits))
 	for i, hit := range hits {
 		bodies[hit.ID], ids[i] = hit.Body, hit.ID
 	}
 	req := planner.Request{
 		Query: query.AnyID(ids...), Archives: query.Archives{Only: []string{archive}}, After: []planner.Token{{Archive: archive}}, Undeleted: undeleted, ETags: true,
-		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.server.transit.Open(),
+		Page: query.Page{Limit: len(ids)}, Deadline: l.deadline, MaxFanout: -1, MinCoverage: 1, Memory: l.budget.Open(),
 	}
 	defer req.Memory.Release()
 	result := l.search(context.Background(), req, expires)
@@ -192,7 +213,19 @@ func (l *lease) reread(archive string, hits []planner.Hit, expires time.Time, un
 			return string(hit.Body) == record.ETag(bodies[hit.ID]) || bytes.Equal(hit.Body, bodies[hit.ID])
 		}), nil
 	case c.Status == coverage.Complete, len(c.Missing) > 0 && c.Missing[0].Reason == coverage.Unsupported:
-		return nil, errWithdrawn
+		return nil, delivery.ErrWithdrawn
 	}
 	return nil, errUnconfirmed
+}
+
+// countFrom shortens a search's deadline by the time since it arrived, and returns when its records expire.
+// Replies go in order, and a write has no deadline. A search that has spent all of its time behind one is given that time anew.
+func countFrom(received arrival.Receipt, req *planner.Request) (expires time.Time) {
+	now, from := time.Now(), received.Whole
+	if received.Wrote.After(from.Add(req.Deadline)) {
+		from = received.Wrote
+	}
+	req.Waited = max(received.Read.Sub(received.Ready), 0)
+	req.Deadline = max(req.Deadline-now.Sub(from), 0)
+	return now.Add(req.Deadline + LeaveWithin)
 }

@@ -1,0 +1,56 @@
+// Package port is the node's listener for clients. It joins the dating of requests (arrival) and the sending of records
+// (delivery) into the connections of an http.Server, and gives handlers what they need of a request's connection.
+// Each function that takes a request also takes one that came through another server, and then does what it can.
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/port/delivery"
+)
+
+// conn is one client's connection, beneath any TLS.
+type conn struct {
+	*arrival.Conn
+	out      *delivery.Writer
+	listener *Listener
+	head     head
+}
+
+type connKey struct{}
+
+// withConn lets the requests of a connection find it.
+func withConn(ctx context.Context, served net.Conn) context.Context {
+	plain := beneathTLS(served)
+	if c, ok := plain.(*conn); ok && plain != served {
+		c.CarriesTLS()
+	}
+	return context.WithValue(ctx, connKey{}, plain)
+}
+
+// connOf returns the connection of a request, or nil if it came through another server.
+func connOf(r *http.Request) *conn {
+	c, _ := r.Context().Value(connKey{}).(*conn)
+	return c
+}
+
+func beneathTLS(served net.Conn) net.Conn {
+	if secure, ok := served.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return served
+}
+
+func (c *conn) Close() error {
+	c.Forget()
+	return c.out.Close()
+}
+
+func (c *conn) Write(p []byte) (int, error) {
+	c.Replying()
+	return c.out.Write(p)
+}
