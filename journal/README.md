@@ -83,6 +83,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [columns](columns.md) | One reading for each column |
 | [file-formats](file-formats.md) | Workbooks, gzip, GeoParquet, and CSV for DuckDB |
 | [sources](sources.md) | Imports that cannot lose records |
+| [cut-and-edited-files](cut-and-edited-files.md) | Files that were cut, edited or paged |
 | [odd-records](odd-records.md) | Records that break a client |
 | [map](map.md) | The map page |
 | [map-speed](map-speed.md) | Where the page's time goes |

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -35,7 +36,8 @@ Each record remembers its source. Importing a file again updates that source's
 records. A row that would change any other record needs --replace.
 
 Rows that cannot be read are listed with their line and cause, the rest are
-loaded, and the exit code is 1.`,
+loaded, and the exit code is 1. It is 3 if the file says that it is only one
+page of more.`,
 		Example: `  tidewater import --dry-run log.csv
   tidewater import --token-file harbor/write.token --title vessel --text notes,berth log.csv`,
 		Args: cobra.ExactArgs(1),
@@ -77,6 +79,7 @@ loaded, and the exit code is 1.`,
 	f.BoolVar(&o.AssumeWGS84, "assume-wgs84", false, "take coordinates as WGS 84 degrees, whatever system the file names")
 	f.StringVar(&o.Encoding, "encoding", "", "the `name` of the file's encoding, such as windows-1252 (default UTF-8)")
 	f.BoolVar(&o.LooseQuotes, "loose-quotes", false, "take undoubled quotes inside a quoted cell as text")
+	f.BoolVar(&o.MultilineCells, "multiline-cells", false, "in a table of only text, take a quoted cell as one even if each of its lines could be a row")
 	cmd.MarkFlagsRequiredTogether("lon", "lat")
 	cmd.MarkFlagsMutuallyExclusive("day-first", "month-first")
 	cmd.MarkFlagsMutuallyExclusive("print", "sync")
@@ -149,7 +152,7 @@ func runImport(ctx context.Context, o *importOptions, path string, out, errOut i
 	}
 	printFirst(report, first)
 	fmt.Fprintf(report, "\nRead %s; nothing was loaded.\n", counted(summary.Records, "record"))
-	return printRowNotes(report, summary)
+	return cmp.Or(printRowNotes(report, summary), o.checkPart(summary))
 }
 
 func printFirst(out io.Writer, record []byte) {

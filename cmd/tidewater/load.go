@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +56,9 @@ func (o *loadFlags) add(cmd *cobra.Command) {
 	f.StringVar(&o.load.Source, "source", "", "the `name` that each record remembers (default: one that stands for the file's full path)")
 	f.BoolVar(&o.load.Replace, "replace", false, "also change records of another source, or of none, and give them this one")
 	f.BoolVar(&o.load.Sync, "sync", false, "also delete the source's records that the file no longer has")
+	f.BoolVar(&o.load.Append, "append", false, "the file is only a part of its source, such as one page or one day, and holds no edits of other parts")
+	cmd.MarkFlagsMutuallyExclusive("sync", "append")
+	f.BoolVar(&o.load.Whole, "whole", false, "tell --sync that the program which wrote the file has finished, so it was not cut short")
 	f.BoolVar(&o.load.DeleteMany, "delete-many", false, "let --sync delete a large share of the source's records")
 	f.StringVar(&o.load.BackupDir, "backup-dir", "", "the `folder` in which --sync saves what it deletes (default ~/.local/state/tidewater, for 30 days)")
 	f.BoolVar(&o.load.NoBackup, "no-backup", false, "let --sync keep no copy of what it deletes")
@@ -96,7 +100,7 @@ func printLeaving(out io.Writer, held sources.Listed) {
 // report prints what a load did, and returns an error if the archive does not now follow the file.
 func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Refusal != nil {
-		return printableError{fmt.Errorf("the sync loads and deletes nothing: %w", r.Refusal)}
+		return printableError{fmt.Errorf("nothing is loaded or deleted: %w", r.Refusal)}
 	}
 	done := "Loaded"
 	if o.load.DryRun {
@@ -109,7 +113,6 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 		{r.Adopted, "unchanged, and given this source"},
 		{r.Foreign, "unchanged, and left with another source; --replace gives them this one"},
 		{r.Changed, "not deleted, since they were written again meanwhile"},
-		{r.Outlived, "of the source's records are not in the file. If their rows were edited, they are now there twice; --sync deletes the old ones"},
 	})
 	o.printUndo(out, r)
 	errs := []error{printRowNotes(out, r.Summary)}
@@ -120,7 +123,15 @@ func (o *loadFlags) report(out io.Writer, r *importer.Report) error {
 	if r.Spared > 0 {
 		errs = append(errs, fmt.Errorf("--sync kept %s that the file may still stand for: %w", counted(r.Spared, "record"), r.Doubt))
 	}
-	return errors.Join(errs...)
+	return cmp.Or(errors.Join(errs...), o.checkPart(r.Summary))
+}
+
+// checkPart returns an error for a file that says that it is only a part, unless that is expected.
+func (o *loadFlags) checkPart(s importer.Summary) error {
+	if s.Part == nil || o.load.Append {
+		return nil
+	}
+	return printableError{fmt.Errorf("%w, since %w. Join all the pages in one file, or import each with --append", errPartial, s.Part)}
 }
 
 func (o *loadFlags) printUndo(out io.Writer, r *importer.Report) {

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"bytes"
-	"compress/gzip"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -108,7 +106,7 @@ func TestSyncOfALargeShareMustBeConfirmed(t *testing.T) {
 	o.expect(exitFailure, "would delete 30 of the source's 100 records. If the file is whole and that is meant, add --delete-many", "import", "--source", "s", "--sync", table(70))
 	o.expect(exitFailure, "would delete  2024-03-01", "import", "--source", "s", "--sync", "--dry-run", table(70))
 	o.keeps("s", before)
-	o.expect(0, "20 deleted", "import", "--source", "s", "--sync", "--no-backup", table(80))
+	o.expect(0, "20 deleted", "import", "--source", "s", "--sync", "--no-backup", "--whole", table(80))
 	o.expect(0, "79 deleted", "import", "--source", "s", "--sync", "--no-backup", "--delete-many", table(1))
 }
 
@@ -132,14 +130,7 @@ func TestSyncOfAFileThatIsOutdatedMeanwhile(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	table := func(rows int) string { return "id,date\n" + numbered("r#,2024-03-01", 0, rows) }
-	packed := func(text string) string {
-		var b bytes.Buffer
-		w := gzip.NewWriter(&b)
-		_, err := w.Write([]byte(text))
-		check(t, err)
-		check(t, w.Close())
-		return b.String()
-	}
+	packed := func(text string) string { return gzipped(t, text) }
 	replace := func(*owner) { check(t, os.Rename(o.file("new", table(6)), o.dir+"/log")) }
 	for _, c := range []struct {
 		text, at, says string
@@ -188,7 +179,7 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 		{"id,date\na,2023\n", "id,date\nb,2023\n", nil, 2},
 	} {
 		source := fmt.Sprint("s", i)
-		flags := []string{"import", "--source", source, "--id-prefix", source + ":"}
+		flags := []string{"import", "--append", "--source", source, "--id-prefix", source + ":"}
 		o.expect(0, "", append(flags, o.file("log", c.first))...)
 		for range 2 {
 			o.expect(0, "", append(slices.Concat(flags, c.flags), o.file("log", c.second))...)
@@ -197,12 +188,12 @@ func TestTheSameRowsAreNeverStoredTwice(t *testing.T) {
 			t.Errorf("%q and %q gave %d records, not %d", c.first, c.second, held, c.records)
 		}
 	}
-	o.expect(0, "1 of the source's records are not in the file", "import", "--source", "s0", "--id-prefix", "s0:",
+	o.expect(exitFailure, "lacks 1 of the source's 2 records", "import", "--source", "s0", "--id-prefix", "s0:",
 		o.file("log", "date,time,lat,lon\n2023-04-02,09:30,41.50,-70.6\n2023-04-02,10:30,41.50,-70.6\n"))
 
 	// Ids in a column are text, even if they spell one number.
 	for _, id := range []string{"1.1", "1.10"} {
-		o.expect(0, "1 added", "import", "--source", "samples", o.file("log", "identifier,date\n"+id+",2023\n"))
+		o.expect(0, "1 added", "import", "--append", "--source", "samples", o.file("log", "identifier,date\n"+id+",2023\n"))
 	}
 
 	// An earlier release stored this with no source, and read its time from other columns.

@@ -11,6 +11,8 @@ The id `NA` became a hash, a `wkt` property became a geometry, and a `timezone` 
 
 **Cost.** A property that is added to an export by hand is not marked as text, unless `--text` names it.
 
-**What remains.** The API takes a `datetime` outside its record's span. In an export that looks like a `datetime` that was edited alone, so it is listed as a bad row (`importer.TestKnownRefusalOfAnExportedRecord`).
+**A second fault.** The API takes a `datetime` outside its record's span. In an export that looked like a `datetime` that was edited alone, and was a bad row. Dropping the check would have let such edits pass,
+so an export now repeats that `datetime` as `tidewater:stored_datetime`. A page saved from the API lacks it, and is refused only if the span ends as an imported day does.
+A seeded property over odd records (`TestWhateverTheAPIAcceptsSurvivesAnExportAndAnImport`) also found that a member named `tidewater:saved` was dropped.
 
 **Test.** `importer.TestServedRecordsAreTakenAsTheyAre` and `importer.TestAnObjectKeepsItsOwnTitleAndTags`.

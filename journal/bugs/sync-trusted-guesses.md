@@ -19,7 +19,7 @@ and it listed the source only after loading.
 **Cost.** One more reading of the file, and one more listing of ids. Dropping a column needs one import without `--sync`. A table with no final line break cannot change its last row in a sync.
 A cut between rows that loses a small share is still followed: it is a valid shorter file, and the saved copy undoes it.
 
-**What remains.** Each case has two runs with the same bytes and different right results.
+**What remains.** Each case has two runs with the same bytes and different right results. Most are [now questions](../cut-and-edited-files.md).
 
 | run | its twin |
 | --- | --- |

@@ -18,5 +18,4 @@ Its first version missed times with an offset, took R's `Z` for a true zone, ref
 
 **Test.** `importer.TestTimesThatHaveTwoReadingsAreNotGuessed` and `TestWhatAFormatSaysCountsAsPartOfTheHeader`.
 
-**What remains.** `30.0` under `min` may be a measurement, and 1970-01-01 in a row of 1970 a real date. Both are passed over (`TestKnownMisreadings`).
-And spans that all begin at 1970-01-01 00:00 still yield to columns `year` and `month`, as a last tester showed. That came after the last check, and no fix was tried.
+**Since then** the rules about stand-in dates have been [replaced by a question](stand-in-dates.md).

@@ -145,7 +145,7 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 			return record.Span{Start: t, End: t}, nil
 		}
 	}
-	if len(text) >= len(time.DateOnly) && text[4] == ':' && text[7] == ':' && leadingDigits(text) == 4 { // as a camera writes it
+	if isOfCamera(text) {
 		return c.readOne(strings.Replace(text, ":", "-", 2), clock)
 	}
 	dateText, ownClock := cutClock(text)
@@ -160,6 +160,11 @@ func (c Column) readOne(text, clock string) (record.Span, error) {
 		return record.Span{}, err
 	}
 	return c.atEither(d, ownClock, clock, text)
+}
+
+// isOfCamera holds for a date such as 2023:04:02.
+func isOfCamera(text string) bool {
+	return len(text) >= len(time.DateOnly) && text[4] == ':' && text[7] == ':' && leadingDigits(text) == 4
 }
 
 // isPlaceholderDate holds for the zero of a database and of a spreadsheet, and for 99/99/9999.

@@ -35,15 +35,14 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	for i, name := range propertyColumns {
 		places[name] = len(featureColumns) + i
 	}
+	anyOutside := false
 	err := r.each(func(feature string) error {
+		anyOutside = anyOutside || outsideSpan(feature).Exists()
 		for key := range gjson.Get(feature, "properties").ForEach {
 			if _, ok := places[key.Str]; !ok {
 				name := strings.Clone(key.Str)
 				places[name] = len(names)
-				if slices.Contains(featureColumns, name) {
-					name = spreadsheet.PropertyPrefix + name
-				}
-				names = append(names, spreadsheet.Guard(name))
+				names = append(names, spreadsheet.Guard(spreadsheet.ColumnOf(name)))
 			}
 		}
 		return checkWidth(len(names))
@@ -51,12 +50,18 @@ func (r *Result) WriteCSV(w io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if anyOutside {
+		names = append(names, spreadsheet.StoredDatetime)
+	}
 	if _, err := io.WriteString(w, header(names)); err != nil {
 		return err
 	}
 	out, cells := csv.NewWriter(w), make([]string, len(names))
 	err = r.each(func(feature string) error {
 		fillRow(cells, places, gjson.Parse(feature))
+		if anyOutside {
+			cells[len(cells)-1] = outsideSpan(feature).Str
+		}
 		return out.Write(cells)
 	})
 	if err != nil {

@@ -13,10 +13,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 
 	"tidewater/internal/base/clock"
+	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/query"
+	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
@@ -221,7 +224,29 @@ func (r *Result) WriteNDJSON(w io.Writer) error {
 	return out.Flush()
 }
 
-// unmistakable returns the same JSON value, without the spelling that makes GDAL take a file for TopoJSON.
+// unmistakable returns a Feature without the spelling that makes GDAL take a file for TopoJSON,
+// and with spreadsheet.StoredDatetime in its first link if it needs that.
 func unmistakable(feature string) string {
+	if datetime := outsideSpan(feature); datetime.Exists() {
+		if self := gjson.Get(feature, "links.0"); self.Get("rel").Str == "self" {
+			feature = fmt.Sprintf("%s{%q:%s,%s", feature[:self.Index], spreadsheet.StoredDatetime, datetime.Raw, feature[self.Index+1:])
+		}
+	}
 	return strings.ReplaceAll(feature, `"type":"Topology"`, `"type":"\u0054opology"`)
+}
+
+// outsideSpan returns a Feature's datetime if it lies outside the Feature's span, and otherwise nothing.
+func outsideSpan(feature string) gjson.Result {
+	properties := gjson.Get(feature, "properties")
+	timeOf := func(name string) (record.Time, error) { return record.ParseTime(properties.Get(name).Str) }
+	if !properties.Get("end_datetime").Exists() {
+		return gjson.Result{}
+	}
+	instant, errInstant := timeOf("datetime")
+	start, errStart := timeOf("start_datetime")
+	end, errEnd := timeOf("end_datetime")
+	if errors.Join(errInstant, errStart, errEnd) != nil || start <= instant && instant <= end {
+		return gjson.Result{}
+	}
+	return properties.Get("datetime")
 }

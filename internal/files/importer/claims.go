@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -14,39 +15,70 @@ type envelope struct {
 	records int
 }
 
-// The members by which servers say that a collection is not all that matched.
-var (
-	totalPaths = []string{"numberMatched", "totalFeatures", "context.matched", "total", "totalResults", "properties.totalResults", "count"}
+// The keys of the members by which servers say that a collection is not all that matched.
+const (
+	// pagingNames are objects that hold the others.
+	pagingNames = "links context meta metadata searchmetadata properties pagination paging page pageinfo cursor cursors info"
+	totalNames  = "numbermatched numberofrecordsmatched totalfeatures matched totalresults totalcount totalrecords totalitems totalelements totalhits totalrows numfound odatacount"
+	// vagueTotalNames may count something else among a collection's own properties.
+	vagueTotalNames = "total count found hits"
+	pageCountNames  = "totalpages pagecount pages numpages lastpage"
 	// Each of these holds the way to another page, or true.
-	nextPaths = []string{
-		`links.#(rel=="next").rel`, "links.next", "_links.next", "next", "nextLink", `\@odata\.nextLink`, "nextPageToken", "pagination.next",
-		"exceededTransferLimit", "properties.exceededTransferLimit", "hasMore", "has_more", "truncated", "partial",
-	}
-	previousPaths = []string{`links.#(rel=="prev").rel`, `links.#(rel=="previous").rel`, "links.prev", "previous"}
+	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink continuationtoken resumptiontoken " +
+		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults truncated istruncated partial incomplete incompleteresults"
+	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage offset"
+	// Each of these is false on any page but the last.
+	lastNames = "endofrecords islast islastpage last complete"
 )
+
+// paging is what one collection says of the answer that it belongs to.
+type paging struct {
+	total, pages   int64
+	next, previous bool
+}
+
+// read takes the members of an object, which has a name unless it is the collection.
+func (p *paging) read(object gjson.Result, name string) {
+	for member, value := range object.ForEach {
+		k := key(member.Str)
+		isSet := value.Type == gjson.True || value.Num > 0 || value.IsObject() && len(value.Map()) > 0 && value.Get("href").Raw != "null" ||
+			value.Str != "" && !isOneOf(strings.ToLower(value.Str), "false no none null 0")
+		switch {
+		case k == "links" && value.IsArray():
+			for _, rel := range value.Get("#.rel|@flatten").Array() {
+				p.next = p.next || strings.EqualFold(rel.Str, "next")
+				p.previous = p.previous || isOneOf(strings.ToLower(rel.Str), "prev previous")
+			}
+		case isOneOf(k, pagingNames) && value.IsObject():
+			p.read(value, k)
+		case isOneOf(k, totalNames) || isOneOf(k, vagueTotalNames) && name != "properties":
+			p.total = max(p.total, value.Int())
+		case name == "properties" && k != "exceededtransferlimit":
+		case isOneOf(k, pageCountNames):
+			p.pages = max(p.pages, value.Int())
+		case isOneOf(k, nextNames):
+			p.next = p.next || isSet
+		case isOneOf(k, previousNames):
+			p.previous = p.previous || isSet
+		case isOneOf(k, lastNames):
+			p.next = p.next || value.Type == gjson.False
+		}
+	}
+}
 
 // claims is what the collections in a file say about whether it is whole. Several are taken for the pages of one answer, in order.
 type claims struct {
-	collections    int
-	records, total int64
-	// lacking stays once it is set, and more is about the last collection alone.
-	lacking, more error
+	collections, records int64
+	// paging has the largest counts that any collection gave, and next is about the last alone.
+	paging
+	// lacking stays once it is set.
+	lacking error
 }
 
 func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
-	says := func(paths []string) bool {
-		for _, path := range paths {
-			if v := members.Get(path); v.Type != gjson.Null && v.Type != gjson.False && v.String() != "" {
-				return true
-			}
-		}
-		return false
-	}
-	c.collections, c.records, c.more = c.collections+1, c.records+int64(e.records), nil
-	for _, path := range totalPaths {
-		c.total = max(c.total, members.Get(path).Int())
-	}
+	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
+	c.read(members, "")
 	switch status := members.Get("coverage.status").Str; {
 	case status != "" && status != "complete":
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)
@@ -54,18 +86,23 @@ func (c *claims) add(e *envelope) {
 		c.lacking = errors.New("the file says that archives are missing from it")
 	case members.Get("numberReturned").Int() > int64(e.records):
 		c.lacking = fmt.Errorf("the file says that it has %d records where it has %d", members.Get("numberReturned").Int(), e.records)
-	case c.collections == 1 && says(previousPaths):
+	case c.collections == 1 && c.previous:
 		c.lacking = errors.New("the file says that a page comes before it")
-	}
-	if says(nextPaths) {
-		c.more = errors.New("the file says that more records follow, on another page")
 	}
 }
 
-// partial returns how the file says that it is not whole, or nil.
-func (c *claims) partial() error {
-	if err := cmp.Or(c.lacking, c.more); err != nil || c.total <= c.records {
-		return err
+// partial returns how a file says that it is not whole, in its collections or above its header, or nil.
+func (c *claims) partial(f format) error {
+	var said error
+	switch t, isTable := f.(*table); {
+	case isTable && t.notes.part() != "":
+		said = fmt.Errorf("a line above the header says %.60q", t.notes.part())
+	case c.next:
+		said = errors.New("the file says that more records follow, on another page")
+	case c.total > c.records:
+		said = fmt.Errorf("the file says that it has only %d of %d records", c.records, c.total)
+	case c.pages > c.collections:
+		said = fmt.Errorf("the file says that it has only %d of %d pages", c.collections, c.pages)
 	}
-	return fmt.Errorf("the file says that it has only %d of %d records", c.records, c.total)
+	return cmp.Or(c.lacking, said)
 }

@@ -34,7 +34,6 @@ type collector struct {
 	cutLine int
 	// visit, if not nil, is shown every row.
 	visit   func(*row, *feature)
-	claims  claims
 	ids     seen
 	roll    roll
 	summary Summary

@@ -52,6 +52,7 @@ func (c *converter) convert(r *row) (f feature) {
 		c.item.restore(&f)
 		f.collection, f.unplaced = c.item.members.get("collection").text, c.item.members.get("geometry").text == ""
 	} else if f.err = c.readID(&f); f.err == nil {
+		c.dropNaN()
 		f.err = c.writeRest(&f, r.size)
 	}
 	if f.err != nil || c.surelyValid(r, &f) {

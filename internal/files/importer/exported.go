@@ -24,10 +24,8 @@ func (it *item) restoreExported() {
 		if !isText && (f.text == "true" || f.text == "false" || strings.IndexAny(f.text, "{[") == 0 && gjson.Valid(f.text)) {
 			f.json = f.text
 		}
-		switch name := strings.TrimPrefix(f.name, spreadsheet.PropertyPrefix); {
-		case !slices.Contains(spreadsheet.FeatureColumns, name):
-			properties = append(properties, f)
-		case name != f.name:
+		switch name, isProperty := spreadsheet.PropertyOf(f.name); {
+		case isProperty:
 			f.name = name
 			properties = append(properties, f)
 		case name == "assets" && f.json != "":
@@ -60,13 +58,19 @@ func (im *Import) takesAsItIs(it *item) bool {
 	if !slices.Equal(navigation, servedLinks) || !strings.HasSuffix(self, "/collections/"+it.members.get("collection").text+"/items/"+record.EscapeID(id)) {
 		return false
 	}
-	times, err := (&timeLayout{stac: true}).read(it.columns)
+	values, parsed := stacTimes(it.columns)
 	for i, name := range stacTimeNames { // GDAL rounds the end of a day to a leap second, which has to be mended
-		if times.values[i] != it.columns.get(name).text {
+		if values[i] != it.columns.get(name).text {
 			return false
 		}
 	}
-	return err == nil && times.stand
+	if values[1] == "" || values[2] == "" {
+		return values[0] != ""
+	}
+	// An import gives a day both a datetime and a span, and whoever edits the first in an export may miss the second.
+	span, instant := record.Span{Start: parsed[1], End: parsed[2]}, record.Span{Start: parsed[0], End: parsed[0]}
+	edited := values[0] != "" && endsAsADay(span) && !span.Overlaps(instant) && gjson.Get(links, "0."+gjson.Escape(spreadsheet.StoredDatetime)).Str != values[0]
+	return span.Start <= span.End && !edited
 }
 
 // servedLinks begin the links of each record that a node serves.

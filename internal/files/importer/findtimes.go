@@ -37,26 +37,19 @@ func mayBeYear(text string) bool {
 	return len(text) != 4 || !allDigits(text) || text <= "2100" || text == "9999"
 }
 
+// isNamed holds for a column that a flag has given another part than the start.
+func (t *timeLayout) isNamed(name string) bool {
+	return name == t.startClock || name == t.end || name == t.endClock
+}
+
 func (t *timeLayout) findStart(s *sample) error {
 	t.start = s.find(timeNames, func(name string) bool {
-		return s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || !holdsOnlyClocks(s, name))
+		return !t.isNamed(name) && s.share(name, isTime) > 0 && (!strings.HasSuffix(key(name), "time") || s.share(name, dates.IsClock) < 0.5)
 	})
-	if standIn := standInYear(s, t.start); standIn != "" && !s.isExported() {
-		differs := func(name string) bool {
-			return s.share(name, func(v string) bool { return !strings.Contains(v, standIn) && v != standIn[2:] }) > 0.5
-		}
-		if s.find("year", differs) != "" && s.find("month", nil) != "" {
-			t.start = ""
-		} else if other := s.first(func(name string) bool { return holdsDates(s, name) && differs(name) && !isOneOf(key(name), endNames) }); other != "" {
-			return fmt.Errorf("is %s all of one day in %s, or the time of day of %s? Give --time %[1]q, or --time %[3]q --time-of-day %[1]q", t.start, standIn, other)
-		} else if year := s.find(yearNames, differs); year != "" && s.share(year, isTime) > 0.5 && s.find(endNames, differs) == "" {
-			t.start = year
-		}
-	}
 	if t.start != "" && !holdsBareNumbers(s, t.start) {
 		return nil
 	}
-	named := s.filter(func(name string) bool { return holdsDates(s, name) })
+	named := s.filter(func(name string) bool { return !t.isNamed(name) && holdsDates(s, name) })
 	year, month := s.find("year", nil), s.find("month", nil)
 	switch {
 	case t.start != "" && year != "" && month != "":
@@ -71,7 +64,7 @@ func (t *timeLayout) findStart(s *sample) error {
 	case len(named) > 1:
 		return fmt.Errorf("which of %s is the time of a record? Name it with --time", strings.Join(named, ", "))
 	default: // its rows will say what is wrong with them
-		t.start = cmp.Or(s.find(timeNames, nil), s.first(func(name string) bool {
+		t.start = cmp.Or(s.find(timeNames, func(name string) bool { return !t.isNamed(name) }), s.first(func(name string) bool {
 			_, ok := dates.ParseEpoch(s.header(name))
 			return ok
 		}))
@@ -143,7 +136,7 @@ func (t *timeLayout) findCompanions(s *sample) {
 		// After a day, bare numbers are no years if they are too large, or go with such times of day or with a start that is not the record's.
 		noYears := holdsBareNumbers(s, name) && (t.day != "" || s.share(t.start, isDate) > 0.5) && (s.share(name, mayBeYear) < 0.9 || s.share(t.startClock, allDigits) > 0.5 && holdsClocks(name) ||
 			s.find("start begin", func(start string) bool { return start != t.start && holdsBareNumbers(s, start) }) != "")
-		return name != t.start && s.share(name, isTime) > 0.5 && !noYears && (key(name) != "endtime" || !t.holdsClocks(s, name, false))
+		return name != t.start && name != t.endClock && s.share(name, isTime) > 0.5 && !noYears && (key(name) != "endtime" || !t.holdsClocks(s, name, false))
 	}))
 	if t.startClock != "" {
 		t.endClock = cmp.Or(t.endClock, s.find("endtime timeend", func(name string) bool { return name != t.end && holdsClocks(name) }))
@@ -167,8 +160,10 @@ func (t *timeLayout) findCompanions(s *sample) {
 func (t *timeLayout) findHours(s *sample) {
 	below := func(limit int) func(name string) bool {
 		return func(name string) bool {
-			// Under mm or min, 12.0 is a measurement.
-			mayHavePoint := isOneOf(key(name), "hour minute second") && s.share(name, func(v string) bool { return strings.Contains(withoutPoint(v), ".") }) == 0
+			// A table library writes 30.0 in a column that has a blank. Under mm, and under min beside max, that is a measurement unless the hours are written so too.
+			mayMeasure := key(name) == "mm" && key(t.startClock) != "hh" || key(name) == "min" && s.find("max", nil) != ""
+			mayHavePoint := s.share(name, func(v string) bool { return strings.Contains(withoutPoint(v), ".") }) == 0 &&
+				(!mayMeasure || s.share(t.startClock, func(v string) bool { return v != withoutPoint(v) }) > 0)
 			return name != t.month && s.share(name, func(v string) bool {
 				n, err := strconv.Atoi(withoutPoint(v))
 				return err == nil && n >= 0 && n < limit && (mayHavePoint || v == withoutPoint(v))

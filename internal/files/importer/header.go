@@ -28,7 +28,7 @@ func detectTable(head string, o *Options) *table {
 			best, bestScore = newTable(delimiter, rows[at], rows[at+1:], usual), score
 		}
 	}
-	best.looseQuotes = o.LooseQuotes
+	best.looseQuotes, best.multilineCells = o.LooseQuotes, o.MultilineCells
 	text, header := bufio.NewReader(strings.NewReader(head)), ""
 	for range best.headerLine {
 		best.notes, header = append(best.notes, header), readLine(text)

@@ -36,12 +36,10 @@ func (fs fields) get(name string) field {
 
 // value is the text of a field that cannot hold prose, where more words mean "missing".
 func (fs fields) value(name string) string {
-	switch text := fs.get(name).text; text {
-	case "N/A", "n/a", "na", "#N/A", "NaN", "nan", "NaT", "NULL", "null", "None", "-":
-		return ""
-	default:
+	if text := fs.get(name).text; text != "None" && text != "-" && !isNotANumber(text) {
 		return text
 	}
+	return ""
 }
 
 // prose is get with a list of strings as its lines, since the escapes of JSON would break words.
@@ -80,10 +78,13 @@ func (it *item) read(r *row, f format) error {
 	if !utf8.ValidString(r.json) {
 		return errNotUTF8
 	}
-	if text := []byte(r.json); !json.Valid(text) {
-		return fmt.Errorf("not valid JSON: %w", json.Unmarshal(text, new(struct{})))
+	text := r.json
+	if !json.Valid([]byte(text)) {
+		if text = withNullForNaN(text); !json.Valid([]byte(text)) {
+			return fmt.Errorf("not valid JSON: %w", json.Unmarshal([]byte(text), new(struct{})))
+		}
 	}
-	return it.readObject(gjson.Parse(r.json))
+	return it.readObject(gjson.Parse(text))
 }
 
 func (it *item) readObject(object gjson.Result) error {

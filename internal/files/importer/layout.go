@@ -21,6 +21,7 @@ type layout struct {
 	textNamed bool // by a flag: no other column is marked as text
 	// zoneColumns are no text, or "new york" would find every row in that zone.
 	zoneColumns map[string]bool
+	wordColumns map[string]bool
 
 	// hasTimeColumn says which of stacTimeNames the file has as columns.
 	hasTimeColumn [len(stacTimeNames)]bool
@@ -90,7 +91,7 @@ func (im *Import) chooseLayout(ctx context.Context, s *sample) (err error) {
 		}
 	}
 	l.order = cmp.Or(o.Order, proof.Order)
-	l.zoneColumns = map[string]bool{}
+	l.wordColumns, l.zoneColumns = wordColumns(s), map[string]bool{}
 	for _, name := range s.filter(namesZones) {
 		l.zoneColumns[name] = true
 	}

@@ -27,8 +27,10 @@ type Load struct {
 	Replace bool
 	// Sync deletes the source's records that the file lacks.
 	Sync bool
-	// DeleteMany lets Sync delete a large share of them.
-	DeleteMany bool
+	// Append says that the file is only a part of the source, so a new row is no edit of a record that it lacks.
+	Append bool
+	// Whole says that the file was not cut between rows. DeleteMany says so too, and lets Sync delete a large share of the source.
+	Whole, DeleteMany bool
 	// Sync first saves those records in a new file, unless NoBackup is set. BackupDir is its folder, or empty for the default.
 	BackupDir string
 	NoBackup  bool
@@ -65,11 +67,8 @@ type Report struct {
 	// why the file may have rows that were not seen.
 	Spared int
 	Doubt  error
-	// Refusal says why Sync changed nothing, or in a dry run why it would not.
+	// Refusal says why the load changed nothing, or in a dry run why it would not.
 	Refusal error
-	// Outlived counts the source's records with derived ids that the file lacks, if it has new rows and there is no Sync.
-	// They may be what those rows were before an edit.
-	Outlived int
 	// Backup is the path of the file that holds the deleted records, if there is one.
 	Backup string
 }
@@ -116,19 +115,29 @@ func CheckSource(name string) error {
 
 // Load compares the whole file with its source, then writes it to a node, and only then deletes. After an error, the report says how far it came.
 func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report, err error) {
-	p := &plan{Import: im, to: to, load: &l}
+	p := &plan{Import: im, to: to, load: &l, order: newRowOrder(to.Node.URL, l.Source)}
 	defer p.close()
-	if l.Sync || !im.isBackup && (!im.layout.idNamed || im.layout.mayHaveCollections) {
+	if l.Sync || !im.isBackup && (!l.Append || !im.layout.idNamed || im.layout.mayHaveCollections) {
 		if err := p.make(ctx); err != nil {
 			return report, err
 		}
 	}
 	if l.Sync {
 		report.Refusal, err = p.refusal(ctx)
-		// A dry run goes on to list what a large delete would take.
-		if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
+	} else if !l.Append {
+		report.Refusal, err = p.possibleEdit(ctx)
+	}
+	// A dry run goes on to list what a large delete would take.
+	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {
+		return report, err
+	}
+	if l.Sync && len(p.lacking) > 0 {
+		if err := p.order.readEarlier(); err != nil {
 			return report, err
 		}
+	}
+	if !l.DryRun && !im.isBackup {
+		p.order.record()
 	}
 	var mu sync.Mutex // guards report and l.Reject while rows are read and written
 	reject := func(bad BadRow) {
@@ -138,7 +147,7 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	}
 	c := im.newCollector(Output{Writers: uploaders, Reject: reject, Progress: l.Progress})
 	defer c.ids.close()
-	c.mark, c.renamed, c.namesakes = l.mark(), p.renamed, p.namesakes
+	c.mark, c.renamed, c.namesakes, c.visit = l.mark(), p.renamed, p.namesakes, p.order.note
 	if p.cut {
 		c.cutLine = p.last.line
 	}
@@ -155,12 +164,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	})
 	if report.Summary, report.First = c.summary, c.first; err == nil && l.Sync {
 		err = p.sync(ctx, &report)
-	} else if report.Added > 0 && p.span != nil {
-		for _, id := range p.lacking {
-			if isDerived(id, im.options.IDPrefix) {
-				report.Outlived++
-			}
-		}
+	}
+	if err == nil && report.Spared == 0 {
+		p.order.save()
 	}
 	return report, err
 }

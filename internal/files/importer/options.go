@@ -30,9 +30,10 @@ type Options struct {
 	Lon360      bool // longitudes over 180 are west of Greenwich
 	AssumeWGS84 bool // whatever system the file names
 
-	Sheet       string // of a workbook; its first visible one if empty
-	Encoding    string // of a file without a byte order mark; UTF-8 if empty
-	LooseQuotes bool
+	Sheet          string // of a workbook; its first visible one if empty
+	Encoding       string // of a file without a byte order mark; UTF-8 if empty
+	LooseQuotes    bool
+	MultilineCells bool // a quoted cell is one even if each of its lines could be a row of text
 }
 
 type namedColumn struct {

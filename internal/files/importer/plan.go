@@ -31,6 +31,7 @@ type plan struct {
 
 	// namesakes is set if what the source holds decides between rows of one id.
 	namesakes *namesakes
+	order     *rowOrder
 	findings
 }
 
@@ -54,6 +55,7 @@ type findings struct {
 
 func (p *plan) close() {
 	_ = p.stored.close() // nothing is left to lose
+	p.order.close()
 	if p.rows != nil {
 		_ = p.rows.ids.close()
 	}
@@ -72,6 +74,9 @@ func (p *plan) make(ctx context.Context) (err error) {
 	})
 	if err = cmp.Or(err, errStored); err != nil {
 		return err
+	}
+	if p.held == 0 && !p.load.Sync && p.layout.idNamed { // no record can be missing, and no row has a twin
+		return nil
 	}
 	if err = p.readRows(ctx); err != nil {
 		return err

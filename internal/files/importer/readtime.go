@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tidewater/internal/files/dates"
+	"tidewater/internal/files/spreadsheet"
 	"tidewater/internal/model/record"
 )
 
@@ -47,12 +48,12 @@ func (t *timeLayout) read(columns fields) (rowTimes, error) {
 		switch hasSpan := values[1] != "" && values[2] != ""; {
 		case hasSpan && span.Start > span.End:
 			return rowTimes{}, errors.New("start_datetime is after end_datetime")
-		case hasSpan && values[0] != "" && contradicts(columns, instant, span):
+		case hasSpan && values[0] != "" && contradicts(columns, instant, span) && !t.wasExported(columns):
 			if !t.instantNamed {
 				return rowTimes{}, conflict(columns, span)
 			}
 		case hasSpan || values[0] != "" && (!t.clockCounts || columns.value(t.startClock) == ""):
-			return rowTimes{values: values, stand: true}, nil
+			return rowTimes{values: values, stand: true}, t.checkStandIns(columns, name)
 		}
 		if slices.Contains(stacTimeNames[:], name) && columns.value(name) == "" && columns.value("datetime") != "" {
 			name = "datetime"
@@ -64,7 +65,7 @@ func (t *timeLayout) read(columns fields) (rowTimes, error) {
 	span, err := t.readSpan(columns, name)
 	if errors.Is(err, dates.ErrPlaceholder) {
 		return t.orUndated(err)
-	} else if err != nil {
+	} else if err = cmp.Or(t.checkStandIns(columns, name), err); err != nil {
 		return rowTimes{}, err
 	}
 	if text := columns.value("datetime"); t.stac && name == "start_datetime" && text != "" {
@@ -81,11 +82,19 @@ func (t *timeLayout) read(columns fields) (rowTimes, error) {
 	return times, nil
 }
 
+// wasExported holds for a row of an exported table whose datetime lay outside its span already, and has not been edited.
+func (t *timeLayout) wasExported(columns fields) bool {
+	return t.exported && columns.value(spreadsheet.StoredDatetime) == columns.value("datetime")
+}
+
+// endsAsADay holds for a span that ends a microsecond before a whole second, as those do that an import makes of days.
+func endsAsADay(span record.Span) bool { return (span.End+1)%1e6 == 0 }
+
 // contradicts reports whether a row would show one time and be found by another.
 // In JSON an hour is let pass, since satellites' catalogues often stamp a scene just outside its span.
 func contradicts(columns fields, instant, span record.Span) bool {
 	const hour = 3600e6
-	if wholeDays := (span.End+1)%1e6 == 0; columns.get("datetime").json != "" && !wholeDays {
+	if columns.get("datetime").json != "" && !endsAsADay(span) {
 		span.Start, span.End = span.Start-hour, span.End+hour
 	}
 	return !span.Overlaps(instant)
@@ -120,18 +129,31 @@ func (t *timeLayout) readSpan(columns fields, name string) (span record.Span, er
 	if err := cmp.Or(t.starts.checkSeconds(columns, t.startClock), t.ends.checkSeconds(columns, t.endClock)); err != nil {
 		return span, err
 	}
-	clock := t.clockOf(&t.starts, columns, t.startClock)
+	starts := t.zoned(&t.starts, columns)
+	readDay := func() (record.Span, error) { return readDate(starts, "") }
+	clock, err := t.starts.bareClock(starts, t.startClock, columns.value(t.startClock), columns.value(name), readDay)
+	if err != nil {
+		return span, err
+	}
+	clock = t.starts.withZeros(clock)
 	if t.startsInHours && clock != "" {
 		clock = fmt.Sprintf("%s:%02s:%02s", withoutPoint(clock), withoutPoint(columns.value(t.minute)), withoutPoint(columns.value(t.second)))
 	}
 	if half := columns.value(t.half); clock != "" && half != "" && !strings.HasSuffix(strings.ToUpper(clock), "M") {
 		clock += " " + half
 	}
-	if span, err = readDate(t.zoned(&t.starts, columns), clock); err != nil {
+	if span, err = readDate(starts, clock); err != nil {
 		return span, fmt.Errorf("%s: %w", name, err)
 	}
+	date := columns.value(t.end)
+	if date != "" {
+		readDay = func() (record.Span, error) { return t.zoned(&t.ends, columns).Read(date, "") }
+	}
+	if clock, err = t.ends.bareClock(starts, t.endClock, columns.value(t.endClock), date, readDay); err != nil {
+		return span, err
+	}
 	var end record.Span
-	switch date, clock := columns.value(t.end), t.clockOf(&t.ends, columns, t.endClock); {
+	switch clock = t.ends.withZeros(clock); {
 	case date != "":
 		end, err = t.zoned(&t.ends, columns).Read(date, clock)
 	case clock != "":

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +16,7 @@ func (l *Load) Begin(url string) (end func()) {
 	if l.DryRun {
 		return func() {}
 	}
-	path := filepath.Join(os.TempDir(), fmt.Sprintf("tidewater-sync-%d-%.8x", os.Getuid(), sha256.Sum256([]byte(url+"\x00"+l.Source))))
+	path := filepath.Join(os.TempDir(), fmt.Sprintf("tidewater-sync-%d-%s", os.Getuid(), sourceKey(url, l.Source)))
 	_ = os.Remove(path) // there is seldom one
 	if !l.Sync {
 		return func() {}

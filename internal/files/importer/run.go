@@ -56,6 +56,8 @@ type Summary struct {
 	// Of the records, those with no position, with the time for undated rows,
 	// that repeat an earlier row, and whose id gained their collection's name.
 	Unplaced, Undated, Repeated, Renamed int
+	// Part is how the file says that it is only a part of its table, such as one page, or nil.
+	Part error
 }
 
 type chunk struct {
@@ -79,7 +81,7 @@ func (im *Import) run(ctx context.Context, c *collector, write func(context.Cont
 	chunks, batches := make(chan *chunk, min(converters, runtime.GOMAXPROCS(0))), make(chan *batch)
 	group.Go(func() error {
 		defer close(chunks)
-		return im.readChunks(ctx, group, chunks, &c.claims)
+		return im.readChunks(ctx, group, chunks, &c.summary.Part)
 	})
 	group.Go(func() error {
 		defer close(batches)
@@ -107,7 +109,7 @@ func send[T any](ctx context.Context, to chan<- T, value T) error {
 	}
 }
 
-func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, said *claims) error {
+func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks chan<- *chunk, part *error) error {
 	p := im.newPass()
 	var rows []row
 	size := 0
@@ -131,7 +133,7 @@ func (im *Import) readChunks(ctx context.Context, group *errgroup.Group, chunks 
 			}
 		}
 	}
-	if *said = p.claims; p.err != nil {
+	if *part = p.claims.partial(im.format); p.err != nil {
 		return p.err
 	}
 	return flush()

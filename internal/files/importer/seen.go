@@ -47,9 +47,15 @@ func (s *seen) add(key string, value, step uint64) (before uint64, err error) {
 }
 
 // has reports whether a key was added.
-func (s *seen) has(key string) bool {
+func (s *seen) has(key string) bool { return s.get(key) != 0 }
+
+// get returns a key's value, or 0.
+func (s *seen) get(key string) uint64 {
+	if s.used == 0 {
+		return 0
+	}
 	h := xxh3.HashString128(key)
-	return s.used > 0 && binary.LittleEndian.Uint64(s.find(h.Hi, h.Lo&^valueMask)[8:]) != 0
+	return binary.LittleEndian.Uint64(s.find(h.Hi, h.Lo&^valueMask)[8:]) & valueMask
 }
 
 func (s *seen) find(hi, lo uint64) []byte {

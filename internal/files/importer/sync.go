@@ -82,7 +82,7 @@ func (p *plan) refusal(ctx context.Context) (why, err error) {
 	case err != nil:
 		return nil, err
 	case difference != "":
-		return fmt.Errorf("the file seems to be another table, since %s. If its layout was meant to change, import it once without --sync", difference), nil
+		return fmt.Errorf("the file seems to be another table, since %s. If its layout was meant to change, import it once with --append in place of --sync", difference), nil
 	case !p.load.DeleteMany && isLargeShare(len(p.lacking), p.held) && p.doubt() == nil:
 		return &LargeDelete{len(p.lacking), p.held}, nil
 	}
@@ -102,7 +102,10 @@ func (p *plan) sync(ctx context.Context, report *Report) (err error) {
 	outdated := func() error { return cmp.Or(p.changed(), p.load.rivalled()) }
 	var leaving []sources.Version
 	if len(p.lacking) > 0 {
-		if report.Doubt = p.doubt(); report.Doubt == nil {
+		if report.Doubt = p.doubt(); report.Doubt == nil && report.Refusal == nil { // a dry run lists a large delete, whose flag answers this too
+			report.Doubt = p.mayBeCut()
+		}
+		if report.Doubt == nil {
 			report.Doubt = p.awaitRest(ctx)
 		}
 		if report.Doubt == nil {

@@ -12,6 +12,7 @@ import (
 var (
 	errOpenQuote  = errors.New("a quoted cell is never closed")
 	errJoinedRows = errors.New("a quote joins lines that are each a whole row; remove or double the stray quotes")
+	errMayBeRows  = errors.New("a quote joins lines that could each be a whole row; remove or double the quotes if they are stray, or give --multiline-cells")
 	errStrayQuote = errors.New(`a quote inside a quoted cell is not doubled (""); --loose-quotes takes such quotes as text`)
 )
 
@@ -29,6 +30,8 @@ type table struct {
 	strays      []row // the lines above the header that could be records, as bad rows
 	least, most int   // cells in a row; most is 0 while the header is sought
 	looseQuotes bool
+	// multilineCells lets a cell have lines that could each be a row of text.
+	multilineCells bool
 	// mayNotQuote is set for tabs and bars under a header with no quotes. Many programs write those with no quoting at all.
 	mayNotQuote bool
 }
@@ -142,8 +145,8 @@ func (s *tableScanner) next() (r row, lines int) {
 		r.err = errOpenQuote
 	case c.stray && !s.looseQuotes:
 		r.err = errStrayQuote
-	case lines > 1 && s.joinsRows(lines):
-		r.err = errJoinedRows
+	case lines > 1:
+		r.err = s.checkJoin(lines)
 	}
 	return r, lines
 }
@@ -165,20 +168,28 @@ func (s *tableScanner) isUnquoted() bool {
 	return s.line(next) == "" || whole(s.line(next))
 }
 
-// joinsRows reports whether the next lines are valid CSV only by the chance of two stray quotes. Without
-// those two, the first and the last line are then whole rows that resemble each other.
-func (s *tableScanner) joinsRows(lines int) bool {
+// checkJoin returns an error if the next lines may be valid CSV only by the chance of two stray quotes. Without
+// those two, the first and the last line are then whole rows that resemble each other, or all are whole rows of only text.
+func (s *tableScanner) checkJoin(lines int) error {
 	if s.names == nil {
-		return false
+		return nil
 	}
 	opened, closed := splitter{delimiter: s.delimiter}, splitter{delimiter: s.delimiter}
 	opened.feed(s.line(0))
 	first := append(opened.cells, s.splitUnquoted(string(opened.quoted))...)
 	if !s.fits(first) {
-		return false
+		return nil
 	}
 	closed.feed(strings.Replace(s.line(lines-1), `"`, "", 1))
-	return s.valid(&closed) && patternOf(first).resembles(patternOf(closed.cells))
+	switch above, below := patternOf(first), patternOf(closed.cells); {
+	case !s.valid(&closed):
+	case above.resembles(below):
+		return errJoinedRows
+	case !s.multilineCells && len(first) > 1 && above.count(textCell) == above.filled() && below.count(textCell) == below.filled() &&
+		!slices.ContainsFunc(s.ahead[1:lines-1], func(line string) bool { return !s.fits(s.splitUnquoted(line)) }):
+		return errMayBeRows
+	}
+	return nil
 }
 
 func (t *table) splitUnquoted(line string) []string {

@@ -27,6 +27,7 @@ type timeLayout struct {
 	clockCounts bool
 	// instantNamed is set if a flag names datetime, which then beats a span that contradicts it.
 	instantNamed bool
+	exported     bool // the table is one that export wrote
 	inParts      bool // start is a column of years
 	// endUnseen and zoneUnseen are set for a column that is blank in the first rows.
 	endUnseen, zoneUnseen bool
@@ -52,6 +53,10 @@ type timeColumn struct {
 	lacksSeconds bool   // by the first rows alone, in which 130 was therefore taken for 01:30
 	zoneName     string // if a flag or the header gives it
 	flagged      bool   // --timezone is given
+	standIns     standInPolicy
+	// clockFlag is the flag for the column of times of day, and clockNamed is set if it is given.
+	clockFlag  string
+	clockNamed bool
 	// unit is what the column named units says in the first rows, if it gives the epoch or may give one later.
 	units, unit string
 }
@@ -62,7 +67,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	if err != nil {
 		return err
 	}
-	*t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated}
+	*t = timeLayout{start: o.Time, startClock: o.TimeOfDay, end: o.End, endClock: o.EndTimeOfDay, undated: undated, exported: s.isExported()}
 	if t.start == "" {
 		if err := t.findStart(s); err != nil {
 			return err
@@ -77,7 +82,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		t.startClock, t.minute, t.second = "", "", ""
 	}
 	t.instantNamed = o.Time == "datetime"
-	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime")
+	t.stac = (o.Time == "" || t.instantNamed) && (t.end == "" || t.end == "end_datetime") && !slices.Contains(stacTimeNames[:], o.TimeOfDay)
 	if o.Zone == "" && (o.Time == "" || t.startClock != "" || s.share(t.start, hasColon) > 0) {
 		t.zone = cmp.Or(s.find(zoneNames, func(name string) bool { return len(s.values(name)) > 0 }),
 			s.first(func(name string) bool { return namesZones(name) && s.share(name, isZone) > 0.5 }))
@@ -120,6 +125,8 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
 	}
 	t.ends = t.ends.under(s, t.end, t.endClock)
+	t.starts.standIns, t.starts.clockFlag, t.starts.clockNamed = t.standInPolicyOf(s, t.start, o.Time != ""), "--time-of-day", o.TimeOfDay != ""
+	t.ends.standIns, t.ends.clockFlag, t.ends.clockNamed = t.standInPolicyOf(s, t.end, o.End != ""), "--end-time-of-day", o.EndTimeOfDay != ""
 	return nil
 }
 

@@ -39,7 +39,7 @@ func (p *plan) checkLastRow(ctx context.Context) error {
 // doubt says why the text of the file does not prove that it has all its table's rows, or returns nil.
 func (p *plan) doubt() error {
 	c := p.rows
-	t, isTable := p.format.(*table)
+	_, isTable := p.format.(*table)
 	open := !p.endsInLineBreak()
 	switch {
 	case p.cut:
@@ -48,10 +48,8 @@ func (p *plan) doubt() error {
 		return c.roll.doubt
 	case p.unmatched > 0 && slices.ContainsFunc(p.lacking, func(id string) bool { return isDerived(id, p.options.IDPrefix) }):
 		return fmt.Errorf("the bad row on line %d may be stored under a derived id", p.unmatched)
-	case c.claims.partial() != nil:
-		return c.claims.partial()
-	case isTable && t.notes.part() != "":
-		return fmt.Errorf("a line above the header says %.60q", t.notes.part())
+	case c.summary.Part != nil:
+		return c.summary.Part
 	case c.summary.Records+c.summary.Bad == 0:
 		return errors.New("the file has no rows; 'tidewater delete' empties a source")
 	case open && c.roll.lastInDoubt:
@@ -62,6 +60,22 @@ func (p *plan) doubt() error {
 		return errors.New("the file seems cut short, since it lacks many rows and ends without a line break; add a line break if it is whole")
 	}
 	return nil
+}
+
+// showsItsEnd holds for a workbook, and for JSON whose records are all in one list. Neither is valid once it is cut.
+func (p *plan) showsItsEnd() bool {
+	return p.worksheet != nil || p.last.ordinal == p.rows.summary.Records+p.rows.summary.Bad
+}
+
+// mayBeCut says why the rows that the file lacks may have been lost with its end, or returns nil. It comes after the load, which notes their order.
+func (p *plan) mayBeCut() error {
+	switch {
+	case p.load.Whole || p.load.DeleteMany || p.showsItsEnd():
+		return nil
+	case p.original == nil: // a pipe ends alike whether its writer has finished or died
+		return p.order.doubt(p.lacking, 0)
+	}
+	return p.order.doubt(p.lacking, fewRows)
 }
 
 // changed returns an error if the file at the path is no longer what was opened. A pipe cannot change.

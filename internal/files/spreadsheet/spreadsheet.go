@@ -12,8 +12,36 @@ import (
 // FeatureColumns begin an exported table, and come from the Feature itself.
 var FeatureColumns = []string{"id", "collection", "longitude", "latitude", "geometry", "assets"}
 
-// PropertyPrefix goes before the name of a property that is also one of FeatureColumns.
+// StoredDatetime repeats, in an export, a datetime that lies outside its record's span. That tells it from one which
+// was edited in the file without its span. It is a table's last column, or a member of a Feature's link to itself.
+const StoredDatetime = "tidewater:stored_datetime"
+
+// PropertyPrefix goes before the name of a property that an exported table needs for something else.
 const PropertyPrefix = "properties."
+
+// ColumnOf returns the column of a property in an exported table. No two properties have the same.
+func ColumnOf(property string) string {
+	if isReserved(property) {
+		return PropertyPrefix + property
+	}
+	return property
+}
+
+// PropertyOf undoes ColumnOf. It returns false for a column that holds no property.
+func PropertyOf(column string) (property string, ok bool) {
+	if !isReserved(column) {
+		return column, true
+	}
+	return strings.CutPrefix(column, PropertyPrefix)
+}
+
+// isReserved holds for the columns that hold no property, behind any number of PropertyPrefix.
+func isReserved(name string) bool {
+	if rest, ok := strings.CutPrefix(name, PropertyPrefix); ok {
+		return isReserved(rest)
+	}
+	return slices.Contains(FeatureColumns, name) || name == StoredDatetime
+}
 
 // Missing reports whether a trimmed cell holds no value.
 func Missing(cell string) bool { return cell == "" || cell == "NA" }

@@ -1,0 +1,67 @@
+package importer
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+)
+
+var nanForms = sync.OnceValue(func() (forms struct{ cell, token *regexp.Regexp }) {
+	// "Nan" is left out, since it is a name.
+	forms.cell = regexp.MustCompile(`^(?:[-+]?(?:[qsQS]?(?:NaN|nan|NAN)[fqQ]?(?:\(\w*\))?|1\.#(?:QNAN|SNAN|IND)0*)|NaT|NA_real_|<NA>|na|#?N/A|n/a|NULL|null|\\N|#NUM!|#DIV/0!)$`)
+	forms.token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan)\b`)
+	return forms
+})
+
+// isNotANumber holds for what programs write in place of a missing number.
+func isNotANumber(text string) bool {
+	return len(text) <= len("-nan(0x8000000000000)") && strings.ContainsAny(text, "nN#") && nanForms().cell.MatchString(text)
+}
+
+// wordColumns returns the columns whose values are mostly words. In those, NaN is a word too.
+func wordColumns(s *sample) map[string]bool {
+	lead := map[string]int{} // of words over numbers
+	for _, it := range s.items {
+		for _, f := range it.columns {
+			switch {
+			case f.text == "" || isNotANumber(f.text):
+			case startsAsNumber(strings.TrimLeft(f.text, "+-.<>")):
+				lead[f.name]--
+			default:
+				lead[f.name]++
+			}
+		}
+	}
+	words := map[string]bool{}
+	for name, n := range lead {
+		words[name] = n > 0
+	}
+	return words
+}
+
+// dropNaN makes each missing number of a row a blank cell or a null. It comes after the row's id, whose hash has always counted them.
+func (c *converter) dropNaN() {
+	if c.layout.exported { // its text was stored as text
+		return
+	}
+	isMissing := func(f field) bool {
+		return isNotANumber(f.text) && !c.layout.wordColumns[f.name] && f.name != c.layout.id
+	}
+	for i, f := range c.item.columns {
+		if f.json != "" && isMissing(f) {
+			c.item.columns[i] = field{name: f.name, json: "null"}
+		}
+	}
+	c.item.columns = slices.DeleteFunc(c.item.columns, isMissing)
+}
+
+// withNullForNaN mends JSON that has a bare NaN, as Python writes it.
+func withNullForNaN(json string) string {
+	return nanForms().token.ReplaceAllStringFunc(json, func(token string) string {
+		if token[0] == '"' {
+			return token
+		}
+		return "null"
+	})
+}

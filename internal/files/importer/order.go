@@ -1,0 +1,159 @@
+package importer
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+)
+
+// fewRows is how many records a saved file may lose with no sign that it reaches past their rows. Removing the last entry is an ordinary edit.
+const fewRows = 2
+
+// rowOrder compares the order of a file's rows with that at its source's last import, and saves it for the next.
+//
+// A table that was cut between rows is a valid shorter one. But if the rows keep their order, a row that is missing
+// before one that is present was not lost to a cut. The order is a file in the state folder, of 8 bytes of hash
+// for each id. Without that file only rising ids show an order, so a failure to read or write it costs only a question.
+type rowOrder struct {
+	path string
+	// earlier has each id's place in the last import, from 1.
+	earlier seen
+	// reached is the earlier place of the latest row that had one. Changed is set once such a place has gone back.
+	reached uint64
+	changed bool
+
+	// sorted is about the ids of this file alone.
+	sorted sortedIDs
+
+	next   *os.File // nil if nothing is to be saved
+	hashes *bufio.Writer
+}
+
+func newRowOrder(url, source string) *rowOrder {
+	return &rowOrder{path: filepath.Join(stateDir(), fmt.Sprintf("tidewater-order-%d-%s", os.Getuid(), sourceKey(url, source)))}
+}
+
+// sourceKey stands for a source at a node, in the name of a file.
+func sourceKey(url, source string) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256([]byte(url+"\x00"+source)))
+}
+
+func orderKey(id string) string {
+	return string(binary.LittleEndian.AppendUint64(nil, xxh3.HashString(id)))
+}
+
+// readEarlier reads as much of the last import's order as there is.
+func (o *rowOrder) readEarlier() error {
+	file, err := os.Open(o.path)
+	if err != nil {
+		return nil //nolint:nilerr // there is none
+	}
+	defer file.Close()
+	hashes, hash := bufio.NewReader(file), make([]byte, len(orderKey("")))
+	for place := uint64(1); err == nil; place++ {
+		if n, _ := io.ReadFull(hashes, hash); n < len(hash) {
+			break
+		}
+		_, err = o.earlier.add(string(hash), place, 0)
+	}
+	return err
+}
+
+// record makes note write each id, for save.
+func (o *rowOrder) record() {
+	expire(filepath.Dir(o.path), unfinishedOrders)
+	if file, err := os.CreateTemp(filepath.Dir(o.path), unfinishedOrders); err == nil {
+		o.next, o.hashes = file, bufio.NewWriter(file)
+	}
+}
+
+// note takes the file's next row.
+func (o *rowOrder) note(_ *row, f *feature) {
+	if f.id == "" || errors.Is(f.err, errDuplicate) {
+		return
+	}
+	o.sorted.note(f.id)
+	key := orderKey(f.id)
+	if place := o.earlier.get(key); place > 0 {
+		o.changed, o.reached = o.changed || place < o.reached, place
+	}
+	if o.next != nil {
+		_, _ = o.hashes.WriteString(key) // save has the error
+	}
+}
+
+// doubt says why over a number of the records that the file lacks may have been lost to a cut, or returns nil.
+func (o *rowOrder) doubt(lacking []string, allowed int) error {
+	last, unknown, unproven := 0, 0, 0
+	for _, id := range lacking {
+		switch place := o.earlier.get(orderKey(id)); {
+		case place == 0 && o.sorted.passed(id) || place > 0 && place < o.reached && !o.changed:
+			continue
+		case place == 0:
+			unknown++
+		case !o.changed:
+			last++
+		}
+		unproven++
+	}
+	var why string
+	switch {
+	case unproven <= allowed:
+		return nil
+	case unproven > unknown+last:
+		why = "its rows are in another order than at the last import"
+	case last > 0:
+		why = "it lacks the rows that came last at the last import"
+	default:
+		why = "no import by this user on this machine has noted where the missing rows stood"
+	}
+	return fmt.Errorf("it may have been cut short, since %s. If the program that wrote it has finished without an error, add --whole", why)
+}
+
+// sortedIDs follows whether a file's ids rise, as text or as numbers do. If so, it shows its order by itself.
+type sortedIDs struct {
+	last                      string
+	count                     int
+	fellAsText, fellAsNumbers bool
+}
+
+// sortedRun is how many ids must rise before that is no chance.
+const sortedRun = 10
+
+func compareAsNumbers(a, b string) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+}
+
+func (s *sortedIDs) note(id string) {
+	s.fellAsText, s.fellAsNumbers = s.fellAsText || id < s.last, s.fellAsNumbers || compareAsNumbers(id, s.last) < 0
+	s.last, s.count = id, s.count+1
+}
+
+// passed reports whether the file has gone beyond the place of an id, in each order that it may have.
+func (s *sortedIDs) passed(id string) bool {
+	return s.count >= sortedRun && (!s.fellAsText || !s.fellAsNumbers) && (s.fellAsText || id < s.last) && (s.fellAsNumbers || compareAsNumbers(id, s.last) < 0)
+}
+
+// save puts the order that was noted in the place of the earlier one.
+func (o *rowOrder) save() {
+	if o.next != nil && o.hashes.Flush() == nil {
+		_ = os.Rename(o.next.Name(), o.path) // otherwise the earlier order stays
+	}
+}
+
+func (o *rowOrder) close() {
+	_ = o.earlier.close() // it is read no more
+	if o.next != nil {
+		o.next.Close()
+		_ = os.Remove(o.next.Name()) // it is gone if it was saved
+	}
+}
