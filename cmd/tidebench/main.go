@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRecordCommand(), newNemesisCommand(), newNoteCommand(), newJudgeCommand())
+	root.AddCommand(newAbridgeCommand(), newEmulateCommand())
 	root.AddCommand(newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), newRequestsCommand(), &cobra.Command{
 		Use:   "places",
 		Short: "Print the corpus's named bays and seas as GeoJSON",

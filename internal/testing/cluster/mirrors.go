@@ -18,9 +18,13 @@ func (s Spec) ports() int {
 	return portsPerNode * s.Nodes
 }
 
-// addMirror gives node i a mirror, on the host after its own.
+// addMirror gives node i a mirror, on the host after its own. If there is a host for every process, none shares one.
 func (s Spec) addMirror(dir string, i int, node *Node, card *steward.Card, settings config.Settings) (err error) {
-	statusAddr, addr := s.addresses(s.Nodes+i, i+1)
+	turn := i + 1
+	if len(s.Hosts) >= 2*s.Nodes {
+		turn = s.Nodes + i
+	}
+	statusAddr, addr := s.addresses(s.Nodes+i, turn)
 	node.MirrorDir, node.MirrorAddr, settings.Mirror = node.Dir+"-mirror", addr, addr
 	mirror := config.Mirror{Archive: node.Archive, Listen: config.ListenFor(addr), NodeKey: config.PublicKey(card.Key)}
 	if !s.Unadmitted {

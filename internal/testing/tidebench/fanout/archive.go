@@ -1,26 +1,23 @@
 package fanout
 
 import (
-	"bytes"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/transport/wire"
 )
 
 const (
-	// Loaded records are summarised in segments of segmentRecords, and written ones once there are bufferRecords.
-	segmentRecords, bufferRecords = 1 << 20, 1 << 13
+	// Written records are summarised once there are bufferRecords.
+	bufferRecords = 1 << 13
 	// The publisher has this long to fold the loaded records before the writes begin.
 	settling = time.Minute
 )
@@ -56,7 +53,7 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 	for _, versions := range ar.writes {
 		records := make([]*record.Record, len(versions))
 		for i, v := range versions {
-			if records[i], err = parse(a.corpus, new(corpus.Record), v); err != nil {
+			if records[i], err = abridged.Record(a.corpus, new(corpus.Record), v); err != nil {
 				return err
 			}
 		}
@@ -75,11 +72,6 @@ func (ar *archive) publish(a *alliance, number int, summarising chan struct{}) e
 		ar.layers = append(ar.layers, o.Layer(ar.manifest.Owner, l.Root))
 	}
 	return nil
-}
-
-func parse(c *corpus.Corpus, r *corpus.Record, v corpus.Version) (*record.Record, error) {
-	c.Fill(r, v)
-	return record.Parse(c.AppendJSON(make([]byte, 0, 1<<10), r))
 }
 
 // owner is a publisher with its clock.
@@ -131,47 +123,17 @@ type store struct {
 }
 
 func load(c *corpus.Corpus, number int, summarising chan struct{}) (*store, error) {
-	size := c.Members[number].Size
-	stored := make([][]byte, (size+segmentRecords-1)/segmentRecords)
-	var group errgroup.Group
-	for i := range stored {
-		summarising <- struct{}{}
-		group.Go(func() (err error) {
-			defer func() { <-summarising }()
-			var b summary.Builder
-			var made corpus.Record
-			for index := int64(i) * segmentRecords; index < min(int64(i+1)*segmentRecords, size); index++ {
-				r, err := parse(c, &made, corpus.Version{Key: corpus.Key{Archive: number, Index: uint64(index)}})
-				if err != nil {
-					return err
-				}
-				b.Add(0, r)
-			}
-			stored[i], err = write(b.Summary())
-			return err
-		})
-	}
-	st, err := &store{records: size}, group.Wait()
+	stored, err := abridged.Summarise(c, number, func(uint64) bool { return true }, summarising)
+	st := &store{records: c.Members[number].Size}
 	for i := 0; i < len(stored) && err == nil; i++ {
 		err = st.addSegment(stored[i])
 	}
 	return st, err
 }
 
-func write(s *summary.Summary) ([]byte, error) {
-	var stored bytes.Buffer
-	err := s.Write(&stored)
-	return bytes.Clone(stored.Bytes()), err
-}
-
 func (st *store) addSegment(stored []byte) error {
-	r := io.NewSectionReader(bytes.NewReader(stored), 0, int64(len(stored)))
-	name, err := summary.NameOf(r)
-	st.segments, st.bytes = append(st.segments, summary.Source{
-		Name:        name,
-		Load:        func() (*summary.Summary, error) { return summary.Read(r) },
-		LoadOutline: func() (*summary.Summary, error) { return summary.ReadOutline(r) },
-	}), st.bytes+len(stored)
+	source, err := abridged.Source(stored)
+	st.segments, st.bytes = append(st.segments, source), st.bytes+len(stored)
 	return err
 }
 
@@ -179,7 +141,7 @@ func (st *store) add(records []*record.Record) error {
 	if st.buffer, st.records = append(st.buffer, records...), st.records+int64(len(records)); len(st.buffer) < bufferRecords {
 		return nil
 	}
-	stored, err := write(summary.Of(st.buffer))
+	stored, err := abridged.Stored(summary.Of(st.buffer))
 	if st.buffer = nil; err != nil {
 		return err
 	}

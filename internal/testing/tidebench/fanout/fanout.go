@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"errors"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +15,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/oracle"
@@ -40,8 +40,8 @@ type Plan struct {
 	Scan float64
 }
 
-// start is when the writes begin: five days after the loaded records end.
-var start = clock.Instant{Wall: (corpus.Present + 5*corpus.Day) * 1e6, Mono: time.Hour}
+// start is when the writes begin.
+var start = clock.Instant{Wall: abridged.Start, Mono: time.Hour}
 
 // alliance is all that the searches run against.
 type alliance struct {
@@ -52,6 +52,12 @@ type alliance struct {
 	archives []archive
 	view     *view.Table
 	now      clock.Instant
+}
+
+// search is one of the mix's, with what each archive has for it and what it costs.
+type search struct {
+	abridged.Matches
+	costs
 }
 
 // Count carries out a plan on all cores.
@@ -75,7 +81,10 @@ func Count(plan Plan) (*Result, error) {
 	if err := a.publish(); err != nil {
 		return nil, err
 	}
-	searches := a.findMatches(m, oracle.New(c, a.names, 0, changes).Last(plan.Scan))
+	var searches []search
+	for _, found := range abridged.FindMatches(c, m, plan.Searches, oracle.New(c, a.names, 0, changes).Last(plan.Scan)) {
+		searches = append(searches, search{Matches: found})
+	}
 	if err := each(len(searches), func(i int) error { return a.run(i, &searches[i]) }); err != nil {
 		return nil, err
 	}
@@ -113,11 +122,7 @@ func (a *alliance) drawWrites(m *mix.Mix) (changes []oracle.Change) {
 
 // publish summarises the archives of the sample, the largest first, and puts their manifests in the view.
 func (a *alliance) publish() error {
-	bySize := make([]int, len(a.archives))
-	for i := range bySize {
-		bySize[i] = i
-	}
-	slices.SortStableFunc(bySize, func(x, y int) int { return cmp.Compare(a.corpus.Members[y].Size, a.corpus.Members[x].Size) })
+	bySize := abridged.BySize(a.corpus)
 	sample := cmp.Or(a.Sample, len(bySize))
 	a.view = view.New(a.members.Roster)
 	summarising := make(chan struct{}, runtime.GOMAXPROCS(0))

@@ -14,6 +14,7 @@ import (
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mixquery"
 	"tidewater/internal/transport/wire"
@@ -40,14 +41,14 @@ func (a *alliance) run(n int, s *search) error {
 		return err
 	}
 	req := planner.Request{Query: q, Page: query.Page{Limit: s.PageSize()}, Deadline: ask.DefaultDeadline, MaxFanout: -1}
-	pruner, floor := manifest.NewPruner(q, req.Page), s.floor()
+	pruner, floor := manifest.NewPruner(q, req.Page), s.Floor()
 	for number, ar := range a.archives {
 		if ar.manifest == nil {
 			continue
 		}
-		j, hits := pruner.Judge(ar.manifest, layers{a, everyone}), s.hits(number)
+		j, hits := pruner.Judge(ar.manifest, layers{a, everyone}), s.Hits(number)
 		for _, h := range hits {
-			if h.version.Stamp < ar.manifest.Signed-time.Second.Microseconds() && (j.RuledOut() || j.Bound() < h.Rank) {
+			if h.Version.Stamp < ar.manifest.Signed-time.Second.Microseconds() && (j.RuledOut() || j.Bound() < h.Rank) {
 				return fmt.Errorf("the manifest of %s hides %s from %s", a.names[number], h.ID, s.AppendJSON(nil, ""))
 			}
 		}
@@ -170,7 +171,7 @@ func (a *alliance) answer(s *search, l letter, t *trip) ([]byte, error) {
 		return reply.Append(nil), err
 	}
 	wanted, err := ask.ParseSearch(req.Payload)
-	hits := s.hits(int(l.to))
+	hits := s.Hits(int(l.to))
 	for len(hits) > 0 && wanted.Page.Floor != nil && hits[len(hits)-1].Rank < *wanted.Page.Floor {
 		hits = hits[:len(hits)-1]
 	}
@@ -179,7 +180,7 @@ func (a *alliance) answer(s *search, l letter, t *trip) ([]byte, error) {
 	for i, h := range hits[:min(len(hits), s.PageSize())] {
 		var body []byte
 		if i < wanted.Bodies {
-			parsed, err := parse(a.corpus, &r, h.version)
+			parsed, err := abridged.Record(a.corpus, &r, h.Version)
 			if err != nil {
 				return nil, err
 			}

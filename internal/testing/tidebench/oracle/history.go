@@ -68,7 +68,7 @@ func (h history) between(archive int, from, to uint64) []Change {
 // lives yields every version of a record, given all of its changes.
 func (o *Oracle) lives(key corpus.Key, loaded bool, changes []Change) iter.Seq[life] {
 	return func(yield func(life) bool) {
-		if loaded && !yield(lifeOf(&Change{Version: corpus.Version{Key: key}, Sent: math.MinInt64, Acked: o.loaded}, changes)) {
+		if loaded && (o.only == nil || o.only(key)) && !yield(lifeOf(&Change{Version: corpus.Version{Key: key}, Sent: math.MinInt64, Acked: o.loaded}, changes)) {
 			return
 		}
 		for i := range changes {

@@ -53,7 +53,8 @@ type Oracle struct {
 	loaded  int64
 	history history
 	changes int
-	skipped float64 // the share of each archive's loaded records, from the first, that a scan leaves out
+	skipped float64               // the share of each archive's loaded records, from the first, that a scan leaves out
+	only    func(corpus.Key) bool // which of the corpus's records were loaded; nil for all
 }
 
 // New returns the oracle of a loaded corpus, given the name of each archive, the moment at which the load
@@ -100,6 +101,13 @@ func (o *Oracle) Last(share float64) *Oracle {
 	last := *o
 	last.skipped = 1 - share
 	return &last
+}
+
+// Only returns the oracle of an alliance into which only some of the corpus's records were loaded.
+func (o *Oracle) Only(loaded func(corpus.Key) bool) *Oracle {
+	only := *o
+	only.only = loaded
+	return &only
 }
 
 // Matches calls visit, from many goroutines, with each record that matches a query once all changes are made.

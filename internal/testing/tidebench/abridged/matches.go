@@ -1,4 +1,4 @@
-package fanout
+package abridged
 
 import (
 	"math"
@@ -12,32 +12,33 @@ import (
 	"tidewater/internal/testing/tidebench/oracle"
 )
 
-// search is one of the mix's, with what each archive has for it and what it costs.
-type search struct {
+// Matches is one of a mix's searches, with what each archive has for it.
+type Matches struct {
 	*mix.Query
 	pages []atomic.Pointer[page] // by archive; nil for one with no match
-	costs
 }
 
 // page is one archive's best matches: one more than fit on the search's page, if it has so many.
 type page struct {
 	mu    sync.Mutex
-	hits  []hit
+	hits  []Hit
 	least atomic.Int64 // no lower rank can get on it
 }
 
-type hit struct {
+// Hit is a match, and its place in the order of a page.
+type Hit struct {
 	query.Position
-	version corpus.Version
+	Version corpus.Version
 }
 
-func (h hit) compare(o hit) int { return h.Compare(o.Position) }
+func (h Hit) compare(o Hit) int { return h.Compare(o.Position) }
 
-func (a *alliance) findMatches(m *mix.Mix, o *oracle.Oracle) []search {
-	searches, queries := make([]search, a.Searches), make([]*mix.Query, a.Searches)
+// FindMatches scans the corpus for the first n searches of a mix.
+func FindMatches(c *corpus.Corpus, m *mix.Mix, n int, o *oracle.Oracle) []Matches {
+	searches, queries := make([]Matches, n), make([]*mix.Query, n)
 	for i := range searches {
 		queries[i] = m.Query(uint64(i))
-		searches[i] = search{Query: queries[i], pages: make([]atomic.Pointer[page], len(a.archives))}
+		searches[i] = Matches{Query: queries[i], pages: make([]atomic.Pointer[page], len(c.Members))}
 	}
 	o.Matches(queries, func(i int, r *corpus.Record) {
 		slot := &searches[i].pages[r.Archive]
@@ -47,34 +48,35 @@ func (a *alliance) findMatches(m *mix.Mix, o *oracle.Oracle) []search {
 			slot.CompareAndSwap(nil, empty)
 		}
 		if p, rank := slot.Load(), r.Start*1e6; rank >= p.least.Load() {
-			p.add(hit{query.Position{Rank: rank, ID: a.corpus.Members[r.Archive].ID(r.Index)}, r.Version}, queries[i].PageSize()+1)
+			p.add(Hit{query.Position{Rank: rank, ID: c.Members[r.Archive].ID(r.Index)}, r.Version}, queries[i].PageSize()+1)
 		}
 	})
 	return searches
 }
 
-func (p *page) add(h hit, most int) {
+func (p *page) add(h Hit, most int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	at, _ := slices.BinarySearchFunc(p.hits, h, hit.compare)
+	at, _ := slices.BinarySearchFunc(p.hits, h, Hit.compare)
 	if p.hits = slices.Insert(p.hits, at, h); len(p.hits) >= most {
 		p.hits = p.hits[:most]
 		p.least.Store(p.hits[most-1].Rank)
 	}
 }
 
-func (s *search) hits(archive int) []hit {
+// Hits returns an archive's page, and one more match if it has one.
+func (s *Matches) Hits(archive int) []Hit {
 	if p := s.pages[archive].Load(); p != nil {
 		return p.hits
 	}
 	return nil
 }
 
-// floor returns the rank of the last record of the whole alliance's page, if that is full.
-func (s *search) floor() int64 {
+// Floor returns the rank of the last record of the whole alliance's page, if that is full.
+func (s *Matches) Floor() int64 {
 	var ranks []int64
 	for archive := range s.pages {
-		for _, h := range s.hits(archive) {
+		for _, h := range s.Hits(archive) {
 			ranks = append(ranks, h.Rank)
 		}
 	}
