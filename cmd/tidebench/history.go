@@ -51,7 +51,7 @@ func (r *recording) record(ctx context.Context, nodes []cluster.Node, during fun
 
 func newRecordCommand() *cobra.Command {
 	var r recording
-	var dir string
+	var dir, until string
 	var duration time.Duration
 	cmd := &cobra.Command{
 		Use:   "record --dir D --out HISTORY",
@@ -66,7 +66,11 @@ func newRecordCommand() *cobra.Command {
 			}
 			return r.record(cmd.Context(), nodes, func(*history.Log) error {
 				cmd.Println("recording for", duration)
-				clock.Sleep(cmd.Context(), duration)
+				for end := time.Now().Add(duration); time.Now().Before(end) && clock.Sleep(cmd.Context(), min(time.Until(end), time.Second/10)); {
+					if _, err := os.Stat(until); err == nil {
+						break
+					}
+				}
 				return cmd.Context().Err()
 			})
 		},
@@ -74,6 +78,7 @@ func newRecordCommand() *cobra.Command {
 	r.register(cmd)
 	cmd.Flags().StringVar(&dir, "dir", "", "the folder with cluster.json")
 	cmd.Flags().DurationVar(&duration, "duration", 3*time.Minute, "the length of the load")
+	cmd.Flags().StringVar(&until, "until", "", "end the load early once this file exists")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	return cmd
 }
@@ -99,12 +104,12 @@ func runningNodes(dir string) ([]cluster.Node, error) {
 
 func newNoteCommand() *cobra.Command {
 	var copied int64
-	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss}
+	kinds := []string{history.Down, history.Up, history.OldDisk, history.Restore, history.AcceptLoss, history.Upgrade}
 	cmd := &cobra.Command{
 		Use:   "note KIND ARCHIVE... >>NOTES",
 		Short: "Print a note of a fault, for judge",
 		Long: fmt.Sprintf("Print a note of a fault, for judge. Run it on the recorder's machine. KIND is one of %v.\n\n", kinds) +
-			"Note down and old-disk once the nodes have stopped, and the others before they start.",
+			"Note down and old-disk once the nodes have stopped, upgrade once no earlier release runs, and the others before the nodes start.",
 		Args: cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if !slices.Contains(kinds, args[0]) {

@@ -1,10 +1,10 @@
+//go:build deep
+
 package sim
 
 import (
-	"fmt"
 	"io"
 	"strconv"
-	"strings"
 	"testing"
 )
 
@@ -24,9 +24,6 @@ var failedWithClones = []uint64{
 }
 
 func TestEverySeedThatOnceFailed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes long under the race detector")
-	}
 	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying, "TestClones": RunCloning} {
 		seeds := onceFailed
 		if kind == "TestClones" {
@@ -39,31 +36,6 @@ func TestEverySeedThatOnceFailed(t *testing.T) {
 					t.Error(err)
 				}
 			})
-		}
-	}
-}
-
-// stillFailing has, by kind of run, the seeds that are expected to fail, and how. Once a change to the product lets one pass, move it to the lists above.
-var stillFailing = map[string]map[uint64]string{}
-
-// expectFailure returns an error unless a seed's outcome is the expected failure.
-func expectFailure(t *testing.T, seed uint64, cause string, outcome error) error {
-	if outcome == nil || !strings.Contains(outcome.Error(), cause) {
-		return fmt.Errorf("it no longer fails with %q: %s", cause, fmt.Sprint(outcome))
-	}
-	t.Logf("seed %d fails as expected: %.200s", seed, outcome)
-	return nil
-}
-
-func TestSeedsThatStillFail(t *testing.T) {
-	if testing.Short() {
-		t.Skip("takes long under the race detector")
-	}
-	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestForks": RunForking, "TestMirrors": RunMirrored, "TestClones": RunCloning} {
-		for seed, cause := range stillFailing[kind] {
-			if err := expectFailure(t, seed, cause, play(seed, 0, nil).Err()); err != nil {
-				t.Errorf("seed %d: %v", seed, err)
-			}
 		}
 	}
 }

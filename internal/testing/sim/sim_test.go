@@ -44,9 +44,6 @@ func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 				slow := time.AfterFunc(time.Minute, func() { t.Logf("seed %d is still running", *firstSeed+i) })
 				err := play(*firstSeed+i, *members, log).Err()
 				slow.Stop()
-				if cause, known := stillFailing[t.Name()][*firstSeed+i]; known && *members == 0 {
-					err = expectFailure(t, *firstSeed+i, cause, err)
-				}
 				if err != nil {
 					failures.Add(1)
 					t.Errorf("seed %d: %v", *firstSeed+i, err)

@@ -1,0 +1,70 @@
+# shellcheck shell=bash
+# Runs steps side by side, for run and deep/run. The caller defines `perform STEP`.
+logs=$(mktemp -d)
+cores_in_all=$(nproc)
+
+# What more than one lane needs is installed first, since only one apt-get can run at a time.
+if [[ $EUID == 0 ]] && ! hash ip nft strace flake8 mypy jq 2>/dev/null; then
+	apt-get update -qq
+	DEBIAN_FRONTEND=noninteractive apt-get install -qq --yes --no-install-recommends iproute2 nftables strace flake8 mypy jq >/dev/null
+fi
+
+# Some tests need fixed ports, and two lanes run them. So each test binary gets a network of its own, or no lanes run side by side.
+apart=()
+if unshare --net ip link set lo up 2>/dev/null; then
+	apart=(-exec "unshare --net sh -c 'ip link set lo up && exec \"\$@\"' -")
+fi
+
+# steps STEP... runs them in turn. The CPU time leaves out nodes that `cluster up` started.
+steps() {
+	local step verdict TIMEFORMAT='%0R s, CPU %0U + %0S s'
+	for step; do
+		verdict=ok
+		{ time perform "$step" >"$logs/$step.log" 2>&1 </dev/null || verdict=FAIL; } 2>"$logs/$step.time"
+		printf '%-4s %-15s %s\n' $verdict "$step" "$(<"$logs/$step.time")" | tee -a "$logs/verdicts"
+	done
+}
+
+# side_by_side LANE... A lane is a share of the cores, in 32nds, and the steps that run in turn on them.
+# No two lanes share a core, so a test of deadlines is never starved by another lane.
+side_by_side() {
+	local lane range words first own dealt=0 cores=()
+	if ((cores_in_all < 16 || ${#apart[@]} == 0)) || ! command -v taskset >/dev/null; then
+		for lane; do read -ra words <<<"$lane" && steps "${words[@]:1}"; done
+		return
+	fi
+	for range in $(taskset --cpu-list --pid $$ | sed 's/.*: //; s/,/ /g'); do
+		mapfile -t -O ${#cores[@]} cores < <(seq "${range%-*}" "${range#*-}")
+	done
+	set -m # each lane is a process group, and does not ignore SIGINT
+	trap 'for job in $(jobs -p); do kill -- "-$job"; done; exit 1' INT TERM
+	for lane; do
+		read -ra words <<<"$lane"
+		first=$((dealt * cores_in_all / 32)) dealt=$((dealt + words[0]))
+		own=${cores[*]:first:dealt * cores_in_all / 32 - first}
+		{ taskset --cpu-list --pid "${own// /,}" $BASHPID >/dev/null && steps "${words[@]:1}"; } &
+	done
+	set +m
+	wait
+}
+
+# report LANE... prints the output of each step that did not pass, and fails if there is one.
+report() {
+	local lane step passed=0 failed=0
+	for lane; do
+		for step in ${lane#* }; do
+			if grep -q "^ok  *$step " "$logs/verdicts"; then
+				passed=$((passed + 1))
+			else
+				failed=$((failed + 1))
+				printf '\n== %s failed; this is %s\n' "$step" "$logs/$step.log"
+				grep -Ev '^(ok|\?) +\s' "$logs/$step.log" || true
+			fi
+		done
+	done
+	printf '\n%d passed, %d failed\n' $passed $failed
+	grep ^FAIL "$logs/verdicts" || true
+	grep -h '^SKIPPED' "$logs"/*.log || true
+	echo "$SECONDS s in all; every step's output is in $logs"
+	((failed == 0))
+}
