@@ -75,11 +75,12 @@ func (c *Controller) note(now, lag, wait time.Duration) {
 	c.lag = min(lag, most)
 }
 
-// AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price.
-func (c *Controller) AdmitAsk(now, lag, queued time.Duration, bid Bid) bool {
+// AdmitAsk notes how long an ask waits to be read, and then for a worker. It reports whether its bid meets this node's own price,
+// and the price of its member's line.
+func (c *Controller) AdmitAsk(now, lag time.Duration, queued Delay, bid Bid) bool {
 	c.passage.noteSearch(now)
-	c.note(now, lag, lag+queued)
-	return bid.Meets(c.OwnPrice(now))
+	c.note(now, lag, lag+queued.Common)
+	return bid.Meets(max(c.OwnPrice(now), ownPrice(queued.Line)))
 }
 
 // SearchWaited notes the lag as a search begins, and how long it has waited to.
@@ -94,7 +95,10 @@ func (c *Controller) SearchWaited(now, lag, waited time.Duration) {
 	c.mean = c.planning.At(now)
 }
 
-// OwnPrice returns the price of an ask here.
+// Self returns the member that New was given.
+func (c *Controller) Self() wire.NodeID { return c.self }
+
+// OwnPrice returns the price here of a write, and of an ask whose member has no long line.
 func (c *Controller) OwnPrice(now time.Duration) Price { return ownPrice(c.waits.At(now)) }
 
 // Report returns what this node tells others.

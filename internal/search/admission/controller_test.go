@@ -163,14 +163,14 @@ func TestASaturatedOwnerTurnsAwayLowBidsAndStillPlans(t *testing.T) {
 	b := newBench(1000)
 	for range 1000 {
 		b.now += ms
-		b.AdmitAsk(b.now, 0, 120*ms, 0)
+		b.AdmitAsk(b.now, 0, Delay{Common: 120 * ms}, 0)
 	}
 	for cost, want := range map[float64]bool{4: true, 60: false} {
-		if b.AdmitAsk(b.now, 0, 120*ms, NewTicket(1000, 0).Bid(cost)) != want {
+		if b.AdmitAsk(b.now, 0, Delay{Common: 120 * ms}, NewTicket(1000, 0).Bid(cost)) != want {
 			t.Errorf("the ask of a search of %v is not treated as it should be", cost)
 		}
 	}
-	if !b.AdmitAsk(b.now, 0, time.Second, 0) || b.Quote(b.now) > 0 {
+	if !b.AdmitAsk(b.now, 0, Delay{Common: time.Second}, 0) || b.Quote(b.now) > 0 {
 		t.Error("an ask with no bid, or a search, is refused")
 	}
 }
@@ -256,7 +256,7 @@ func TestALoneNodeIsPricedThoughSomeOfItsWorkIsPrompt(t *testing.T) {
 	for range 100 {
 		b.feed(150*ms, ms, 9*ms)
 		b.feed(0, ms, ms)
-		b.AdmitAsk(b.now, 0, 0, 0)
+		b.AdmitAsk(b.now, 0, Delay{}, 0)
 	}
 	if price := b.Quote(b.now); NewTicket(1, 0).Budget(price) > 0 {
 		t.Errorf("the price is %.1f", price)

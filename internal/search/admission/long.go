@@ -18,6 +18,12 @@ func (q *Queue[T]) countLong(member wire.NodeID, change int) {
 	q.rivals += min(f.long, 1) - before
 }
 
+// countPlace notes that a job has gained or lost its place.
+func (q *Queue[T]) countPlace(j *Job[T], change int) {
+	j.placed, q.placed = change > 0, q.placed+change
+	q.flows[j.member()].placed += change
+}
+
 func (q *Queue[T]) share() int { return max(longPlaces(q.cores)/max(q.rivals, 1), 1) }
 
 // outranks reports whether a job has under half of the time that another has left at some moment.
@@ -25,10 +31,10 @@ func (j *Job[T]) outranks(other *Job[T], at time.Duration) bool {
 	return j.Deadline-at < (other.Deadline-at)/2
 }
 
-// held counts the places of a member's jobs. If beside is not nil, it leaves out the jobs which that one outranks.
-func (q *Queue[T]) held(now time.Duration, member wire.NodeID, beside *Job[T]) (places int) {
+// held counts the places of a job's member, but for those of the jobs that it outranks.
+func (q *Queue[T]) held(now time.Duration, beside *Job[T]) (places int) {
 	for _, j := range q.running {
-		if j.placed && j.member() == member && (beside == nil || !beside.outranks(j, now)) {
+		if j.placed && j.member() == beside.member() && !beside.outranks(j, now) {
 			places++
 		}
 	}
@@ -37,40 +43,39 @@ func (q *Queue[T]) held(now time.Duration, member wire.NodeID, beside *Job[T]) (
 
 // nextLong returns which waiting job gets the next place: the most urgent that is within its member's share, or else the
 // most urgent. A member's far more patient jobs do not count against it. There must be a job that waits.
-func (q *Queue[T]) nextLong(now time.Duration) (at int, entitled bool) {
+func (q *Queue[T]) nextLong(now time.Duration) (at int) {
 	var room [8]wire.NodeID
 	full := room[:0] // members that have their share, and so also for any later deadline
 	for i, j := range q.long {
 		if slices.Contains(full, j.member()) {
 			continue
 		}
-		if q.held(now, j.member(), j) < q.share() {
-			return i, true
+		if q.held(now, j) < q.share() {
+			return i
 		}
 		full = append(full, j.member())
 	}
-	return 0, false
+	return 0
 }
 
-// displaces reports whether a job must give up its place to the one that is next. It must if it is the least urgent of
-// all that have one, and is outranked; or the least urgent of a member that has more than its share, while the other has
-// less.
-func (q *Queue[T]) displaces(now time.Duration, j *Job[T]) bool {
+// displaced returns the job that must give up its place to the one that is next, or nil. It is the least urgent of
+// those that mustYield.
+func (q *Queue[T]) displaced(now time.Duration) (last *Job[T]) {
 	if len(q.long) == 0 || q.longMayStart() {
-		return false
+		return nil
 	}
-	lastOfAll := true
-	for _, other := range q.running {
-		if other.placed && other.Deadline > j.Deadline {
-			if lastOfAll = false; other.member() == j.member() {
-				return false
-			}
+	next := q.long[q.nextLong(now)]
+	for _, j := range q.running {
+		if j.placed && (last == nil || j.Deadline > last.Deadline) && q.mustYield(j, next) {
+			last = j
 		}
 	}
-	at, entitled := q.nextLong(now)
-	next, holds := q.long[at], q.held(now, j.member(), nil)
-	if lastOfAll && next.outranks(j, j.started) && (entitled || next.member() == j.member() || holds > q.share()) {
-		return true
-	}
-	return holds > q.share() && q.held(now, next.member(), nil) < q.share()
+	return last
+}
+
+// mustYield reports whether next has a better claim to a place than the job that has it. Urgency alone gives none to a
+// member that has its share, against another that has no more: asks that have waited long enough are all urgent.
+func (q *Queue[T]) mustYield(j, next *Job[T]) bool {
+	over, under := q.flows[j.member()].placed > q.share(), q.flows[next.member()].placed < q.share()
+	return over && under || next.outranks(j, j.started) && (over || under || j.member() == next.member())
 }

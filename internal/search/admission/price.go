@@ -14,7 +14,8 @@
 //
 // There are two prices. The alliance's follows the median lag of the members, and refuses work before it starts.
 // A node's own follows its waits, and refuses only what would run there. So a few saturated machines cost only the
-// searches that they are asked for. Writes also pay for members that are behind, who may be their witnesses.
+// searches that they are asked for. A wait that only one member has raises only that member's price. Writes also
+// pay for members that are behind, who may be their witnesses.
 //
 // The package does no I/O, and takes times on the monotonic clock. journal/admission.md has the measurements.
 package admission

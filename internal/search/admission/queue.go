@@ -43,9 +43,10 @@ func (j *Job[T]) Cancelled() bool { return j.cancelled.Load() }
 
 // flow is one member's waiting jobs, the earliest deadline first.
 type flow[T any] struct {
-	jobs  []*Job[T]
-	bytes int
-	long  int // its long jobs, running or waiting
+	jobs   []*Job[T]
+	bytes  int
+	long   int // its long jobs, running or waiting
+	placed int // those of them that have places
 	// used is the service that the member has had, on the queue's virtual clock.
 	used time.Duration
 }
@@ -54,6 +55,7 @@ type flow[T any] struct {
 // greedy one delays mainly itself. Only some of the workers may be on long jobs, so short ones never
 // wait for those, and members share those places too (long.go). It is safe for concurrent use.
 type Queue[T any] struct {
+	self  wire.NodeID
 	cores int
 
 	mu      sync.Mutex
@@ -66,17 +68,19 @@ type Queue[T any] struct {
 	rivals  int // members that have long jobs
 	running []*Job[T]
 
-	// newest is the latest arrival among the short jobs that have been started, and waited is how long that job waited.
-	newest, waited time.Duration
-	lastStart      time.Duration // of any short job
+	newest    newest
+	lastStart time.Duration // of any short job
+	spell     spell         // of the newest job's wait
 
 	virtual time.Duration // used, of the flow that was served last
 	most    time.Duration // used, of any flow
 	cost    time.Duration // the smoothed time of a short job
 }
 
-// NewQueue returns a queue for a node with so many cores.
-func NewQueue[T any](cores int) *Queue[T] { return &Queue[T]{cores: cores} }
+// NewQueue returns a queue for a machine of the member self, with so many cores.
+func NewQueue[T any](self wire.NodeID, cores int) *Queue[T] {
+	return &Queue[T]{self: self, cores: cores}
+}
 
 // longPlaces lets long jobs use every core, and one wait for the disk.
 func longPlaces(cores int) int { return cores + 1 }
@@ -97,7 +101,7 @@ func (q *Queue[T]) Push(j *Job[T]) bool {
 		return false
 	}
 	if q.jobs == 0 {
-		q.waited, q.lastStart = 0, j.Arrived
+		q.newest, q.lastStart = newest{}, j.Arrived
 	}
 	if len(f.jobs) == 0 {
 		f.used, q.waiting = max(f.used, q.virtual), append(q.waiting, f)
@@ -132,10 +136,11 @@ func (q *Queue[T]) Pop(now time.Duration) (j *Job[T]) {
 	defer q.mu.Unlock()
 	switch {
 	case q.longMayStart():
-		at, _ := q.nextLong(now)
+		at := q.nextLong(now)
 		j = q.long[at]
 		q.long = slices.Delete(q.long, at, at+1)
-		j.placed, j.yields, q.placed = true, false, q.placed+1
+		j.yields = false
+		q.countPlace(j, 1)
 	case q.jobs > 0:
 		j = q.popShort(now)
 	default:
@@ -160,9 +165,7 @@ func (q *Queue[T]) popShort(now time.Duration) (j *Job[T]) {
 		q.waiting = slices.Delete(q.waiting, next, next+1)
 	}
 	q.jobs, q.virtual, q.lastStart = q.jobs-1, f.used, now
-	if j.Arrived >= q.newest {
-		q.newest, q.waited = j.Arrived, now-j.Arrived
-	}
+	q.newest.add(start{j.member(), j.Arrived, now})
 	return j
 }
 
@@ -181,9 +184,9 @@ func (q *Queue[T]) Stops(now time.Duration, j *Job[T]) bool {
 		q.countLong(j.member(), 1)
 	}
 	if !j.placed && q.placed < longPlaces(q.cores) {
-		j.placed, q.placed = true, q.placed+1
+		q.countPlace(j, 1)
 	}
-	j.yields = j.yields || !j.placed || q.displaces(now, j)
+	j.yields = j.yields || !j.placed || j == q.displaced(now)
 	return j.yields
 }
 
@@ -197,7 +200,7 @@ func (q *Queue[T]) Done(now time.Duration, j *Job[T], again bool) (more bool) {
 	at := slices.Index(q.running, j)
 	q.running = slices.Delete(q.running, at, at+1)
 	if j.placed {
-		j.placed, q.placed = false, q.placed-1
+		q.countPlace(j, -1)
 	}
 	f, took := q.flows[j.member()], min(now-j.started, slice)
 	if again {
@@ -228,17 +231,6 @@ func (q *Queue[T]) Cancel(from wire.MachineID, id uint64) {
 			}
 		}
 	}
-}
-
-// Delay returns how long short jobs now wait, as measured. Jobs that others have overtaken
-// do not count, since a greedy member's line is no reason to refuse anybody else.
-func (q *Queue[T]) Delay(now time.Duration) time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.jobs == 0 {
-		return 0
-	}
-	return q.waited + max(now-q.lastStart, 0)
 }
 
 // Wait estimates how long a new job would wait.

@@ -22,7 +22,7 @@ func push(t *testing.T, q *Queue[struct{}], from wire.MachineID, id uint64, dead
 }
 
 func TestLongJobsLeaveAWorkerForShortOnes(t *testing.T) {
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	for id := range uint64(70) {
 		push(t, q, 1, id, 10*time.Second)
 	}
@@ -37,7 +37,7 @@ func TestLongJobsLeaveAWorkerForShortOnes(t *testing.T) {
 			q.Done(now, j, true)
 		}
 		short := &job{From: 1, Arrived: now, Deadline: now + 100*ms}
-		if !q.Push(short) || q.Pop(now) != short || q.Delay(now) > 0 {
+		if !q.Push(short) || q.Pop(now) != short || q.Delay(now, 1).Common > 0 {
 			t.Fatal("a short job waits for long ones")
 		}
 		q.Done(now, short, false)
@@ -51,7 +51,7 @@ func TestLongJobsLeaveAWorkerForShortOnes(t *testing.T) {
 }
 
 func TestTheLeastUrgentLongJobGivesItsPlaceToAnUrgentOne(t *testing.T) {
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	var jobs []*job
 	for id, deadline := range []time.Duration{9 * time.Second, 10 * time.Second, 750 * ms} {
 		jobs = append(jobs, push(t, q, 1, uint64(id), deadline))
@@ -79,7 +79,7 @@ func makeLong(q *Queue[struct{}]) *job {
 }
 
 func TestOneMembersLongJobsLeaveOthersTheirShareOfThePlaces(t *testing.T) {
-	q := NewQueue[struct{}](2)
+	q := NewQueue[struct{}](Nobody, 2)
 	var placed []*job
 	for id := range uint64(40) {
 		push(t, q, 1, id, 700*ms+time.Duration(id))
@@ -103,7 +103,7 @@ func TestOneMembersLongJobsLeaveOthersTheirShareOfThePlaces(t *testing.T) {
 }
 
 func TestAMembersPatientJobDoesNotKeepItsUrgentOneWaiting(t *testing.T) {
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	push(t, q, 1, 1, 9*time.Second)
 	own := makeLong(q)
 	push(t, q, 2, 1, 10*time.Second)
@@ -112,16 +112,16 @@ func TestAMembersPatientJobDoesNotKeepItsUrgentOneWaiting(t *testing.T) {
 	makeLong(q)
 	urgent := push(t, q, 1, 2, 750*ms)
 	makeLong(q)
-	if q.Stops(slice, own) || !q.Stops(slice, other) {
-		t.Fatal("the least urgent job does not yield")
+	if q.Stops(slice, other) || !q.Stops(slice, own) {
+		t.Fatal("the member's own patient job is not the one that yields")
 	}
-	if q.Done(slice, other, true); q.Pop(slice) != urgent {
+	if q.Done(slice, own, true); q.Pop(slice) != urgent {
 		t.Error("the urgent job does not get the place")
 	}
 }
 
 func TestOnlyItsOwnMemberCancelsAJob(t *testing.T) {
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	running, waiting := push(t, q, 1, 1, time.Second), push(t, q, 1, 2, time.Second)
 	q.Pop(0)
 	if q.Cancel(2, 1); q.Stops(0, running) {
@@ -135,7 +135,7 @@ func TestOnlyItsOwnMemberCancelsAJob(t *testing.T) {
 }
 
 func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	var now, open atomic.Int64
 	var group sync.WaitGroup
 	for seed := range uint64(6) {
@@ -164,9 +164,9 @@ func TestEveryJobEndsOnceAmongManyWorkers(t *testing.T) {
 
 func BenchmarkAnAskThatMeetsNoOther(b *testing.B) {
 	c := New(Nobody, func() int { return 1000 })
-	q := NewQueue[struct{}](1)
+	q := NewQueue[struct{}](Nobody, 1)
 	for now := time.Hour; b.Loop(); now += 100 * time.Microsecond {
-		c.AdmitAsk(now, 0, q.Delay(now), 0)
+		c.AdmitAsk(now, 0, q.Delay(now, wire.MachineID(now>>10)%1000), 0)
 		q.Push(&job{From: wire.MachineID(now>>10) % 1000, Arrived: now, Deadline: now + time.Second})
 		j := q.Pop(now)
 		c.Heard(now, j.member(), c.Report(now))

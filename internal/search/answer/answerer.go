@@ -84,7 +84,7 @@ type job = admission.Job[ask.Request]
 
 // New returns an Answerer for a store that has just been opened.
 func New(cfg Config) *Answerer {
-	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Cores)}
+	a := &Answerer{cfg: cfg, queue: admission.NewQueue[ask.Request](cfg.Admission.Self(), cfg.Cores)}
 	if cfg.HearsOfAllDeletes {
 		a.lately.known = cfg.Clock().Mono
 	}
@@ -124,7 +124,7 @@ func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) 
 	req.Payload = bytes.Clone(req.Payload)
 	a.rate.add(now.Mono)
 	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
-	if a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono), req.Bid) &&
+	if a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono, from), req.Bid) &&
 		a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil

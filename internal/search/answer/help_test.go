@@ -4,11 +4,13 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+
+	"tidewater/internal/search/admission"
 )
 
 func TestIdleWorkersHelpButLeaveACoreFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a := New(Config{Cores: 4, Wake: func() {}})
+		a := New(Config{Admission: admission.New(admission.Nobody, nil), Cores: 4, Wake: func() {}})
 		parts, proceed := make(chan struct{}, 10), make(chan struct{})
 		for range cap(parts) {
 			parts <- struct{}{}
