@@ -255,7 +255,9 @@ func numbered(prefix string, n int) (ids []string) {
 // write returns when the API would acknowledge.
 func write(ctx context.Context, n *Node, ops []store.Op) (planner.Token, error) {
 	ack, err := n.Write(ctx, ops)
-	time.Sleep(ack.Wait)
+	for wait := ack.Hold(); wait > 0; wait = ack.Hold() {
+		time.Sleep(wait)
+	}
 	return ack.Token, err
 }
 

@@ -10,8 +10,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/VictoriaMetrics/metrics"
@@ -54,11 +52,6 @@ type Node struct {
 	share     *cpu.Share
 	// longWrites has a place for each core, and one for a write that waits for the disk.
 	longWrites chan struct{}
-	// gaveUp is when a write last ended its wait for the mirror or the witnesses in vain.
-	gaveUp atomic.Pointer[time.Time]
-
-	mu      sync.Mutex
-	changed chan struct{} // closed and replaced whenever turned-away writes may succeed
 
 	statusMoved chan struct{}
 	stopping    chan error // why Run must end
@@ -108,7 +101,7 @@ func listen(cfg peer.Config) (mesh, error) {
 
 // open is Open on any disk and network.
 func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, error), cfg *config.Config, log *slog.Logger) (*Node, error) {
-	n := &Node{clock: clock.System(), log: log, cfg: cfg, changed: make(chan struct{}), statusMoved: make(chan struct{}, 1), unlock: func() {}}
+	n := &Node{clock: clock.System(), log: log, cfg: cfg, statusMoved: make(chan struct{}, 1), unlock: func() {}}
 	n.stopping, n.leaving.removed = make(chan error, 1), make(chan struct{}, 1)
 	n.givingWay, n.share = make(chan struct{}, 1), cpu.NewShare()
 	n.noisy = logs.Bounded(log)
@@ -138,7 +131,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	n.member, err = core.Open(core.Config{
 		Key: cfg.Key, Chain: n.chain, Place: at.place, Machine: at.machine, System: at.system, Home: home, Data: data, Reserve: reserve, Net: n.mesh, Clock: n.clock, Lag: n.mesh.Lag, Entropy: rand.Reader,
 		Pledge: cfg.PledgeKind(), Sealed: cfg.Sealed(), Release: Release(), About: cfg.About, KeptBytes: cfg.KeptBytes(), Cores: cores, Within: work.Within, Spare: spare,
-		Wake: n.tasks.wake, Changed: n.announceChange, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
+		Wake: n.tasks.wake, Changed: func() { notify(n.statusMoved) }, RosterChanged: n.rosterChanged, Restart: n.askRestart, Failed: n.failed,
 		BadReply: n.badReply, LastingAsk: n.threads.lendForLastingAsks, Mirror: cfg.MirrorKey.Key(), Stop: n.stop, Log: log,
 		StopReading: n.mesh.StopReading,
 	})

@@ -44,18 +44,3 @@ func (n *Node) logStatus(ctx context.Context) {
 		wait(ctx, n.statusMoved, core.Idle)
 	}
 }
-
-func (n *Node) nextChange() <-chan struct{} {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	return n.changed
-}
-
-// announceChange lets waiting writes try again.
-func (n *Node) announceChange() {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	close(n.changed)
-	n.changed = make(chan struct{})
-	notify(n.statusMoved)
-}

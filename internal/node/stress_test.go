@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/node/core"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
@@ -94,7 +95,7 @@ func (l *ledger) keepWriting(ctx context.Context, dice seeded.Dice, n *Node, pre
 		id := fmt.Sprint(prefix, i)
 		ops := put("dune", id)
 		if dice.IntN(20) == 0 {
-			ops = append(ops, put(fmt.Sprint("sand", i), numbered("long", longWrite)...)...)
+			ops = append(ops, put(fmt.Sprint("sand", i), numbered("long", core.LongWrite)...)...)
 		}
 		if n.AdmitWrite(-1, time.Now()) != nil {
 			continue

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/core"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/transport/wire"
@@ -33,10 +34,10 @@ func TestAWriteThatNoWitnessHearsOfIsRefusedInTime(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		a.isolate(0)
 		n := a.machines[0].node()
-		for _, records := range []int{1, longWrite} {
+		for _, records := range []int{1, core.LongWrite} {
 			began := time.Now()
 			_, err := write(t.Context(), n, put("dune", numbered("r", records)...))
-			if took := time.Since(began); !errors.Is(err, witness.ErrUnwitnessed) && !errors.Is(err, witness.ErrCutOff) || took < witnessWait || took > longWitnessWait/2 {
+			if took := time.Since(began); !errors.Is(err, witness.ErrUnwitnessed) && !errors.Is(err, witness.ErrCutOff) || took < core.WriteWait || took > core.LongWriteWait/2 {
 				t.Errorf("a write of %d gave %v after %v", records, err, took)
 			}
 		}
@@ -49,7 +50,7 @@ func TestAWriteThatNoWitnessHearsOfIsRefusedInTime(t *testing.T) {
 func TestWritesThatStoodInLineDoNotEachWaitForTheWitnessesAnew(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		n, began := a.machines[0].node(), time.Now()
-		time.Sleep(2 * witnessWait)
+		time.Sleep(2 * core.WriteWait)
 		if _, err := write(WaitingSince(t.Context(), began), n, put("dune", "r")); err != nil {
 			t.Errorf("after a long line with nothing wrong: %v", err)
 		}
@@ -60,7 +61,7 @@ func TestWritesThatStoodInLineDoNotEachWaitForTheWitnessesAnew(t *testing.T) {
 				t.Fatal("a write was acknowledged")
 			}
 		}
-		if took := time.Since(began); took < witnessWait || took > witnessWait+time.Second {
+		if took := time.Since(began); took < core.WriteWait || took > core.WriteWait+time.Second {
 			t.Errorf("ten refusals took %v", took)
 		}
 	})
@@ -79,16 +80,16 @@ func TestAWriteOutlastsAShortCut(t *testing.T) {
 
 func TestOnlyALongWriteWaitsOnForWitnessesWhoseDisksStall(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
-		const stall = 4 * witnessWait
+		const stall = 4 * core.WriteWait
 		a.lose(func(_, _ wire.NodeID, kind wire.Kind, body []byte) bool {
 			return kind == wire.Witness && witness.IsAddendum(body)
 		})
 		time.AfterFunc(stall, a.heal)
 		began := time.Now()
-		if _, err := write(t.Context(), a.machines[0].node(), put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) > witnessWait+time.Second {
+		if _, err := write(t.Context(), a.machines[0].node(), put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) > core.WriteWait+time.Second {
 			t.Errorf("a short write gave %v after %v", err, time.Since(began))
 		}
-		if a.machines[0].mustWrite(put("dune", numbered("r", longWrite)...)); time.Since(began) < stall {
+		if a.machines[0].mustWrite(put("dune", numbered("r", core.LongWrite)...)); time.Since(began) < stall {
 			t.Error("the long write was acknowledged during the stall")
 		}
 	})
@@ -139,13 +140,13 @@ func TestTheWaitsBeforeAndAfterTheStoreShareOneLimit(t *testing.T) {
 			return kind == wire.Witness && witness.IsAddendum(body)
 		})
 		time.Sleep(time.Second)
-		time.AfterFunc(witnessWait*2/3, func() {
+		time.AfterFunc(core.WriteWait*2/3, func() {
 			for _, m := range witnesses {
 				m.start()
 			}
 		})
 		began := time.Now()
-		if _, err := write(t.Context(), n, put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) != witnessWait {
+		if _, err := write(t.Context(), n, put("dune", "r")); !errors.Is(err, witness.ErrUnwitnessed) || time.Since(began) != core.WriteWait {
 			t.Errorf("the write gave %v after %v", err, time.Since(began))
 		}
 	})
@@ -155,9 +156,9 @@ func TestTheWaitsBeforeAndAfterTheStoreShareOneLimit(t *testing.T) {
 func TestTimeInTheStoreIsNoWaitForTheWitnesses(t *testing.T) {
 	inAlliance(t, 4, func(t *testing.T, a *alliance) {
 		ops := put("dune", "r")
-		ops[0].Queued = func() { time.Sleep(2 * witnessWait) }
+		ops[0].Queued = func() { time.Sleep(2 * core.WriteWait) }
 		began := time.Now()
-		if a.machines[0].mustWrite(ops); time.Since(began) < 2*witnessWait {
+		if a.machines[0].mustWrite(ops); time.Since(began) < 2*core.WriteWait {
 			t.Error("the store did not hold the write up")
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/record"
@@ -113,7 +112,6 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 		}
 		return err
 	})
-	held := time.Now().Add(ack.Wait) // it is waited out after the turn, so that it holds up no other write
 	if endDelete != nil {
 		if r := removalBy(b, ack, err); r.Seq == permit.UnknownSeq {
 			go endDelete(r) // a 503 promises nothing, and whatever acknowledges the delete later waits too
@@ -121,24 +119,14 @@ func (s *server) writeInTurn(w http.ResponseWriter, r *http.Request, b batch) er
 			endDelete(r)
 		}
 	}
-	waitOut(held, ack.Holds)
+	for wait := ack.Hold(); wait > 0; wait = ack.Hold() { // after the turn, so that it holds up no other write
+		time.Sleep(wait)
+	}
 	if err != nil {
 		return s.refusal(r, err)
 	}
 	w.Header().Set(writeHeader, ack.Token.String())
 	return nil
-}
-
-// holdPoll is how often a delete looks whether the searches that hold its records have released them.
-const holdPoll = 250 * time.Millisecond
-
-func waitOut(end time.Time, holds *core.Holds) {
-	for holds != nil && time.Until(end) > holdPoll {
-		time.Sleep(holdPoll)
-		left := holds.Left()
-		end = clock.Sooner(end, time.Now().Add(left))
-	}
-	time.Sleep(time.Until(end))
 }
 
 // removalBy returns what the outcome of some deletes says of their records.

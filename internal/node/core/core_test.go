@@ -76,12 +76,21 @@ func (r *rig) run(d time.Duration) {
 	}
 }
 
-// write returns nil if the write may be acknowledged.
-func (r *rig) write(ops ...store.Op) error {
-	ack, err := r.Write(ops)
-	if ack.Ticket != nil {
+// Write steps a batch until its outcome is known.
+func (r *rig) Write(ops []store.Op) (Ack, error) {
+	w := r.NewWrite(ops, 0, func() {})
+	for w.State().Works() {
+		w.Step()
+	}
+	if w.State() < Holding {
 		r.t.Fatal("a lone node has nobody to wait for")
 	}
+	return w.Outcome()
+}
+
+// write returns nil if the write may be acknowledged.
+func (r *rig) write(ops ...store.Op) error {
+	_, err := r.Write(ops)
 	return err
 }
 

@@ -4,34 +4,56 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
-	"tidewater/internal/storage/mirror"
 )
 
-// Holds is a delete's wait for the searches that have its records. It is known from the start how long that can last,
-// but it ends sooner if their planners release the records. One goroutine at a time may use it, once the Ticket is done.
-type Holds struct {
-	ticket *Ticket
-	own    time.Duration  // when the searches that this node answered are over
-	asking *mirror.Ticket // nil unless the mirror has been asked again
+// holdPoll is how often a delete looks whether the searches that hold its records have released them.
+const holdPoll = 250 * time.Millisecond
+
+// holds is what a Write waits out while it is Holding, beside its receipt's Held. The times are on the monotonic clock. It is
+// known from the start how long that can last, but a delete ends sooner if the searches' planners release its records.
+type holds struct {
+	searched time.Duration // when the searches that this node answered are over
+	leased   time.Duration // when no other process of the mirror can answer without the write
+	reviewAt time.Duration
 }
 
-// Left returns how long the reply must still be held back. It does not wait: what the mirror says counts in a later call.
-func (h *Holds) Left() time.Duration {
-	t, m := h.ticket, h.ticket.member
-	now := m.cfg.Clock()
-	// Each estimate is safe by itself, and a later one may count searches for a record that was written again.
-	if h.own > now.Mono {
-		h.own = min(h.own, now.Mono+m.Answerer.Held(now, t.deleted...))
+func (w *Write) heldUntil() time.Duration { return max(w.searched, w.receipt.Held, w.leased) }
+
+func (w *Write) beginHolding() { w.state, w.reviewAt = Holding, w.now()+holdPoll }
+
+func (w *Write) hold() time.Duration {
+	now := w.now()
+	if len(w.deleted) > 0 && w.reviewAt <= now && now < w.heldUntil() {
+		w.review()
 	}
-	if h.asking != nil {
-		if receipt := h.asking.Receipt(nil); receipt != nil {
-			if h.asking = nil; receipt.Err == nil && receipt.Process == t.process {
-				t.held = min(t.held, receipt.Held)
+	switch left := w.heldUntil() - now; {
+	case left <= 0:
+		w.state = Ended
+		return 0
+	case len(w.deleted) > 0:
+		return min(left, w.reviewAt-now)
+	default:
+		return left
+	}
+}
+
+// review asks both machines again how long searches hold the deleted records. What the mirror says counts in a later review.
+func (w *Write) review() {
+	m := w.member
+	now := m.cfg.Clock()
+	w.reviewAt = now.Mono + holdPoll
+	// Each estimate is safe by itself, and a later one may count searches for a record that was written again.
+	if w.searched > now.Mono {
+		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))
+	}
+	if w.shipped != nil {
+		if receipt := w.shipped.Receipt(nil); receipt != nil {
+			if w.shipped = nil; receipt.Err == nil && receipt.Process == w.receipt.Process {
+				w.receipt.Held = min(w.receipt.Held, receipt.Held)
 			}
 		}
 	}
-	if h.asking == nil && t.held-now.Mono > ask.DefaultDeadline+ask.Hold {
-		h.asking = m.Leader.Ship(t.deleted)
+	if w.shipped == nil && w.receipt.Held-now.Mono > ask.DefaultDeadline+ask.Hold {
+		w.shipped = m.Leader.Ship(w.deleted)
 	}
-	return max(h.own, t.Held()) - now.Mono
 }

@@ -22,7 +22,7 @@ func (m *Member) openLeader() error {
 		Data: cfg.Data, Store: m.Store, Mirror: cfg.Mirror, Entropy: cfg.Entropy, Acknowledged: acknowledged.Seq(),
 		Standing: m.standing, Met: m.Witness.MirrorMet, Roster: cfg.Chain.Current, Log: cfg.Log,
 		Wake:    func() { cfg.Wake(Mirroring) },
-		Changed: func() { cfg.Wake(Witnessing); cfg.Changed() },
+		Changed: func() { cfg.Wake(Witnessing); m.changed() },
 		Stop: func(cause error) {
 			if errors.Is(cause, mirror.ErrBehind) {
 				cfg.Restart(cause.Error())

@@ -68,6 +68,8 @@ type Config struct {
 	Cores int
 	// Within is as for a planner.
 	Within func(limit time.Duration, do func()) (finished bool)
+	// Published, if not nil, returns what the manifest is to cover in place of a snapshot. A simulation uses it to stand for more records than it stores.
+	Published func(*store.Snapshot) manifest.Snapshot
 	// Spare is how the store may use idle cores. Each of its Merges needs one more runner of Compacting.
 	Spare store.Spare
 
@@ -75,7 +77,7 @@ type Config struct {
 	Wake func(Task)
 	// LastingAsk, if not nil, says that an ask is keeping its worker for long. It must not block.
 	LastingAsk func()
-	// Changed says that writes which were turned away may now succeed.
+	// Changed says that the status of the Witness or the Leader has. It must not block.
 	Changed func()
 	// RosterChanged is told of each newly stored roster.
 	RosterChanged func(*roster.Roster)
@@ -102,7 +104,10 @@ type Member struct {
 	Admission *admission.Controller
 	Leader    *mirror.Leader // nil without a mirror
 
-	inFlight atomic.Int64 // bytes of the records that are being written, if there is a mirror
+	inFlight   atomic.Int64 // bytes of the records that are being written, if there is a mirror
+	turnedAway turnedAway
+	// gaveUp is when, on the monotonic clock, a write last ended its wait for the mirror or the witnesses in vain.
+	gaveUp atomic.Pointer[time.Duration]
 
 	submitting sync.Mutex
 	cfg        Config
@@ -143,7 +148,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Publisher = manifest.OpenPublisher(manifest.Config{
 		FS: vfs.Sub(cfg.Data, datadir.SummaryDir), Key: cfg.Key, Self: self.ID, Entropy: cfg.Entropy,
 		Alliance: cfg.Chain.Current().Alliance(), Release: cfg.Release, About: cfg.About,
-		Snapshot: func() manifest.Snapshot { return m.Store.Snapshot() },
+		Snapshot: m.published,
 		MayVouch: func(now clock.Instant) bool { return m.Witness.Leased(now) },
 		FirstEra: func() manifest.Era { return m.Witness.FirstEra() },
 		Wake:     waker(Gossiping), WakeMaintain: waker(Summarising),
@@ -159,7 +164,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	m.Witness, err = witness.Open(witness.Config{
 		Self: self.ID, Key: cfg.Key, Chain: cfg.Chain, Place: cfg.Place, Machine: cfg.Machine, System: cfg.System, Setting: cfg.Pledge, Data: cfg.Data, Home: cfg.Home,
 		Store: m.Store, Publisher: m.Publisher, View: m.View, Net: cfg.Net, Rand: newRand(),
-		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: cfg.Changed, Stop: cfg.Stop,
+		Wake: waker(Witnessing), Sealed: cfg.Sealed, Changed: m.changed, Stop: cfg.Stop,
 		Mirror: cfg.Mirror, MirrorLevel: m.mirrorLevel,
 		Announce: func() { m.Gossip.Announce(cfg.Clock()) },
 		Relay:    func(held *manifest.Manifest) { m.Gossip.Relay(cfg.Clock(), held) },
@@ -189,6 +194,13 @@ func Open(cfg Config) (_ *Member, err error) {
 		BadReply: cfg.BadReply, Workers: cfg.Cores, Admission: m.Admission, Clock: cfg.Clock, Within: cfg.Within,
 	})
 	return m, nil
+}
+
+func (m *Member) published() manifest.Snapshot {
+	if m.cfg.Published != nil {
+		return m.cfg.Published(m.Store.Snapshot())
+	}
+	return m.Store.Snapshot()
 }
 
 // seed returns a maker of random sources.
@@ -255,6 +267,11 @@ func (m *Member) Receive(from wire.MachineID, kind wire.Kind, body []byte) error
 
 // LinkDown says that messages to a peer may have been lost.
 func (m *Member) LinkDown(peer wire.MachineID) { m.Planner.LinkDown(peer) }
+
+func (m *Member) changed() {
+	m.turnedAway.changed()
+	m.cfg.Changed()
+}
 
 func (m *Member) rosterChanged(r *roster.Roster) {
 	m.Witness.RosterChanged()

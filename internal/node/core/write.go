@@ -1,29 +1,69 @@
 package core
 
 import (
-	"errors"
 	"time"
 
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/model/record"
 	"tidewater/internal/search/answer"
 	"tidewater/internal/search/planner"
-	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 )
 
-// opOverhead is more than the log adds to a record and its id.
-const opOverhead = 32
+// WriteState is what a Write does in its next step. Their order is what makes an acknowledgement safe.
+type WriteState uint8
 
-// Ack is the outcome of a write that reached the store.
-type Ack struct {
-	Token planner.Token
-	// Ticket, unless it is nil, must be done before any reply. The caller steps or abandons it.
-	Ticket *Ticket
-	// Wait is how long to hold the reply back, until no search can return a deleted record.
-	Wait time.Duration
-	// Holds, unless it is nil, can show later that less will do.
-	Holds *Holds
+// The states of a Write. It passes through them in order, skips those that it does not need, and may end in any.
+const (
+	// TurnedAway waits out a refusal that normally ends in a moment. Only Admitting and Storing lead back to it.
+	TurnedAway WriteState = iota
+	// Admitting has the pledge admit the records, so a silent node is never ruled out wrongly, and widens
+	// the summary, so no beat vouches for a manifest that lacks them.
+	Admitting
+	// Storing syncs them to the store.
+	Storing
+	// Stored tells the searches of any deletes, and hands the write on.
+	Stored
+	// AwaitingMirror lasts until the mirror has synced the write too, and its searches see it.
+	AwaitingMirror
+	// AwaitingWitnesses begins once the mark has the sequence, so a rolled-back data folder is noticed. It lasts until a write
+	// quorum have synced the summary and the sequence. They can then describe a silent node, show up a rolled-back machine, and
+	// stop an outdated copy. If that took long, it leads back to AwaitingMirror, once.
+	AwaitingWitnesses
+	// AwaitingLeases lasts until it is known when any other process of the mirror, such as a copy of its folder, stops answering.
+	AwaitingLeases
+	// Holding waits out those leases and, for a delete, the searches that hold its records on either machine. The outcome is final.
+	Holding
+	// Ended allows the reply.
+	Ended
+)
+
+// Works reports whether the state's step uses the CPU or the disk, and leads to another state without waiting.
+func (s WriteState) Works() bool { return Admitting <= s && s <= Stored }
+
+// Write is one batch on its way to a reply. One goroutine at a time may use it.
+type Write struct {
+	member *Member
+	state  WriteState
+	wake   func()
+	err    error
+	token  planner.Token
+	patience
+
+	ops     []store.Op
+	records []*record.Record
+	deleted []string // from Stored on, only if the outcome says that they are gone
+	bytes   int64    // of the records in the log, at most
+	// queued says that the batch has had its place in the store's queue. It is then never tried again, since later writes of its records have been let go.
+	queued bool
+
+	admitted
+	shipped   *mirror.Ticket  // nil unless the mirror has yet to reply
+	receipt   mirror.Receipt  // its last reply, with the longest Held
+	witnessed *witness.Ticket // nil unless writes are witnessed
+	quorum    bool            // a write quorum of witnesses have stored the write
+	holds
 }
 
 // EarlierDeletes returns an op that is written alone and changes nothing. It waits as a second attempt
@@ -32,89 +72,107 @@ func EarlierDeletes() store.Op {
 	return store.Op{Kind: store.Delete, ID: answer.AnyID, MayBeAbsent: true}
 }
 
-// Write applies a batch. The order of its steps is what makes an acknowledgement safe:
-//
-//  1. The pledge admits the records, so a silent node is never ruled out wrongly.
-//  2. The summary widens, so no beat vouches for a manifest that lacks them.
-//  3. The store syncs them.
-//  4. The mirror, if there is one, syncs them too, and its searches see them.
-//  5. The mark learns the sequence, so a rolled-back data folder is noticed.
-//  6. A write quorum of witnesses sync the summary and the sequence, if the pledge is manifest.
-//     They can then describe a silent node, show up a rolled-back machine, and stop an outdated copy.
-//  7. Any other process of the mirror, such as a copy of its folder, stops answering.
-//  8. Deletes wait out the searches that hold their records, on either machine.
-//
-// A refusal by the store comes with an Ack too. It tells of earlier writes, which may
-// still be waiting: the first attempt of a delete, say.
-func (m *Member) Write(ops []store.Op) (Ack, error) {
-	records := make([]*record.Record, 0, len(ops))
-	var deleted []string
-	var size int64
+// opOverhead is more than the log adds to a record and its id.
+const opOverhead = 32
+
+// NewWrite returns a Write whose first step is due. Lined is how long the batch has stood in line behind others.
+// Wake says that a step is due early, and must not block.
+func (m *Member) NewWrite(ops []store.Op, lined time.Duration, wake func()) *Write {
+	w := &Write{member: m, state: Admitting, wake: wake, ops: ops, records: make([]*record.Record, 0, len(ops))}
 	for _, op := range ops {
 		if op.Kind == store.Delete {
-			deleted = append(deleted, op.ID)
+			w.deleted = append(w.deleted, op.ID)
 		} else {
-			records, size = append(records, op.Record), size+int64(len(op.Record.JSON)+len(op.Record.ID)+opOverhead)
+			w.records, w.bytes = append(w.records, op.Record), w.bytes+int64(len(op.Record.JSON)+len(op.Record.ID)+opOverhead)
+		}
+	}
+	w.beginWaiting(lined, len(ops) >= LongWrite || w.bytes >= longBytes)
+	if len(ops) > 0 && ops[0].Queued != nil {
+		letGo := ops[0].Queued
+		ops[0].Queued = func() {
+			w.queued = true
+			letGo()
 		}
 	}
 	if len(ops) == 1 && ops[0].MayBeAbsent && ops[0].ID == answer.AnyID {
-		ops = nil
+		w.ops = nil
 	}
-	if len(records) > 0 {
-		if err := m.keepReserve(); err != nil {
-			return Ack{}, err
-		}
-	}
-	release, err := m.Witness.Admit(records)
-	if err != nil {
-		return Ack{}, err
-	}
-	defer release()
-	if m.Leader != nil {
-		if size > 0 { // the store may commit all that are in flight as one
-			defer m.inFlight.Add(-size)
-			size = m.inFlight.Add(size)
-		}
-		if err := m.Leader.Admit(size); err != nil {
-			return Ack{}, err
-		}
-	}
-	era := m.Witness.EraName()
-
-	widened := m.Publisher.Widen(records)
-	seq, applied := m.Store.Apply(ops)
-	widened()
-	if store.Refused(applied) && !m.Witness.Status().Answers {
-		return Ack{}, witness.ErrRecovering // the disk may be old, so it proves nothing about an id
-	}
-	if store.Refused(applied) {
-		seq = m.Store.Seq()
-	} else if applied != nil {
-		return Ack{}, applied
-	}
-
-	now, t := m.cfg.Clock(), &Ticket{member: m, seq: seq}
-	ack := Ack{Token: planner.Token{Archive: m.Self.Archive, Incarnation: era, Seq: seq}, Ticket: t}
-	if len(deleted) > 0 && (applied == nil || errors.Is(applied, store.ErrNotFound)) {
-		t.deleted, ack.Wait = deleted, m.Answerer.Deleted(now, seq, deleted...)
-		ack.Holds = &Holds{ticket: t, own: now.Mono + ack.Wait}
-	}
-	if m.Leader != nil {
-		t.shipped = m.Leader.Ship(t.deleted)
-		return ack, applied
-	}
-	if err := t.commit(now); err != nil {
-		return Ack{}, err
-	}
-	if t.witnessed == nil {
-		ack.Ticket = nil
-	}
-	return ack, applied
+	return w
 }
 
-func (m *Member) keepReserve() error {
-	if m.cfg.Reserve == nil {
-		return nil
+// State returns what the next step does.
+func (w *Write) State() WriteState { return w.state }
+
+// Step does the work of the present state, and returns how long until the next step is due. That is zero if the state has changed.
+func (w *Write) Step() (wait time.Duration) {
+	switch w.state {
+	case TurnedAway:
+		w.waited, w.state = w.now()-w.began, Admitting
+		w.member.turnedAway.remove(w)
+	case Admitting:
+		return w.admit()
+	case Storing:
+		return w.store()
+	case Stored:
+		w.handOn()
+	case AwaitingMirror:
+		return w.awaitMirror()
+	case AwaitingWitnesses:
+		return w.awaitWitnesses()
+	case AwaitingLeases:
+		return w.awaitLeases()
+	case Holding:
+		return w.hold()
+	case Ended:
 	}
-	return m.cfg.Reserve.Fill(datadir.ReserveSize(m.Store.SegmentBytes()))
+	return 0
 }
+
+// Abandon ends a write that is waiting, and is not yet Holding, with the error of that wait.
+func (w *Write) Abandon() {
+	switch w.state {
+	case TurnedAway:
+		w.member.turnedAway.remove(w)
+		w.end(w.err)
+	case AwaitingMirror:
+		w.end(w.member.mirrorLate())
+	default:
+		if w.witnessed != nil {
+			w.witnessed.Abandon()
+		}
+		w.end(witness.ErrUnwitnessed)
+	}
+}
+
+// end ends the write with no token.
+func (w *Write) end(err error) { w.state, w.err, w.token = Ended, err, planner.Token{} }
+
+// Ack is the outcome of a write that reached the store.
+type Ack struct {
+	Token planner.Token
+	// Wait is the longest that the reply must still be held back.
+	Wait  time.Duration
+	write *Write
+}
+
+// Outcome returns what the reply says, from Holding on. A refusal by the store comes with an Ack too. It tells
+// of earlier writes, which may still be waiting: the first attempt of a delete, say.
+func (w *Write) Outcome() (Ack, error) {
+	if w.state != Holding {
+		return Ack{Token: w.token}, w.err
+	}
+	return Ack{w.token, max(w.heldUntil()-w.now(), 0), w}, w.err
+}
+
+// Hold takes a step of a write that is Holding. The reply may be sent once it returns zero, and otherwise it is due again after that long.
+func (a Ack) Hold() time.Duration {
+	if a.write == nil {
+		return 0
+	}
+	return a.write.Step()
+}
+
+// Witnessed reports whether a write quorum of witnesses have stored the write.
+func (w *Write) Witnessed() bool { return w.quorum }
+
+func (w *Write) now() time.Duration { return w.member.cfg.Clock().Mono }

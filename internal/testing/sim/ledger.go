@@ -53,11 +53,10 @@ type Write struct {
 	began, acked time.Duration
 	shownAt      time.Duration // when the first search that showed it ended
 	pairing      pairing
-	patience     time.Duration // how much longer it waits for its witnesses, as a long write does
-	durable      bool          // the store has said so
-	marked       bool          // the mark surely holds it, or shows that it is a copy
-	synced       bool          // so it does after a loss of power, since no witness had to store the write
-	witnessed    bool          // the node's setting has a write quorum store it
+	durable      bool // the store has said so
+	marked       bool // the mark surely holds it, or shows that it is a copy
+	synced       bool // so it does after a loss of power, since no witness had to store the write
+	witnessed    bool // the node's setting has a write quorum store it
 	traces       traces
 	forgiven     bool // it is lost, and that broke no promise
 	forgivenAt   time.Duration

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
 	"tidewater/internal/transport/wire"
 )
 
@@ -96,7 +97,7 @@ func (p *process) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {
 		w.onWitness(p.node)
 	}
-	if _, cut := w.cuts[between(from, dest)]; cut || p.muted && kind == wire.Gossip || w.chance(w.Weather.Loss) {
+	if _, cut := w.cuts[between(from, dest)]; cut || p.loses(kind, body) || w.chance(w.Weather.Loss) {
 		return true
 	}
 	delay := p.spent + w.delay(from, dest) + w.upTo(w.Weather.Jitter)
@@ -117,6 +118,11 @@ func (p *process) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 		}
 	})
 	return true
+}
+
+// loses reports whether a message is of a sort that the process cannot get through, although its links are up.
+func (p *process) loses(kind wire.Kind, body []byte) bool {
+	return p.muted && kind == wire.Gossip || p.unheard && kind == wire.Witness && witness.IsAddendum(body)
 }
 
 // carried returns a message as it arrives.

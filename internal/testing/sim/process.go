@@ -71,12 +71,12 @@ type process struct {
 	dead    bool
 	paused  bool
 	muted   bool // all of its gossip is lost
+	unheard bool // all that it sends of its writes to its witnesses is lost
 	// resumedAt is when its last pause ended, and backlog what waits for the current one to.
 	resumedAt time.Duration
 	backlog   []func()
 
 	due          [core.Tasks]time.Duration // of each task's next run
-	blocked      []func()                  // writes that wait for a pledge
 	diskHurt     bool                      // its disk has failed it, so errors are expected
 	diskFailures []time.Duration           // when
 	setting      pledge.Kind               // at its start
@@ -266,10 +266,6 @@ func (p *process) changed() {
 	if n := p.node; p.alone && status.Answers && len(p.chain.Current().Members) > 1 { // this is its first check by others, as at a start
 		p.alone, n.orphaned = false, n.orphaned || p.orphans()
 	}
-	for _, retry := range p.blocked {
-		w.after(w.upTo(taskDelay), p, retry)
-	}
-	p.blocked = nil
 }
 
 // failed takes an error that a sound disk and sound peers never cause.

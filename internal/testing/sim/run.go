@@ -14,7 +14,9 @@ const (
 	maxSmallEvents = 150_000
 	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
 	// so that the run is judged to its end.
-	smallNodes = 32
+	smallNodes = 16
+	// maxIdleEvents is the most a second for each machine of an alliance that has healed, and has no clients. The busiest need 20.
+	maxIdleEvents = 50
 )
 
 // Run plays one seed: an alliance of the given size (or a small one, for zero) starts,
@@ -132,7 +134,19 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	if w.checkHealing(c, f); withMirrors && w.violation == nil {
 		w.checkMirrors()
 	}
+	w.checkQuiet()
 	return w
+}
+
+// checkQuiet requires that no storm of messages or steps outlasts the faults.
+func (w *World) checkQuiet() {
+	const seconds = 5
+	before := w.scheduled
+	w.Advance(seconds * time.Second)
+	rate := (w.scheduled - before) / seconds / uint64(len(w.Machines()))
+	if rate > maxIdleEvents {
+		w.violate("each idle machine causes %d events a second", rate)
+	}
 }
 
 // members returns the nodes that have not been removed.

@@ -259,6 +259,8 @@ func (s *story) doAt(n *Node, c command) {
 		"vouch":        n.Vouch,
 		"ready":        func() { s.Await(time.Minute, n.Ready) },
 		"restart":      func() { n.Kill(); n.Start(); s.Await(time.Minute, n.Ready) },
+		"stall":        func() { n.process.unheard = true },
+		"unstall":      func() { n.process.unheard = false },
 		"mute":         func() { n.process.muted = true },
 		"skew":         func() { n.Skew = c.duration("by") },
 		"set":          func() { c.setPledge(n) },
@@ -306,9 +308,6 @@ func (s *story) puts(c command) (ops []store.Op) {
 // send waits for the reply, unless the client goes away.
 func (s *story) send(n *Node, c command, ops ...store.Op) {
 	began, write := s.now, n.Write(ops...)
-	if c.has("long") {
-		write.patience = time.Minute
-	}
 	if s.unheard = write; !c.has("unheard") {
 		s.awaitReply(n, c, began, write)
 	}

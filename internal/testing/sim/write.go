@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/internal/membership/pledge"
@@ -12,9 +13,6 @@ import (
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/store"
 )
-
-// A write waits for its witnesses for witnessWait, and looks every linkPoll whether they are in reach, as in a real node.
-const witnessWait, linkPoll = 3 * time.Second, 100 * time.Millisecond
 
 // ErrNoReply is the outcome of a request to a node that is not running.
 var ErrNoReply = errors.New("the node did not reply")
@@ -53,110 +51,116 @@ func (n *Node) Write(ops ...store.Op) *Write {
 	for _, op := range ops {
 		write.values = append(write.values, idValue{op.ID, op.Record})
 	}
-	p := n.process
-	p.attempt(write, ops)
-	if write.began == 0 && !write.Done {
-		n.world.after(witnessWait, p, func() { write.Done = write.Done || write.began == 0 })
-	}
+	r := &request{process: n.process, write: write}
+	r.Write = n.process.NewWrite(ops, 0, func() { r.stepAfter(n.world.upTo(taskDelay)) })
+	r.step()
 	return write
 }
 
-func (p *process) attempt(write *Write, ops []store.Op) {
-	if write.Done {
+// request takes a real write through its steps, as a request's goroutine does, and tells the model what each has done.
+type request struct {
+	*core.Write
+	process *process
+	write   *Write
+	due     time.Duration // of its next step, or zero
+}
+
+func (r *request) stepAfter(wait time.Duration) {
+	w := r.process.node.world
+	at := w.now + max(wait, time.Microsecond)
+	if r.due != 0 && r.due <= at {
 		return
 	}
-	n, w := p.node, p.node.world
-	archive := n
+	r.due = at
+	w.after(at-w.now, r.process, func() {
+		if r.due == at && !r.write.Done {
+			r.due = 0
+			r.step()
+		}
+	})
+}
+
+func (r *request) step() {
+	p, w := r.process, r.process.node.world
+	for !p.dead {
+		state, seq := r.State(), p.Store.Seq()
+		if state == core.Ended {
+			r.reply()
+			return
+		}
+		wait := r.Step()
+		switch state {
+		case core.Storing:
+			r.noteStoring(seq)
+		case core.Stored:
+			_, err := r.Outcome()
+			r.write.marked = r.write.durable && err == nil && !p.dead && p.Leader == nil && p.node.original == nil
+		default:
+		}
+		if wait == 0 && w.Dawdle > 0 && w.chance(0.5) {
+			wait = time.Microsecond + w.upTo(w.Dawdle)
+		}
+		if wait > 0 {
+			r.stepAfter(wait)
+			return
+		}
+	}
+}
+
+// noteStoring enters a write in the ledger, unless the store has turned it away. Before is the store's sequence until then.
+func (r *request) noteStoring(before uint64) {
+	p, write := r.process, r.write
+	n, w, archive := p.node, p.node.world, p.node
 	if n.original != nil && n.original.doubled && n.loyal != nil { // both take the archive's writes
 		archive = n.original
 	}
-	write.Node, write.witnessed = archive, p.setting == pledge.Manifest && len(p.witnesses()) > 0
-	write.traces.madeAt, write.pairing = w.now, n.pairing()
-	before := p.Store.Seq()
-	ack, err := p.Write(ops)
+	ack, err := r.Outcome()
+	w.logf("%s writes %v: %v, error %v", n.Archive, write.values, ack.Token, err)
 	if err != nil && p.Store.Seq() > before {
 		if n.disk.notedAt == archive.notedAt { // a new note does not bring back one that the data lacks
 			n.disk.notedAt = w.now
 		}
 		archive.notedAt = w.now
 	}
-	write.Token, write.Err = ack.Token, err
-	w.logf("%s writes %v: %v, wait %v, error %v", n.Archive, write.values, ack.Token, ack.Wait, err)
-	switch {
-	case errors.Is(err, witness.ErrPending):
-		p.blocked = append(p.blocked, func() { p.attempt(write, ops) })
-		return
-	case errors.Is(err, witness.ErrCutOff):
-		w.after(linkPoll, p, func() { p.attempt(write, ops) })
-		return
-	case errors.Is(err, witness.ErrSealed), errors.Is(err, witness.ErrRecovering), errors.Is(err, witness.ErrNotAdmitted),
-		errors.Is(err, witness.ErrDropping), errors.Is(err, mirror.ErrAway):
-		write.Done = true
-		return
-	case errors.Is(err, store.ErrNotFound):
-		// To a client this says that the record is gone, as much as a delete's acknowledgement does.
-		write.began = w.now
-		archive.add(write)
-		p.reply(write, ack, func() { write.durable = true })
+	if turnedAway(err) {
 		return
 	}
-	write.began, write.durable = w.now, err == nil && !p.dead
-	archive.add(write)
-	archive.writes, n.disk.writes = append(archive.writes, write), append(n.disk.writes, write)
-	if err != nil {
-		p.failed(err)
-		write.Done = true
-		return
+	write.Node, write.Token, write.began = archive, ack.Token, w.now
+	write.witnessed = p.setting == pledge.Manifest && len(p.witnesses()) > 0
+	write.traces.madeAt, write.pairing = w.now, n.pairing()
+	// "Not found" tells a client that the record is gone, as much as a delete's acknowledgement does.
+	if archive.add(write); !errors.Is(err, store.ErrNotFound) {
+		write.durable = err == nil && !p.dead
+		archive.writes, n.disk.writes = append(archive.writes, write), append(n.disk.writes, write)
 	}
-	write.marked = write.durable && p.Leader == nil && n.original == nil
-	p.reply(write, ack, func() { write.marked = write.durable && p.node.original == nil }) // an original's mark is not its clone's
 }
 
-// reply acknowledges a write once its witnesses and its wait allow, and then calls also.
-func (p *process) reply(write *Write, ack core.Ack, also func()) {
-	w := p.node.world
-	acknowledge := func() {
-		if write.Done, write.acked = true, w.now; !w.Unjudged {
-			p.trace(write)
+// turnedAway reports whether an error is one that a sound disk allows.
+func turnedAway(err error) bool {
+	return slices.ContainsFunc([]error{
+		witness.ErrPending, witness.ErrCutOff, witness.ErrUnwitnessed, witness.ErrSealed, witness.ErrRecovering, witness.ErrNotAdmitted, witness.ErrDropping, mirror.ErrAway,
+	}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// reply ends the request, and acknowledges the write unless it has failed.
+func (r *request) reply() {
+	p, w, write := r.process, r.process.node.world, r.write
+	_, write.Err = r.Outcome()
+	if write.Done = true; write.Err != nil && !errors.Is(write.Err, store.ErrNotFound) {
+		if w.logf("%s gives up write %v: %v", p.node.Archive, write.values, write.Err); !turnedAway(write.Err) {
+			p.failed(write.Err)
 		}
-		// The node is held to its setting, and also to whichever of the witnesses and the mark it says it has used.
-		if write.synced = ack.Ticket == nil || !ack.Ticket.Witnessed; write.witnessed || !write.synced {
-			write.traces.promised = min(pledge.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
-		}
-		also()
+		return
 	}
-	stepping, due := true, never
-	var step func()
-	step = func() {
-		if !stepping {
-			return
-		}
-		var wait time.Duration
-		var err error
-		if stepping = false; ack.Ticket != nil {
-			var done bool
-			wait, done, err = ack.Ticket.Step(p.clock(), func() { w.after(w.upTo(taskDelay), p, step) })
-			if stepping = !done && w.now < write.began+witnessWait+write.patience; !done && !stepping {
-				err = ack.Ticket.Abandon()
-			}
-			ack.Wait = max(ack.Wait, p.started+ack.Ticket.Held()-write.began)
-		}
-		switch left := write.began + ack.Wait - w.now; {
-		case stepping:
-			if at := w.now + wait; at < due || due <= w.now {
-				due = at
-				w.after(wait, p, step)
-			}
-		case err != nil:
-			w.logf("%s gives up write %v: %v", p.node.Archive, ack.Token, err)
-			write.Err, write.Done = err, true
-		case left <= 0 && !p.dead:
-			acknowledge()
-		default:
-			w.after(max(left, 0), p, acknowledge)
-		}
+	if write.acked = w.now; !w.Unjudged {
+		p.trace(write)
 	}
-	step()
+	// The node is held to its setting, and also to whichever of the witnesses and the mark it says it has used.
+	if write.synced = !r.Witnessed(); write.witnessed || !write.synced {
+		write.traces.promised = min(pledge.WriteQuorum(len(write.traces.witnesses)), len(write.traces.witnesses))
+	}
+	write.marked = write.Err == nil && p.node.original == nil // an original's mark is not its clone's
+	write.durable = true
 }
 
 func (v idValue) String() string {

@@ -1,0 +1,156 @@
+package core
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/search/planner"
+	"tidewater/internal/storage/datadir"
+	"tidewater/internal/storage/store"
+)
+
+// The steps of a Write on its own machine: from TurnedAway to Stored.
+
+// linkPoll is how often a write that was turned away looks whether the witnesses are back in reach.
+const linkPoll = 100 * time.Millisecond
+
+// admitted is what a Write has from Admitting to Stored.
+type admitted struct {
+	changes  uint64 // turnedAway.changes, before it was admitted
+	release  func() // ends the pledge's admission
+	widened  func() // tells the publisher that the store has the records, or never will
+	inFlight int64  // its part of Member.inFlight
+}
+
+func (w *Write) admit() time.Duration {
+	m := w.member
+	w.changes = m.turnedAway.count()
+	if len(w.records) > 0 {
+		if err := m.keepReserve(); err != nil {
+			return w.refuse(err)
+		}
+	}
+	var err error
+	if w.release, err = m.Witness.Admit(w.records); err != nil {
+		return w.refuse(err)
+	}
+	if m.Leader != nil {
+		var together int64 // the store may commit all that are in flight as one
+		if w.inFlight = w.bytes; w.bytes > 0 {
+			together = m.inFlight.Add(w.bytes)
+		}
+		if err := m.Leader.Admit(together); err != nil {
+			w.leave()
+			return w.refuse(err)
+		}
+	}
+	w.token = planner.Token{Archive: m.Self.Archive, Incarnation: m.Witness.EraName()}
+	w.widened, w.state = m.Publisher.Widen(w.records), Storing
+	return 0
+}
+
+// leave gives up the write's admission.
+func (w *Write) leave() {
+	w.member.inFlight.Add(-w.inFlight)
+	w.release()
+}
+
+func (w *Write) store() time.Duration {
+	m := w.member
+	w.token.Seq, w.err = m.Store.Apply(w.ops)
+	w.widened()
+	switch refused := store.Refused(w.err); {
+	case refused && !m.Witness.Status().Answers:
+		w.err = witness.ErrRecovering // the disk may be old, so it proves nothing about an id
+	case refused:
+		w.token.Seq = m.Store.Seq()
+		fallthrough
+	case w.err == nil:
+		w.state = Stored
+		return 0
+	}
+	w.leave()
+	return w.refuse(w.err)
+}
+
+// refuse ends a write that has changed nothing or failed, unless it may be tried again.
+func (w *Write) refuse(err error) time.Duration {
+	passes := errors.Is(err, witness.ErrPending) || errors.Is(err, witness.ErrCutOff) || errors.Is(err, store.ErrNoHold)
+	if !passes || w.queued || !w.mayWait() {
+		w.end(err)
+		return 0
+	}
+	if w.state, w.err = TurnedAway, err; !w.member.turnedAway.add(w) {
+		return 0
+	}
+	return linkPoll
+}
+
+func (w *Write) handOn() {
+	defer w.leave()
+	m := w.member
+	now := m.cfg.Clock()
+	if w.err != nil && !errors.Is(w.err, store.ErrNotFound) {
+		w.deleted = nil
+	}
+	if len(w.deleted) > 0 {
+		w.searched = now.Mono + m.Answerer.Deleted(now, w.token.Seq, w.deleted...)
+	}
+	if w.resumeWaiting(); m.Leader != nil {
+		w.ship()
+	} else if err := w.commit(); err != nil {
+		w.end(err)
+	} else if w.witnessed == nil {
+		w.beginHolding()
+	}
+}
+
+func (m *Member) keepReserve() error {
+	if m.cfg.Reserve == nil {
+		return nil
+	}
+	return m.cfg.Reserve.Fill(datadir.ReserveSize(m.Store.SegmentBytes()))
+}
+
+// turnedAway is the writes that try again when the standing of the pledge or the mirror changes. It is safe for concurrent use.
+type turnedAway struct {
+	mu      sync.Mutex
+	changes uint64
+	writes  []*Write
+}
+
+func (t *turnedAway) count() uint64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.changes
+}
+
+// add reports false if there has been a change since the write asked to be admitted.
+func (t *turnedAway) add(w *Write) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if w.changes == t.changes {
+		t.writes = append(t.writes, w)
+	}
+	return w.changes == t.changes
+}
+
+func (t *turnedAway) remove(w *Write) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if at := slices.Index(t.writes, w); at >= 0 {
+		t.writes = slices.Delete(t.writes, at, at+1)
+	}
+}
+
+func (t *turnedAway) changed() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, w := range t.writes {
+		w.wake()
+	}
+	t.changes, t.writes = t.changes+1, nil
+}
