@@ -120,6 +120,9 @@ func TestARowThatMayHaveBeenEditedIsNotStoredTwice(t *testing.T) {
 	o.feed("named", "n,date\n007,2024\n", false, 0, "1 added", 1, "--id", "n")
 	o.feed("named", "n,date\n7,2024\n", false, exitFailure, `respelled as "named7"`, 1, "--id", "n")
 	o.feed("named", "n,date\n7,2024\n", false, 0, "1 deleted", 1, "--id", "n", "--sync")
+	const occurrences = "id,occurrenceID,date\ne1,o1,2024\n"
+	o.feed("events", occurrences, false, 0, "1 added", 1)
+	o.feed("events", occurrences+"e1,o2,2024\n", false, exitFailure, "with its id from occurrenceID", 1)
 	// Other ids are other records, and a log may grow.
 	o.feed("named", "n,date\n8,2024\n", false, 0, "1 added", 2, "--id", "n")
 	o.feed("log", "date,n\n2024,1\n", false, 0, "1 added", 1)
@@ -145,6 +148,7 @@ func TestOnePageDoesNotPassForAWholeFile(t *testing.T) {
 	}
 	o.feed("s", parts[2], false, exitPartial, "another page", 1, "--sync")
 	o.feed("s", parts[2], false, exitPartial, "another page", 1, "--print")
+	o.feed("s", `{"timestamp":"2024-01-01T00:00:00Z","data":[{"id":"b"}],"hasMore":true}`, false, exitPartial, "another page", 1, "--print")
 	o.feed("s", parts[2], false, 0, "1 unchanged", 1, "--append")
 	for _, members := range []string{`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"properties":{"total":500,"next":"spring"}`} {
 		o.feed("s", page(members), false, 0, "1 unchanged", 1)

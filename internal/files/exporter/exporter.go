@@ -237,11 +237,11 @@ func unmistakable(feature string) string {
 
 // outsideSpan returns a Feature's datetime if it lies outside the Feature's span, and otherwise nothing.
 func outsideSpan(feature string) gjson.Result {
-	properties := gjson.Get(feature, "properties")
-	timeOf := func(name string) (record.Time, error) { return record.ParseTime(properties.Get(name).Str) }
-	if !properties.Get("end_datetime").Exists() {
+	if !strings.Contains(feature, "end_datetime") && !strings.Contains(feature, `\u00`) { // a name may be escaped
 		return gjson.Result{}
 	}
+	properties := gjson.Get(feature, "properties")
+	timeOf := func(name string) (record.Time, error) { return record.ParseTime(properties.Get(name).Str) }
 	instant, errInstant := timeOf("datetime")
 	start, errStart := timeOf("start_datetime")
 	end, errEnd := timeOf("end_datetime")

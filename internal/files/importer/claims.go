@@ -37,8 +37,8 @@ type paging struct {
 	next, previous bool
 }
 
-// read takes the members of an object, which has a name unless it is the collection.
-func (p *paging) read(object gjson.Result, name string) {
+// read takes the members of an object, which lies at a depth and under a name, or is the collection.
+func (p *paging) read(object gjson.Result, name string, depth int) {
 	for member, value := range object.ForEach {
 		k := key(member.Str)
 		isSet := value.Type == gjson.True || value.Num > 0 || value.IsObject() && len(value.Map()) > 0 && value.Get("href").Raw != "null" ||
@@ -49,8 +49,8 @@ func (p *paging) read(object gjson.Result, name string) {
 				p.next = p.next || strings.EqualFold(rel.Str, "next")
 				p.previous = p.previous || isOneOf(strings.ToLower(rel.Str), "prev previous")
 			}
-		case isOneOf(k, pagingNames) && value.IsObject():
-			p.read(value, k)
+		case isOneOf(k, pagingNames) && value.IsObject() && depth < 3:
+			p.read(value, k, depth+1)
 		case isOneOf(k, totalNames) || isOneOf(k, vagueTotalNames) && name != "properties":
 			p.total = max(p.total, value.Int())
 		case name == "properties" && k != "exceededtransferlimit":
@@ -73,12 +73,14 @@ type claims struct {
 	paging
 	// lacking stays once it is set.
 	lacking error
+	// only is the file's one value, if it has no more and no collection. It may be a page whose list has a name that an import does not know.
+	only string
 }
 
 func (c *claims) add(e *envelope) {
 	members := gjson.Parse(e.json)
 	c.collections, c.records, c.next = c.collections+1, c.records+int64(e.records), false
-	c.read(members, "")
+	c.read(members, "", 0)
 	switch status := members.Get("coverage.status").Str; {
 	case status != "" && status != "complete":
 		c.lacking = fmt.Errorf("the file says that its coverage is %.20q", status)
@@ -91,8 +93,21 @@ func (c *claims) add(e *envelope) {
 	}
 }
 
+func hasListOfObjects(object gjson.Result) bool {
+	for _, value := range object.ForEach {
+		if value.IsArray() && value.Get("0").IsObject() {
+			return true
+		}
+	}
+	return false
+}
+
 // partial returns how a file says that it is not whole, in its collections or above its header, or nil.
 func (c *claims) partial(f format) error {
+	if only := gjson.Parse(c.only); only.IsObject() && only.Get("type").Str != "Feature" && hasListOfObjects(only) {
+		c.read(only, "", 0)
+		c.total, c.pages = 0, 0 // a record may count things of its own
+	}
 	var said error
 	switch t, isTable := f.(*table); {
 	case isTable && t.notes.part() != "":

@@ -95,6 +95,9 @@ func (c *converter) writeRest(f *feature, size int) error {
 	}
 	b = appendJSON(b, geometry)
 	for _, m := range it.members {
+		if m.name == "assets" {
+			m.json = withoutNulls(m.json)
+		}
 		if !isOneOf(m.name, "id type geometry properties") && (m.name != "bbox" || geometryFrom[0] == "") {
 			b = appendJSON(appendKey(b, m.name), m.json)
 		}
@@ -223,7 +226,7 @@ func (c *converter) appendValue(b []byte, f field) []byte {
 		}
 		number = strings.Replace(number, ",", ".", 1)
 	}
-	if (isPlainNumber(number) || isScientific(number)) && f.name != c.layout.id {
+	if number = withPlainStart(number); (isPlainNumber(number) || isScientific(number)) && f.name != c.layout.id {
 		return append(b, number...)
 	}
 	return appendString(b, f.text)

@@ -43,6 +43,16 @@ func (p *plan) possibleEdit(ctx context.Context) (why, err error) {
 		case derived != "" || f.derived:
 			refuse(r, "after an edit, since no id tells them apart", cmp.Or(derived, p.lacking[0]))
 		default:
+			if f.guessed { // the column named id may have given the ids before
+				for name, value := range f.parsed().Get("properties").ForEach {
+					if key(name.Str) != "id" {
+						continue
+					}
+					if at := spellings.get(plainSpellings(value.String())[0]); at > 0 {
+						refuse(r, fmt.Sprintf("with its id from %s", p.layout.id), p.lacking[at-1])
+					}
+				}
+			}
 			for _, spelling := range newSpellings(strings.TrimPrefix(f.id, p.options.IDPrefix)) {
 				if at := spellings.get(spelling); at > 0 {
 					refuse(r, fmt.Sprintf("with its id respelled as %.60q", f.id), p.lacking[at-1])

@@ -3,6 +3,7 @@ package importer
 import (
 	"strings"
 
+	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 )
 
@@ -13,6 +14,17 @@ const maxDigits = 15
 func isPlainNumber(text string) bool {
 	whole, fraction, hasPoint := strings.Cut(strings.TrimPrefix(text, "-"), ".")
 	return allDigits(whole) && len(whole) <= maxDigits && (whole[0] != '0' || len(whole) == 1) && (!hasPoint || allDigits(fraction))
+}
+
+// withPlainStart writes a typographer's minus as a hyphen, and the zero that some programs leave out of .5.
+func withPlainStart(number string) string {
+	if rest, ok := strings.CutPrefix(number, "−"); ok {
+		number = "-" + rest
+	}
+	if strings.HasPrefix(strings.TrimPrefix(number, "-"), ".") {
+		return strings.Replace(number, ".", "0.", 1)
+	}
+	return number
 }
 
 // isScientific holds for 1e-05 and 2.5E+16, as programs write quantities, but not for a code such as 3E-4.
@@ -49,6 +61,20 @@ func appendString(b []byte, text string) []byte {
 		}
 	}
 	return append(append(b, text[from:]...), '"')
+}
+
+// withoutNulls leaves out the null members of an object. A table of Items, such as stac-geoparquet, has one for each asset that only other Items have.
+func withoutNulls(value string) string {
+	if !strings.HasPrefix(value, "{") || !strings.Contains(value, "null") {
+		return value
+	}
+	var members []string
+	for name, member := range gjson.Parse(value).ForEach {
+		if member.Type != gjson.Null {
+			members = append(members, name.Raw+":"+member.Raw)
+		}
+	}
+	return "{" + strings.Join(members, ",") + "}"
 }
 
 // appendJSON keeps a valid value on one line.

@@ -142,7 +142,7 @@ func (t *timeLayout) findCompanions(s *sample) {
 		t.endClock = cmp.Or(t.endClock, s.find("endtime timeend", func(name string) bool { return name != t.end && holdsClocks(name) }))
 	}
 	// Where no time of day is over 24, 9 may be nine o'clock or 00:09, so the whole day stands.
-	if over24 := func(v string) bool { return !mayBeHour(v) && strings.ContainsAny(v, "0123456789") }; !namedClock &&
+	if over24 := func(v string) bool { return !mayBeHour(wholeClock(v)) && strings.ContainsAny(v, "0123456789") }; !namedClock &&
 		s.share(t.startClock, over24)+s.share(t.endClock, over24) == 0 {
 		t.startClock, t.endClock = "", ""
 	}

@@ -86,9 +86,12 @@ func plainNumber(text string) (number string, ok bool) {
 }
 
 // chooseID takes a column named id, or else the best one with a usual name whose values mostly differ.
+// In an extension of a Darwin Core archive, id is the event's: so it yields if it repeats and occurrenceID does not.
 // It judges by the whole file, so that the order of the rows does not matter.
 func (im *Import) chooseID(ctx context.Context, s *sample) (string, error) {
-	if name := cmp.Or(im.options.ID, s.find("id", nil)); name != "" || s.isTable && s.find(idNames, nil) == "" {
+	named, occurrence := s.find("id", nil), s.find("occurrenceid", nil)
+	mayYield := named != "" && occurrence != "" && im.options.ID == "" && !s.isExported()
+	if name := cmp.Or(im.options.ID, named); name != "" && !mayYield || s.isTable && s.find(idNames, nil) == "" {
 		return name, nil
 	}
 	if len(s.items)+s.served > 0 && s.find(idNames, nil) == "" && !slices.ContainsFunc(s.items, func(it item) bool { return it.members.get("id").text == "" }) {
@@ -126,6 +129,12 @@ func (im *Import) chooseID(ctx context.Context, s *sample) (string, error) {
 				distinct[f.name]++
 			}
 		}
+	}
+	if mayYield {
+		if distinct[named] < filled[named] && distinct[occurrence] == filled[occurrence] && filled[occurrence] >= filled[named] {
+			return occurrence, p.err
+		}
+		return named, p.err
 	}
 	return all.find(idNames, func(name string) bool { return key(name) == "id" || distinct[name]*2 > filled[name] }), p.err
 }

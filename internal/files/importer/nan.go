@@ -9,14 +9,18 @@ import (
 
 var nanForms = sync.OnceValue(func() (forms struct{ cell, token *regexp.Regexp }) {
 	// "Nan" is left out, since it is a name.
-	forms.cell = regexp.MustCompile(`^(?:[-+]?(?:[qsQS]?(?:NaN|nan|NAN)[fqQ]?(?:\(\w*\))?|1\.#(?:QNAN|SNAN|IND)0*)|NaT|NA_real_|<NA>|na|#?N/A|n/a|NULL|null|\\N|#NUM!|#DIV/0!)$`)
+	forms.cell = regexp.MustCompile(`^(?:(?:[qsQS]?(?:NaN|nan|NAN)[fqQ]?(?:\(\w*\))?|1\.#(?:QNAN|SNAN|IND)0*)|NaT|NA_real_|<NA>|na|#?N/A|n/a|NULL|null|\\N|#NUM!|#DIV/0!)$`)
 	forms.token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan)\b`)
 	return forms
 })
 
 // isNotANumber holds for what programs write in place of a missing number.
 func isNotANumber(text string) bool {
-	return len(text) <= len("-nan(0x8000000000000)") && strings.ContainsAny(text, "nN#") && nanForms().cell.MatchString(text)
+	text = strings.TrimLeft(text, "+-")
+	if text == "" || len(text) > len("nan(0x8000000000000)") || strings.IndexByte(`nNqsQS#<\`, text[0]) < 0 && !strings.HasPrefix(text, "1.#") { // which spares most cells the pattern
+		return false
+	}
+	return nanForms().cell.MatchString(text)
 }
 
 // wordColumns returns the columns whose values are mostly words. In those, NaN is a word too.
@@ -26,7 +30,7 @@ func wordColumns(s *sample) map[string]bool {
 		for _, f := range it.columns {
 			switch {
 			case f.text == "" || isNotANumber(f.text):
-			case startsAsNumber(strings.TrimLeft(f.text, "+-.<>")):
+			case startsAsNumber(strings.TrimLeft(f.text, "+-−.<>")):
 				lead[f.name]--
 			default:
 				lead[f.name]++
@@ -47,6 +51,9 @@ func (c *converter) dropNaN() {
 	}
 	isMissing := func(f field) bool {
 		return isNotANumber(f.text) && !c.layout.wordColumns[f.name] && f.name != c.layout.id
+	}
+	if !slices.ContainsFunc(c.item.columns, isMissing) {
+		return
 	}
 	for i, f := range c.item.columns {
 		if f.json != "" && isMissing(f) {

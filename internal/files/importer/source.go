@@ -53,6 +53,7 @@ type pass struct {
 	text      *bufio.Reader
 	worksheet *spreadsheet.Worksheet
 	claims    claims
+	rowsRead  int
 }
 
 func (im *Import) newPass() *pass {
@@ -74,6 +75,11 @@ func (p *pass) Read(b []byte) (int, error) {
 func (p *pass) rows(f format) iter.Seq[row] {
 	return func(yield func(row) bool) {
 		for r := range f.rows(p.text) {
+			if p.rowsRead++; p.rowsRead == 1 && r.ordinal == 0 {
+				p.claims.only = r.json
+			} else {
+				p.claims.only = ""
+			}
 			if r.envelope != nil {
 				p.claims.add(r.envelope)
 				continue
@@ -99,7 +105,7 @@ func (im *Import) detectFormat() (format, error) {
 	case head == "":
 		return nil, errors.New("the file is empty")
 	case strings.Contains(head[:min(len(head), 64)], "\x00"):
-		return nil, errors.New("this is not a text file: unpack it, or give --encoding utf-16le")
+		return nil, errors.New("this is not a text file: unpack it; give --encoding utf-16le if it is UTF-16; or, if it is a .dbf or other GIS data, " + convertAdvice)
 	case startsJSON(head):
 		return detectJSON(head, im.options.AssumeWGS84), im.checkOuterCRS(head)
 	}

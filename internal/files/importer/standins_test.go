@@ -52,6 +52,19 @@ func TestMinutesMayHaveAPoint(t *testing.T) {
 	})
 }
 
+func TestATimeOfDayIsNeitherDroppedNorShiftedInSilence(t *testing.T) {
+	readings := []reading{
+		{"date,time\n2023-04-02,930.0\n2023-04-02,\n2023-04-02,15.0\n", Options{}, "2023-04-02T09:30|2023-04-02|2023-04-02T00:15", ""},
+		{"date,time\n2023-04-02,1300\n2023-04-02,1400\n2023-04-02,1500\nTotal,14200\n", Options{}, "2023-04-02T13:00|2023-04-02T14:00|2023-04-02T15:00", "14200"},
+		{"date,time\n2023-04-02,1300\n2023-04-02,1400\n2023-04-02,15000\n", Options{}, "2023-04-02T13:00|2023-04-02T14:00", "(hhmmss)"},
+		{"date,time\n2023-04-02,9.30\n", Options{Time: "date"}, "2023-04-02", ""},
+	}
+	for _, clock := range []string{"9.30", "9h30", "1,300", "1.3E+03", "0.395833", "PT9H30M", "9:30 hrs", "1680427800"} {
+		readings = append(readings, reading{"date;time\n2023-04-02;" + clock + "\n", Options{}, "", clock})
+	}
+	checkReadings(t, showTime, readings)
+}
+
 func TestADatumInABareNameIsSeen(t *testing.T) {
 	named := func(word string) (string, Options) {
 		return fmt.Sprintf("date,lat_%s,lon_%[1]s\n2020,3.1,101.7\n", word), Options{Lat: "lat_" + word, Lon: "lon_" + word}

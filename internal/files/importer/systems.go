@@ -24,7 +24,7 @@ const (
 	coordinateWords = "positive negative pos neg plus minus ve for to from with x y 90 180 360 n s e w nord norte est este ost grad grados graus gradi decimales decimaux decimais " +
 		"g eg example ddeg degré degrés degres décimal décimale décimales décimaux decimale decimali grado grau grader graden decimalgrader desimalgrader градусы град 度 signed " +
 		"dezimal dezimalgrad dms ddm dm ddmm dddmm ddmmss dddmmss mm ss mmm mmmm approx approximate approximately estimated start end begin centre center centroid mean " +
-		"optional required float number numeric degn dege degw degs degreesnorth degreeseast degreeswest degreessouth decdeg decdegrees arc unitless avg smp format"
+		"optional required float number numeric degn dege degw degs degreesnorth degreeseast degreeswest degreessouth decdeg decdegrees arc unit units unitless avg smp format"
 )
 
 var systemForms = sync.OnceValue(func() (forms struct{ code, like, wkt, other *regexp.Regexp }) {

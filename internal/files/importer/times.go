@@ -76,6 +76,9 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 			return err
 		}
 		t.findCompanions(s)
+		if err := t.checkUnread(s); err != nil {
+			return err
+		}
 	}
 	t.inParts = isOneOf(key(t.start), yearNames)
 	if t.inParts && t.startsInHours && t.day+t.dayOfYear == "" { // such as the means of a month, by the hour
@@ -110,7 +113,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 		column.Order = func() dates.Order { return stated | survey().Order }
 	}
 	t.forIDs = dates.Reader{Order: column.Order, FirstYear: column.FirstYear, Unit: column.Unit}
-	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.startClock)
+	t.starts = timeColumn{Column: column, zoneName: o.Zone, flagged: o.Zone != ""}.under(s, t.start, t.start, t.startClock)
 	if t.starts.zoneName == "" && t.starts.Unzoned == nil && (t.zone == "" || t.zoneUnseen) {
 		t.starts = t.starts.zonedBy(s.notes.zone())
 	}
@@ -124,7 +127,7 @@ func (t *timeLayout) choose(s *sample, o *Options, survey func() *dates.Evidence
 	if _, ownEpoch := dates.ParseEpoch(s.header(t.end)); ownEpoch || dates.ParseFormat(s.header(t.end)) != "" {
 		t.ends.Epoch, t.ends.Format = column.Epoch, column.Format
 	}
-	t.ends = t.ends.under(s, t.end, t.endClock)
+	t.ends = t.ends.under(s, t.start, t.end, t.endClock)
 	t.starts.standIns, t.starts.clockFlag, t.starts.clockNamed = t.standInPolicyOf(s, t.start, o.Time != ""), "--time-of-day", o.TimeOfDay != ""
 	t.ends.standIns, t.ends.clockFlag, t.ends.clockNamed = t.standInPolicyOf(s, t.end, o.End != ""), "--end-time-of-day", o.EndTimeOfDay != ""
 	return nil
@@ -148,8 +151,8 @@ func (t *timeLayout) readClockColumn(s *sample) error {
 	return nil
 }
 
-// under adds what the headers of a date and its time of day say.
-func (c timeColumn) under(s *sample, date, clock string) timeColumn {
+// under adds what the headers of a date and its time of day say. An end with no date has that of the start.
+func (c timeColumn) under(s *sample, start, date, clock string) timeColumn {
 	c.Column = c.WithHeader(s.header(date))
 	if units := s.find(key(date)+"units "+key(date)+"unit timeunits timeunit", nil); date != "" && s.isUnseen(units) && c.Epoch.String() == "" {
 		c.units = units
@@ -164,7 +167,7 @@ func (c timeColumn) under(s *sample, date, clock string) timeColumn {
 			c.Uncounted = fmt.Errorf("%s differs from row to row; import the rows of each epoch apart", units)
 		}
 	}
-	c.readForm(s, clock)
+	c.readForm(s, cmp.Or(date, start), clock)
 	c = c.zonedBy(s.header(date)).zonedBy(s.header(clock))
 	for _, header := range []string{s.header(date), s.header(clock)} {
 		if said := dates.UnknownIn(header); said != "" && c.zoneName == "" && c.Unzoned == nil {

@@ -18,11 +18,18 @@ import (
 
 // The first bytes of files that are not text.
 const (
-	gzipMagic    = "\x1f\x8b"
-	zipMagic     = "PK\x03\x04"
-	oleMagic     = "\xd0\xcf\x11\xe0" // an .xls file, or the wrapper of an encrypted .xlsx
-	parquetMagic = "PAR1\x15"
+	gzipMagic = "\x1f\x8b"
+	zipMagic  = "PK\x03\x04"
+	oleMagic  = "\xd0\xcf\x11\xe0" // an .xls file, or the wrapper of an encrypted .xlsx
 )
+
+// unreadFormats are those that ogr2ogr converts, by their first bytes.
+var unreadFormats = map[string]string{
+	"PAR1\x15": "Parquet", "SQLite format 3\x00": "a GeoPackage or another SQLite file", "\x00\x00\x27\x0a": "a Shapefile", "fgb\x03": "FlatGeobuf",
+	"CDF\x01": "NetCDF", "CDF\x02": "NetCDF", "\x89HDF": "NetCDF or HDF", "<?xml": "XML, such as KML, GML or GPX",
+}
+
+const convertAdvice = "convert it, as with ogr2ogr -t_srs EPSG:4326 -f GeoJSONSeq"
 
 // unpack replaces a compressed file or a workbook with its text. All of it is
 // unpacked before a row is read, so a damaged file loads and deletes nothing.
@@ -41,10 +48,13 @@ func (im *Import) unpack(ctx context.Context) error {
 		})
 	case im.startsWith(oleMagic):
 		return errors.New("this is an encrypted workbook, or an older Office file such as .xls: save it as .xlsx with no password, or as CSV")
-	case im.startsWith(parquetMagic):
-		return errors.New("import does not read Parquet: convert it, as with ogr2ogr -f GeoJSONSeq")
 	case im.options.Sheet != "":
 		return errors.New("--sheet: this is not an .xlsx workbook")
+	}
+	for magic, name := range unreadFormats {
+		if im.startsWith(magic) {
+			return fmt.Errorf("import does not read %s: %s", name, convertAdvice)
+		}
 	}
 	return nil
 }

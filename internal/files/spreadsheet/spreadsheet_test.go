@@ -23,3 +23,11 @@ func FuzzCellsReadBack(f *testing.F) {
 		}
 	})
 }
+
+func TestEachPropertyHasAColumnOfItsOwn(t *testing.T) {
+	for _, property := range []string{"id", "properties.id", "properties.properties.id", "properties.depth", "properties.", "depth", StoredDatetime} {
+		if back, ok := PropertyOf(ColumnOf(property)); back != property || !ok {
+			t.Errorf("%s has the column %s, which is read as %s", property, ColumnOf(property), back)
+		}
+	}
+}
