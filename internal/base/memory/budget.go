@@ -44,6 +44,9 @@ func (b *Budget) Free() int64 {
 	return b.free
 }
 
+// Held returns the bytes that requests hold.
+func (b *Budget) Held() int64 { return b.size - b.Free() }
+
 // Account is one request's part of a Budget. It is safe for concurrent use. A nil one has room for anything.
 type Account struct {
 	budget *Budget

@@ -81,7 +81,7 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 
 func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
-		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(transitBudget), uploads: newUploads(cfg.Memory),
+		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(underLimit(transitBudget, cfg.Memory, transitShare)), uploads: newUploads(cfg.Memory),
 		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings), gdalAliases: openAliases(cfg.Dir, logs.Bounded(log)),
 	}
 }

@@ -19,6 +19,20 @@ const (
 	expansion = 5
 )
 
+// Under a hard limit on memory, each budget has at most one part in so many of it. The rest is for the node itself, and for garbage.
+const transitShare, largeShare, smallShare = 4, 2, 16
+
+// underLimit returns the size of a budget, cut to its share of the hard limit if there is one.
+func underLimit(size int64, m memory.Limits, share int64) int64 {
+	if m.Hard == 0 {
+		return size
+	}
+	return min(size, max(m.Hard, leastLimit)/share)
+}
+
+// leastLimit is the smallest hard limit that the budgets follow. Under it they could not hold the largest record, or an import's batch.
+const leastLimit = 128 << 20
+
 var errNoRoom = problemf(http.StatusServiceUnavailable, "this node is busy with other large requests")
 
 // metered is a request's body, whose bytes are charged as they arrive.

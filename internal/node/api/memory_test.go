@@ -81,7 +81,7 @@ func TestALoadWaitsOnDiskForItsTurnAndHoldsUpNoSmallWrite(t *testing.T) {
 }
 
 func TestANodeTakesNoWriteThatItsMemoryCannotHold(t *testing.T) {
-	for hard, want := range map[int64]int64{0: 256, 256 * mib: 64, 1024 * mib: 102, 4096 * mib: 256} {
+	for hard, want := range map[int64]int64{0: 256, 32 * mib: 12, 256 * mib: 25, 640 * mib: 64, 1024 * mib: 102, 4096 * mib: 256} {
 		if got := newUploads(memory.Limits{Target: 2048 * mib, Hard: hard}).most; got != want*mib {
 			t.Errorf("under %d MiB a write may have %d", hard/mib, got/mib)
 		}
@@ -92,6 +92,17 @@ func TestANodeTakesNoWriteThatItsMemoryCannotHold(t *testing.T) {
 	conn := f.begin(bulk, authorised+"Transfer-Encoding: chunked")
 	if f.transmit(conn, chunked(padded(1, mib))+chunked("")); f.status(conn) != 413 {
 		t.Error("a write of unknown length passed the limit")
+	}
+}
+
+func TestTheBudgetsTogetherStayWithinAHardLimit(t *testing.T) {
+	f := start(t)
+	for _, hard := range []int64{128 * mib, 256 * mib, 512 * mib, 640 * mib, 1024 * mib} {
+		f.cfg.Memory = memory.Limits{Target: hard / 4 * 3, Hard: hard}
+		s := newServer(f.cfg, f.fakeNode, slog.New(slog.DiscardHandler))
+		if sum := s.transit.Free() + s.uploads.small.size + s.uploads.large.size; sum > hard*7/8 || s.uploads.most < heldUpload {
+			t.Errorf("under %d MiB requests may hold %d, and a write may have %d", hard/mib, sum/mib, s.uploads.most/mib)
+		}
 	}
 }
 

@@ -20,9 +20,9 @@ import (
 )
 
 const (
-	// maxUploadSize is the most that one write may carry, and leastUploadSize what any node takes, however little memory it has.
-	maxUploadSize, leastUploadSize = 256 << 20, 64 << 20
-	uploadTime                     = 15 * time.Minute
+	// maxUploadSize is the most that one write may carry, and defaultUploadSize what a node takes unless it is given more memory, or a hard limit.
+	maxUploadSize, defaultUploadSize = 256 << 20, 64 << 20
+	uploadTime                       = 15 * time.Minute
 	// heldUpload is the most of an upload that waits in memory for the rest. It covers any one record, and an import's batch.
 	heldUpload = 8 << 20
 	// Writes of up to smallUpload have a line of their own, so that none waits behind a load.
@@ -43,15 +43,10 @@ type uploads struct {
 	most         int64 // bytes of one write
 }
 
-// newUploads gives large writes what the target has beyond the default. One write may take all of that, and half of the limit.
+// newUploads gives large writes what the target has beyond the default. One write may take all of their line.
 func newUploads(m memory.Limits) uploads {
-	u := uploads{small: newLine(smallUploadBudget), large: newLine(expansion*leastUploadSize + max(m.Target-memory.DefaultTarget, 0))}
-	room := u.large.size
-	if m.Hard > 0 {
-		room = min(room, m.Hard/2)
-	}
-	u.most = min(max(room/expansion>>20<<20, leastUploadSize), maxUploadSize)
-	return u
+	large := underLimit(expansion*defaultUploadSize+max(m.Target-memory.DefaultTarget, 0), m, largeShare)
+	return uploads{small: newLine(underLimit(smallUploadBudget, m, smallShare)), large: newLine(large), most: min(large/expansion>>20<<20, maxUploadSize)}
 }
 
 // upload is the body of a write: in memory, or in a nameless file if it is large or has to wait.
@@ -137,7 +132,11 @@ func (s *server) writeTooLarge(most int64) error {
 	if most != s.uploads.most || most == maxUploadSize {
 		return tooLarge(most)
 	}
-	return problemf(http.StatusRequestEntityTooLarge, "%v, which is all that this node has memory for; split it, or raise serve --memory-mib", tooLarge(most))
+	raise := "serve --memory-mib"
+	if hard := s.cfg.Memory.Hard; hard > 0 && s.uploads.large.size >= hard/largeShare {
+		raise = "the limit of its cgroup or GOMEMLIMIT"
+	}
+	return problemf(http.StatusRequestEntityTooLarge, "%v, which is all that this node has memory for; split it, or raise %s", tooLarge(most), raise)
 }
 
 // storedBytesRead returns how many bytes of stored records a request will work on. They count as if it had sent them.

@@ -129,7 +129,7 @@ func (root osFS) Room() int64 {
 	if unix.Statfs(string(root), &disk) != nil {
 		return 0
 	}
-	return int64(disk.Bavail) * int64(disk.Bsize) //nolint:unconvert // the types differ on macOS
+	return roomOn(&disk)
 }
 
 func syncDir(dir string) error {

@@ -7,3 +7,6 @@ func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1) 
 
 // dropCache keeps later writes from filling the cache, which is the most that macOS offers.
 func dropCache(fd int) { bypassCache(fd) }
+
+// roomOn returns a filesystem's free bytes.
+func roomOn(disk *unix.Statfs_t) int64 { return int64(disk.Bavail) * int64(disk.Bsize) }

@@ -31,3 +31,6 @@ func bypassCache(fd int) { _, _ = unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.
 
 // dropCache frees the memory that caches a synced file. Only speed depends on it.
 func dropCache(fd int) { _ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) }
+
+// roomOn returns a filesystem's free bytes. Linux counts blocks of Frsize; Bsize is only the best size for a transfer.
+func roomOn(disk *unix.Statfs_t) int64 { return int64(disk.Bavail) * disk.Frsize }

@@ -18,3 +18,9 @@ func TestOnlyAnInterruptedSyncIsRepeated(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestRoomIsCountedInFragments(t *testing.T) {
+	if room := roomOn(&unix.Statfs_t{Bavail: 10, Frsize: 4096, Bsize: 1 << 20}); room != 40960 {
+		t.Errorf("ten blocks of 4 KiB are %d bytes", room)
+	}
+}
