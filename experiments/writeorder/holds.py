@@ -1,0 +1,85 @@
+"""Times deletes at a healthy node while the planners that search it are killed or paused in turn, for journal/slow-deletes.md.
+Usage: python3 holds.py TIDEWATER BASE_PORT CLIENT_ADDRESS. 127.0.0.1 is the nodes' own; 127.0.0.2 stands for another machine."""
+
+import contextlib
+import http.client
+import itertools
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+BINARY, PORT, CLIENT = sys.argv[1:4]
+NODES, ITEMS, PHASE = 7, "/collections/a0000/items/", 30
+ids = itertools.count()
+
+
+def call(node: int, method: str, path: str, body: str = "") -> int:
+    with contextlib.closing(http.client.HTTPConnection(nodes[node]["url"].removeprefix("http://"), timeout=30, source_address=(CLIENT, 0))) as conn:
+        conn.request(method, path, body, {"Authorization": "Bearer " + nodes[node]["token"]})
+        reply = conn.getresponse()
+        reply.read()
+        return reply.status
+
+
+def up() -> None:
+    subprocess.run([BINARY, "cluster", "up", "--dir", cluster, "--nodes", str(NODES), "--base-port", PORT], check=True, capture_output=True)
+
+
+def search(node: int) -> None:
+    while not done.wait(0.1):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            call(node, "GET", "/search?q=sought&limit=100")
+
+
+def write_and_delete(title: str) -> float:
+    id = f"r{next(ids)}"
+    call(0, "POST", "/collections/a0000/bulk", json.dumps({"type": "Feature", "id": id, "geometry": None, "properties": {"datetime": "2020-01-01T00:00:00Z", "title": title}}))
+    time.sleep(1)
+    began = time.time()
+    assert call(0, "DELETE", ITEMS + id) == 204
+    return time.time() - began
+
+
+def fault(kind: str, end: float) -> None:
+    """Kills or pauses each planner in turn, one at a time."""
+    for node in itertools.cycle(range(1, NODES)):
+        if time.time() > end or kind == "no fault":
+            return
+        pid = int(Path(cluster, nodes[node]["dir"], "pid").read_text())
+        os.kill(pid, signal.SIGKILL if kind == "killed" else signal.SIGSTOP)
+        time.sleep(12 if kind == "paused 12 s" else 2)
+        up() if kind == "killed" else os.kill(pid, signal.SIGCONT)
+        time.sleep(2)
+
+
+with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(200) as pool:
+    cluster, done = folder + "/c", threading.Event()
+    up()
+    try:
+        nodes = json.loads(Path(cluster, "cluster.json").read_text())["nodes"]
+        for planner in range(1, NODES):
+            pool.submit(search, planner)
+        for _ in range(10):  # until the word is in the manifest, and the start is waited out
+            write_and_delete("sought")
+        for kind in "no fault", "paused 2 s", "paused 12 s", "killed":
+            end, times = time.time() + PHASE, {"sought": [], "unsought": []}
+            faults = pool.submit(fault, kind, end)
+            while time.time() < end:
+                for title, jobs in times.items():
+                    jobs.append(pool.submit(write_and_delete, title))
+                time.sleep(0.25)
+            faults.result()
+            for title, jobs in times.items():
+                took = sorted(job.result() for job in jobs)
+                print(f"{kind}, {title}: median {took[len(took) // 2]:.2f} s, worst {took[-1]:.2f} s, {sum(t > 5 for t in took)} of {len(took)} over 5 s", flush=True)
+            time.sleep(10)
+    finally:
+        done.set()
+        subprocess.run([BINARY, "cluster", "down", "--dir", cluster], capture_output=True)
