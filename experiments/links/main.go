@@ -20,6 +20,7 @@ import (
 
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
 	"tidewater/internal/transport/wire"
 )
@@ -93,8 +94,8 @@ func runNode() {
 	}
 	a, answer := rostertest.NewAt(addrs, 1), make([]byte, *reply)
 	var mesh *peer.Mesh
-	mesh, err := peer.New(peer.Config{
-		Key: a.Keys[*process], Chain: a.Chain(vfs.NewMem()), Listen: addrs[*process], Log: slog.Default(),
+	mesh, err := peer.New(peer.Config{Listen: addrs[*process], Node: link.Node{
+		Key: a.Keys[*process], Chain: a.Chain(vfs.NewMem()), Log: slog.Default(),
 		LinkDown: func(wire.MachineID) {}, CatchUp: func([]byte) error { return nil },
 		IsRequest: func(kind wire.Kind, _ []byte) bool { return *datagrams && kind == wire.Ask },
 		Handle: func(from wire.MachineID, kind wire.Kind, _ []byte) {
@@ -102,7 +103,7 @@ func runNode() {
 				mesh.Send(from, wire.Answer, answer)
 			}
 		},
-	})
+	}})
 	check(err)
 	go func() { check(mesh.Run(context.Background())) }()
 	var order string

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
 	"tidewater/internal/transport/wire"
 )
@@ -228,7 +229,7 @@ func (links) Introduced() bool                                             { ret
 func (links) StopReading(wire.MachineID, time.Duration)                    {}
 func (links) DownFor(wire.MachineID) time.Duration                         { return 0 }
 func (links) Lag() time.Duration                                           { return 0 }
-func (links) Stats() peer.Stats                                            { return peer.Stats{} }
+func (links) Stats() link.Stats                                            { return link.Stats{} }
 func (links) Part(context.Context, *roster.Member, []byte) (uint64, error) { return 0, nil }
 
 // put returns the writes of records with these ids, which all have one title, and each a place of its own.

@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/mirror"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
 	"tidewater/internal/transport/wire"
 )
@@ -126,14 +127,14 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	chain := m.core.Chain()
 	known := chain.Current()
 	self, _ := m.core.Self()
-	mesh, err := peer.New(peer.Config{
-		Key: m.cfg.Key, Chain: chain, Listener: m.socket.Listener(), Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
+	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), Node: link.Node{
+		Key: m.cfg.Key, Chain: chain, Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
 		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
 				m.noisy.Warn("rejected a message", "member", from, "error", err)
 			}
 		},
-	})
+	}})
 	if err != nil {
 		return err
 	}

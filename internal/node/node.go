@@ -26,6 +26,7 @@ import (
 	"tidewater/internal/search/admission"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/peer"
 	"tidewater/internal/transport/wire"
 )
@@ -70,7 +71,7 @@ type mesh interface {
 	DownFor(wire.MachineID) time.Duration
 	StopReading(wire.MachineID, time.Duration)
 	Lag() time.Duration
-	Stats() peer.Stats
+	Stats() link.Stats
 }
 
 // ErrRestart ends Run when the node must be closed and opened again.
@@ -119,12 +120,12 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	if n.chain, err = roster.OpenChain(home, cfg.Roster); err != nil {
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
-	n.mesh, err = connect(peer.Config{
-		Key: cfg.Key, Chain: n.chain, Listen: cfg.PeerListen, Log: log, IsRequest: core.IsRequest, GiveWay: n.giveWay,
+	n.mesh, err = connect(peer.Config{Listen: cfg.PeerListen, GiveWay: n.giveWay, Node: link.Node{
+		Key: cfg.Key, Chain: n.chain, Log: log, IsRequest: core.IsRequest,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },
-	})
+	}})
 	if err != nil {
 		return nil, err
 	}

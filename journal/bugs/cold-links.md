@@ -39,6 +39,6 @@ Nor was any of 2,000 in the simulation of 1,000 members in three sites, 23 s aft
 
 **Cost.** Such a node is ready later: among 1,000, after at least 15 s, by the pace of its dials. It answers meanwhile.
 
-**Test.** `peer.TestAMeshWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll`. `bench/coldlinks.py` is the test at size, and has not been run there.
+**Test.** `link.TestACoreWithDistantMembersIsIntroducedOnlyOnceItHasDialledAll`. `bench/coldlinks.py` is the test at size, and has not been run there.
 `peer.TestAFirstAskOfADistantMemberIsAnsweredWithinTheDeadline` is expected to fail. Through a relay that adds 200 ms to each round trip, TCP's own included, a first ask takes 810 ms and a later one 202.
 That shows the suspected cause, and not that it was the cause among 1,000.

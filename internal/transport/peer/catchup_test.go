@@ -1,9 +1,6 @@
 package peer
 
 import (
-	"bytes"
-	"crypto/tls"
-	"errors"
 	"testing"
 
 	"tidewater/internal/membership/roster"
@@ -57,33 +54,4 @@ func TestAMemberOnTheShortSideOfAForkLearnsOfANewcomerThatDialsIt(t *testing.T) 
 	member, newcomer := start(t, &short, 1), start(t, a, 3)
 	newcomer.await(t, 1, wire.Up)
 	member.reaches(t, newcomer)
-}
-
-func TestAStepThatIsForgedOrRepeatedEndsTheCatchingUp(t *testing.T) {
-	for _, name := range []string{"forged", "repeated"} {
-		a := newAlliance(t, 1)
-		founder := start(t, a, 0)
-		config := founder.tls.Clone() // with its own key, which it has no link for
-		secured, err := tls.Dial("tcp", a.Roster.Members[0].Addr(), config)
-		if err != nil {
-			t.Fatal(err)
-		}
-		client := &conn{tls: secured, speaks: spoken}
-		if err := errors.Join(client.writeGreeting(greeting{process: 1, ticket: 1}), client.readGreeting(), client.writeGreeting(greeting{process: 3, ticket: refusal})); err != nil {
-			t.Fatal(err)
-		}
-		second, third := a.Admit(freeAddr(t)), a.Admit(freeAddr(t))
-		bad := bytes.Clone(second)
-		if name == "forged" {
-			bad = bytes.Clone(third)
-			bad[len(bad)-1]++
-		}
-		if _, err := client.tls.Write(encodeSteps([][]byte{second, bad, third})); err != nil {
-			t.Fatal(err)
-		}
-		if err := client.readGreeting(); err == nil || founder.chain.Current().Number != 2 {
-			t.Errorf("%s: read %v; the node holds roster %d", name, err, founder.chain.Current().Number)
-		}
-		_ = secured.Close()
-	}
 }

@@ -3,16 +3,14 @@ package peer
 import (
 	"context"
 	"time"
+
+	"tidewater/internal/transport/link"
 )
 
-const (
-	maxHandshakes = 128
-	// A handshake that outlasts gateHold is waiting rather than working. It goes
-	// on without its place, so that paused peers and idle strangers block nobody.
-	gateHold = 250 * time.Millisecond
-)
+const maxHandshakes = 128
 
-// gate caps the handshakes that run at once in one direction.
+// gate caps the handshakes that run at once in one direction. One that outlasts link.WorkingTime
+// goes on without its place, so that paused peers and idle strangers block nobody.
 type gate chan struct{}
 
 func newGate() gate { return make(gate, maxHandshakes) }
@@ -24,7 +22,7 @@ func (g gate) enter(ctx context.Context) (leave func(), ok bool) {
 	case <-ctx.Done():
 		return nil, false
 	}
-	expiry := time.AfterFunc(gateHold, func() { <-g })
+	expiry := time.AfterFunc(link.WorkingTime, func() { <-g })
 	return func() {
 		if expiry.Stop() {
 			<-g

@@ -1,82 +1,117 @@
 package peer
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"time"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/membership/roster"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/mtls"
 )
 
-const (
-	connectTimeout = 4 * time.Second
-	// handshakeTimeout is long because giving up on a busy peer only wastes the work done.
-	handshakeTimeout = 10 * time.Second
-)
-
-// newTLSConfig serves both ends. Any key passes, and secure then looks it up in the roster.
-func (m *Mesh) newTLSConfig() (*tls.Config, error) {
-	alliance := m.cfg.Chain.Current().Alliance()
+// newTLSConfig serves both ends. Any key passes, and the core then looks it up in the roster.
+func newTLSConfig(key ed25519.PrivateKey, r *roster.Roster) (*tls.Config, error) {
+	alliance := r.Alliance()
 	protocol := func(n int) string { return fmt.Sprintf("tidewater/%d/%x", n, alliance[:8]) }
 	// Protocol 2 is that of releases which negotiate no version. It is offered only to recognise them.
-	config, err := mtls.Config(m.cfg.Key, protocol(3), func(ed25519.PublicKey) bool { return true }, protocol(2))
+	config, err := mtls.Config(key, protocol(3), func(ed25519.PublicKey) bool { return true }, protocol(2))
 	if err != nil {
 		return nil, err
 	}
 	// The default hybrid exchange costs a third more CPU, and its larger
 	// messages would stay in every link's buffers.
 	config.CurvePreferences = []tls.CurveID{tls.X25519}
-	config.DynamicRecordSizingDisabled = true // a frame is exactly one record
+	config.DynamicRecordSizingDisabled = true // a write is exactly one record
 	return config, nil
 }
 
-// identify returns the link to the node or mirror with this key, or nil.
-func (m *Mesh) identify(key ed25519.PublicKey) *link {
-	t := m.table.Load()
-	if id, ok := t.roster.MachineOf(key); ok {
-		return t.links[id.Index()]
+func (m *Mesh) dial(ctx context.Context, addr string, d *link.Dial) error {
+	select {
+	case <-m.alone:
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return nil
-}
-
-// conn is one connection of a link.
-type conn struct {
-	link    *link
-	socket  *socket
-	tls     *tls.Conn
-	speaks  versions
-	peer    greeting
-	dialled bool // by this end
-
-	// Guarded by link.mu.
-	flushing  bool       // a goroutine is writing the backlog, so Send must join it
-	sends     uint8      // counts towards the next reading of the round trip
-	cause     error      // why the link gave it up
-	exchanges *exchanges // nil before the first, and once it is given up
-
-	partial *assembly // used only by the watcher; nil between messages
-}
-
-// secure runs the TLS handshake, as tls.Client or tls.Server. The link is nil unless the peer is a member.
-func (m *Mesh) secure(tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*conn, error) {
-	s, err := newSocket(tcp)
+	leave, ok := m.dials.enter(ctx)
+	if !ok {
+		return ctx.Err()
+	}
+	defer leave()
+	tcp, err := m.dialer.Dial(ctx, addr)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	c := &conn{socket: s, tls: side(s, m.tls), speaks: m.speaks}
-	s.turn = m.turn
-	s.turn.take()
-	err = c.tls.Handshake()
-	s.turn.leave()
-	if s.turn = nil; err != nil {
-		return nil, err
+	d.Connected()
+	s, peer, err := m.secure(ctx, tcp, tls.Client)
+	if err != nil {
+		err = fmt.Errorf("handshake with %s: %w", addr, err)
+	} else {
+		err = d.Secured(s, peer)
 	}
-	state := c.tls.ConnectionState()
-	c.link = m.identify(mtls.Key(state))
-	if state.NegotiatedProtocol != m.tls.NextProtos[0] {
-		return nil, c.agree(0)
+	if err != nil {
+		_ = tcp.Close()
 	}
-	return c, nil
+	return err
+}
+
+func (m *Mesh) acceptAll() {
+	for {
+		tcp, err := m.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of descriptors, most likely
+			m.cfg.Log.Warn("cannot accept a peer's connection", "cause", err)
+			clock.Sleep(m.ctx, time.Second)
+			continue
+		}
+		leave, ok := m.accepts.enter(m.ctx)
+		if !ok {
+			_ = tcp.Close()
+			return
+		}
+		m.tasks.Go(func() {
+			defer leave()
+			if err := m.accept(tcp); err != nil {
+				_ = tcp.Close()
+				m.cfg.Log.Debug("connection not accepted", "from", tcp.RemoteAddr(), "cause", err)
+			}
+		})
+	}
+}
+
+func (m *Mesh) accept(tcp net.Conn) error {
+	s, peer, err := m.secure(m.ctx, tcp, tls.Server)
+	if err != nil {
+		m.failedAccepts.Add(1)
+		return err
+	}
+	return m.Accept(s, peer)
+}
+
+// secure runs the TLS handshake, as tls.Client or tls.Server.
+func (m *Mesh) secure(ctx context.Context, tcp net.Conn, side func(net.Conn, *tls.Config) *tls.Conn) (*stream, link.Peer, error) {
+	raw, err := newSocket(tcp)
+	if err != nil {
+		return nil, link.Peer{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, link.HandshakeTimeout)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { _ = tcp.Close() })
+	s := &stream{socket: raw, mesh: m, tls: side(raw, m.tls)}
+	raw.turn = m.turn
+	raw.turn.take()
+	err = s.tls.Handshake()
+	raw.turn.leave()
+	if raw.turn = nil; !keep() || err != nil {
+		return nil, link.Peer{}, errors.Join(ctx.Err(), err)
+	}
+	raw.endHandshake()
+	state := s.tls.ConnectionState()
+	return s, link.Peer{Key: mtls.Key(state), Unsupported: state.NegotiatedProtocol != m.tls.NextProtos[0]}, nil
 }

@@ -2,16 +2,20 @@ package peer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/wire"
 )
 
@@ -31,7 +35,18 @@ type testNode struct {
 	downs chan wire.MachineID
 	// While paused is locked the node reads nothing.
 	paused sync.RWMutex
+	detour detour
 	stop   func()
+}
+
+// detour sends a node's datagrams elsewhere once it has an address.
+type detour struct {
+	link.Port
+	to atomic.Pointer[netip.AddrPort]
+}
+
+func (d *detour) Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int {
+	return d.Port.Send(from, *cmp.Or(d.to.Load(), &to), b, size)
 }
 
 func (n *testNode) store(entry []byte) error {
@@ -78,8 +93,8 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 	t.Helper()
 	n := &testNode{inbox: make(chan delivery, 1<<14), downs: make(chan wire.MachineID, 1<<10), chain: a.Chain(vfs.NewMem())}
 	var err error
-	n.Mesh, err = New(Config{
-		Key: a.Keys[id], Chain: n.chain, Listen: listen, Log: slog.New(slog.DiscardHandler),
+	n.Mesh, err = newMesh(Config{Listen: listen, Node: link.Node{
+		Key: a.Keys[id], Chain: n.chain, Log: slog.New(slog.DiscardHandler),
 		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
 			n.paused.RLock()
 			defer n.paused.RUnlock()
@@ -88,6 +103,9 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 		LinkDown:  func(id wire.MachineID) { n.downs <- id },
 		CatchUp:   n.store,
 		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
+	}}, func(p link.Port) link.Port {
+		n.detour.Port = p
+		return &n.detour
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -140,11 +158,11 @@ func (n *testNode) await(t testing.TB, id wire.MachineID, state wire.LinkState) 
 // if the test broke the winner first, the loser would be installed, and break as well.
 func (n *testNode) reaches(t testing.TB, to *testNode) {
 	t.Helper()
-	if !n.Send(to.self, wire.Ask, []byte("hello")) {
+	if !n.Send(to.Self(), wire.Ask, []byte("hello")) {
 		t.Fatal("Send dropped the message")
 	}
-	if got := next(t, to.inbox); got.from != n.self || string(got.body) != "hello" {
+	if got := next(t, to.inbox); got.from != n.Self() || string(got.body) != "hello" {
 		t.Fatalf("got %q from %d", got.body, got.from)
 	}
-	eventually(t, "no handshake is left", func() bool { return len(n.accepts)+len(to.accepts) == 0 })
+	eventually(t, "no handshake is left", func() bool { return len(n.accepts)+len(to.accepts)+n.Stats().Handshakes+to.Stats().Handshakes == 0 })
 }

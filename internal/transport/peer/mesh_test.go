@@ -16,6 +16,7 @@ import (
 func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 	a := newAlliance(t, 2)
 	from, to := start(t, a, 0), start(t, a, 1)
+	const maxPayload, burstSize = 1400, 32 << 10 // of a frame and of a write
 	random := rand.NewChaCha8([32]byte{1})
 	for i, size := range []int{0, 1, maxPayload - 1, maxPayload, maxPayload + 1, 2 * maxPayload, burstSize, 23 * maxPayload, 1 << 20, wire.MaxBody} {
 		body, kind := make([]byte, size), wire.Gossip+wire.Kind(i%5)
@@ -79,18 +80,6 @@ func TestIdleLinksAreWarmed(t *testing.T) {
 	})
 }
 
-func TestAMeshIsIntroducedOnceItHasTriedEveryMember(t *testing.T) {
-	a := newAlliance(t, 5) // of which one never starts
-	nodes := []*testNode{start(t, a, 0), start(t, a, 1), start(t, a, 2), start(t, a, 3)}
-	last := nodes[3]
-	eventually(t, "it is introduced", last.Introduced)
-	for id := range wire.MachineID(3) {
-		if l := last.linkTo(id); !l.dialing() && l.state() != wire.Up {
-			t.Errorf("member %d has not been dialled", id)
-		}
-	}
-}
-
 func TestDeadPeerIsReportedAndComesBack(t *testing.T) {
 	a := newAlliance(t, 2)
 	survivor, victim := start(t, a, 0), start(t, a, 1)
@@ -138,7 +127,7 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	took := node.Send(1, wire.Answer, nil) && node.Send(1, wire.Gossip, nil)
 	node.reaches(t, other)
 	paused.paused.Unlock()
-	if !took || queued > queueLimit {
+	if !took || queued > 4<<20 {
 		t.Fatalf("with %d bytes of bulk queued, other lanes took a message: %v", queued, took)
 	}
 	var last delivery
@@ -147,19 +136,6 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	}
 	if last.kind != wire.Bulk {
 		t.Errorf("kind %d arrived after all the bulk", last.kind)
-	}
-}
-
-func TestLargeAnswersQueueUpAndLeaveRoomForAsks(t *testing.T) {
-	var b backlog
-	page, pages := make([]byte, 3<<20), 0
-	for ; b.hasRoom(wire.Answer, len(page), int64(b.size())); pages++ {
-		if b.push(wire.Answer, page); !b.hasRoom(wire.Ask, 100, int64(b.size())) {
-			t.Fatalf("an ask is dropped behind %d pages", pages+1)
-		}
-	}
-	if pages < 20 || b.size() > answerLimit+len(page)+messageCost {
-		t.Errorf("%d pages were queued, in %d bytes", pages, b.size())
 	}
 }
 
@@ -238,26 +214,12 @@ func BenchmarkRoundTrip(b *testing.B) {
 	}
 }
 
-func TestALinkAgreesOnAVersionOrSaysThatThereIsNone(t *testing.T) {
-	for _, c := range []struct {
-		name   string
-		adjust func(*Mesh)
-		talks  bool
-	}{
-		{"a later release that still speaks ours", func(m *Mesh) { m.speaks.newest += 2 }, true},
-		{"one that no longer does", func(m *Mesh) { m.speaks = versions{spoken.newest + 1, spoken.newest + 2} }, false},
-		{"one from before versions", func(m *Mesh) { m.tls.NextProtos = m.tls.NextProtos[1:] }, false},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			a := newAlliance(t, 2)
-			ours, theirs := start(t, a, 0), start(t, a, 1, c.adjust)
-			if c.talks {
-				ours.reaches(t, theirs)
-			}
-			eventually(t, "the verdict", func() bool {
-				link := ours.Link(1)
-				return (link.State == wire.Up) == c.talks && link.Unsupported != c.talks
-			})
-		})
-	}
+func TestAReleaseFromBeforeVersionsIsKnownAsUnsupported(t *testing.T) {
+	a := newAlliance(t, 2)
+	ours := start(t, a, 0)
+	start(t, a, 1, func(m *Mesh) { m.tls.NextProtos = m.tls.NextProtos[1:] })
+	eventually(t, "the verdict", func() bool {
+		link := ours.Link(1)
+		return link.State != wire.Up && link.Unsupported
+	})
 }

@@ -2,20 +2,16 @@ package peer
 
 import (
 	"net"
-	"net/netip"
+	"time"
+
+	"tidewater/internal/transport/link"
 )
 
 // On macOS all messages take the stream, so there is never a port.
-type (
-	port  struct{ buffer int }
-	route struct{}
-)
+type port struct{ link.Port }
 
 func openPort(*net.TCPAddr) (*port, error) { return nil, nil } //nolint:nilnil // having none is no fault
 
-func (*port) close()                                 {}
-func (*port) route(netip.Addr, netip.AddrPort) route { return route{} }
-func (*port) send(*route, []byte, int) int           { return 0 }
-func (*port) receive(func([]byte, int64))            {}
-func (*port) unread() bool                           { return false }
-func (*socket) segmentSize() int                     { return 0 }
+func (*port) close()                              {}
+func (*port) receive(func([]byte, time.Duration)) {}
+func (*socket) SegmentSize() int                  { return 0 }

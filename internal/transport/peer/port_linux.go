@@ -6,9 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/transport/link"
 )
 
 const (
@@ -18,11 +21,11 @@ const (
 	readBatch = 8
 )
 
-// port is the UDP socket that all links share.
+// port is the UDP socket that all links share. It implements link.Port.
 type port struct {
 	conn *net.UDPConn
 	raw  syscall.RawConn
-	// fd is valid while any link has a connection, since Run retires the links before it closes the port.
+	// fd is valid while any link has a connection, since Run closes the core before it closes the port.
 	fd       uintptr
 	buffer   int // the bytes that the kernel holds for it
 	six      bool
@@ -64,26 +67,32 @@ func (p *port) close() {
 
 // route is a pair of addresses as the kernel takes them.
 type route struct {
-	to     unix.RawSockaddrInet6 // or the shorter RawSockaddrInet4
-	source []byte                // a control message, if the port listens on every address
+	to unix.RawSockaddrInet6 // or the shorter RawSockaddrInet4
+	// source is a control message, whose length is zero unless the port listens on every address.
+	source struct {
+		unix.Cmsghdr
+		unix.Inet6Pktinfo // or the shorter Inet4Pktinfo
+	}
 }
 
-func (p *port) route(from netip.Addr, to netip.AddrPort) (r route) {
+func (p *port) route(r *route, from netip.Addr, to netip.AddrPort) {
 	binary.BigEndian.PutUint16((*[2]byte)(unsafe.Pointer(&r.to.Port))[:], to.Port())
 	switch remote := to.Addr().Unmap(); {
 	case p.six:
 		r.to.Family, r.to.Addr = unix.AF_INET6, remote.As16()
 		if p.wildcard {
-			r.source = unix.PktInfo6(&unix.Inet6Pktinfo{Addr: from.As16()})
+			r.source.Level, r.source.Type, r.source.Addr = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, from.As16()
+			r.source.SetLen(unix.CmsgLen(unix.SizeofInet6Pktinfo))
 		}
 	case remote.Is4():
 		four := (*unix.RawSockaddrInet4)(unsafe.Pointer(&r.to))
 		four.Family, four.Addr = unix.AF_INET, remote.As4()
 		if p.wildcard {
-			r.source = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: from.As4()})
+			r.source.Level, r.source.Type = unix.IPPROTO_IP, unix.IP_PKTINFO
+			(*unix.Inet4Pktinfo)(unsafe.Pointer(&r.source.Inet6Pktinfo)).Spec_dst = from.As4()
+			r.source.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
 		}
 	}
-	return r
 }
 
 // mmsghdr is Linux's struct of that name.
@@ -92,18 +101,19 @@ type mmsghdr struct {
 	length uint32
 }
 
-// send cuts b into datagrams of the given size, and returns how many of them the kernel took.
-func (p *port) send(r *route, b []byte, size int) int {
-	var vectors [maxDatagrams]unix.Iovec
+func (p *port) Send(from netip.Addr, to netip.AddrPort, b []byte, size int) int {
+	var r route
+	p.route(&r, from, to)
+	var vectors [link.MaxDatagrams]unix.Iovec
 	var headers [len(vectors)]mmsghdr
 	count := len(b) / size
 	for i := range count {
 		vectors[i].Base = &b[i*size]
 		vectors[i].SetLen(size)
 		headers[i].Msghdr = unix.Msghdr{
-			Name: (*byte)(unsafe.Pointer(&r.to)), Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[i], Iovlen: 1, Control: unsafe.SliceData(r.source),
+			Name: (*byte)(unsafe.Pointer(&r.to)), Namelen: unix.SizeofSockaddrInet6, Iov: &vectors[i], Iovlen: 1, Control: (*byte)(unsafe.Pointer(&r.source)),
 		}
-		headers[i].SetControllen(len(r.source))
+		headers[i].SetControllen(int(r.source.Len))
 	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, p.fd, uintptr(unsafe.Pointer(&headers)), uintptr(count), 0, 0, 0)
 	if errno != 0 {
@@ -120,12 +130,12 @@ type batch struct {
 		unix.Cmsghdr
 		unix.Timeval
 	}
-	data [readBatch][overhead + maxPiece]byte
+	data [readBatch][link.MaxDatagram]byte
 }
 
-// receive passes on each datagram, with the kernel's timestamp in microseconds since 1970, until the port is closed.
+// receive passes on each datagram, with how long it waited, until the port is closed.
 // Like a connection's watcher it stays inside one call of RawConn.Read. A batch that is not full has emptied the socket.
-func (p *port) receive(handle func(datagram []byte, timestamp int64)) {
+func (p *port) receive(handle func(datagram []byte, waited time.Duration)) {
 	b := new(batch)
 	for i := range b.headers {
 		h, v := &b.headers[i], &b.vectors[i]
@@ -141,7 +151,7 @@ func (p *port) receive(handle func(datagram []byte, timestamp int64)) {
 				return errno != unix.EAGAIN
 			}
 			for i := range n {
-				handle(b.data[i][:b.headers[i].length], b.timestamps[i].Nano()/1000)
+				handle(b.data[i][:b.headers[i].length], waitedSince(b.timestamps[i].Nano()/1000))
 			}
 			return n == readBatch
 		})
@@ -151,14 +161,14 @@ func (p *port) receive(handle func(datagram []byte, timestamp int64)) {
 	}
 }
 
-// unread reports whether a datagram waits.
-func (p *port) unread() bool {
+func (p *port) Buffer() int { return p.buffer }
+
+func (p *port) Unread() bool {
 	size, _ := unix.IoctlGetInt(int(p.fd), unix.SIOCINQ)
 	return size > 0
 }
 
-// segmentSize is the most that TCP puts in one packet on this path. A datagram's header is shorter, so as much fits there.
-func (s *socket) segmentSize() (size int) {
+func (s *socket) SegmentSize() (size int) {
 	_ = s.raw.Control(func(fd uintptr) { size, _ = unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG) })
 	return size
 }

@@ -20,8 +20,8 @@ type reader struct {
 	resume func() (error, bool)
 	stop   func()
 
-	conn *conn
-	fd   uintptr
+	stream *stream
+	fd     uintptr
 
 	raw   [maxRecord + readSize]byte
 	plain [maxRecord]byte
@@ -30,7 +30,7 @@ type reader struct {
 func newReader() *reader {
 	r := new(reader)
 	r.resume, r.stop = iter.Pull(func(yield func(error) bool) {
-		for yield(r.conn.drain(r)) {
+		for yield(r.stream.drain(r)) {
 		}
 	})
 	return r
@@ -47,13 +47,13 @@ func newReaders() *readers {
 	return &readers{lent: make(chan struct{}, maxReaders), idle: make([]*reader, 0, maxIdleReaders)}
 }
 
-// drain runs c.drain on a reader.
-func (p *readers) drain(c *conn, fd uintptr) error {
+// drain runs s.drain on a reader.
+func (p *readers) drain(s *stream, fd uintptr) error {
 	p.lent <- struct{}{}
 	r := p.take()
-	r.conn, r.fd = c, fd
+	r.stream, r.fd = s, fd
 	err, _ := r.resume()
-	r.conn = nil
+	r.stream = nil
 	p.give(r)
 	<-p.lent
 	return err

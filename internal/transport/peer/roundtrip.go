@@ -1,6 +1,10 @@
 package peer
 
-import "time"
+import (
+	"time"
+
+	"tidewater/internal/transport/link"
+)
 
 // The resend limit is the longest that the kernel waits before it sends a segment again. Without one that wait doubles
 // with each try, and a connection stays silent for seconds after a partition has healed. But a limit under the round trip
@@ -14,11 +18,11 @@ const (
 
 // resendLimit leaves room for the longest expected round trip to double before the next reading.
 func resendLimit(longestTrip time.Duration) time.Duration {
-	return min((2*longestTrip).Truncate(leastResendLimit)+leastResendLimit, ackTimeout)
+	return min((2*longestTrip).Truncate(leastResendLimit)+leastResendLimit, link.AckTimeout)
 }
 
-// roundTrip returns the kernel's estimate, which costs no traffic, and fits the resend limit to it.
-func (s *socket) roundTrip() (usual time.Duration) {
+// RoundTrip returns the kernel's estimate, which costs no traffic, and fits the resend limit to it.
+func (s *socket) RoundTrip() (usual time.Duration) {
 	s.measured = time.Now()
 	_ = s.raw.Control(func(fd uintptr) { // fails only once closed
 		var longest time.Duration
@@ -38,6 +42,6 @@ func (s *socket) fitResendLimit(fd uintptr, longestTrip time.Duration) {
 // followRoundTrip goes with each write.
 func (s *socket) followRoundTrip() {
 	if time.Since(s.measured) >= remeasureAfter {
-		s.roundTrip()
+		s.RoundTrip()
 	}
 }

@@ -1,14 +1,16 @@
 package peer
 
 import (
+	"crypto/tls"
+	"net"
 	"testing"
 	"time"
 
-	"tidewater/internal/transport/wire"
+	"tidewater/internal/transport/link"
 )
 
 func TestTheResendLimitIsShortOnNearLinksAndNeverUnderTheRoundTrip(t *testing.T) {
-	for trip := time.Duration(0); trip < ackTimeout; trip += 10 * time.Millisecond {
+	for trip := time.Duration(0); trip < link.AckTimeout; trip += 10 * time.Millisecond {
 		if limit := resendLimit(trip); limit <= trip || trip < 500*time.Millisecond && limit != leastResendLimit {
 			t.Fatalf("with a round trip of %v the limit is %v", trip, limit)
 		}
@@ -16,18 +18,19 @@ func TestTheResendLimitIsShortOnNearLinksAndNeverUnderTheRoundTrip(t *testing.T)
 }
 
 func TestASendingLinkFitsItsResendLimitToTheRoundTrip(t *testing.T) {
-	a := newAlliance(t, 2)
-	node, other := start(t, a, 0), start(t, a, 1)
-	node.reaches(t, other)
-	l := node.linkTo(1)
-	l.mu.Lock()
-	s := l.conn.socket
-	s.resendLimit, s.measured = ackTimeout, time.Now().Add(-remeasureAfter) // as after a spell of long round trips
-	l.mu.Unlock()
-	node.Send(1, wire.Gossip, nil)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if s.resendLimit != leastResendLimit {
-		t.Errorf("the limit on loopback is %v", s.resendLimit)
+	a := newAlliance(t, 1)
+	node := start(t, a, 0)
+	tcp, err := net.Dial("tcp", a.Roster.Members[0].Addr())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer tcp.Close()
+	s, _, err := node.secure(t.Context(), tcp, tls.Client)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.socket.resendLimit, s.socket.measured = link.AckTimeout, time.Now().Add(-remeasureAfter) // as after a spell of long round trips
+	if _, err := s.Write([][]byte{{0}}, false); err != nil || s.socket.resendLimit != leastResendLimit {
+		t.Errorf("the limit on loopback is %v: %v", s.socket.resendLimit, err)
 	}
 }

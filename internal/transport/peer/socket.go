@@ -6,19 +6,17 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater/internal/transport/link"
 )
 
 const (
 	recordHeader = 5
-	maxRecord    = recordHeader + 1<<14 + 256 // RFC 8446, section 5.2
+	maxRecord    = recordHeader + link.MaxRecord + 256 // RFC 8446, section 5.2
 
-	// ackTimeout drops a connection whose data stays unacknowledged. TCP's own
-	// backoff would leave it dead for up to two minutes after a partition heals.
-	ackTimeout = 6 * time.Second
-	// unsentLimit keeps a backlog in our lanes, where urgent messages can pass it.
-	unsentLimit = 64 << 10
 )
 
 // socket is the net.Conn under crypto/tls. During the handshake it blocks like
@@ -31,9 +29,11 @@ type socket struct {
 	handshaking bool
 	turn        *turn // Mesh.turn, while this handshake takes turns; it is given up to wait for the peer
 
-	unread    []byte  // arrived, and not yet cut into records
-	record    []byte  // what is left of the record being read
-	encrypted *[]byte // where Write appends
+	unread []byte // arrived, and not yet cut into records
+	record []byte // what is left of the record being read
+	// encrypted is where the next Write appends, and that Write clears it. crypto/tls also writes from inside a read, to
+	// send an alert or a key update. That then fails, or takes the place of a record whose own Write fails.
+	encrypted atomic.Pointer[[]byte]
 
 	// The argument and results of write, which is made once to spare each Send an allocation.
 	write    func(fd uintptr) bool
@@ -41,7 +41,7 @@ type socket struct {
 	mustWait bool
 	writeErr error
 
-	// Guarded by link.mu once the handshake is over; see roundtrip.go.
+	// Used only inside calls that the core makes, which never overlap; see roundtrip.go.
 	measured    time.Time
 	resendLimit time.Duration
 }
@@ -63,10 +63,6 @@ func newSocket(tcp net.Conn) (*socket, error) {
 
 func (s *socket) endHandshake() { s.handshaking, s.unread = false, detach(s.unread) }
 
-// interrupt makes the watcher and the flusher return. Unlike Close it does not
-// wait for them, so a handler may call it.
-func (s *socket) interrupt() { _ = s.SetDeadline(time.Unix(1, 0)) }
-
 // nextRecord makes the next record the current one, if all of it has arrived.
 func (s *socket) nextRecord() (whole bool, err error) {
 	if len(s.unread) < recordHeader {
@@ -74,7 +70,7 @@ func (s *socket) nextRecord() (whole bool, err error) {
 	}
 	size := recordHeader + int(binary.BigEndian.Uint16(s.unread[3:]))
 	if size > maxRecord {
-		return false, errBadFrame
+		return false, link.ErrBadFrame
 	}
 	if len(s.unread) < size {
 		return false, nil
@@ -86,7 +82,7 @@ func (s *socket) nextRecord() (whole bool, err error) {
 func (s *socket) Read(p []byte) (int, error) {
 	for len(s.record) == 0 {
 		if !s.handshaking { // the record held no frame
-			return 0, errBadFrame
+			return 0, link.ErrBadFrame
 		}
 		if err := s.awaitRecord(); err != nil {
 			return 0, err
@@ -120,9 +116,9 @@ func (s *socket) awaitRecord() error {
 }
 
 func (s *socket) Write(p []byte) (int, error) {
-	switch {
-	case s.encrypted != nil:
-		*s.encrypted = append(*s.encrypted, p...)
+	switch to := s.encrypted.Swap(nil); {
+	case to != nil:
+		*to = append(*to, p...)
 		return len(p), nil
 	case s.handshaking:
 		return len(p), s.writeAll(p)

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/transport/link"
 )
 
 // An ordinary system call in an idle process wakes the runtime's monitor
@@ -22,8 +24,8 @@ const (
 
 // tune sets options that only make a link faster, so a kernel may refuse any.
 func tune(fd uintptr) {
-	setOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int32(ackTimeout.Milliseconds()))
-	setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
+	setOption(fd, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int32(link.AckTimeout.Milliseconds()))
+	setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, link.UnsentLimit)
 	setOption(fd, unix.IPPROTO_TCP, unix.TCP_INQ, 1)
 	setOption(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
 }

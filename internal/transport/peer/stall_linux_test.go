@@ -7,7 +7,7 @@ import (
 )
 
 func TestAPeerThatTakesNothingIsDropped(t *testing.T) {
-	t.Parallel() // it waits out ackTimeout
+	t.Parallel() // it waits out link.AckTimeout
 	a := newAlliance(t, 2)
 	node, paused := start(t, a, 0), start(t, a, 1)
 	node.reaches(t, paused)

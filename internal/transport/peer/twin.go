@@ -12,6 +12,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/transport/dial"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/mtls"
 	"tidewater/internal/transport/wire"
 )
@@ -29,12 +30,11 @@ func CheckAlone(ctx context.Context, key ed25519.PrivateKey, chain *roster.Chain
 }
 
 func checkAlone(ctx context.Context, dialer *dial.Dialer, key ed25519.PrivateKey, chain *roster.Chain) (done bool, err error) {
-	m := &Mesh{cfg: Config{Key: key, Chain: chain}}
-	config, err := m.newTLSConfig()
+	config, err := newTLSConfig(key, chain.Current())
 	if err != nil {
 		return false, err
 	}
-	id, err := ownID(chain.Current(), key)
+	id, err := link.OwnID(chain.Current(), key)
 	if err != nil {
 		return false, err
 	}
@@ -54,7 +54,7 @@ func (m *Mesh) checkAloneLate(ctx context.Context) error {
 	if m.cfg.TwinUnchecked {
 		dialer := twinDialer()
 		dialer.Lookup = m.dialer.Lookup
-		if _, err := lookAt(ctx, dialer, m.tls, m.cfg.Chain.Current(), m.self); err != nil {
+		if _, err := lookAt(ctx, dialer, m.tls, m.cfg.Chain.Current(), m.Self()); err != nil {
 			return err
 		}
 	}
@@ -69,7 +69,7 @@ func (m *Mesh) AwaitTwin(ctx context.Context, suspect func() bool) error {
 	dialer := twinDialer()
 	for clock.Sleep(ctx, twinTimeout) {
 		r := m.cfg.Chain.Current()
-		id, removed := ownID(r, m.cfg.Key)
+		id, removed := link.OwnID(r, m.cfg.Key)
 		if self, _ := r.Machine(id); removed == nil && self.Addr() != own && suspect() {
 			itself, err := lookAt(ctx, dialer, m.tls, r, id)
 			if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/storage/vfs"
+	"tidewater/internal/transport/link"
 	"tidewater/internal/transport/wire"
 )
 
@@ -35,7 +36,7 @@ func namedAlliance(t *testing.T) (_ *rostertest.Alliance, addrs []string) {
 func TestLinksComeUpBehindASlowNameServer(t *testing.T) {
 	t.Parallel()
 	a, addrs := namedAlliance(t)
-	slow := func(m *Mesh) { m.dialer.Lookup = lookUpAfter(handshakeTimeout + time.Second) }
+	slow := func(m *Mesh) { m.dialer.Lookup = lookUpAfter(link.HandshakeTimeout + time.Second) }
 	startAt(t, a, 0, addrs[0], slow).reaches(t, startAt(t, a, 1, addrs[1], slow))
 }
 
@@ -52,7 +53,7 @@ func TestACopyBehindASlowNameServerStartsButStopsBeforeItDials(t *testing.T) {
 	if done || err != nil {
 		t.Fatalf("the start waited for the name server: %v, %v", done, err)
 	}
-	twin, err := New(Config{Key: a.Keys[0], Chain: chain, Listen: freeAddr(t), TwinUnchecked: true, Log: slog.New(slog.DiscardHandler)})
+	twin, err := New(Config{Listen: freeAddr(t), TwinUnchecked: true, Node: link.Node{Key: a.Keys[0], Chain: chain, Log: slog.New(slog.DiscardHandler)}})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -15,20 +15,20 @@ func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {
 	greedy.reaches(t, victim)
 	other.reaches(t, victim)
 
-	victim.StopReading(greedy.self, time.Hour)
+	victim.StopReading(greedy.Self(), time.Hour)
 	for range messages {
-		greedy.Send(victim.self, wire.Gossip, make([]byte, 64<<10))
+		greedy.Send(victim.Self(), wire.Gossip, make([]byte, 64<<10))
 	}
 	time.Sleep(unread)
 	other.reaches(t, victim) // which fails if another's message comes first
 
-	victim.StopReading(greedy.self, 0)
+	victim.StopReading(greedy.Self(), 0)
 	for range messages {
 		next(t, victim.inbox)
 	}
 
-	victim.StopReading(greedy.self, time.Hour)
-	greedy.Send(victim.self, wire.Gossip, []byte("unread"))
-	time.Sleep(endPoll)
+	victim.StopReading(greedy.Self(), time.Hour)
+	greedy.Send(victim.Self(), wire.Gossip, []byte("unread"))
+	time.Sleep(unreadPoll)
 	victim.stop() // it does not wait for the hour
 }

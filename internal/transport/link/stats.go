@@ -1,4 +1,4 @@
-package peer
+package link
 
 import (
 	"sync/atomic"
@@ -6,10 +6,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Stats is a snapshot of a Mesh's gauges and counters.
+// Stats is a snapshot of a Core's gauges and counters.
 type Stats struct {
 	// Up, Down and Cold count the other members by the state of their link.
 	Up, Down, Cold int
+	// Handshakes counts the connections that are between TLS and their first frame.
+	Handshakes int
 	// QueuedBytes wait to be sent, and AssemblingBytes are of messages that have partly arrived.
 	QueuedBytes, AssemblingBytes int64
 
@@ -37,9 +39,9 @@ type counters struct {
 }
 
 // Stats reads the gauges and counters.
-func (m *Mesh) Stats() Stats {
+func (m *Core) Stats() Stats {
 	s := Stats{
-		QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
+		Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
 		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
 		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(),

@@ -1,10 +1,8 @@
-package peer
+package link
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/subtle"
-	"crypto/tls"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -42,10 +40,10 @@ const (
 	maxPiece  = 16 << 10
 	maxPieces = 48
 	groupSize = 4
-	// maxDatagrams counts parities too.
-	maxDatagrams = maxPieces + maxPieces/groupSize
-
-	keyLabel = "EXPORTER-tidewater-datagrams-1"
+	// MaxDatagrams is the most that one letter takes, parities included.
+	MaxDatagrams = maxPieces + maxPieces/groupSize
+	// MaxDatagram is the size of the longest.
+	MaxDatagram = overhead + maxPiece
 )
 
 type letter struct {
@@ -99,18 +97,6 @@ func parseHeader(datagram []byte) (h header, ok bool) {
 }
 
 func divideUp(a, b int) int { return (a + b - 1) / b }
-
-func datagramCipher(state tls.ConnectionState) (cipher.AEAD, error) {
-	key, err := state.ExportKeyingMaterial(keyLabel, nil, 16)
-	if err != nil {
-		return nil, err
-	}
-	block, err := aes.NewCipher(key)
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCM(block)
-}
 
 // packet is scratch space for one letter.
 type packet struct {

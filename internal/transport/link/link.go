@@ -1,8 +1,7 @@
-package peer
+package link
 
 import (
 	"errors"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,25 +16,26 @@ var (
 	errRetired  = errors.New("the link is no longer needed")
 )
 
-// link is the way to one member, and outlives its connections. A link that is
+// link is the way to one machine, and outlives its connections. A link that is
 // not retired is connected, dialling, waiting to redial, or cold and left to the warmer.
+//
+// A connection with a machine that has no link gets one that is in no table, for the sake of its lock.
 type link struct {
-	mesh *Mesh
+	core *Core
 	id   wire.MachineID
 	// status and rtt are written under mu, and read without it.
 	status atomic.Uint32
 	rtt    atomic.Int64
 	// unsupported says that the last handshake found no version that both ends speak.
 	unsupported atomic.Bool
-	// readFrom is the uptime until which the connection is left unread, or zero.
+	// readFrom is the time until which the connection is left unread, or zero.
 	readFrom atomic.Int64
 
-	// mu guards the rest and the connection's TLS state. It is never held
-	// across a wait or a callback.
+	// mu guards the rest, and is held for each call of a Stream. It is never held across a call of the Node.
 	mu      sync.Mutex
-	conn    *conn
+	conn    *Conn    // nil until both greetings have passed
 	backlog *backlog // nil when nothing waits
-	attempt *attempt // the dial under way; nil while conn is set
+	dial    *Dial    // the one under way; nil while conn is set
 	outage  *outage  // nil unless Down
 	addr    string
 	retired bool
@@ -43,11 +43,11 @@ type link struct {
 
 // outage paces the redials of a link that is down.
 type outage struct {
-	since    time.Time
+	since    time.Duration
 	failures int
-	// quietUntil is the earliest that a Send may cause a dial.
-	quietUntil time.Time
-	redial     *time.Timer
+	// quietUntil is the earliest that a message may cause a dial.
+	quietUntil time.Duration
+	redial     Timer
 }
 
 // The wait between redials doubles from these, up to a limit in proportion to
@@ -60,55 +60,46 @@ const (
 	idleWaitPerMember   = 30 * time.Millisecond
 )
 
-func (l *link) state() wire.LinkState { return wire.LinkState(l.status.Load()) }
+func (l *link) state() wire.LinkState    { return wire.LinkState(l.status.Load()) }
+func (l *link) roundTrip() time.Duration { return time.Duration(l.rtt.Load()) }
 
 // installLocked makes c the link's connection, and sends what has waited for one.
-func (l *link) installLocked(c *conn) {
+func (l *link) installLocked(c *Conn) {
 	if l.conn != nil {
 		l.disconnectLocked(errReplaced)
 	}
 	l.stopDialingLocked()
-	l.conn = c
+	c.endHandshake()
+	l.conn, c.handshake = c, nil
 	l.status.Store(uint32(wire.Up))
-	l.rtt.Store(int64(c.socket.roundTrip()))
-	l.mesh.connected.Add(1)
-	c.startWatching()
-	if l.backlog != nil {
-		c.startFlushLocked(nil)
+	l.rtt.Store(int64(c.stream.RoundTrip()))
+	l.core.connected.Add(1)
+	if l.backlog != nil && !c.busy {
+		c.writeLocked(nil, true)
 	}
 }
 
-// disconnectLocked gives up the connection and all that waits for it. The
-// connection's watcher then closes it and calls LinkDown.
+// disconnectLocked gives up the connection and all that waits for it. LinkDown follows once its stream has closed.
 func (l *link) disconnectLocked(cause error) {
-	l.conn.cause = cause
-	l.conn.socket.interrupt()
+	l.conn.endLocked(cause)
 	l.conn.endExchangesLocked()
 	l.conn = nil
 	l.dropBacklogLocked()
 }
 
-// breakLocked handles the failure of c, which may have been replaced already.
-func (l *link) breakLocked(c *conn, cause error) {
-	if l.conn == c {
-		l.disconnectLocked(cause)
-		l.markDownLocked()
-	}
-}
-
 func (l *link) markDownLocked() {
 	l.status.Store(uint32(wire.Down))
-	o := l.outage
+	o, now := l.outage, l.core.now()
 	if o == nil {
-		o = &outage{since: time.Now()}
+		o = &outage{since: now}
 		l.outage = o
 	} else {
 		o.redial.Stop()
 	}
-	members, doublings := time.Duration(l.mesh.table.Load().roster.Slots()), min(o.failures, 16)
+	members, doublings := time.Duration(l.core.table.Load().roster.Slots()), min(o.failures, 16)
 	o.failures++
 	if doublings > 0 {
-		o.quietUntil = time.Now().Add(min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond)))
+		o.quietUntil = now + min(firstDemandWait<<doublings, max(members*demandWaitPerMember, 100*time.Millisecond))
 	}
 	l.redialLocked(o, min(firstIdleWait<<doublings, max(members*idleWaitPerMember, time.Second)))
 }
@@ -116,24 +107,24 @@ func (l *link) markDownLocked() {
 // redialLocked dials within wait, though nothing needs the link yet. Like the warmer it gives way to
 // congestion: when many members return at once, their handshakes would otherwise all time out together.
 func (l *link) redialLocked(o *outage, wait time.Duration) {
-	o.redial = time.AfterFunc(wait/2+rand.N(wait/2), func() {
+	o.redial = l.core.cfg.Host.AfterFunc(l.core.random.within(wait), func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		switch {
 		case l.outage != o:
-		case l.mesh.pausing():
+		case l.core.warmer.pausing():
 			o.redial.Stop()
 			l.redialLocked(o, wait)
 		default:
-			l.dialLocked(false)
+			l.dialLocked(firm)
 		}
 	})
 }
 
 func (l *link) stopDialingLocked() {
-	if l.attempt != nil {
-		l.attempt.cancel()
-		l.attempt = nil
+	if d := l.dial; d != nil {
+		d.finishLocked()
+		d.stopLocked()
 	}
 	if l.outage != nil {
 		l.outage.redial.Stop()
@@ -143,7 +134,7 @@ func (l *link) stopDialingLocked() {
 
 func (l *link) dropBacklogLocked() {
 	if l.backlog != nil {
-		l.mesh.queued.Add(-int64(l.backlog.size()))
+		l.core.queued.Add(-int64(l.backlog.size()))
 		l.backlog = nil
 	}
 }
@@ -162,11 +153,10 @@ func (l *link) move(addr string) {
 	}
 	l.stopDialingLocked()
 	l.status.Store(uint32(wire.Cold))
-	l.dialLocked(false)
+	l.dialLocked(firm)
 }
 
-// retire ends the link for good, and does nothing to a nil one. A retired link
-// starts no goroutine, which is what lets Run wait for them all.
+// retire ends the link for good, and does nothing to a nil one.
 func (l *link) retire() {
 	if l == nil {
 		return
@@ -183,7 +173,7 @@ func (l *link) retire() {
 }
 
 // DownFor returns how long the link to a peer has been down, or zero.
-func (m *Mesh) DownFor(id wire.MachineID) time.Duration {
+func (m *Core) DownFor(id wire.MachineID) time.Duration {
 	l := m.linkTo(id)
 	if l == nil || l.state() != wire.Down {
 		return 0
@@ -193,12 +183,12 @@ func (m *Mesh) DownFor(id wire.MachineID) time.Duration {
 	if l.outage == nil {
 		return 0
 	}
-	return time.Since(l.outage.since)
+	return m.now() - l.outage.since
 }
 
 // reportDown is called without the lock.
 func (l *link) reportDown(cause error) {
-	if m := l.mesh; m.ctx.Err() == nil {
+	if m := l.core; !m.closed.Load() {
 		m.cfg.Log.Debug("link down", "member", l.id, "cause", cause)
 		m.cfg.LinkDown(l.id)
 	}

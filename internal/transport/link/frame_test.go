@@ -1,4 +1,4 @@
-package peer
+package link
 
 import (
 	"bytes"
@@ -13,15 +13,15 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-func connInto(m *Mesh, handle func(wire.Kind, []byte)) *conn {
+func connInto(m *Core, handle func(wire.Kind, []byte)) *Conn {
 	m.cfg.Handle = func(_ wire.MachineID, kind wire.Kind, body []byte) { handle(kind, body) }
-	return &conn{link: &link{mesh: m}}
+	return &Conn{link: &link{core: m}}
 }
 
 func TestInterleavedLanesKeepTheirMessages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var sent, got [laneCount][]string
-	c := connInto(new(Mesh), func(kind wire.Kind, body []byte) { got[laneOf(kind)] = append(got[laneOf(kind)], string(body)) })
+	c := connInto(new(Core), func(kind wire.Kind, body []byte) { got[laneOf(kind)] = append(got[laneOf(kind)], string(body)) })
 	var b backlog
 	for i := 0; i < 5000 || b.size() > 0; i++ {
 		if i < 5000 && random.IntN(4) == 0 {
@@ -29,7 +29,7 @@ func TestInterleavedLanesKeepTheirMessages(t *testing.T) {
 			sent[laneOf(kind)] = append(sent[laneOf(kind)], string(body))
 			b.push(kind, body)
 		} else if frame, _ := b.appendFrame(nil); frame != nil {
-			if err := c.handleFrame(frame); err != nil {
+			if err := c.receiveFrame(frame); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -40,15 +40,15 @@ func TestInterleavedLanesKeepTheirMessages(t *testing.T) {
 }
 
 func TestEndlessMessagesAreCutOff(t *testing.T) {
-	m := new(Mesh)
+	m := new(Core)
 	frame := append([]byte{byte(wire.Bulk) | moreFlag}, make([]byte, 1<<14)...)
 	feed := func() (err error) {
 		for c := connInto(m, nil); err == nil; {
-			err = c.handleFrame(frame)
+			err = c.receiveFrame(frame)
 		}
 		return err
 	}
-	if err := feed(); !errors.Is(err, errBadFrame) || m.assembling.Load() > wire.MaxBody {
+	if err := feed(); !errors.Is(err, ErrBadFrame) || m.assembling.Load() > wire.MaxBody {
 		t.Errorf("one link held %d bytes: %v", m.assembling.Load(), err)
 	}
 	m.assembling.Store(assemblyLimit)
@@ -58,30 +58,23 @@ func TestEndlessMessagesAreCutOff(t *testing.T) {
 }
 
 func TestBadFrameEndsOnlyThatConnection(t *testing.T) {
-	a := newAlliance(t, 2)
-	bad, node := start(t, a, 0), start(t, a, 1)
-	bad.reaches(t, node)
-	l := bad.linkTo(1)
-	eventually(t, "the bad frame is sent", func() bool {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		return !l.conn.flushing && l.conn.writeNowLocked(0, nil) == nil
-	})
-	next(t, node.downs)
-	next(t, bad.downs)
+	w := newWorld(t, 2, 1)
+	bad, node := w.pair()
+	bad.linkTo(1).conn.streamLocked(0, nil)
+	w.until("both ends report the link down", func() bool { return len(bad.downs) > 0 && len(node.downs) > 0 })
 	if n := node.Stats().Violations; n != 1 {
 		t.Errorf("%d violations", n)
 	}
-	bad.reaches(t, node)
+	exchange(bad, node, nil, nil)
 }
 
 func FuzzFrames(f *testing.F) {
 	mutate.Add(f, []byte("\x85ab\x00\x01c\x00\x05d"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		m, delivered := new(Mesh), 0
+		m, delivered := new(Core), 0
 		c := connInto(m, func(kind wire.Kind, body []byte) { delivered += len(body) })
 		for frame := range bytes.SplitSeq(data, []byte{0}) {
-			if c.handleFrame(frame) != nil {
+			if c.receiveFrame(frame) != nil {
 				break
 			}
 		}
@@ -93,13 +86,26 @@ func FuzzFrames(f *testing.F) {
 
 func TestMessagesOfALaterKindAreDropped(t *testing.T) {
 	var got []wire.Kind
-	c := connInto(new(Mesh), func(kind wire.Kind, _ []byte) { got = append(got, kind) })
+	c := connInto(new(Core), func(kind wire.Kind, _ []byte) { got = append(got, kind) })
 	for _, frame := range [][]byte{{99 | moreFlag, 1}, {byte(wire.Ask), 2}, {99, 3}, {byte(wire.Gossip), 4}} {
-		if err := c.handleFrame(frame); err != nil {
+		if err := c.receiveFrame(frame); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if !slices.Equal(got, []wire.Kind{wire.Ask, wire.Gossip}) {
 		t.Errorf("handled %v", got)
+	}
+}
+
+func TestLargeAnswersQueueUpAndLeaveRoomForAsks(t *testing.T) {
+	var b backlog
+	page, pages := make([]byte, 3<<20), 0
+	for ; b.hasRoom(wire.Answer, len(page), int64(b.size())); pages++ {
+		if b.push(wire.Answer, page); !b.hasRoom(wire.Ask, 100, int64(b.size())) {
+			t.Fatalf("an ask is dropped behind %d pages", pages+1)
+		}
+	}
+	if pages < 20 || b.size() > answerLimit+len(page)+messageCost {
+		t.Errorf("%d pages were queued, in %d bytes", pages, b.size())
 	}
 }

@@ -1,4 +1,4 @@
-package peer
+package link
 
 import (
 	"errors"
@@ -53,7 +53,8 @@ func appendFrame(dst []byte, kind wire.Kind, body []byte) (frame, rest []byte) {
 	return append(append(dst, head), body[:n]...), body[n:]
 }
 
-var errBadFrame = errors.New("malformed frame")
+// ErrBadFrame ends a connection whose peer breaks the format.
+var ErrBadFrame = errors.New("malformed frame")
 
 // assembly holds one connection's unfinished messages, one for each lane.
 type assembly struct {
@@ -74,7 +75,7 @@ const maxPooled = 256 << 10
 func (a *assembly) add(kind wire.Kind, payload []byte, more bool) (body []byte, err error) {
 	lane := &a.lanes[laneOf(kind)]
 	if lane.kind != 0 && lane.kind != kind || len(lane.body)+len(payload) > wire.MaxBody {
-		return nil, errBadFrame
+		return nil, ErrBadFrame
 	}
 	lane.kind, lane.body = kind, append(lane.body, payload...)
 	a.size += len(payload)

@@ -1,9 +1,7 @@
-package peer
+package link
 
 import (
-	"encoding/binary"
 	"errors"
-	"io"
 
 	"tidewater/internal/transport/wire"
 )
@@ -20,9 +18,7 @@ var errUnsupported = errors.New("the peer's release shares no version of the lin
 // A greeting goes each way after the TLS handshake, the dialler's first. No
 // message is sent before both, so giving up a connection loses nothing until then.
 //
-//	| length u16, little endian | fields |
-//
-// A reply with ticket 0 declines the connection in favour of another. For a refusal, see catchup.go.
+// It is an item (handshake.go) of tagged fields. A reply with ticket 0 declines the connection in favour of another. For a refusal, see catchup.go.
 type greeting struct {
 	process, ticket uint64
 	roster          uint64 // in an acceptor's refusal, the version of its roster
@@ -41,28 +37,31 @@ const (
 	tagParting = 6*wire.Field | wire.Blob
 )
 
-func (m *Mesh) nextGreeting() greeting { return greeting{process: m.process, ticket: m.tickets.Add(1)} }
+func (m *Core) nextGreeting() greeting { return greeting{process: m.process, ticket: m.tickets.Add(1)} }
 
-func (c *conn) writeGreeting(g greeting) error {
-	b := wire.AppendUint(make([]byte, 2, 32), tagProcess, g.process)
+func (c *Conn) greet(g greeting) {
+	c.link.mu.Lock()
+	defer c.link.mu.Unlock()
+	c.greetLocked(g)
+}
+
+func (c *Conn) greetLocked(g greeting) { c.sayLocked(appendItem(nil, g.encode(c.link.core.speaks))) }
+
+func (g greeting) encode(speaks versions) []byte {
+	b := wire.AppendUint(make([]byte, 0, 32), tagProcess, g.process)
 	b = wire.AppendUint(b, tagTicket, g.ticket)
-	b = wire.AppendUint(b, tagOldest, c.speaks.oldest)
-	b = wire.AppendUint(b, tagNewest, c.speaks.newest)
+	b = wire.AppendUint(b, tagOldest, speaks.oldest)
+	b = wire.AppendUint(b, tagNewest, speaks.newest)
 	b = wire.AppendUint(b, tagRoster, g.roster)
 	if g.parting != "" {
 		b = wire.AppendBlob(b, tagParting, []byte(g.parting))
 	}
-	binary.LittleEndian.PutUint16(b, uint16(len(b)-2))
-	_, err := c.tls.Write(b)
-	return err
+	return b
 }
 
 // readGreeting returns errUnsupported if the two ends cannot talk.
-func (c *conn) readGreeting() error {
-	b, err := c.readSized()
-	if err != nil {
-		return err
-	}
+func (c *Conn) readGreeting(b []byte) error {
+	speaks := c.link.core.speaks
 	var theirs versions
 	c.peer = greeting{}
 	f := wire.NewFields(b)
@@ -84,34 +83,21 @@ func (c *conn) readGreeting() error {
 			f.Unknown()
 		}
 	}
-	version := min(theirs.newest, c.speaks.newest)
+	version := min(theirs.newest, speaks.newest)
 	switch err := f.Err(); {
 	case errors.Is(err, wire.ErrMalformed):
 		return err
-	case err != nil || version < max(theirs.oldest, c.speaks.oldest):
+	case err != nil || version < max(theirs.oldest, speaks.oldest):
 		version = 0
 	}
-	return c.agree(version)
+	return c.link.agree(version)
 }
 
 // agree notes on the link which version the pair speaks, or with 0 that there is none.
-func (c *conn) agree(version int) error {
-	if c.link != nil {
-		c.link.unsupported.Store(version == 0)
-	}
+func (l *link) agree(version int) error {
+	l.unsupported.Store(version == 0)
 	if version == 0 {
 		return errUnsupported
 	}
 	return nil
-}
-
-// readSized reads bytes that follow their length, a little-endian u16.
-func (c *conn) readSized() ([]byte, error) {
-	var size uint16
-	if err := binary.Read(c.tls, binary.LittleEndian, &size); err != nil {
-		return nil, err
-	}
-	b := make([]byte, size)
-	_, err := io.ReadFull(c.tls, b)
-	return b, err
 }

@@ -1,4 +1,4 @@
-package peer
+package link
 
 import "time"
 
@@ -9,15 +9,16 @@ const (
 	maxWait = 400 * time.Millisecond
 )
 
-// noteArrival takes the kernel's timestamp of data that is only now being read.
-func (m *Mesh) noteArrival(unixMicro int64) {
-	now := wallTime()
-	m.lag.Add(now, min(max(now-time.Duration(unixMicro)*time.Microsecond, 0), maxWait))
+// Arrived reports how long the data that the host has just read had waited in the socket. A host that cannot tell never calls it.
+func (c *Conn) Arrived(waited time.Duration) {
+	if m := c.link.core; c.handshake == nil {
+		m.noteWait(m.now(), waited)
+	}
 }
+
+func (m *Core) noteWait(now, waited time.Duration) { m.lag.Add(now, min(max(waited, 0), maxWait)) }
 
 // Lag returns how long messages have lately waited in their sockets. That is a
 // measure of overload that needs no traffic and does not depend on round trips:
 // it grows when the process is short of CPU, whoever is using it.
-func (m *Mesh) Lag() time.Duration { return m.lag.At(wallTime()) }
-
-func wallTime() time.Duration { return time.Duration(time.Now().UnixNano()) }
+func (m *Core) Lag() time.Duration { return m.lag.At(m.now()) }

@@ -1,4 +1,4 @@
-package peer
+package link
 
 import (
 	"encoding/binary"
@@ -52,43 +52,43 @@ func (r *request) chase() {
 	defer c.link.mu.Unlock()
 	switch x := c.exchanges; {
 	case x == nil || x.find(r.number) < 0:
-	case !r.extended && c.link.mesh.port.unread(): // this process is behind, and the reply may be there
+	case !r.extended && c.link.core.cfg.Port.Unread(): // this process is behind, and the reply may be there
 		r.extended = true
 		r.timer.Reset(replySlack)
 	default:
 		r.overdue = true
 		x.overdue++
-		c.link.mesh.awaited.Add(-1)
-		c.link.mesh.chased.Add(1)
+		c.link.core.awaited.Add(-1)
+		c.link.core.chased.Add(1)
 		c.noteLocked(note{chased, r.number, r.kind, r.body})
 	}
 }
 
 // noteLocked sends a note or breaks the connection.
-func (c *conn) noteLocked(n note) {
+func (c *Conn) noteLocked(n note) {
 	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, noteHead+len(n.body)), byte(n.verb)), n.number)
 	b = append(append(b, byte(n.kind)), n.body...)
-	if l := c.link; l.backlog.hasRoom(noteKind, len(b), l.mesh.queued.Load()) {
+	if l := c.link; l.backlog.hasRoom(noteKind, len(b), l.core.queued.Load()) {
 		c.streamLocked(noteKind, b)
 	} else {
-		l.breakLocked(c, errNoRoom)
+		c.breakLocked(errNoRoom)
 	}
 }
 
-func (c *conn) receiveNote(b []byte) error {
+func (c *Conn) receiveNote(b []byte) error {
 	if len(b) < noteHead || len(b) > noteHead+maxLetter {
-		return errBadFrame
+		return ErrBadFrame
 	}
 	n := note{verb(b[0]), binary.LittleEndian.Uint64(b[1:]), wire.Kind(b[9]), b[noteHead:]}
 	news, err := c.takeNote(n)
 	if news {
-		c.link.mesh.deliver(c.link.id, n.kind, n.body)
+		c.link.core.deliver(c.link.id, n.kind, n.body)
 	}
 	return err
 }
 
 // takeNote reports whether the note holds a message that has not been delivered.
-func (c *conn) takeNote(n note) (news bool, err error) {
+func (c *Conn) takeNote(n note) (news bool, err error) {
 	c.link.mu.Lock()
 	defer c.link.mu.Unlock()
 	x := c.exchanges
@@ -96,7 +96,7 @@ func (c *conn) takeNote(n note) (news bool, err error) {
 	case c.cause != nil:
 		return false, c.cause
 	case x == nil || n.verb > forgotten: // notes follow a trial
-		return false, errBadFrame
+		return false, ErrBadFrame
 	case n.verb == chased:
 		return c.answerChaseLocked(n.number), nil
 	case !c.closeLocked(n.number) || n.verb == hadCome:
@@ -105,12 +105,12 @@ func (c *conn) takeNote(n note) (news bool, err error) {
 		return false, errReplyLost
 	}
 	x.proven = false
-	c.link.mesh.lost.Add(1)
+	c.link.core.lost.Add(1)
 	return n.verb == repeated, nil
 }
 
 // answerChaseLocked reports whether the request had not come before.
-func (c *conn) answerChaseLocked(number uint64) (news bool) {
+func (c *Conn) answerChaseLocked(number uint64) (news bool) {
 	x, answer := c.exchanges, note{verb: forgotten, number: number}
 	if !x.seen.has(number) {
 		x.seen.add(number)
@@ -119,7 +119,7 @@ func (c *conn) answerChaseLocked(number uint64) (news bool) {
 	} else if i := slices.IndexFunc(x.owed, func(d debt) bool { return d.number == number }); i >= 0 {
 		x.owed = slices.Delete(x.owed, i, i+1)
 		answer.verb = hadCome
-	} else if reply, ok := c.link.mesh.replies.find(x, number); ok {
+	} else if reply, ok := c.link.core.replies.find(x, number); ok {
 		answer.verb, answer.kind, answer.body = repeated, reply.kind, reply.body
 	}
 	c.noteLocked(answer)

@@ -1,4 +1,4 @@
-package peer
+package link
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"tidewater/internal/transport/wire"
@@ -34,7 +33,8 @@ const (
 // exchanges is one connection's part in exchanges, in both directions. link.mu guards it.
 type exchanges struct {
 	aead  cipher.AEAD
-	route route
+	from  netip.Addr
+	to    netip.AddrPort
 	limit int // the longest datagram that the path carries whole
 
 	// proven says that the last news of the path was a reply by datagram. Until then requests take the
@@ -66,17 +66,15 @@ type debt struct {
 
 // request is one of ours. Its timer runs until it is resolved or overdue.
 type request struct {
-	conn     *conn
+	conn     *Conn
 	number   uint64
 	kind     wire.Kind
 	body     []byte
 	sent     time.Duration
-	timer    *time.Timer
+	timer    Timer
 	overdue  bool
 	extended bool // its timer has been set a second time
 }
-
-var requests = sync.Pool{New: func() any { return new(request) }}
 
 func replyKind(request wire.Kind) wire.Kind {
 	if request == wire.Ask {
@@ -87,33 +85,32 @@ func replyKind(request wire.Kind) wire.Kind {
 
 // exchangesLocked returns nil if the connection can have none. They use the connection's own
 // two addresses, so that a firewall rule which cuts one cuts the other, and the ports of the roster.
-func (c *conn) exchangesLocked() *exchanges {
-	p := c.link.mesh.port
-	if c.exchanges != nil || p == nil {
+func (c *Conn) exchangesLocked() *exchanges {
+	if c.exchanges != nil || c.link.core.cfg.Port == nil {
 		return c.exchanges
 	}
-	aead, err := datagramCipher(c.tls.ConnectionState())
+	aead, err := c.stream.Cipher()
 	if err != nil {
 		return nil
 	}
 	_, service, _ := net.SplitHostPort(c.link.addr)
 	number, _ := strconv.Atoi(service) // the roster has checked it
-	local, remote := c.socket.LocalAddr().(*net.TCPAddr).AddrPort(), c.socket.RemoteAddr().(*net.TCPAddr).AddrPort()
-	c.exchanges = &exchanges{aead: aead, route: p.route(local.Addr(), netip.AddrPortFrom(remote.Addr(), uint16(number)))}
+	local, remote := c.stream.Addrs()
+	c.exchanges = &exchanges{aead: aead, from: local, to: netip.AddrPortFrom(remote, uint16(number))}
 	return c.exchanges
 }
 
 // exchangeLocked sends a message as a request or a reply, or reports that it must take the stream.
 // The connection may have broken by then.
-func (c *conn) exchangeLocked(kind wire.Kind, body []byte) bool {
-	if isRequest := c.link.mesh.cfg.IsRequest; isRequest != nil && isRequest(kind, body) {
+func (c *Conn) exchangeLocked(kind wire.Kind, body []byte) bool {
+	if isRequest := c.link.core.cfg.IsRequest; isRequest != nil && isRequest(kind, body) {
 		return c.requestLocked(kind, body)
 	}
 	return c.exchanges != nil && c.replyLocked(kind, body)
 }
 
-func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
-	m, x := c.link.mesh, c.exchangesLocked()
+func (c *Conn) requestLocked(kind wire.Kind, body []byte) bool {
+	m, x := c.link.core, c.exchangesLocked()
 	if x == nil || !x.hasRoom() {
 		return false
 	}
@@ -121,18 +118,18 @@ func (c *conn) requestLocked(kind wire.Kind, body []byte) bool {
 		c.tryLocked()
 		return false
 	}
-	now := m.uptime()
-	if m.awaited.Load() >= int64(m.port.buffer/replyRoom) {
+	now := m.now()
+	if m.awaited.Load() >= int64(m.cfg.Port.Buffer()/replyRoom) {
 		return false
 	}
 	if x.last++; !c.postLocked(label{number: x.last}, letter{kind: kind, body: body}) {
 		return false
 	}
-	r := requests.Get().(*request)
+	r := m.requests.Get().(*request)
 	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, kind, append(r.body[:0], body...), now, false
-	rtt := time.Duration(c.link.rtt.Load())
+	rtt := c.link.roundTrip()
 	if patience := max(rtt+rtt/8+replySlack+2*x.held, minPatience); r.timer == nil {
-		r.timer = time.AfterFunc(patience, r.chase)
+		r.timer = m.cfg.Host.AfterFunc(patience, r.chase)
 	} else {
 		r.timer.Reset(patience)
 	}
@@ -148,12 +145,12 @@ func (x *exchanges) hasRoom() bool {
 }
 
 // tryLocked sends a trial if one is needed and due.
-func (c *conn) tryLocked() {
-	m := c.link.mesh
+func (c *Conn) tryLocked() {
+	m := c.link.core
 	if m.cfg.IsRequest == nil {
 		return
 	}
-	if x, now := c.exchangesLocked(), m.uptime(); x != nil && !x.proven && x.hasRoom() && now >= x.nextTrial {
+	if x, now := c.exchangesLocked(), m.now(); x != nil && !x.proven && x.hasRoom() && now >= x.nextTrial {
 		x.nextTrial, x.failures = now+firstTrialWait<<x.failures, min(x.failures+1, maxFailures)
 		x.last++
 		x.trial = x.last
@@ -161,13 +158,13 @@ func (c *conn) tryLocked() {
 	}
 }
 
-func (c *conn) replyLocked(kind wire.Kind, body []byte) bool {
-	m, x := c.link.mesh, c.exchanges
+func (c *Conn) replyLocked(kind wire.Kind, body []byte) bool {
+	m, x := c.link.core, c.exchanges
 	i := slices.IndexFunc(x.owed, func(d debt) bool { return d.kind == kind })
 	if i < 0 {
 		return false
 	}
-	d, now := x.owed[i], m.uptime()
+	d, now := x.owed[i], m.now()
 	x.owed = slices.Delete(x.owed, i, i+1)
 	reply := letter{kind, now - d.arrived, body}
 	if len(body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply) {
@@ -179,19 +176,19 @@ func (c *conn) replyLocked(kind wire.Kind, body []byte) bool {
 
 // postLocked reports whether the kernel took enough datagrams for the letter to arrive.
 // A label may be posted only once, whatever the outcome, since it makes the nonces.
-func (c *conn) postLocked(name label, l letter) bool {
-	m, x := c.link.mesh, c.exchanges
+func (c *Conn) postLocked(name label, l letter) bool {
+	m, x := c.link.core, c.exchanges
 	if x.limit == 0 {
-		x.limit = c.socket.segmentSize()
+		x.limit = c.stream.SegmentSize()
 	}
 	p := packets.Get().(*packet)
 	defer packets.Put(p)
-	far := time.Duration(c.link.rtt.Load()) >= farTrip
+	far := c.link.roundTrip() >= farTrip
 	if !p.encrypt(x.aead, header{label: name, from: m.self, dialler: c.dialled}, l, x.limit, far) {
 		return false
 	}
 	whole := divideUp(letterHead+len(l.body), p.size-overhead)
-	if m.port.send(&x.route, p.encrypted, p.size) < whole {
+	if m.cfg.Port.Send(x.from, x.to, p.encrypted, p.size) < whole {
 		x.limit = 0 // the path may have narrowed
 		return false
 	}
@@ -199,7 +196,7 @@ func (c *conn) postLocked(name label, l letter) bool {
 }
 
 // closeLocked ends the open request of that number, and reports whether there was one.
-func (c *conn) closeLocked(number uint64) bool {
+func (c *Conn) closeLocked(number uint64) bool {
 	x := c.exchanges
 	i := x.find(number)
 	if i < 0 {
@@ -212,10 +209,10 @@ func (c *conn) closeLocked(number uint64) bool {
 		x.overdue--
 		return true
 	}
-	c.link.mesh.awaited.Add(-1)
+	c.link.core.awaited.Add(-1)
 	if r.timer.Stop() { // otherwise chase is about to look at it
 		r.conn = nil
-		requests.Put(r)
+		c.link.core.requests.Put(r)
 	}
 	return true
 }
@@ -225,7 +222,7 @@ func (x *exchanges) find(number uint64) int {
 }
 
 // endExchangesLocked goes with the end of the connection, whose LinkDown covers them.
-func (c *conn) endExchangesLocked() {
+func (c *Conn) endExchangesLocked() {
 	if x := c.exchanges; x != nil {
 		for len(x.open) > 0 {
 			c.closeLocked(x.open[0].number)
@@ -234,16 +231,16 @@ func (c *conn) endExchangesLocked() {
 	}
 }
 
-// receiveDatagram takes whatever came to the port. timestamp is the kernel's, in microseconds since 1970.
-func (m *Mesh) receiveDatagram(datagram []byte, timestamp int64) {
+// ReceiveDatagram takes whatever came to the port, and how long it waited there. It changes the datagram, and keeps none of it.
+func (m *Core) ReceiveDatagram(datagram []byte, waited time.Duration) {
 	h, ok := parseHeader(datagram)
 	l := m.linkTo(h.from)
 	if !ok || l == nil {
 		return
 	}
-	waited := min(max(wallTime()-time.Duration(timestamp)*time.Microsecond, 0), ackTimeout)
-	if got, ok := l.open(h, datagram, m.uptime()-waited); ok {
-		m.noteArrival(timestamp)
+	now := m.now()
+	if got, ok := l.open(h, datagram, now-min(max(waited, 0), AckTimeout)); ok {
+		m.noteWait(now, waited)
 		m.deliver(l.id, got.kind, got.body)
 	}
 }
@@ -284,7 +281,7 @@ func (x *exchanges) awaits(l label) bool {
 	return !x.seen.has(l.number)
 }
 
-func (c *conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
+func (c *Conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
 	x := c.exchanges
 	if x.seen.add(number); !knownKind(kind) {
 		c.postLocked(label{number, true}, letter{})
@@ -299,16 +296,14 @@ func (c *conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Dur
 
 // takeReplyLocked also measures the round trip, since the stream may now be too quiet to. It takes the
 // lesser of two readings, because a process may be preempted between reading its clock and sending.
-func (c *conn) takeReplyLocked(number uint64, held, arrived time.Duration) {
+func (c *Conn) takeReplyLocked(number uint64, held, arrived time.Duration) {
 	x := c.exchanges
 	if x.proven = true; number == x.trial {
 		x.trial = 0
 		return
 	}
 	trip := max(arrived-x.open[x.find(number)].sent-held, time.Microsecond)
-	c.link.rtt.Store(int64(min(trip, cmp.Or(x.trip, time.Duration(c.link.rtt.Load())))))
+	c.link.rtt.Store(int64(min(trip, cmp.Or(x.trip, c.link.roundTrip()))))
 	x.held, x.trip, x.failures, x.nextTrial = min(held, minPatience), trip, 0, 0
 	c.closeLocked(number)
 }
-
-func (m *Mesh) uptime() time.Duration { return time.Since(m.began) }

@@ -1,0 +1,180 @@
+package link
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
+
+// crossedWait is how long a declined dial leaves for the peer's own to arrive.
+const crossedWait = 200 * time.Millisecond
+
+var (
+	errDeclined  = errors.New("the peer prefers another connection")
+	errCancelled = errors.New("the dial is no longer needed")
+)
+
+// resolve says what the failure of a dial means.
+type resolve uint8
+
+const (
+	firm      resolve = iota // the link is down
+	tentative                // a cold link stays cold, since the peer may just be starting
+)
+
+// Dial is one try at connecting a link, up to the end of the greetings. It takes the host's reports of that try.
+// It counts only while it is link.dial, and link.mu guards it.
+type Dial struct {
+	link    *link
+	resolve resolve
+	parting *parting // nil unless it is for Part
+
+	began, reached time.Duration // reached is when TCP connected
+	// greeted says that the greeting has gone out. From then on the peer may be using the connection.
+	greeted bool
+	// stopLocked ends whatever the dial is waiting for: the host, the greetings, or crossedWait.
+	stopLocked func()
+}
+
+// dialLocked starts a dial unless there is no need, and reports whether it did.
+func (l *link) dialLocked(r resolve) bool {
+	if l.retired || l.conn != nil || l.dial != nil {
+		return false
+	}
+	l.startLocked(&Dial{resolve: r})
+	return true
+}
+
+func (l *link) startLocked(d *Dial) {
+	l.dial, d.link, d.began = d, l, l.core.now()
+	l.core.warmer.recent.add(d)
+	d.stopLocked = l.core.cfg.Host.Dial(l.addr, d)
+}
+
+// finishLocked makes the dial count no more.
+func (d *Dial) finishLocked() {
+	d.link.dial = nil
+	d.link.core.warmer.recent.remove(d)
+}
+
+// Connected reports that TCP's handshake is over.
+func (d *Dial) Connected() {
+	d.link.mu.Lock()
+	defer d.link.mu.Unlock()
+	d.reached = d.link.core.now()
+	d.link.core.warmer.lastReached.Store(int64(d.reached))
+}
+
+// Secured reports that TLS's handshake is over. After an error the stream is still the host's, which closes it and calls Failed.
+func (d *Dial) Secured(s Stream, peer Peer) error {
+	l := d.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case l.dial != d:
+		return errCancelled
+	case !d.wants(peer):
+		return fmt.Errorf("another node answers at %s", l.addr)
+	case peer.Unsupported:
+		return l.agree(0)
+	}
+	c, err := l.openLocked(s, &handshake{key: peer.Key, dial: d, next: (*Conn).takeAnswer}, d.reached+HandshakeTimeout-l.core.now())
+	if err != nil {
+		return err
+	}
+	own := l.core.nextGreeting()
+	if d.parting != nil {
+		own.parting = d.parting.body
+	}
+	d.greeted, d.stopLocked = true, func() { c.endLocked(errCancelled) }
+	c.greetLocked(own)
+	return nil
+}
+
+func (d *Dial) wants(peer Peer) bool {
+	if d.parting != nil {
+		return d.parting.key.Equal(peer.Key)
+	}
+	return d.link.core.identify(peer.Key) == d.link
+}
+
+// Failed reports that the try is over.
+func (d *Dial) Failed(cause error) {
+	switch counts, down := d.fail(cause); {
+	case counts && d.parting != nil:
+		d.parting.finish(cause)
+	case down:
+		d.link.reportDown(cause)
+	}
+}
+
+// fail reports whether the dial still counted and has now ended, and whether that puts the link down.
+func (d *Dial) fail(cause error) (ended, down bool) {
+	l := d.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.dial != d {
+		return false, false
+	}
+	if errors.Is(cause, errDeclined) && l.core.now()-d.began < HandshakeTimeout {
+		d.retryLocked()
+		return false, false
+	}
+	if d.finishLocked(); d.parting != nil {
+		return true, false
+	}
+	l.core.failedDials.Add(1)
+	if d.resolve == tentative && l.state() == wire.Cold {
+		if l.backlog != nil { // sent after this dial began, so the peer may have started since
+			l.dialLocked(firm)
+		}
+		return true, false
+	}
+	l.dropBacklogLocked()
+	l.markDownLocked()
+	return true, true
+}
+
+// retryLocked dials again after crossedWait, unless the peer's own connection has come by then.
+func (d *Dial) retryLocked() {
+	l := d.link
+	wait := l.core.cfg.Host.AfterFunc(crossedWait, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.dial == d {
+			d.stopLocked = l.core.cfg.Host.Dial(l.addr, d)
+		}
+	})
+	d.stopLocked = func() { wait.Stop() }
+}
+
+// takeAnswer takes the greeting that answers a dial's own, and installs the connection if that accepts it.
+func (c *Conn) takeAnswer(b []byte) error {
+	l, d := c.link, c.handshake.dial
+	if err := c.readGreeting(b); err != nil {
+		return err
+	}
+	if c.peer.ticket == refusal {
+		return c.takeRefusal()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case d.parting != nil: // the member dials back when this hangs up, and is then sent the steps
+		return errors.New("the member does not know of the removal")
+	case c.peer.ticket == 0:
+		d.greeted = false
+		return errDeclined
+	case c.cause != nil:
+		return c.cause
+	}
+	d.finishLocked()
+	l.installLocked(c)
+	if l.conn == c {
+		c.tryLocked()
+	}
+	l.core.warmer.noteHandshake(l.core.now()-d.reached, l.roundTrip())
+	return nil
+}
