@@ -15,8 +15,8 @@ import (
 )
 
 type nodeInitOptions struct {
-	dir, addr string
-	settings  config.Settings
+	dir, addr, alliance string
+	settings            config.Settings
 }
 
 func newNodeCommand() *cobra.Command {
@@ -29,6 +29,7 @@ func newNodeCommand() *cobra.Command {
 	dirFlag(cmd, &o.dir, "the folder to make")
 	requiredFlag(cmd, &o.settings.Archive, "archive", "the archive's name, which cannot change later")
 	requiredFlag(cmd, &o.addr, "addr", "HOST:PORT at which other members will reach the node")
+	cmd.Flags().StringVar(&o.alliance, "alliance", "", "the id of the alliance that it will join, from a steward; members then know it to be empty until it starts")
 	cmd.Flags().StringVar(&o.settings.Listen, "listen", o.settings.Listen, "HOST:PORT for clients")
 	cmd.Flags().StringVar(&o.settings.PeerListen, "peer-listen", "", "HOST:PORT for other members (default: the port of --addr)")
 	cmd.Flags().StringVar(&o.settings.Pledge, "pledge", o.settings.Pledge, "what others may assume while it is silent: manifest, sealed or anything, which cannot be undone")
@@ -41,7 +42,7 @@ func newNodeCommand() *cobra.Command {
 	return newGroupCommand("node", "Set up a node", cmd, card)
 }
 
-// runNodeCard never calls the node new, since nothing shows that it has not run.
+// runNodeCard never calls the node unused, since nothing shows that it has not run.
 func runNodeCard(dir, addr string, out io.Writer) error {
 	if err := roster.CheckAddr(addr); err != nil {
 		return misuse(err)
@@ -67,12 +68,21 @@ func runNodeInit(o nodeInitOptions, out io.Writer) error {
 	if err := cmp.Or(roster.CheckAddr(o.addr), o.settings.Check()); err != nil {
 		return misuse(err)
 	}
+	alliance, err := roster.ParseAllianceID(o.alliance)
+	if o.alliance != "" && err != nil {
+		return misuse(err)
+	}
 	key, _, err := config.Create(o.dir, o.settings)
 	if err != nil {
 		return err
 	}
-	card := filepath.Join(o.dir, steward.CardFile)
-	if err := (steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr, New: true}).Write(card); err != nil {
+	card, path := steward.Card{Archive: o.settings.Archive, Key: key, Addr: o.addr, Unused: true}, filepath.Join(o.dir, steward.CardFile)
+	if alliance != "" {
+		err = card.Bind(o.dir, alliance)
+	} else {
+		err = card.Write(path)
+	}
+	if err != nil {
 		return err
 	}
 	if notice := o.settings.PledgeNotice(); notice != "" {
@@ -83,6 +93,6 @@ Next:
   1. Send %s to a steward of the alliance. It holds no secret.
   2. Save the roster that they send back as %s
   3. Run: tidewater serve --dir %s
-`, o.settings.Archive, config.PublicKey(key), card, filepath.Join(o.dir, config.RosterFile), o.dir)
+`, o.settings.Archive, config.PublicKey(key), path, filepath.Join(o.dir, config.RosterFile), o.dir)
 	return err
 }

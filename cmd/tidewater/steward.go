@@ -61,7 +61,7 @@ copying roster.pem into the node's folder and restarting the node.`
 	return newGroupCommand("steward", "Found an alliance and change its membership",
 		command("init", "Make a steward's key", cobra.NoArgs, o.makeKey),
 		found,
-		change("admit CARD", "Admit the node whose card is given", roster.Admit, 1),
+		online(command("admit CARD", "Admit the node whose card is given", cobra.ExactArgs(1), o.admit)),
 		online(command("admit-mirror CARD", "Let the mirror whose card is given answer for its archive, in place of any other", cobra.ExactArgs(1), o.admitMirror)),
 		change("remove-mirror ARCHIVE", "Stop members asking an archive's mirror", roster.SetMirror, 1),
 		change("move ARCHIVE HOST:PORT", "Give a member a new address", roster.Move, 2),
@@ -100,7 +100,8 @@ func (o *stewardOptions) found(_ context.Context, paths []string, out io.Writer)
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(out, "Founded %s. Copy %s into the folder of each founding node.\n", o.name, book.Path())
+	_, err = fmt.Fprintf(out, "Founded %s. Copy %s into the folder of each founding node.\nLater members give `node init` its id: --alliance %s\n",
+		o.name, book.Path(), book.Roster.AllianceID())
 	return err
 }
 
@@ -120,18 +121,10 @@ func errMirrorsCard(path string) error {
 }
 
 func readStep(action roster.Action, args []string) (roster.Step, error) {
-	switch action {
-	case roster.Admit:
-		card, err := steward.ReadCard(args[0])
-		if card.Mirror.Key != nil {
-			err = errMirrorsCard(args[0])
-		}
-		return card.Admission(), err
-	case roster.Move:
+	if action == roster.Move {
 		return roster.Step{Action: action, Archive: args[0], Addr: args[1]}, misuse(roster.CheckAddr(args[1]))
-	default:
-		return roster.Step{Action: action, Archive: args[0]}, nil
 	}
+	return roster.Step{Action: action, Archive: args[0]}, nil
 }
 
 func (o *stewardOptions) change(ctx context.Context, action roster.Action, args []string, out io.Writer) error {
@@ -142,6 +135,25 @@ func (o *stewardOptions) change(ctx context.Context, action roster.Action, args 
 	book, err := steward.Open(o.dir)
 	if err != nil {
 		return err
+	}
+	return o.sign(ctx, book, step, out)
+}
+
+func (o *stewardOptions) admit(ctx context.Context, args []string, out io.Writer) error {
+	card, err := steward.ReadCard(args[0])
+	if err != nil {
+		return err
+	}
+	if card.Mirror.Key != nil {
+		return errMirrorsCard(args[0])
+	}
+	book, err := steward.Open(o.dir)
+	if err != nil {
+		return err
+	}
+	step, err := card.Admission(book.Roster, args[0])
+	if err != nil {
+		return fmt.Errorf("%s: %w", args[0], err)
 	}
 	return o.sign(ctx, book, step, out)
 }
@@ -204,6 +216,10 @@ func (o *stewardOptions) sign(ctx context.Context, book *steward.Book, step rost
 	if step.Action == roster.Admit {
 		fmt.Fprintf(out, "Send %s to %s, whose key is %s\n", book.Path(), step.Archive, config.PublicKey(step.Key))
 	}
+	if step.Used {
+		fmt.Fprintf(out, "%s may bring records, so no search of all archives is complete until it starts. "+
+			"A new node avoids that with: tidewater node init --alliance %s\n", step.Archive, book.Roster.AllianceID())
+	}
 	if o.node.URL != "" {
 		return o.submit(ctx, nil, out)
 	}
@@ -240,6 +256,7 @@ func (o *stewardOptions) list(_ context.Context, _ []string, out io.Writer) erro
 	if err := table.Flush(); err != nil {
 		return err
 	}
+	fmt.Fprintln(out, "Alliance id:", book.Roster.AllianceID())
 	for _, key := range book.Roster.Stewards {
 		fmt.Fprintln(out, "Steward:", config.PublicKey(key))
 	}

@@ -55,7 +55,7 @@ func TestALostCardIsWrittenAgain(t *testing.T) {
 	want, err := steward.ReadCard(path)
 	check(t, errors.Join(err, os.Remove(path)))
 	clustertest.MustRun(t, "node", "card", "--dir", dir, "--addr", want.Addr)
-	want.New = false
+	want.Unused = false
 	if got, err := steward.ReadCard(path); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v; want %+v", got, err, want)
 	}

@@ -22,12 +22,12 @@ type outsider struct {
 	dir, addr, listen string
 }
 
-func newOutsider(t *testing.T, archive string) outsider {
+func newOutsider(t *testing.T, archive string, flags ...string) outsider {
 	ports, err := cluster.ReservePorts(2, 0)
 	check(t, err)
 	t.Cleanup(ports.Release)
 	o := outsider{dir: filepath.Join(t.TempDir(), archive), addr: fmt.Sprint("127.0.0.1:", ports.Base), listen: fmt.Sprint("127.0.0.1:", ports.Base+1)}
-	clustertest.MustRun(t, "node", "init", "--dir", o.dir, "--archive", archive, "--addr", o.addr, "--listen", o.listen)
+	clustertest.MustRun(t, append([]string{"node", "init", "--dir", o.dir, "--archive", archive, "--addr", o.addr, "--listen", o.listen}, flags...)...)
 	token, err := os.ReadFile(filepath.Join(o.dir, "write.token"))
 	check(t, err)
 	o.ledger = newLedger(t, cluster.Node{Archive: archive, URL: "http://" + o.listen, Token: strings.TrimSpace(string(token))})
@@ -199,8 +199,8 @@ func TestANewStewardTakesOverFromALeakedKey(t *testing.T) {
 	copyRoster(t, c.Dir, successor)
 	clustertest.MustRun(t, "steward", "set-stewards", "--dir", successor)
 	for i := range c.Nodes {
-		c.Stop(i)
 		copyRoster(t, successor, c.Folder(i))
+		c.Stop(i)
 		c.Launch(i)
 	}
 	c.Up()

@@ -1,4 +1,4 @@
-# A restart soon after a reset left a node pledging anything for good (partly open)
+# A restart soon after a reset left a node pledging anything for good
 
 **Found by** fresh seeds of the simulation: 700007533 of `TestForks`.
 
@@ -13,7 +13,7 @@ The manual says that this happens only to a node that was not answering at the t
 
 **What failed.** Two ways without a new file were dropped on reading. Telling the new witnesses early breaks the rule that a header proves its reset settled. And the mark's highest pledge number is also raised by a process that was not cleared.
 
-**Still open.** The independent tester of this fix showed that no note is written while too few of the new witnesses are up, since the node is then checking again. `reset-witnesses --url` refuses such a step, but `submit` takes it.
-Asking only that the process has once passed a check cured that in one trial. It came after the last check, and was left out untested. `sim.TestKnownIssues` shows the case.
+**Later.** The independent tester of this fix showed that no note is written while too few of the new witnesses are up, since the node is then checking again. `reset-witnesses --url` refuses such a step, but `submit` takes it.
+Asking only that the process has once passed a check cured that in one trial. That is now [the rule](snapshot-across-a-stewards-step.md).
 
 **Test.** The story `restart-before-a-reset-is-settled`. Its second half fails if a process that was not cleared writes the note.

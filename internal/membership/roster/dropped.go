@@ -22,6 +22,9 @@ const (
 	MaxDropped = 256
 )
 
+// partingKey is nobody's key. It is kept and told among the dropped ones, to say what DroppedParting reports.
+var partingKey = ed25519.PublicKey("steps that part nodes were gone.")
+
 type dropped struct {
 	mu      sync.Mutex // also orders the writes of the file
 	keys    []ed25519.PublicKey
@@ -49,10 +52,17 @@ func (c *Chain) openDropped(earlier ...*Roster) error {
 		kept[e.digest] = true
 	}
 	for _, r := range slices.DeleteFunc(earlier, func(r *Roster) bool { return r == nil }) {
+		gone := map[Action]bool{}
 		for _, e := range r.entries {
-			if e.step.Action == Admit && !kept[e.digest] {
+			if kept[e.digest] {
+				continue
+			}
+			if gone[e.step.Action] = true; e.step.Action == Admit {
 				c.dropped.add(e.step.Key)
 			}
+		}
+		if gone[Remove] || gone[ResetWitnesses] && gone[Admit] {
+			c.dropped.add(partingKey)
 		}
 	}
 	return nil
@@ -76,6 +86,12 @@ func (c *Chain) Dropped(key ed25519.PublicKey) bool {
 	c.dropped.mu.Lock()
 	defer c.dropped.mu.Unlock()
 	return hasKey(c.dropped.keys, key)
+}
+
+// DroppedParting reports whether this node knows of dropped steps under which a member may have had no witness that is
+// a member now: a removal, or a reset of witnesses along with an admission. A full list may have had no room to say so.
+func (c *Chain) DroppedParting() bool {
+	return c.Dropped(partingKey) || len(c.DroppedKeys()) == MaxDropped
 }
 
 // DroppedKeys returns the newest of those keys, for another member's NoteDropped.

@@ -6,6 +6,9 @@ import (
 	"errors"
 )
 
+// FileName is the name of the roster file in the folder of a node or a steward.
+const FileName = "roster.pem"
+
 const pemType = "TIDEWATER ROSTER"
 
 // EncodeFile returns a roster file: the chain's entries from the charter on,

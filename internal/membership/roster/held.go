@@ -13,10 +13,10 @@ import (
 // HeldName is that copy, as a roster file.
 const HeldName = "roster-held"
 
-// NoteHeld keeps a copy of the current roster, if that admits anyone. The calls must not overlap.
+// NoteHeld keeps a copy of the current roster, if that admits or removes anyone. The calls must not overlap.
 func (c *Chain) NoteHeld() error {
 	r := c.Current()
-	if !slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Action == Admit }) {
+	if !slices.ContainsFunc(r.entries, func(e *entry) bool { return e.step.Action == Admit || e.step.Action == Remove }) {
 		return nil
 	}
 	file := r.File()

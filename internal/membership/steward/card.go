@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/membership/witness"
+	"tidewater/internal/node/config"
 	"tidewater/internal/storage/vfs"
 )
 
@@ -20,8 +23,10 @@ type Card struct {
 	Archive string            `json:"archive"`
 	Key     ed25519.PublicKey `json:"key"`
 	Addr    string            `json:"addr,omitzero"`
-	// New says that the node has never run, and has no data. A card of an earlier release does not say.
-	New bool `json:"new,omitzero"`
+	// Unused says that the node had never run when the card was written. That alone proves nothing of a copy of the card.
+	Unused bool `json:"unused,omitzero"`
+	// Alliance is the one to which an unused node is bound, if any; see witness.Bind. Its members may count the node as empty.
+	Alliance roster.AllianceID `json:"alliance,omitzero"`
 	// Mirror is set only in the card of a mirror, which has its node's name and key.
 	Mirror roster.Mirror `json:"mirror,omitzero"`
 }
@@ -43,12 +48,20 @@ func (c Card) Write(path string) error {
 	return errors.Join(os.Rename(f.Name(), path), vfs.OS(filepath.Dir(path)).SyncDir("."))
 }
 
-// NoteUse makes the card in a node's folder stop saying that the node is new. It must come before the node can get records,
-// since members count a new one as empty until it starts among them.
+// Bind binds the unused node in dir to an alliance, and then writes its card, which says so.
+func (c *Card) Bind(dir string, alliance roster.AllianceID) error {
+	if err := witness.Bind(vfs.OS(dir), alliance); err != nil {
+		return err
+	}
+	c.Alliance = alliance
+	return c.Write(filepath.Join(dir, CardFile))
+}
+
+// NoteUse makes the card in a node's folder stop saying that the node is unused. It must come before the node can get records.
 func NoteUse(dir string) error {
 	path := filepath.Join(dir, CardFile)
-	if c, _ := ReadCard(path); c.New { // no steward can use one that cannot be read
-		c.New = false
+	if c, _ := ReadCard(path); c.Unused { // no steward can use one that cannot be read
+		c.Unused, c.Alliance = false, ""
 		return c.Write(path)
 	}
 	return nil
@@ -67,9 +80,37 @@ func ReadCard(path string) (Card, error) {
 	return c, nil
 }
 
-// Admission returns the step that admits the card's node.
-func (c Card) Admission() roster.Step {
-	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr, Used: !c.New}
+// Admission returns the step that admits to r the node of a card, which was read from path. If that is in the node's own
+// folder, and the node is unused, it first binds the node to r's alliance.
+func (c Card) Admission(r *roster.Roster, path string) (roster.Step, error) {
+	if c.Unused && c.Alliance == "" && c.isInUnusedFolder(path) {
+		if err := c.Bind(filepath.Dir(path), r.AllianceID()); err != nil {
+			return roster.Step{}, fmt.Errorf("%w. Admit a copy of the card", err)
+		}
+	}
+	if err := c.checkFreeFor(r.AllianceID()); err != nil {
+		return roster.Step{}, err
+	}
+	return roster.Step{Action: roster.Admit, Archive: c.Archive, Key: c.Key, Addr: c.Addr, Used: c.Alliance == ""}, nil
+}
+
+// isInUnusedFolder reports whether path is the card of a folder that holds the node's key, and no data.
+func (c Card) isInUnusedFolder(path string) bool {
+	dir := filepath.Dir(path)
+	key, err := config.ReadKey(filepath.Join(dir, config.KeyFile))
+	if err != nil || !c.Key.Equal(key.Public()) || filepath.Base(path) != CardFile {
+		return false
+	}
+	_, err = os.Lstat(filepath.Join(dir, config.DataDir))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// checkFreeFor returns an error if the card's node would refuse to start in an alliance.
+func (c Card) checkFreeFor(alliance roster.AllianceID) error {
+	if c.Alliance != "" && c.Alliance != alliance {
+		return fmt.Errorf("%s was made to join another alliance, %s, and starts in no other: it needs a new node", c.Archive, c.Alliance)
+	}
+	return nil
 }
 
 // MirrorAdmission returns the step that admits the card's mirror, whose node must be in r.

@@ -58,6 +58,9 @@ func Found(dir, name string, otherStewards []ed25519.PublicKey, founders []Card)
 	}
 	charter := roster.Charter{Name: name, Stewards: append([]ed25519.PublicKey{ed25519.PublicKey(key[ed25519.SeedSize:])}, otherStewards...)}
 	for _, c := range founders {
+		if err := c.checkFreeFor(""); err != nil {
+			return nil, err
+		}
 		charter.Founders = append(charter.Founders, roster.Founder{Archive: c.Archive, Key: c.Key, Addr: c.Addr, Mirror: c.Mirror})
 	}
 	entry, err := charter.Sign(key)

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-func TestOnlyANewFolderWaitsAfterAChangeOfStewards(t *testing.T) {
+func TestAFolderThatHasNotRunUnderNewStewardsWaits(t *testing.T) {
 	for _, folder := range []string{"new", "of 1a33730", "of 1a33730, with a write"} {
 		t.Run(folder, func(t *testing.T) {
 			net := newNet(t, 3)
@@ -25,7 +25,7 @@ func TestOnlyANewFolderWaitsAfterAChangeOfStewards(t *testing.T) {
 			net.alliance.Step(roster.Step{Action: roster.SetStewards, Stewards: net.alliance.Roster.Stewards})
 			n.open()
 			net.run(3 * time.Second)
-			if s := n.Status(); s.Answers == (folder == "new") || !s.Answers && !strings.Contains(s.Problem, "stewards were changed") {
+			if s := n.Status(); s.Answers || !strings.Contains(s.Problem, "stewards were changed") || strings.Contains(s.Problem, "is new") != (folder == "new") {
 				t.Errorf("%+v", s)
 			}
 		})

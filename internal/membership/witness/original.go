@@ -12,7 +12,7 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed and system, a line each.
+// originalFile lies beside the mark. After two blank lines it holds an Origin's ranAt, witnessed, system and stopped, a line each.
 // Commit 3125d45 kept its own Birth and that of the mark in the first two.
 const originalFile = "original"
 
@@ -22,6 +22,7 @@ type Origin struct {
 	ranAt     string // its address in the roster then
 	witnessed bool   // all writes of that process were witnessed, which today's settings do not tell
 	system    string // the Config's System then
+	stopped   string // the incarnation of that process if it stopped cleanly, or else 0
 }
 
 // ReadOrigin reads a node's folder, and changes nothing. Alone says that its roster has no other member.
@@ -30,9 +31,9 @@ func ReadOrigin(home vfs.FS, alone bool) (o Origin, err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return o, err
 	}
-	var lines [5]string
+	var lines [6]string
 	copy(lines[:], strings.Split(string(content), "\n"))
-	o.ranAt, o.witnessed, o.system = lines[2], lines[3] == "true", lines[4]
+	o.ranAt, o.witnessed, o.system, o.stopped = lines[2], lines[3] == "true", lines[4], lines[5]
 	v, err := readMark(home)
 	switch {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
@@ -68,9 +69,9 @@ func (o Origin) LeftBehind(self *roster.Member) error {
 }
 
 // noteOriginal makes this folder the original. A failure leaves the earlier notes, which can only make a start wait.
-func (w *Witness) noteOriginal() {
+func (w *Witness) noteOriginal(stopped uint64) {
 	if w.mark.moveAnchor() == nil {
 		witnessed := w.cfg.Setting == pledge.Manifest && len(w.witnessing()) > 0 // under another setting that ends with the next pledge
-		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d", w.ranAt, witnessed, w.cfg.System))
+		_ = vfs.WriteFile(w.cfg.Home, originalFile, fmt.Appendf(nil, "\n\n%s\n%t\n%d\n%d", w.ranAt, witnessed, w.cfg.System, stopped))
 	}
 }

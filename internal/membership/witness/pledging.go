@@ -64,8 +64,8 @@ func (w *Witness) trusted() bool { return w.state.Own.p.Number >= w.state.Truste
 
 // stepPledge commits the pending pledge if it can, and proposes the next if one is wanted.
 func (w *Witness) stepPledge(now clock.Instant) {
-	// A namesake's check goes by whether its admission was settled before the merge; see unproven.
-	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && !w.mayBeWrongNamesake() && w.stored(now, n) && w.announced(now) {
+	// A namesake's check goes by whether its admission was settled before the merge, and any by what was before new stewards; see unproven.
+	if n := w.origin(); w.phase <= checked && !w.admitted() && n > 0 && !w.mayBeWrongNamesake() && !w.missedStewards() && w.stored(now, n) && w.announced(now) {
 		w.settle(n)
 	}
 	if w.phase != checked || !w.begun() || !w.admitted() {

@@ -57,7 +57,8 @@ type owner struct {
 	sole           bool   // this process knows that no other has its key; see voice
 	forgotNewest   bool   // the highest header shows that the whole folder is an earlier copy
 	wentBack       bool   // see Status.WentBack
-	notedUnder     uint64 // the content of resetFile
+	notedUnder     uint64 // the content of noteFile
+	bound          bool   // the folder has a bindingFile
 	trustsUnbound  bool   // see vet
 	claim          stamp  // this process's
 	header         stamp  // of the newest pledge, once this process may tell it
@@ -84,7 +85,7 @@ func (w *Witness) openOwner(now clock.Instant) (err error) {
 	if w.acceptance, err = readAcceptance(w.cfg.Home); err != nil {
 		return err
 	}
-	if _, err := w.readNote(resetFile, resetFormat, &w.notedUnder); err != nil {
+	if _, err := w.readNote(noteFile, noteFormat, &w.notedUnder); err != nil {
 		return err
 	}
 	saved := slices.Clip(w.state.Lineage)
@@ -144,7 +145,8 @@ func (w *Witness) RanBefore() bool { return w.ranBefore }
 // claimIncarnation starts the check afresh under a new incarnation.
 func (w *Witness) claimIncarnation(now clock.Instant, incarnation uint64) {
 	w.incarnation = incarnation
-	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: w.cfg.Rand.Uint64(), Before: w.cfg.machineField()})
+	nonce := newNonce(w.cfg.Rand.Uint64(), incarnation, w.ownStartTick(now))
+	w.claim = w.signer.sign(claim, stamp{Major: incarnation, Minor: uint64(w.cfg.Place), Tag: nonce, Before: w.cfg.machineField()})
 	for _, c := range w.contacts {
 		*c = contact{id: c.id, shown: c.shown, silentSince: c.silentSince}
 	}
@@ -218,6 +220,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 		w.counts.forged.Add(1)
 		return
 	}
+	w.widenAcceptance(now, m)
 	rival, at, h := m.stamps[claim], m.stamps[progress].position(), m.stamps[header]
 	c := w.contact(from)
 	if m.asker == w.wardship.nonce {
@@ -284,7 +287,7 @@ func (w *Witness) adopt(now clock.Instant, h stamp) {
 	}
 	w.newest, w.forgotNewest = h, w.forgot(h)
 	w.wentBack = w.wentBack || w.forgotNewest
-	if h.Major >= pledge.First(w.self().WitnessReset) {
+	if h.Major >= pledge.First(w.self().WitnessReset) && !w.missedStewards() {
 		w.settle(w.origin()) // no header is told before that
 	}
 	if h.Major <= s.Own.p.Number || s.Pending.p != nil && h.Tag|1 == digest(s.Pending.p) {
@@ -363,6 +366,9 @@ func (w *Witness) check(now clock.Instant) {
 			w.poll(now, w.showed, w.roster.Number, pollDials, pollDials)
 		}
 	case w.unproven() != "":
+		if w.missedStewards() && w.membersCanTell() {
+			w.poll(now, w.attested, w.roster.StewardsSet, pollDials, pollDials)
+		}
 	case !w.awaitStragglers(now):
 		w.forGood = w.forGood || !w.vetted && w.orphaned()
 		w.pass(now)
@@ -410,7 +416,7 @@ func (w *Witness) begin(now clock.Instant) {
 		return
 	}
 	w.place, w.Origin = uint64(w.cfg.Place), Origin{ranAt: w.self().Addr()}
-	w.noteOriginal()
+	w.noteOriginal(0)
 	s := &w.state
 	e := era{Incarnation: w.incarnation, Nonce: w.claim.Tag, Start: w.cfg.Store.Seq(), Loss: w.accepting}
 	if e.Loss {

@@ -32,6 +32,8 @@ func TestAFounderThatLosesItsRosterDoesNotRunAlone(t *testing.T) {
 		if takeover {
 			alone.Step(roster.Step{Action: roster.SetStewards, Stewards: alone.Roster.Stewards})
 		}
+		must(t, vfs.WriteFile(founder.home, roster.FileName, alone.Seed))
+		must(t, founder.Close())
 		net.alliance, net.nodes = &alone, net.nodes[:1]
 		for range 2 {
 			founder.open()
@@ -55,7 +57,7 @@ func TestTheNodeThatAMergeKeepsOfTwoNamesakesWaitsUnlessItHadSettled(t *testing.
 			net.wantWrites("its admission")
 		}
 		a.Merge(other.Roster)
-		if a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0003"}); settled { // which changes neither outcome
+		if a.Step(roster.Step{Action: roster.ResetWitnesses, Archive: "a0003"}); settled { // which is then all that it waits for
 			for _, n := range net.nodes[:3] {
 				n.open()
 			}
@@ -64,7 +66,7 @@ func TestTheNodeThatAMergeKeepsOfTwoNamesakesWaitsUnlessItHadSettled(t *testing.
 		} else {
 			net.join()
 		}
-		if s := net.nodes[3].Status(); s.Answers != settled || !settled && !strings.Contains(s.Problem, "under this name") {
+		if s := net.nodes[3].Status(); s.Answers || strings.Contains(s.Problem, "under this name") == settled || settled && !strings.Contains(s.Problem, "were reset") {
 			t.Errorf("settled %v: %+v", settled, s)
 		}
 	}

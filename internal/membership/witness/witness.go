@@ -142,6 +142,9 @@ func Open(cfg Config, now clock.Instant) (*Witness, error) {
 	if w.mark, err = openMark(cfg.Home, w.copied); err != nil {
 		return nil, err
 	}
+	if err = w.openBinding(); err != nil {
+		return nil, errors.Join(err, w.mark.file.close())
+	}
 	w.takeSeat()
 	if err = errors.Join(w.openWardship(now), w.openOwner(now)); err != nil {
 		return nil, errors.Join(err, w.Close())
@@ -203,13 +206,16 @@ func (w *Witness) save() error {
 	if err := w.saveTakeover(); err != nil {
 		return err
 	}
-	if err := w.saveReset(); err != nil {
+	if err := w.saveNote(); err != nil {
 		return err
 	}
 	if err := w.saveRemovals(); err != nil {
 		return err
 	}
 	if err := w.mark.reserve(w.reservation); err != nil {
+		return err
+	}
+	if err := w.endBinding(); err != nil {
 		return err
 	}
 	if err := w.saveAddenda(); err != nil { // first, since the state may clear a ward's Doubt on the strength of the log
@@ -271,9 +277,9 @@ func (w *Witness) Close() error {
 	defer w.mu.Unlock()
 	w.gate.refuse(ErrRecovering)
 	if w.begun() {
-		w.noteOriginal()
+		w.noteOriginal(w.incarnation)
 	}
-	return errors.Join(w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
+	return errors.Join(w.noteRosterFile(), w.noteStop(), w.mark.file.close(), w.wardship.heard.close(), w.wardship.log.close())
 }
 
 // Stats counts what a Witness has done since Open.

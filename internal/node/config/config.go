@@ -18,13 +18,14 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/base/memory"
+	"tidewater/internal/membership/roster"
 )
 
 // The names inside a node's folder.
 const (
 	SettingsFile     = "tidewater.toml"
 	KeyFile          = "node.key"
-	RosterFile       = "roster.pem"
+	RosterFile       = roster.FileName
 	WriteTokenFile   = "write.token"
 	ReaderTokensFile = "reader.tokens"
 	DataDir          = "data"

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/storage/vfs"
 )
@@ -109,6 +110,14 @@ func (n *Node) AcceptLoss() {
 		panic(err)
 	}
 	n.disk.accepting, n.acceptedAt, n.notedAt = true, n.world.now, n.world.now
+}
+
+// CopyInRoster puts the steward's roster file of today into the node's folder.
+func (n *Node) CopyInRoster() {
+	n.seed = n.world.alliance.Seed
+	if err := vfs.WriteFile(n.disk.home, roster.FileName, n.seed); err != nil {
+		panic(err)
+	}
 }
 
 // Vouch runs the command of that name beside the running node.

@@ -28,16 +28,6 @@ func TestKnownIssues(t *testing.T) {
 			"found size=5; lie n1 / n0; advance by=3s; mute n0; cut n0 / n3 n4; write n0 id=a text=erosion; kill n0 n2; advance by=50s; search n3 text=erosion",
 			"complete, 0 eligible",
 		},
-		"a snapshot whose witnesses are reset": {
-			"found size=16; copy n0; write n0 id=a text=erosion; rollback n0 machine; kill n0.w0 n0.w1 n0.w2 n0.w3 n0.w4 n0.w5; reset n0 / n0.x0; " +
-				"advance by=5s; start n0; ready n0; search n0 text=erosion of=a0000",
-			"complete, 0 eligible",
-		},
-		"a snapshot whose later witnesses came from dropped steps": {
-			"found size=6; trust; copy n0; kill n2..n5; remove n2..n5 / n0; advance by=30s; write n0 id=a text=erosion; kill n0 n1; rollback n0 machine; " +
-				"set-stewards; handover n0..n5; start n0 n2..n5; ready n0; search n0 text=erosion of=a0000",
-			"complete, 0 eligible",
-		},
 		"a refused write that turns up after a restore": {
 			"found size=4; copy n0; cut n0 / n2 n3; write n0 id=a text=erosion; rollback n0 machine; heal; cut n0 / n1; start n0; ready n0; heal; advance by=15s; status n0",
 			"answers=false",
@@ -62,10 +52,6 @@ func TestKnownIssues(t *testing.T) {
 		"a write after a reset of witnesses, with a mirror": {
 			"found size=8 mirrors=1; reset n0 / n0; advance by=20s; write n0 id=a text=erosion; advance by=40s; write n0 id=a text=erosion",
 			"this node has dropped a mirror",
-		},
-		"a restart after a reset that drew too few running witnesses": {
-			"found size=4 pledge=anything but=n0; kill n2 n3; reset n0 / n0; advance by=10s; kill n0; start n0 n2 n3; advance by=60s; pledge n0 / n1",
-			"pledge n0: anything",
 		},
 		"another host name after a crash, under the pledge anything": {
 			"found size=3 pledge=anything; crash n0; rename n0; start n0; advance by=30s; status n0",
@@ -122,7 +108,7 @@ func TestKnownMergeThatRepeatsAReset(t *testing.T) {
 		s.Advance(time.Minute)
 		n.Start()
 		s.Await(time.Minute, n.Ready)
-		if status := n.process.Witness.Status(); !status.Answers || strings.Contains(status.Notice, "still pledges anything") != merges {
+		if status := n.process.Witness.Status(); status.Answers == merges || strings.Contains(status.Problem, "tidewater vouch") != merges {
 			t.Fatalf("merged %v, and docs/known-issues.md should say otherwise: %+v, %v", merges, status, s.Err())
 		}
 	}

@@ -276,7 +276,7 @@ func (s *story) doAt(n *Node, c command) {
 		"admit-mirror": func() { s.AdmitMirror(n, c.second[0]) },
 		"reply":        func() { s.awaitReply(n, c, s.now, s.unheard) },
 		"submit":       func() { s.Submit(n) },
-		"handover":     func() { n.seed = s.alliance.Seed }, // a copy of today's roster file
+		"handover":     n.CopyInRoster,
 		"await":        func() { s.Await(time.Minute, func() bool { return n.process.Witness.Status().Answers }) },
 		"status":       func() { s.status(n, c.has("why")) },
 		"touch":        func() { s.printf("touch n%d: %v", n.ID, n.process.Witness.InTouch(n.process.clock())) },

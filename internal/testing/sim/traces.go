@@ -212,13 +212,14 @@ func (t *traces) blank(asked []*Node, promised int) (blank, old int) {
 // hidden reports whether the process can have passed its check without meeting any of these traces.
 func (t *traces) hidden(p *process) bool {
 	asked, promised := t.witnesses, t.promised
-	if p.node.resetIn(p.chain.Current()) != t.reset {
+	reset := p.node.resetIn(p.chain.Current()) != t.reset
+	if reset {
 		asked, promised = p.witnesses(), 0
 	}
 	blank, old := t.blank(asked, promised)
 	left := slices.DeleteFunc(slices.Clone(asked), func(witness *Node) bool { _, holds := t.holders[witness]; return holds && witness.removed })
-	// A node must notice that all who had to store it were removed, and may then go on only by its operator's word.
-	noticed := promised > 0 && old == 0 && !p.vouched && !p.node.disk.accepting
+	// A node must notice that all who had to store it were removed or reset, and may then go on only by its operator's word.
+	noticed := (promised > 0 || reset) && old == 0 && !p.vouched && !p.node.disk.accepting
 	return p.secluded() || !noticed && blank >= min(pledge.ReadQuorum(len(asked)), len(left))
 }
 
@@ -235,13 +236,20 @@ func (p *process) secluded() bool {
 // orphans reports whether a process that has just passed its first check by others did so without the witnesses that knew its past
 // settings: a steward has reset them since the last pledge on its disk, or has removed most.
 func (p *process) orphans() bool {
-	n, r := p.node, p.chain.Current()
+	r := p.chain.Current()
 	removed := func(id wire.NodeID) bool { _, stays := r.ByID(id); return !stays && int(id) < r.Slots() }
 	mostlyRemoved := func(held *pledge.Pledge) bool {
 		return held != nil && 2*len(slices.DeleteFunc(slices.Clone(held.Witnesses), removed)) < len(held.Witnesses)
 	}
 	own, pending := p.Witness.Pledges()
-	reset := n.resetIn(r)
-	unpledged := reset > 0 && reset != n.disk.pledgedUnder && p.foundPledges[0].Number <= pledge.First(reset)
-	return unpledged || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
+	return p.unpledgedSinceReset() || slices.ContainsFunc(append(p.foundPledges[:], own, pending), mostlyRemoved)
 }
+
+// unpledgedSinceReset reports whether a steward has reset the node's witnesses since the last pledge that the process found on its disk.
+func (p *process) unpledgedSinceReset() bool {
+	reset := p.node.resetIn(p.chain.Current())
+	return reset > 0 && reset != p.node.disk.pledgedUnder && p.foundPledges[0].Number <= pledge.First(reset)
+}
+
+// awayAtReset reports whether such a reset has come before any other member had checked the process.
+func (p *process) awayAtReset() bool { return (!p.answered || p.alone) && p.unpledgedSinceReset() }
