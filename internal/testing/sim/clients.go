@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
+	"tidewater/internal/search/planner"
 	"tidewater/internal/storage/store"
 )
 
@@ -85,7 +86,7 @@ func (c *clients) write(n *Node) *Write {
 		// A search that is in flight when the delete comes.
 		req := Ask("", nil, 0)
 		req.Query = query.AnyID(id)
-		pick(c.World, c.Nodes).Search(req, nil)
+		c.ask(pick(c.World, c.Nodes), req, nil)
 		c.Advance(c.upTo(2 * (c.Weather.Delay + c.Weather.Jitter)))
 	case c.chance(0.02):
 		for range 100 {
@@ -157,5 +158,13 @@ func (c *clients) search(planner, owner *Node) {
 	if c.chance(0.05) {
 		req.Archives.Only = []string{owner.Archive}
 	}
-	c.last = planner.Search(req, after)
+	c.last = c.ask(planner, req, after)
+}
+
+// ask sends a search. Most clients are remote, and some of those are on very poor lines.
+func (c *clients) ask(n *Node, req planner.Request, after *Write) *Search {
+	req.Linger = c.chance(0.75)
+	s := n.Search(req, after)
+	s.Transit = c.upTo(pick(c.World, []time.Duration{10 * time.Millisecond, 300 * time.Millisecond, 10 * time.Second}))
+	return s
 }

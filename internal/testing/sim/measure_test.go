@@ -146,7 +146,7 @@ func (l *loaded) ask() (searches []*Search) {
 	running := slices.DeleteFunc(slices.Clone(l.Nodes), func(n *Node) bool { return !n.Running() })
 	for _, q := range l.queries {
 		req := Ask("", nil, 0)
-		req.Query = q
+		req.Query, req.Linger = q, true
 		searches = append(searches, pick(l.World, running).Search(req, nil))
 		l.Advance(10 * time.Second / bayQueries)
 	}

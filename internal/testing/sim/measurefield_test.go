@@ -85,7 +85,7 @@ func (l *loaded) askField(t *testing.T, into costsByKind) {
 	searches, before := map[string][]*Search{}, l.refetches()
 	for i := range uint64(*fieldSearches) {
 		q, req := l.mix.Query(i), Ask("", nil, 0)
-		req.Query, req.Page.Limit, req.Page.Count = must(mixquery.Translate(q)), q.PageSize(), q.Count
+		req.Query, req.Page.Limit, req.Page.Count, req.Linger = must(mixquery.Translate(q)), q.PageSize(), q.Count, true
 		searches[q.Kind] = append(searches[q.Kind], pick(l.World, running).Search(req, nil))
 		l.Advance(2 * time.Second / time.Duration(*fieldSearches))
 	}

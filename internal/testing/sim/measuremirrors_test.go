@@ -78,7 +78,7 @@ func (l *loaded) askOver(m *mix.Mix, length time.Duration) (c costs) {
 	var searches []*Search
 	for i := range uint64(*fieldSearches) {
 		q, req := m.Query(i), Ask("", nil, 0)
-		req.Query, req.Page.Limit, req.Page.Count = must(mixquery.Translate(q)), q.PageSize(), q.Count
+		req.Query, req.Page.Limit, req.Page.Count, req.Linger = must(mixquery.Translate(q)), q.PageSize(), q.Count, true
 		searches = append(searches, pick(l.World, running).Search(req, nil))
 		l.Advance(length / time.Duration(*fieldSearches))
 	}

@@ -15,6 +15,8 @@ type Search struct {
 	planner.Result
 	Done bool
 	Took time.Duration
+	// Transit is how long the page takes to reach a remote client. It may be set until the world next advances.
+	Transit time.Duration
 
 	request  planner.Request
 	planner  *Node
@@ -81,6 +83,9 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 			w.logf("%s searched %v", n.Archive, s)
 			if !w.Unjudged {
 				s.judge(p)
+			}
+			if s.Release != nil {
+				w.after(0, nil, func() { s.deliver(p) })
 			}
 		}
 	}
