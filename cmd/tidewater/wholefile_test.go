@@ -83,6 +83,16 @@ func TestSyncFollowsNoTableThatMayBeCutBetweenRows(t *testing.T) {
 	}
 }
 
+func TestARowThatAKilledWriterHasCutReplacesNoRecord(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	whole := "id,date,title\na,2024," + strings.Repeat("x", 5000) + "\n"
+	o.feed("s", whole, true, 0, "1 added", 1)
+	o.feed("s", whole[:4096], true, exitFailure, "cut short", 1)
+	o.feed("s", whole, true, 0, "1 unchanged", 1)
+	o.feed("s", whole[:100], true, 0, "1 replaced", 1)
+}
+
 func TestSyncWithNoEarlierOrder(t *testing.T) {
 	t.Parallel()
 	o := ownerOf(t, clustertest.Start(t, 1), 0)

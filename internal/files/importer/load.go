@@ -125,7 +125,9 @@ func (im *Import) Load(ctx context.Context, to *Uploader, l Load) (report Report
 	if l.Sync {
 		report.Refusal, err = p.refusal(ctx)
 	} else if !l.Append {
-		report.Refusal, err = p.possibleEdit(ctx)
+		if err = p.checkLastRow(ctx); err == nil {
+			report.Refusal, err = p.possibleEdit(ctx)
+		}
 	}
 	// A dry run goes on to list what a large delete would take.
 	if _, large := errors.AsType[*LargeDelete](report.Refusal); err != nil || report.Refusal != nil && (!large || !l.DryRun) {

@@ -25,14 +25,15 @@ var (
 )
 
 // checkLastRow sets cut if a table ends without a line break, in a row that may be the start of a longer one. Only
-// an equal stored record shows that such a row is whole. It is taken without that if it displaces nothing.
+// an equal stored record shows that such a row is whole. It is taken without that if it displaces nothing. An import that is no sync
+// suspects only a file of whole disk blocks, which is what a writer that was killed leaves in a file or a pipe.
 func (p *plan) checkLastRow(ctx context.Context) error {
-	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() {
+	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() || !p.load.Sync && p.size%blockSize != 0 {
 		return nil
 	}
 	line := p.rows.appendLine(nil, cmp.Or(p.renamed[p.lastFeature.id], p.lastFeature.id), p.lastFeature.rest)
 	would, err := p.to.Import(ctx, line, p.load.Replace, true)
-	p.cut = would.Unchanged == 0 && (would.Replaced > 0 || len(p.lacking) > 0)
+	p.cut = would.Unchanged == 0 && (would.Replaced > 0 || p.load.Sync && len(p.lacking) > 0)
 	return err
 }
 
