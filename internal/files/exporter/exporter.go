@@ -9,27 +9,16 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/tidwall/gjson"
 	"github.com/tidwall/pretty"
 
-	"tidewater/internal/base/clock"
 	"tidewater/internal/files/spreadsheet"
-	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/node/client"
-	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/storage/vfs"
-)
-
-// A page that is not complete is asked for this often, in case a node was only slow.
-const (
-	attempts   = 3
-	retryPause = 300 * time.Millisecond
 )
 
 // Result holds all the matches on disk. Nothing is written out until the last
@@ -41,8 +30,6 @@ type Result struct {
 	Missing []coverage.Missing
 
 	spool *os.File // one Feature a line
-	// took is how long the last page took.
-	took time.Duration
 }
 
 // Searcher gives the pages of a search, as client.Client does.
@@ -67,21 +54,21 @@ func Fetch(ctx context.Context, node Searcher, search client.Search, progress fu
 func (r *Result) Close() error { return r.spool.Close() }
 
 func (r *Result) fetch(ctx context.Context, node Searcher, search client.Search, progress func(int)) error {
-	search.Limit = query.MaxLimit
-	page, err := r.page(ctx, node, &search)
+	pages := newPager(node, search)
+	page, err := pages.fetch(ctx)
 	if err != nil {
 		return err
 	}
 	ranked := rankingFor(search.Q, search.Stem, page.Next)
 	if ranked != nil {
-		search.SortBy, r.Partial, r.Missing = "", false, nil
-		page, err = r.page(ctx, node, &search)
+		pages.search.SortBy = ""
+		page, err = pages.fetch(ctx)
 	}
-	for ; err == nil; page, err = r.page(ctx, node, &search) {
+	for ; err == nil; page, err = pages.fetch(ctx) {
 		if err = r.keep(page, ranked); err != nil || page.Next == "" {
 			break
 		}
-		search.Cursor = page.Next
+		pages.search.Cursor = page.Next
 		progress(r.Records)
 	}
 	if err != nil || ranked == nil {
@@ -106,57 +93,10 @@ func (r *Result) keep(page *client.Page, ranked *ranking) error {
 		}
 	}
 	r.Records += len(page.Features)
+	r.Partial = r.Partial || page.Coverage.Status != coverage.Complete
+	r.Missing = append(r.Missing, without(page.Coverage.Missing, r.Missing)...)
 	_, err := r.spool.Write(lines)
 	return err
-}
-
-// ask first tries a deadline that fits the last page's time, and only then the export's own.
-// The delete of a record on a page waits for that page's whole deadline.
-func (r *Result) ask(ctx context.Context, node Searcher, search client.Search) (*client.Page, error) {
-	const slack = 4
-	began, brief := time.Now(), search
-	defer func() { r.took = time.Since(began) }()
-	if brief.DeadlineMS = max(ask.DefaultDeadline, slack*r.took).Milliseconds(); brief.DeadlineMS < search.DeadlineMS {
-		page, err := node.Search(ctx, brief)
-		if err != nil || page.Coverage.Status == coverage.Complete || page.Coverage.Status == coverage.Partial && r.Partial && len(r.unforeseen(page)) == 0 {
-			return page, err
-		}
-	}
-	return node.Search(ctx, search)
-}
-
-// unforeseen returns the archives that a page lacks, and that no page before it did.
-func (r *Result) unforeseen(page *client.Page) []coverage.Missing {
-	return slices.DeleteFunc(slices.Clone(page.Coverage.Missing), func(m coverage.Missing) bool {
-		return slices.ContainsFunc(r.Missing, func(known coverage.Missing) bool { return known.Archive == m.Archive })
-	})
-}
-
-// page asks for fewer records after a refusal, since a page of large ones may be too much for a node.
-func (r *Result) page(ctx context.Context, node Searcher, search *client.Search) (*client.Page, error) {
-	for attempt := 1; ; attempt++ {
-		page, err := r.ask(ctx, node, *search)
-		if err != nil {
-			return nil, err
-		}
-		refused, missing := page.Coverage.Status == coverage.Refused, r.unforeseen(page)
-		switch {
-		case page.Coverage.Status == coverage.Complete:
-			search.Limit = min(2*search.Limit, query.MaxLimit)
-			return page, nil
-		case attempt < attempts && (refused || !r.Partial || len(missing) > 0):
-			search.Limit = max(1, search.Limit/16)
-		case refused:
-			return nil, fmt.Errorf("refused, and nothing was written: %s%s", page.Refusal, ListMissing(page.Coverage.Missing))
-		default:
-			r.Partial, r.Missing = true, append(r.Missing, missing...)
-			search.Limit = min(2*search.Limit, query.MaxLimit)
-			return page, nil
-		}
-		if !clock.Sleep(ctx, retryPause) {
-			return nil, ctx.Err()
-		}
-	}
 }
 
 // ListMissing names each archive and its reason, to end a message with.
