@@ -20,6 +20,7 @@ const { outputFiles } = buildSync({
 
 const licences = [
   "leaflet/LICENSE",
+  "fastest-levenshtein/LICENSE.md",
   "world-atlas/LICENSE",
   "polyclip-ts/LICENSE",
   "splaytree-ts/LICENSE",

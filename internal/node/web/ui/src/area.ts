@@ -1,4 +1,5 @@
 // The area of a search: a named place, a box or a polygon.
+import { distance } from "fastest-levenshtein";
 import type { Geometry } from "geojson";
 import { intersection, setPrecision, xor } from "polyclip-ts";
 import * as api from "./api";
@@ -40,13 +41,10 @@ export async function loadPlaces(): Promise<Places> {
 }
 
 export async function areaOf(fields: URLSearchParams, places: () => Promise<Places>): Promise<Geometry | undefined> {
-  const [place, bbox, polygon] = areaFields.map((name) => fields.get(name));
+  const [place, polygon] = [fields.get("place"), fields.get("polygon")];
   if (place) return named(await places(), place);
-  if (bbox) {
-    const [west, south, east, north, ...rest] = numbers(bbox);
-    if (north === undefined || rest.length > 0) throw new FieldError("place", "The link's box is not four numbers.");
-    return boxShape([west, south, east, north]);
-  }
+  const bbox = boxIn(fields, "bbox");
+  if (bbox) return boxShape(bbox);
   if (!polygon) return undefined;
   const flat = numbers(polygon);
   if (flat.length < 6 || flat.length % 2)
@@ -58,9 +56,25 @@ function named(places: Places, name: string): Geometry {
   const wanted = fold(name);
   const found = places.get(wanted);
   if (found) return { type: "GeometryCollection", geometries: found.geometries };
-  const similar = [...places].filter(([key]) => key.includes(wanted)).map(([, place]) => place.name);
+  const similar = [...places]
+    .filter(([key]) => key.includes(wanted) || resembles(key, wanted))
+    .sort(([a], [b]) => distance(a, wanted) - distance(b, wanted))
+    .map(([, place]) => place.name);
   const advice = similar.length ? `Try ${similar.slice(0, 5).join(", ")}.` : "Draw the area on the map instead.";
   throw new FieldError("place", `This node knows no place named “${name}”. ${advice}`);
+}
+
+/** Whether a name, or one of its words, differs from what was typed in at most one letter of three, and three in all. */
+const resembles = (name: string, typed: string): boolean =>
+  [name, ...name.split(" ")].some((text) => distance(text, typed) <= Math.min(Math.floor(typed.length / 3), 3));
+
+/** Reads the box in a field of a link, if it has that field. */
+export function boxIn(fields: URLSearchParams, name: "bbox" | "tile"): api.Box | undefined {
+  const text = fields.get(name);
+  if (!text) return undefined;
+  const [west, south, east, north, ...rest] = numbers(text);
+  if (north === undefined || rest.length > 0) throw new FieldError("place", "The link's box is not four numbers.");
+  return [west, south, east, north];
 }
 
 function numbers(list: string): number[] {

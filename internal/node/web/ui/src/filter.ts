@@ -1,5 +1,5 @@
-// The text of the Filter field, which is CQL2 as text or as JSON. The nodes parse it; this only adds to it.
-import { type Box, queryables } from "./api";
+// The text of the Filter field, which is CQL2 as text or as JSON. The nodes parse it.
+import { queryables } from "./api";
 
 const string = /'(?:\\.|[^'\\])*'/su.source;
 const straight = `${string}|` + /"(?:\\.|[^"\\])*"/u.source;
@@ -11,13 +11,6 @@ export function straightened(filter: string): string {
   return filter.replace(new RegExp(`${straight}|${curled}`, "gu"), (whole, single?: string, double?: string) =>
     single !== undefined ? `'${single.replaceAll("'", "''")}'` : double !== undefined ? `"${double}"` : whole,
   );
-}
-
-/** Adds the condition that a footprint touches a box, in the filter's own encoding. */
-export function andTouching(box: Box, filter = ""): string {
-  if (!isJSON(filter)) return `S_INTERSECTS(geometry, BBOX(${box.join()}))${filter && ` AND (${filter})`}`;
-  const touches = JSON.stringify({ op: "s_intersects", args: [{ property: "geometry" }, { bbox: box }] });
-  return `{"op":"and","args":[${touches},${filter}]}`;
 }
 
 /** The names in a filter that the node has accepted. In text, those are the words that are no keyword or function. */

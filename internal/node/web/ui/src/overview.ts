@@ -6,6 +6,7 @@ import { Density, tileBox, zoomFor } from "./density";
 import { byId } from "./dom";
 import { boxText } from "./draw";
 import { counted, messageOf, number } from "./format";
+import { shiftTowards } from "./geometry";
 import { map } from "./map";
 import type { Conditions } from "./query";
 import { Timeline, wantsDays } from "./timeline";
@@ -18,6 +19,8 @@ const restMs = 150;
 
 export class Overview {
   readonly density = new Density();
+  /** The timeline lacks no archive. */
+  whole = false;
   private timeline: Timeline;
   private conditions?: Conditions;
   /** The count of the matches that have no position, once a view has needed it. */
@@ -37,6 +40,7 @@ export class Overview {
     this.counting.abort();
     this.tiling.abort();
     this.conditions = this.unplaced = undefined;
+    this.whole = false;
     this.density.show([]);
     this.timeline.show([], false);
     byId("scale").hidden = true;
@@ -53,7 +57,7 @@ export class Overview {
       const { aggregations, coverage } = await api.aggregate(body, signal);
       let [periods, byDay] = [aggregations[0], false];
       // Months can be too many for one reply, but years cannot.
-      const interval = periods.overflow > 0 ? "year" : wantsDays(periods.buckets) && "day";
+      const interval = periods.overflow > 0 ? "year" : wantsDays(clamped(periods.buckets, conditions)) && "day";
       if (interval) {
         const other = await api.aggregate(
           { ...body, aggregations: [byTime], [`${byTime}_interval`]: interval },
@@ -62,7 +66,8 @@ export class Overview {
         [periods, byDay, coverage.status] = [other.aggregations[0], interval === "day", other.coverage.status];
       }
       signal.throwIfAborted();
-      this.timeline.show(periods.buckets, byDay, coverage.status !== "complete" || periods.overflow > 0);
+      this.whole = coverage.status === "complete";
+      this.timeline.show(clamped(periods.buckets, conditions), byDay, !this.whole || periods.overflow > 0);
       return aggregations[1].buckets.map(({ key }) => boxShape(tileBox(key)));
     } catch (error) {
       if (!signal.aborted) this.timeline.fail(messageOf(error));
@@ -92,7 +97,7 @@ export class Overview {
       const replies = await Promise.all([
         countTiles(narrowed, zoomFor(map.getZoom()), signal),
         // A box leaves out the matches that have no position. Unless the search has an area too, they must be told of.
-        ...(narrowed === conditions || conditions.intersects || conditions.within
+        ...(narrowed === conditions || conditions.intersects || conditions.within || conditions.centroid_bbox
           ? []
           : [this.countUnplaced(conditions)]),
       ]);
@@ -136,9 +141,20 @@ export class Overview {
 const countTiles = (conditions: Conditions, zoom: number, signal: AbortSignal): Promise<api.Aggregates> =>
   api.aggregate({ ...conditions, aggregations: [byTile], [`${byTile}_precision`]: zoom }, signal);
 
+/** Moves the periods before a search's start to that start. Their records have spans that reach into the search's time. */
+function clamped(periods: api.Bucket[], { datetime = ".." }: Conditions): api.Bucket[] {
+  const first = new Date(datetime.split("/")[0]).toJSON()?.slice(0, 10) ?? "";
+  return periods.map(({ key, frequency }) => ({ key: key < first ? first : key, frequency }));
+}
+
 /** Narrows a search to the matches whose tiles are in sight, and a little more, so that those tiles are whole. */
-function inView(conditions: Conditions): Conditions & { centroid_bbox?: number[] } {
+function inView(conditions: Conditions): Conditions {
   const view = map.getBounds().pad(0.1);
   if (view.getEast() - view.getWest() >= 360) return conditions;
-  return { ...conditions, centroid_bbox: boxText(view).split(",").map(Number) };
+  const tile = conditions.centroid_bbox;
+  if (!tile) return { ...conditions, centroid_bbox: boxText(view).split(",").map(Number) as api.Box };
+  const shift = shiftTowards(view.getCenter().lng, tile);
+  const [west, south] = [Math.max(tile[0], view.getWest() - shift), Math.max(tile[1], view.getSouth())];
+  const [east, north] = [Math.min(tile[2], view.getEast() - shift), Math.min(tile[3], view.getNorth())];
+  return west <= east && south <= north ? { ...conditions, centroid_bbox: [west, south, east, north] } : conditions;
 }

@@ -2,7 +2,7 @@
 import { type LatLng, popup } from "leaflet";
 import type { Box } from "./api";
 import type { Cell } from "./density";
-import { h } from "./dom";
+import { byId, h } from "./dom";
 import { counted, number } from "./format";
 import { map } from "./map";
 import type { Listed } from "./records";
@@ -19,5 +19,9 @@ export function pick(at: LatLng, records: Listed[], cell: Cell | undefined, list
     records.length > 1 && h("b", "", `${counted(records.length, "record")} of this page`),
     ...(records.length > 1 ? records.map(({ title, open }) => button(title, open)) : []),
   );
-  popup({ minWidth: 180 }).setLatLng(at).setContent(content).openOn(map);
+  const clearOfTools = byId("tools").getBoundingClientRect().bottom - byId("map").getBoundingClientRect().top + 8;
+  popup({ minWidth: 180, autoPanPaddingTopLeft: [8, Math.max(clearOfTools, 8)] })
+    .setLatLng(at)
+    .setContent(content)
+    .openOn(map);
 }

@@ -1,6 +1,8 @@
 // Turns the fields of the form, which are also those of a link, into a search.
 import type { Geometry } from "geojson";
 import syntax from "../../../client/syntax.json";
+import type { Box } from "./api";
+import { boxIn } from "./area";
 import { FieldError } from "./faults";
 import { straightened } from "./filter";
 
@@ -53,6 +55,9 @@ export interface Conditions {
   q: string;
   stem: boolean;
   intersects?: Geometry;
+  /** A tile, whose matches are those that it counts. */
+  centroid_bbox?: Box;
+  datetime?: string;
   filter?: string;
   [parameter: string]: unknown;
 }
@@ -67,6 +72,7 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
     q: plainWords(text("q")),
     stem: !fields.has("exact"),
     [fields.has("within") ? "within" : "intersects"]: area,
+    centroid_bbox: boxIn(fields, "tile"),
     datetime: interval === "../.." ? undefined : interval,
     filter: straightened(text("filter")) || undefined,
     instruments: list("instruments"),
@@ -82,4 +88,13 @@ export function conditionsOf(fields: URLSearchParams, area: Geometry | undefined
 export function pageOf(fields: URLSearchParams): { sortby: string; limit: number; token: string } {
   const text = (name: string) => fields.get(name)?.trim() ?? "";
   return { sortby: text("sort") || "newest", limit: Number(text("limit") || 25), token: text("token") };
+}
+
+/** Names a likely slip in a search that matches nothing. */
+export function slipIn({ q, filter = "" }: Conditions): string | undefined {
+  const operator = /"(and|or|not)"/i.exec(q)?.[1];
+  if (operator)
+    return `“${operator}” was searched for as a word. As an operator it is written ${operator.toUpperCase()}.`;
+  const quoted = /[<>=]\s*'([-+]?\.?\d[\d.]*)'/.exec(filter)?.[1];
+  return quoted && `In quotes, '${quoted}' is text, and matches no number. To compare numbers, write ${quoted}.`;
 }

@@ -3,12 +3,12 @@ import * as api from "./api";
 import { byId, h } from "./dom";
 import { isExactNumber } from "./exact";
 import { counted, messageOf, number } from "./format";
+import { Pager } from "./pager";
 import type { Conditions } from "./query";
 
 /** A browser holds the whole file in memory. */
 const mostRecords = 100_000;
 const mostCharacters = 400e6;
-const [largestPage, attempts] = [1000, 3];
 const tooMany = "Narrow the search, or use “tidewater export”.";
 const overLimit = `The page saves up to ${number(mostRecords)} records. ${tooMany}`;
 
@@ -39,11 +39,9 @@ function csv(items: api.Item[]): string[] {
       ...last.map(() => assets),
     ];
   });
-  const header = [
-    ...own,
-    ...names.map((name) => ([...own, ...last].includes(name) ? `properties.${name}` : name)),
-    ...last,
-  ];
+  // A name that already has the prefix gets another, so that no two columns share a name.
+  const reserved = (name: string) => [...own, "assets"].includes(name.replace(/^(properties\.)+/, ""));
+  const header = [...own, ...names.map((name) => (reserved(name) ? `properties.${name}` : name)), ...last];
   return ["\ufeff", ...[header, ...rows].map((row) => `${row.map(cell).join()}\r\n`)]; // the mark tells Excel of UTF-8
 }
 
@@ -53,31 +51,20 @@ function geojson(items: api.Item[], partial: boolean, missing: Set<string>): str
   return [head, ...items.map((item, i) => (i ? ",\n" : "") + JSON.stringify(item)), "\n]}\n"];
 }
 
-/** Asks for a page. If an archive newly goes missing it asks for fewer, since a page of large records may be too much. */
-async function nextPage(body: object, limit: number, missing: Set<string>): Promise<[api.Page, limit: number]> {
-  for (let attempt = 1; ; attempt++, limit = Math.ceil(limit / 16)) {
-    const page = await api.searchExactly({ ...body, limit });
-    const { status, missing: lacking } = page.coverage;
-    if (attempt === attempts || (status !== "refused" && lacking.every(({ archive }) => missing.has(archive))))
-      return [page, limit];
-  }
-}
-
-async function save(format: Format, body: object, matched: number): Promise<string> {
+async function save(format: Format, body: object, matched: number, signal: AbortSignal): Promise<string> {
   if (matched > mostRecords) throw new Error(overLimit);
-  const [items, missing] = [new Array<api.Item>(), new Set<string>()];
-  let [token, partial, characters, limit] = ["", false, 0, largestPage];
+  const [items, pager] = [new Array<api.Item>(), new Pager(body, signal)];
+  const { missing } = pager;
+  let [token, partial, characters] = ["", false, 0];
   do {
     byId("saving").textContent = `Fetched ${number(items.length)} of ${number(Math.max(matched, items.length))}…`;
-    const [{ features, coverage, links, description }, sufficed] = await nextPage({ ...body, token }, limit, missing);
-    limit = Math.min(2 * sufficed, largestPage);
+    const { features, coverage, links, description } = await pager.page(token);
     if (coverage.status === "refused") throw new Error(description);
     items.push(...features);
     if (items.length > mostRecords) throw new Error(overLimit);
     if ((characters += JSON.stringify(features).length) > mostCharacters) {
       throw new Error(`These records are too large for the page to save. ${tooMany}`);
     }
-    for (const { archive } of coverage.missing) missing.add(archive);
     partial ||= coverage.status !== "complete";
     token = api.nextToken(links) ?? "";
   } while (token);
@@ -90,22 +77,30 @@ async function save(format: Format, body: object, matched: number): Promise<stri
   return `Saved ${counted(items.length, "record")}.${partial ? ` The file is partial: ${lacks}.` : ""}`;
 }
 
-/** A save is running. It goes on to its end, whatever is searched meanwhile. */
-let saving = false;
+/** Cancels the save that is running, if one is. It goes on whatever is searched meanwhile. */
+let running: AbortController | undefined;
 
 /** Offers to save a search's matches. With none, it withdraws the offer. */
 export function offerToSave(conditions?: Conditions & { sortby?: string }, matched = 0): void {
-  const [status, buttons] = [byId("saving"), [...byId("save").querySelectorAll("button")]];
-  const setSaving = (running: boolean) => buttons.forEach((button) => (button.disabled = saving = running));
-  byId("save").hidden = matched === 0 && !saving;
-  if (!saving) status.textContent = "";
+  const [status, cancel] = [byId("saving"), byId("cancel-save")];
+  const buttons = [...byId("save").querySelectorAll<HTMLButtonElement>("button[value]")];
+  const setRunning = (controller?: AbortController) => {
+    running = controller;
+    cancel.hidden = !running;
+    for (const button of buttons) button.disabled = Boolean(running);
+  };
+  byId("save").hidden = matched === 0 && !running;
+  if (!running) status.textContent = "";
+  cancel.onclick = () => running?.abort();
   for (const button of buttons) {
     button.hidden = matched === 0;
     button.onclick = async () => {
-      setSaving(true);
-      const body = { ...conditions, deadline_ms: api.longestDeadlineMs };
-      status.textContent = await save(button.value as Format, body, matched).catch((e) => `Not saved. ${messageOf(e)}`);
-      setSaving(false);
+      const controller = new AbortController();
+      const { signal } = controller;
+      setRunning(controller);
+      const failed = (error: unknown) => `Not saved. ${signal.aborted ? "You cancelled it." : messageOf(error)}`;
+      status.textContent = await save(button.value as Format, { ...conditions }, matched, signal).catch(failed);
+      setRunning();
     };
   }
 }

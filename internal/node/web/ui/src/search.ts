@@ -6,14 +6,14 @@ import { showCoverage, showNotice, showVerdict } from "./coverage";
 import { byId, colour, fill, h, painted } from "./dom";
 import { Drawing } from "./draw";
 import { markField, unmarkFields } from "./faults";
-import { andTouching, straightened, warningOf } from "./filter";
+import { warningOf } from "./filter";
 import { counted, number } from "./format";
 import { frame, map } from "./map";
 import { Marker } from "./matched";
 import { type Mark, Overlay } from "./overlay";
 import { Overview } from "./overview";
 import { pick } from "./pick";
-import { conditionsOf, pageOf } from "./query";
+import { conditionsOf, pageOf, slipIn } from "./query";
 import { recordsAt, showRecords } from "./records";
 import { offerToSave } from "./save";
 
@@ -48,6 +48,7 @@ export class SearchView {
   private brushed = false;
 
   constructor(private go: (fields: URLSearchParams, trail?: Trail) => void) {
+    this.control("place").oninput = () => (this.control("tile").value = "");
     this.form.onsubmit = (event) => {
       event.preventDefault();
       this.submit();
@@ -128,8 +129,8 @@ export class SearchView {
       if (fields.has(control.name)) control.closest("details")?.setAttribute("open", "");
     }
     const drawn = fields.has("bbox") ? "The drawn box" : fields.has("polygon") ? "The drawn polygon" : "Anywhere";
-    this.control("place").setAttribute("placeholder", drawn);
-    byId("clear-area").hidden = !areaFields.some((name) => fields.has(name));
+    this.control("place").setAttribute("placeholder", fields.has("tile") ? "One tile" : drawn);
+    byId("clear-area").hidden = ![...areaFields, "tile"].some((name) => fields.has(name));
     byId("all-time").hidden = !fields.has("since") && !fields.has("until");
   }
 
@@ -140,14 +141,14 @@ export class SearchView {
 
   private setArea(field: AreaField, value: string): void {
     for (const name of areaFields) this.control(name).value = name === field ? value : "";
+    this.control("tile").value = "";
     this.framed = areaFields.map((name) => this.control(name).value).join("|");
     this.submit();
   }
 
-  /** Searches a tile. If the search has an area, which may hold only part of the tile, it keeps that too. */
+  /** Searches the matches that a tile counts. Any area stays, since it may hold only part of the tile. */
   private narrowTo(tile: api.Box): void {
-    if (!areaFields.some((name) => this.control(name).value.trim())) return this.setArea("bbox", tile.join());
-    this.control("filter").value = andTouching(tile, straightened(this.control("filter").value.trim()));
+    this.control("tile").value = tile.join();
     this.submit();
   }
 
@@ -175,7 +176,7 @@ export class SearchView {
       [this.brushed, this.counted] = [false, JSON.stringify(conditions)];
       const [searched, spread] = [
         api.search({ ...conditions, ...wanted, count: true, explain: true }, signal),
-        turned ? undefined : this.overview.show(conditions),
+        turned && this.overview.whole ? undefined : this.overview.show(conditions),
       ];
       const named = ["collections", "exclude_collections"].map((field) => checkArchives(fields, field));
       const [page, about, warning] = await Promise.all([
@@ -189,11 +190,14 @@ export class SearchView {
         this.counted = ""; // the overview may be partial too
         void this.run(fields, trail, api.longestDeadlineMs);
       };
-      showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning, retry });
+      const hint = warning ?? (page.numberMatched === 0 ? slipIn(conditions) : undefined);
+      showCoverage(page, { tookMs: performance.now() - began, afterGap: fields.has("gap"), warning: hint, retry });
       this.showPaging(page, fields, trail);
       showRecords(page.features, new Marker(conditions.q, conditions.stem), about);
       offerToSave({ ...conditions, sortby: wanted.sortby }, page.numberMatched);
-      this.area.show(area ? [{ geometry: area, style: { color: colour("sea"), weight: 2, fillOpacity: 0.07 } }] : []);
+      const outlined = [area ?? [], conditions.centroid_bbox ? boxShape(conditions.centroid_bbox) : []].flat();
+      const style = { color: colour("sea"), weight: 2, fillOpacity: 0.07 };
+      this.area.show(outlined.map((geometry) => ({ geometry, style })));
       const key = areaFields.map((name) => fields.get(name)).join("|");
       if (area && key !== this.framed) frame([area]);
       this.framed = key;
@@ -221,7 +225,7 @@ export class SearchView {
     const partial = coverage.status !== "complete";
     const before = Number(fields.get("from")) || 0;
     const range = `${number(before + 1)}–${number(before + features.length)}`;
-    const total = `${partial ? "at least " : ""}${counted(numberMatched ?? 0, "record")}`;
+    const total = `${partial ? "at least " : ""}${counted(Math.max(numberMatched ?? 0, partial ? before + features.length : 0), "record")}`;
     const none = partial
       ? "No records from the archives that answered"
       : before

@@ -116,7 +116,8 @@ export class Timeline {
     );
     const when = [...new Set([brushed[0]?.first, brushed.at(-1)?.last])].join(" to ");
     const advice = `${this.partial ? "Partial. " : ""}Drag across the bars to choose a time`;
-    const told = brushed.length ? `${when}: ${this.partial ? "at least " : ""}${count}` : advice;
+    // A search of that time also finds the spans that began earlier and reach into it.
+    const told = brushed.length ? `${when}: ${this.partial ? "at least " : ""}${count} by start date` : advice;
     byId("brushed").textContent = this.bars.length
       ? told
       : this.partial

@@ -571,7 +571,7 @@ scenario("matches with no position are told of at any zoom, and odd text does no
   await shows(page, "#records", "Oddity");
 });
 
-scenario("a tile is searched within the search's area, whichever way the filter is written", async (page) => {
+scenario("a tile is searched within the search's area and filter", async (page) => {
   const filter = JSON.stringify({ op: "=", args: [{ property: "title" }, "Pier"] });
   await page.route("**/aggregate", async (route) => {
     const json = await (await route.fetch()).json();
@@ -584,13 +584,105 @@ scenario("a tile is searched within the search's area, whichever way the filter 
   await shows(page, "#scale", "2 matches a tile");
   await page.mouse.click(...(await onMap(page)));
   await page.getByRole("button", { name: "Search this tile" }).click();
-  await page.waitForURL(/s_intersects/);
+  await page.waitForURL(/bbox=19.*tile=0/);
   await shows(page, "[aria-busy=false] #tally", "1–2 of 2");
 
-  const narrowed = page.waitForResponse((r) => /s_intersects.*centroid_bbox/i.test(r.request().postData() ?? ""));
+  const narrowed = page.waitForResponse((r) =>
+    /"intersects".*"centroid_bbox":\[(19|20)/.test(r.request().postData() ?? ""),
+  );
   for (let i = 0; i < 4; i++) await page.locator(".leaflet-control-zoom-in").click({ delay: 300 });
   assert.equal((await narrowed).status(), 200);
 });
+
+scenario("a tile's search finds the track that it counts, and its button lies clear of the tools", async (page) => {
+  await open(page, { q: "dogleg", bbox: "29,-41,41,-29" });
+  await shows(page, "[aria-busy=false] #tally", "1–1 of 1");
+  await shows(page, "#scale", "1 matches a tile");
+  const [x, y] = await onMap(page, 3, -3);
+  const tool = await page.locator("#clear-area").boundingBox();
+  assert(tool);
+  const to = [tool.x + tool.width / 2, tool.y + tool.height + 45];
+  await page.mouse.move(x, y);
+  await page.mouse.down();
+  await page.mouse.move(to[0], to[1], { steps: 5 });
+  await page.waitForTimeout(200); // so that the map does not glide on
+  await page.mouse.up();
+  await page.waitForTimeout(600);
+  await page.mouse.click(to[0], to[1]);
+  await page.getByRole("button", { name: "Search this tile" }).click({ timeout: 5000 });
+  await page.waitForURL(/tile=/);
+  await shows(page, "[aria-busy=false] #tally", "1–1 of 1");
+  await page.getByRole("button", { name: "Clear area" }).click();
+  await page.waitForURL(/#q=dogleg$/);
+});
+
+scenario("a mistyped place, a small operator and a quoted number get a hint", async (page) => {
+  await open(page, { place: "Bahia Lagra" });
+  await shows(page, "#verdict", "Try Bahía Larga");
+  await open(page, { q: "erosion or reef" });
+  await shows(page, "#verdict", "it is written OR");
+  await open(page, { filter: "depth > '4'" });
+  await shows(page, "#verdict", "To compare numbers, write 4");
+});
+
+scenario("the timeline begins with the search's time, though a span began before", async (page) => {
+  await page.route("**/aggregate", async (route) => {
+    const json = await (await route.fetch()).json();
+    if (json.aggregations[0].name === "datetime_frequency")
+      json.aggregations[0].buckets.unshift({ key: "2001-05-01T00:00:00Z", frequency: 7 });
+    await route.fulfill({ json });
+  });
+  await open(page, { q: "erosion", since: "2020" });
+  await shows(page, "#earliest", /^2020-01$/);
+  await page.locator("#bars").press("ArrowRight");
+  await shows(page, "#brushed", "2020-01: 8 records by start date");
+});
+
+scenario("a later page counts again what was partial, and never totals less than it has shown", async (page) => {
+  let partial = "aggregate";
+  await page.route(/(search|aggregate)$/, async (route) => {
+    const json = await (await route.fetch()).json();
+    if (route.request().url().endsWith(partial)) {
+      Object.assign(json, { numberMatched: 30, coverage: { ...json.coverage, ...lacksOne } });
+    }
+    await route.fulfill({ json });
+  });
+  await open(page, { q: "erosion" });
+  await shows(page, "#brushed", /^Partial/);
+  partial = "search";
+  await page.locator("#next").click();
+  await shows(page, "#tally", "26–50 of at least 50 records");
+  await shows(page, "#brushed", /^Drag across/);
+});
+
+scenario(
+  "a save waits long only once for a silent archive, names its columns apart, and can be cancelled",
+  async (page) => {
+    await open(page, { q: "buoy OR mooring" });
+    await shows(page, "#tally", "of 1,003");
+    /** @type {number[][]} */
+    const asked = [];
+    await page.route("**/search", async (route) => {
+      const { limit, deadline_ms } = route.request().postDataJSON();
+      const json = await (await route.fetch()).json();
+      asked.push([limit, deadline_ms]);
+      Object.assign(json.features[0]?.properties ?? {}, { id: 1, "properties.id": 2 });
+      await route.fulfill({ json: { ...json, coverage: { ...json.coverage, ...lacksOne } } });
+    });
+    const header = (await saved(page, "CSV")).split("\r\n")[0].split(",");
+    assert.equal(new Set(header).size, header.length);
+    assert.deepEqual(asked, [
+      [1000, 750],
+      [1, 10000],
+      [1000, 750],
+    ]);
+
+    await hold(page, "**/search");
+    await page.getByRole("button", { name: "CSV" }).click();
+    await page.getByRole("button", { name: "Cancel" }).click();
+    await shows(page, "#saving", "You cancelled it.");
+  },
+);
 
 scenario("asking again counts again, on any page", async (page) => {
   await page.route("**/search", async (route) => {
