@@ -12,7 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
@@ -117,7 +116,6 @@ func TestEveryReadFindsLateDamage(t *testing.T) {
 		"FindIDs":    func(s *Segment) error { return FindIDs([]Part{{Source: s}}, []Key{id}, func(int, int, uint32) {}) },
 		"AppendBody": func(s *Segment) (err error) { _, err = s.AppendBody(nil, 0); return },
 		"Terms":      func(s *Segment) error { return s.Terms(Bitmap{}, func([]byte) {}) },
-		"Footprints": func(s *Segment) error { return s.Footprints(Bitmap{}, func(geo.Shape, record.Span) {}) },
 		"IDs":        func(s *Segment) error { return s.IDs(Bitmap{}, func([]byte) {}) },
 		"Verify":     (*Segment).Verify,
 	} {
@@ -279,7 +277,7 @@ func readEverything(s *Segment, m *maker, records []*record.Record) []error {
 	errs := []error{
 		err,
 		s.Terms(parts[0].Deleted, func([]byte) {}),
-		s.Footprints(parts[0].Deleted, func(geo.Shape, record.Span) {}),
+		s.IDs(parts[0].Deleted, func([]byte) {}),
 	}
 	for range 10 {
 		q, p := m.query(records)

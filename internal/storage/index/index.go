@@ -28,7 +28,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"tidewater/internal/model/geo"
 	"tidewater/internal/model/record"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary"
@@ -79,9 +78,6 @@ type Source interface {
 	Bodies(docs []uint32, yield func(i int, body []byte)) error
 	// Summary returns a summary of the live docs, which may cover deleted ones too.
 	Summary(deleted Bitmap) summary.Source
-	// Footprints yields the place and time of each live doc. Where a large source
-	// has many within a few kilometres, it may yield one box and span for them all.
-	Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error
 	// IDs yields the id of each live doc.
 	IDs(deleted Bitmap, yield func(id []byte)) error
 

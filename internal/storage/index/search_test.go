@@ -139,14 +139,13 @@ func checkListings(t *testing.T, p Part, live []*record.Record) {
 		for _, term := range slices.AppendSeq(slices.Clone(r.Tags), r.Words()) {
 			want["term "+term] = true
 		}
-		want["id "+r.ID], want[fmt.Sprint(string(r.Shape), r.Span)] = true, true
+		want["id "+r.ID] = true
 	}
 	err := errors.Join(
 		p.Source.(termLister).Terms(p.Deleted, func(term []byte) { got["term "+string(term)] = true }),
-		p.Source.IDs(p.Deleted, func(id []byte) { got["id "+string(id)] = true }),
-		p.Source.Footprints(p.Deleted, func(s geo.Shape, span record.Span) { got[fmt.Sprint(string(s), span)] = true }))
+		p.Source.IDs(p.Deleted, func(id []byte) { got["id "+string(id)] = true }))
 	if err != nil || !maps.Equal(got, want) {
-		t.Fatalf("listed %d terms, ids and footprints, want %d; error %v", len(got), len(want), err)
+		t.Fatalf("listed %d terms and ids, want %d; error %v", len(got), len(want), err)
 	}
 }
 

@@ -65,11 +65,6 @@ func (v *View) appendBody(dst []byte, doc uint32) []byte { return append(dst, v.
 
 func (v *View) open(*reading) contents { return v }
 
-// Footprints implements Source.
-func (v *View) Footprints(deleted Bitmap, yield func(geo.Shape, record.Span)) error {
-	return v.liveRecords(deleted, func(r *record.Record) { yield(r.Shape, r.Span) })
-}
-
 // IDs implements Source.
 func (v *View) IDs(deleted Bitmap, yield func(id []byte)) error {
 	return v.liveRecords(deleted, func(r *record.Record) { yield([]byte(r.ID)) })

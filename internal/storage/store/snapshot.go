@@ -4,9 +4,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
-	"tidewater/internal/model/record"
 	"tidewater/internal/storage/index"
 )
 
@@ -193,9 +191,6 @@ func (snap *Snapshot) Records() (n int64) {
 	return n
 }
 
-// Removed counts deletions and replacements. It never falls, but a restart may count some twice.
-func (snap *Snapshot) Removed() uint64 { return snap.removed }
-
 // Search sets r to one page of matches, overwriting its earlier hits, ids and bodies.
 // It gives up with ErrStopped once stop, which may be nil, says so.
 func (snap *Snapshot) Search(r *Result, q *query.Query, p query.Page, f Fetch, stop func() bool) error {
@@ -234,14 +229,4 @@ func (snap *Snapshot) WordStats(words []string, stop func() bool) (records, tota
 		}
 	}
 	return records, totalWords, docFreq, snap.err
-}
-
-// Footprints yields the place and time of each live record, or of a few close together.
-func (snap *Snapshot) Footprints(yield func(geo.Shape, record.Span)) error {
-	for _, part := range snap.parts {
-		if err := part.Source.Footprints(part.Deleted, yield); err != nil {
-			return err
-		}
-	}
-	return snap.err
 }
