@@ -66,6 +66,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 | [late-damage](late-damage.md) | Damage after a page's check |
 | [pledges](pledges.md) | Ruling out a node that cannot speak |
+| [retiring-areas](retiring-areas.md) | Two pledges in place of four |
 | [nodes-down](nodes-down.md) | What nodes that are down cost |
 | [recovery](recovery.md) | Knowing that a disk is current |
 | [waking](waking.md) | A planner that wakes from a pause |

@@ -1,5 +1,7 @@
 # Pledges: ruling out a node that cannot speak
 
+Superseded: areas were [retired](retiring-areas.md).
+
 ## The problem
 
 A node with no live beat may have acknowledged anything. With 20 of 1,000 nodes down, every search needs all 20, and no answer is complete.
