@@ -26,7 +26,7 @@ FIXES = [
     ("348743", "storage/store", "TestWhatARefusalSays", "storage/store/apply.go", "if err := s.skipFailedLocked(); err != nil", "if err := error(nil); err != nil"),
     ("352288", SIM, FOUND + "incarnation-used-twice", WITNESS + "membership.go", "newest > w.cfg.Publisher.Version()", "false"),
     ("371927, 372026, 377332", SIM, FOUND + "removed-member-confirms", "membership/roster/settle.go", "size, ahead := int(r.sizes[n-1]), ", "size, ahead := remain, "),
-    ("the same", SIM, FOUND + "removed-witnesses-vouch", WITNESS + "pledging.go", "2*agreed >= len(witnesses) ||", "agreed >= 0 ||"),
+    ("the same", SIM, FOUND + "removed-witnesses-vouch", WITNESS + "pledging.go", "2*(agreed+w.departed(witnesses)) >= len(witnesses) ||", "agreed >= 0 ||"),
     ("the same", SIM, FOUND + "reset-unheard", WITNESS + "standing.go", "!ps.current || len(vouched)", "len(vouched)"),
     ("374272, 385680", SIM, "TestStories/unseen-back-to-alone", "node/core/roster.go", "err := m.Gossip.Submit(entry)", "var err error"),
     ("1060471", SIM, FOUND + "addendum-behind-slow-gossip", "transport/gossip/pull.go", "case p.addendum():", "case false:"),
