@@ -87,9 +87,9 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 		case early && now < a.waveEnds && a.queue.offers(floor) && slices.ContainsFunc(a.wave, a.awaits):
 			a.leaveLine(now)
 			return min(a.waveEnds, a.times.fetchAt()), false
-		case early && !a.queue.offers(floor) && a.awaitsAny():
+		case early && !a.queue.offers(floor) && a.awaitsAny() && now < a.fetchAt():
 			a.leaveLine(now)
-			return a.times.fetchAt(), false
+			return a.fetchAt(), false
 		case !a.checkPage(&a.page, stepBytes, a.times.ends):
 		case a.queue.offers(floor):
 			a.beginWave(now, &a.page, a.times.size(now, a.queue, floor))
@@ -99,7 +99,7 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 				return now, true
 			}
 			if a.fetchPieces(now, a.repair(flaws)); !a.stale && len(a.outbox) == 0 && !a.askForWorst(now) {
-				return min(a.nextAlarm(), a.turnAt), false
+				return min(a.nextAlarm(now), a.turnAt), false
 			}
 		}
 	}
@@ -107,11 +107,11 @@ func (a *asker) step(now time.Duration) (next time.Duration, done bool) {
 }
 
 // nextAlarm returns when to step again if no reply arrives.
-func (a *asker) nextAlarm() time.Duration {
+func (a *asker) nextAlarm(now time.Duration) time.Duration {
 	if a.askedForWorst {
 		return a.times.ends
 	}
-	return a.times.worstCaseAt()
+	return a.worstCaseAt(now)
 }
 
 // floor returns the floor of the page over all replies, after merging them anew if the page is stale.
@@ -197,6 +197,7 @@ func (a *asker) onReply(subject int, reply *ask.Reply) error {
 		}
 		return err
 	}
+	a.anyFull = a.anyFull || e.full
 	e.sameRoster = e.sameRoster || a.roster.Includes(reply.Roster)
 	if a.stale = a.stale || again; !a.stale {
 		a.page.add(e)
@@ -299,7 +300,7 @@ func (a *asker) repair(flaws []*exchange) (large []*exchange) {
 // alone, and asks for the records and the targets that this page needs, while there is still time for them to come. That
 // is done once, or for as long as records come in pieces. It reports whether it has done anything.
 func (a *asker) askForWorst(now time.Duration) bool {
-	if now < a.times.worstCaseAt() || a.askedForWorst && !slices.ContainsFunc(a.exchanges, inPieces) {
+	if !a.askedForWorst && now < a.worstCaseAt(now) || a.askedForWorst && !slices.ContainsFunc(a.exchanges, inPieces) {
 		return false
 	}
 	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)

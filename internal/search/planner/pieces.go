@@ -25,6 +25,53 @@ type pieces struct {
 	inLine   bool          // turn is in the line of Planner.turns
 	turnEnds time.Duration // when the latest turn lapses
 	turnAt   time.Duration // when to try for a turn again, or never
+	anyFull  bool          // some reply has reached its size limit
+}
+
+// The schedule leaves a round for each further ask, but a member's pieces take a round each. The next two functions
+// move its times earlier by that much, so that a wait for one slow member cannot use up the time that the others need.
+
+// fetchAt is when to stop waiting for first replies. Each still gets a round, and none is waited for once a piece has been asked for.
+func (a *asker) fetchAt() time.Duration {
+	at := a.times.fetchAt()
+	switch {
+	case !a.anyFull:
+		return at
+	case a.turnEnds > 0:
+		return 0
+	}
+	return min(max(at-a.timeForPieces(&a.page, answered), a.waveEnds+turnaround), at)
+}
+
+// worstCaseAt is when to prepare for the failure of every open ask. That fetches records which a sound member's piece
+// would make needless, so it comes early only once a piece is longestTurn overdue.
+func (a *asker) worstCaseAt(now time.Duration) time.Duration {
+	at := a.times.worstCaseAt()
+	if !a.anyFull {
+		return at
+	}
+	overdueAt := at
+	for _, e := range a.exchanges {
+		if e.pending && e.sent.bytes > 0 {
+			overdueAt = min(overdueAt, e.turnEnds+longestTurn)
+		}
+	}
+	if now < overdueAt {
+		return overdueAt
+	}
+	worst := mergeReplies(a.Page.Limit, a.exchanges, isFinal)
+	return at - a.timeForPieces(&worst, isFinal)
+}
+
+// timeForPieces returns the time for the rounds of the member that owes a page the most pieces. pass is the filter with which the page was merged.
+func (a *asker) timeForPieces(p *page, pass func(*exchange) bool) time.Duration {
+	most := 0
+	for _, e := range p.flaws(a.exchanges, pass) {
+		if inPieces(e) {
+			most = max(most, e.owed())
+		}
+	}
+	return time.Duration((most+pieceBytes-1)/pieceBytes) * a.times.round()
 }
 
 // fetchPieces asks for the next piece of each of some exchanges, if it is this search's turn.

@@ -94,3 +94,31 @@ func TestASlowPieceHoldsBackNoOtherMembersAtABusyPlanner(t *testing.T) {
 	r, _ := w.search(req)
 	wantMissing(t, r, coverage.Partial, "a0002 timeout")
 }
+
+func TestASlowMemberLeavesTimeForAllThePiecesOfTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit     int
+		slowFirst bool
+	}{
+		"its first reply is slow":                        {limit: 100, slowFirst: true},
+		"its piece is, and its records outrank the rest": {limit: 20},
+	} {
+		w := newWorld(t, 3, 1)
+		for i := range 20 {
+			w.owners[1].addLarge(t, fmt.Sprint("r", i), i, pieceBytes/4)
+			w.owners[2].addLarge(t, fmt.Sprint("r", i), 100+i, pieceBytes/4)
+		}
+		w.publish()
+		w.owners[1].delay = 60 * time.Millisecond // for each of five pieces
+		w.owners[2].before = func(int) { w.owners[2].delay = time.Second }
+		if c.slowFirst {
+			w.owners[2].delay = 600 * time.Millisecond
+		}
+		req := w.request("dune", c.limit)
+		req.Deadline = ask.DefaultDeadline
+		t.Run(name, func(t *testing.T) {
+			r, _ := w.search(req)
+			wantMissing(t, r, coverage.Partial, "a0002 timeout")
+		})
+	}
+}
