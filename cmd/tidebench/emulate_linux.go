@@ -104,5 +104,5 @@ type emulated struct {
 
 func (e emulated) String() string {
 	late := e.Lateness.Sum / time.Duration(max(e.Lateness.Packets, 1))
-	return fmt.Sprintf("%v\nThe emulator was late by %v a packet, and by %v at worst.", e.Load, late.Round(time.Microsecond), e.Lateness.Worst.Round(time.Microsecond))
+	return fmt.Sprintf("A machine sent %v\nThe emulator was late by %v a packet, and by %v at worst.", e.Load, late.Round(time.Microsecond), e.Lateness.Worst.Round(time.Microsecond))
 }

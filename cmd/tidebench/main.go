@@ -1,5 +1,5 @@
 // Command tidebench loads a cluster with a generated corpus, measures it under load, and checks its answers.
-// It uses only cluster.json and the public API, but for `requests`, which needs no cluster.
+// It uses only cluster.json and the public API, but for `requests` and `simulate`, which need no cluster.
 package main
 
 import (
@@ -42,7 +42,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRecordCommand(), newNemesisCommand(), newNoteCommand(), newJudgeCommand())
-	root.AddCommand(newAbridgeCommand(), newEmulateCommand())
+	root.AddCommand(newAbridgeCommand(), newSimulateCommand(), newEmulateCommand())
 	root.AddCommand(newLoadCommand(), newRunCommand(), newReportCommand(), newFreshCommand(), newRequestsCommand(), &cobra.Command{
 		Use:   "places",
 		Short: "Print the corpus's named bays and seas as GeoJSON",
@@ -55,17 +55,27 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// common holds the flags of every command that measures.
-type common struct{ dir, json string }
+// common holds the flags of every command that measures a cluster.
+type common struct {
+	dir string
+	output
+}
 
 func (c *common) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&c.dir, "dir", "", "the folder with cluster.json")
-	cmd.Flags().StringVar(&c.json, "json", "", "also append each result to this file, as a line of JSON")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	c.output.register(cmd)
+}
+
+// output is where results go.
+type output struct{ json string }
+
+func (c *output) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&c.json, "json", "", "also append each result to this file, as a line of JSON")
 }
 
 // print shows a result, and adds it to the JSON file.
-func (c *common) print(cmd *cobra.Command, result fmt.Stringer) error {
+func (c *output) print(cmd *cobra.Command, result fmt.Stringer) error {
 	if _, err := fmt.Fprintln(cmd.OutOrStdout(), result); err != nil || c.json == "" {
 		return err
 	}

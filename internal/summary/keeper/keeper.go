@@ -105,6 +105,7 @@ type Keeper struct {
 	offered         *manifest.Manifest // this node's own, when its layers last changed
 	plan
 	disk
+	stock
 	nextTidy time.Duration
 	out      []byte
 	stats    Stats

@@ -70,7 +70,9 @@ func (k *Keeper) pursue(id wire.NodeID) {
 				k.pursue(id)
 				return
 			}
-			k.startFetch(id, l)
+			if !k.borrow(id, l.LayerRef) {
+				k.startFetch(id, l)
+			}
 		}
 	}
 	synced := o.fetch == nil && (o.choice != undecided || o.otherSize == 0)

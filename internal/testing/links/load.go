@@ -35,6 +35,6 @@ func NewLoad(period time.Duration, machines []int, traffic func(machine int) (up
 }
 
 func (l Load) String() string {
-	return fmt.Sprintf("A machine sent %.1f KB/s in %.0f packets; the median %.1f, and the busiest %.1f. Full queues dropped %.2f%% of the packets, and %.2f%% were lost.",
+	return fmt.Sprintf("%.1f KB/s in %.0f packets; the median %.1f, and the busiest %.1f. Full queues dropped %.2f%% of the packets, and %.2f%% were lost.",
 		l.Mean/1e3, l.Packets, l.Median/1e3, l.Most/1e3, 100*l.Dropped, 100*l.Lost)
 }

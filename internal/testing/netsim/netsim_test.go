@@ -61,6 +61,9 @@ func (e *end) read() {
 		if !ok {
 			return
 		}
+		if n.Kind == Connected {
+			continue
+		}
 		if e.heard, e.received = append(e.heard, n), append(e.received, n.Data...); n.Kind == Opened {
 			e.stream = n.Stream
 		}
@@ -117,8 +120,8 @@ func TestAStreamOpensAfterTwoRoundTripsAndKnowsItsPeer(t *testing.T) {
 	if a.heard[0].Arrived != 160*ms || b.heard[0].Arrived != 200*ms {
 		t.Errorf("opened at %v and %v", a.heard[0].Arrived, b.heard[0].Arrived)
 	}
-	if smoothed, _ := a.stream.RoundTrips(); a.stream.PeerKey()[0] != 1 || b.stream.PeerKey()[0] != 0 || b.stream.Service() != 3 ||
-		a.stream.Serial() != b.stream.Serial() || b.stream.Remote() != a.stream.Local() || smoothed < 80*ms || smoothed > 90*ms {
+	if a.stream.PeerKey()[0] != 1 || b.stream.PeerKey()[0] != 0 || b.stream.Service() != 3 ||
+		a.stream.Serial() != b.stream.Serial() || b.stream.Remote() != a.stream.Local() || a.stream.RoundTrip() != 80*ms {
 		t.Errorf("%+v\n%+v", a.stream, b.stream)
 	}
 }

@@ -55,6 +55,7 @@ type NoticeKind uint8
 // The kinds. A stream that was accepted is first heard of when it has Opened, and one that was dialled may have Ended without that.
 const (
 	Datagram  NoticeKind = iota
+	Connected            // TCP has, and TLS is yet to. Only the dialler hears of it
 	Opened               // the handshake is complete
 	Record               // some of what the other end wrote
 	Writable             // there is Room again
@@ -110,9 +111,15 @@ func (p *Process) notify(n Notice) {
 	}
 }
 
+// Waiting reports whether Next may have something.
+func (p *Process) Waiting() bool { return p.taken < len(p.notices) && !p.ended }
+
+// Datagrams returns how many have arrived that Next has yet to return.
+func (p *Process) Datagrams() int { return p.datagrams }
+
 // Next returns the oldest thing that the process has not heard of. Handshakes advance only within it.
 func (p *Process) Next() (_ Notice, ok bool) {
-	for p.taken < len(p.notices) && !p.ended {
+	for p.Waiting() {
 		n := p.notices[p.taken]
 		p.notices[p.taken] = Notice{}
 		if p.taken++; p.taken == len(p.notices) || p.taken > 1024 && p.taken > len(p.notices)/2 {

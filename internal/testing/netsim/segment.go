@@ -166,7 +166,7 @@ func (s *Stream) establish(p *packet) {
 	if s.process.KeepAlive > 0 {
 		s.process.host.timeline.At(s.now()+s.process.KeepAlive, (*keepAlive)(s))
 	}
-	s.process.notify(Notice{Kind: handshake, Stream: s})
+	s.process.notify(Notice{Kind: Connected, Stream: s})
 }
 
 func (s *Stream) takeData(p *packet) {

@@ -125,9 +125,9 @@ func (s *Stream) PeerKey() ed25519.PublicKey { return s.peer.Key }
 // Serial returns a number that both ends know, and that other streams do not have. It can stand for a shared secret.
 func (s *Stream) Serial() uint32 { return s.serial }
 
-// RoundTrips returns the kernel's smoothed estimate, and the least that it has seen.
-func (s *Stream) RoundTrips() (smoothed, least time.Duration) {
-	return s.smoothed.duration(), s.least.duration()
+// RoundTrip returns the kernel's smoothed estimate, less what delayed acknowledgements may have added to it.
+func (s *Stream) RoundTrip() time.Duration {
+	return max(s.least.duration(), s.smoothed.duration()-ackDelay)
 }
 
 // Room returns how many more bytes should be written. Once it has fallen to zero, a Writable notice follows.
@@ -138,13 +138,15 @@ func (s *Stream) Room() int {
 	return max(s.process.UnsentLimit-s.out.unsent, 0)
 }
 
-// Write sends a copy of all of data, whatever the Room. The other end gets it in Records of up to 16 KiB, and never joined with other writes.
-func (s *Stream) Write(data []byte) {
+// Write sends a copy of each record, whatever the Room. The other end gets one of over 16 KiB as several.
+func (s *Stream) Write(records ...[]byte) {
 	if s.state != established || s.use == closed {
 		return
 	}
-	for part := range slices.Chunk(bytes.Clone(data), maxRecord) {
-		s.queue(chunk{kind: Record, data: part, size: len(part) + recordOverhead})
+	for _, record := range records {
+		for part := range slices.Chunk(bytes.Clone(record), maxRecord) {
+			s.queue(chunk{kind: Record, data: part, size: len(part) + recordOverhead})
+		}
 	}
 	if s.transmit(); s.Room() == 0 {
 		s.out.full = true
@@ -194,22 +196,27 @@ func (s *Stream) hear(n *Notice) bool {
 		known := s.use != shaking || s.dialled
 		s.use = closed
 		return known
+	case n.Kind == Connected:
+		s.sendFlight()
+		return true
 	case n.Kind != handshake:
 		return true
 	}
-	if s.flights > 0 || !s.dialled { // the dialler's first notice only says that TCP has connected
-		s.flights++
+	s.flights++
+	if s.sendFlight(); int(s.flights) < len(flights) {
+		return false
 	}
+	s.use, n.Kind = open, Opened
+	return true
+}
+
+// sendFlight sends the next of the handshake, if there is one.
+func (s *Stream) sendFlight() {
 	if int(s.flights) < len(flights) && s.state == established {
 		s.queue(chunk{kind: handshake, size: flights[s.flights]})
 		s.flights++
 		s.transmit()
 	}
-	if int(s.flights) < len(flights) {
-		return false
-	}
-	s.use, n.Kind = open, Opened
-	return true
 }
 
 // end forgets the stream, and tells the process why.

@@ -37,6 +37,14 @@ func (g *Gossip) SetVerifier(verify func([]byte, ed25519.PublicKey, roster.Diges
 	g.checker.verify = verify
 }
 
+// SetAssembler is SetVerifier for the making of manifests, so that a simulation's nodes hold one copy of each.
+func (g *Gossip) SetAssembler(assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)) {
+	g.checker.assemble = assemble
+}
+
+// SetStock is as for a keeper.
+func (g *Gossip) SetStock(stock manifest.Layers) { g.keeper.SetStock(stock) }
+
 // receiveFrame takes a frame's items one by one. A bad item does not spoil the
 // rest, since an owner that signs two chains can make an honest relay carry one.
 func (g *Gossip) receiveFrame(from wire.NodeID, r *wire.Reader) (bad error) {

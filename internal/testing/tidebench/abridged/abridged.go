@@ -45,6 +45,7 @@ type Spec struct {
 type Corpus struct {
 	*corpus.Corpus
 	Mix      *mix.Mix
+	MixName  string
 	Searches int
 	Archives []Archive
 
@@ -67,7 +68,8 @@ func newCorpus(spec Spec, dir string) (_ *Corpus, err error) {
 	if c.Corpus, err = corpus.New(spec.Corpus); err != nil {
 		return nil, err
 	}
-	if c.Mix, err = mix.New(c.Corpus, cmp.Or(spec.Mix, c.Name), c.Seed); err != nil {
+	c.MixName = cmp.Or(spec.Mix, c.Name)
+	if c.Mix, err = mix.New(c.Corpus, c.MixName, c.Seed); err != nil {
 		return nil, err
 	}
 	if spec.Searches < 1 {

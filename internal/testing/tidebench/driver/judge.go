@@ -14,7 +14,6 @@ import (
 // evidence is a run's sampled replies, read and ready for the oracle.
 type evidence struct {
 	oracle     *oracle.Oracle
-	api        engine.Engine
 	searches   []oracle.Search
 	unreadable []error
 }
@@ -34,7 +33,7 @@ func readEvidence(cluster *testbed.Cluster, c *corpus.Corpus, loaded time.Time, 
 		searches[i].Answer, unreadable[i] = api.Read(s.Reply, searches[i].Began+slack.Microseconds())
 		searches[i].AsOf -= slack.Microseconds()
 	}
-	return &evidence{oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes), api, searches, unreadable}, nil
+	return &evidence{oracle.New(c, cluster.Archives(), loaded.UnixMicro(), changes), searches, unreadable}, nil
 }
 
 // ScanShare does the part of a run's check that concerns some archives, and writes the result for Standard.Shares.
@@ -50,14 +49,9 @@ func ScanShare(w io.Writer, cluster *testbed.Cluster, log *Log, slack time.Durat
 	return e.oracle.ScanShare(w, e.searches, archives)
 }
 
-// judge returns the verdicts by kind of query. It lists the first wrong answers in r.
-func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, standard Standard) (map[string][]judged, error) {
-	const listed = 20
-	c, loaded, err := cluster.Corpus()
-	if err != nil {
-		return nil, err
-	}
-	if r.Corpus, r.Records = c.Name, c.Records; len(samples) == 0 {
+// judge returns the verdict on each sample.
+func judge(cluster *testbed.Cluster, c *corpus.Corpus, loaded time.Time, samples []Sample, standard Standard) ([]Judged, error) {
+	if len(samples) == 0 {
 		return nil, nil
 	}
 	e, err := readEvidence(cluster, c, loaded, samples, standard.ClockSlack)
@@ -70,16 +64,12 @@ func (r *Report) judge(cluster *testbed.Cluster, samples []Sample, standard Stan
 	} else if verdicts, err = e.oracle.JudgeShares(e.searches, standard.Shares); err != nil {
 		return nil, err
 	}
-	byKind := map[string][]judged{}
+	all := make([]Judged, len(samples))
 	for i, verdict := range verdicts {
 		if e.unreadable[i] != nil {
 			verdict.Wrong = fmt.Errorf("the reply cannot be read: %w", e.unreadable[i])
 		}
-		q := samples[i].Query
-		byKind[q.Kind] = append(byKind[q.Kind], judged{verdict, &samples[i], e.searches[i].Coverage})
-		if verdict.Wrong != nil && len(r.Wrong) < listed {
-			r.Wrong = append(r.Wrong, Wrong{verdict.Wrong.Error(), string(e.api.Search(nil, q).Body), string(samples[i].Reply)})
-		}
+		all[i] = Judged{verdict, &samples[i], e.searches[i].Coverage}
 	}
-	return byKind, nil
+	return all, nil
 }

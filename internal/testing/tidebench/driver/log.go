@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"tidewater/internal/testing/tidebench/mix"
@@ -66,8 +67,24 @@ type Sample struct {
 	Reply        []byte
 }
 
-func newLog(plan Plan) *Log {
+// NewLog returns the log of a run that has yet to begin.
+func NewLog(plan Plan) *Log {
 	return &Log{Plan: plan, Searches: map[string][]Outcome{}, Troubles: map[string]int{}}
+}
+
+// AddSearch notes a search that ended with a status of the oracle's, or with none. Unless it is complete, reason says why.
+func (l *Log) AddSearch(kind string, o Outcome, status, reason string) {
+	o.Status = uint8(slices.Index(statuses, status) + 1)
+	if l.Searches[kind] = append(l.Searches[kind], o); o.Status != complete {
+		l.note("search " + statusNames[o.Status] + ": " + reason)
+	}
+}
+
+// AddWrite notes a write. Unless it was acknowledged, trouble says why.
+func (l *Log) AddWrite(o WriteOutcome, trouble string) {
+	if l.Writes = append(l.Writes, o); !o.Acked {
+		l.note("write: " + trouble)
+	}
 }
 
 func (l *Log) note(trouble string) {
@@ -112,7 +129,7 @@ func readLog(path string) (*Log, error) {
 
 // MergeLogs reads the logs that the drivers of one run saved. It needs all of them.
 func MergeLogs(paths []string) (*Log, error) {
-	all, seen := newLog(Plan{}), map[int]bool{}
+	all, seen := NewLog(Plan{}), map[int]bool{}
 	for i, path := range paths {
 		l, err := readLog(path)
 		if err != nil {

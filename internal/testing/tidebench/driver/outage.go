@@ -55,7 +55,7 @@ func toRunningNodes(writes []WriteOutcome, down []int) []WriteOutcome {
 	})
 }
 
-func (u *Outage) compare(sample map[string][]judged, standard Standard) error {
+func (u *Outage) compare(sample map[string][]Judged, standard Standard) error {
 	if standard.Baseline == nil {
 		return nil
 	}
@@ -73,12 +73,12 @@ func (u *Outage) compare(sample map[string][]judged, standard Standard) error {
 		}
 		u.Compared++
 		done := 0
-		if j.coverage.Status == oracle.Complete {
+		if j.Coverage.Status == oracle.Complete {
 			done = 1
 		}
 		if complete += done; !needs {
 			ideal, both = ideal+1, both+done
-			for _, m := range j.coverage.Missing {
+			for _, m := range j.Coverage.Missing {
 				u.Spoiled[m.Archive]++
 			}
 		}

@@ -26,16 +26,16 @@ func TestOutageIsHeldAgainstWhoWasEligibleInTheBaseline(t *testing.T) {
 	for number, eligible := range []string{`"a"`, `"a","b"`, `"b"`, `"a"`, `"c"`, ``, `"a"`} {
 		baseline.Samples = append(baseline.Samples, Sample{Number: uint64(number), Reply: []byte(`{"coverage":{"eligible_archives":[` + eligible + `]}}`)})
 	}
-	search := func(number uint64, second int32, missing ...oracle.Missing) judged {
-		j := judged{Sample: &Sample{Number: number, Second: second}}
-		if j.coverage.Missing = missing; len(missing) == 0 {
-			j.coverage.Status = oracle.Complete
+	search := func(number uint64, second int32, missing ...oracle.Missing) Judged {
+		j := Judged{Sample: &Sample{Number: number, Second: second}}
+		if j.Coverage.Missing = missing; len(missing) == 0 {
+			j.Coverage.Status = oracle.Complete
 		}
 		return j
 	}
 	b, other := oracle.Missing{Archive: "b"}, oracle.Missing{Archive: "c"}
 	tooEarly, outranked, unpaired := search(0, 0, b), search(2, 1), search(99, 2)
-	sample := map[string][]judged{"bay": {tooEarly, search(1, 1, b), outranked, search(3, 1, b)}, "pan": {search(4, 1, b, other), search(5, 2), search(6, 2), unpaired}}
+	sample := map[string][]Judged{"bay": {tooEarly, search(1, 1, b), outranked, search(3, 1, b)}, "pan": {search(4, 1, b, other), search(5, 2), search(6, 2), unpaired}}
 	standard := Standard{Down: []string{"b"}, DownFrom: time.Second, Baseline: baseline}
 	var u Outage
 	err := u.compare(sample, standard)
@@ -43,7 +43,7 @@ func TestOutageIsHeldAgainstWhoWasEligibleInTheBaseline(t *testing.T) {
 		!maps.Equal(u.Spoiled, map[string]int{"b": 2, "c": 1}) {
 		t.Errorf("got %+v, %v", u, err)
 	}
-	if new(Outage).compare(map[string][]judged{"pan": {unpaired}}, standard) == nil {
+	if new(Outage).compare(map[string][]Judged{"pan": {unpaired}}, standard) == nil {
 		t.Error("a baseline of other searches was accepted")
 	}
 }

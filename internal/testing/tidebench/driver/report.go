@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )
@@ -139,11 +140,11 @@ func ratio(part, whole int) float64 {
 	return float64(part) / float64(whole)
 }
 
-// A judged sample.
-type judged struct {
+// Judged is a sample with the oracle's verdict.
+type Judged struct {
 	oracle.Verdict
 	*Sample
-	coverage oracle.Coverage
+	Coverage oracle.Coverage
 }
 
 // Assess checks the log's sample with the oracle, and sums the run up. The cluster's folder must hold the
@@ -153,30 +154,54 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 	if err != nil {
 		return nil, err
 	}
-	seconds, writes := log.Plan.Duration.Seconds(), toRunningNodes(log.Writes, down)
+	c, loaded, err := cluster.Corpus()
+	if err != nil {
+		return nil, err
+	}
+	judged, err := judge(cluster, c, loaded, log.Samples, standard)
+	if err != nil {
+		return nil, err
+	}
+	running := *log
+	running.Writes = toRunningNodes(log.Writes, down)
+	r := Summarise(c, &running, judged, standard)
+	if len(down) == 0 {
+		return r, nil
+	}
+	r.Outage = &Outage{Down: len(down), Writes: len(log.Writes) - len(running.Writes)}
+	return r, r.Outage.compare(byKind(judged), standard)
+}
+
+func byKind(all []Judged) map[string][]Judged {
+	kinds := map[string][]Judged{}
+	for _, j := range all {
+		kinds[j.Query.Kind] = append(kinds[j.Query.Kind], j)
+	}
+	return kinds
+}
+
+// Summarise sums up a run whose writes all went to running nodes.
+func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *Report {
+	const listed = 20 // wrong answers
+	seconds, writes, sample := log.Plan.Duration.Seconds(), log.Writes, byKind(judged)
 	r := &Report{
-		Mix: log.Plan.Mix, Seed: log.Plan.Seed, Nodes: len(cluster.Nodes), Rate: log.Plan.Rate, Duration: seconds,
+		Corpus: c.Name, Records: c.Records, Mix: log.Plan.Mix, Seed: log.Plan.Seed, Nodes: c.Archives, Rate: log.Plan.Rate, Duration: seconds,
 		Kinds: map[string]Searches{}, Troubles: log.Troubles, Upserts: sumWrites(writes, false), Deletes: sumWrites(writes, true),
 		Uncounted: map[string]Searches{}, Counted: map[string]Searches{},
 		Processes: len(log.AnonMiB), NodeCores: log.NodeCPU / seconds, DriverCores: log.DriverCPU / seconds,
 	}
-	sample, err := r.judge(cluster, log.Samples, standard)
-	if err != nil {
-		return nil, err
-	}
-	if len(down) > 0 {
-		r.Outage = &Outage{Down: len(down), Writes: len(log.Writes) - len(writes)}
-		if err := r.Outage.compare(sample, standard); err != nil {
-			return nil, err
+	for _, j := range judged {
+		if j.Wrong != nil && len(r.Wrong) < listed {
+			r.Wrong = append(r.Wrong, Wrong{j.Wrong.Error(), string(j.Query.AppendJSON(nil, "")), string(j.Reply)})
 		}
 	}
 	for kind, outcomes := range log.Searches {
 		r.Kinds[kind] = standard.sum(outcomes, sample[kind])
 		r.Uncounted[kind], r.Counted[kind] = standard.split(outcomes, sample[kind])
 	}
-	all, allJudged := slices.Concat(slices.Collect(maps.Values(log.Searches))...), slices.Concat(slices.Collect(maps.Values(sample))...)
-	r.All = standard.sum(all, allJudged)
-	r.Uncounted[allKinds], r.Counted[allKinds] = standard.split(all, allJudged)
+	all := slices.Concat(slices.Collect(maps.Values(log.Searches))...)
+	r.All = standard.sum(all, judged)
+	r.Uncounted[allKinds], r.Counted[allKinds] = standard.split(all, judged)
 	r.Goodput = r.All.Good * float64(r.All.Sent) / seconds * (1 - ratio(r.All.Wrong, r.All.Checked))
 	acked := r.Upserts.Acked*float64(r.Upserts.Sent) + r.Deletes.Acked*float64(r.Deletes.Sent)
 	r.Passed = r.All.Good >= passShare && r.All.Wrong == 0 && acked >= passShare*float64(len(writes))
@@ -193,19 +218,19 @@ func Assess(cluster *testbed.Cluster, log *Log, standard Standard) (*Report, err
 	for _, mib := range log.AnonMiB {
 		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
 	}
-	return r, nil
+	return r
 }
 
 // split sums up the searches without a count, and those with one.
-func (s Standard) split(outcomes []Outcome, sample []judged) (uncounted, counted Searches) {
+func (s Standard) split(outcomes []Outcome, sample []Judged) (uncounted, counted Searches) {
 	part := func(count bool) Searches {
 		return s.sum(slices.DeleteFunc(slices.Clone(outcomes), func(o Outcome) bool { return o.Count != count }),
-			slices.DeleteFunc(slices.Clone(sample), func(j judged) bool { return j.Query.Count != count }))
+			slices.DeleteFunc(slices.Clone(sample), func(j Judged) bool { return j.Query.Count != count }))
 	}
 	return part(false), part(true)
 }
 
-func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
+func (s Standard) sum(outcomes []Outcome, sample []Judged) Searches {
 	var statuses [refused + 1]int
 	var good, late, eligible, asked, outranked, probes, explained int
 	n, latencies := len(outcomes), make([]time.Duration, len(outcomes))
@@ -234,8 +259,8 @@ func (s Standard) sum(outcomes []Outcome, sample []judged) Searches {
 		if j.Wrong != nil {
 			sum.Wrong++
 		}
-		if j.coverage.Status != oracle.Refused {
-			answers, withMatch, holders, sampleAsked = answers+1, withMatch+min(1, j.Holders), holders+j.Holders, sampleAsked+j.coverage.Asked
+		if j.Coverage.Status != oracle.Refused {
+			answers, withMatch, holders, sampleAsked = answers+1, withMatch+min(1, j.Holders), holders+j.Holders, sampleAsked+j.Coverage.Asked
 		}
 	}
 	sum.WithMatch, sum.Holders, sum.AskedPerHolder = ratio(withMatch, answers), ratio(holders, answers), ratio(sampleAsked, holders)

@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
-	"tidewater/internal/testing/tidebench/oracle"
 	"tidewater/internal/testing/tidebench/testbed"
 )
 
@@ -49,7 +48,7 @@ func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 		return nil, err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: newLog(plan)}
+	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: NewLog(plan)}
 	group.Go(func() error { return r.sendSearches(ctx) })
 	group.Go(func() error { return r.sendWrites(ctx) })
 	group.Go(func() error { return r.watchProcesses(ctx) })
@@ -106,16 +105,12 @@ func (r *run) timeSearch(number uint64, due time.Time, sampled bool) {
 	}
 	outcome := Outcome{
 		Second: int32(due.Sub(r.from) / time.Second), Delay: began.Sub(due), Latency: ended.Sub(due),
-		Status: uint8(slices.Index(statuses, glance.Status) + 1), Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
+		Eligible: int32(glance.Eligible), Asked: int32(glance.Asked),
 		Outranked: int32(glance.Outranked), Probes: int32(glance.Probes), Count: q.Count, Explain: q.Explain,
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.log.Searches[q.Kind] = append(r.log.Searches[q.Kind], outcome)
-	if glance.Status != oracle.Complete {
-		r.log.note("search " + statusNames[outcome.Status] + ": " + glance.Reason)
-	}
-	if sampled && outcome.Status != failed {
+	if r.log.AddSearch(q.Kind, outcome, glance.Status, glance.Reason); sampled && slices.Contains(statuses, glance.Status) {
 		r.log.Samples = append(r.log.Samples, Sample{q, number, outcome.Second, began.UnixMicro(), ended.UnixMicro(), slices.Clone(x.response.Body())})
 	}
 }
@@ -141,10 +136,7 @@ func (r *run) timeWrite(w mix.Write, due time.Time) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.log.Writes = append(r.log.Writes, outcome)
-	if !outcome.Acked {
-		r.log.note("write: " + receipt.trouble)
-	}
+	r.log.AddWrite(outcome, receipt.trouble)
 	return nil
 }
 

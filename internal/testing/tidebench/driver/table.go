@@ -46,8 +46,10 @@ func (r *Report) String() string {
 		fmt.Fprintf(&text, "%d node processes: %.2f cores, %.0f µs of CPU a search with its writes; anonymous memory mean %.0f, max %.0f MiB\n",
 			r.Processes, r.NodeCores, r.NodeCores*r.Duration*1e6/float64(max(1, r.All.Sent)), r.MeanAnonMiB, r.MaxAnonMiB)
 	}
-	fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
-	troubles := slices.SortedFunc(maps.Keys(r.Troubles), func(a, b string) int { return cmp.Compare(r.Troubles[b], r.Troubles[a]) })
+	if r.SendDelay.Max > 0 {
+		fmt.Fprintf(&text, "driver: %.2f cores; sent late by %v\n", r.DriverCores, r.SendDelay)
+	}
+	troubles := slices.SortedFunc(maps.Keys(r.Troubles), func(a, b string) int { return cmp.Or(r.Troubles[b]-r.Troubles[a], cmp.Compare(a, b)) })
 	for _, trouble := range troubles[:min(len(troubles), 8)] {
 		fmt.Fprintf(&text, "%8d x %s\n", r.Troubles[trouble], trouble)
 	}

@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tidewater/internal/testing/links"
+	"tidewater/internal/testing/lockstep"
+	"tidewater/internal/testing/tidebench/abridged"
+	"tidewater/internal/testing/tidebench/driver"
+)
+
+// Plan describes one run at one rate.
+type Plan struct {
+	Rate   float64 // searches a second
+	Writes float64 // records for each search
+	// The writes go on by themselves for Lead. Then the searches join them, for Warmup and for the Duration that is timed.
+	Lead, Warmup, Duration time.Duration
+}
+
+// patience is how long the replies to the timed requests are waited for.
+const patience = 15 * time.Second
+
+// run is a Plan in progress.
+type run struct {
+	*Alliance
+	planners           []*machine
+	searching, writing arrivals
+	searches           []*search
+}
+
+// arrivals is a Poisson process.
+type arrivals struct {
+	rate float64
+	next time.Duration
+}
+
+// each calls arrive for those before a time.
+func (r *run) each(p *arrivals, until time.Duration, arrive func(at time.Duration)) {
+	for p.next = max(p.next, r.engine.Now()); p.rate > 0 && p.next < until; p.next += time.Duration(r.rand.ExpFloat64() / p.rate * float64(time.Second)) {
+		arrive(p.next)
+	}
+}
+
+// send hands the machines the requests that are due before a time. None is sent to one that was stopped.
+func (r *run) send(until time.Duration) {
+	r.each(&r.searching, until, func(at time.Duration) {
+		m := r.planners[r.rand.IntN(len(r.planners))]
+		s := &search{request: request{sent: at}, query: r.corpus.Mix.Query(r.rand.Uint64N(uint64(r.corpus.Searches)))}
+		r.searches = append(r.searches, s)
+		m.At(at, lockstep.Func(func() { m.search(s) }))
+	})
+	r.each(&r.writing, until, func(at time.Duration) {
+		w := &write{request: request{sent: at}, Write: r.writer.Next(wall(at))}
+		if m := r.machines[w.Versions[0].Archive]; !m.ended {
+			r.writes = append(r.writes, w)
+			m.At(at, lockstep.Func(func() { m.write(w) }))
+		}
+	})
+}
+
+// wall returns a time in microseconds since 1970.
+func wall(at time.Duration) int64 { return abridged.Start + at.Microseconds() }
+
+// Run offers searches to the running nodes, but for those on geostationary lines, and writes to all. It checks every timed answer.
+func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
+	r := &run{Alliance: a, writing: arrivals{rate: plan.Rate * plan.Writes / a.corpus.Mix.RecordsPerWrite()}}
+	r.planners = slices.DeleteFunc(a.running(), func(m *machine) bool {
+		return m.member == nil || a.world.Machines[m.number].Class == links.Geostationary
+	})
+	result := new(Result)
+	err := a.advance(ctx, plan.Lead/2, r.send)
+	if err == nil {
+		result.Background, err = a.measure(ctx, plan.Lead-plan.Lead/2, r.send)
+	}
+	if r.searching.rate, result.Readiness = plan.Rate, a.Readiness(); err == nil {
+		err = a.advance(ctx, plan.Warmup, r.send)
+	}
+	from, firstWrite := a.engine.Now(), len(a.writes)
+	if r.searches = nil; err == nil {
+		result.Timed, err = a.measure(ctx, plan.Duration, r.send)
+	}
+	// The load goes on for as long as a timed search can, so that the last of them have it no easier.
+	searches, writes := r.searches, a.writes[firstWrite:]
+	if err == nil {
+		err = a.advance(ctx, time.Second, r.send)
+	}
+	for end := a.engine.Now() + patience; err == nil && a.engine.Now() < end && !allEnded(searches, writes); {
+		err = a.advance(ctx, step, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	log := driver.NewLog(driver.Plan{Mix: a.corpus.MixName, Seed: a.seed, Rate: plan.Rate, Writes: plan.Writes, Duration: plan.Duration})
+	result.Report = a.assess(log, from, searches, writes)
+	return result, nil
+}
+
+func allEnded(searches []*search, writes []*write) bool {
+	return !slices.ContainsFunc(searches, func(s *search) bool { return s.ended == 0 }) && !slices.ContainsFunc(writes, func(w *write) bool { return w.ended == 0 })
+}
+
+// Idle runs the alliance with no request, and returns what it sends.
+func (a *Alliance) Idle(ctx context.Context, d time.Duration) (Traffic, error) {
+	return a.measure(ctx, d, nil)
+}

@@ -1,0 +1,93 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"tidewater/internal/testing/links"
+	"tidewater/internal/testing/netsim"
+	"tidewater/internal/testing/tidebench/driver"
+)
+
+// Traffic is what the running machines sent in a period.
+type Traffic struct {
+	Seconds float64    `json:"seconds"`
+	Nodes   links.Load `json:"nodes"`
+	Mirrors links.Load `json:"mirrors,omitzero"`
+	// Packets is the bytes a second of all machines together, with IP headers: in datagrams, in new data on streams,
+	// in data that was sent again, and in TCP's other packets.
+	Packets [netsim.Uses]float64 `json:"packets"`
+	// BusiestCPU is the largest share of its cores that a machine used.
+	BusiestCPU float64 `json:"busiest_cpu"`
+}
+
+func (t Traffic) bytes() (sum float64) {
+	for _, rate := range t.Packets {
+		sum += rate
+	}
+	return sum
+}
+
+func (t Traffic) String() string {
+	text := "A node sent " + t.Nodes.String()
+	if t.Mirrors.Packets > 0 {
+		text += "\nA mirror sent " + t.Mirrors.String()
+	}
+	percent := func(use netsim.Use) float64 { return 100 * t.Packets[use] / max(t.bytes(), 1) }
+	return text + fmt.Sprintf("\nOf all bytes, %.0f%% were datagrams, %.0f%% new data on streams, %.0f%% data sent again, and %.0f%% TCP's own. The busiest machine used %.0f%% of its CPU.",
+		percent(netsim.Datagrams), percent(netsim.StreamData), percent(netsim.Retransmits), percent(netsim.Control), 100*t.BusiestCPU)
+}
+
+// measure is advance, and returns what was sent meanwhile.
+func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(time.Duration)) (Traffic, error) {
+	var nodes, mirrors []int
+	for _, m := range a.running() {
+		host := &a.network.Hosts[m.number]
+		if host.Line.Up, host.Line.Down, host.Sent, m.used = (links.Traffic{}), (links.Traffic{}), [netsim.Uses]int64{}, 0; m.member != nil {
+			nodes = append(nodes, m.number)
+		} else {
+			mirrors = append(mirrors, m.number)
+		}
+	}
+	if err := a.advance(ctx, d, prepare); err != nil || d == 0 {
+		return Traffic{}, err
+	}
+	carried := func(machine int) (up, down links.Traffic) {
+		return a.network.Hosts[machine].Line.Up, a.network.Hosts[machine].Line.Down
+	}
+	t := Traffic{Seconds: d.Seconds(), Nodes: links.NewLoad(d, nodes, carried)}
+	if len(mirrors) > 0 {
+		t.Mirrors = links.NewLoad(d, mirrors, carried)
+	}
+	for _, m := range a.running() {
+		t.BusiestCPU = max(t.BusiestCPU, m.used.Seconds()/float64(m.cores)/t.Seconds)
+		for use, bytes := range a.network.Hosts[m.number].Sent {
+			t.Packets[use] += float64(bytes) / t.Seconds
+		}
+	}
+	return t, nil
+}
+
+// Result is the outcome of a Plan.
+type Result struct {
+	*driver.Report
+	// Readiness is as the searches began.
+	Readiness Readiness `json:"readiness"`
+	// Background is of the writes alone, in the second half of their lead.
+	Background Traffic `json:"background"`
+	Timed      Traffic `json:"timed"`
+}
+
+// WireBytes returns what a search added to all machines' packets.
+func (r *Result) WireBytes() float64 {
+	return (r.Timed.bytes() - r.Background.bytes()) * r.Duration / float64(max(r.All.Sent, 1))
+}
+
+func (r *Result) String() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%v\nWith writes alone, %v\n%v\n", r.Report, r.Readiness, r.Background)
+	fmt.Fprintf(&text, "\nWith the searches, each of which added %.1f KB on the wire:\n%v\n", r.WireBytes()/1e3, r.Timed)
+	return text.String()
+}
