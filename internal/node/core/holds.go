@@ -1,13 +1,10 @@
 package core
 
-import (
-	"time"
+import "time"
 
-	"tidewater/internal/search/ask"
-)
-
-// holdPoll is how often a delete looks whether the searches that hold its records have released them.
-const holdPoll = 250 * time.Millisecond
+// A delete looks whether the searches that hold its records have released them, after firstHoldPoll for each thousand
+// records, and then after twice as long each time, up to holdPoll. Most releases take one round trip.
+const firstHoldPoll, holdPoll = 2 * time.Millisecond, 250 * time.Millisecond
 
 // holds is what a Write waits out while it is Holding, beside its receipt's Held. The times are on the monotonic clock. It is
 // known from the start how long that can last, but a delete ends sooner if the searches' planners release its records.
@@ -15,11 +12,20 @@ type holds struct {
 	searched time.Duration // when the searches that this node answered are over
 	leased   time.Duration // when no other process of the mirror can answer without the write
 	reviewAt time.Duration
+	pause    time.Duration // before that review
 }
 
 func (w *Write) heldUntil() time.Duration { return max(w.searched, w.receipt.Held, w.leased) }
 
-func (w *Write) beginHolding() { w.state, w.reviewAt = Holding, w.now()+holdPoll }
+func (w *Write) beginHolding() {
+	w.state = Holding
+	w.reviewAfter(w.now(), firstHoldPoll*time.Duration(1+len(w.deleted)/1000))
+}
+
+func (w *Write) reviewAfter(now, pause time.Duration) {
+	w.pause = min(pause, holdPoll)
+	w.reviewAt = now + w.pause
+}
 
 func (w *Write) hold() time.Duration {
 	now := w.now()
@@ -41,7 +47,7 @@ func (w *Write) hold() time.Duration {
 func (w *Write) review() {
 	m := w.member
 	now := m.cfg.Clock()
-	w.reviewAt = now.Mono + holdPoll
+	w.reviewAfter(now.Mono, 2*w.pause)
 	// Each estimate is safe by itself, and a later one may count searches for a record that was written again.
 	if w.searched > now.Mono {
 		w.searched = min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))
@@ -53,7 +59,7 @@ func (w *Write) review() {
 			}
 		}
 	}
-	if w.shipped == nil && w.receipt.Held-now.Mono > ask.DefaultDeadline+ask.Hold {
+	if w.shipped == nil && w.receipt.Held-now.Mono > holdPoll {
 		w.shipped = m.Leader.Ship(w.deleted)
 	}
 }

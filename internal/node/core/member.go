@@ -249,6 +249,9 @@ func (m *Member) Ready() error {
 // peer sent something that no sound member would.
 func (m *Member) Receive(from wire.MachineID, kind wire.Kind, body []byte) error {
 	now := m.cfg.Clock()
+	if kind == wire.Ask && ask.OpOf(body) == ask.OpRecall {
+		return m.Planner.Recall(from, body)
+	}
 	if !from.IsFirst() && kind != wire.Answer && kind != wire.Witness {
 		return nil
 	}

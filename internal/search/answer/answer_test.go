@@ -29,6 +29,7 @@ type bench struct {
 	current bool
 	replies []ask.Reply
 	to      []wire.MachineID
+	recalls []recall
 }
 
 func newBench(t *testing.T, ids ...string) *bench {
@@ -78,7 +79,12 @@ func (b *bench) delete(id string) time.Duration {
 
 func (b *bench) Link(wire.MachineID) wire.Link { return wire.Link{} }
 
-func (b *bench) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
+func (b *bench) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+	if kind == wire.Ask {
+		req, err := ask.ParseRequest(body)
+		b.recalls = append(b.recalls, recall{planner{to, req.Released.Planner}, req.Asks})
+		return err == nil
+	}
 	reply, err := ask.ParseReply(slices.Clone(body))
 	b.replies, b.to = append(b.replies, reply), append(b.to, to)
 	return err == nil
@@ -176,7 +182,7 @@ func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
 		op            ask.Op
 		payload, tail []byte
 	}{
-		"an operation":           {op: ask.OpCancel + 1},
+		"an operation":           {op: ask.OpRecall + 1},
 		"a field of the request": {ask.OpSearch, searchOf(all), later},
 		"a field of the search":  {op: ask.OpSearch, payload: append(searchOf(all), later...)},
 		"a condition":            {op: ask.OpSearch, payload: searchOf(slices.Concat(later, all))},

@@ -60,6 +60,7 @@ const lastingAfter = 200 * time.Millisecond
 // Stats counts asks by outcome.
 type Stats struct {
 	Answered, Cached, Parked, Shed, Yielded, Unsupported, Failed atomic.Uint64
+	Recalls                                                      atomic.Uint64 // messages sent, and no outcome
 }
 
 // Answerer answers other nodes' asks. It is safe for concurrent use.
@@ -116,9 +117,12 @@ func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) 
 	if err != nil {
 		return fmt.Errorf("ask: %w", err)
 	}
+	if req.Op == ask.OpRecall {
+		return errors.New("ask: a recall, though this machine plans no search")
+	}
 	if req.Op == ask.OpCancel {
 		a.queue.Cancel(from, req.ID)
-		a.handouts.release(askName{from, req.ID})
+		a.handouts.release(from, &req)
 		return nil
 	}
 	req.Payload = bytes.Clone(req.Payload)
@@ -135,9 +139,12 @@ func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) 
 }
 
 func (a *Answerer) turnAway(now time.Duration, from wire.MachineID, reply ask.Reply) {
-	reply.Report, reply.Roster = a.cfg.Admission.Report(now), a.cfg.Roster()
+	reply.Report, reply.Roster, reply.Recalls = a.cfg.Admission.Report(now), a.cfg.Roster(), a.recalls()
 	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
 }
+
+// recalls reports whether there is room to let records linger until a delete wants them.
+func (a *Answerer) recalls() bool { return !a.handouts.lingering.crowded.Load() }
 
 // Serve answers the next ask, if there is one, and reports whether more wait.
 func (a *Answerer) Serve() (more bool) {
@@ -152,7 +159,7 @@ func (a *Answerer) Serve() (more bool) {
 	reply.Status, reply.Payload = a.answer(j, start, s)
 	again := reply.Status == ask.Busy && j.Yields()
 	if !again {
-		reply.Roster, reply.Rate = a.cfg.Roster(), a.rate.perSecond.Load()
+		reply.Roster, reply.Rate, reply.Recalls = a.cfg.Roster(), a.rate.perSecond.Load(), a.recalls()
 		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
 			s.frame = reply.Append(s.frame[:0])
 			a.cfg.Net.Send(j.From, wire.Answer, s.frame)

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/base/clock"
 	"tidewater/internal/model/idset"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
 )
 
 const longestHold = ask.MaxDeadline + ask.Hold
@@ -64,8 +65,10 @@ func (h *handouts) hand(ids []uint64, seq uint64, now time.Duration, j *job) boo
 			return false
 		}
 	}
+	h.lingering.sweep(now)
+	h.lingering.release(j.From, &j.Work)
 	until := j.Deadline + ask.Hold
-	if j.Work.Linger && len(ids) > 0 && !j.Cancelled() && !h.lingering.add(askName{j.From, j.ID}, ids, now, until+ask.Linger) {
+	if j.Work.Linger && len(ids) > 0 && !j.Cancelled() && !h.lingering.add(planner{j.From, j.Work.Released.Planner}, j.ID, ids, until+ask.Linger) {
 		until += ask.Linger
 	}
 	h.holds.warm(ids)
@@ -76,11 +79,11 @@ func (h *handouts) hand(ids []uint64, seq uint64, now time.Duration, j *job) boo
 	return true
 }
 
-// release ends the lingering of an ask's records.
-func (h *handouts) release(name askName) {
+// release ends the lingering of the asks that an OpCancel releases.
+func (h *handouts) release(from wire.MachineID, cancel *ask.Request) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.lingering.remove(name)
+	h.lingering.release(from, cancel)
 }
 
 // Deleted registers that the store has lacked ids since write sequence seq or
@@ -88,15 +91,23 @@ func (h *handouts) release(name askName) {
 func (a *Answerer) Deleted(now clock.Instant, seq uint64, ids ...string) time.Duration {
 	set := setOf(ids)
 	a.lately.note(set, now.Mono)
-	return max(a.handouts.delete(set, seq, now.Mono)-now.Mono, 0)
+	a.handouts.delete(set, seq, now.Mono)
+	return a.held(now.Mono, set)
 }
 
-// Held returns how long searches may still return one of ids, which have been passed to Deleted.
+// Held returns how long searches may still return one of ids, which have been passed to Deleted. Like that, it asks the
+// planners that have not released one of them, so a later call may give less.
 func (a *Answerer) Held(now clock.Instant, ids ...string) time.Duration {
-	set := setOf(ids)
-	a.handouts.mu.Lock()
-	defer a.handouts.mu.Unlock()
-	return max(a.handouts.endLocked(set)-now.Mono, 0)
+	return a.held(now.Mono, setOf(ids))
+}
+
+func (a *Answerer) held(now time.Duration, ids idset.Set) time.Duration {
+	until, recalls := a.handouts.end(ids, now)
+	for _, r := range recalls {
+		a.Stats.Recalls.Add(1)
+		a.cfg.Net.Send(r.machine, wire.Ask, (&ask.Request{Op: ask.OpRecall, Released: ask.Released{Planner: r.process}, Asks: r.asks}).Append(nil))
+	}
+	return max(until-now, 0)
 }
 
 func setOf(ids []string) idset.Set {
@@ -107,8 +118,8 @@ func setOf(ids []string) idset.Set {
 	return idset.Of(hashes)
 }
 
-// delete returns the time from which no search can return any of ids.
-func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Duration {
+// delete makes the searches that have yet to register one of ids read again.
+func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.forget(now)
@@ -117,17 +128,20 @@ func (h *handouts) delete(ids idset.Set, seq uint64, now time.Duration) time.Dur
 		latest = max(latest, h.deletions[n-1].latest)
 	}
 	h.deletions = append(h.deletions, deletion{ids, seq, latest, now})
-	return h.endLocked(ids)
 }
 
-func (h *handouts) endLocked(ids idset.Set) time.Duration {
-	until := max(h.inherited, h.lingering.end(ids))
+// end returns the time from which no search can return any of ids, which have been passed to delete, and the recalls to send.
+func (h *handouts) end(ids idset.Set, now time.Duration) (time.Duration, []recall) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	until, recalls := h.lingering.end(ids, now)
+	until = max(until, h.inherited)
 	for _, id := range ids {
 		if until = max(until, h.holds.end(id)); id == anyHash {
 			until = max(until, h.lastHold)
 		}
 	}
-	return until
+	return until, recalls
 }
 
 // forget drops the deletions that are older than any search.

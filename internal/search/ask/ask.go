@@ -38,8 +38,12 @@ const (
 	OpSearch Op = iota + 1 // payload: Search; reply: Hits
 	OpProve                // payload and reply: the manifest package's proofs of absence
 	OpStats                // payload: a query; reply: Stats
-	// OpCancel says that the request with this ID is no longer wanted, and ends its Linger. It has no reply of its own.
+	// OpCancel says that the request with this ID is no longer wanted, and ends its Linger and that of Asks. It has no Reply.
 	OpCancel
+	// OpRecall goes from an owner to a planner, which cancels those of Asks that are released. It has no Reply.
+	OpRecall
+
+	lastOp = OpRecall
 )
 
 // Request is one ask.
@@ -52,8 +56,11 @@ type Request struct {
 	After []Write
 	// Mirror and Pledge are set if the archive's mirror may answer: they are its name, and the number of the pledge that gives it.
 	Mirror, Pledge uint64
-	// Linger asks the owner to hold the records of its reply until an OpCancel, if that comes after their Hold.
-	Linger bool
+	// Linger asks the owner to hold the records of its reply until they are released, if that comes after their Hold.
+	Linger   bool
+	Released Released
+	// Asks are IDs of requests, for OpCancel and OpRecall.
+	Asks []uint64
 	// Bid is the search's. An owner whose price is higher replies Busy.
 	Bid     admission.Bid
 	Report  admission.Report
@@ -81,6 +88,11 @@ const (
 	tagPledge = 21*wire.Field | wire.Number
 	tagLinger = 25*wire.Field | wire.Number
 
+	tagPlanner = 14*wire.Field | wire.Number
+	tagBelow   = 15*wire.Field | wire.Number
+	tagAsk     = 26*wire.Field | wire.Number // one for each
+	tagRecalls = 16*wire.Field | wire.Number
+
 	tagStatus = 7*wire.Field | wire.Number | wire.Required
 	tagLoad   = 8*wire.Field | wire.Number
 	tagRate   = 30*wire.Field | wire.Number
@@ -93,6 +105,10 @@ func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(dst, tagBudget, max(r.Budget, 0).Microseconds())
 	dst = wire.AppendUint(wire.AppendUint(dst, tagMirror, r.Mirror), tagPledge, r.Pledge)
 	dst = wire.AppendFlag(dst, tagLinger, r.Linger)
+	dst = wire.AppendUint(wire.AppendUint(dst, tagPlanner, r.Released.Planner), tagBelow, r.Released.Below)
+	for _, id := range r.Asks {
+		dst = wire.AppendUint(dst, tagAsk, id)
+	}
 	dst = appendReport(wire.AppendUint(dst, tagBid, r.Bid), r.Report)
 	for _, w := range r.After {
 		dst = wire.AppendNested(dst, tagAfter, func(b []byte) []byte {
@@ -133,7 +149,7 @@ func ParseRequest(body []byte) (r Request, err error) {
 		case tagID:
 			r.ID = f.Uint()
 		case tagOp:
-			if r.Op = Op(f.Uint()); f.Uint() > uint64(OpCancel) {
+			if r.Op = Op(f.Uint()); f.Uint() > uint64(lastOp) {
 				f.Unknown()
 			}
 		case tagBudget:
@@ -146,6 +162,14 @@ func ParseRequest(body []byte) (r Request, err error) {
 			r.Pledge = f.Uint()
 		case tagLinger:
 			r.Linger = f.Flag()
+		case tagPlanner:
+			r.Released.Planner = f.Uint()
+		case tagBelow:
+			r.Released.Below = f.Uint()
+		case tagAsk:
+			if r.Asks = append(r.Asks, f.Uint()); len(r.Asks) > MaxRecalled || f.Uint() == 0 {
+				f.Fail()
+			}
 		case tagAfter:
 			in := wire.NewReader(f.Blob())
 			r.After = append(r.After, Write{Incarnation: in.Uvarint(), Seq: in.Uvarint()})
@@ -159,16 +183,6 @@ func ParseRequest(body []byte) (r Request, err error) {
 		}
 	}
 	return r, f.Err()
-}
-
-// HasReply reports whether an encoded request will be answered.
-func HasReply(body []byte) bool {
-	for f := wire.NewFields(body); f.Next(); {
-		if f.Tag == tagOp {
-			return f.Uint() != uint64(OpCancel)
-		}
-	}
-	return true
 }
 
 func payloadOf(f *wire.Fields) []byte {
@@ -201,7 +215,9 @@ type Reply struct {
 	// Rate is the asks a second that the machine has lately received.
 	Rate uint64
 	// Roster is the version of the node's roster.
-	Roster  uint64
+	Roster uint64
+	// Recalls says that the machine needs no OpCancel to end a Linger, until it sends an OpRecall.
+	Recalls bool
 	Payload []byte
 }
 
@@ -212,6 +228,7 @@ func Millis(d time.Duration) uint8 { return uint8(min(max(d, 0).Milliseconds(), 
 func (r *Reply) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagStatus, r.Status)
 	dst = wire.AppendUint(appendReport(wire.AppendUint(dst, tagLoad, r.Load), r.Report), tagRoster, r.Roster)
+	dst = wire.AppendFlag(dst, tagRecalls, r.Recalls)
 	return appendPayload(wire.AppendUint(dst, tagRate, r.Rate), r.Payload)
 }
 
@@ -227,6 +244,8 @@ func ParseReply(body []byte) (r Reply, err error) {
 			r.Status = Status(small)
 		case tagRate:
 			r.Rate = f.Uint()
+		case tagRecalls:
+			r.Recalls = f.Flag()
 		case tagLoad:
 			r.Load = small
 		case tagRoster:

@@ -22,7 +22,8 @@ func roundTrip[T any](t *testing.T, data []byte, parse func([]byte) (T, error), 
 
 func FuzzMessages(f *testing.F) {
 	mutate.Add(f, (&Request{ID: 7, Op: OpSearch, Budget: time.Second, After: []Write{{1, 2}}, Payload: []byte("p")}).Append(nil))
-	mutate.Add(f, (&Reply{ID: 7, Status: OK, Load: 3, Roster: 2, Payload: []byte("p")}).Append(nil))
+	mutate.Add(f, (&Request{Op: OpRecall, Released: Released{Planner: 3, Below: 5}, Asks: []uint64{7, 8}}).Append(nil))
+	mutate.Add(f, (&Reply{ID: 7, Recalls: true, Status: OK, Load: 3, Roster: 2, Payload: []byte("p")}).Append(nil))
 	mutate.Add(f, (&Search{Bodies: 2, Page: query.Page{Limit: 5, After: &query.Position{ID: "x"}, Floor: new(int64(-3))}, Query: []byte("q")}).Append(nil))
 	mutate.Add(f, (&Stats{Records: 5, Words: 50, Holding: []int64{1, 2}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -27,6 +27,7 @@ type peer struct {
 	stalled bool
 	askedAt time.Duration // of the last request
 	refused bool          // the status of the last reply was not OK
+	recalls bool          // as the last reply said
 }
 
 func (p peer) loadAt(now time.Duration) time.Duration {
@@ -71,7 +72,7 @@ func (ps *peers) heard(id wire.MachineID, now time.Duration, reply *ask.Reply) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.at(id)
-	*p = peer{heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK}
+	*p = peer{heardAt: now, rate: reply.Rate, load: time.Duration(reply.Load) * time.Millisecond, refused: reply.Status != ask.OK, recalls: reply.Recalls}
 }
 
 // asking notes a request to a peer, and returns what was known of it before.

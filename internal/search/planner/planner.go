@@ -80,12 +80,13 @@ type Stats struct {
 	Asks, Probes               atomic.Uint64
 	MirrorHedges               atomic.Uint64
 	Hedges, Refetches          atomic.Uint64
+	Releases                   atomic.Uint64
 	BadReplies                 atomic.Uint64
 }
 
 // Planner starts this node's searches, and passes each reply to the search that waits for it. Between searches it keeps
-// only how promptly each peer replies, and the limits that searches share: turns to fetch pieces, and credit for
-// hedges. It is safe for concurrent use.
+// only how promptly each peer replies, which searches are not released, and the limits that searches share: turns to
+// fetch pieces, and credit for hedges. It is safe for concurrent use.
 type Planner struct {
 	Stats Stats
 
@@ -94,6 +95,8 @@ type Planner struct {
 	turns  turns
 	credit hedgeCredit
 	groups atomic.Pointer[groups]
+
+	unreleased unreleased
 
 	mu sync.Mutex // guards the rest, and cfg.Rand
 	// serial numbers the searches. It starts at random, so that a reply meant
@@ -105,7 +108,7 @@ type Planner struct {
 // New returns a Planner.
 func New(cfg Config) *Planner {
 	p := &Planner{cfg: cfg, serial: cfg.Rand.Uint64() >> (callBits + 1), inboxes: map[uint64]*inbox{}}
-	p.turns.places = cfg.Workers / 2
+	p.turns.places, p.unreleased.planner = cfg.Workers/2, p.serial+1
 	return p
 }
 
@@ -145,11 +148,14 @@ func (p *Planner) Load(now time.Duration, id wire.MachineID) time.Duration {
 }
 
 // register records a new search's inbox, and returns the search's serial number and random source.
-func (p *Planner) register(in *inbox) (serial uint64, random *rand.Rand) {
+func (p *Planner) register(now time.Duration, in *inbox, lingers bool) (serial uint64, random *rand.Rand) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.serial++
 	p.inboxes[p.serial] = in
+	if lingers {
+		p.unreleased.add(now, p.serial)
+	}
 	return p.serial, rand.New(rand.NewPCG(p.cfg.Rand.Uint64(), p.serial))
 }
 

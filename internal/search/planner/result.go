@@ -16,7 +16,7 @@ type Result struct {
 	Weights  query.Weights
 	Coverage coverage.Report
 	Refusal  string // why the search was refused, if it was
-	// Release, unless it is nil, is to be called once a client has the hits or will not get them. Any goroutine may call it.
+	// Release, unless it is nil, must be called once a client has the hits or will not get them. Any goroutine may call it.
 	Release func()
 
 	// The rest is for Withheld. covered lists the archives that answered or were outranked, as entries for Missing.

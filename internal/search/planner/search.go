@@ -56,7 +56,10 @@ func (p *Planner) Start(now clock.Instant, req Request, wake func()) *Search {
 		self: p.cfg.Self.Member(), net: &s.calls, ownLag: p.cfg.Lag, clock: p.cfg.Clock, within: p.cfg.Within, stats: &p.Stats, turns: &p.turns, wake: wake,
 	}
 	s.calls = calls{job: &s.job, cfg: &p.cfg, peers: &p.peers, credit: &p.credit, plan: &s.plan, inbox: &inbox{wake: wake, memory: req.Memory}, list: s.scratch.calls, nextExpiry: never}
-	s.calls.serial, s.job.rand = p.register(s.calls.inbox)
+	s.calls.serial, s.job.rand = p.register(now.Mono, s.calls.inbox, req.Linger)
+	if req.Linger {
+		s.calls.released = p.unreleased.released()
+	}
 	p.cfg.Admission.SearchWaited(now.Mono, s.job.lag, req.Waited)
 	s.plan.targets = s.scratch.targets
 
@@ -137,7 +140,10 @@ func (s *Search) overdue(now clock.Instant) bool { return now.Mono > s.job.deadl
 // done, it gives up on whoever has not answered.
 func (s *Search) Finish(now clock.Instant) Result {
 	s.planner.forget(s.calls.serial)
-	release := s.calls.release()
+	var release func()
+	if s.job.Linger {
+		release = s.planner.releaser(now.Mono, &s.calls)
+	}
 	s.calls.cancel(now.Mono)
 	s.calls.inbox.close()
 	o := outcome{probes: s.prober.sent}
