@@ -3,25 +3,23 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/base/tuning"
-	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/steward"
 	"tidewater/internal/node"
 	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
+	"tidewater/internal/node/core"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/store"
 	"tidewater/internal/storage/vfs"
@@ -133,33 +131,28 @@ func serveNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Lo
 	if err := steward.NoteUse(dir); err != nil {
 		return err
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	process := node.NewProcess(dir, cfg, func() bool { return mend(dir, log) }, log)
+	clients, err := api.Listen(cfg, vfs.OS(dir), process.Problem, stop, log)
+	if err != nil {
+		return err
+	}
 	for {
-		var n *node.Node
-		opened := config.NoteOpening(dir)
-		err := restoreFromMirror(ctx, dir, cfg, log)
-		if err == nil {
-			n, err = openNode(ctx, dir, cfg, log)
-		}
-		opened()
+		n, err := process.Start(ctx)
 		if n == nil {
-			if ctx.Err() != nil {
-				err = errors.Join(err, node.NoteStop(dir, cfg))
-			}
-			return err
+			return errors.Join(err, clients.Close())
 		}
 		log.Info("started", "listen", cfg.Listen, "peer_listen", cfg.PeerListen)
-		err = serveOver(ctx, n.Run, func(serving context.Context) error {
-			err := api.Serve(serving, cfg, n, log)
-			if ctx.Err() != nil {
+		process.Close(serveOver(ctx, n.Run, func(serving context.Context) error {
+			clients.Serve(n)
+			if <-serving.Done(); errors.Is(context.Cause(serving), core.ErrRestart) {
+				clients.Withdraw(n)
+			} else if _ = clients.Close(); ctx.Err() != nil { // its error is returned above
 				n.Finish()
 			}
-			return err
-		})
-		if closeErr := n.Close(); closeErr != nil || !errors.Is(err, node.ErrRestart) {
-			log.Info("stopped")
-			return errors.Join(err, closeErr)
-		}
-		log.Warn(err.Error())
+			return nil
+		}))
 	}
 }
 
@@ -174,35 +167,4 @@ func mend(dir string, log *slog.Logger) bool {
 		log.Error("mended a file; check the disk", "error", cause)
 	}
 	return len(damage) > 0
-}
-
-// openNode keeps the process up, and saying why it is not ready, while its disk is
-// damaged or full. If ctx ends first it returns nothing.
-func openNode(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) (*node.Node, error) {
-	const retryAfter = 3 * time.Second
-	for ctx.Err() == nil {
-		n, problem := node.Open(dir, cfg, log)
-		if errors.Is(problem, vfs.ErrCorrupt) && mend(dir, log) {
-			continue
-		}
-		var retry chan struct{}
-		switch {
-		case errors.Is(problem, roster.ErrDamaged): // which says what to do
-		case errors.Is(problem, vfs.ErrCorrupt) && cfg.Mirror != "":
-			datadir.Suspect(dataOf(dir))
-			problem = fmt.Errorf("%w. Restart the node, and it repairs itself from its mirror", problem)
-		case errors.Is(problem, vfs.ErrCorrupt):
-			problem = fmt.Errorf("%w. Stop the node and restore a backup, or run `tidewater accept-loss`", problem)
-		case vfs.NoRoom(problem):
-			retry = make(chan struct{})
-			time.AfterFunc(retryAfter, func() { close(retry) })
-		default:
-			return n, problem
-		}
-		log.Error("recovering", "error", problem)
-		if err := api.ServeRecovering(ctx, vfs.OS(dir), cfg, retry, func() error { return problem }, log); err != nil {
-			return nil, err
-		}
-	}
-	return nil, nil
 }

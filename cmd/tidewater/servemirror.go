@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"tidewater/internal/node"
-	"tidewater/internal/node/api"
 	"tidewater/internal/node/config"
 	"tidewater/internal/storage/datadir"
 	"tidewater/internal/storage/vfs"
@@ -76,22 +75,4 @@ func checkFormats(dir string) error {
 		return fmt.Errorf("nothing in %s was changed: %w", dir, err)
 	}
 	return nil
-}
-
-// restoreFromMirror makes a node's data as new as its mirror's, if it has one. Meanwhile it only tells clients what it is waiting for.
-func restoreFromMirror(ctx context.Context, dir string, cfg *config.Config, log *slog.Logger) error {
-	if cfg.Mirror == "" {
-		return nil
-	}
-	r, err := node.NewRestorer(dir, cfg, func() bool { return mend(dir, log) }, log.With("mirror", cfg.Mirror))
-	if err != nil {
-		return err
-	}
-	done := make(chan struct{})
-	return serveOver(ctx, func(ctx context.Context) error {
-		defer close(done)
-		return r.Run(ctx)
-	}, func(ctx context.Context) error {
-		return api.ServeRecovering(ctx, vfs.OS(dir), cfg, done, r.Problem, log)
-	})
 }

@@ -74,11 +74,8 @@ type mesh interface {
 	Stats() link.Stats
 }
 
-// ErrRestart ends Run when the node must be closed and opened again.
-var ErrRestart = errors.New("restarting")
-
 // Open reads the node in dir. It serves no peer until Run is called.
-// If the node has a mirror, a Restorer must have finished first.
+// A Process calls it, once the data is as new as any mirror's.
 func Open(dir string, cfg *config.Config, log *slog.Logger) (*Node, error) {
 	place, unlock := findPlace(dir, cfg.Key)
 	n, err := open(vfs.OS(dir), vfs.OS(filepath.Join(dir, config.DataDir)), place, listen, cfg, log)
@@ -149,7 +146,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 	return n, nil
 }
 
-// Run works until ctx ends. Writes and searches must have ended before Close.
+// Run works until ctx ends, or with core.ErrRestart until the node must be reopened. Writes and searches must have ended before Close.
 func (n *Node) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.mesh.Run(ctx) })
@@ -227,7 +224,7 @@ func (n *Node) rosterChanged(r *roster.Roster) {
 	n.log.Info("stored a roster", "number", r.Number, "members", len(r.Members), "forks_merged", r.Forks())
 }
 
-func (n *Node) askRestart(why string) { n.stop(fmt.Errorf("%w: %s", ErrRestart, why)) }
+func (n *Node) askRestart(why string) { n.stop(fmt.Errorf("%w: %s", core.ErrRestart, why)) }
 
 func (n *Node) stop(cause error) {
 	select {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/membership/roster"
+	"tidewater/internal/node/core"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 	"tidewater/internal/summary/manifest"
@@ -124,7 +125,7 @@ func TestRunEndsWithTheFirstCauseToStop(t *testing.T) {
 		p := a.machines[0].running.Load()
 		p.askRestart("the first")
 		p.askRestart("the second")
-		if err := <-p.ended; !errors.Is(err, ErrRestart) || !strings.Contains(err.Error(), "the first") {
+		if err := <-p.ended; !errors.Is(err, core.ErrRestart) || !strings.Contains(err.Error(), "the first") {
 			t.Errorf("Run gave %v", err)
 		}
 		p.ended <- nil

@@ -45,8 +45,8 @@ func findPlace(dir string, key ed25519.PrivateKey) (_ whereabouts, unlock func()
 	return whereabouts{witness.NewPlace(machine, "boot "+string(boot), namespace, device+inode), witness.MachineOf(machine), witness.SystemOf(machineName("", string(id), ""))}, unlock
 }
 
-// NoteStop is for a process that has claimed dir, and stops cleanly without having opened the node.
-func NoteStop(dir string, cfg *config.Config) error {
+// noteStop is for a process that has claimed dir, and stops cleanly without having opened the node.
+func noteStop(dir string, cfg *config.Config) error {
 	at, unlock := findPlace(dir, cfg.Key)
 	defer unlock()
 	return witness.NoteStop(vfs.OS(dir), at.place)

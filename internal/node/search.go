@@ -10,8 +10,8 @@ import (
 // Search plans and runs a search on the caller's goroutine. If ctx ends first, it gives up on whoever has not answered.
 func (n *Node) Search(ctx context.Context, req planner.Request) (result planner.Result) {
 	defer n.meters.searchSeconds.UpdateDuration(time.Now())
-	if known := n.chain.Current(); known.Removed(n.member.Self.Key) {
-		return n.searchRemoved(ctx, req, known)
+	if n.member.Removed() {
+		return n.member.SearchRemoved(req, func() bool { return ctx.Err() != nil })
 	}
 	wake := make(chan struct{}, 1)
 	start := n.clock()

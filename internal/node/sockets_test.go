@@ -78,12 +78,7 @@ func startInFolder(t *testing.T, dir string) (_ *Node, stop func()) {
 	cfg, err := config.Load(dir)
 	must(t, err)
 	log := logOf(t, cfg.Archive)
-	restorer, err := NewRestorer(dir, cfg, cannotMend, log)
-	must(t, err)
-	if err := restorer.Run(t.Context()); err != nil {
-		t.Fatal(err)
-	}
-	n, err := Open(dir, cfg, log)
+	n, err := NewProcess(dir, cfg, cannotMend, log).Start(t.Context())
 	must(t, err)
 	return n, inBackground(t, func(ctx context.Context) error { return errors.Join(n.Run(ctx), n.Close()) })
 }

@@ -55,7 +55,7 @@ type server struct {
 	parsers chan struct{}
 	// listings is the line of those that wait to be made. No write stands in it.
 	listings line
-	order    writeorder.Order
+	order    *writeorder.Order
 	permits  permit.Registry
 	rewrites rewrites
 
@@ -81,7 +81,7 @@ func Handler(cfg *config.Config, n Node, log *slog.Logger) http.Handler {
 
 func newServer(cfg *config.Config, n Node, log *slog.Logger) *server {
 	return &server{
-		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(underLimit(transitBudget, cfg.Memory, transitShare)), uploads: newUploads(cfg.Memory),
+		cfg: cfg, node: n, log: logs.Bounded(log), transit: memory.NewBudget(underLimit(transitBudget, cfg.Memory, transitShare)), uploads: newUploads(cfg.Memory), order: new(writeorder.Order),
 		parsers: make(chan struct{}, runtime.GOMAXPROCS(0)), listings: newLine(maxListings), gdalAliases: openAliases(cfg.Dir, logs.Bounded(log)),
 	}
 }

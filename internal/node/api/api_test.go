@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"encoding/base64"
 	"errors"
 	"io"
@@ -12,7 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/membership/roster/rostertest"
 	"tidewater/internal/node/port"
+	"tidewater/internal/storage/vfs"
 
 	"github.com/tidwall/gjson"
 )
@@ -105,9 +106,15 @@ func TestRosterTakesOnlySignedSteps(t *testing.T) {
 
 func TestServeStopsWhenToldAndReportsBadSettings(t *testing.T) {
 	f := start(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	serve := func() error { return Serve(ctx, f.cfg, f.fakeNode, slog.New(slog.DiscardHandler)) }
+	f.cfg.Roster = rostertest.New(1, 1).Seed
+	serve := func() error {
+		p, err := Listen(f.cfg, vfs.NewMem(), func() error { return nil }, func() { t.Error("the port failed") }, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		p.Serve(f.fakeNode)
+		return p.Close()
+	}
 	if f.cfg.Listen = "127.0.0.1:0"; serve() != nil {
 		t.Error("a clean stop is an error")
 	}

@@ -2,12 +2,9 @@ package api
 
 import (
 	"cmp"
-	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 
-	"tidewater/internal/base/memory"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/node/config"
 	"tidewater/internal/search/coverage"
@@ -15,34 +12,17 @@ import (
 	"tidewater/internal/storage/vfs"
 )
 
-// ServeRecovering stands in for a node that cannot open its disk yet. Until ctx ends
-// or retry is closed, every request but /metrics gets a 503. Only /readyz says why.
-func ServeRecovering(ctx context.Context, home vfs.FS, cfg *config.Config, retry <-chan struct{}, why func() error, log *slog.Logger) error {
-	handler, err := recoveringHandler(home, cfg, why, log)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	go func() {
-		select {
-		case <-retry:
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	return serve(ctx, cfg, log, handler, memory.NewBudget(transitBudget))
-}
-
-func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *slog.Logger) (http.Handler, error) {
+// lastKnownChain returns the rosters by which a node that is not open words its refusals.
+func lastKnownChain(home vfs.FS, cfg *config.Config) (*roster.Chain, error) {
 	chain, err := roster.OpenChain(home, cfg.Roster)
 	if err != nil { // the stored roster may be what is damaged
-		chain, err = roster.OpenChain(vfs.NewMem(), cfg.Roster)
+		return roster.OpenChain(vfs.NewMem(), cfg.Roster)
 	}
-	if err != nil {
-		return nil, err
-	}
-	s := newServer(cfg, nil, log)
+	return chain, nil
+}
+
+// recovering stands in for a node that is not open. Every request but /metrics gets a 503. Only /readyz says why.
+func (s *server) recovering(chain *roster.Chain, why func() error) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		s.fail(w, r, problemf(http.StatusServiceUnavailable, "recovering: see /readyz"))
@@ -52,7 +32,7 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 	})
 	refuse := s.forReaders(func(w http.ResponseWriter, r *http.Request) error {
 		return s.serveSearch(w, r, chain, func(asked *search) (*planner.Result, error) {
-			return stillRecovering(chain.Current(), cfg.Archive, &asked.Request), nil
+			return stillRecovering(chain.Current(), s.cfg.Archive, &asked.Request), nil
 		})
 	})
 	for _, pattern := range []string{
@@ -62,11 +42,11 @@ func recoveringHandler(home vfs.FS, cfg *config.Config, why func() error, log *s
 		mux.Handle(pattern, s.dispatch(methods{"GET": refuse, "POST": refuse}))
 	}
 	mux.Handle("GET /metrics", s.dispatch(methods{"GET": s.forReaders(s.metrics)}))
-	routed := underBase(cfg.BaseURL, mux)
+	routed := underBase(s.cfg.BaseURL, mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Connection", "close")
 		routed.ServeHTTP(w, r)
-	}), nil
+	})
 }
 
 // stillRecovering is the refusal of a node that has no links.

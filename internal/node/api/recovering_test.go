@@ -22,10 +22,11 @@ func TestRecoveringNodeRefusesSearchesWithCoverage(t *testing.T) {
 		t.Fatal(err)
 	}
 	cfg.Archive = "a0001"
-	handler, err := recoveringHandler(home, cfg, func() error { return errors.New("no mirror") }, slog.New(slog.DiscardHandler))
+	chain, err := lastKnownChain(home, cfg)
 	if err != nil {
 		t.Fatal(err)
 	}
+	handler := newServer(cfg, nil, slog.New(slog.DiscardHandler)).recovering(chain, func() error { return errors.New("no mirror") })
 	const figures = `[coverage.status,coverage.members,coverage.answered,coverage.missing.#.reason]`
 	const refused = `["refused",3,0,["unreachable","recovering","unreachable"]]`
 	for _, c := range []struct {

@@ -8,46 +8,87 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"tidewater/internal/base/memory"
 	"tidewater/internal/node/config"
 	"tidewater/internal/node/port"
+	"tidewater/internal/node/writeorder"
+	"tidewater/internal/storage/vfs"
 )
 
 const (
 	// A node that is stopping cuts its requests off once none has got anywhere for stillFor, which outlasts the longest search.
+	// One that reopens gives them that long in all.
 	stillFor = 11 * time.Second
 	// longestDrain outlasts the longest upload, and its wait for witnesses.
 	longestDrain = uploadTime + 2*time.Minute
 )
 
-// Serve answers clients until ctx ends, then lets requests in progress finish.
-func Serve(ctx context.Context, cfg *config.Config, n Node, log *slog.Logger) error {
-	s := newServer(cfg, n, log)
-	return serve(ctx, cfg, log, s.handler(), s.transit)
+// Port is a node's port for clients. It stays open for the life of the process, so that no start or reopening of the node
+// hangs up on a client. While it has no node, it refuses each request as recovering.
+type Port struct {
+	cfg *config.Config
+	why func() error
+	log *slog.Logger
+	// A request may have arrived under an earlier node than the one that reads it, so all share one order of writes.
+	order   *writeorder.Order
+	transit *memory.Budget
+
+	listener *port.Listener
+	server   *http.Server
+	relay    port.Relay
+	ended    chan error // takes why the server stopped
+	close    func() error
 }
 
-func serve(ctx context.Context, cfg *config.Config, log *slog.Logger, handler http.Handler, transit *memory.Budget) error {
-	b, err := port.Listen(cfg.Listen)
+// Listen opens the port of the node whose folder is home. Why says what keeps the node from opening, and failed is called if the port stops by itself.
+func Listen(cfg *config.Config, home vfs.FS, why func() error, failed func(), log *slog.Logger) (_ *Port, err error) {
+	p := &Port{cfg: cfg, why: why, log: log, order: new(writeorder.Order), transit: memory.NewBudget(transitBudget), ended: make(chan error, 1)}
+	chain, err := lastKnownChain(home, cfg)
 	if err != nil {
-		return fmt.Errorf("listening for clients: %w", err)
+		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
-	srv := port.NewServer(handler, transit, log)
-	defer srv.Close()
-	failed := make(chan error, 1)
-	go func() { failed <- srv.Serve(withTLS(cfg, b)) }()
-	select {
-	case err := <-failed:
-		return fmt.Errorf("serving clients: %w", err)
-	case <-ctx.Done():
+	if p.listener, err = port.Listen(cfg.Listen); err != nil {
+		return nil, fmt.Errorf("listening for clients: %w", err)
 	}
-	draining, cancel := context.WithTimeout(context.WithoutCancel(ctx), longestDrain)
+	p.relay.Swap(p.newServer(nil).recovering(chain, why))
+	p.server, p.close = port.NewServer(&p.relay, p.transit, log), sync.OnceValue(p.drain)
+	go func() {
+		err := p.server.Serve(withTLS(cfg, p.listener))
+		if p.ended <- err; !errors.Is(err, http.ErrServerClosed) {
+			failed()
+		}
+	}()
+	return p, nil
+}
+
+func (p *Port) newServer(n Node) *server {
+	s := newServer(p.cfg, n, p.log)
+	s.order, s.transit = p.order, p.transit
+	return s
+}
+
+// Serve gives requests to a node that has just been opened.
+func (p *Port) Serve(n Node) { p.relay.Swap(p.newServer(n).handler()) }
+
+// Withdraw refuses requests again, and returns once none uses the node, which is to be reopened.
+func (p *Port) Withdraw(n Node) {
+	p.relay.Swap(p.newServer(nil).recovering(n.Chain(), p.why))(stillFor)
+}
+
+// Close closes the port, and lets the requests in progress finish. Later calls return the same.
+func (p *Port) Close() error { return p.close() }
+
+func (p *Port) drain() error {
+	defer p.server.Close()
+	draining, cancel := context.WithTimeout(context.Background(), longestDrain)
 	defer cancel()
-	if err := b.Drain(draining, srv, stillFor); err != nil {
-		log.Warn("cutting off requests that did not finish", "error", err)
+	if err := p.listener.Drain(draining, p.server, stillFor); err != nil {
+		p.log.Warn("cutting off requests that did not finish", "error", err)
 	}
-	if err := <-failed; !errors.Is(err, http.ErrServerClosed) {
+	if err := <-p.ended; !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("serving clients: %w", err)
 	}
 	return nil

@@ -151,7 +151,7 @@ func (m *Machine) hold(p *process, left time.Duration) {
 func (p *process) runTask(task core.Task) (next time.Duration) {
 	for {
 		p.spend(taskCost)
-		if next = p.core.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn || p.mustGiveWay() {
+		if next = p.role.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn || p.mustGiveWay() {
 			return next
 		}
 	}

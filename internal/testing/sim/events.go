@@ -13,6 +13,22 @@ func (w *World) after(d time.Duration, p *process, do func()) {
 	heap.Push(&w.events, &event{at: w.now + d, order: w.scheduled, process: p, do: do})
 }
 
+// stepAfter calls step after a wait, unless it is due sooner. Due holds when that is, or zero.
+func (p *process) stepAfter(due *time.Duration, wait time.Duration, step func()) {
+	w := p.node.world
+	at := w.now + max(wait, time.Microsecond)
+	if *due != 0 && *due <= at {
+		return
+	}
+	*due = at
+	w.after(at-w.now, p, func() {
+		if *due == at {
+			*due = 0
+			step()
+		}
+	})
+}
+
 type event struct {
 	at      time.Duration
 	order   uint64

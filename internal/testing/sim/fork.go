@@ -122,13 +122,3 @@ func (p *process) peer(id wire.NodeID) *Node {
 	}
 	return w.Nodes[id]
 }
-
-// restart closes the process and starts another, as the real program does when a member asks.
-func (p *process) restart(why string) {
-	n := p.node
-	n.world.logf("%s restarts: %s", n.Archive, why)
-	n.world.after(taskDelay, p, func() {
-		n.Kill()
-		n.Start()
-	})
-}

@@ -6,13 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/membership/pledge"
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/membership/roster/rostertest"
-	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
-	"tidewater/internal/storage/mirror"
-	"tidewater/internal/transport/wire"
 )
 
 // A mirror is a Node that is not among World.Nodes, and whose process has a Mirror in place of a Member.
@@ -95,56 +91,8 @@ func (n *Node) startMirror() {
 		n.world.violate("%s cannot start: %v", n.Archive, err)
 		return
 	}
-	n.process, p.core, p.chain = p, p.mirror, p.mirror.Chain()
+	n.process, p.role, p.chain = p, p.mirror, p.mirror.Chain()
 	p.wake(core.Mirroring)
-}
-
-// restorer is the core of a process that has yet to open its member.
-type restorer struct {
-	*mirror.Restorer
-	process *process
-}
-
-// restore begins the start of a node that has a mirror.
-func (n *Node) restore() {
-	w := n.world
-	w.logf("%s compares its disk with its mirror's", n.Archive)
-	p := n.newProcess()
-	acknowledged, err := witness.ReadAcknowledged(n.disk.home)
-	chain, errChain := roster.OpenChain(n.disk.home, n.seed)
-	if err != nil || errChain != nil {
-		w.violate("%s cannot start: %v, %v", n.Archive, err, errChain)
-		return
-	}
-	r := restorer{process: p, Restorer: mirror.NewRestorer(mirror.RestorerConfig{
-		Data: n.disk.data, Acknowledged: acknowledged.Seq(), Chain: chain, Log: noLog, Wake: func() { p.wake(core.Mirroring) },
-		Witnessed: n.Setting == pledge.Manifest && len(chain.Current().Members) > pledge.MinWitnesses && witness.PledgesManifest(n.disk.data),
-	})}
-	n.restoring, p.core = p, r
-	p.dial(n.Mirror, &r.Port, 0)
-	p.wake(core.Mirroring)
-}
-
-func (r restorer) Receive(wire.MachineID, wire.Kind, []byte) error { return nil }
-
-func (r restorer) Run(core.Task) time.Duration {
-	p, n := r.process, r.process.node
-	wait := r.Tick(p.clock())
-	if seq, copied := r.Copied(); copied {
-		n.disk.writes = slices.DeleteFunc(slices.Clone(n.Mirror.disk.writes), func(write *Write) bool { return write.Token.Seq > seq })
-	}
-	if r.Problem() == nil && !p.dead {
-		n.stopRestoring()
-		n.open()
-	}
-	return wait
-}
-
-func (n *Node) stopRestoring() {
-	if p := n.restoring; p != nil {
-		p.dead, n.restoring = true, nil
-		p.hangUp()
-	}
 }
 
 // level reports whether the node is running, and its mirror holds every write.

@@ -143,7 +143,7 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
 	id, _ := from.machineIn(p.chain.Current())
-	if err := p.core.Receive(id, kind, body); err != nil && !from.repeated && !p.node.world.forked {
+	if err := p.role.Receive(id, kind, body); err != nil && !from.repeated && !p.node.world.forked {
 		p.failed(err)
 	}
 }

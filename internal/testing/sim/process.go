@@ -1,10 +1,11 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"time"
 
@@ -37,7 +38,7 @@ type Node struct {
 	seed      []byte // the roster file in its folder
 	disk      Disk
 	process   *process // nil while stopped
-	restoring *process // the one that compares the disk with the mirror's, before that
+	starting  *process // carries the events of its program, before that
 	mirrors   []*Node  // all that it has had
 	of        *Node    // whose mirror this is, if it is one; key is then its own
 	key       ed25519.PrivateKey
@@ -58,11 +59,9 @@ func (n *Node) String() string { return n.Archive }
 type process struct {
 	*core.Member // nil in a mirror, and while restoring
 	mirror       *core.Mirror
-	core         interface {
-		Run(core.Task) time.Duration
-		Receive(wire.MachineID, wire.Kind, []byte) error
-	}
-	pipes []*pipe
+	role         core.Role
+	program      *program // nil in a mirror
+	pipes        []*pipe
 	workload
 	lag     ratelimit.Mean // of messages
 	node    *Node
@@ -101,13 +100,11 @@ const taskDelay = 2 * time.Millisecond
 // Start runs the node or mirror, unless it is running.
 func (n *Node) Start() {
 	switch {
-	case n.process != nil || n.restoring != nil:
+	case n.process != nil || n.starting != nil:
 	case n.of != nil:
 		n.startMirror()
-	case n.Mirror != nil:
-		n.restore()
 	default:
-		n.open()
+		n.newProgram().start()
 	}
 }
 
@@ -130,22 +127,19 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	}
 }
 
-func (n *Node) open() {
+// open opens the node's member, in a new process of a program.
+func (n *Node) open(g *program) (_ io.Closer, err error) {
 	w := n.world
 	w.logf("%s starts, pledging %v", n.Archive, n.Setting)
 	p := n.newProcess()
-	var err error
 	if p.chain, err = roster.OpenChain(n.disk.home, n.seed); err == nil {
 		p.Member, err = core.Open(p.config(w.alliance.Keys[n.ID]))
 	}
-	if err != nil {
-		if p.dead = true; !n.removed && (n.original == nil || !n.original.removed || !errors.Is(err, roster.ErrRemoved)) { // a copy of a removed node is refused too
-			w.violate("%s cannot start: %v", n.Archive, err)
-		}
-		return
+	if p.program, p.dead = g, err != nil || g.carrier.dead; p.dead {
+		return nil, cmp.Or(err, ErrNoReply)
 	}
 	n.process, n.roamed = p, n.roamed || n.Setting == pledge.Anything
-	if p.core = p.Member; p.Leader != nil {
+	if p.role = p.Member; p.Leader != nil {
 		p.dial(n.Mirror, &p.Leader.Port, 0)
 	}
 	p.tick = uint64(p.clock().Wall/1e6-firstTick)/4 + 1
@@ -157,12 +151,13 @@ func (n *Node) open() {
 			p.wake(task)
 		}
 	}
+	return p.Member, nil
 }
 
 // Kill ends the process at once. What it wrote stays, synced or not.
 func (n *Node) Kill() {
 	p, w := n.process, n.world
-	if n.stopRestoring(); p == nil {
+	if n.stopStarting(); p == nil {
 		n.disk.setHook(nil)
 		return
 	}
@@ -186,7 +181,7 @@ func (n *Node) Kill() {
 
 // Stop ends the process cleanly.
 func (n *Node) Stop() {
-	if err := n.process.Close(); err != nil {
+	if err := n.process.close(nil); err != nil {
 		n.process.failed(err)
 	}
 	n.Kill()

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/geo"
 	"tidewater/internal/model/query"
+	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
 )
 
@@ -63,6 +64,12 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 	// The original of a clone must give up its lease, and its answer to a get is then a 503.
 	refuses := n.original != nil && n.original.doubled && p.Reads() != nil
 	s.roster, s.checked, s.secluded = p.chain.Current(), p.Witness.Status().Answers && !refuses, p.secluded()
+	if p.Removed() { // no client of the simulation asks for an export
+		if s.Result, s.Done = p.SearchRemoved(req, func() bool { return false }), true; s.Coverage.Status != coverage.Refused || len(s.Hits) > 0 {
+			w.violate("%s knows that it is removed, and searched %v", n.Archive, s)
+		}
+		return s
+	}
 	var running *planner.Search
 	var step func()
 	var due time.Duration

@@ -321,15 +321,19 @@ func (s *story) awaitReply(n *Node, c command, began time.Duration, write *Write
 	} else {
 		s.write = write
 	}
-	if c.verb == "delete" && s.now > began+s.witnessing() {
+	if c.verb == "delete" && s.now > began+s.witnessing(n) {
 		outcome += ", after a wait"
 	}
 	s.printf("%s n%d: %s", c.verb, n.ID, outcome)
 }
 
 // witnessing is the longest that sound witnesses take over a write.
-func (s *story) witnessing() time.Duration {
-	return 2 * (s.Weather.Delay + s.Weather.Jitter + taskDelay)
+func (s *story) witnessing(n *Node) time.Duration {
+	roundTrip := 2 * (s.Weather.Delay + s.Weather.Jitter + taskDelay)
+	if n.Mirror != nil { // which comes first, and wakes a task at each end
+		return 2 * (roundTrip + taskDelay)
+	}
+	return roundTrip
 }
 
 func (s *story) search(n *Node, c command) *Search {

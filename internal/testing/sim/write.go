@@ -65,24 +65,11 @@ type request struct {
 	due     time.Duration // of its next step, or zero
 }
 
-func (r *request) stepAfter(wait time.Duration) {
-	w := r.process.node.world
-	at := w.now + max(wait, time.Microsecond)
-	if r.due != 0 && r.due <= at {
-		return
-	}
-	r.due = at
-	w.after(at-w.now, r.process, func() {
-		if r.due == at && !r.write.Done {
-			r.due = 0
-			r.step()
-		}
-	})
-}
+func (r *request) stepAfter(wait time.Duration) { r.process.stepAfter(&r.due, wait, r.step) }
 
 func (r *request) step() {
 	p, w := r.process, r.process.node.world
-	for !p.dead {
+	for !p.dead && !r.write.Done {
 		state, seq := r.State(), p.Store.Seq()
 		if state == core.Ended {
 			r.reply()

@@ -1,7 +1,6 @@
-package node
+package core
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,13 +15,17 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// searchRemoved answers at a node that has learnt of its own removal, so that its owner can still export.
+// Removed reports whether the member has learnt of its own removal. SearchRemoved then takes the place of its Planner.
+func (m *Member) Removed() bool { return m.cfg.Chain.Current().Removed(m.Self.Key) }
+
+// SearchRemoved answers at a member that is Removed, so that its owner can still export.
 // The members no longer talk to it, so it cannot know whether its archive has another node by now. It therefore
 // answers only an export of its own archive, which asks for whatever this node has written, and refuses any other search.
-func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *roster.Roster) planner.Result {
-	self := n.member.Self.Archive
+// It gives up once abandoned reports true.
+func (m *Member) SearchRemoved(req planner.Request, abandoned func() bool) planner.Result {
+	known, self := m.cfg.Chain.Current(), m.Self.Archive
 	// The archive that answers is counted, although the roster no longer has it.
-	report := coverage.Report{Members: len(known.Members) + 1, Eligible: 1, Missing: []coverage.Missing{}, AsOf: time.Now().UTC()}
+	report := coverage.Report{Members: len(known.Members) + 1, Eligible: 1, Missing: []coverage.Missing{}, AsOf: time.UnixMicro(m.cfg.Clock().Wall).UTC()}
 	if req.Explain {
 		report.EligibleArchives = []string{self}
 	}
@@ -33,7 +36,7 @@ func (n *Node) searchRemoved(ctx context.Context, req planner.Request, known *ro
 	} else if !slices.Equal(req.Archives.Only, []string{self}) || !req.Archives.Has(self) || !slices.Contains(req.After, planner.Token{Archive: self}) {
 		err = fmt.Errorf("it answers no search. To read its records, run 'tidewater export --archive %s'", self)
 	} else {
-		result, err = n.searchDisk(ctx, req)
+		result, err = m.searchDisk(req, abandoned)
 	}
 	if err != nil {
 		return planner.Result{Coverage: noneReached(known, self, &req), Refusal: "a steward has removed this node from the alliance, and " + err.Error()}
@@ -52,27 +55,27 @@ func noneReached(known *roster.Roster, self string, req *planner.Request) covera
 }
 
 // searchDisk has no witnesses to confirm the disk, and goes by the node's own note of its last write.
-func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, req.Deadline)
-	defer cancel()
-	snap := n.member.Store.Snapshot()
+func (m *Member) searchDisk(req planner.Request, abandoned func() bool) (planner.Result, error) {
+	deadline := m.cfg.Clock().Mono + req.Deadline
+	stop := func() bool { return m.cfg.Clock().Mono >= deadline || abandoned() }
+	snap := m.Store.Snapshot()
 	defer snap.Release()
-	err := n.member.HoldsAcknowledged(snap.Seq())
+	err := m.HoldsAcknowledged(snap.Seq())
 	page := req.Page
 	if err == nil && page.Order == query.Relevance && page.After == nil {
-		page.Weights, err = weightsOf(ctx, snap, req.Query)
+		page.Weights, err = weightsOf(snap, req.Query, stop)
 	}
 	if err != nil {
 		return planner.Result{}, err
 	}
 	var found store.Result
-	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, func() bool { return ctx.Err() != nil }); err != nil {
+	if err := snap.Search(&found, req.Query, page, store.Fetch{Hits: page.Limit, Bytes: wire.MaxBody}, stop); err != nil {
 		return planner.Result{}, err
 	}
 	if bucket.AnyCut(found.Tables) {
 		cut := slices.Clone(found.Tables)
 		page.Groupings = bucket.Fix(page.Groupings, cut)
-		if err := snap.Search(&found, req.Query, page, store.Fetch{}, func() bool { return ctx.Err() != nil }); err != nil {
+		if err := snap.Search(&found, req.Query, page, store.Fetch{}, stop); err != nil {
 			return planner.Result{}, err
 		}
 		for i := range cut {
@@ -81,19 +84,19 @@ func (n *Node) searchDisk(ctx context.Context, req planner.Request) (planner.Res
 	}
 	result := planner.Result{More: found.More, Count: found.Count, Weights: page.Weights}
 	if result.Counts.Tables = found.Tables; req.Aggregate && found.Count > 0 {
-		result.Counts.Archives = []bucket.Bucket{{Key: bucket.Key{Text: n.member.Self.Archive}, Count: found.Count}}
+		result.Counts.Archives = []bucket.Bucket{{Key: bucket.Key{Text: m.Self.Archive}, Count: found.Count}}
 	}
 	for _, hit := range found.Hits {
 		if hit.Body == nil || !req.Memory.Take(len(hit.Body)) {
 			return planner.Result{}, errors.New("the records of this page are too large to send together; lower limit")
 		}
-		at := query.Position{Rank: hit.Rank, Archive: n.member.Self.Archive, ID: hit.ID}
+		at := query.Position{Rank: hit.Rank, Archive: m.Self.Archive, ID: hit.ID}
 		result.Hits = append(result.Hits, planner.Hit{Position: at, Body: hit.Body})
 	}
 	return result, nil
 }
 
-func weightsOf(ctx context.Context, snap *store.Snapshot, q *query.Query) (query.Weights, error) {
-	records, words, holders, err := snap.WordStats(q.ScoredWords(), func() bool { return ctx.Err() != nil })
+func weightsOf(snap *store.Snapshot, q *query.Query, stop func() bool) (query.Weights, error) {
+	records, words, holders, err := snap.WordStats(q.ScoredWords(), stop)
 	return query.WeightsOf(records, words, holders), err
 }
