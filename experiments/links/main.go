@@ -97,10 +97,9 @@ func runNode() {
 	mesh, err := peer.New(peer.Config{Listen: addrs[*process], Node: link.Node{
 		Key: a.Keys[*process], Chain: a.Chain(vfs.NewMem()), Log: slog.Default(),
 		LinkDown: func(wire.MachineID) {}, CatchUp: func([]byte) error { return nil },
-		IsRequest: func(kind wire.Kind, _ []byte) bool { return *datagrams && kind == wire.Ask },
-		Handle: func(from wire.MachineID, kind wire.Kind, _ []byte) {
+		Handle: func(from wire.ReturnAddress, kind wire.Kind, _ []byte) {
 			if kind == wire.Ask {
-				mesh.Send(from, wire.Answer, answer)
+				mesh.Reply(from, wire.ForAsk, answer)
 			}
 		},
 	}})
@@ -127,7 +126,11 @@ func ask(mesh *peer.Mesh) {
 	request := make([]byte, 300)
 	for end := time.Now().Add(*window); time.Now().Before(end); {
 		for range *fanout {
-			mesh.Send(wire.MachineID(rand.IntN(*nodes)), wire.Ask, request)
+			if to := wire.MachineID(rand.IntN(*nodes)); *datagrams {
+				mesh.Request(wire.Request{To: to, Purpose: wire.ForAsk, Within: time.Second}, request)
+			} else {
+				mesh.Send(to, wire.ForAsk, request)
+			}
 		}
 		time.Sleep(min(time.Duration(rand.ExpFloat64() / *rate * float64(time.Second)), time.Until(end)))
 	}

@@ -135,7 +135,7 @@ func (m *machine) open() (*process, error) {
 	cfg := &config.Config{Settings: config.Defaults(), Key: m.alliance.Keys[m.id], Roster: m.seed}
 	connect := func(cfg peer.Config) (mesh, error) {
 		p.peer = cfg
-		return links{p}, nil
+		return links{p, wire.Over(carrier{p})}, nil
 	}
 	var err error
 	p.Node, err = open(m.disk, vfs.Sub(m.disk, config.DataDir), whereabouts{}, connect, cfg, slog.New(slog.NewTextHandler(m, nil)))
@@ -176,11 +176,16 @@ func (m *machine) logged() string {
 }
 
 // links is a process's mesh. A message takes oneWay, and is lost if the receiver's inbox is full.
-type links struct{ *process }
+type links struct {
+	*process
+	wire.Net
+}
 
-func (l links) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+type carrier struct{ *process }
+
+func (l carrier) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	a, from := l.machine.alliance, l.machine.id
-	if l.Link(to).State == wire.Down {
+	if l.Path(to).State == wire.Down {
 		return false
 	}
 	if drop := a.drop.Load(); drop != nil && (*drop)(from, to.Member(), kind, body) {
@@ -195,11 +200,11 @@ func (l links) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	return true
 }
 
-func (l links) Link(to wire.MachineID) wire.Link {
+func (l carrier) Path(to wire.MachineID) wire.Path {
 	if all := l.machine.alliance.machines; int(to) >= len(all) || all[to].running.Load() == nil {
-		return wire.Link{State: wire.Down}
+		return wire.Path{State: wire.Down}
 	}
-	return wire.Link{State: wire.Up, RTT: 2 * oneWay}
+	return wire.Path{State: wire.Up, RTT: 2 * oneWay}
 }
 
 // Run hands over messages on several goroutines, and so out of order. It spoils each body afterwards, as a real mesh would.
@@ -211,7 +216,7 @@ func (l links) Run(ctx context.Context) error {
 				select {
 				case d := <-l.inbox:
 					time.Sleep(time.Until(d.due))
-					l.peer.Handle(d.from.FirstMachine(), d.kind, d.body)
+					l.peer.Handle(wire.ReturnAddress{Machine: d.from.FirstMachine()}, d.kind, d.body)
 					clear(d.body)
 				case <-ctx.Done():
 					return
@@ -223,7 +228,7 @@ func (l links) Run(ctx context.Context) error {
 	return nil
 }
 
-func (links) Abandon() error                                               { return nil }
+func (links) Discard() error                                               { return nil }
 func (links) SetRoster(*roster.Roster)                                     {}
 func (links) Introduced() bool                                             { return true }
 func (links) StopReading(wire.MachineID, time.Duration)                    {}

@@ -43,7 +43,7 @@ type Member struct {
 	// ManifestBytes is what the manifest takes here, without its kept filters.
 	ManifestBytes int
 
-	Link wire.Link
+	Link wire.Path
 	Load time.Duration // the wait in its queue, as last reported to this node
 	// Unreachable says that the member has vouched for its manifest since the link went down, so both ends are running.
 	Unreachable bool
@@ -57,7 +57,7 @@ type Member struct {
 type MemberMirror struct {
 	// Named says that the member's manifest has a pledge which names the mirror, and that searches may ask it.
 	Named bool
-	Link  wire.Link
+	Link  wire.Path
 	Load  time.Duration
 }
 
@@ -71,7 +71,7 @@ func (n *Node) Members() []Member {
 			e := &state.Entries[rm.ID]
 			m := Member{
 				key: hex.EncodeToString(rm.Key), Archive: rm.Archive, Version: uint64(e.Newest), Fresh: e.Fresh(now), Synced: e.Synced, Box: geo.Nowhere, OnceAlone: rm.OnceAlone,
-				Link: n.mesh.Link(rm.ID.FirstMachine()), Load: n.member.Planner.Load(now.Mono, rm.ID.FirstMachine()),
+				Link: n.mesh.Path(rm.ID.FirstMachine()), Load: n.member.Planner.Load(now.Mono, rm.ID.FirstMachine()),
 			}
 			if held := e.Manifest; held != nil {
 				m.Known, m.Roster, m.Records, m.Box, m.Span = true, e.RosterVersion, held.Records, held.Box, held.Span
@@ -88,12 +88,12 @@ func (n *Node) Members() []Member {
 			m.Unreachable = m.Fresh && !m.Link.Unsupported && m.Age < n.mesh.DownFor(rm.ID.FirstMachine())
 			if rm.Mirror().Key != nil {
 				id := rm.Mirror().ID
-				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Link(id), n.member.Planner.Load(now.Mono, id)}
+				m.Mirror = &MemberMirror{witness.NamingPledge(state, rm.ID) != nil, n.mesh.Path(id), n.member.Planner.Load(now.Mono, id)}
 			}
 			if rm.ID == self {
 				m.Properties = n.member.Publisher.Properties()
 				m.Version = max(m.Version, uint64(covering), uint64(manifest.FirstVersion(n.member.Witness.Status().Incarnation)))
-				m.Link, m.Load = wire.Link{State: wire.Up}, n.member.Answerer.Load()
+				m.Link, m.Load = wire.Path{State: wire.Up}, n.member.Answerer.Load()
 			}
 			m.Version += rm.EarlierKeys << manifest.VersionBits
 			members[i] = m

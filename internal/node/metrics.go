@@ -126,6 +126,10 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("link_exchanges_total", links.Exchanged)
 	s.counter("link_chased_total", links.Chased)
 	s.counter("link_lost_total", links.Lost)
+	for _, sent := range links.Sent {
+		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)
+		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
+	}
 
 	g := n.member.Gossip.Stats()
 	s.counter("gossip_sent_bytes_total", g.BytesSent)

@@ -55,7 +55,7 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 	reserve := vfs.NewReserve(data, datadir.ReserveFile)
 	home, data = datadir.Backed(home, data, reserve)
 	m.core, err = core.OpenMirror(core.Config{
-		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: mirrorNet{m}, Clock: clock.System(), Lag: m.lag,
+		Key: cfg.Key, Home: home, Data: data, Reserve: reserve, Net: wire.Switch(m.network), Clock: clock.System(), Lag: m.lag,
 		Entropy: rand.Reader, Cores: runtime.GOMAXPROCS(0), Spare: spare, Log: log, Failed: m.failed, LastingAsk: m.threads.lendForLastingAsks,
 		Wake: m.tasks.wake, RosterChanged: func(*roster.Roster) { notify(m.rosterChanged) },
 	}, cfg.Archive, mend, background)
@@ -129,9 +129,9 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	self, _ := m.core.Self()
 	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), Node: link.Node{
 		Key: m.cfg.Key, Chain: chain, Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
-		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
+		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
-				m.noisy.Warn("rejected a message", "member", from, "error", err)
+				m.noisy.Warn("rejected a message", "member", from.Machine, "error", err)
 			}
 		},
 	}})
@@ -196,17 +196,10 @@ func (m *Mirror) WriteMetrics(w io.Writer) {
 	}
 }
 
-// mirrorNet is whichever mesh a mirror has.
-type mirrorNet struct{ *Mirror }
-
-func (n mirrorNet) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	mesh := n.mesh.Load()
-	return mesh != nil && mesh.Send(to, kind, body)
-}
-
-func (n mirrorNet) Link(to wire.MachineID) wire.Link {
-	if mesh := n.mesh.Load(); mesh != nil {
-		return mesh.Link(to)
+// network returns whichever mesh the mirror has.
+func (m *Mirror) network(wire.MachineID) wire.Net {
+	if mesh := m.mesh.Load(); mesh != nil {
+		return mesh
 	}
-	return wire.Link{State: wire.Down}
+	return wire.Nowhere()
 }

@@ -64,7 +64,7 @@ type Node struct {
 type mesh interface {
 	wire.Net
 	Run(context.Context) error
-	Abandon() error
+	Discard() error
 	SetRoster(*roster.Roster)
 	Part(context.Context, *roster.Member, []byte) (uint64, error)
 	Introduced() bool
@@ -118,7 +118,7 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		return nil, fmt.Errorf("reading the roster: %w", err)
 	}
 	n.mesh, err = connect(peer.Config{Listen: cfg.PeerListen, GiveWay: n.giveWay, Node: link.Node{
-		Key: cfg.Key, Chain: n.chain, Log: log, IsRequest: core.IsRequest,
+		Key: cfg.Key, Chain: n.chain, Log: log,
 		CatchUp: func(entry []byte) error { return n.member.CatchUp(entry) },
 		Parted:  func(from wire.NodeID, body []byte) { n.member.Witness.Parted(n.clock(), from, body) },
 		Handle:  n.receive, LinkDown: func(id wire.MachineID) { n.member.LinkDown(id) },
@@ -134,10 +134,10 @@ func open(home, data vfs.FS, at whereabouts, connect func(peer.Config) (mesh, er
 		StopReading: n.mesh.StopReading,
 	})
 	if err != nil {
-		return nil, errors.Join(err, n.mesh.Abandon())
+		return nil, errors.Join(err, n.mesh.Discard())
 	}
 	if n.line, err = cpu.NewLine(); err != nil {
-		return nil, errors.Join(err, n.member.Close(), n.mesh.Abandon())
+		return nil, errors.Join(err, n.member.Close(), n.mesh.Discard())
 	}
 	n.registerMetrics()
 	if err := n.shown.load(); err != nil {
@@ -201,13 +201,13 @@ func (n *Node) Close() error {
 	return n.member.Close()
 }
 
-func (n *Node) receive(from wire.MachineID, kind wire.Kind, body []byte) {
+func (n *Node) receive(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 	if n.member.Admission.DeadlinesAtStake(n.clock().Mono, n.mesh.Lag()) {
 		n.giveWay()
 	}
 	if err := n.member.Receive(from, kind, body); err != nil {
 		n.meters.rejected.Inc()
-		if m, ok := n.chain.Current().ByID(from.Member()); ok {
+		if m, ok := n.chain.Current().ByID(from.Machine.Member()); ok {
 			n.noisy.Warn("rejected a message", "from", m.Archive, "error", err)
 		}
 	}

@@ -112,7 +112,7 @@ func TestGarbageFromAPeerIsCountedAndCannotFloodTheLog(t *testing.T) {
 		const messages = 1000
 		m := a.machines[0]
 		for range messages {
-			m.node().receive(1, wire.Ask, []byte{0xff})
+			m.node().receive(wire.ReturnAddress{Machine: 1}, wire.Ask, []byte{0xff})
 		}
 		if counted, lines := m.node().meters.rejected.Get(), strings.Count(m.logged(), "rejected a message"); counted != messages || lines == 0 || lines > messages/10 {
 			t.Errorf("%d were counted, and %d logged", counted, lines)

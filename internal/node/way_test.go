@@ -93,7 +93,7 @@ func TestACrowdedNodeReadsMessagesWhileOtherWorkGivesWay(t *testing.T) {
 		for _, kind := range []wire.Kind{wire.Ask, wire.Answer, wire.Witness, wire.Gossip} {
 			read := make(chan struct{})
 			go func() {
-				n.receive(0, kind, nil)
+				n.receive(wire.ReturnAddress{}, kind, nil)
 				close(read)
 			}()
 			if !wait(t.Context(), read, time.Minute) {

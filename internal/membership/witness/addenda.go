@@ -51,7 +51,7 @@ type custody struct {
 // hearAddendum keeps an owner's manifest and progress stamp, and queues the receipt. It checks neither signature: the
 // link has authenticated the sender, and a bad manifest can spoil only the sender's archive. Any member to which they
 // are passed on does check.
-func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
+func (w *Witness) hearAddendum(now time.Duration, sender wire.ReturnAddress, d *ward, m *message) {
 	answer := message{kind: receipt, nonce: w.wardship.nonce, asker: m.asker, sent: m.sent, round: m.round}
 	head, err := manifest.ReadAuthenticated(m.head)
 	if err == nil && (head.Owner != d.Owner || head.Version.Incarnation() != m.stamps[claim].Major) {
@@ -76,7 +76,7 @@ func (w *Witness) hearAddendum(now time.Duration, d *ward, m *message) {
 		w.wardship.unlogged, answer.confirmed = true, d.current
 		answer.leases = w.wardship.leasesFor(d, now)
 	}
-	w.wardship.replies = append(w.wardship.replies, reply{d.Owner.FirstMachine(), answer})
+	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
 }
 
 // hold assembles a manifest from head and delta and makes it the ward's, unless the ward has that edition or a later

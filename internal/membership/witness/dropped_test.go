@@ -32,7 +32,7 @@ func TestAMemberTakesOnlySoManyDroppedKeysOnTrust(t *testing.T) {
 		for i := range roster.MaxDropped {
 			m.dropped = append(m.dropped, append(make([]byte, ed25519.PublicKeySize-2), byte(round), byte(i)))
 		}
-		net.nodes[1].Send(0, wire.Witness, m.encode())
+		net.nodes[1].Carry(0, wire.Witness, m.encode())
 		net.run(time.Second)
 	}
 	net.wantWrites("a liar's echoes")

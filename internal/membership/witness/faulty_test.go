@@ -17,7 +17,7 @@ func TestAMirrorGetsNoLeaseForAnotherArchiveAndTellsNothing(t *testing.T) {
 	for _, kind := range []messageKind{tell, report, echo, addendum, receipt, inquiry, testimony} {
 		m := message{kind: kind, about: 2, nonce: 7, asker: n.wardship.nonce}
 		m.stamps[claim] = net.nodes[1].signer.sign(claim, stamp{Major: 1 << 20})
-		must(t, n.Receive(net.now, mirror, m.encode()))
+		must(t, n.Receive(net.now, wire.ReturnAddress{Machine: mirror}, m.encode()))
 	}
 	n.Tick(net.now)
 	if n.ward(2).leases != (leases{}) || n.Stats().Saves != saves || !n.Status().Writes {
@@ -38,7 +38,7 @@ func TestAnOwnerThatNamesEveryMemberCostsEachOneWard(t *testing.T) {
 			m := message{kind: tell, nonce: n.wardship.nonce, confirmed: true}
 			m.stamps[claim] = owner.signer.sign(claim, stamp{Major: 1<<20 + number})
 			m.stamps[header] = owner.signer.sign(header, stamp{Major: pledge.First(0) + 100 + number, Tag: 3, Witnesses: []wire.NodeID{n.id}})
-			must(t, n.Receive(net.now, owner.id.FirstMachine(), m.encode()))
+			must(t, n.Receive(net.now, wire.ReturnAddress{Machine: owner.id.FirstMachine()}, m.encode()))
 		}
 		net.run(20 * time.Millisecond)
 	}

@@ -71,7 +71,7 @@ func (w *Witness) InTouch(now clock.Instant) bool {
 	for _, id := range witnesses {
 		var e view.Entry
 		w.cfg.View.Read(func(v *view.State) { e = *entry(v, id) })
-		if e.Fresh(now) && now.Age(e.Vouched) < lately && w.cfg.Net.Link(id.FirstMachine()).State != wire.Down {
+		if e.Fresh(now) && now.Age(e.Vouched) < lately && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
 			heard++
 		}
 	}

@@ -91,7 +91,7 @@ func (r *rounds) send(now clock.Instant, h *holder) {
 	m := message{kind: addendum, nonce: h.nonce, asker: r.w.wardship.nonce, sent: now.Mono, round: r.round, head: r.manifest.Bytes()}
 	m.stamps[claim], m.stamps[progress] = r.claim, r.progress
 	m.delta = deltaFor(r.manifest, h.have, h.base)
-	r.w.cfg.Net.Send(h.id.FirstMachine(), wire.Witness, m.encode())
+	r.w.cfg.Net.Request(wire.Request{To: h.id.FirstMachine(), Purpose: wire.ForAddendum}, m.encode())
 	r.w.counts.addenda.Add(1)
 	if h.base == nil && h.have == nil {
 		h.wholeTo = h.nonce

@@ -10,9 +10,9 @@ import (
 )
 
 type received struct {
-	from    wire.NodeID
-	machine wire.MachineID // the one of from's that sent it
-	at      clock.Instant
+	from   wire.NodeID
+	sender wire.ReturnAddress // of the one of from's machines that sent it
+	at     clock.Instant
 	message
 }
 
@@ -39,7 +39,7 @@ func (b *inbox) put(in received) {
 	alike := 0
 	for i := range b.queued {
 		old := &b.queued[i]
-		if old.machine != in.machine || old.kind != in.kind {
+		if old.sender.Machine != in.sender.Machine || old.kind != in.kind {
 			continue
 		}
 		if alike++; in.kind <= echo {
@@ -49,12 +49,12 @@ func (b *inbox) put(in received) {
 			return
 		}
 	}
-	budget, cost := b.budgets[in.machine], len(in.delta)
+	budget, cost := b.budgets[in.sender.Machine], len(in.delta)
 	if in.kind == inquiry {
 		cost = inquiryCost
 	}
 	if alike < maxQueued && senderBudget.Take(&budget, in.at.Mono, int64(cost)) {
-		b.queued, b.budgets[in.machine] = append(b.queued, in), budget
+		b.queued, b.budgets[in.sender.Machine] = append(b.queued, in), budget
 	}
 }
 
@@ -67,17 +67,17 @@ func (b *inbox) take() []received {
 }
 
 // Receive takes a receipt at once, and queues any other message for the next Tick, so that no link waits for the disk.
-func (w *Witness) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
+func (w *Witness) Receive(now clock.Instant, from wire.ReturnAddress, body []byte) error {
 	m, err := decode(body)
 	switch {
 	case errors.Is(err, wire.ErrUnsupported):
 	case err != nil:
 		return err
-	case !from.IsFirst() && m.kind != inquiry:
+	case !from.Machine.IsFirst() && m.kind != inquiry:
 	case m.kind == receipt:
-		w.rounds.hear(now, from.Member(), &m)
+		w.rounds.hear(now, from.Machine.Member(), &m)
 	default:
-		w.inbox.put(received{from.Member(), from, now, m})
+		w.inbox.put(received{from.Machine.Member(), from, now, m})
 		w.cfg.Wake()
 	}
 	return nil

@@ -134,7 +134,7 @@ func (w *Witness) bringsStewards(held, next *manifest.Manifest) bool {
 // mayBeRunning asks a ward that has no recent beat to answer, and reports whether it still has time to. A running ward
 // should not be listed: planners can ask it directly, and if gossip is merely slow, listings would slow it further.
 func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
-	if w.cfg.Net.Link(d.Owner.FirstMachine()).State == wire.Down {
+	if w.cfg.Net.Path(d.Owner.FirstMachine()).State == wire.Down {
 		return false
 	}
 	if d.calledAt <= d.heardAt {

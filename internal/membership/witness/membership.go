@@ -131,7 +131,7 @@ func (w *Witness) watch(now clock.Instant) {
 			if len(w.witnessing()) == 0 && written.after(position{incarnation: heard.Major, seq: heard.Minor}) {
 				c.poke()
 			}
-			if w.cfg.Net.Link(c.id.FirstMachine()).State != wire.Down {
+			if w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down {
 				c.apartSince = now.Mono
 			}
 			// Two members behind NAT hear of each other by gossip, and never connect.

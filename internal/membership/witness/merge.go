@@ -81,7 +81,7 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 		ids := slices.Concat(w.mergeSets(d, member)...)
 		for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 			if id != w.cfg.Self && !d.counts(id) {
-				w.cfg.Net.Send(id.FirstMachine(), wire.Witness, m.encode())
+				w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, m.encode())
 			}
 		}
 		d.askedAt, d.wait = now.Mono, min(max(2*d.wait, retryFirst), lookEvery)
@@ -92,7 +92,8 @@ func (w *Witness) inquire(now clock.Instant, d *ward, member *roster.Member) (du
 // hearInquiry queues a testimony of what this node has stored about an owner. It answers even while it abstains, or
 // witnesses that restarted together would wait for each other for ever. That is safe since one that merges adds its own
 // disk to a read quorum of others. A mirror adds none, so to it a witness that abstains says that it is in doubt.
-func (w *Witness) hearInquiry(now time.Duration, from wire.MachineID, m *message) {
+func (w *Witness) hearInquiry(now time.Duration, sender wire.ReturnAddress, m *message) {
+	from := sender.Machine
 	owner, member := w.roster.ByID(m.about)
 	if !member || m.about == w.cfg.Self {
 		return
@@ -121,7 +122,7 @@ func (w *Witness) hearInquiry(now time.Duration, from wire.MachineID, m *message
 			answer.head, answer.delta = d.manifest.Bytes(), deltaFor(d.manifest, m.have, nil)
 		}
 	}
-	w.wardship.replies = append(w.wardship.replies, reply{from, answer})
+	w.wardship.replies = append(w.wardship.replies, reply{sender, answer})
 }
 
 // hearTestimony keeps any higher stamps and manifest that the owner has signed, and ends the merge once enough

@@ -145,7 +145,7 @@ func (w *Witness) sendRenewals(now clock.Instant) {
 	w.renewing = false
 	poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
 	for _, c := range w.contacts {
-		w.cfg.Net.Send(c.id.FirstMachine(), wire.Witness, poll)
+		w.cfg.Net.Send(c.id.FirstMachine(), wire.ForWitness, poll)
 	}
 }
 

@@ -42,7 +42,7 @@ type placer struct {
 func (w *Witness) findSite() {
 	for i := range w.roster.Members {
 		id := w.roster.Members[i].ID
-		link, limit := w.cfg.Net.Link(id.FirstMachine()), near
+		link, limit := w.cfg.Net.Path(id.FirstMachine()), near
 		if w.site == pledge.SiteOf(id) {
 			limit *= 2
 		}
@@ -140,7 +140,7 @@ func spread(candidates []place, home string) (ids []wire.NodeID, cost int) {
 func (w *Witness) chooseSuccessors(now clock.Instant, v *view.State, kept []wire.NodeID) {
 	own, home := w.state.Own.p, w.placeOf(v, w.cfg.Self).machine
 	others := ranked(w.roster, w.cfg.Self, w.origin(), shortlist, func(id wire.NodeID) bool {
-		return entry(v, id).Fresh(now) && !slices.Contains(kept, id) && w.cfg.Net.Link(id.FirstMachine()).State != wire.Down
+		return entry(v, id).Fresh(now) && !slices.Contains(kept, id) && w.cfg.Net.Path(id.FirstMachine()).State != wire.Down
 	})
 	var places []place
 	central := centre(v)

@@ -92,7 +92,7 @@ func (w *Witness) poll(now clock.Instant, known func(wire.NodeID) uint64, oldest
 				continue
 			}
 			if w.contact(id) == nil {
-				if w.cfg.Net.Link(id.FirstMachine()).State != wire.Up {
+				if w.cfg.Net.Path(id.FirstMachine()).State != wire.Up {
 					if dials--; dials < 0 {
 						continue
 					}
@@ -118,7 +118,7 @@ func (w *Witness) question(id wire.NodeID) {
 		c.poked = true
 		return
 	}
-	w.cfg.Net.Send(id.FirstMachine(), wire.Witness, (&message{kind: tell, asker: w.wardship.nonce}).encode())
+	w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, (&message{kind: tell, asker: w.wardship.nonce}).encode())
 }
 
 // stored reports whether so many members store roster n or a later one that no earlier roster can pass for current, to

@@ -255,7 +255,7 @@ func (w *Witness) hearEcho(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	// A former witness may not know that it was replaced. Like any other, it is told only a header that is saved.
 	if c == nil && m.asker == 0 && w.header.exists() && !w.dirty && w.mark.reserved == w.reservation {
-		w.cfg.Net.Send(from.FirstMachine(), wire.Witness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
+		w.cfg.Net.Send(from.FirstMachine(), wire.ForWitness, (&message{kind: report, stamps: [slots]stamp{claim: w.claim, header: w.header}}).encode())
 	}
 	// A witness with another roster may know of a reset that has replaced it, so its first echo does not count.
 	if c != nil && rival.same(w.claim) && (w.roster.Includes(m.roster) || c.claimed) {
@@ -388,7 +388,7 @@ func (w *Witness) awaitStragglers(now clock.Instant) bool {
 	if w.stragglersBy == 0 {
 		w.stragglersBy = now.Mono + stragglerWait
 	}
-	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Link(c.id.FirstMachine()).State != wire.Down }
+	expected := func(c *contact) bool { return !c.claimed && w.cfg.Net.Path(c.id.FirstMachine()).State != wire.Down }
 	if now.Mono >= w.stragglersBy || !slices.ContainsFunc(w.contacts, expected) {
 		return false
 	}

@@ -155,7 +155,7 @@ func (q *Inquirer) Tick(now clock.Instant, owner wire.NodeID, r *Replica, roster
 			if s.ahead && !inStep {
 				m.asker, m.nonce = next.nonce+1, 0
 			}
-			q.net.Send(s.id.FirstMachine(), wire.Witness, m.encode())
+			q.net.Send(s.id.FirstMachine(), wire.ForWitness, m.encode())
 		}
 		if q.due = now.Mono + renewEvery; !inStep || q.Grant().Leased(now) {
 			q.retry = 0

@@ -71,7 +71,7 @@ func (w *Witness) sendReport(now clock.Instant) (at time.Duration, later bool) {
 	}
 	body := (&message{kind: report, stamps: [slots]stamp{claim: r.claim, progress: r.stampLocked(w.signer)}}).encode()
 	for _, id := range r.to {
-		w.cfg.Net.Send(id.FirstMachine(), wire.Witness, body)
+		w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, body)
 	}
 	r.unsent, r.nextAt = false, now.Mono+r.every
 	w.counts.reports.Add(1)

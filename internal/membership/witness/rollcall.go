@@ -21,7 +21,7 @@ func (w *Witness) callRoll(now clock.Instant) {
 			case id == w.cfg.Self || e.Manifest == nil:
 			case e.Fresh(now):
 				need--
-			case w.cfg.Net.Link(id.FirstMachine()).State == wire.Up:
+			case w.cfg.Net.Path(id.FirstMachine()).State == wire.Up:
 				stale = append(stale, id)
 			}
 		}
@@ -29,7 +29,7 @@ func (w *Witness) callRoll(now clock.Instant) {
 	if w.calling = need > 0; w.calling {
 		poll := (&message{kind: tell, asker: w.wardship.nonce, sent: now.Mono}).encode()
 		for _, id := range stale {
-			w.cfg.Net.Send(id.FirstMachine(), wire.Witness, poll)
+			w.cfg.Net.Send(id.FirstMachine(), wire.ForWitness, poll)
 		}
 	}
 }

@@ -151,7 +151,7 @@ func (r *rounds) wakeLingering(now clock.Instant) {
 }
 
 func (r *rounds) late(now clock.Instant, h *holder) bool {
-	return h.owes && now.Mono >= h.overdueAt() || r.w.cfg.Net.Link(h.id.FirstMachine()).State == wire.Down
+	return h.owes && now.Mono >= h.overdueAt() || r.w.cfg.Net.Path(h.id.FirstMachine()).State == wire.Down
 }
 
 // fewestLeases returns the leases of that write quorum of each set which holds a round and delays it least. Any quorum
@@ -219,7 +219,7 @@ func (r *rounds) press(now clock.Instant, set []wire.NodeID) (due time.Duration)
 	}
 	for _, h := range spare {
 		needed, unsent, rested := short > 0, h.sent < r.round, now.Mono >= h.sentAt+retryFirst+h.usual
-		if needed && (unsent || rested) || unsent && rested && r.w.cfg.Net.Link(h.id.FirstMachine()).State != wire.Down {
+		if needed && (unsent || rested) || unsent && rested && r.w.cfg.Net.Path(h.id.FirstMachine()).State != wire.Down {
 			r.send(now, h)
 		}
 	}
@@ -343,7 +343,7 @@ func (r *rounds) address(now clock.Instant, claim stamp, own *pledge.Pledge, set
 	for _, c := range contacts {
 		h := r.holder(c.id)
 		if h == nil && c.claimed {
-			h, moved = &holder{id: c.id, usual: r.w.cfg.Net.Link(c.id.FirstMachine()).RTT}, true
+			h, moved = &holder{id: c.id, usual: r.w.cfg.Net.Path(c.id.FirstMachine()).RTT}, true
 			r.holders = append(r.holders, h)
 		}
 		if h != nil && (h.echoedAt != c.heardAt || h.nonce == 0) {
@@ -364,7 +364,7 @@ func (r *rounds) cutOff() bool {
 	return !r.draining && slices.ContainsFunc(r.sets, func(set []wire.NodeID) bool {
 		reached := 0
 		for _, id := range set {
-			if r.w.cfg.Net.Link(id.FirstMachine()).State != wire.Down {
+			if r.w.cfg.Net.Path(id.FirstMachine()).State != wire.Down {
 				reached++
 			}
 		}

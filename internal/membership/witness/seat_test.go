@@ -48,7 +48,7 @@ func TestAWitnessSyncsOnlyWhatItsOwnerSignedForThisAlliance(t *testing.T) {
 		for slot := range slots {
 			m := message{kind: tell, stamps: [slots]stamp{claim: faulty.claim}}
 			m.stamps[slot] = by.sign(slot, stamp{Major: 1 << 20})
-			faulty.Send(0, wire.Witness, m.encode())
+			faulty.Carry(0, wire.Witness, m.encode())
 			net.run(10 * time.Millisecond)
 		}
 	}
@@ -66,7 +66,7 @@ func TestAStampFromAnotherAllianceStopsNobody(t *testing.T) {
 		for slot := range slots {
 			m := message{kind: echo}
 			m.stamps[slot] = signer{n.cfg.Key, context}.sign(slot, stamp{Major: 1 << 20, Minor: 9})
-			net.nodes[1].Send(0, wire.Witness, m.encode())
+			net.nodes[1].Carry(0, wire.Witness, m.encode())
 			if net.run(10 * time.Millisecond); !n.Status().Writes {
 				t.Fatalf("slot %d under %q: %+v", slot, context, n.Status())
 			}
@@ -223,7 +223,7 @@ func TestMessagesOfALaterReleaseAreSkipped(t *testing.T) {
 		t.Errorf("with a further field: %+v, %v", m, err)
 	}
 	for _, body := range [][]byte{wire.AppendUint(nil, tagKind, 256), wire.AppendUint(poll, 99*wire.Field|wire.Required, 1)} {
-		if err := net.nodes[0].Receive(net.now, 1, body); err != nil || len(net.nodes[0].inbox.take()) > 0 {
+		if err := net.nodes[0].Receive(net.now, wire.ReturnAddress{Machine: 1}, body); err != nil || len(net.nodes[0].inbox.take()) > 0 {
 			t.Errorf("%x was taken in, or gave %v", body, err)
 		}
 	}

@@ -66,9 +66,9 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		w.hearTestimony(in.from, &in.message)
 	case v == mute:
 	case in.kind == inquiry:
-		w.hearInquiry(now.Mono, in.machine, &in.message)
+		w.hearInquiry(now.Mono, in.sender, &in.message)
 	case v == voting && !w.outrunsOriginal(now, in):
-		w.hearTell(now, in.from, &in.message)
+		w.hearTell(now, in.sender, &in.message)
 	default:
 		if v == unsure && in.kind == tell {
 			k.postponed = append(slices.DeleteFunc(k.postponed, func(old received) bool { return old.from == in.from }), *in)
@@ -76,7 +76,7 @@ func (w *Witness) hear(now clock.Instant, in *received) {
 		m := in.message
 		m.stamps[header] = stamp{}
 		if m.kind != addendum {
-			w.hearTell(now, in.from, &m)
+			w.hearTell(now, in.sender, &m)
 		}
 	}
 }
@@ -93,11 +93,15 @@ func (w *Witness) hearPostponed(now clock.Instant) {
 }
 
 // reply sends an echo, a receipt or a testimony, marked with the voice that the process has now.
-func (w *Witness) reply(to wire.MachineID, m *message) {
+func (w *Witness) reply(to wire.ReturnAddress, m *message) {
 	v := w.voice()
 	if v == mute || v != voting && m.kind == receipt {
 		return
 	}
 	m.doubt, m.unsure = m.doubt || v != voting, v == unsure
-	w.cfg.Net.Send(to, wire.Witness, m.encode())
+	if m.kind == receipt {
+		w.cfg.Net.Reply(to, wire.ForAddendum, m.encode())
+	} else {
+		w.cfg.Net.Send(to.Machine, wire.ForWitness, m.encode())
+	}
 }

@@ -93,7 +93,7 @@ type wardship struct {
 
 // reply is a receipt or a testimony that is due.
 type reply struct {
-	to wire.MachineID
+	to wire.ReturnAddress
 	message
 }
 
@@ -177,7 +177,8 @@ func (w *Witness) genuine(owner *roster.Member, told, held [slots]stamp) bool {
 
 // hearTell handles a tell, a report or an addendum from an owner. It keeps each stamp that outranks the one held, but
 // takes a header or an addendum only from the process with the highest claim.
-func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
+func (w *Witness) hearTell(now clock.Instant, sender wire.ReturnAddress, m *message) {
+	from := sender.Machine.Member()
 	owner, member := w.roster.ByID(from)
 	if !member {
 		return
@@ -218,7 +219,7 @@ func (w *Witness) hearTell(now clock.Instant, from wire.NodeID, m *message) {
 	}
 	if m.kind == addendum {
 		if current {
-			w.hearAddendum(now.Mono, d, m)
+			w.hearAddendum(now.Mono, sender, d, m)
 		}
 		return
 	}
@@ -263,7 +264,7 @@ func (w *Witness) sendReplies(now clock.Instant) {
 			d := w.state.Wards[i]
 			m.stamps, m.confirmed, m.doubt = d.Stamps, d.confirmed, d.Doubt
 		}
-		w.reply(due.owner.FirstMachine(), &m)
+		w.reply(wire.ReturnAddress{Machine: due.owner.FirstMachine()}, &m)
 	}
 	for _, r := range w.wardship.replies {
 		w.reply(r.to, &r.message)

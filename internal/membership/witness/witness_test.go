@@ -52,7 +52,7 @@ type testNode struct {
 func (n *testNode) Start(incarnation uint64)    { n.publisher.Start(incarnation) }
 func (n *testNode) Version() manifest.Version   { return n.publisher.Version() }
 func (n *testNode) Halt()                       { n.publisher.Halt() }
-func (*testNode) Link(wire.MachineID) wire.Link { return wire.Link{} }
+func (*testNode) Path(wire.MachineID) wire.Path { return wire.Path{} }
 
 func (n *testNode) Addendum(now clock.Instant) (*manifest.Manifest, error) {
 	return n.publisher.Addendum(now)
@@ -63,14 +63,14 @@ func (n *testNode) SetStanding(s pledge.Standing) {
 	n.publisher.SetStanding(s)
 }
 
-func (n *testNode) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+func (n *testNode) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if n.drops != nil && n.drops(body) {
 		return true
 	}
 	if n.net.clock == nil {
-		return n.net.nodes[to].Receive(n.net.advance(0), n.id.FirstMachine(), body) == nil
+		return n.net.nodes[to].Receive(n.net.advance(0), wire.ReturnAddress{Machine: n.id.FirstMachine()}, body) == nil
 	}
-	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), n.id.FirstMachine(), body) == nil
+	return n.net.loses() || n.net.nodes[to].Receive(n.net.clock(), wire.ReturnAddress{Machine: n.id.FirstMachine()}, body) == nil
 }
 
 func must(t *testing.T, err error) {
@@ -103,7 +103,7 @@ func (n *testNode) open() {
 	chain := net.alliance.Chain(n.data)
 	n.Witness, err = Open(Config{
 		Self: n.id, Key: net.alliance.Keys[n.id], Chain: chain, Place: n.place, Setting: n.setting,
-		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: n,
+		Data: n.data, Home: n.home, Store: st, Publisher: n, View: view.New(chain.Current()), Net: wire.Over(n),
 		Rand: rand.New(rand.NewPCG(net.rng.Uint64(), 0)), Wake: nothing, Changed: nothing, Announce: nothing,
 		Relay: func(*manifest.Manifest) {},
 	}, net.now)
@@ -194,7 +194,7 @@ func TestForgedEchoIsIgnored(t *testing.T) {
 	for slot := range slots {
 		m := message{kind: echo}
 		m.stamps[slot] = net.nodes[1].signer.sign(slot, stamp{Major: 1 << 20, Minor: 9})
-		net.nodes[1].Send(0, wire.Witness, m.encode())
+		net.nodes[1].Carry(0, wire.Witness, m.encode())
 		net.run(10 * time.Millisecond)
 	}
 	if s := n.Status(); !s.Answers || !s.Writes || n.Stats().Forged != slots {
@@ -287,7 +287,7 @@ func FuzzReceive(f *testing.F) {
 	mutate.Add(f, (&message{kind: echo, dropped: rostertest.New(1, 2).Roster.Stewards}).encode())
 	f.Fuzz(func(t *testing.T, body []byte) {
 		net := newNet(t, 2)
-		net.nodes[1].Send(0, wire.Witness, body)
+		net.nodes[1].Carry(0, wire.Witness, body)
 		net.run(50 * time.Millisecond)
 		net.nodes[0].open()
 		if net.run(time.Second); !net.nodes[0].Status().Writes {

@@ -33,8 +33,8 @@ type rig struct {
 
 type noNet struct{}
 
-func (noNet) Send(wire.MachineID, wire.Kind, []byte) bool { return true }
-func (noNet) Link(wire.MachineID) wire.Link               { return wire.Link{} }
+func (noNet) Carry(wire.MachineID, wire.Kind, []byte) bool { return true }
+func (noNet) Path(wire.MachineID) wire.Path                { return wire.Path{} }
 
 func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) {
 	r := &rig{t: t, disk: disk, now: clock.Instant{Wall: 1_800_000_000_000_000}}
@@ -45,7 +45,7 @@ func openRig(t *testing.T, a *rostertest.Alliance, disk *vfs.Mem) (*rig, error) 
 		return nil, err
 	}
 	r.Member, err = Open(Config{
-		Key: a.Keys[0], Chain: chain, Home: home, Data: data, Reserve: reserve, Net: noNet{}, Entropy: rand.NewChaCha8([32]byte{}),
+		Key: a.Keys[0], Chain: chain, Home: home, Data: data, Reserve: reserve, Net: wire.Over(noNet{}), Entropy: rand.NewChaCha8([32]byte{}),
 		Clock: func() clock.Instant { return r.now }, Lag: func() time.Duration { return 0 },
 		Pledge: pledge.Manifest, KeptBytes: 1 << 10, Cores: 1, Log: slog.New(slog.DiscardHandler),
 		Wake: func(Task) {}, Changed: func() {}, RosterChanged: func(*roster.Roster) {},
@@ -241,10 +241,10 @@ func TestAMirrorIsHeardOnlyInAnswersAndByWitnesses(t *testing.T) {
 		if kind == wire.Gossip || kind == wire.Bulk {
 			garbage = nil
 		}
-		if err := r.Receive(1, kind, garbage); err == nil {
+		if err := r.Receive(wire.ReturnAddress{Machine: 1}, kind, garbage); err == nil {
 			t.Errorf("garbage of kind %d from a node passed", kind)
 		}
-		if err := r.Receive(wire.NodeID(1).Machine(1), kind, garbage); (err != nil) != heard {
+		if err := r.Receive(wire.ReturnAddress{Machine: wire.NodeID(1).Machine(1)}, kind, garbage); (err != nil) != heard {
 			t.Errorf("garbage of kind %d from a mirror gave %v", kind, err)
 		}
 	}

@@ -179,7 +179,7 @@ func Open(cfg Config) (_ *Member, err error) {
 	if m.Leader != nil {
 		showable = m.Leader.Showable
 	}
-	net := loopback{cfg.Net, m}
+	net := m.withLoopback(cfg.Net)
 	m.Answerer = answer.New(answer.Config{
 		Store: m.Store, Layers: m.Gossip.Layers(), Net: net, Clock: cfg.Clock, Lag: cfg.Lag, Current: m.holds, HearsOfAllDeletes: true,
 		Roster: func() uint64 { return cfg.Chain.Current().Version() }, Incarnation: func() uint64 { return m.Witness.Status().Incarnation },
@@ -247,8 +247,8 @@ func (m *Member) Ready() error {
 
 // Receive takes a message from an authenticated peer. An error means that the
 // peer sent something that no sound member would.
-func (m *Member) Receive(from wire.MachineID, kind wire.Kind, body []byte) error {
-	now := m.cfg.Clock()
+func (m *Member) Receive(sender wire.ReturnAddress, kind wire.Kind, body []byte) error {
+	now, from := m.cfg.Clock(), sender.Machine
 	if kind == wire.Ask && ask.OpOf(body) == ask.OpRecall {
 		return m.Planner.Recall(from, body)
 	}
@@ -259,9 +259,9 @@ func (m *Member) Receive(from wire.MachineID, kind wire.Kind, body []byte) error
 	case wire.Gossip, wire.Bulk:
 		return m.Gossip.Receive(now, from.Member(), body)
 	case wire.Witness:
-		return m.Witness.Receive(now, from, body)
+		return m.Witness.Receive(now, sender, body)
 	case wire.Ask:
-		return m.Answerer.Receive(now, from, body)
+		return m.Answerer.Receive(now, sender, body)
 	case wire.Answer:
 		return m.Planner.Receive(now, from, body)
 	}
@@ -297,22 +297,21 @@ func (m *Member) judgeSelf(p *manifest.Pruner) (manifest.Judgement, bool) {
 	return m.Publisher.JudgeSelf(p), true
 }
 
-// loopback lets a planner ask its own node like any other.
-type loopback struct {
-	wire.Net
-	member *Member
+// withLoopback returns a network on which a planner asks its own node like any other.
+func (m *Member) withLoopback(others wire.Net) wire.Net {
+	own := wire.Over(loopback{m})
+	return wire.Switch(func(to wire.MachineID) wire.Net {
+		if to == m.Self.ID.FirstMachine() {
+			return own
+		}
+		return others
+	})
 }
 
-func (l loopback) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	if to == l.member.Self.ID.FirstMachine() {
-		return l.member.Receive(to, kind, body) == nil
-	}
-	return l.Net.Send(to, kind, body)
+type loopback struct{ member *Member }
+
+func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
+	return l.member.Receive(wire.ReturnAddress{Machine: to}, kind, body) == nil
 }
 
-func (l loopback) Link(to wire.MachineID) wire.Link {
-	if to == l.member.Self.ID.FirstMachine() {
-		return wire.Link{State: wire.Up}
-	}
-	return l.Net.Link(to)
-}
+func (loopback) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }

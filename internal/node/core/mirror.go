@@ -143,13 +143,13 @@ func (m *Mirror) Run(task Task) time.Duration {
 }
 
 // Receive takes a message from a member's node.
-func (m *Mirror) Receive(from wire.MachineID, kind wire.Kind, body []byte) error {
+func (m *Mirror) Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) error {
 	switch s := m.serving.Load(); {
 	case kind == wire.Ask:
 		return s.answerer.Receive(m.cfg.Clock(), from, body)
 	case kind == wire.Witness && s.store != nil:
 		reached := s.store.Seq() // first, since the replica has the era of every write that the store shows
-		steps, err := s.inquirer.Receive(from, body, m.replica.Load(), reached)
+		steps, err := s.inquirer.Receive(from.Machine, body, m.replica.Load(), reached)
 		if len(steps) > 0 {
 			_ = m.CatchUp(steps...) // a step that it cannot take is for its node to bring, or is sent again
 		}

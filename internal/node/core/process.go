@@ -22,7 +22,7 @@ import (
 type Role interface {
 	// Run does one step of a task, and returns how long until its next step is due.
 	Run(Task) time.Duration
-	Receive(from wire.MachineID, kind wire.Kind, body []byte) error
+	Receive(from wire.ReturnAddress, kind wire.Kind, body []byte) error
 	Ready() error
 	Close() error
 }

@@ -20,6 +20,7 @@ const (
 type Job[T any] struct {
 	Work              T
 	From              wire.MachineID
+	Exchange          uint64 // of its wire.ReturnAddress
 	ID                uint64 // that machine's name for it
 	Bytes             int
 	Arrived, Deadline time.Duration

@@ -40,7 +40,7 @@ func newBench(t *testing.T, ids ...string) *bench {
 	}
 	b := &bench{t: t, disk: disk, store: st, current: true, now: clock.Instant{Mono: time.Hour}}
 	b.Answerer = New(Config{
-		Store: st, Net: b, Cores: 1, Admission: admission.New(admission.Nobody, func() int { return 1 }), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
+		Store: st, Net: wire.Over(b), Cores: 1, Admission: admission.New(admission.Nobody, func() int { return 1 }), Wake: func() {}, Failed: func(error) {}, Roster: func() uint64 { return 1 },
 		Lag:     func() time.Duration { return 0 },
 		Current: func(*ask.Request) bool { return b.current },
 		Clock: func() clock.Instant {
@@ -77,9 +77,9 @@ func (b *bench) delete(id string) time.Duration {
 	return b.Deleted(b.now, b.apply(store.Op{Kind: store.Delete, ID: id}), id)
 }
 
-func (b *bench) Link(wire.MachineID) wire.Link { return wire.Link{} }
+func (b *bench) Path(wire.MachineID) wire.Path { return wire.Path{} }
 
-func (b *bench) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+func (b *bench) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if kind == wire.Ask {
 		req, err := ask.ParseRequest(body)
 		b.recalls = append(b.recalls, recall{planner{to, req.Released.Planner}, req.Asks})
@@ -95,7 +95,7 @@ var firstPage = query.Page{Limit: 10}
 func (b *bench) ask(from wire.MachineID, bodies int) {
 	search := ask.Search{Bodies: bodies, Page: firstPage, Query: (&query.Query{}).Append(nil)}
 	req := ask.Request{Op: ask.OpSearch, Budget: 750 * time.Millisecond, Payload: search.Append(nil)}
-	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
+	if err := b.Receive(b.now, wire.ReturnAddress{Machine: from}, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
 	}
 }
@@ -190,7 +190,7 @@ func TestAnAskOfALaterReleaseIsUnsupported(t *testing.T) {
 	} {
 		b := newBench(t, "a")
 		req := ask.Request{ID: 7, Op: c.op, Budget: time.Second, Payload: c.payload}
-		err := b.Receive(b.now, 1, append(req.Append(nil), c.tail...))
+		err := b.Receive(b.now, wire.ReturnAddress{Machine: 1}, append(req.Append(nil), c.tail...))
 		if b.Serve(); err != nil || len(b.replies) != 1 || b.replies[0].ID != 7 || b.replies[0].Status != ask.Unsupported {
 			t.Errorf("%s: %v, %+v", name, err, b.replies)
 		}
@@ -259,7 +259,7 @@ func TestRewrittenAndDeletedRecordsDoNotCountInStatistics(t *testing.T) {
 	b.delete("gone")
 	oil := query.Query{Op: query.Word, Words: []string{"oil"}}
 	req := ask.Request{Op: ask.OpStats, Budget: time.Second, Payload: oil.Append(nil)}
-	if err := b.Receive(b.now, 1, req.Append(nil)); err != nil {
+	if err := b.Receive(b.now, wire.ReturnAddress{Machine: 1}, req.Append(nil)); err != nil {
 		t.Fatal(err)
 	}
 	b.Serve()

@@ -107,11 +107,12 @@ func (a *Answerer) Inherit(now clock.Instant) {
 }
 
 // Receive queues an ask, or turns it away at once.
-func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) error {
+func (a *Answerer) Receive(now clock.Instant, sender wire.ReturnAddress, body []byte) error {
+	from := sender.Machine
 	req, err := ask.ParseRequest(body)
 	if errors.Is(err, wire.ErrUnsupported) {
 		a.Stats.Unsupported.Add(1)
-		a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Unsupported})
+		a.turnAway(now.Mono, sender, req.Purpose(), ask.Reply{ID: req.ID, Status: ask.Unsupported})
 		return nil
 	}
 	if err != nil {
@@ -129,18 +130,22 @@ func (a *Answerer) Receive(now clock.Instant, from wire.MachineID, body []byte) 
 	a.rate.add(now.Mono)
 	a.cfg.Admission.Heard(now.Mono, from.Member(), req.Report)
 	if a.cfg.Admission.AdmitAsk(now.Mono, a.cfg.Lag(), a.queue.Delay(now.Mono, from), req.Bid) &&
-		a.queue.Push(&job{Work: req, From: from, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
+		a.queue.Push(&job{Work: req, From: from, Exchange: sender.Exchange, ID: req.ID, Bytes: len(req.Payload), Arrived: now.Mono, Deadline: now.Mono + req.Budget}) {
 		a.cfg.Wake()
 		return nil
 	}
 	a.Stats.Shed.Add(1)
-	a.turnAway(now.Mono, from, ask.Reply{ID: req.ID, Status: ask.Busy, Load: 255})
+	a.turnAway(now.Mono, sender, req.Purpose(), ask.Reply{ID: req.ID, Status: ask.Busy, Load: 255})
 	return nil
 }
 
-func (a *Answerer) turnAway(now time.Duration, from wire.MachineID, reply ask.Reply) {
+func (a *Answerer) turnAway(now time.Duration, to wire.ReturnAddress, purpose wire.Purpose, reply ask.Reply) {
 	reply.Report, reply.Roster, reply.Recalls = a.cfg.Admission.Report(now), a.cfg.Roster(), a.recalls()
-	a.cfg.Net.Send(from, wire.Answer, reply.Append(nil))
+	a.cfg.Net.Reply(to, purpose, reply.Append(nil))
+}
+
+func (a *Answerer) reply(j *job, body []byte) {
+	a.cfg.Net.Reply(wire.ReturnAddress{Machine: j.From, Exchange: j.Exchange}, j.Work.Purpose(), body)
 }
 
 // recalls reports whether there is room to let records linger until a delete wants them.
@@ -162,7 +167,7 @@ func (a *Answerer) Serve() (more bool) {
 		reply.Roster, reply.Rate, reply.Recalls = a.cfg.Roster(), a.rate.perSecond.Load(), a.recalls()
 		if reply.Status != ask.OK || !a.park(j, &reply, s.readAt) {
 			s.frame = reply.Append(s.frame[:0])
-			a.cfg.Net.Send(j.From, wire.Answer, s.frame)
+			a.reply(j, s.frame)
 		}
 	}
 	if cap(s.frame) <= maxScratch {

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/model/idset"
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/transport/wire"
 )
 
 func TestAnOwnerVouchesOnlyForRecordsThatItKnowsWereNotDeleted(t *testing.T) {
@@ -17,7 +18,7 @@ func TestAnOwnerVouchesOnlyForRecordsThatItKnowsWereNotDeleted(t *testing.T) {
 		t.Helper()
 		search := ask.Search{Bodies: 1, Page: firstPage, Undeleted: undeleted, Query: query.AnyID(id).Append(nil)}
 		req := ask.Request{Op: ask.OpSearch, Budget: ask.DefaultDeadline, Payload: search.Append(nil)}
-		if err := b.Receive(b.now, 1, req.Append(nil)); err != nil {
+		if err := b.Receive(b.now, wire.ReturnAddress{Machine: 1}, req.Append(nil)); err != nil {
 			t.Fatal(err)
 		}
 		b.Serve()

@@ -105,7 +105,7 @@ func (a *Answerer) held(now time.Duration, ids idset.Set) time.Duration {
 	until, recalls := a.handouts.end(ids, now)
 	for _, r := range recalls {
 		a.Stats.Recalls.Add(1)
-		a.cfg.Net.Send(r.machine, wire.Ask, (&ask.Request{Op: ask.OpRecall, Released: ask.Released{Planner: r.process}, Asks: r.asks}).Append(nil))
+		a.cfg.Net.Send(r.machine, wire.ForRelease, (&ask.Request{Op: ask.OpRecall, Released: ask.Released{Planner: r.process}, Asks: r.asks}).Append(nil))
 	}
 	return max(until-now, 0)
 }

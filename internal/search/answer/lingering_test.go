@@ -11,7 +11,7 @@ import (
 )
 
 func (b *bench) receive(from wire.MachineID, req ask.Request) {
-	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
+	if err := b.Receive(b.now, wire.ReturnAddress{Machine: from}, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
 )
 
 // Parked replies take at most maxParkedBytes. One counts as parkedOverhead more than its payload.
@@ -78,7 +77,7 @@ func (a *Answerer) Release(now time.Duration) (wait time.Duration, pending bool)
 		if now >= r.job.Deadline {
 			a.refuseParked(&r.Reply)
 		}
-		a.cfg.Net.Send(r.job.From, wire.Answer, r.Append(nil))
+		a.reply(r.job, r.Append(nil))
 	}
 	return wait, pending
 }

@@ -29,7 +29,7 @@ func (b *bench) piece(from wire.MachineID, id, resumes uint64) ask.Hits {
 		search.Bytes, search.Page.After = ask.MaxBytes, &query.Position{Rank: time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).UnixMicro(), Archive: "a", ID: "a"}
 	}
 	req := ask.Request{ID: id, Op: ask.OpSearch, Budget: ask.MaxDeadline, Payload: search.Append(nil)}
-	if err := b.Receive(b.now, from, req.Append(nil)); err != nil {
+	if err := b.Receive(b.now, wire.ReturnAddress{Machine: from}, req.Append(nil)); err != nil {
 		b.t.Fatal(err)
 	}
 	b.Serve()

@@ -99,6 +99,21 @@ const (
 	tagRoster = 10*wire.Field | wire.Number | wire.Required
 )
 
+// Purpose returns what a request is for, and so its reply too.
+func (r *Request) Purpose() wire.Purpose {
+	switch r.Op {
+	case OpSearch:
+		if isPiece(r.Payload) {
+			return wire.ForPiece
+		}
+	case OpProve:
+		return wire.ForProbe
+	case OpStats:
+		return wire.ForStats
+	}
+	return wire.ForAsk
+}
+
 // Append encodes r.
 func (r *Request) Append(dst []byte) []byte {
 	dst = wire.AppendUint(wire.AppendUint(dst, tagID, r.ID), tagOp, r.Op)

@@ -33,12 +33,6 @@ func OpOf(body []byte) Op {
 	return 0
 }
 
-// HasReply reports whether an encoded request will be answered by a Reply.
-func HasReply(body []byte) bool {
-	op := OpOf(body)
-	return op != OpCancel && op != OpRecall
-}
-
 // HasHits reports whether encoded Hits may have a hit.
 func HasHits(payload []byte) bool {
 	f := wire.NewFields(payload)

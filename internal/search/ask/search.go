@@ -65,6 +65,16 @@ func (s *Search) Append(dst []byte) []byte {
 	return wire.AppendBlob(dst, tagQuery, s.Query)
 }
 
+// isPiece reports whether an encoded Search has its Bytes set.
+func isPiece(payload []byte) bool {
+	for f := wire.NewFields(payload); f.Next(); {
+		if f.Tag == tagBytes {
+			return true
+		}
+	}
+	return false
+}
+
 // ParseSearch decodes a search. Its query aliases payload.
 func ParseSearch(payload []byte) (s Search, err error) {
 	f := wire.NewFields(payload)

@@ -41,7 +41,7 @@ type openAsk struct {
 func newRig(t *testing.T, members int) *rig {
 	g := &rig{t: t, roster: rostertest.New(members, 1).Roster, loosen: func(_ int, best int64) int64 { return best }}
 	for _, m := range g.roster.Members {
-		g.owners = append(g.owners, &owner{archive: m.Archive, link: wire.Link{State: wire.Up, RTT: time.Millisecond}})
+		g.owners = append(g.owners, &owner{archive: m.Archive, link: wire.Path{State: wire.Up, RTT: time.Millisecond}})
 	}
 	return g
 }
@@ -57,7 +57,7 @@ func ladder(t *testing.T, n int) *rig {
 	return g
 }
 
-func (g *rig) route(to wire.NodeID) route { return route{Link: g.owners[to].link} }
+func (g *rig) route(to wire.NodeID) route { return route{Path: g.owners[to].link} }
 func (g *rig) blame(wire.NodeID, error)   {}
 func (g *rig) giveUp(time.Duration)       {}
 

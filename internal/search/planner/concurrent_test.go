@@ -19,7 +19,7 @@ type racingNet struct {
 	replying sync.WaitGroup
 }
 
-func (n *racingNet) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
+func (n *racingNet) Carry(to wire.MachineID, _ wire.Kind, body []byte) bool {
 	body = slices.Clone(body)
 	for range 2 {
 		n.replying.Go(func() {
@@ -45,7 +45,7 @@ func TestSearchesThatRaceTheirRepliesAreExact(t *testing.T) {
 	w := crowd(t)
 	w.publish()
 	net := &racingNet{world: w}
-	w.planner.cfg.Net = net
+	w.planner.cfg.Net = wire.Over(net)
 	var searching sync.WaitGroup
 	for client := range 4 {
 		searching.Go(func() {

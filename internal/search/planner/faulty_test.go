@@ -93,7 +93,7 @@ func TestAnotherReleaseIsUnsupportedAndNotBlamed(t *testing.T) {
 	for name, spoil := range map[string]func(*owner){
 		"it says so":        func(o *owner) { o.alter = func(_ ask.Op, r *ask.Reply) { r.Status = ask.Unsupported } },
 		"its hits say more": func(o *owner) { o.alter = func(_ ask.Op, r *ask.Reply) { r.Payload = append(r.Payload, later...) } },
-		"its link is old":   func(o *owner) { o.paused, o.link = true, wire.Link{State: wire.Down, Unsupported: true} },
+		"its link is old":   func(o *owner) { o.paused, o.link = true, wire.Path{State: wire.Down, Unsupported: true} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := crowd(t)

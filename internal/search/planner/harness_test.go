@@ -28,7 +28,7 @@ type owner struct {
 	records  []*record.Record
 	pub      *manifest.Publisher
 	manifest *manifest.Manifest
-	link     wire.Link
+	link     wire.Path
 	paused   bool
 	delay    time.Duration // beyond the round trip
 	asks     int
@@ -69,10 +69,10 @@ func newWorld(t testing.TB, n int, seed uint64) *world {
 	w := &world{t: t, now: clock.Instant{Wall: 1.8e15, Mono: time.Hour}, members: rostertest.New(n, 1), copies: map[wire.MachineID]*owner{}}
 	w.view = view.New(w.members.Roster)
 	for _, m := range w.members.Roster.Members {
-		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Link{State: wire.Up, RTT: time.Millisecond}})
+		w.owners = append(w.owners, &owner{archive: m.Archive, link: wire.Path{State: wire.Up, RTT: time.Millisecond}})
 	}
 	w.planner = New(Config{
-		View: w.view, Layers: keeper{w, 0}, Net: w, Rand: rand.New(rand.NewPCG(seed, 0)),
+		View: w.view, Layers: keeper{w, 0}, Net: wire.Over(w), Rand: rand.New(rand.NewPCG(seed, 0)),
 		Clock: func() clock.Instant {
 			if w.perReading > 0 { // other tests read it from several goroutines
 				w.now = w.now.Add(w.perReading)
@@ -170,9 +170,9 @@ func (w *world) start(req Request) *Search {
 
 var namingPledge = pledge.Pledge{Number: 1, Mirror: 1}
 
-func (w *world) Link(to wire.MachineID) wire.Link { return w.machine(to).link }
+func (w *world) Path(to wire.MachineID) wire.Path { return w.machine(to).link }
 
-func (w *world) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
+func (w *world) Carry(to wire.MachineID, _ wire.Kind, body []byte) bool {
 	if o := w.machine(to); !o.paused {
 		w.mail = append(w.mail, parcel{w.now.Mono + o.link.RTT + o.delay, to, slices.Clone(body)})
 	}

@@ -79,7 +79,7 @@ func (cs *calls) appendSpares(dst []wire.MachineID, c *call) []wire.MachineID {
 func (cs *calls) planHedge(now time.Duration, c *call) {
 	spares := cs.appendSpares(make([]wire.MachineID, 0, wire.MaxMachines), c)
 	c.spare = len(spares) > 0
-	if slices.ContainsFunc(spares, func(id wire.MachineID) bool { return cs.cfg.Net.Link(id).State != wire.Down }) {
+	if slices.ContainsFunc(spares, func(id wire.MachineID) bool { return cs.cfg.Net.Path(id).State != wire.Down }) {
 		c.hedgeAt = now + cs.routeTo(c.to).overdueAfter(now) + 6*cs.job.lag
 	}
 	cs.nextExpiry = min(cs.nextExpiry, c.hedgeAt)

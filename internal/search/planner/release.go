@@ -104,7 +104,7 @@ func (p *Planner) cancelLingering(to wire.MachineID, req ask.Request) {
 	if to != p.cfg.Self {
 		p.Stats.Releases.Add(1)
 	}
-	p.cfg.Net.Send(to, wire.Ask, req.Append(nil))
+	p.cfg.Net.Send(to, wire.ForRelease, req.Append(nil))
 }
 
 // releaser returns the Result.Release of a search with Linger that has ended. If no owner can be holding a record for

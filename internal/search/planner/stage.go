@@ -63,7 +63,7 @@ type network interface {
 // route is the state of the link to a machine, and how that machine has answered lately. It decides only whom to ask
 // and how long to wait, and never rules a member out.
 type route struct {
-	wire.Link
+	wire.Path
 	peer
 }
 

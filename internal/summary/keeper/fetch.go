@@ -154,7 +154,7 @@ func (k *Keeper) ask() {
 			f.source = k.pickSource(f, 0)
 		}
 		slowness := 1 + f.chunk()*(1+min(f.failures, 9))/timedBytes + min(max(f.failures-quickTries, 0), 9)
-		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Link(f.source.FirstMachine()).RTT
+		f.asking, f.due = true, k.now+askTimeout*time.Duration(slowness)+2*k.cfg.Net.Path(f.source.FirstMachine()).RTT
 		requests, bytes = requests+1, bytes+f.chunk()
 		k.startMessage(msgGet, f.owner, f.ref.Root, f.got)
 		k.send(f.source, k.out)
@@ -195,7 +195,7 @@ func (k *Keeper) startMessage(kind byte, id wire.NodeID, root manifest.Digest, o
 func (k *Keeper) send(to wire.NodeID, message []byte) {
 	const retained = 32 << 10
 	k.stats.BytesSent += uint64(len(message))
-	k.cfg.Net.Send(to.FirstMachine(), wire.Bulk, message)
+	k.cfg.Net.Send(to.FirstMachine(), wire.ForLayer, message)
 	if cap(k.out) > retained {
 		k.out = nil
 	}

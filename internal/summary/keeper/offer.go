@@ -71,7 +71,7 @@ func (k *Keeper) offer() {
 }
 
 func (k *Keeper) reachable(id wire.NodeID) bool {
-	return id != k.cfg.Self && k.cfg.Net.Link(id.FirstMachine()).State != wire.Down
+	return id != k.cfg.Self && k.cfg.Net.Path(id.FirstMachine()).State != wire.Down
 }
 
 func (k *Keeper) sendToGroup(group int, message []byte) {

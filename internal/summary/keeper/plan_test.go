@@ -14,12 +14,12 @@ import (
 // nowhere is a node with no layers of its own and no way to its peers.
 type nowhere struct{}
 
-func (nowhere) Send(wire.MachineID, wire.Kind, []byte) bool        { return false }
-func (nowhere) Link(wire.MachineID) wire.Link                      { return wire.Link{} }
+func (nowhere) Carry(wire.MachineID, wire.Kind, []byte) bool       { return false }
+func (nowhere) Path(wire.MachineID) wire.Path                      { return wire.Path{} }
 func (nowhere) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
 
 func lonely(t *testing.T, members *view.Table) *Keeper {
-	k, err := Open(Config{Own: nowhere{}, View: members, Net: nowhere{}, FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties})
+	k, err := Open(Config{Own: nowhere{}, View: members, Net: wire.Over(nowhere{}), FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -81,8 +81,8 @@ func (w *World) Heal() {
 	clear(w.cuts)
 }
 
-// Send implements wire.Net. A message can reach a later process than the one that it was meant for.
-func (p *process) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+// Carry implements wire.Carrier. A message can reach a later process than the one that it was meant for.
+func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	if p.chain == nil {
 		return false
 	}
@@ -143,7 +143,7 @@ func (p *process) receive(from *Node, kind wire.Kind, body []byte) {
 	}
 	// Across a fork, an honest relay can name a member by an ID that means another here.
 	id, _ := from.machineIn(p.chain.Current())
-	if err := p.role.Receive(id, kind, body); err != nil && !from.repeated && !p.node.world.forked {
+	if err := p.role.Receive(wire.ReturnAddress{Machine: id}, kind, body); err != nil && !from.repeated && !p.node.world.forked {
 		p.failed(err)
 	}
 }
@@ -211,10 +211,10 @@ func (p *process) part(id wire.NodeID, wait time.Duration) {
 	})
 }
 
-// Link implements wire.Net.
-func (p *process) Link(to wire.MachineID) wire.Link {
+// Path implements wire.Carrier.
+func (p *process) Path(to wire.MachineID) wire.Path {
 	w, peer := p.node.world, p.machineAt(to)
-	link := wire.Link{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
+	link := wire.Path{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}

@@ -119,7 +119,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
 		Home: n.disk.home, Data: n.disk.data,
-		Net: p, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
+		Net: wire.Over(p), Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,

@@ -370,7 +370,7 @@ func (s *story) report(search *Search) {
 		line += fmt.Sprintf(", %d outranked", unasked)
 	}
 	for _, n := range s.Nodes {
-		if slices.Contains(c.OutrankedArchives, n.Archive) && (!n.Running() || n.process.Reads() != nil || search.planner.process.Link(n.machineID()).State != wire.Up) {
+		if slices.Contains(c.OutrankedArchives, n.Archive) && (!n.Running() || n.process.Reads() != nil || search.planner.process.Path(n.machineID()).State != wire.Up) {
 			line += fmt.Sprintf(", n%d outranked while away", n.ID)
 		}
 	}

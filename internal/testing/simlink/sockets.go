@@ -64,19 +64,13 @@ func (s *Sockets) Link(node link.Node, random *rand.Rand) (err error) {
 func (s *Sockets) Exit() { s.kernel.Exit() }
 
 // Net returns the way to the other members.
-func (s *Sockets) Net() wire.Net { return net{s} }
-
-type net struct{ *Sockets }
-
-func (n net) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	return n.Links != nil && n.Links.Send(to, kind, body)
-}
-
-func (n net) Link(to wire.MachineID) wire.Link {
-	if n.Links == nil {
-		return wire.Link{State: wire.Down}
-	}
-	return n.Links.Link(to)
+func (s *Sockets) Net() wire.Net {
+	return wire.Switch(func(wire.MachineID) wire.Net {
+		if s.Links == nil {
+			return wire.Nowhere()
+		}
+		return s.Links
+	})
 }
 
 // Lag returns how long messages have lately waited for the process.

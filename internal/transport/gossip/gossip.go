@@ -261,10 +261,10 @@ func (g *Gossip) member(id wire.NodeID) bool {
 }
 
 // send sends g.out. A message that is dropped is not sent again: later notices and pulls make up for it.
-func (g *Gossip) send(to wire.NodeID, kind wire.Kind) {
+func (g *Gossip) send(to wire.NodeID, purpose wire.Purpose) {
 	const retained = 32 << 10
 	g.stats.BytesSent += uint64(len(g.out))
-	g.cfg.Net.Send(to.FirstMachine(), kind, g.out)
+	g.cfg.Net.Send(to.FirstMachine(), purpose, g.out)
 	if cap(g.out) > retained {
 		g.out, g.part = nil, nil
 	}

@@ -313,7 +313,7 @@ func TestLayersThatNoManifestListsAreFewAndSoonDropped(t *testing.T) {
 		l := b.Finish()[key.Slice()]
 		ref := l.Ref()
 		layer := l.AppendChunk(append([]byte{byte(owner.id), 1}, ref.Root[:]...), 0, ref.Size())
-		owner.Send(a.id.FirstMachine(), wire.Bulk, wire.AppendBlob([]byte{keeper.FirstMessage + 2}, wire.Field|wire.Blob, layer))
+		owner.Carry(a.id.FirstMachine(), wire.Bulk, wire.AppendBlob([]byte{keeper.FirstMessage + 2}, wire.Field|wire.Blob, layer))
 		n.run(10 * time.Millisecond)
 	}
 	if held := a.Stats().Kept.Layers; held != 3*summary.Slices {

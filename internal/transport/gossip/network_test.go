@@ -266,7 +266,7 @@ func (a *node) start() {
 	a.pub, a.view = a.publisher(), view.New(a.chain.Current())
 	var err error
 	a.Gossip, err = New(Config{
-		Self: a.id, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: a, FS: a.disk, KeptBytes: n.keptBytes,
+		Self: a.id, Key: n.alliance.Keys[a.id], Chain: a.chain, Publisher: timedPublisher{a.pub, a}, View: a.view, Net: wire.Over(a), FS: a.disk, KeptBytes: n.keptBytes,
 		Rand: rand.New(rand.NewPCG(n.rand.Uint64(), 0)), Wake: a.wake, RosterChanged: func(*roster.Roster) {},
 	})
 	if err != nil {
@@ -323,7 +323,7 @@ func (a *node) maintain() {
 	}
 }
 
-func (a *node) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+func (a *node) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	n := a.net
 	if body = bytes.Clone(body); n.tamper != nil {
 		body = n.tamper(a.id, to.Member(), body)
@@ -348,8 +348,8 @@ func (a *node) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	return true
 }
 
-// Link never says that a peer is down, which is the hardest case.
-func (a *node) Link(wire.MachineID) wire.Link { return wire.Link{State: wire.Up} }
+// Path never says that a peer is down, which is the hardest case.
+func (a *node) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }
 
 // write stores a record of new words, and returns one of them.
 func (a *node) write(words int) (word string) {

@@ -55,7 +55,7 @@ func newRing(r *roster.Roster, self wire.NodeID, seed int) ring {
 }
 
 func (g *Gossip) alive(id wire.NodeID) bool {
-	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Link(id.FirstMachine()).State != wire.Down
+	return g.peers[id].aliveUntil > g.now.Mono && g.cfg.Net.Path(id.FirstMachine()).State != wire.Down
 }
 
 // markAlive records an answer to something that we sent lag ago.
@@ -116,7 +116,7 @@ func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 			id = passed[r.cursor]
 		}
 		if g.link(id) == nil { // a link's own frames show whether it is alive
-			g.send(id, wire.Gossip)
+			g.send(id, wire.ForGossip)
 		}
 	}
 }
@@ -124,7 +124,7 @@ func (g *Gossip) ping(r *ring, passed []wire.NodeID) {
 func (g *Gossip) receivePing(from wire.NodeID, r *wire.Reader) {
 	if h, ok := readHeader(r); ok && len(g.links) < maxGuests {
 		g.out = (&header{timestamp: h.timestamp}).append(g.out[:0], msgPong)
-		g.send(from, wire.Gossip)
+		g.send(from, wire.ForGossip)
 	}
 }
 

@@ -159,7 +159,7 @@ func (g *Gossip) pull(l *link) {
 	}
 	l.pulls++
 	g.stats.Pulls += uint64(len(asked))
-	g.send(l.id, wire.Gossip)
+	g.send(l.id, wire.ForGossip)
 }
 
 // endRequests removes those of l's requests for which over is true, so that their origins can be pulled from other
@@ -193,12 +193,12 @@ func (g *Gossip) receivePull(from wire.NodeID, r *wire.Reader) {
 			return
 		}
 	}
-	lane := wire.Gossip
+	purpose := wire.ForGossip
 	if len(g.out) > maxPush {
-		lane = wire.Bulk
+		purpose = wire.ForManifest
 	}
 	g.charge(from, len(g.out))
-	g.send(from, lane)
+	g.send(from, purpose)
 }
 
 // addAnswer adds what a neighbour at position held lacks of an origin. have lists the parts of the manifest that it

@@ -78,7 +78,7 @@ func (g *Gossip) flush(l *link) {
 	clear(l.owedChoice)
 	l.sentAt, l.due = g.now.Mono, never
 	g.charge(l.id, len(g.out))
-	g.send(l.id, wire.Gossip)
+	g.send(l.id, wire.ForGossip)
 }
 
 // addOwed adds what the link is owed of one origin: our choice of subscription, and then at most one push or notice.

@@ -2,6 +2,8 @@ package link
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"tidewater/internal/transport/wire"
 )
@@ -27,15 +29,18 @@ const (
 
 // backlog is what one link has yet to send. A nil one is empty.
 type backlog struct {
-	lanes [laneCount][]message
+	lanes [laneCount][]waiting
 	held  [len(lanes)]int // by account
 }
 
-type message struct {
-	kind wire.Kind
-	rest []byte
-	cost int
+type waiting struct {
+	message
+	since time.Duration
+	cost  int
 }
+
+// late reports whether it is a request that has passed its deadline.
+func (w *waiting) late(now time.Duration) bool { return w.within != 0 && now-w.since >= w.within }
 
 // account is the kind, but that notes take the place of zero, which no message has.
 func account(kind wire.Kind) wire.Kind { return kind % noteKind }
@@ -52,29 +57,38 @@ func (b *backlog) hasRoom(kind wire.Kind, length int, total int64) bool {
 	return held+cost <= queueReserve || held+cost <= queueLimit && total <= sharedLimit || anySize && total <= hardLimit
 }
 
-// push queues a copy of body, and returns its cost.
-func (b *backlog) push(kind wire.Kind, body []byte) int {
-	lane, cost := &b.lanes[laneOf(kind)], len(body)+messageCost
-	*lane = append(*lane, message{kind, bytes.Clone(body), cost})
-	b.held[account(kind)] += cost
+// push queues a copy of a message, and returns its cost.
+func (b *backlog) push(now time.Duration, out message) int {
+	lane, cost := &b.lanes[laneOf(out.kind)], len(out.body)+messageCost
+	out.body = bytes.Clone(out.body)
+	*lane = append(*lane, waiting{out, now, cost})
+	b.held[account(out.kind)] += cost
 	return cost
 }
 
-// appendFrame appends the next frame of the most urgent lane, if there is one.
-// freed is the cost of the message, if that frame ends it.
-func (b *backlog) appendFrame(dst []byte) (frame []byte, freed int) {
-	for i, lane := range b.lanes {
-		if len(lane) == 0 {
-			continue
-		}
-		first := &lane[0]
-		if frame, first.rest = appendFrame(dst, first.kind, first.rest); len(first.rest) == 0 {
-			b.held[account(first.kind)] -= first.cost
-			freed, *first, b.lanes[i] = first.cost, message{}, lane[1:]
-		}
-		return frame, freed
+// first returns the oldest message of the most urgent lane. The backlog must not be empty.
+func (b *backlog) first() *waiting {
+	return &b.lanes[slices.IndexFunc(b.lanes[:], func(lane []waiting) bool { return len(lane) > 0 })][0]
+}
+
+// remove takes a message out of a lane, and returns its cost.
+func (b *backlog) remove(lane uint8, i int) int {
+	queue := b.lanes[lane]
+	gone := queue[i]
+	copy(queue[1:], queue[:i])
+	queue[0], b.lanes[lane] = waiting{}, queue[1:]
+	b.held[account(gone.kind)] -= gone.cost
+	return gone.cost
+}
+
+// abandon removes a request if it is there, and returns its cost.
+func (b *backlog) abandon(r wire.Request) int {
+	lane := laneOf(r.Purpose.Kind())
+	i := slices.IndexFunc(b.lanes[lane], func(w waiting) bool { return w.role == isRequest && w.use == use(r.Purpose) && w.name == r.ID })
+	if i < 0 {
+		return 0
 	}
-	return dst, 0
+	return b.remove(lane, i)
 }
 
 func (b *backlog) size() (total int) {

@@ -69,7 +69,7 @@ func (c *Conn) noteLocked(n note) {
 	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, noteHead+len(n.body)), byte(n.verb)), n.number)
 	b = append(append(b, byte(n.kind)), n.body...)
 	if l := c.link; l.backlog.hasRoom(noteKind, len(b), l.core.queued.Load()) {
-		c.streamLocked(noteKind, b)
+		c.streamLocked(message{kind: noteKind, use: forChase, body: b})
 	} else {
 		c.breakLocked(errNoRoom)
 	}
@@ -82,7 +82,7 @@ func (c *Conn) receiveNote(b []byte) error {
 	n := note{verb(b[0]), binary.LittleEndian.Uint64(b[1:]), wire.Kind(b[9]), b[noteHead:]}
 	news, err := c.takeNote(n)
 	if news {
-		c.link.core.deliver(c.link.id, n.kind, n.body)
+		c.link.core.deliver(wire.ReturnAddress{Machine: c.link.id}, n.kind, n.body)
 	}
 	return err
 }

@@ -13,7 +13,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// Node is what the links serve. Every field but IsRequest and Parted is required.
+// Node is what the links serve. Every field but Parted is required.
 // Its functions are called from a Host's events, with no lock held.
 type Node struct {
 	Key ed25519.PrivateKey
@@ -26,10 +26,7 @@ type Node struct {
 	// Handle takes each message. body is valid only during the call. While it
 	// runs, that one connection is not read, or for a datagram no other datagram.
 	// A host runs only so many calls at once, so it must not wait for another message.
-	Handle func(from wire.MachineID, kind wire.Kind, body []byte)
-	// IsRequest reports whether a message will soon be answered by one other: an Ask by an Answer, and
-	// the rest by their own kind. Such pairs may go as datagrams. A wrong guess costs only time.
-	IsRequest func(kind wire.Kind, body []byte) bool
+	Handle func(from wire.ReturnAddress, kind wire.Kind, body []byte)
 	// LinkDown reports that a connection broke or a dial failed, so messages to
 	// and from that peer may be lost. It never runs inside a call of wire.Net.
 	LinkDown func(wire.MachineID)
@@ -163,14 +160,14 @@ func rekeyed(old *roster.Roster, is roster.Machine) bool {
 	return !is.ID.IsFirst() && !was.Key.Equal(is.Key)
 }
 
-// Link reports what is known of the way to a peer. It takes no lock.
-func (m *Core) Link(to wire.MachineID) wire.Link {
+// Path reports what is known of the way to a peer. It takes no lock.
+func (m *Core) Path(to wire.MachineID) wire.Path {
 	l := m.linkTo(to)
 	if l == nil {
-		return wire.Link{State: wire.Down}
+		return wire.Path{State: wire.Down}
 	}
 	state := l.state()
-	return wire.Link{State: state, RTT: l.roundTrip(), Unsupported: state != wire.Up && l.unsupported.Load()}
+	return wire.Path{State: state, RTT: l.roundTrip(), Unsupported: state != wire.Up && l.unsupported.Load()}
 }
 
 func (m *Core) linkTo(id wire.MachineID) *link {

@@ -173,7 +173,7 @@ func (c *Conn) takeAnswer(b []byte) error {
 	d.finishLocked()
 	l.installLocked(c)
 	if l.conn == c {
-		c.tryLocked()
+		c.tryAheadLocked()
 	}
 	l.core.warmer.noteHandshake(l.core.now()-d.reached, l.roundTrip())
 	return nil

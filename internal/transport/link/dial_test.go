@@ -23,7 +23,7 @@ func TestCrossedDialsLoseNothingInAnyOrder(t *testing.T) {
 		}
 		for _, m := range all {
 			for to := range wire.MachineID(n) {
-				m.Send(to, wire.Gossip, nil)
+				m.Send(to, wire.ForGossip, nil)
 			}
 		}
 		w.run(time.Minute)
@@ -39,6 +39,20 @@ func TestCrossedDialsLoseNothingInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestADialThatIsDeclinedInFavourOfOneThatFailsIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 2, 1)
+	lower, higher := w.start(0), w.start(1)
+	lower.warmer.stop()
+	rival := &Dial{link: lower.linkTo(1), greeted: true, stopLocked: func() {}}
+	rival.link.dial = rival // which hangs
+	higher.Send(0, wire.ForGossip, nil)
+	w.until("it is declined twice", func() bool { return lower.Stats().Crossed == 2 })
+	rival.greeted = false
+	if lower.next(); len(higher.downs) > 0 || higher.dials != 3 {
+		t.Errorf("%d breaks in %d dials", len(higher.downs), higher.dials)
+	}
+}
+
 func TestADeadMachineDrawsFewDialsAndIsFoundWhenItReturns(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	survivor, victim := w.pair()
@@ -50,15 +64,15 @@ func TestADeadMachineDrawsFewDialsAndIsFoundWhenItReturns(t *testing.T) {
 	}
 	before = survivor.dials
 	for range 1000 {
-		survivor.Send(1, wire.Gossip, nil)
+		survivor.Send(1, wire.ForGossip, nil)
 		w.run(time.Millisecond)
 	}
 	if busy := survivor.dials - before; busy < 8 || busy > 12 {
 		t.Errorf("%d dials in a second of messages", busy)
 	}
 	w.start(1).warmer.stop() // so that it does not dial
-	if w.run(time.Second + 10*w.oneWay); survivor.Link(1).State != wire.Up {
-		t.Errorf("the link is %+v", survivor.Link(1))
+	if w.run(time.Second + 10*w.oneWay); survivor.Path(1).State != wire.Up {
+		t.Errorf("the link is %+v", survivor.Path(1))
 	}
 }
 
@@ -68,7 +82,7 @@ func TestAHandshakeThatStallsIsGivenUp(t *testing.T) {
 	paused.warmer.stop()
 	paused.paused = true
 	node := w.start(0)
-	node.Send(1, wire.Gossip, nil)
+	node.Send(1, wire.ForGossip, nil)
 	if w.run(HandshakeTimeout - time.Second); len(node.downs) > 0 || paused.Stats().Handshakes != 1 {
 		t.Fatalf("before the timeout there are %d breaks, and %+v", len(node.downs), paused.Stats())
 	}
@@ -98,7 +112,7 @@ func TestALinkAgreesOnAVersionOrSaysThatThereIsNone(t *testing.T) {
 		w := newWorld(t, 2, 1)
 		ours, theirs := w.start(0), w.start(1, func(m *Core) { m.speaks = speaks })
 		w.run(3 * time.Second)
-		for _, link := range []wire.Link{ours.Link(1), theirs.Link(0)} {
+		for _, link := range []wire.Path{ours.Path(1), theirs.Path(0)} {
 			if (link.State == wire.Up) != talks || link.Unsupported == talks {
 				t.Errorf("with a peer that speaks %v, the link is %+v", speaks, link)
 			}

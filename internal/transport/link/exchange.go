@@ -56,11 +56,9 @@ type exchanges struct {
 	drafts unfinished
 }
 
-// debt is a peer's request whose sender waits for a datagram. Any message of the right kind pays it,
-// since what a reply answers is for its body to say.
+// debt is a peer's request whose sender waits for a datagram.
 type debt struct {
 	number  uint64
-	kind    wire.Kind
 	arrived time.Duration
 }
 
@@ -74,13 +72,6 @@ type request struct {
 	timer    Timer
 	overdue  bool
 	extended bool // its timer has been set a second time
-}
-
-func replyKind(request wire.Kind) wire.Kind {
-	if request == wire.Ask {
-		return wire.Answer
-	}
-	return request
 }
 
 // exchangesLocked returns nil if the connection can have none. They use the connection's own
@@ -102,14 +93,14 @@ func (c *Conn) exchangesLocked() *exchanges {
 
 // exchangeLocked sends a message as a request or a reply, or reports that it must take the stream.
 // The connection may have broken by then.
-func (c *Conn) exchangeLocked(kind wire.Kind, body []byte) bool {
-	if isRequest := c.link.core.cfg.IsRequest; isRequest != nil && isRequest(kind, body) {
-		return c.requestLocked(kind, body)
+func (c *Conn) exchangeLocked(out message) bool {
+	if out.role == isRequest {
+		return c.requestLocked(out)
 	}
-	return c.exchanges != nil && c.replyLocked(kind, body)
+	return out.role == isReply && c.exchanges != nil && c.replyLocked(out)
 }
 
-func (c *Conn) requestLocked(kind wire.Kind, body []byte) bool {
+func (c *Conn) requestLocked(out message) bool {
 	m, x := c.link.core, c.exchangesLocked()
 	if x == nil || !x.hasRoom() {
 		return false
@@ -122,11 +113,11 @@ func (c *Conn) requestLocked(kind wire.Kind, body []byte) bool {
 	if m.awaited.Load() >= int64(m.cfg.Port.Buffer()/replyRoom) {
 		return false
 	}
-	if x.last++; !c.postLocked(label{number: x.last}, letter{kind: kind, body: body}) {
+	if x.last++; !c.postLocked(label{number: x.last}, letter{kind: out.kind, body: out.body}, out.use) {
 		return false
 	}
 	r := m.requests.Get().(*request)
-	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, kind, append(r.body[:0], body...), now, false
+	r.conn, r.number, r.kind, r.body, r.sent, r.extended = c, x.last, out.kind, append(r.body[:0], out.body...), now, false
 	rtt := c.link.roundTrip()
 	if patience := max(rtt+rtt/8+replySlack+2*x.held, minPatience); r.timer == nil {
 		r.timer = m.cfg.Host.AfterFunc(patience, r.chase)
@@ -147,27 +138,37 @@ func (x *exchanges) hasRoom() bool {
 // tryLocked sends a trial if one is needed and due.
 func (c *Conn) tryLocked() {
 	m := c.link.core
-	if m.cfg.IsRequest == nil {
-		return
-	}
 	if x, now := c.exchangesLocked(), m.now(); x != nil && !x.proven && x.hasRoom() && now >= x.nextTrial {
 		x.nextTrial, x.failures = now+firstTrialWait<<x.failures, min(x.failures+1, maxFailures)
 		x.last++
 		x.trial = x.last
-		c.postLocked(label{number: x.trial}, letter{})
+		c.postLocked(label{number: x.trial}, letter{}, forTrial)
 	}
 }
 
-func (c *Conn) replyLocked(kind wire.Kind, body []byte) bool {
+// tryAheadLocked sends a trial before there is a request to need it. A mirror makes no requests.
+func (c *Conn) tryAheadLocked() {
+	if c.link.core.self.IsFirst() {
+		c.tryLocked()
+	}
+}
+
+// exchangeName is the Exchange of the return address of a request with this number. Each connection counts from one,
+// so the name also says which connection is meant.
+func (l *link) exchangeName(number uint64) uint64 {
+	return uint64(l.connections)*(maxNumber+1) + number
+}
+
+func (c *Conn) replyLocked(out message) bool {
 	m, x := c.link.core, c.exchanges
-	i := slices.IndexFunc(x.owed, func(d debt) bool { return d.kind == kind })
+	i := slices.IndexFunc(x.owed, func(d debt) bool { return c.link.exchangeName(d.number) == out.name })
 	if i < 0 {
 		return false
 	}
 	d, now := x.owed[i], m.now()
 	x.owed = slices.Delete(x.owed, i, i+1)
-	reply := letter{kind, now - d.arrived, body}
-	if len(body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply) {
+	reply := letter{out.kind, now - d.arrived, out.body}
+	if len(out.body) < maxLetter && m.replies.keep(now, x, d.number, reply) && c.postLocked(label{d.number, true}, reply, out.use) {
 		return true
 	}
 	c.noteLocked(note{verb: hadCome, number: d.number})
@@ -176,7 +177,7 @@ func (c *Conn) replyLocked(kind wire.Kind, body []byte) bool {
 
 // postLocked reports whether the kernel took enough datagrams for the letter to arrive.
 // A label may be posted only once, whatever the outcome, since it makes the nonces.
-func (c *Conn) postLocked(name label, l letter) bool {
+func (c *Conn) postLocked(name label, l letter, u use) bool {
 	m, x := c.link.core, c.exchanges
 	if x.limit == 0 {
 		x.limit = c.stream.SegmentSize()
@@ -188,9 +189,14 @@ func (c *Conn) postLocked(name label, l letter) bool {
 		return false
 	}
 	whole := divideUp(letterHead+len(l.body), p.size-overhead)
-	if m.cfg.Port.Send(x.from, x.to, p.encrypted, p.size) < whole {
+	took := m.cfg.Port.Send(x.from, x.to, p.encrypted, p.size)
+	if took < whole {
+		m.sent.add(u, 0, took*p.size)
 		x.limit = 0 // the path may have narrowed
 		return false
+	}
+	if m.sent.add(u, 1, whole*p.size); took > whole {
+		m.sent.add(forParity, took-whole, (took-whole)*p.size)
 	}
 	return true
 }
@@ -239,39 +245,40 @@ func (m *Core) ReceiveDatagram(datagram []byte, waited time.Duration) {
 		return
 	}
 	now := m.now()
-	if got, ok := l.open(h, datagram, now-min(max(waited, 0), AckTimeout)); ok {
+	if got, exchange, ok := l.open(h, datagram, now-min(max(waited, 0), AckTimeout)); ok {
 		m.noteWait(now, waited)
-		m.deliver(l.id, got.kind, got.body)
+		m.deliver(wire.ReturnAddress{Machine: l.id, Exchange: exchange}, got.kind, got.body)
 	}
 }
 
-// open returns the letter that a datagram completes, unless it is forged or has come before.
-func (l *link) open(h header, datagram []byte, arrived time.Duration) (got letter, ok bool) {
+// open returns the letter that a datagram completes, unless it is forged or has come before. For a request it also returns its exchangeName.
+func (l *link) open(h header, datagram []byte, arrived time.Duration) (got letter, exchange uint64, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c := l.conn
 	if c == nil || h.dialler == c.dialled {
-		return got, false
+		return got, 0, false
 	}
 	x := c.exchangesLocked()
 	if x == nil || !x.awaits(h.label) {
-		return got, false
+		return got, 0, false
 	}
 	encrypted := datagram[headerSize:]
 	piece, err := x.aead.Open(encrypted[:0], datagram[:headerSize], encrypted, nil)
 	if err != nil {
-		return got, false
+		return got, 0, false
 	}
 	whole := x.drafts.add(h, piece)
 	if whole == nil {
-		return got, false
+		return got, 0, false
 	}
 	if got = parseLetter(whole); h.reply {
 		c.takeReplyLocked(h.number, got.held, arrived)
 	} else {
 		c.takeRequestLocked(h.number, got.kind, arrived)
+		exchange = l.exchangeName(h.number)
 	}
-	return got, true
+	return got, exchange, true
 }
 
 func (x *exchanges) awaits(l label) bool {
@@ -284,14 +291,14 @@ func (x *exchanges) awaits(l label) bool {
 func (c *Conn) takeRequestLocked(number uint64, kind wire.Kind, arrived time.Duration) {
 	x := c.exchanges
 	if x.seen.add(number); !knownKind(kind) {
-		c.postLocked(label{number, true}, letter{})
-		c.tryLocked()
+		c.postLocked(label{number, true}, letter{}, forTrial)
+		c.tryAheadLocked()
 		return
 	}
 	if len(x.owed) == windowSize { // no sound peer has so many open
 		x.owed = slices.Delete(x.owed, 0, 1)
 	}
-	x.owed = append(x.owed, debt{number, replyKind(kind), arrived})
+	x.owed = append(x.owed, debt{number, arrived})
 }
 
 // takeReplyLocked also measures the round trip, since the stream may now be too quiet to. It takes the

@@ -12,10 +12,12 @@ import (
 // exchange sends an ask and answers it.
 func exchange(asker, owner *machine, ask, answer []byte) {
 	asker.Helper()
-	if !asker.Send(owner.self, wire.Ask, ask) || !bytes.Equal(owner.next().body, ask) {
+	asker.ask(owner.self, ask)
+	got := owner.next()
+	if !bytes.Equal(got.body, ask) {
 		asker.Fatal("the ask did not arrive")
 	}
-	if !owner.Send(asker.self, wire.Answer, answer) || !bytes.Equal(asker.next().body, answer) {
+	if !owner.answer(got, answer) || !bytes.Equal(asker.next().body, answer) {
 		asker.Fatal("the answer did not arrive")
 	}
 }
@@ -74,9 +76,8 @@ func TestAReplyThatIsLostForGoodEndsTheConnection(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	asker, owner := w.pair()
 	owner.meddle = dropAll
-	asker.Send(1, wire.Ask, nil)
-	owner.next()
-	owner.Send(0, wire.Answer, nil)
+	asker.ask(1, nil)
+	owner.answer(owner.next(), nil)
 	for range 2 {
 		owner.replies.keep(owner.replies.young.began+keepReplies, nil, 0, letter{})
 	}
@@ -89,7 +90,7 @@ func TestAPausedPeerTakesFewDatagramsAndLosesNothing(t *testing.T) {
 	owner.paused = true
 	const asks = 500
 	for i := range uint32(asks) {
-		asker.Send(1, wire.Ask, binary.LittleEndian.AppendUint32(nil, i))
+		asker.ask(1, binary.LittleEndian.AppendUint32(nil, i))
 	}
 	w.until("all are chased", func() bool { return asker.awaited.Load() == 0 })
 	owner.resume()
@@ -106,10 +107,9 @@ func TestAPausedPeerTakesFewDatagramsAndLosesNothing(t *testing.T) {
 func TestAnAskerThatIsBehindWaitsALittleLongerBeforeItChases(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	asker, owner := w.pair()
-	asker.Send(1, wire.Ask, nil)
+	asker.ask(1, nil)
 	asker.paused = true
-	owner.next()
-	owner.Send(0, wire.Answer, nil)
+	owner.answer(owner.next(), nil)
 	w.run(minPatience + replySlack/2)
 	asker.resume()
 	if w.run(time.Second); len(asker.inbox) != 1 || asker.Stats().Chased > 0 {
@@ -126,7 +126,7 @@ func TestDatagramsOfAnEarlierConnectionAreRefused(t *testing.T) {
 	asker.meddle = nil
 	asker.linkTo(1).conn.breakLocked(errReplaced)
 	w.until("the link is up again", func() bool {
-		return len(owner.downs) > 0 && asker.Link(1).State == wire.Up && owner.Link(0).State == wire.Up
+		return len(owner.downs) > 0 && asker.Path(1).State == wire.Up && owner.Path(0).State == wire.Up
 	})
 	for _, flip := range []byte{0, diallerFlag} {
 		d := bytes.Clone(old)
@@ -142,7 +142,7 @@ func TestChasesFindRoomBehindOtherLinksBacklogs(t *testing.T) {
 	var b backlog
 	long, notes := make([]byte, noteHead+maxLetter), 0
 	for ; b.hasRoom(noteKind, len(long), 2*sharedLimit+int64(b.size())); notes++ {
-		b.push(noteKind, long)
+		b.push(0, message{kind: noteKind, body: long})
 	}
 	if notes < 2*windowSize || b.size() > 2*noteLimit {
 		t.Errorf("%d notes were queued, in %d bytes", notes, b.size())
@@ -172,17 +172,17 @@ func playLossy(t *testing.T, seed uint64) (trace uint64) {
 				forward(d)
 			}
 		}
-		m.cfg.Handle = func(from wire.MachineID, kind wire.Kind, body []byte) {
+		m.cfg.Handle = func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			if came[i][kind][binary.LittleEndian.Uint32(body)]++; !bytes.Equal(body, bytes.Repeat(body[:4], len(body)/4)) {
 				t.Fatalf("seed %d: a message changed", seed)
 			}
 			if answer := bytes.Repeat(body, 2); kind == wire.Ask {
-				w.AfterFunc(time.Duration(w.random.Int64N(1<<w.random.IntN(29))), func() { m.Send(from, wire.Answer, answer) })
+				w.AfterFunc(time.Duration(w.random.Int64N(1<<w.random.IntN(29))), func() { m.Reply(from, wire.ForAsk, answer) })
 			}
 		}
 		for n := range uint32(asks) {
 			ask := bytes.Repeat(binary.LittleEndian.AppendUint32(nil, n), 1+w.random.IntN(1<<w.random.IntN(13)))
-			w.AfterFunc(time.Duration(n)*20*time.Millisecond, func() { m.Send(1-m.self, wire.Ask, ask) })
+			w.AfterFunc(time.Duration(n)*20*time.Millisecond, func() { m.ask(1-m.self, ask) })
 		}
 	}
 	w.run(time.Minute)

@@ -14,7 +14,7 @@ import (
 )
 
 func connInto(m *Core, handle func(wire.Kind, []byte)) *Conn {
-	m.cfg.Handle = func(_ wire.MachineID, kind wire.Kind, body []byte) { handle(kind, body) }
+	m.cfg.Handle = func(_ wire.ReturnAddress, kind wire.Kind, body []byte) { handle(kind, body) }
 	return &Conn{link: &link{core: m}}
 }
 
@@ -27,8 +27,13 @@ func TestInterleavedLanesKeepTheirMessages(t *testing.T) {
 		if i < 5000 && random.IntN(4) == 0 {
 			kind, body := wire.Gossip+wire.Kind(random.IntN(5)), bytes.Repeat([]byte{byte(i)}, random.IntN(5*maxPayload))
 			sent[laneOf(kind)] = append(sent[laneOf(kind)], string(body))
-			b.push(kind, body)
-		} else if frame, _ := b.appendFrame(nil); frame != nil {
+			b.push(0, message{kind: kind, body: body})
+		} else if b.size() > 0 {
+			first := b.first()
+			frame, rest := appendFrame(nil, first.kind, first.body)
+			if first.body = rest; len(rest) == 0 {
+				b.remove(laneOf(first.kind), 0)
+			}
 			if err := c.receiveFrame(frame); err != nil {
 				t.Fatal(err)
 			}
@@ -60,7 +65,7 @@ func TestEndlessMessagesAreCutOff(t *testing.T) {
 func TestBadFrameEndsOnlyThatConnection(t *testing.T) {
 	w := newWorld(t, 2, 1)
 	bad, node := w.pair()
-	bad.linkTo(1).conn.streamLocked(0, nil)
+	bad.linkTo(1).conn.streamLocked(message{})
 	w.until("both ends report the link down", func() bool { return len(bad.downs) > 0 && len(node.downs) > 0 })
 	if n := node.Stats().Violations; n != 1 {
 		t.Errorf("%d violations", n)
@@ -101,7 +106,7 @@ func TestLargeAnswersQueueUpAndLeaveRoomForAsks(t *testing.T) {
 	var b backlog
 	page, pages := make([]byte, 3<<20), 0
 	for ; b.hasRoom(wire.Answer, len(page), int64(b.size())); pages++ {
-		if b.push(wire.Answer, page); !b.hasRoom(wire.Ask, 100, int64(b.size())) {
+		if b.push(0, message{kind: wire.Answer, body: page}); !b.hasRoom(wire.Ask, 100, int64(b.size())) {
 			t.Fatalf("an ask is dropped behind %d pages", pages+1)
 		}
 	}

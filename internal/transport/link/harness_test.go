@@ -35,6 +35,7 @@ type world struct {
 	window         int // the bytes that a stream's socket takes before the other end reads them
 	machines       map[netip.Addr]*machine
 	trace          uint64 // of all that was sent, and when
+	bytes          uint64 // of that, encrypted
 }
 
 func addrOf(id int) string {
@@ -108,7 +109,7 @@ func (w *world) until(what string, holds func() bool) {
 }
 
 type delivery struct {
-	from wire.MachineID
+	from wire.ReturnAddress
 	kind wire.Kind
 	body []byte
 }
@@ -135,7 +136,7 @@ func (w *world) start(id int, adjust ...func(*Core)) *machine {
 	var err error
 	m.Core, err = New(Config{Host: m, Port: port{m}, Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Node: Node{
 		Key: w.Keys[id], Chain: chain, Log: slog.New(slog.DiscardHandler),
-		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
+		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			m.inbox = append(m.inbox, delivery{from, kind, bytes.Clone(body)})
 		},
 		LinkDown: func(id wire.MachineID) { m.downs = append(m.downs, id) },
@@ -144,7 +145,6 @@ func (w *world) start(id int, adjust ...func(*Core)) *machine {
 			m.SetRoster(chain.Current())
 			return err
 		},
-		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
 	}})
 	if err != nil {
 		w.Fatal(err)
@@ -161,6 +161,12 @@ func (m *machine) stop() {
 	m.Close()
 	delete(m.machines, m.addr)
 }
+
+func (m *machine) ask(to wire.MachineID, body []byte) bool {
+	return m.Request(wire.Request{To: to, Purpose: wire.ForAsk}, body)
+}
+
+func (m *machine) answer(ask delivery, body []byte) bool { return m.Reply(ask.from, wire.ForAsk, body) }
 
 func (m *machine) next() delivery {
 	m.Helper()
@@ -215,6 +221,7 @@ func (p port) Unread() bool { return len(p.unread) > 0 }
 
 func (p port) Send(_ netip.Addr, to netip.AddrPort, b []byte, size int) int {
 	p.trace = xxh3.HashSeed(b, p.trace+uint64(p.world.now))
+	p.bytes += uint64(len(b))
 	forward := func(d []byte) {
 		d = bytes.Clone(d)
 		p.AfterFunc(p.oneWay, func() {
@@ -282,6 +289,7 @@ func (s *stream) take(records [][]byte) error {
 			s.machine.Fatalf("a record of %d bytes", len(r))
 		}
 		s.machine.trace = xxh3.HashSeed(r, s.machine.trace+uint64(s.machine.world.now))
+		s.machine.bytes += uint64(len(r) + RecordOverhead)
 		s.unsent = append(s.unsent, bytes.Clone(r))
 	}
 	s.transmit()

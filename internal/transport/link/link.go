@@ -39,6 +39,8 @@ type link struct {
 	outage  *outage  // nil unless Down
 	addr    string
 	retired bool
+	// connections counts those that it has had, and may wrap.
+	connections uint16
 }
 
 // outage paces the redials of a link that is down.
@@ -71,6 +73,7 @@ func (l *link) installLocked(c *Conn) {
 	l.stopDialingLocked()
 	c.endHandshake()
 	l.conn, c.handshake = c, nil
+	l.connections++
 	l.status.Store(uint32(wire.Up))
 	l.rtt.Store(int64(c.stream.RoundTrip()))
 	l.core.connected.Add(1)

@@ -33,7 +33,7 @@ func (c *Conn) receiveFrame(frame []byte) error {
 		}
 	}
 	if kind != noteKind {
-		m.deliver(c.link.id, kind, body)
+		m.deliver(wire.ReturnAddress{Machine: c.link.id}, kind, body)
 	} else if err := c.receiveNote(body); err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *Conn) receiveFrame(frame []byte) error {
 }
 
 // deliver hands a message over, unless its kind is of a later release.
-func (m *Core) deliver(from wire.MachineID, kind wire.Kind, body []byte) {
+func (m *Core) deliver(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 	if knownKind(kind) {
 		m.received[kind].Add(1)
 		m.cfg.Handle(from, kind, body)

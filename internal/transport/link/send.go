@@ -2,6 +2,7 @@ package link
 
 import (
 	"sync"
+	"time"
 
 	"tidewater/internal/transport/wire"
 )
@@ -28,67 +29,132 @@ func newBurst() *burst {
 	return b
 }
 
-func (b *burst) full() bool { return len(b.bytes)+len(b.frames)*RecordOverhead >= burstSize }
+// size is what the frames take once they are encrypted.
+func (b *burst) size() int  { return len(b.bytes) + len(b.frames)*RecordOverhead }
+func (b *burst) full() bool { return b.size() >= burstSize }
 
-// add takes the burst's bytes with one frame appended.
-func (b *burst) add(grown []byte) { b.frames, b.bytes = append(b.frames, grown[len(b.bytes):]), grown }
+// fill takes frames from a message until it is full, and reports whether the message has more.
+// The message is then no longer a request, since one that has begun must be finished.
+func (b *burst) fill(out *message, sent *traffic) (more bool) {
+	before, whole := b.size(), 0
+	out.role, out.within = oneWay, 0
+	for more = true; more && !b.full(); more = len(out.body) > 0 {
+		start := len(b.bytes)
+		b.bytes, out.body = appendFrame(b.bytes, out.kind, out.body)
+		b.frames = append(b.frames, b.bytes[start:])
+	}
+	if !more {
+		whole = 1
+	}
+	sent.add(out.use, whole, b.size()-before)
+	return more
+}
+
+// message is one on its way out.
+type message struct {
+	kind wire.Kind
+	use  use
+	role role
+	// name is a request's ID, or the Exchange of a reply's return address.
+	name   uint64
+	within time.Duration // as in wire.Request
+	body   []byte        // in a backlog, what is left of it
+}
+
+type role uint8
+
+const (
+	oneWay role = iota
+	isRequest
+	isReply
+)
 
 // Send writes body to the socket if that would not block, and otherwise queues
 // a copy. It reports false if the message was dropped: the queue is full, to is
 // not another member, or its link is down and a dial has only just failed.
 // After true, a message is either delivered or followed by LinkDown.
-func (m *Core) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
-	if l := m.linkTo(to); l == nil || !knownKind(kind) || len(body) > wire.MaxBody || !l.send(kind, body) {
+func (m *Core) Send(to wire.MachineID, purpose wire.Purpose, body []byte) bool {
+	return m.send(to, message{kind: purpose.Kind(), use: use(purpose), body: body})
+}
+
+// Request is like Send, but may use datagrams. A request that is abandoned or past its deadline may be dropped with no LinkDown.
+func (m *Core) Request(r wire.Request, body []byte) bool {
+	return m.send(r.To, message{kind: r.Purpose.Kind(), use: use(r.Purpose), role: isRequest, name: r.ID, within: r.Within, body: body})
+}
+
+// Reply is like Send, but uses datagrams if its request did.
+func (m *Core) Reply(to wire.ReturnAddress, purpose wire.Purpose, body []byte) bool {
+	return m.send(to.Machine, message{kind: purpose.ReplyKind(), use: replyUse(purpose), role: isReply, name: to.Exchange, body: body})
+}
+
+// Abandon drops a request that is still waiting for its first frame. One that has left as a datagram is chased like
+// any other: the peer's window must hear of every number, and a member of 0.3.0 may put another reply under it.
+func (m *Core) Abandon(r wire.Request) {
+	if l := m.linkTo(r.To); l != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.backlog != nil {
+			l.freeLocked(l.backlog.abandon(r))
+		}
+	}
+}
+
+func (m *Core) send(to wire.MachineID, out message) bool {
+	if l := m.linkTo(to); l == nil || len(out.body) > wire.MaxBody || !l.send(out) {
 		m.dropped.Add(1)
 		return false
 	}
 	return true
 }
 
-func (l *link) send(kind wire.Kind, body []byte) bool {
+func (l *link) send(out message) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.retired || !l.backlog.hasRoom(kind, len(body), l.core.queued.Load()) {
+	if l.retired || !l.backlog.hasRoom(out.kind, len(out.body), l.core.queued.Load()) {
 		return false
 	}
 	if c := l.conn; c != nil {
-		return c.exchangeLocked(kind, body) || l.conn == c && c.streamLocked(kind, body)
+		return c.exchangeLocked(out) || l.conn == c && c.streamLocked(out)
 	}
 	if l.dial == nil && l.outage != nil && l.core.now() < l.outage.quietUntil {
 		return false
 	}
-	l.queueLocked(kind, body)
+	l.queueLocked(out)
 	l.dialLocked(firm)
 	return true
 }
 
-func (l *link) queueLocked(kind wire.Kind, body []byte) {
+func (l *link) queueLocked(out message) {
 	if l.backlog == nil {
 		l.backlog = new(backlog)
 	}
-	l.core.queued.Add(int64(l.backlog.push(kind, body)))
+	l.core.queued.Add(int64(l.backlog.push(l.core.now(), out)))
+}
+
+// freeLocked accounts for bytes that have left the backlog.
+func (l *link) freeLocked(cost int) {
+	l.core.queued.Add(-int64(cost))
+	if l.backlog.size() == 0 {
+		l.backlog = nil
+	}
 }
 
 // streamLocked sends a message over the connection, and reports false if that broke it.
 // The common case is one write, on the caller's goroutine. Refill takes whatever that leaves.
-func (c *Conn) streamLocked(kind wire.Kind, body []byte) bool {
+func (c *Conn) streamLocked(out message) bool {
 	l := c.link
 	if c.busy {
-		l.queueLocked(kind, body)
+		l.queueLocked(out)
 		return true
 	}
 	b := newBurst()
 	defer bursts.Put(b)
-	for first := true; first || len(body) > 0 && !b.full(); first = false {
-		var grown []byte
-		grown, body = appendFrame(b.bytes, kind, body)
-		b.add(grown)
-	}
-	if !c.writeLocked(b.frames, len(body) > 0) {
+	more := b.fill(&out, &l.core.sent)
+	if !c.writeLocked(b.frames, more) {
 		return false
 	}
-	if len(body) > 0 {
-		l.queueLocked(kind, body)
+	if more {
+		l.queueLocked(out)
 	}
 	if c.sends++; c.sends%sendsPerRoundTripReading == 0 && (c.exchanges == nil || !c.exchanges.proven) {
 		l.rtt.Store(int64(c.stream.RoundTrip()))
@@ -132,12 +198,10 @@ func (c *Conn) Refill(err error, take func(records [][]byte) error) bool {
 
 // nextBurstLocked moves frames from the backlog to b, and returns them.
 func (l *link) nextBurstLocked(b *burst) [][]byte {
-	for l.backlog != nil && !b.full() {
-		grown, freed := l.backlog.appendFrame(b.bytes)
-		b.add(grown)
-		l.core.queued.Add(-int64(freed))
-		if l.backlog.size() == 0 {
-			l.backlog = nil
+	for now := l.core.now(); l.backlog != nil && !b.full(); {
+		first := l.backlog.first()
+		if first.late(now) || !b.fill(&first.message, &l.core.sent) {
+			l.freeLocked(l.backlog.remove(laneOf(first.kind), 0))
 		}
 	}
 	return b.frames

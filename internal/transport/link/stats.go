@@ -15,6 +15,8 @@ type Stats struct {
 	// QueuedBytes wait to be sent, and AssemblingBytes are of messages that have partly arrived.
 	QueuedBytes, AssemblingBytes int64
 
+	// Sent lists the purposes for which anything has been sent.
+	Sent []Traffic
 	// Received counts messages, by wire.Kind.
 	Received [wire.Bulk + 1]uint64
 	// Dropped counts the messages that Send refused.
@@ -32,6 +34,7 @@ type Stats struct {
 }
 
 type counters struct {
+	sent                                                          traffic
 	queued, assembling                                            atomic.Int64
 	received                                                      [wire.Bulk + 1]atomic.Uint64
 	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
@@ -41,7 +44,7 @@ type counters struct {
 // Stats reads the gauges and counters.
 func (m *Core) Stats() Stats {
 	s := Stats{
-		Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
+		Sent: m.sent.read(), Handshakes: m.handshakes.count(), QueuedBytes: m.queued.Load(), AssemblingBytes: m.assembling.Load(), Dropped: m.dropped.Load(),
 		Connected: m.connected.Load(), Crossed: m.crossed.Load(), FailedDials: m.failedDials.Load(),
 		Refused: m.refused.Load(), Violations: m.violations.Load(),
 		Exchanged: m.exchanged.Load(), Chased: m.chased.Load(), Lost: m.lost.Load(),

@@ -39,7 +39,7 @@ func TestTheWarmerKeepsFewDialsWorkingAndTakesUpNewMembers(t *testing.T) {
 	if err := first.cfg.CatchUp(entry); err != nil {
 		t.Fatal(err)
 	}
-	w.until("the newcomer is linked", func() bool { return first.Link(members).State == wire.Up })
+	w.until("the newcomer is linked", func() bool { return first.Path(members).State == wire.Up })
 }
 
 func TestIdleRedialsWaitOutCongestionButAMessageDoesNot(t *testing.T) {
@@ -52,7 +52,7 @@ func TestIdleRedialsWaitOutCongestionButAMessageDoesNot(t *testing.T) {
 	if w.run(time.Second); survivor.dials != before {
 		t.Fatalf("%d dials during the pause", survivor.dials-before)
 	}
-	if survivor.Send(1, wire.Ask, nil); survivor.dials != before+1 {
+	if survivor.ask(1, nil); survivor.dials != before+1 {
 		t.Fatal("the message caused no dial")
 	}
 	survivor.warmer.congestion.Store(0)

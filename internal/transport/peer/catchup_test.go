@@ -26,7 +26,7 @@ func TestARemovedNodeIsToldThatAndNoMore(t *testing.T) {
 	mustStore(t, node, a.Admit(freeAddr(t)))
 
 	leaver = start(t, &before, 1)
-	leaver.Send(0, wire.Ask, nil)
+	leaver.ask(0, nil)
 	eventually(t, "it learns of its removal", func() bool { return leaver.chain.Current().Removed(rostertest.Public(a.Keys[1])) })
 	leaver.stop()
 	if n := leaver.chain.Current().Number; n != 3 || len(node.inbox) > 0 || node.Stats().Refused == 0 {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/search/ask"
-	"tidewater/internal/transport/wire"
 )
 
 // relayDistantly passes connections from one address to another as a path with that round trip would.
@@ -64,9 +63,8 @@ func TestAFirstAskOfADistantMemberIsAnsweredWithinTheDeadline(t *testing.T) {
 	began := time.Now()
 	asker := startAt(t, a, 0, freeAddr(t)) // where the owner cannot dial it
 	answered := func() time.Duration {
-		asker.Send(1, wire.Ask, nil)
-		next(t, owner.inbox)
-		owner.Send(0, wire.Answer, nil)
+		asker.ask(1, nil)
+		owner.answer(next(t, owner.inbox), nil)
 		next(t, asker.inbox)
 		return time.Since(began)
 	}

@@ -18,10 +18,12 @@ import (
 // exchange sends an ask and answers it.
 func exchange(t *testing.T, asker, owner *testNode, ask, answer []byte) {
 	t.Helper()
-	if !asker.Send(owner.Self(), wire.Ask, ask) || !bytes.Equal(next(t, owner.inbox).body, ask) {
+	asker.ask(owner.Self(), ask)
+	got := next(t, owner.inbox)
+	if !bytes.Equal(got.body, ask) {
 		t.Fatal("the ask did not arrive")
 	}
-	if !owner.Send(asker.Self(), wire.Answer, answer) || !bytes.Equal(next(t, asker.inbox).body, answer) {
+	if !owner.answer(got, answer) || !bytes.Equal(next(t, asker.inbox).body, answer) {
 		t.Fatal("the answer did not arrive")
 	}
 }
@@ -45,8 +47,6 @@ func provenPair(t *testing.T, adjust ...func(*Mesh)) (asker, owner *testNode) {
 		return asker.port != nil && owner.port != nil
 	})
 	asker.reaches(t, owner)
-	owner.Send(0, wire.Answer, nil)
-	next(t, asker.inbox)
 	prove(t, asker, owner)
 	return asker, owner
 }
@@ -160,7 +160,7 @@ func TestEveryMessageArrivesOnceOnAnyPath(t *testing.T) {
 			sizes := rand.New(rand.NewPCG(uint64(i), 2))
 			for n := range uint32(asks) {
 				turns <- struct{}{}
-				node.Send(peer.Self(), wire.Ask, bytes.Repeat(binary.LittleEndian.AppendUint32(nil, n), 1+sizes.IntN(1<<sizes.IntN(13))))
+				node.ask(peer.Self(), bytes.Repeat(binary.LittleEndian.AppendUint32(nil, n), 1+sizes.IntN(1<<sizes.IntN(13))))
 				time.Sleep(time.Millisecond)
 			}
 		})
@@ -173,7 +173,7 @@ func TestEveryMessageArrivesOnceOnAnyPath(t *testing.T) {
 					t.Errorf("message %d of kind %d came twice or changed", n, got.kind)
 				}
 				if came[got.kind][n] = true; got.kind == wire.Ask {
-					node.Send(peer.Self(), wire.Answer, append(got.body, got.body...))
+					node.answer(got, append(got.body, got.body...))
 				} else {
 					<-turns
 				}

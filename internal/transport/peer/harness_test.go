@@ -23,7 +23,7 @@ import (
 const patience = 30 * time.Second
 
 type delivery struct {
-	from wire.MachineID
+	from wire.ReturnAddress
 	kind wire.Kind
 	body []byte
 }
@@ -95,14 +95,13 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 	var err error
 	n.Mesh, err = newMesh(Config{Listen: listen, Node: link.Node{
 		Key: a.Keys[id], Chain: n.chain, Log: slog.New(slog.DiscardHandler),
-		Handle: func(from wire.MachineID, kind wire.Kind, body []byte) {
+		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			n.paused.RLock()
 			defer n.paused.RUnlock()
 			n.inbox <- delivery{from, kind, bytes.Clone(body)}
 		},
-		LinkDown:  func(id wire.MachineID) { n.downs <- id },
-		CatchUp:   n.store,
-		IsRequest: func(kind wire.Kind, _ []byte) bool { return kind == wire.Ask },
+		LinkDown: func(id wire.MachineID) { n.downs <- id },
+		CatchUp:  n.store,
 	}}, func(p link.Port) link.Port {
 		n.detour.Port = p
 		return &n.detour
@@ -129,6 +128,14 @@ func startAt(t testing.TB, a *rostertest.Alliance, id wire.NodeID, listen string
 	return n
 }
 
+func (n *testNode) ask(to wire.MachineID, body []byte) bool {
+	return n.Request(wire.Request{To: to, Purpose: wire.ForAsk}, body)
+}
+
+func (n *testNode) answer(ask delivery, body []byte) bool {
+	return n.Reply(ask.from, wire.ForAsk, body)
+}
+
 func next[T any](t testing.TB, c chan T) T {
 	t.Helper()
 	select {
@@ -151,18 +158,18 @@ func eventually(t testing.TB, what string, holds func() bool) {
 
 func (n *testNode) await(t testing.TB, id wire.MachineID, state wire.LinkState) {
 	t.Helper()
-	eventually(t, "the link reaches its state", func() bool { return n.Link(id).State == state })
+	eventually(t, "the link reaches its state", func() bool { return n.Path(id).State == state })
 }
 
 // reaches sends one message and sees it arrive. It then lets the loser of two crossed dials end:
 // if the test broke the winner first, the loser would be installed, and break as well.
 func (n *testNode) reaches(t testing.TB, to *testNode) {
 	t.Helper()
-	if !n.Send(to.Self(), wire.Ask, []byte("hello")) {
+	if !n.ask(to.Self(), []byte("hello")) {
 		t.Fatal("Send dropped the message")
 	}
-	if got := next(t, to.inbox); got.from != n.Self() || string(got.body) != "hello" {
-		t.Fatalf("got %q from %d", got.body, got.from)
+	if got := next(t, to.inbox); got.from.Machine != n.Self() || string(got.body) != "hello" {
+		t.Fatalf("got %q from %d", got.body, got.from.Machine)
 	}
 	eventually(t, "no handshake is left", func() bool { return len(n.accepts)+len(to.accepts)+n.Stats().Handshakes+to.Stats().Handshakes == 0 })
 }

@@ -3,8 +3,6 @@ package peer
 import (
 	"runtime"
 	"testing"
-
-	"tidewater/internal/transport/wire"
 )
 
 func TestKernelStampsArrivals(t *testing.T) {
@@ -14,7 +12,7 @@ func TestKernelStampsArrivals(t *testing.T) {
 	a := newAlliance(t, 2)
 	from, to := start(t, a, 0), start(t, a, 1)
 	eventually(t, "a wait is measured", func() bool {
-		from.Send(1, wire.Ask, nil)
+		from.ask(1, nil)
 		next(t, to.inbox)
 		return to.Lag() > 0
 	})

@@ -56,7 +56,7 @@ type Mesh struct {
 	failedAccepts atomic.Uint64
 }
 
-// New opens the listening socket. Run, which closes it, or Abandon must follow.
+// New opens the listening socket. Run, which closes it, or Discard must follow.
 func New(cfg Config) (*Mesh, error) {
 	return newMesh(cfg, func(p link.Port) link.Port { return p })
 }
@@ -119,14 +119,14 @@ func (m *Mesh) Run(ctx context.Context) error {
 		m.Start()
 		<-ctx.Done()
 	}
-	err = errors.Join(err, m.Abandon())
+	err = errors.Join(err, m.Discard())
 	m.tasks.Wait()
 	m.readers.close()
 	return err
 }
 
-// Abandon closes the sockets of a mesh that will never run.
-func (m *Mesh) Abandon() error {
+// Discard closes the sockets of a mesh that will never run.
+func (m *Mesh) Discard() error {
 	m.Close() // after which the core starts no task
 	return m.closeSockets()
 }

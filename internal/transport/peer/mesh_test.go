@@ -19,19 +19,20 @@ func TestMessagesOfEverySizeArriveWhole(t *testing.T) {
 	const maxPayload, burstSize = 1400, 32 << 10 // of a frame and of a write
 	random := rand.NewChaCha8([32]byte{1})
 	for i, size := range []int{0, 1, maxPayload - 1, maxPayload, maxPayload + 1, 2 * maxPayload, burstSize, 23 * maxPayload, 1 << 20, wire.MaxBody} {
-		body, kind := make([]byte, size), wire.Gossip+wire.Kind(i%5)
+		body, purpose := make([]byte, size), wire.Purpose(i)%wire.Purposes
+		kind := purpose.Kind()
 		_, _ = random.Read(body)
-		if !from.Send(1, kind, body) {
+		if !from.Send(1, purpose, body) {
 			t.Fatalf("%d bytes were dropped", size)
 		}
-		if got := next(t, to.inbox); got.from != 0 || got.kind != kind || !bytes.Equal(got.body, body) {
+		if got := next(t, to.inbox); got.from.Machine != 0 || got.kind != kind || !bytes.Equal(got.body, body) {
 			t.Fatalf("sent %d bytes of kind %d, got %d of kind %d", size, kind, len(got.body), got.kind)
 		}
 	}
-	if from.Send(1, wire.Bulk, make([]byte, wire.MaxBody+1)) || from.Send(0, wire.Ask, nil) || from.Send(7, wire.Ask, nil) {
+	if from.Send(1, wire.ForLayer, make([]byte, wire.MaxBody+1)) || from.ask(0, nil) || from.ask(7, nil) {
 		t.Error("Send took a message that is too large, to itself or to a stranger")
 	}
-	if link := from.Link(1); link.State != wire.Up || link.RTT <= 0 {
+	if link := from.Path(1); link.State != wire.Up || link.RTT <= 0 {
 		t.Errorf("link = %+v", link)
 	}
 }
@@ -48,7 +49,7 @@ func TestCrossedDialsLoseNothing(t *testing.T) {
 		for _, node := range nodes {
 			senders.Go(func() {
 				for to := range wire.MachineID(n) {
-					node.Send(to, wire.Gossip, nil)
+					node.Send(to, wire.ForGossip, nil)
 				}
 			})
 		}
@@ -86,15 +87,15 @@ func TestDeadPeerIsReportedAndComesBack(t *testing.T) {
 	survivor.reaches(t, victim)
 	// The last message and the end of the stream arrive in one wake-up.
 	survivor.paused.Lock()
-	victim.Send(0, wire.Gossip, nil)
+	victim.Send(0, wire.ForGossip, nil)
 	eventually(t, "the handler is entered", func() bool { return survivor.Stats().Received[wire.Gossip] == 1 })
-	victim.Send(0, wire.Gossip, nil)
+	victim.Send(0, wire.ForGossip, nil)
 	victim.stop()
 	survivor.paused.Unlock()
-	if id := next(t, survivor.downs); id != 1 || survivor.Link(1).State != wire.Down || len(survivor.inbox) != 2 {
-		t.Fatalf("LinkDown(%d) with the link %+v and %d messages", id, survivor.Link(1), len(survivor.inbox))
+	if id := next(t, survivor.downs); id != 1 || survivor.Path(1).State != wire.Down || len(survivor.inbox) != 2 {
+		t.Fatalf("LinkDown(%d) with the link %+v and %d messages", id, survivor.Path(1), len(survivor.inbox))
 	}
-	eventually(t, "redials are limited", func() bool { return !survivor.Send(1, wire.Ask, nil) })
+	eventually(t, "redials are limited", func() bool { return !survivor.ask(1, nil) })
 	victim = start(t, a, 1)
 	survivor.await(t, 1, wire.Up)
 	survivor.reaches(t, victim)
@@ -107,7 +108,7 @@ func TestRestartedPeerReplacesASilentConnection(t *testing.T) {
 	// The old process keeps its socket open and never reads again, like a machine without power.
 	old.paused.Lock()
 	defer old.paused.Unlock()
-	node.Send(1, wire.Gossip, nil)
+	node.Send(1, wire.ForGossip, nil)
 	eventually(t, "the old process hangs", func() bool { return old.Stats().Received[wire.Gossip] == 1 })
 	restarted := startAt(t, a, 1, freeAddr(t))
 	restarted.reaches(t, node)
@@ -121,10 +122,10 @@ func TestPausedPeerBlocksNobodyAndGossipPassesBulk(t *testing.T) {
 	node.reaches(t, paused)
 	paused.paused.Lock()
 	bulk := 0
-	for chunk := make([]byte, 100<<10); node.Send(1, wire.Bulk, chunk); bulk++ {
+	for chunk := make([]byte, 100<<10); node.Send(1, wire.ForLayer, chunk); bulk++ {
 	}
 	queued := node.Stats().QueuedBytes
-	took := node.Send(1, wire.Answer, nil) && node.Send(1, wire.Gossip, nil)
+	took := node.Reply(wire.ReturnAddress{Machine: 1}, wire.ForAsk, nil) && node.Send(1, wire.ForGossip, nil)
 	node.reaches(t, other)
 	paused.paused.Unlock()
 	if !took || queued > 4<<20 {
@@ -148,10 +149,10 @@ func TestRosterChanges(t *testing.T) {
 	a.Step(roster.Step{Action: roster.Remove, Archive: "a0002"})
 	node.SetRoster(a.Roster)
 	eventually(t, "the removed key is refused", func() bool {
-		leaver.Send(0, wire.Ask, nil)
+		leaver.ask(0, nil)
 		return leaver.Stats().FailedDials > 1 && node.Stats().Refused > 0
 	})
-	if len(node.inbox) > 0 || node.Send(2, wire.Ask, nil) {
+	if len(node.inbox) > 0 || node.ask(2, nil) {
 		t.Error("a removed member is still linked")
 	}
 	leaver.stop()
@@ -169,12 +170,12 @@ func TestOnlyTheRightKeyIsTrusted(t *testing.T) {
 	a := newAlliance(t, 3)
 	node := start(t, a, 0)
 	impostor := startAt(t, a, 2, a.Roster.Members[1].Addr())
-	node.Send(1, wire.Ask, []byte("for member 1"))
+	node.ask(1, []byte("for member 1"))
 	for next(t, node.downs) != 1 {
 	}
 	foreign := rostertest.NewAt([]string{a.Roster.Members[0].Addr(), freeAddr(t)}, 2)
 	stranger := start(t, foreign, 1)
-	stranger.Send(0, wire.Ask, nil)
+	stranger.ask(0, nil)
 	next(t, stranger.downs)
 	if len(impostor.inbox)+len(node.inbox) > 0 {
 		t.Error("a message reached the wrong key")
@@ -207,9 +208,8 @@ func BenchmarkRoundTrip(b *testing.B) {
 	ask, answer := make([]byte, 300), make([]byte, 600)
 	b.ReportAllocs()
 	for b.Loop() {
-		asker.Send(1, wire.Ask, ask)
-		<-owner.inbox
-		owner.Send(0, wire.Answer, answer)
+		asker.ask(1, ask)
+		owner.answer(<-owner.inbox, answer)
 		<-asker.inbox
 	}
 }
@@ -219,7 +219,7 @@ func TestAReleaseFromBeforeVersionsIsKnownAsUnsupported(t *testing.T) {
 	ours := start(t, a, 0)
 	start(t, a, 1, func(m *Mesh) { m.tls.NextProtos = m.tls.NextProtos[1:] })
 	eventually(t, "the verdict", func() bool {
-		link := ours.Link(1)
+		link := ours.Path(1)
 		return link.State != wire.Up && link.Unsupported
 	})
 }

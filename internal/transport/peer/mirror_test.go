@@ -24,7 +24,7 @@ func TestAMirrorIsLinkedWhileTheRosterHasItsKey(t *testing.T) {
 		mirrors[n].reaches(t, node)
 	}
 	mirrors[0].await(t, 0, wire.Down)
-	if mirrors[1].Self() != id || mirrors[1].Send(wire.NodeID(0).Machine(1), wire.Ask, nil) {
+	if mirrors[1].Self() != id || mirrors[1].ask(wire.NodeID(0).Machine(1), nil) {
 		t.Errorf("the mirror is %d, or sends to another mirror", mirrors[1].Self())
 	}
 }

@@ -13,8 +13,8 @@ func TestAPeerThatTakesNothingIsDropped(t *testing.T) {
 	node.reaches(t, paused)
 	paused.paused.Lock()
 	defer paused.paused.Unlock()
-	node.Send(1, wire.Gossip, nil) // its handler hangs on this
-	node.Send(1, wire.Bulk, make([]byte, 16<<20))
+	node.Send(1, wire.ForGossip, nil) // its handler hangs on this
+	node.Send(1, wire.ForLayer, make([]byte, 16<<20))
 	next(t, node.downs)
 	if queued := node.Stats().QueuedBytes; queued != 0 {
 		t.Errorf("%d bytes still wait for it", queued)

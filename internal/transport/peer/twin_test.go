@@ -58,7 +58,7 @@ func TestACopyBehindASlowNameServerStartsButStopsBeforeItDials(t *testing.T) {
 		t.Fatal(err)
 	}
 	twin.dialer.Lookup = dialer.Lookup
-	twin.Send(1, wire.Gossip, nil)
+	twin.Send(1, wire.ForGossip, nil)
 	if err := twin.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "already running") || len(other.downs)+len(other.inbox) > 0 {
 		t.Errorf("Run returned %v, and the other member saw %d breaks", err, len(other.downs))
 	}

@@ -17,7 +17,7 @@ func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {
 
 	victim.StopReading(greedy.Self(), time.Hour)
 	for range messages {
-		greedy.Send(victim.Self(), wire.Gossip, make([]byte, 64<<10))
+		greedy.Send(victim.Self(), wire.ForGossip, make([]byte, 64<<10))
 	}
 	time.Sleep(unread)
 	other.reaches(t, victim) // which fails if another's message comes first
@@ -28,7 +28,7 @@ func TestAPeerThatIsLeftUnreadLosesNothingAndDelaysNobody(t *testing.T) {
 	}
 
 	victim.StopReading(greedy.Self(), time.Hour)
-	greedy.Send(victim.Self(), wire.Gossip, []byte("unread"))
+	greedy.Send(victim.Self(), wire.ForGossip, []byte("unread"))
 	time.Sleep(unreadPoll)
 	victim.stop() // it does not wait for the hour
 }

@@ -109,16 +109,16 @@ type letter struct {
 // roundTrips are between three sites.
 var roundTrips = [3][3]time.Duration{{1, 80, 200}, {80, 1, 140}, {200, 140, 1}}
 
-func (w *network) Link(to wire.MachineID) wire.Link {
-	link := wire.Link{State: wire.Up, RTT: time.Millisecond}
+func (w *network) Path(to wire.MachineID) wire.Path {
+	link := wire.Path{State: wire.Up, RTT: time.Millisecond}
 	if w.Sites {
 		link.RTT *= roundTrips[w.self%3][to.Member()%3]
 	}
 	return link
 }
 
-func (w *network) Send(to wire.MachineID, _ wire.Kind, body []byte) bool {
-	l := letter{w.now.Mono + w.Link(to).RTT, to.Member(), slices.Clone(body)}
+func (w *network) Carry(to wire.MachineID, _ wire.Kind, body []byte) bool {
+	l := letter{w.now.Mono + w.Path(to).RTT, to.Member(), slices.Clone(body)}
 	at, _ := slices.BinarySearchFunc(w.mail, l.due+1, func(l letter, due time.Duration) int { return cmp.Compare(l.due, due) })
 	w.mail = slices.Insert(w.mail, at, l)
 	return true
@@ -129,7 +129,7 @@ func (a *alliance) plan(n int, s *search, req planner.Request) (t trip, err erro
 	w := &network{alliance: a, self: wire.NodeID(n % len(a.archives)), now: a.now}
 	own := layers{a, w.self}
 	p := planner.New(planner.Config{
-		Self: w.self.FirstMachine(), View: a.view, Layers: own, Net: w, Rand: rand.New(rand.NewPCG(uint64(n), 0)),
+		Self: w.self.FirstMachine(), View: a.view, Layers: own, Net: wire.Over(w), Rand: rand.New(rand.NewPCG(uint64(n), 0)),
 		Clock: func() clock.Instant { return w.now }, Lag: func() time.Duration { return 0 }, Admission: admission.New(w.self, func() int { return len(a.archives) }),
 		BadReply: func(archive string, fault error) { err = fmt.Errorf("the reply of %s: %w", archive, fault) },
 		JudgeSelf: func(p *manifest.Pruner) (manifest.Judgement, bool) {

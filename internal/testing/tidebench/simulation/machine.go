@@ -38,7 +38,7 @@ type machine struct {
 	mirror *core.Mirror // nil in a node
 	core   interface {
 		Run(core.Task) time.Duration
-		Receive(wire.MachineID, wire.Kind, []byte) error
+		Receive(wire.ReturnAddress, wire.Kind, []byte) error
 	}
 	due [core.Tasks]time.Duration // of each task's next run, or zero
 
@@ -117,7 +117,7 @@ func (m *machine) openNode(cfg core.Config, node *link.Node) (err error) {
 	if m.core = m.member; cfg.Mirror != nil {
 		m.sockets.DialMirror(&m.member.Leader.Port, simlink.Addr(mirror), cfg.Mirror)
 	}
-	node.Chain, node.CatchUp, node.IsRequest, node.LinkDown = cfg.Chain, m.member.CatchUp, core.IsRequest, m.member.LinkDown
+	node.Chain, node.CatchUp, node.LinkDown = cfg.Chain, m.member.CatchUp, m.member.LinkDown
 	return nil
 }
 
@@ -164,7 +164,7 @@ func (m *machine) schedule(task core.Task, d time.Duration) {
 	})
 }
 
-func (m *machine) receive(from wire.MachineID, kind wire.Kind, body []byte) {
+func (m *machine) receive(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 	if m.spend(cost.Receive + cost.Bytes(len(body))); kind == wire.Ask {
 		if req, _ := ask.ParseRequest(body); req.Op == ask.OpSearch {
 			m.spend(cost.Ask(m.alliance.corpus.Members[m.archive].Size))
@@ -179,9 +179,19 @@ type chargedNet struct {
 	machine *machine
 }
 
-func (n chargedNet) Send(to wire.MachineID, kind wire.Kind, body []byte) bool {
+func (n chargedNet) charge(body []byte) wire.Net {
 	n.machine.spend(cost.Send + cost.Bytes(len(body)))
-	return n.Net.Send(to, kind, body)
+	return n.Net
+}
+
+func (n chargedNet) Send(to wire.MachineID, purpose wire.Purpose, body []byte) bool {
+	return n.charge(body).Send(to, purpose, body)
+}
+
+func (n chargedNet) Request(r wire.Request, body []byte) bool { return n.charge(body).Request(r, body) }
+
+func (n chargedNet) Reply(to wire.ReturnAddress, purpose wire.Purpose, body []byte) bool {
+	return n.charge(body).Reply(to, purpose, body)
 }
 
 var errConnecting = errors.New("connecting to the other members")
