@@ -4,7 +4,7 @@ CONTROL=1 gives every record the same names."""
 import random
 from lib import *
 
-os.environ["GOMEMLIMIT"] = "400MiB"  # so that the peak is not garbage
+SERVE_FLAGS += ["--memory-mib", "300"]  # so that the peak is not garbage
 a, = cluster(1)
 random.seed(1)
 usual = [random.randbytes(14).hex() for _ in range(100)]

@@ -48,8 +48,8 @@ func TestABulkOfWordsThatNeverRepeatTakesBoundedMemory(t *testing.T) {
 		lines = append(lines, "\"}}\n"...)
 	}
 	c := clustertest.New(t, cluster.Spec{Nodes: 1})
-	serve := exec.Command(clustertest.Binary(t), "serve", "--dir", c.Folder(0))
-	serve.Env = append(serve.Environ(), "GOMAXPROCS=3", "GOMEMLIMIT=400MiB") // so that the peak is not garbage
+	serve := exec.Command(clustertest.Binary(t), "serve", "--dir", c.Folder(0), "--memory-mib", "300") // so that the peak is not garbage
+	serve.Env = append(serve.Environ(), "GOMAXPROCS=3")
 	check(t, serve.Start())
 	defer func() { _, _ = serve.Process.Kill(), serve.Wait() }()
 	owner, done := newLedger(t, c.Nodes[0]), make(chan struct{})
