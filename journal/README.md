@@ -42,6 +42,8 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [aggregation](aggregation.md) | Counts by group |
 | [stems](stems.md) | Other forms of a word |
 | [transport](transport.md) | Links between nodes |
+| [link-core](link-core.md) | A core for the link, and requests in `wire.Net` |
+| [link-format](link-format.md) | The next format of the link, for pacing, retries and relays (a design) |
 | [engine](engine.md) | A segment format of our own |
 | [one-node](one-node.md) | What limits one node, and what each change gained |
 | [cost-of-writes](cost-of-writes.md) | What a written record costs |

@@ -41,7 +41,7 @@ The state costs at most 2.3 KB a link, buffers included (200 processes), and who
 ## Whole nodes
 
 `experiments/links/paths.sh`, on two copies of 90 nodes with 500,000 `field` records, in two network namespaces at once on the same 6 cores. The machine's load average
-was 75 to 250. For streams, remove `IsRequest` from `internal/node/node.go`. Each row is one run of 15 to 50 s with five written records a search, and no checked answer was wrong.
+was 75 to 250. For streams, `IsRequest` was removed from `internal/node/node.go`; today give the core no `Port`. Each row is one run of 15 to 50 s with five written records a search, and no checked answer was wrong.
 
 `field` asks only 5 of 90 nodes, so the broad rows add `place` and `known` searches. The sites are 80, 140 and 200 ms apart.
 
