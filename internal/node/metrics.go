@@ -8,6 +8,7 @@ import (
 
 	"tidewater/internal/search/answer"
 	"tidewater/internal/storage/store"
+	"tidewater/internal/transport/link"
 )
 
 // meters are the metrics that the node updates itself. The rest are read from its parts.
@@ -126,10 +127,7 @@ func (n *Node) writeNetworkMetrics(s exposition) {
 	s.counter("link_exchanges_total", links.Exchanged)
 	s.counter("link_chased_total", links.Chased)
 	s.counter("link_lost_total", links.Lost)
-	for _, sent := range links.Sent {
-		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)
-		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
-	}
+	s.sent(links.Sent)
 
 	g := n.member.Gossip.Stats()
 	s.counter("gossip_sent_bytes_total", g.BytesSent)
@@ -180,4 +178,11 @@ func (s exposition) store(records *store.Store) {
 	s.counter("merged_records_total", st.MergedRecords)
 	s.counter("scrubbed_pieces_total", st.Scrubbed)
 	s.counter("write_stalls_total", st.Stalls)
+}
+
+func (s exposition) sent(purposes []link.Traffic) {
+	for _, sent := range purposes {
+		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)
+		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
+	}
 }

@@ -194,6 +194,9 @@ func (m *Mirror) WriteMetrics(w io.Writer) {
 	if store := m.core.Store(); store != nil {
 		s.store(store)
 	}
+	if mesh := m.mesh.Load(); mesh != nil {
+		s.sent(mesh.Stats().Sent)
+	}
 }
 
 // network returns whichever mesh the mirror has.

@@ -59,6 +59,9 @@ type Report struct {
 	Outage    *Outage             `json:"outage,omitempty"`
 	Troubles  map[string]int      `json:"troubles"`
 	Wrong     []Wrong             `json:"wrong"`
+	// SentASearch is what members sent each other for each search, and Upkeep all else that one sent in a second.
+	SentASearch Sent `json:"sent_a_search,omitempty"`
+	Upkeep      Sent `json:"upkeep_a_member,omitempty"`
 
 	Processes   int     `json:"processes"` // nodes on the drivers' machines, which the next three describe
 	NodeCores   float64 `json:"node_cores"`
@@ -215,6 +218,8 @@ func Summarise(c *corpus.Corpus, log *Log, judged []Judged, standard Standard) *
 		r.Timeline = append(r.Timeline, Second{int(math.Round(s.Good * float64(s.Sent))), s.Latency})
 	}
 	r.SendDelay = spread(delays)
+	ofSearches, rest := log.Sent.Split()
+	r.SentASearch, r.Upkeep = ofSearches.Times(ratio(1, r.All.Sent)), rest.Times(ratio(1, r.Nodes)/seconds)
 	for _, mib := range log.AnonMiB {
 		r.MeanAnonMiB, r.MaxAnonMiB = r.MeanAnonMiB+mib/float64(r.Processes), max(r.MaxAnonMiB, mib)
 	}

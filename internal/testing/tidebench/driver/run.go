@@ -47,12 +47,21 @@ func (d *Driver) Run(ctx context.Context, plan Plan) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	// The counters are read outside the load, which reading them would disturb. One driver does that for all.
+	var before map[string]Sent
+	counts := plan.Share == 0 && d.cluster.Engine == ""
+	if counts {
+		before = d.readSent(ctx)
+	}
+	group, running := errgroup.WithContext(ctx)
 	r := &run{Driver: d, Plan: plan, mix: m, group: group, from: time.Now().Add(plan.Warmup), log: NewLog(plan)}
-	group.Go(func() error { return r.sendSearches(ctx) })
-	group.Go(func() error { return r.sendWrites(ctx) })
-	group.Go(func() error { return r.watchProcesses(ctx) })
-	return r.log, group.Wait()
+	group.Go(func() error { return r.sendSearches(running) })
+	group.Go(func() error { return r.sendWrites(running) })
+	group.Go(func() error { return r.watchProcesses(running) })
+	if err = group.Wait(); err == nil && counts {
+		r.log.Sent = sentBetween(before, d.readSent(ctx)).Times(plan.Duration.Seconds() / (plan.Warmup + plan.Duration).Seconds())
+	}
+	return r.log, err
 }
 
 func sleepUntil(ctx context.Context, moment time.Time) error {

@@ -37,6 +37,10 @@ func (r *Report) String() string {
 	}
 	writeTable(&text, rows)
 	fmt.Fprintf(&text, "requests a search: %.1f, and %.1f with no count\n", r.All.requests(), r.Uncounted[allKinds].requests())
+	if len(r.SentASearch) > 0 {
+		fmt.Fprintf(&text, "sent for a search, in %.1f requests with their repeats: %v\n", r.SentASearch.requests(), r.SentASearch)
+		fmt.Fprintf(&text, "all else that a member sent in a second: %v\n", r.Upkeep)
+	}
 
 	text.WriteString(r.Upserts.line("upserts") + r.Deletes.line("deletes"))
 	if r.Outage != nil {

@@ -93,6 +93,7 @@ func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
 		return nil, err
 	}
 	log := driver.NewLog(driver.Plan{Mix: a.corpus.MixName, Seed: a.seed, Rate: plan.Rate, Writes: plan.Writes, Duration: plan.Duration})
+	log.Sent = result.Timed.Sent
 	result.Report = a.assess(log, from, searches, writes)
 	return result, nil
 }
@@ -102,6 +103,7 @@ func allEnded(searches []*search, writes []*write) bool {
 }
 
 // Idle runs the alliance with no request, and returns what it sends.
-func (a *Alliance) Idle(ctx context.Context, d time.Duration) (Traffic, error) {
-	return a.measure(ctx, d, nil)
+func (a *Alliance) Idle(ctx context.Context, d time.Duration) (Idling, error) {
+	traffic, err := a.measure(ctx, d, nil)
+	return Idling{traffic, len(a.corpus.Archives)}, err
 }

@@ -57,7 +57,8 @@ func play(t *testing.T, a *Alliance, plan Plan) *Result {
 }
 
 func TestDistanceAloneSpoilsNothingAndCutLinesDo(t *testing.T) {
-	if r := play(t, setUp(t, "sites", false), brief); r.All.Good != 1 || r.Upserts.Acked != 1 || r.All.Latency.P99 < 200 || r.Timed.Nodes.Dropped > 0 {
+	if r := play(t, setUp(t, "sites", false), brief); r.All.Good != 1 || r.Upserts.Acked != 1 || r.All.Latency.P99 < 200 || r.Timed.Nodes.Dropped > 0 ||
+		r.SentASearch["ask"].Messages < r.All.Asked/2 || r.SentASearch["ask"].Messages > r.All.Asked*1.1 || r.Upkeep["gossip"].Bytes == 0 {
 		t.Error(r)
 	}
 	if r := play(t, setUp(t, "thin,healthy,lossless,cut=40", false), brief); r.All.Good > .9 || r.Timed.Nodes.Dropped == 0 || r.Timed.Nodes.Most > 20e6/8/40*3 {

@@ -19,6 +19,8 @@ type Traffic struct {
 	// Packets is the bytes a second of all machines together, with IP headers: in datagrams, in new data on streams,
 	// in data that was sent again, and in TCP's other packets.
 	Packets [netsim.Uses]float64 `json:"packets"`
+	// Sent is what all machines' links counted in the whole period.
+	Sent driver.Sent `json:"sent"`
 	// BusiestCPU is the largest share of its cores that a machine used.
 	BusiestCPU float64 `json:"busiest_cpu"`
 }
@@ -51,13 +53,15 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 			mirrors = append(mirrors, m.number)
 		}
 	}
+	before := a.sent()
 	if err := a.advance(ctx, d, prepare); err != nil || d == 0 {
 		return Traffic{}, err
 	}
 	carried := func(machine int) (up, down links.Traffic) {
 		return a.network.Hosts[machine].Line.Up, a.network.Hosts[machine].Line.Down
 	}
-	t := Traffic{Seconds: d.Seconds(), Nodes: links.NewLoad(d, nodes, carried)}
+	t := Traffic{Seconds: d.Seconds(), Nodes: links.NewLoad(d, nodes, carried), Sent: a.sent()}
+	t.Sent.Add(-1, before)
 	if len(mirrors) > 0 {
 		t.Mirrors = links.NewLoad(d, mirrors, carried)
 	}
@@ -68,6 +72,27 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 		}
 	}
 	return t, nil
+}
+
+// sent sums the counters of the running machines' links.
+func (a *Alliance) sent() driver.Sent {
+	sum := driver.Sent{}
+	for _, m := range a.running() {
+		for _, t := range m.sockets.Links.Stats().Sent {
+			sum.Add(1, driver.Sent{t.Purpose: {Messages: float64(t.Messages), Bytes: float64(t.Bytes)}})
+		}
+	}
+	return sum
+}
+
+// Idling is the traffic of an alliance that has no clients.
+type Idling struct {
+	Traffic
+	Members int `json:"members"`
+}
+
+func (i Idling) String() string {
+	return fmt.Sprintf("%v\nThe links counted, for a member and a second: %v", i.Traffic, i.Sent.Times(1/i.Seconds/float64(i.Members)))
 }
 
 // Result is the outcome of a Plan.

@@ -17,7 +17,10 @@ import (
 )
 
 // Node is one entry of cluster.json. Its place in the list is its archive's number in the corpus.
-type Node struct{ Archive, URL, Token, Dir string }
+type Node struct {
+	Archive, URL, Token, Dir string
+	MirrorURL                string `json:"mirror_url"`
+}
 
 // Host returns the host that the node's URL names, or "" if that is not valid.
 func (n Node) Host() string {
