@@ -36,6 +36,8 @@ type Mirror struct {
 	noisy  *slog.Logger
 	socket *peer.Shared
 	mesh   atomic.Pointer[peer.Mesh] // nil unless the roster has this mirror
+	// twinUnchecked is as in peer.Config.
+	twinUnchecked bool
 
 	tasks         tasks
 	threads       threads
@@ -63,9 +65,11 @@ func OpenMirror(dir string, cfg *config.Mirror, mend func() bool, log *slog.Logg
 		return nil, err
 	}
 	if _, admitted := m.core.Self(); admitted {
-		if _, err := peer.CheckAlone(context.Background(), cfg.Key, m.core.Chain()); err != nil { // AwaitTwin follows
+		checked, err := peer.CheckAlone(context.Background(), cfg.Key, m.core.Chain())
+		if err != nil {
 			return nil, err
 		}
+		m.twinUnchecked = !checked
 	}
 	m.socket, err = peer.Share(cfg.Listen)
 	return m, err
@@ -127,7 +131,7 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	chain := m.core.Chain()
 	known := chain.Current()
 	self, _ := m.core.Self()
-	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), Node: link.Node{
+	mesh, err := peer.New(peer.Config{Listener: m.socket.Listener(), TwinUnchecked: m.twinUnchecked, Node: link.Node{
 		Key: m.cfg.Key, Chain: chain, Log: m.log, CatchUp: func(entry []byte) error { return m.core.CatchUp(entry) }, LinkDown: func(wire.MachineID) {},
 		Handle: func(from wire.ReturnAddress, kind wire.Kind, body []byte) {
 			if err := m.core.Receive(from, kind, body); err != nil {
@@ -146,12 +150,13 @@ func (m *Mirror) runMesh(ctx context.Context) error {
 	defer running.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	running.Go(func() { _ = mesh.Run(ctx) }) // its listener closes without error
-	running.Go(func() {                      // two processes with one key would take each other's links for ever
-		if err := mesh.AwaitTwin(ctx, func() bool { return !m.core.Follower.InStep() }); err != nil {
+	stopForTwin := func(err error) { // two processes with one key would take each other's links for ever
+		if err != nil {
 			m.stop(fmt.Errorf("%w: the mirror of %w", errLeftBehind, err))
 		}
-	})
+	}
+	running.Go(func() { stopForTwin(mesh.Run(ctx)) }) // its listener closes without error
+	running.Go(func() { stopForTwin(mesh.AwaitTwin(ctx, func() bool { return !m.core.Follower.InStep() })) })
 	for ctx.Err() == nil {
 		wait(ctx, m.rosterChanged, core.Idle)
 		next := chain.Current()

@@ -13,7 +13,6 @@ since a mirror's link has many connections and is probed several times a second 
 The first fix made a start wait for the lookup of its own name, with its ports closed: 5 s here, and 10 s a server when all are down. A start now waits 1 s.
 If that was too short, the look for a twin is made as the node runs, and no member is dialled before it.
 
-**What remains.** After a name has moved, and while its name servers are slow, one dial goes to the old address. A mirror whose first look was cut short
-may dial members before its later look finds its twin.
+**What remains.** After a name has moved, and while its name servers are slow, one dial goes to the old address.
 
 **Tests.** `dial`'s, `peer.TestLinksComeUpBehindASlowNameServer` and `TestACopyBehindASlowNameServerStartsButStopsBeforeItDials`.

@@ -1,11 +1,48 @@
 package witness
 
-import "testing"
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/transport/wire"
+)
 
 func TestOnlyAnAddendumIsTakenForOne(t *testing.T) {
 	for kind := tell; kind <= testimony; kind++ {
 		if m := (message{kind: kind, nonce: uint64(addendum), round: 1}); IsAddendum(m.encode()) != (kind == addendum) {
 			t.Errorf("wrong about kind %d", kind)
 		}
+	}
+}
+
+// numbered gives each request a return address, and counts those whose reply has yet to use it.
+type numbered struct {
+	wire.Net
+	from *testNode
+	open map[wire.ReturnAddress]bool
+}
+
+func (n numbered) Request(r wire.Request, body []byte) bool {
+	from := wire.ReturnAddress{Machine: n.from.id.FirstMachine(), Exchange: uint64(len(n.open) + 1)}
+	n.open[from] = true
+	return n.from.net.nodes[r.To].Receive(n.from.net.advance(0), from, body) == nil
+}
+
+func (n numbered) Reply(to wire.ReturnAddress, purpose wire.Purpose, body []byte) bool {
+	n.open[to] = false
+	return n.Net.Reply(to, purpose, body)
+}
+
+func TestAnAddendumIsARequestThatItsReceiptAnswers(t *testing.T) {
+	net, open := newNet(t, 4), map[wire.ReturnAddress]bool{}
+	for _, n := range net.nodes {
+		n.cfg.Net = numbered{n.cfg.Net, n, open}
+	}
+	net.nodes[0].insist("record", 0, 0)
+	net.run(20 * time.Millisecond)
+	if len(open) < 3 || slices.Contains(slices.Collect(maps.Values(open)), true) {
+		t.Errorf("of the requests, these are open: %v", open)
 	}
 }
