@@ -19,7 +19,7 @@ func (nowhere) Path(wire.MachineID) wire.Path                      { return wire
 func (nowhere) Layer(wire.NodeID, manifest.Digest) *manifest.Layer { return nil }
 
 func lonely(t *testing.T, members *view.Table) *Keeper {
-	k, err := Open(Config{Own: nowhere{}, View: members, Net: wire.Over(nowhere{}), FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties})
+	k, err := Open(Config{Own: nowhere{}, View: members, Net: wire.Over(nowhere{}), FS: vfs.NewMem(), Rand: rand.New(rand.NewPCG(1, 1)), Budget: 1 << 30, MaxDuties: MaxDuties, Wake: func() {}})
 	if err != nil {
 		t.Fatal(err)
 	}
