@@ -41,10 +41,12 @@ var errUnconfirmed = errors.New("an archive did not answer for its records")
 // A reply that takes longer searches for them again, a stretch at a time, which makes the owners hold them anew.
 // For a client on another machine each hold lasts on, until that has all that was sent under it.
 type Lease struct {
-	far       *delivery.Writer // nil unless there is such a client
-	ended     chan struct{}    // closed once the reply sends no more
-	releasing sync.WaitGroup
-	sending   sync.Mutex // held from a look at expires until the kernel has the bytes
+	far     *delivery.Writer // nil unless there is such a client
+	sending sync.Mutex       // held from a look at expires until the kernel has the bytes
+
+	releasing sync.WaitGroup // counts the releases that have not been made
+	mu        sync.Mutex     // guards releases, since a renewal searches several archives at once
+	releases  []release
 
 	node     Searcher
 	budget   *memory.Budget
@@ -62,6 +64,13 @@ type Lease struct {
 	begun          bool
 }
 
+// release ends the lingering of one search's records, once the client has what was sent of them. Its timer starts that
+// when their hold expires, unless the reply has ended by then.
+type release struct {
+	timer *time.Timer
+	do    func()
+}
+
 // Searcher is the node whose searches make owners hold records.
 type Searcher interface {
 	Search(context.Context, planner.Request) planner.Result
@@ -69,7 +78,7 @@ type Searcher interface {
 
 // NewLease returns the lease of the records that a request will get. Its renewals are charged to a budget. The caller closes it.
 func NewLease(r *http.Request, node Searcher, budget *memory.Budget, log *slog.Logger) *Lease {
-	return &Lease{node: node, budget: budget, log: log, far: port.Follow(r), ended: make(chan struct{})}
+	return &Lease{node: node, budget: budget, log: log, far: port.Follow(r)}
 }
 
 // Start starts the clock of the first search, and shortens its deadline by the time since it arrived.
@@ -87,28 +96,42 @@ func (l *Lease) Search(ctx context.Context, req planner.Request) planner.Result 
 func (l *Lease) search(ctx context.Context, req planner.Request, expires time.Time) planner.Result {
 	req.Linger = l.far != nil
 	result := l.node.Search(ctx, req)
-	if release := result.Release; release != nil {
-		l.releasing.Go(func() {
-			select {
-			case <-time.After(time.Until(expires)):
-			case <-l.ended:
-			}
-			l.sending.Lock()
-			l.sending.Unlock() //nolint:staticcheck // it waits out a send that began in time
-			l.far.Await(nil)
-			release()
-		})
+	if result.Release != nil {
+		l.releaseAt(expires, result.Release)
 	}
 	return result
 }
 
+func (l *Lease) releaseAt(expires time.Time, do func()) {
+	l.releasing.Add(1)
+	timer := time.AfterFunc(time.Until(expires), func() {
+		defer l.releasing.Done()
+		l.sending.Lock()
+		l.sending.Unlock() //nolint:staticcheck // it waits out a send that began in time
+		l.far.Await(nil)
+		do()
+	})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.releases = append(l.releases, release{timer, do})
+}
+
 // Close ends the reply. The owners go on holding its records until its client has all that was sent.
 func (l *Lease) Close() {
-	if close(l.ended); l.far != nil {
-		go func() {
+	switch {
+	case l.far == nil:
+	case len(l.releases) == 0:
+		l.far.Unfollow(nil)
+	default:
+		l.far.Unfollow(func() {
+			for _, r := range l.releases {
+				if r.timer.Stop() {
+					r.do()
+					l.releasing.Done()
+				}
+			}
 			l.releasing.Wait()
-			l.far.Unfollow()
-		}()
+		})
 	}
 }
 

@@ -77,10 +77,7 @@ func (o *Local) Close() {
 		o.forget()
 		return
 	}
-	go func() {
-		o.far.Unfollow()
-		o.forget()
-	}()
+	o.far.Unfollow(o.forget)
 }
 
 func (o *Local) forget() {

@@ -16,6 +16,8 @@ import (
 const (
 	// A wait for a client's acknowledgement looks again after twice as long each time, within these bounds.
 	leastDeliveryPoll, mostDeliveryPoll = 2 * time.Millisecond, 100 * time.Millisecond
+	// ackDelay is a little longer than Linux may put off an acknowledgement. Each look before then would wake the process for nothing.
+	ackDelay = 50 * time.Millisecond
 	// resetAhead is how long before records are due their connection is reset. It covers late timers, and the last packet's way.
 	resetAhead = 500 * time.Millisecond
 	// longestQueue is how long records may be unacknowledged before no more are sent. TCP alone would fill
@@ -69,9 +71,25 @@ func (w *Writer) Follow() bool {
 	return true
 }
 
-// Unfollow waits for delivery first, since closing the socket would reset it.
-func (w *Writer) Unfollow() {
-	w.Await(nil)
+// Unfollow does not wait. It ends a Follow once the records written so far are delivered, as Await means that, since
+// closing the socket sooner would reset it. Just before that, another goroutine calls delivered, unless it is nil.
+func (w *Writer) Unfollow(delivered func()) {
+	w.out.mu.Lock()
+	end, due, flying := w.out.recordEnd, w.out.lastDue, len(w.out.flights) > 0
+	w.out.mu.Unlock()
+	if !flying && delivered == nil {
+		w.dropFollower()
+		return
+	}
+	time.AfterFunc(ackDelay, func() {
+		if w.await(end, due, nil); delivered != nil {
+			delivered()
+		}
+		w.dropFollower()
+	})
+}
+
+func (w *Writer) dropFollower() {
 	w.out.mu.Lock()
 	defer w.out.mu.Unlock()
 	if w.out.followers--; w.out.followers == 0 && w.out.closed {
@@ -175,6 +193,10 @@ func (w *Writer) Await(moot <-chan struct{}) {
 	w.out.mu.Lock()
 	end, due := w.out.recordEnd, w.out.lastDue
 	w.out.mu.Unlock()
+	w.await(end, due, moot)
+}
+
+func (w *Writer) await(end int64, due time.Time, moot <-chan struct{}) {
 	for pause := leastDeliveryPoll; ; pause = min(2*pause, mostDeliveryPoll) {
 		if left := time.Until(due); w.hasDelivered(end) || left <= 0 {
 			return

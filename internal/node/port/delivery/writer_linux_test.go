@@ -125,3 +125,29 @@ func TestAClientThatHasNoRoomIsProbedUntilItHas(t *testing.T) {
 		t.Error("the probes go on after the reply")
 	}
 }
+
+func TestAFollowEndsOnceItsOwnRecordsAreDelivered(t *testing.T) {
+	t.Parallel()
+	w, client := connect(t)
+	unfollow := func() <-chan time.Time {
+		ended := make(chan time.Time, 1)
+		w.Unfollow(func() { ended <- time.Now() })
+		return ended
+	}
+	w.Follow()
+	sendRecord(w, dueIn(3*time.Second))
+	w.Await(nil)
+	first := unfollow()
+
+	deafen(t, client)
+	w.Follow()
+	due := time.Now().Add(3 * time.Second)
+	sendRecord(w, dueIn(3*time.Second))
+	second := unfollow()
+	if ended := <-first; !ended.Before(due) {
+		t.Error("the first reply waited for the records of the second")
+	}
+	if ended := <-second; ended.Before(due) {
+		t.Errorf("a reply that never arrived ended %v before it was due", due.Sub(ended))
+	}
+}
