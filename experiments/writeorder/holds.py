@@ -17,7 +17,7 @@ from pathlib import Path
 
 BINARY, PORT, CLIENT = sys.argv[1:4]
 NODES, ITEMS, PHASE = 7, "/collections/a0000/items/", 30
-ids = itertools.count()
+ids, planner = itertools.count(), 1
 
 
 def call(node: int, method: str, path: str, body: str = "") -> int:
@@ -32,10 +32,11 @@ def up() -> None:
     subprocess.run([BINARY, "cluster", "up", "--dir", cluster, "--nodes", str(NODES), "--base-port", PORT], check=True, capture_output=True)
 
 
-def search(node: int) -> None:
-    while not done.wait(0.1):
+def search() -> None:
+    """Searches at the planner whose turn is next, so that the fault finds some search in progress."""
+    while not done.wait(0.002):
         with contextlib.suppress(OSError, http.client.HTTPException):
-            call(node, "GET", "/search?q=sought&limit=100")
+            call(planner, "GET", "/search?q=sought&limit=100")
 
 
 def write_and_delete(title: str) -> float:
@@ -49,14 +50,15 @@ def write_and_delete(title: str) -> float:
 
 def fault(kind: str, end: float) -> None:
     """Kills or pauses each planner in turn, one at a time."""
-    for node in itertools.cycle(range(1, NODES)):
-        if time.time() > end or kind == "no fault":
-            return
+    global planner
+    while time.time() < end and kind != "no fault":
+        time.sleep(2)
+        node = planner
         pid = int(Path(cluster, nodes[node]["dir"], "pid").read_text())
         os.kill(pid, signal.SIGKILL if kind == "killed" else signal.SIGSTOP)
         time.sleep(12 if kind == "paused 12 s" else 2)
         up() if kind == "killed" else os.kill(pid, signal.SIGCONT)
-        time.sleep(2)
+        planner = node % (NODES - 1) + 1
 
 
 with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(200) as pool:
@@ -64,8 +66,8 @@ with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(200) as pool:
     up()
     try:
         nodes = json.loads(Path(cluster, "cluster.json").read_text())["nodes"]
-        for planner in range(1, NODES):
-            pool.submit(search, planner)
+        for _ in range(8):
+            pool.submit(search)
         for _ in range(10):  # until the word is in the manifest, and the start is waited out
             write_and_delete("sought")
         for kind in "no fault", "paused 2 s", "paused 12 s", "killed":

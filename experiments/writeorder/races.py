@@ -1,20 +1,24 @@
 """Races writes against one real node, for journal/write-order.md.
-Usage: python3 races.py TIDEWATER BASE_PORT [SCENARIO...]"""
+Usage: python3 races.py TIDEWATER BASE_PORT [SCENARIO...]
+TLS=1 serves HTTPS, and needs openssl. For packets of an ordinary size, run it in a network namespace whose loopback has an MTU of 1500."""
 
+import contextlib
 import http.client
 import json
 import os
 import signal
-import socket
+import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 BINARY, PORT, BASE = sys.argv[1], int(sys.argv[2]), "/collections/a0000"
+SECURE = ssl.create_default_context() if os.environ.get("TLS") else None
 
 
 def feature(id: str, title: str, i: int = 0, **more: str) -> str:
@@ -22,8 +26,14 @@ def feature(id: str, title: str, i: int = 0, **more: str) -> str:
     return json.dumps({"type": "Feature", "id": id, "geometry": point, "properties": {"datetime": "2020-01-01T00:00:00Z", "title": title, **more}})
 
 
+def connect() -> http.client.HTTPConnection:
+    conn = http.client.HTTPSConnection("127.0.0.1", PORT, context=SECURE) if SECURE else http.client.HTTPConnection("127.0.0.1", PORT)
+    conn.connect()
+    return conn
+
+
 def send(method: str, path: str, body: str = "", conn: http.client.HTTPConnection | None = None) -> http.client.HTTPConnection:
-    conn = conn or http.client.HTTPConnection("127.0.0.1", PORT)
+    conn = conn or connect()
     conn.request(method, path, body.encode(), {"Authorization": "Bearer " + TOKEN})
     return conn
 
@@ -54,22 +64,23 @@ def abandoned() -> None:
 
 
 def race(rounds: int, pause: bool, close: bool, gap: float) -> None:
-    statuses, kept = Counter(), []
+    statuses, kept = [], []
     for i in range(rounds):
         id = f"race-{pause}-{close}-{gap}-{i}"
+        first, second = (connect(), connect()) if SECURE and pause else (None, None)  # a paused node shakes no hands
         if pause:
             os.kill(PID, signal.SIGSTOP)
-        older = send("POST", BASE + "/bulk", feature(id, "old"))
+        older = send("POST", BASE + "/bulk", feature(id, "old"), first)
         older.close() if close else kept.append(older)
         time.sleep(gap)
-        newer = send("POST", BASE + "/bulk", feature(id, "new"))
+        newer = send("POST", BASE + "/bulk", feature(id, "new"), second)
         if pause:
             time.sleep(0.02)
             os.kill(PID, signal.SIGCONT)
-        statuses[newer.getresponse().status] += 1
+        statuses.append(newer.getresponse().status)
     time.sleep(1)
-    undone = sum(title(f"race-{pause}-{close}-{gap}-{i}") != "new" for i in range(rounds))
-    print(f"  paused={pause} closed={close} gap={gap}: {undone} of {rounds} undone, replies {dict(statuses)}")
+    undone = sum(statuses[i] == 200 and title(f"race-{pause}-{close}-{gap}-{i}") != "new" for i in range(rounds))
+    print(f"  paused={pause} closed={close} gap={gap}: {undone} of {rounds} undone, replies {dict(Counter(statuses))}")
 
 
 def small() -> None:
@@ -84,7 +95,7 @@ def hot() -> None:
     call("POST", BASE + "/bulk", feature("hot", "hot"))
 
     def client(c: int) -> Counter:  # half of them connect anew for each request
-        conn = http.client.HTTPConnection("127.0.0.1", PORT) if c % 2 else None
+        conn = connect() if c % 2 else None
         return Counter(call("PATCH", BASE + "/items/hot", json.dumps({"properties": {f"k{c}": i}}), conn)[0] for i in range(200))
 
     began = time.time()
@@ -92,6 +103,24 @@ def hot() -> None:
     took, began = time.time() - began, time.time()
     call("DELETE", BASE + "/items/hot")
     print(f"  16 clients patch one record: {dict(statuses)} in {took:.1f} s; the delete after them takes {time.time() - began:.3f} s")
+
+
+def bursts() -> None:
+    """Writers on kept connections write one record at the same moment, in requests of several packets, and are idle in between."""
+    writers, rounds = 8, 40
+    call("POST", BASE + "/bulk", feature("other", "other"))
+    together = threading.Barrier(writers)
+
+    def client(c: int) -> list[int]:
+        conn, statuses = connect(), []
+        for i in range(rounds):
+            time.sleep(0.2)
+            together.wait()
+            statuses.append(call("POST", BASE + "/bulk", feature("shared", f"by {c} in {i}", padding="x" * 4000), conn)[0])
+        return statuses
+
+    first, *rest = zip(*ThreadPoolExecutor(writers).map(client, range(writers)))
+    print(f"  {writers} writers in {rounds} bursts: the first {dict(Counter(first))}, the others {dict(Counter(sum(rest, ())))}")
 
 
 def deletes() -> None:
@@ -113,17 +142,39 @@ def deletes() -> None:
 
     searches("nothing", lambda: time.sleep(3))
     searches("20,000 single deletes", one_by_one)
-    bulk = [BINARY, "delete", "--url", f"http://127.0.0.1:{PORT}", "--token", TOKEN, "--source", "s"]
+    bulk = [BINARY, "delete", "--url", f"{'https' if SECURE else 'http'}://127.0.0.1:{PORT}", "--token", TOKEN, "--source", "s"]
     searches("a delete of 100,000", lambda: subprocess.run(bulk, stdin=subprocess.DEVNULL))
 
 
-for scenario in sys.argv[3:] or ["abandoned", "small", "hot", "deletes"]:
+def serve_https(node: Path) -> None:
+    cert, key, settings = node / "cert.pem", node / "key.pem", node / "tidewater.toml"
+    request = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=races", "-addext", "subjectAltName=IP:127.0.0.1"]
+    subprocess.run([*request, "-out", cert, "-keyout", key], check=True, capture_output=True)
+    settings.write_text(settings.read_text().replace('tls_cert = ""', f'tls_cert = "{cert}"').replace('tls_key = ""', f'tls_key = "{key}"'))
+    SECURE.load_verify_locations(cert)
+    os.environ["SSL_CERT_FILE"] = str(cert)
+
+
+def await_ready() -> None:
+    for _ in range(300):
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            if call("GET", "/readyz")[0] == 200:
+                return
+        time.sleep(0.1)
+    sys.exit("the node did not get ready")
+
+
+for scenario in sys.argv[3:] or ["abandoned", "small", "hot", "bursts", "deletes"]:
     with tempfile.TemporaryDirectory() as folder:
-        subprocess.run([BINARY, "cluster", "up", "--dir", folder + "/c", "--nodes", "1", "--base-port", str(PORT)], check=True, capture_output=True)
+        subprocess.run([BINARY, "cluster", "init", "--dir", folder + "/c", "--nodes", "1", "--base-port", str(PORT)], check=True, capture_output=True)
+        if SECURE:
+            serve_https(Path(folder, "c/a0000"))
+        process = subprocess.Popen([BINARY, "serve", "--dir", folder + "/c/a0000"], stderr=subprocess.DEVNULL)
         try:
-            TOKEN = json.loads(Path(folder, "c/cluster.json").read_text())["nodes"][0]["token"]
-            PID = int(Path(folder, "c/a0000/pid").read_text())
+            TOKEN, PID = json.loads(Path(folder, "c/cluster.json").read_text())["nodes"][0]["token"], process.pid
+            await_ready()
             print(scenario)
             globals()[scenario]()
         finally:
-            subprocess.run([BINARY, "cluster", "down", "--dir", folder + "/c"], capture_output=True)
+            process.kill()
+            process.wait()

@@ -66,6 +66,8 @@ type Origin interface {
 	HungUp() bool
 	// AwaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
 	AwaitEarlier(time.Time)
+	// Contended says that the request shares an id with a recent write of another connection.
+	Contended()
 }
 
 // Unknown is the origin of a request whose connection is not watched.
@@ -79,6 +81,9 @@ func (Unknown) HungUp() bool { return false }
 
 // AwaitEarlier returns at once.
 func (Unknown) AwaitEarlier(time.Time) {}
+
+// Contended does nothing.
+func (Unknown) Contended() {}
 
 // turn is one write of a request, from when it names its ids. The order's lock guards it.
 type turn struct {
@@ -121,7 +126,12 @@ func (p *Place) InTurn(ids idset.Set, reads bool, write func(queued func()) erro
 	o := p.order
 	t, named := p.name(ids, reads)
 	defer o.end(t, named)
-	if p.from.AwaitEarlier(t.arrived); !p.await(t) {
+	p.from.AwaitEarlier(t.arrived)
+	found := p.await(t)
+	if found != alone {
+		p.from.Contended()
+	}
+	if found == overtaken {
 		return ErrOvertaken
 	}
 	return write(func() {
@@ -145,8 +155,17 @@ func (p *Place) name(ids idset.Set, reads bool) (*turn, *linked.Element) {
 	return t, o.named.PushBack(t)
 }
 
-// await returns once no turn is ahead of t, and reports whether t may run.
-func (p *Place) await(t *turn) bool {
+// standing is what a turn finds of other connections' writes to its ids.
+type standing uint8
+
+const (
+	alone     standing = iota // none is recent
+	contended                 // some are, and it may run
+	overtaken                 // one that may have arrived later has gone first
+)
+
+// await returns once no turn is ahead of t, which then runs unless it is overtaken.
+func (p *Place) await(t *turn) standing {
 	defer bug.Fatal()
 	o := p.order
 	o.mu.Lock()
@@ -160,8 +179,9 @@ func (p *Place) await(t *turn) bool {
 		<-changed
 		o.mu.Lock()
 	}
-	t.running = !p.overtakenLocked(t)
-	return t.running
+	found := p.standingLocked(t)
+	t.running = found != overtaken
+	return found
 }
 
 // before is the order in which turns that wait together run.
@@ -205,23 +225,27 @@ func (o *Order) aheadLocked(t *turn) (ahead *turn) {
 	return ahead
 }
 
-// overtakenLocked reports whether a write that may have arrived after t has gone before it.
-func (p *Place) overtakenLocked(t *turn) bool {
+func (p *Place) standingLocked(t *turn) standing {
 	if len(t.ids) > 0 && t.earliest.Before(p.order.forgotten) {
-		return true
+		return overtaken
 	}
-	unsure := false
+	found, unsure := alone, false
 	for other := range p.order.rivalsLocked(t) {
-		sameLine := other.by == p.element || other.connection == t.connection && t.connection != 0
-		if !other.running || sameLine || !other.arrived.After(t.earliest) {
+		if other.by == p.element || other.connection == t.connection && t.connection != 0 {
+			continue
+		}
+		if found = contended; !other.running || !other.arrived.After(t.earliest) {
 			continue
 		}
 		if other.arrived.After(t.arrived) {
-			return true
+			return overtaken
 		}
 		unsure = true
 	}
-	return unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUp())
+	if unsure && (clock.Later(p.arrived.Noticed, t.arrived).Sub(t.earliest) > Glance || p.from.HungUp()) {
+		return overtaken
+	}
+	return found
 }
 
 // end remembers a turn that ran, whatever came of it: a write that failed may still

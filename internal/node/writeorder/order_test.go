@@ -124,3 +124,33 @@ func TestAWriteThatMayBeTheOlderDoesNotGoSecond(t *testing.T) {
 		}
 	}
 }
+
+// line is a connection that counts the contention which its writes meet.
+type line struct {
+	Unknown
+	number    uint64
+	contended int
+}
+
+func (l *line) Serial() uint64 { return l.number }
+func (l *line) Contended()     { l.contended++ }
+
+func TestOnlyWritesOfOneRecordByTwoConnectionsContend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var o Order
+		a, b := &line{number: 1}, &line{number: 2}
+		for i, step := range []struct {
+			after     time.Duration
+			from      *line
+			id        uint64
+			contended int
+		}{{0, a, 1, 0}, {1, a, 1, 0}, {0, b, 2, 0}, {1, b, 1, 1}, {2 * recentFor, a, 1, 1}} {
+			time.Sleep(step.after)
+			p := o.Join(exactly(time.Now()), step.from)
+			err := p.InTurn(idset.Set{step.id}, false, func(func()) error { return nil })
+			if p.Leave(); err != nil || a.contended+b.contended != step.contended {
+				t.Errorf("after write %d: %v, and %d have contended", i, err, a.contended+b.contended)
+			}
+		}
+	})
+}

@@ -18,8 +18,6 @@ import (
 const (
 	// declareWithin is the longest that a write waits for requests that arrived before it to name their records.
 	declareWithin = 100 * time.Millisecond
-	// For watchFor after a write, the sockets are swept every watchEvery, so that a request's earliest arrival is never long ago.
-	watchEvery, watchFor = 20 * time.Millisecond, time.Minute
 	// acceptPoll is how often a write looks whether the connections that came before it have been accepted.
 	acceptPoll = 100 * time.Microsecond
 )
@@ -38,8 +36,8 @@ type Listener struct {
 	accepted  uint64    // so far
 	accepting bool      // a connection may have left the queue, and not be among the clients yet
 	empty     time.Time // all connections in the queue came after it
-	wrote     time.Time // when a write last swept
-	watching  bool
+
+	watch watch
 
 	sweeping sync.Mutex // guards the rest
 	swept    sweep
@@ -151,22 +149,6 @@ func (l *Listener) awaitEarlier(arrived time.Time) {
 	}
 	for _, c := range l.sweepSince(arrived, accepted).undeclared {
 		c.in.awaitDeclared(limit)
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.wrote = time.Now(); !l.watching {
-		l.watching = true
-		time.AfterFunc(watchEvery, l.watch)
-	}
-}
-
-func (l *Listener) watch() {
-	l.unaccepted()
-	l.sweepSince(time.Now().Add(-watchEvery/2), 0)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.watching = time.Since(l.wrote) < watchFor; l.watching {
-		time.AfterFunc(watchEvery, l.watch)
 	}
 }
 
