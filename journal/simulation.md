@@ -8,7 +8,8 @@
 | Real processes under faults | Needed too, but one lease takes 30 real seconds, and a failure does not replay. |
 | **`member.Member` in one goroutine, over a virtual clock, network and disk** | About 0.09 s of CPU for two minutes of an alliance of up to ten, and a seed replays byte for byte. |
 
-It cannot see races between goroutines, since each call runs whole, and it has no mirror, TLS, HTTP or lying member. Other tests have those.
+It cannot see races between goroutines, since each call runs whole, and it has no TLS or HTTP. Other tests have those. Mirrors, clones and lying witnesses came later,
+and so did [the real write and start](stepped-core.md), whose steps can interleave with the tasks.
 
 The model keeps every value that each id was given, with the time of its acknowledgement. A node that answered must show what it had when the search began, and one
 that was ruled out must have had no match before `as_of`. Stores are audited at each start, and pledges all the time. When the faults end the alliance must heal within 150 s,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,7 +15,7 @@ func (n *Node) Clone(loyal []*Node) (original *Node) {
 	n.world.logf("%s is cloned, and %v stay with the original", n.Archive, loyal)
 	p.traceAll()
 	n.twin = &Node{
-		ID: n.ID, Archive: n.Archive, Setting: n.Setting, Sealed: n.Sealed, world: n.world, seed: n.seed, original: n, host: n.host, boots: n.boots,
+		ID: n.ID, Archive: n.Archive, Setting: n.Setting, Sealed: n.Sealed, Mirror: n.Mirror, world: n.world, seed: n.seed, original: n, host: n.host, boots: n.boots,
 		loyal: append([]*Node{}, loyal...), disk: n.disk, process: p,
 	}
 	p.node, n.process, n.disk, n.doubled = n.twin, nil, d, true
@@ -39,6 +40,9 @@ func (f *faults) strikeClones() {
 	f.kinds = append(f.kinds, f.clone, f.clone, f.restoreFiles, second, second)
 }
 
+// cloneFor is how long an original runs on beside its clone.
+const cloneFor = 40 * time.Second
+
 // clone runs a node beside its original. Clients write to both and to a node that they witness, and search on both sides.
 func (f *faults) clone(n *Node) {
 	if !n.Ready() || n.removed || n.Setting != pledge.Manifest || n.roamed || len(n.process.witnesses()) == 0 || n.twin != nil && n.twin.process != nil {
@@ -52,7 +56,7 @@ func (f *faults) clone(n *Node) {
 	}
 	original := n.Clone(loyal)
 	for range 40 {
-		f.after(f.upTo(40*time.Second), nil, func() {
+		f.after(f.upTo(cloneFor), nil, func() {
 			switch owner := pick(f.World, []*Node{n, n, pick(f.World, f.Nodes)}); {
 			case f.calm:
 			case f.chance(0.05):
@@ -60,11 +64,12 @@ func (f *faults) clone(n *Node) {
 			case f.chance(0.3):
 				f.clients.leap(owner)
 			default:
-				f.clients.search(pick(f.World, append([]*Node{original}, loyal...)), owner)
+				planner := pick(f.World, append([]*Node{original}, loyal...))
+				f.clients.search(cmp.Or(planner.of, planner), owner) // a mirror plans no search
 			}
 		})
 	}
-	f.after(40*time.Second, nil, func() { original.Kill(); f.Heal() })
+	f.after(cloneFor, nil, func() { original.Kill(); f.Heal() })
 	f.later(func() { f.attend(n) })
 }
 

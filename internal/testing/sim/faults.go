@@ -205,7 +205,7 @@ func (f *faults) restore(n *Node, d Disk, whole bool) {
 
 // attend does what a node's message tells its operator to do.
 func (f *faults) attend(n *Node) {
-	if n.process == nil {
+	if f.settleDivergence(n); n.process == nil {
 		return
 	}
 	problem := n.process.Witness.Status().Problem
@@ -240,7 +240,7 @@ func (f *faults) vouchIfTrue(n *Node, problem string) {
 		f.violate("%s needs its operator, though its machine was never rolled back, no member removed and no reset missed: %s", n.Archive, problem)
 	case !slices.ContainsFunc(n.writes, n.lacks):
 		n.Vouch()
-	case n.Mirror == nil:
+	case n.Mirror == nil || n.lostBoth:
 		n.AcceptLoss()
 		delete(f.current, n)
 		n.Start()

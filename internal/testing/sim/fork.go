@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/membership/roster"
@@ -47,7 +48,9 @@ func (f *faults) fork(n *Node) {
 	rest := f.outside(side)
 	step := func(among *[]*Node) func() {
 		return func() {
-			switch via, subject := pick(f.World, *among), pick(f.World, members); {
+			via := pick(f.World, *among)
+			via = cmp.Or(via.of, via) // a mirror takes no step from a steward
+			switch subject := pick(f.World, members); {
 			case f.chance(0.7):
 				*among = append(*among, f.Admit(via))
 			case subject.removed:

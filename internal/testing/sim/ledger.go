@@ -20,6 +20,7 @@ type ledger struct {
 
 	restored   bool          // its data folder was replaced at some time
 	rolledBack bool          // so was its whole machine
+	lostBoth   bool          // its disk and its mirror's were replaced together at some time
 	doubled    bool          // its machine was cloned at some time
 	roamed     bool          // it has run with the setting anything
 	orphaned   bool          // see process.orphans

@@ -23,11 +23,14 @@ var failedWithClones = []uint64{
 	3536, 3748, 5441, 5523, 5553, 5832, 5906, 20306, 20851, 1000056, 1005680, 700003587,
 }
 
+// failedMixed has those that have failed only in TestMixed.
+var failedMixed = []uint64{48, 490, 608, 1361, 1408}
+
 func TestEverySeedThatOnceFailed(t *testing.T) {
-	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying, "TestClones": RunCloning} {
+	for kind, play := range map[string]func(uint64, int, io.Writer) *World{"TestSeeds": Run, "TestForks": RunForking, "TestMirrors": RunMirrored, "TestCopies": RunCopying, "TestClones": RunCloning, "TestMixed": RunMixed} {
 		seeds := onceFailed
-		if kind == "TestClones" {
-			seeds = failedWithClones
+		if own, has := map[string][]uint64{"TestClones": failedWithClones, "TestMixed": failedMixed}[kind]; has {
+			seeds = own
 		}
 		for _, seed := range seeds {
 			t.Run(kind+"/"+strconv.FormatUint(seed, 10), func(t *testing.T) {

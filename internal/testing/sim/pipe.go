@@ -1,11 +1,15 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"tidewater/internal/storage/mirror"
+	"tidewater/internal/transport/wire"
 )
 
 // As on a real link to a mirror, a connection ends after pipeSilence, and a node that has none dials again within redialAfter.
@@ -20,11 +24,11 @@ type pipe struct {
 	other   *pipe
 	ended   func() // called once, after the port has been told
 
-	greeted, closed, told bool
-	lost                  bool          // a message was, and so are all later ones
-	heardAt               time.Duration // when the other end was last able to send a ping
-	arrival               time.Duration // of the last message sent
-	incoming              []*parcel
+	closed, told bool
+	lost         bool          // a message was, and so are all later ones
+	heardAt      time.Duration // when the other end was last able to send a ping
+	arrival      time.Duration // of the last message sent
+	incoming     []*parcel
 }
 
 // parcel is a message, or with no body the end of the connection.
@@ -54,9 +58,14 @@ func (p *process) dial(m *Node, port *mirror.Port, wait time.Duration) {
 	})
 }
 
+// cut reports whether what one of a node and its mirror sends is lost to the other.
 func (w *World) cut(from, to *Node) bool {
 	_, cut := w.cuts[between(from, to)]
-	return cut
+	n, m := from, to
+	if from.of != nil {
+		n, m = to, from
+	}
+	return cut || n.hidden(m, wire.Ask) && !cmp.Or(n.twin, n).sharesMirror
 }
 
 // watch ends the connection here once nothing has come for too long.
@@ -84,18 +93,24 @@ func (e *pipe) end() {
 
 func (e *pipe) Send(body []byte) {
 	next := &parcel{body: e.process.node.world.carried(body)}
-	if e.process.Member != nil {
+	if e.process.Member != nil && !opensOrEnds(body) {
 		next.writes = slices.Clip(e.process.node.disk.writes)
 	}
 	e.post(next)
 }
 
+// opensOrEnds reports whether a message only greets, or says why its session ends.
+func opensOrEnds(body []byte) bool {
+	var m struct {
+		Problem string          `cbor:"1,keyasint"`
+		Hello   cbor.RawMessage `cbor:"2,keyasint"`
+	}
+	return cbor.Unmarshal(body, &m) == nil && (m.Problem != "" || m.Hello != nil)
+}
+
 func (e *pipe) Close() {
 	if e.closed {
 		return
-	}
-	if queued := e.other.incoming; len(queued) > 0 && !e.process.dead {
-		queued[len(queued)-1].writes = nil // it only says why the session ends
 	}
 	e.post(new(parcel))
 	e.closed = true
@@ -121,11 +136,9 @@ func (e *pipe) receive() {
 	case next.body == nil:
 		e.end()
 	case !e.closed:
-		// The first message of a session only greets.
-		if e.greeted && next.writes != nil {
+		if next.writes != nil {
 			e.process.node.disk.writes = next.writes
 		}
-		e.greeted = true
 		e.port.Received(e, next.body)
 	}
 }

@@ -50,6 +50,7 @@ type Node struct {
 	// twin is a second process with this key. Its original is this node, and deceived the owner that it lies to, if any.
 	twin, original, deceived *Node
 	loyal                    []*Node // the members that reach this twin in place of the original
+	sharesMirror             bool    // the mirror hears this twin and the original, whichever side it is on
 	ledger
 }
 
@@ -123,7 +124,7 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,
-		Stop: func(cause error) { n.world.violate("%s stops: %v", n.Archive, cause) },
+		Stop: p.stop,
 	}
 }
 

@@ -32,7 +32,7 @@ func (n *Node) newProgram() *program {
 // start takes the program from Starting to Running, or to its end.
 func (g *program) start() {
 	g.carrier, g.due = g.node.newProcess(), 0
-	g.node.starting = g.carrier
+	g.node.starting, g.carrier.program = g.carrier, g
 	g.step()
 }
 

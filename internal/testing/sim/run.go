@@ -43,6 +43,9 @@ func RunCloning(seed uint64, members int, log io.Writer) *World {
 	return run(seed, members, log, cloning)
 }
 
+// RunMixed is Run with mirrors, clones, forks and old disks together, and with writes that stand still between their steps.
+func RunMixed(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, mixed) }
+
 type variant int
 
 const (
@@ -51,6 +54,7 @@ const (
 	mirrored
 	copying
 	cloning
+	mixed
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -59,7 +63,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		maxEvents = maxSmallEvents
 		members = []int{1, 2, 3, 3, 4, 4, 5, 5, 6, 6, 7, 7, 7, 8, 8, maxMembers}[seed%16]
 	}
-	w := NewMirrored(seed, members, func(i int) bool { return kind == mirrored && i%4 != 3 || kind == copying && i%2 == 0 })
+	w := NewMirrored(seed, members, func(i int) bool {
+		return (kind == mirrored || kind == mixed) && i%4 != 3 || kind == copying && i%2 == 0
+	})
 	w.Log, w.maxEvents = log, maxEvents
 	c := newClients(w)
 	f := newFaults(w, c)
@@ -73,6 +79,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		f.strikeCopies()
 	case cloning:
 		f.strikeClones()
+	case mixed:
+		f.strikeMirrors()
+		f.strikeMixed()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
@@ -127,7 +136,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 		w.Advance(w.upTo(800 * time.Millisecond))
 	}
 	w.onWitness = nil
-	withMirrors := kind == mirrored || kind == copying
+	withMirrors := kind == mirrored || kind == copying || kind == mixed
 	if f.end(); withMirrors {
 		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
 	}

@@ -27,6 +27,8 @@ func TestCopies(t *testing.T) { playSeeds(t, RunCopying) }
 
 func TestClones(t *testing.T) { playSeeds(t, RunCloning) }
 
+func TestMixed(t *testing.T) { playSeeds(t, RunMixed) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {
