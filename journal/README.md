@@ -64,6 +64,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [forks](forks.md) | A roster as a function of its entries |
 | [ways-out](ways-out.md) | Stuck rosters, new stewards, new keys and copies of a folder |
 | [takeover](takeover.md) | One process for each key |
+| [register](register.md) | One replicated log for each archive, so that either machine may lead (a design) |
 | [faulty-member](faulty-member.md) | One member with a buggy build |
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 | [late-damage](late-damage.md) | Damage after a page's check |
