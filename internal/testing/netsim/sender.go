@@ -161,7 +161,7 @@ func (s *Stream) findLosses(ack *segment) {
 
 // patience returns how long to wait for an acknowledgement: first until a probe for a lost tail, and then by doubling timeouts.
 func (s *Stream) patience() time.Duration {
-	// Members ask the kernel for that cap, which Linux has had since 6.15.
+	// Members ask the kernel for about that cap, which Linux has had since 6.15.
 	const longest = time.Second
 	o := s.out
 	if o.timeouts > 0 || o.recovering {

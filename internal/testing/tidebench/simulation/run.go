@@ -19,8 +19,12 @@ type Plan struct {
 	Lead, Warmup, Duration time.Duration
 }
 
-// patience is how long the replies to the timed requests are waited for.
-const patience = 15 * time.Second
+const (
+	// patience is how long the replies to the timed requests are waited for.
+	patience = 15 * time.Second
+	// publishing is a time in which every busy node publishes a version.
+	publishing = 9 * time.Second
+)
 
 // run is a Plan in progress.
 type run struct {
@@ -70,9 +74,10 @@ func (a *Alliance) Run(ctx context.Context, plan Plan) (*Result, error) {
 		return m.member == nil || a.world.Machines[m.number].Class == links.Geostationary
 	})
 	result := new(Result)
-	err := a.advance(ctx, plan.Lead/2, r.send)
+	background := min(plan.Lead, publishing)
+	err := a.advance(ctx, plan.Lead-background, r.send)
 	if err == nil {
-		result.Background, err = a.measure(ctx, plan.Lead-plan.Lead/2, r.send)
+		result.Background, err = a.measure(ctx, background, r.send)
 	}
 	if r.searching.rate, result.Readiness = plan.Rate, a.Readiness(); err == nil {
 		err = a.advance(ctx, plan.Warmup, r.send)

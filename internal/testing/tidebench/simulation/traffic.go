@@ -100,7 +100,7 @@ type Result struct {
 	*driver.Report
 	// Readiness is as the searches began.
 	Readiness Readiness `json:"readiness"`
-	// Background is of the writes alone, in the second half of their lead.
+	// Background is of the writes alone, at the end of their lead.
 	Background Traffic `json:"background"`
 	Timed      Traffic `json:"timed"`
 }
