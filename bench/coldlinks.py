@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Restarts an alliance in three sites, 80, 140 and 200 ms apart, and searches it as soon as all nodes are ready.
 
-    unshare --net bench/coldlinks.py TIDEWATER NODES
+    bench/coldlinks.py TIDEWATER TIDEBENCH NODES
 
-Exits with 1 if over 1% of the answers are incomplete. Linux only. Needs root and iptables, and a core for each 80 nodes.
+Exits with 1 if over 1% of the answers are incomplete. Linux only. Needs root, and a core for each 80 nodes.
 """
 
 import json
@@ -15,11 +15,9 @@ import tempfile
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-ONE_WAY_MS = {1: 40, 2: 70, 3: 100}  # by the sum of the two sites' numbers
 SEARCHES, RATE, ARCHIVES_A_SEARCH = 400, 20, 3
 RECORD = {"type": "Feature", "id": "r", "geometry": None, "properties": {"datetime": "2023-04-02T09:30:00Z", "title": "erosion"}}
 Node = dict[str, str]
@@ -42,17 +40,6 @@ def write(node: Node) -> None:
     raise RuntimeError(f"{node['archive']} takes no write")
 
 
-def spread_out(stack: ExitStack) -> None:
-    """Deals the nodes to the sites by the last three bits of their own loopback addresses."""
-    for ms in ONE_WAY_MS.values():
-        stack.callback(subprocess.Popen([sys.executable, Path(__file__).with_name("delay.py"), str(ms)]).kill)
-    for a in range(8):
-        for b in range(8):
-            if a % 3 != b % 3:
-                subprocess.run(["iptables", "-A", "INPUT", "-s", f"127.77.0.{a}/255.255.0.7", "-d", f"127.77.0.{b}/255.255.0.7",
-                                "-j", "NFQUEUE", "--queue-num", str(ONE_WAY_MS[a % 3 + b % 3])], check=True)
-
-
 def cold_share(nodes: list[Node]) -> float:
     sample = nodes[::max(len(nodes) // 20, 1)]
     up = sum(int(re.findall(rb'tidewater_links{state="up"} (\d+)', call(node, "/metrics"))[0]) for node in sample)
@@ -69,31 +56,34 @@ def count_incomplete(nodes: list[Node]) -> int:
     return sum(reply.exception() is not None for reply in replies)  # an incomplete answer is a 503
 
 
-def main() -> int:
-    if len(sys.argv) != 3 or subprocess.check_output(["ip", "-o", "link", "show", "up"]):  # never delay the machine's own loopback
-        print(__doc__, file=sys.stderr)
-        return 2
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory())
-
-        def cluster(*words: str) -> None:
-            subprocess.run([sys.argv[1], "cluster", *words, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
-
-        cluster("init", "--nodes", sys.argv[2])
-        stack.callback(cluster, "down")
-        cluster("up", "--wait", "6m")
-        nodes = json.loads(Path(folder, "cluster.json").read_text())["nodes"]
+def inside(stage: str, folder: str, program: str) -> int:
+    """Runs one stage as a client of the emulated cluster, whose nodes have just been started."""
+    began = time.monotonic()
+    subprocess.run([program, "cluster", "up", "--wait", "6m", "--dir", folder], check=True, stdout=subprocess.DEVNULL)
+    nodes = json.loads(Path(folder, "cluster.json").read_text())["nodes"]
+    if stage == "near":
         with ThreadPoolExecutor(8) as pool:
             list(pool.map(write, nodes))
-        cluster("down")
-        spread_out(stack)
-        began = time.monotonic()
-        cluster("up", "--wait", "6m")
-        print(f"ready after {time.monotonic() - began:.0f} s, with {cold_share(nodes):.1%} of the links not yet made", flush=True)
-        incomplete = count_incomplete(nodes)
-        print(f"{incomplete} of {SEARCHES} answers were incomplete", flush=True)
+        return 0
+    print(f"ready after {time.monotonic() - began:.0f} s, with {cold_share(nodes):.1%} of the links not yet made", flush=True)
+    incomplete = count_incomplete(nodes)
+    print(f"{incomplete} of {SEARCHES} answers were incomplete", flush=True)
     return int(incomplete > SEARCHES / 100)
+
+
+def main() -> int:
+    if sys.argv[1:2] == ["--inside"]:
+        return inside(*sys.argv[2:])
+    if len(sys.argv) != 4:
+        print(__doc__, file=sys.stderr)
+        return 2
+    program, tidebench, nodes = sys.argv[1:]
+    with tempfile.TemporaryDirectory() as folder:
+        def stage(links: str) -> int:
+            return subprocess.run([tidebench, "emulate", "--dir", folder, "--program", program, "--nodes", nodes, "--links", links, "--",
+                                   sys.executable, __file__, "--inside", links, folder, program]).returncode
+
+        return stage("near") or stage("sites")
 
 
 sys.exit(main())

@@ -1,14 +1,14 @@
 #!/usr/bin/env bash
-# Measures what a budget for kept filters costs and buys: rare words and the standard mix, first with no delay and
+# Measures what a budget for kept filters costs and buys: rare words and the standard mix, first in one site and
 # then with the nodes in three sites 80, 140 and 200 ms apart. Compare KEPT_MIB 0 with one that holds every filter.
-# From 256 nodes up the budget is capped. Linux only. Needs root, curl, jq, Python and iptables.
+# From 256 nodes up the budget is capped. Linux only. Needs root, curl and jq.
 #
 #   go build -o bin/ ./cmd/...
-#   unshare --net bench/kept.sh WORK_DIR NODES RECORDS KEPT_MIB
+#   bench/kept.sh WORK_DIR NODES RECORDS KEPT_MIB
 set -euo pipefail
 export LC_ALL=C
 
-if (($# != 4)) || (($(ip -o link show up | wc -l) > 0)); then # never delay the machine's own loopback
+if (($# != 4)); then
 	sed -n '2,7s/^# \?//p' "$0" >&2
 	exit 1
 fi
@@ -16,7 +16,6 @@ dir=$1 nodes=$2 records=$3 kept_mib=$4
 bin=$(dirname "$0")/../bin
 seed=${SEED:-$(date +%s)}
 rate=${RATE:-400}
-delay_cpus=${DELAY_CPUS:-0-$(($(nproc --all) - 1))}
 
 # total sums a metric over the nodes.
 total() {
@@ -38,36 +37,27 @@ offer() {
 		" gossip \($gossip / $per | r) bulk \($bulk / $per | r) KB/s, \(.mean_anon_mib | r) MiB"' "$dir/run.json"
 }
 
-# spread_out deals the nodes to three sites by the last three bits of their own loopback addresses.
-spread_out() {
-	local ms from to one_way=([1]=40 [2]=70 [3]=100) # by the sum of the two sites' numbers
-	for ms in "${one_way[@]}"; do
-		taskset -c "$delay_cpus" "$(dirname "$0")/delay.py" "$ms" &
-	done
-	for from in {0..7}; do
-		for to in {0..7}; do
-			((from % 3 == to % 3)) || iptables -A INPUT -s "127.77.0.$from/255.255.0.7" -d "127.77.0.$to/255.255.0.7" \
-				-j NFQUEUE --queue-num "${one_way[from % 3 + to % 3]}"
-		done
-	done
-}
-
 measure() {
-	echo "== $1"
 	"$bin/tidebench" run --dir "$dir" --rate "$rate" --writes 0 --duration 15s --sample 0 --seed $((++seed)) >>"$dir/runs.txt"
 	offer rare 0 10s
 	offer standard 5 25s
 	echo "kept: $(($(total kept_bytes) / nodes / 1000)) KB a node"
 }
 
-ip link set lo up
-"$bin/tidewater" cluster init --dir "$dir" --nodes "$nodes" >/dev/null
+# on LINKS COMMAND... runs a command once the cluster is ready on those links.
+on() {
+	"$bin/tidebench" emulate --dir "$dir" --program "$bin/tidewater" --nodes "$nodes" --links "$1" \
+		--first "$(printf '%q ' "$bin/tidewater" cluster up --dir "$dir" --wait 6m)" -- "${@:2}"
+}
+
+if [[ -n ${MEASURING:-} ]]; then
+	measure
+	exit
+fi
+on near true >/dev/null
 sed -i "s/^kept_mib = .*/kept_mib = $kept_mib/" "$dir"/*/tidewater.toml
-trap '"$bin/tidewater" cluster down --dir "$dir" >/dev/null; jobs -p | xargs -r kill' EXIT
-"$bin/tidewater" cluster up --dir "$dir" >/dev/null
-"$bin/tidebench" load --dir "$dir" --corpus standard --records "$records" --seed "$seed" --quiet
-measure "no delay"
-"$bin/tidewater" cluster down --dir "$dir" >/dev/null # so that the links time their round trips afresh
-spread_out
-"$bin/tidewater" cluster up --dir "$dir"
-measure "three sites"
+on near "$bin/tidebench" load --dir "$dir" --corpus standard --records "$records" --seed "$seed" --quiet
+for links in near sites; do
+	echo "== $links"
+	on $links env MEASURING=1 SEED=$((seed += 10)) "$0" "$@"
+done

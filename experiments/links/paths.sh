@@ -31,7 +31,7 @@ total() {
 [[ -z ${UDP:-} ]] || iptables -A INPUT -p udp -j DROP
 if [[ -n ${SITES:-} ]]; then
 	one_way=([1]=40 [2]=70 [3]=100) # by the sum of the two sites' numbers
-	for ms in "${one_way[@]}"; do "$(dirname "$0")/../../bench/delay.py" "$ms" & done
+	for ms in "${one_way[@]}"; do "$(dirname "$0")/delay.py" "$ms" & done
 	for from in {0..7}; do
 		for to in {0..7}; do
 			((from % 3 == to % 3)) || impair "127.77.0.$from/255.255.0.7" "127.77.0.$to/255.255.0.7" "${one_way[from % 3 + to % 3]}"

@@ -22,7 +22,7 @@ type kind interface {
 	nearest() time.Duration
 }
 
-var kinds = map[string]kind{"profile": regional{}, "thin": thin{}, "sites": sites{}}
+var kinds = map[string]kind{"profile": regional{}, "thin": thin{}, "sites": sites(3), "near": sites(1)}
 
 // Class is a kind of access line.
 type Class uint8
@@ -139,11 +139,11 @@ func (t thin) backbone(a, b *Machine, _ float64) time.Duration {
 
 func (thin) nearest() time.Duration { return 10 * ms }
 
-// sites deals the nodes to three data centres in turn, and puts each mirror in the one after its node's.
-type sites struct{}
+// sites deals the nodes to up to three data centres in turn, and puts each mirror in the one after its node's.
+type sites int
 
-func (sites) node(_ *rand.Rand, number int, _ float64) Machine {
-	return Machine{Region: number % 3, Cores: 8}
+func (s sites) node(_ *rand.Rand, number int, _ float64) Machine {
+	return Machine{Region: number % int(s), Cores: 8}
 }
 
 func (s sites) mirror(r *rand.Rand, node *Machine) Machine { return s.node(r, node.Region+1, 0) }

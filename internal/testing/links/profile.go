@@ -16,6 +16,7 @@ const Usage = `Links are a kind, and then any changes, with commas between them.
   profile      eight regions; universities, offices, poor lines and satellites; nearly half cannot be dialled
   thin         10 to 300 ms apart, with 5 to 20 Mbit/s up and 20 to 100 down
   sites        three sites that are 80 to 200 ms apart, and nothing else
+  near         one site, with round trips of 1 ms
 
   open         no NAT or firewall
   nat=60       this percentage of the nodes cannot be dialled, whatever their lines
@@ -44,7 +45,7 @@ func Parse(text string) (Profile, error) {
 	words := strings.Split(text, ",")
 	p := Profile{text: text, kind: kinds[words[0]], closed: -1, natIdle: 30 * time.Second, cut: 1}
 	if p.kind == nil {
-		return p, fmt.Errorf("links must begin with profile, thin or sites, not %q", words[0])
+		return p, fmt.Errorf("links must begin with profile, thin, sites or near, not %q", words[0])
 	}
 	for _, word := range words[1:] {
 		if !p.change(word) {

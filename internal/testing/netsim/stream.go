@@ -91,8 +91,11 @@ func (p *Process) Dial(to netip.AddrPort, service Service) *Stream {
 	h := p.host
 	h.dials++
 	s := p.newStream(uint16(firstPort+h.dials%ports), to, service, h.dials*uint32(len(h.network.Hosts))+uint32(h.number))
-	s.dialled, s.state = true, connecting
-	s.sendOpening()
+	if s.dialled, s.state = true, connecting; p.ended {
+		s.forget()
+	} else {
+		s.sendOpening()
+	}
 	return s
 }
 
@@ -140,7 +143,7 @@ func (s *Stream) Room() int {
 
 // Write sends a copy of each record, whatever the Room. The other end gets one of over 16 KiB as several.
 func (s *Stream) Write(records ...[]byte) {
-	if s.state != established || s.use == closed {
+	if s.state != established || s.use == closed || !s.exists() {
 		return
 	}
 	for _, record := range records {
@@ -174,7 +177,7 @@ func (s *Stream) Close() {
 	if s.use == closed {
 		return
 	}
-	if s.use = closed; s.state != established {
+	if s.use = closed; s.state != established || !s.exists() {
 		s.forget()
 		return
 	}

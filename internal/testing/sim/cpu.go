@@ -8,17 +8,11 @@ import (
 	"tidewater/internal/node/core"
 	"tidewater/internal/search/admission"
 	"tidewater/internal/search/ask"
+	"tidewater/internal/testing/cost"
 	"tidewater/internal/transport/wire"
 )
 
-// What work costs on a Machine. The figures are from a profile of 1,000 processes on one kernel.
 const (
-	sendCost    = 25 * time.Microsecond
-	receiveCost = 30 * time.Microsecond
-	taskCost    = 5 * time.Microsecond
-	// requestCost is HTTP and the local pass, which a refusal takes too. pageCost is the rest of an answer.
-	requestCost, pageCost = 400 * time.Microsecond, 600 * time.Microsecond
-
 	// timeSlice is how long the kernel lets a process run while others wait, and goTurn how long Go lets a goroutine.
 	timeSlice, goTurn = 3 * time.Millisecond, 10 * time.Millisecond
 	// fairSlice is what a thread earns in each round of a Fair machine.
@@ -104,9 +98,9 @@ func (p *process) resumeBehind() {
 }
 
 // spend charges the piece of work in hand. The process's clock, and all that it sends from now on, are later by as much.
-func (p *process) spend(cost time.Duration) {
+func (p *process) spend(d time.Duration) {
 	if p.node.Machine != nil {
-		p.spent, p.used = p.spent+cost, p.used+cost
+		p.spent, p.used = p.spent+d, p.used+d
 	}
 }
 
@@ -150,7 +144,7 @@ func (m *Machine) hold(p *process, left time.Duration) {
 // or until it must give way.
 func (p *process) runTask(task core.Task) (next time.Duration) {
 	for {
-		p.spend(taskCost)
+		p.spend(cost.Task)
 		if next = p.role.Run(task); next > 0 || task != core.Answering || p.node.Machine == nil || p.spent >= goTurn || p.mustGiveWay() {
 			return next
 		}
@@ -159,7 +153,7 @@ func (p *process) runTask(task core.Task) (next time.Duration) {
 
 // spendOnSending charges a message, and the search that an answer took.
 func (p *process) spendOnSending(kind wire.Kind, body []byte) {
-	if p.spend(sendCost); kind == wire.Answer && p.node.Machine != nil {
+	if p.spend(cost.Send); kind == wire.Answer && p.node.Machine != nil {
 		if reply, _ := ask.ParseReply(body); reply.Status == ask.OK {
 			p.spend(p.node.AskCost)
 		}
@@ -173,7 +167,7 @@ func (p *process) read(handle func()) {
 	p.run(func() {
 		p.lag.Add(w.now, min(w.now-arrived, maxLag))
 		take := func() {
-			p.spend(receiveCost)
+			p.spend(cost.Receive)
 			handle()
 		}
 		if p.Member != nil && p.Admission.DeadlinesAtStake(p.clock().Mono, p.lag.At(w.now)) {

@@ -34,6 +34,7 @@ func (d *Disk) setHook(hook func(vfs.Op, string) error) {
 // Crash cuts the node's power: unsynced data is lost.
 func (n *Node) Crash() {
 	w := n.world
+	n.unplug()
 	n.Kill()
 	w.logf("%s loses power", n.Archive)
 	n.boots++

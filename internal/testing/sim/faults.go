@@ -33,14 +33,23 @@ type takenDisk struct {
 // newFaults draws a subset of the kinds of fault, so that each gets runs that it dominates.
 func newFaults(w *World, c *clients) *faults {
 	f := &faults{World: w, clients: c, copies: map[*Node][]Disk{}, current: map[*Node]takenDisk{}, victim: pick(w, w.Nodes)}
-	all := []func(*Node){
+	f.draw(
 		f.kill, f.crash, f.crashMidway, f.restartAll, f.pause, f.isolate, f.partition, f.storm,
 		f.slowGossip, f.skew, f.failDisk, f.rollBack, f.rollBackMachine, f.join, f.leave, f.reset, f.reconfigure,
 		f.widenAndVanish, f.joinUnseen,
-	}
-	w.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	f.kinds = all[:2+w.rng.IntN(len(all)/2)]
+	)
 	return f
+}
+
+// draw makes the run's kinds of fault some of these.
+func (f *faults) draw(all ...func(*Node)) {
+	f.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	f.kinds = all[:2+f.rng.IntN(len(all)/2)]
+}
+
+// either turns a fault on a node, or on one of its mirrors.
+func (f *faults) either(fault func(*Node)) func(*Node) {
+	return func(n *Node) { fault(pick(f.World, append([]*Node{n}, n.mirrors...))) }
 }
 
 func (f *faults) strike(n *Node) {
@@ -271,6 +280,7 @@ func (f *faults) reset(n *Node) {
 func (f *faults) end() {
 	f.calm, f.Weather = true, Calm
 	f.Heal()
+	f.unchoke()
 	for _, n := range f.Machines() {
 		if n.Skew = 0; n.twin != nil {
 			n.twin.Kill()

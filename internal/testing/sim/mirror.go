@@ -15,11 +15,17 @@ import (
 
 // NewMirrored is New with a mirror for each of the members that mirrored picks.
 func NewMirrored(seed uint64, members int, mirrored func(int) bool) *World {
-	w := New(seed, members)
+	return New(seed, members).refound(mirrored)
+}
+
+// refound replaces the charter of a world in which nothing has run.
+func (w *World) refound(mirrored func(int) bool) *World {
 	charter := roster.Charter{Name: "test", Stewards: w.alliance.Roster.Stewards, Founders: w.alliance.Founders()}
 	for i, n := range w.Nodes {
-		if mirrored(i) {
-			charter.Founders[i].Mirror = roster.Mirror{Key: n.NewMirror().public(), Addr: "spare:1"}
+		f := &charter.Founders[i]
+		if f.Addr = w.addr(i, f.Addr); mirrored(i) {
+			m := n.NewMirror()
+			f.Mirror = roster.Mirror{Key: m.public(), Addr: w.addr(m.number(), "spare:1")}
 		}
 	}
 	entry, err := charter.Sign(w.alliance.Steward)
@@ -85,13 +91,18 @@ func (n *Node) startMirror() {
 	n.world.logf("%s starts", n.Archive)
 	p := n.newProcess()
 	cfg := p.config(n.key)
-	cfg.RosterChanged = func(*roster.Roster) { p.chain = p.mirror.Chain(); p.wake(core.Witnessing) }
+	cfg.RosterChanged = func(*roster.Roster) {
+		p.chain = p.mirror.Chain()
+		p.followRoster()
+		p.wake(core.Witnessing)
+	}
 	var err error
 	if p.mirror, err = core.OpenMirror(cfg, n.of.Archive, nil, nil); err != nil {
 		n.world.violate("%s cannot start: %v", n.Archive, err)
 		return
 	}
 	n.process, p.role, p.chain = p, p.mirror, p.mirror.Chain()
+	p.listen()
 	p.wake(core.Mirroring)
 }
 

@@ -11,21 +11,17 @@ import (
 // strikeMirrors replaces the kinds of fault with some for an alliance with mirrors. One disk at a time may
 // be old or empty, which a mirror must make good without an operator.
 func (f *faults) strikeMirrors() {
-	either := func(fault func(*Node)) func(*Node) {
-		return func(n *Node) { fault(pick(f.World, append([]*Node{n}, n.mirrors...))) }
-	}
+	either := f.either
 	both := func(n *Node) {
 		for _, machine := range append([]*Node{n}, n.mirrors...) {
 			pick(f.World, []func(*Node){f.kill, f.crash})(machine)
 		}
 	}
-	all := []func(*Node){
+	f.draw(
 		either(f.kill), either(f.crash), either(f.crashMidway), either(f.pause), either(f.isolate), either(f.failDisk), either(f.skew),
 		both, f.restartAll, f.partition, f.storm, f.slowGossip, f.join, f.leave, f.reset, f.reconfigure,
 		f.cutPair, f.spoil, f.spoil, f.spoilOrphan, f.dropMirror, f.dropMirror, f.changeMirror, f.copyMirror, f.copyMirror,
-	}
-	f.rng.Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
-	f.kinds = all[:2+f.rng.IntN(len(all)/2)]
+	)
 }
 
 // cutPair keeps a node from its mirror, while the other members reach both.

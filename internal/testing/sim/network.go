@@ -32,6 +32,9 @@ var ThreeSites = [][]time.Duration{
 
 // delay returns the least time that a message takes between two nodes.
 func (w *World) delay(from, to *Node) time.Duration {
+	if w.internet != nil {
+		return w.Weather.Delay + w.internet.lines.RoundTrip(from.number(), to.number())/2
+	}
 	if n := wire.NodeID(len(w.Sites)); n > 0 {
 		return w.Weather.Delay + w.Sites[from.site(n)][to.site(n)]/2
 	}
@@ -91,12 +94,7 @@ func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 		return false
 	}
 	p.spendOnSending(kind, body)
-	p.noteWeather()
-	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
-	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
-	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && from.of == nil {
-		w.onWitness(p.node)
-	}
+	p.noteSending(kind, body)
 	if _, cut := w.cuts[between(from, dest)]; cut || p.loses(kind, body) || w.chance(w.Weather.Loss) {
 		return true
 	}
@@ -118,6 +116,17 @@ func (p *process) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 		}
 	})
 	return true
+}
+
+// noteSending tells the world of a message that the process sends.
+func (p *process) noteSending(kind wire.Kind, body []byte) {
+	w := p.node.world
+	p.noteWeather()
+	w.trace = xxh3.HashSeed(body, w.trace+uint64(w.now))
+	// A poll, or its bare echo, has no signed stamp and changes nothing at a witness.
+	if kind == wire.Witness && len(body) > ed25519.SignatureSize && w.onWitness != nil && p.node.of == nil {
+		w.onWitness(p.node)
+	}
 }
 
 // loses reports whether a message is of a sort that the process cannot get through, although its links are up.
@@ -185,20 +194,25 @@ func (p *process) refuse(dialler *Node) {
 	}
 }
 
-// leave does what a node does once it has stored its own removal: it gives each member its parting, as soon as that has the removal too.
+// leave follows each new roster. Once that has the node's own removal, the node gives each member its parting, as soon as that has the removal too.
 func (p *process) leave(r *roster.Roster) {
-	if p.Member == nil || !r.Removed(p.Self.Key) {
+	if p.followRoster(); p.Member == nil || !r.Removed(p.Self.Key) {
 		return
 	}
 	for _, m := range r.Members {
-		p.part(m.ID, 50*time.Millisecond)
+		p.part(&m, 50*time.Millisecond)
 	}
 }
 
-func (p *process) part(id wire.NodeID, wait time.Duration) {
-	w, dest := p.node.world, p.peer(id)
+func (p *process) part(member *roster.Member, wait time.Duration) {
+	w, dest := p.node.world, p.peer(member.ID)
+	again := func() { p.part(member, min(wait*3/2, 30*time.Second)) }
 	w.after(wait, p, func() {
-		body, ok := p.Witness.Parting(id)
+		body, ok := p.Witness.Parting(member.ID)
+		if ok && p.sockets != nil {
+			p.partByLinks(member, body, again)
+			return
+		}
 		_, there := w.cuts[between(p.node, dest)]
 		_, back := w.cuts[between(dest, p.node)]
 		if to := dest.process; ok && !there && !back && dest.Running() {
@@ -207,7 +221,7 @@ func (p *process) part(id wire.NodeID, wait time.Duration) {
 				return
 			}
 		}
-		p.part(id, min(wait*3/2, 30*time.Second))
+		again()
 	})
 }
 

@@ -22,7 +22,7 @@ type outages struct {
 // noteWeather is called for each message that the process sends.
 func (p *process) noteWeather() {
 	n, w := p.node, p.node.world
-	if w.Weather != Calm || n.Skew != 0 || !n.removed && n.of == nil && p.chain.Current().Number != w.alliance.Roster.Number {
+	if w.Weather != Calm || w.choked() || n.Skew != 0 || !n.removed && n.of == nil && p.chain.Current().Number != w.alliance.Roster.Number {
 		w.roughAt = w.now
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/search/ask"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/summary/view"
+	"tidewater/internal/testing/cost"
 	"tidewater/internal/testing/tidebench/corpus"
 	"tidewater/internal/testing/tidebench/mix"
 	"tidewater/internal/testing/tidebench/mixquery"
@@ -175,9 +176,9 @@ func (l *loaded) imitate(w mix.Write, tr *trial) {
 	}
 	p.run(func() {
 		p.Admission.WriteWaited(p.clock().Mono, p.clock().Mono-arrived)
-		p.spend(requestCost / 4) // its head is read before it is known to be a write
+		p.spend(cost.Request / 4) // its head is read before it is known to be a write
 		p.giveWay(func() {
-			p.spend(requestCost / 4)
+			p.spend(cost.Request / 4)
 			try()
 		})
 	})

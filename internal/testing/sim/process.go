@@ -16,6 +16,7 @@ import (
 	"tidewater/internal/membership/witness"
 	"tidewater/internal/node/core"
 	"tidewater/internal/summary/manifest"
+	"tidewater/internal/testing/simlink"
 	"tidewater/internal/transport/wire"
 )
 
@@ -63,6 +64,7 @@ type process struct {
 	role         core.Role
 	program      *program // nil in a mirror
 	pipes        []*pipe
+	sockets      *simlink.Sockets // nil unless the world has an internet
 	workload
 	lag     ratelimit.Mean // of messages
 	node    *Node
@@ -117,11 +119,12 @@ func (p *process) config(key ed25519.PrivateKey) core.Config {
 	n := p.node
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], n.world.rng.Uint64())
+	net, lag := p.network()
 	return core.Config{
 		Key: key, Chain: p.chain, Place: n.place(), Machine: witness.MachineOf(n.machineName()), System: witness.SystemOf(fmt.Sprint(n.host)),
 		Home: n.disk.home, Data: n.disk.data,
-		Net: wire.Over(p), Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
-		Lag: func() time.Duration { return p.lag.At(n.world.now) }, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
+		Net: net, Clock: p.clock, Entropy: rand.NewChaCha8(seed), Pledge: n.Setting, Sealed: n.Sealed, KeptBytes: n.KeptBytes, Cores: 1,
+		Lag: lag, Wake: p.wake, Changed: p.changed, RosterChanged: p.leave, Failed: p.failed,
 		BadReply: func(archive string, fault error) { n.world.violate("%s blames %s: %v", n.Archive, archive, fault) },
 		Restart:  p.restart, Mirror: n.Mirror.public(), Log: noLog,
 		Stop: p.stop,
@@ -146,6 +149,7 @@ func (n *Node) open(g *program) (_ io.Closer, err error) {
 	p.tick = uint64(p.clock().Wall/1e6-firstTick)/4 + 1
 	p.foundPledges[0], p.foundPledges[1] = p.Witness.Pledges()
 	p.Gossip.SetVerifier(w.verify)
+	p.listen()
 	n.auditSaved()
 	for task := range core.Tasks {
 		if task != core.Mirroring { // its first connection wakes that
@@ -168,7 +172,10 @@ func (n *Node) Kill() {
 	}
 	n.disk.setHook(nil)
 	p.dead, n.process, n.stoppedAt = true, nil, w.now
-	p.hangUp()
+	if p.hangUp(); p.sockets != nil {
+		p.sockets.Exit()
+		return
+	}
 	for _, peer := range w.Nodes {
 		if other := peer.process; other != nil {
 			w.after(w.Weather.Delay, other, func() {

@@ -46,6 +46,11 @@ func RunCloning(seed uint64, members int, log io.Writer) *World {
 // RunMixed is Run with mirrors, clones, forks and old disks together, and with writes that stand still between their steps.
 func RunMixed(seed uint64, members int, log io.Writer) *World { return run(seed, members, log, mixed) }
 
+// RunOverPackets is Run with the real links over a network of packets, and with mirrors for some founders.
+func RunOverPackets(seed uint64, members int, log io.Writer) *World {
+	return run(seed, members, log, packets)
+}
+
 type variant int
 
 const (
@@ -55,6 +60,7 @@ const (
 	copying
 	cloning
 	mixed
+	packets
 )
 
 func run(seed uint64, members int, log io.Writer, kind variant) *World {
@@ -66,7 +72,9 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	w := NewMirrored(seed, members, func(i int) bool {
 		return (kind == mirrored || kind == mixed) && i%4 != 3 || kind == copying && i%2 == 0
 	})
-	w.Log, w.maxEvents = log, maxEvents
+	if w.Log, w.maxEvents = log, maxEvents; kind == packets {
+		w.connect(seed)
+	}
 	c := newClients(w)
 	f := newFaults(w, c)
 	switch kind {
@@ -82,6 +90,8 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	case mixed:
 		f.strikeMirrors()
 		f.strikeMixed()
+	case packets:
+		f.strikeInternet()
 	}
 	if w.chance(0.1) {
 		w.Sites = ThreeSites
@@ -137,7 +147,7 @@ func run(seed uint64, members int, log io.Writer, kind variant) *World {
 	}
 	w.onWitness = nil
 	withMirrors := kind == mirrored || kind == copying || kind == mixed
-	if f.end(); withMirrors {
+	if f.end(); withMirrors || kind == packets {
 		w.Advance(pipeSilence + 2*redialAfter) // a connection that lost a message looks sound until then
 	}
 	if w.checkHealing(c, f); withMirrors && w.violation == nil {
@@ -153,7 +163,7 @@ func (w *World) checkQuiet() {
 	before := w.scheduled
 	w.Advance(seconds * time.Second)
 	rate := (w.scheduled - before) / seconds / uint64(len(w.Machines()))
-	if rate > maxIdleEvents {
+	if rate > maxIdleEvents*w.eventsAMessage() {
 		w.violate("each idle machine causes %d events a second", rate)
 	}
 }

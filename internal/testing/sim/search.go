@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/model/query"
 	"tidewater/internal/search/coverage"
 	"tidewater/internal/search/planner"
+	"tidewater/internal/testing/cost"
 )
 
 // Search is one search that a client sent.
@@ -85,7 +86,7 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 		if done {
 			s.Result, s.Done, s.Took = running.Finish(p.clock()), true, w.now-s.began
 			if s.Refusal == "" {
-				p.spend(pageCost)
+				p.spend(cost.Page)
 			}
 			w.logf("%s searched %v", n.Archive, s)
 			if !w.Unjudged {
@@ -100,7 +101,7 @@ func (n *Node) Search(req planner.Request, after *Write) *Search {
 		req.Waited = w.now - s.began
 		req.Deadline = max(req.Deadline-req.Waited, 0)
 		running = p.Planner.Start(p.clock(), req, func() { w.after(w.upTo(taskDelay), p, step) })
-		p.spend(requestCost)
+		p.spend(cost.Request)
 		step()
 	})
 	return s

@@ -29,6 +29,8 @@ func TestClones(t *testing.T) { playSeeds(t, RunCloning) }
 
 func TestMixed(t *testing.T) { playSeeds(t, RunMixed) }
 
+func TestPackets(t *testing.T) { playSeeds(t, RunOverPackets) }
+
 func playSeeds(t *testing.T, play func(uint64, int, io.Writer) *World) {
 	var log io.Writer
 	if *seeds == 1 && *members == 0 {
@@ -64,6 +66,9 @@ func TestSeedReplaysExactly(t *testing.T) {
 		}
 		if first, second := RunMirrored(seed, 0, nil).Trace(), RunMirrored(seed, 0, nil).Trace(); first != second {
 			t.Errorf("with mirrors, seed %d gave traces %x and %x", seed, first, second)
+		}
+		if first, second := RunOverPackets(seed, 0, nil).Trace(), RunOverPackets(seed, 0, nil).Trace(); first != second {
+			t.Errorf("over packets, seed %d gave traces %x and %x", seed, first, second)
 		}
 	}
 }

@@ -37,6 +37,7 @@ type World struct {
 
 	rng       *rand.Rand
 	alliance  *rostertest.Alliance
+	internet  *internet // nil unless members talk over packets
 	founders  int
 	forked    bool
 	now       time.Duration
@@ -77,7 +78,7 @@ func (w *World) addNode() *Node {
 
 // Admit has the steward admit a new node, and hand the entry to via.
 func (w *World) Admit(via *Node) *Node {
-	w.alliance.Admit(fmt.Sprintf("newcomer%d:1", len(w.Nodes)))
+	w.alliance.Admit(w.addr(len(w.Nodes), fmt.Sprintf("newcomer%d:1", len(w.Nodes))))
 	n := w.addNode()
 	w.logf("%s is admitted through %s", n.Archive, via.Archive)
 	w.Submit(via)

@@ -27,7 +27,7 @@ type Process interface {
 	At(at time.Duration, e netsim.Event)
 }
 
-// Sockets is one process's part of the network. It implements wire.Net, and drops every message until Link.
+// Sockets is one process's part of the network. Every message is dropped until Link.
 type Sockets struct {
 	// Links is nil until Link.
 	Links *link.Core
@@ -43,13 +43,12 @@ const (
 	mirroring
 )
 
-// Open opens the peer port of a process that shows key.
-func Open(host *netsim.Host, process Process, key ed25519.PublicKey) *Sockets {
-	s := &Sockets{process: process}
+// Open opens the peer port of a process that shows key. It comes before all but Net and Lag.
+func (s *Sockets) Open(host *netsim.Host, process Process, key ed25519.PublicKey) {
+	s.process = process
 	s.kernel = host.Open(netsim.Config{
 		Port: Port, Key: key, Wake: s.wake, AckTimeout: link.AckTimeout, KeepAlive: link.KeepAlive, UnsentLimit: link.UnsentLimit,
 	})
-	return s
 }
 
 // Link starts the links to the other members.

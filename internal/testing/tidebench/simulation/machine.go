@@ -32,7 +32,7 @@ type machine struct {
 	alliance *Alliance
 	number   int // in the world
 	archive  int
-	sockets  *simlink.Sockets
+	sockets  simlink.Sockets
 
 	member *core.Member // nil in a mirror
 	mirror *core.Mirror // nil in a node
@@ -72,7 +72,7 @@ func (m *machine) start() (err error) {
 	binary.LittleEndian.PutUint64(seed[:], a.seed)
 	binary.LittleEndian.PutUint64(seed[8:], uint64(m.number))
 	entropy, name := rand.NewChaCha8(seed), fmt.Sprint("machine ", m.number)
-	m.sockets = simlink.Open(&a.network.Hosts[m.number], m, rostertest.Public(key))
+	m.sockets.Open(&a.network.Hosts[m.number], m, rostertest.Public(key))
 	cfg := core.Config{
 		Key: key, Home: emptyDisk(), Place: witness.NewPlace(name, name, "key", ""), Machine: witness.MachineOf(name), System: witness.SystemOf(name),
 		Net: chargedNet{m.sockets.Net(), m}, Clock: m.clock, Lag: m.sockets.Lag, Entropy: entropy, Log: noLog, Cores: 1,
