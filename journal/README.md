@@ -99,6 +99,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | Entry | Subject |
 | --- | --- |
 | [simulation](simulation.md) | The real code under a seed |
+| [stepped-core](stepped-core.md) | The write and the start as steps that the simulation runs |
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [chance](chance.md) | Tests that failed by chance |
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |

@@ -25,6 +25,13 @@ A parked reply holds no worker and no snapshot. The task that takes the mirror's
 
 **Cost.** A read at the node beside a write waits up to a round trip to the mirror and a sync there. After about 40 ms the planner asks the mirror too, so a large write costs no more than that.
 If the mirror hangs during a write, neither machine answers until the node gives the link up, after at most 5 s. A mirror that is killed closes its link at once.
+Gets of one record at three nodes in turn, beside a write every 10 ms or so of another, on one machine, in two runs:
+
+| | Before | Now |
+| --- | --- | --- |
+| Median, and p99 | 1.2 to 1.3 ms, and 2.5 to 2.8 | 1.2 to 1.3 ms, and 2.9 to 3.2 |
+| The mirror is paused | None refused | All refused for 4.4 s |
+| The mirror is killed | None refused | None refused |
 
 **Test.** `sim.TestReadsBesideWritesNeverGoBack`, which fails within its first few writes without the fix, and `answer.TestAReplyWaitsUntilItsWritesMayBeShown`.
 The simulation's judge now requires this of every seed while both machines are undisturbed. The history checker requires it of every write that was acknowledged, which shows that the link held.

@@ -45,6 +45,10 @@ func TestKnownIssues(t *testing.T) {
 			"found size=4; write n0 id=a text=erosion count=10000; kill n0; advance by=40s; search n1 text=dredging",
 			"n0 unreachable",
 		},
+		"a mirror that hangs during a write": {
+			"found size=4 mirrors=1; pause m0; write n0 id=a text=erosion unheard; search n1 text=survey of=a0000; advance by=6s; search n1 text=survey of=a0000",
+			"n0 timeout; found []\nsearch n1: complete",
+		},
 		"the mirror of one of two members": {
 			"found size=2 mirrors=1; kill n0; advance by=20s; search n1 text=survey of=a0000; vouch n1; advance by=5s; search n1 text=survey of=a0000",
 			"n0 unreachable; found []\nsearch n1: complete",
