@@ -66,7 +66,7 @@ type Origin interface {
 	HungUp() bool
 	// AwaitEarlier says that the request has named its ids, and waits a moment for those that arrived by a time to do the same.
 	AwaitEarlier(time.Time)
-	// Contended says that the request shares an id with a recent write of another connection.
+	// Contended says that the request shares an id with a write that came by another connection at about the same time.
 	Contended()
 }
 
@@ -159,8 +159,8 @@ func (p *Place) name(ids idset.Set, reads bool) (*turn, *linked.Element) {
 type standing uint8
 
 const (
-	alone     standing = iota // none is recent
-	contended                 // some are, and it may run
+	alone     standing = iota // none arrived within a Glance of it
+	contended                 // some did, and it may run
 	overtaken                 // one that may have arrived later has gone first
 )
 
@@ -234,7 +234,10 @@ func (p *Place) standingLocked(t *turn) standing {
 		if other.by == p.element || other.connection == t.connection && t.connection != 0 {
 			continue
 		}
-		if found = contended; !other.running || !other.arrived.After(t.earliest) {
+		if other.arrived.Sub(t.arrived).Abs() < Glance {
+			found = contended
+		}
+		if !other.running || !other.arrived.After(t.earliest) {
 			continue
 		}
 		if other.arrived.After(t.arrived) {

@@ -135,7 +135,7 @@ type line struct {
 func (l *line) Serial() uint64 { return l.number }
 func (l *line) Contended()     { l.contended++ }
 
-func TestOnlyWritesOfOneRecordByTwoConnectionsContend(t *testing.T) {
+func TestOnlyWritesOfOneRecordByTwoConnectionsAtOnceContend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var o Order
 		a, b := &line{number: 1}, &line{number: 2}
@@ -144,7 +144,7 @@ func TestOnlyWritesOfOneRecordByTwoConnectionsContend(t *testing.T) {
 			from      *line
 			id        uint64
 			contended int
-		}{{0, a, 1, 0}, {1, a, 1, 0}, {0, b, 2, 0}, {1, b, 1, 1}, {2 * recentFor, a, 1, 1}} {
+		}{{0, a, 1, 0}, {1, a, 1, 0}, {0, b, 2, 0}, {1, b, 1, 1}, {Glance, a, 1, 1}} {
 			time.Sleep(step.after)
 			p := o.Join(exactly(time.Now()), step.from)
 			err := p.InTurn(idset.Set{step.id}, false, func(func()) error { return nil })

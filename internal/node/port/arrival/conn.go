@@ -49,7 +49,7 @@ func (c *Conn) AwaitEarlier(arrived time.Time) {
 	c.listener.awaitEarlier(arrived)
 }
 
-// Contended says that the request being served writes a record that another connection has just written. The listener then dates requests more closely for a while.
+// Contended says that the request being served writes a record at about the same time as another connection. The listener then dates requests more closely for a while.
 func (c *Conn) Contended() { c.listener.watch.extend(c.listener.sweepUnlessJustSwept) }
 
 // EndWrite notes that a write has been served.
