@@ -69,14 +69,14 @@ before that date, and then 0 of 8,000 were undone. A client that closes its send
 
 ## Arrivals without a guess
 
-That date was the time of the socket's last packet, and testers [found four ways](bugs/earlier-write-undoes-later.md) to make it wrong. A request now has two bounds (`api/inbound.go`):
+That date was the time of the socket's last packet, and testers [found four ways](bugs/earlier-write-undoes-later.md) to make it wrong. A request now has two bounds (`port/arrival`):
 
 - **Earliest:** when its socket, or the listener's queue, was last seen empty. A request that net/http had in its buffer already takes the bound of the one before it.
 - **Latest:** when the node first saw its bytes.
 - On Linux `SO_TIMESTAMPNS` brings the latest forward, and gives both if the head came in one packet. Packets that wait are joined under the last one's stamp, so it is no lower bound otherwise.
   The stamps are on the wall clock, and are dropped if that has moved against the steady one.
 
-Before a write runs, one `poll` looks at every connection (`api/lookout.go`). That does two things. Whatever is sent after the write's reply is known to be later, on any system.
+Before a write runs, one `poll` looks at every connection (`arrival/listener.go`). That does two things. Whatever is sent after the write's reply is known to be later, on any system.
 And requests that arrived before it are found, so it waits up to 100 ms for them to name their ids or turn out to be searches. That wait is what spares concurrent writers their 503s.
 
 Writes run in the order of their latest bounds, and one that is overtaken in that order is refused, by however little. If the bounds of two overlap, neither is known to be the later,
@@ -88,3 +88,51 @@ On Linux such a write was still arriving when the other came. On macOS it need n
 | Never closed, and another sent at once | 32 of 500 undone | 0, and no 503 |
 | Paused, never closed, 1 ms apart | 70 of 100 | 0, and no 503 |
 | 16 clients patch one record, 3,200 times (two runs) | no 503, 2.1 to 2.3 s | no 503, 4.1 to 4.9 s |
+
+## No standing timer
+
+For a minute after any write, a node swept its sockets every 20 ms, to keep each earliest bound fresh. A profile of 640 nodes gave that 12% of all CPU.
+Safety never needed it: a stale bound only turns a doubtful write into a 503. That takes two connections that write one id within a moment, the second in several packets.
+So the timer now starts when two connections' writes of one id arrive within 50 ms, and runs for a minute from the last such pair. The 50 ms are unchanged.
+
+30 nodes on three cores of a shared machine, old and new in turn. Each figure is for one node and one second.
+
+| | before | after |
+| --- | --- | --- |
+| Idle (`wakeups.py`): CPU; wake-ups | 1.20, 1.15, 1.22 ms; 12 | 1.20, 1.21, 1.30 ms; 12 |
+| A write a second at each node | 11.5, 10.9, 13.0 ms; 217 | **7.4, 7.2, 7.8 ms; 72** |
+| `field` at 50 searches a second, each run with its own seed, under the first rule below | 10.2, 16.9, 20.6 ms; 128, 185, 180 | 14.9, 16.8, 16.2 ms; 119, 125, 127 |
+
+The last row's CPU is too noisy to show a gain, and nothing was run at 640 nodes.
+
+| when to run the timer | result |
+| --- | --- |
+| Another connection wrote the id within a second | Built first. Under `field`, whose writers correct recent records through a pool, 7 of 30 nodes started it within a minute |
+| **Within 50 ms** | 2 of 30. Chosen |
+| Any two writes overlap, or two connections that have written are open | Not built. At peak load a write takes 350 ms, so that would hold at most nodes just when CPU is short |
+| Never, by asking the kernel when the first packet came | It does not know: packets that wait are joined under the last one's stamp |
+| Never, by proving from the scheduler's counts that the process was not held up | Not built. It needs a thread that wakes for every request |
+
+**The cost** is the first contention after a minute with none. `races.py` ran in turn with 0.3.0, with and without TLS, at MTUs of 65,536 and 1,500, and no acknowledged write was undone.
+Its older cases are refused as often as before: never, but for 45 or 46 of 50 under TLS when a pause falls on the end of the handshake. The new case `bursts` has eight idle connections write one record at once, 40 times.
+Of the first eight writes, 0 to 2 got a 503, and once 5, where 0.3.0 refused none. None of the other 312 did. Under `field`, with the same seeds, both builds refused 1 of 2,682 writes as overtaken.
+
+### What else wakes an idle node
+
+Of its 12 wake-ups a second among 30 members, by counters in a trial build, the threads' switches and `strace`:
+
+| cause | a second | |
+| --- | --- | --- |
+| Frames from neighbours, and witnesses' messages | about 6 | The remainder. Each send also asks the kernel for the round trip |
+| Go's monitor thread | 4.2 | It follows each timer, and ordinary system calls |
+| Gossip's rounds | 1.0 | They carry the beats |
+| The witness's lease, and its look for `vouched` | 0.4 | The lease is a promise |
+| The store's patrol: the scrub, and a look for a purge | 0.2 | Two goroutines each set it, for the same moment |
+
+None was removed. Only the patrol could go, for a signal from `purge` and a coarser scrub, and by estimate that is under 0.1 ms a second.
+
+## The packages
+
+Dating, order and the permits for deletes shared `api`, and one struct for a connection. They are now `port` (with `arrival`, `delivery` and `socket`), `writeorder` and `permit`.
+The two permits are one idea to the sender, `delivery.Permit`, and stay two mechanisms. A delete in this process can find a listing and withdraw its permit at once. A delete on another machine may be cut off from the reply,
+so that permit must run out by itself. A lease for listings too would make each delete wait out a hold, and each slow listing search for its own records again.

@@ -1,4 +1,4 @@
-"""Times deletes at a healthy node while the planners that search it are killed or paused in turn, for journal/slow-deletes.md.
+"""Times deletes at a healthy node while the planners that search it are killed or paused in turn, for journal/bugs/slow-deletes-beside-stopped-planners.md.
 Usage: python3 holds.py TIDEWATER BASE_PORT CLIENT_ADDRESS. 127.0.0.1 is the nodes' own; 127.0.0.2 stands for another machine."""
 
 import contextlib

@@ -1,4 +1,4 @@
-"""Counts the CPU and wake-ups of 30 nodes, idle and with a write a second at each, for journal/wake-ups.md. Linux only.
+"""Counts the CPU and wake-ups of 30 nodes, idle and with a write a second at each, for journal/write-order.md. Linux only.
 Usage: python3 wakeups.py TIDEWATER BASE_PORT"""
 
 import http.client
