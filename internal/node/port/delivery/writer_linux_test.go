@@ -151,3 +151,21 @@ func TestAFollowEndsOnceItsOwnRecordsAreDelivered(t *testing.T) {
 		t.Errorf("a reply that never arrived ended %v before it was due", due.Sub(ended))
 	}
 }
+
+func TestALaterRecordGivesAnEarlierOneNoMoreTime(t *testing.T) {
+	for _, between := range []time.Duration{0, 2 * flightSpan} { // in one flight, and in two
+		w, client := connect(t)
+		deafen(t, client)
+		due := time.Now().Add(time.Minute + time.Second)
+		sendRecord(w, dueIn(time.Minute))
+		time.Sleep(between)
+		w.windowKnown = false // so that there is room
+		sendRecord(w, dueIn(time.Hour))
+		if timeout := time.Duration(option(t, w, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)) * time.Millisecond; timeout == 0 || timeout > time.Minute {
+			t.Errorf("after %v the kernel resends for %v", between, timeout)
+		}
+		if late := w.out.flights[0].due.Sub(due); late > time.Minute {
+			t.Errorf("after %v the first record is due %v later", between, late)
+		}
+	}
+}
