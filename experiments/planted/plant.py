@@ -1,35 +1,127 @@
-"""Plants faults in one package, one at a time, and prints which tests find each."""
-import contextlib, json, os, re, subprocess, sys, tempfile
+#!/usr/bin/env python3
+"""Plants faults in the product, one at a time, and prints the test that catches each. It fails if one is missed.
+
+The faults go in through `go test -overlay`, so no file changes. As many run at once as there are cores.
+"""
+import argparse
+import contextlib
+import importlib
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from fault import Fault, Tests
+
+HERE = Path(__file__).resolve().parent
+INTERNAL = HERE.parents[1] / "internal"
+# Some tests need fixed ports, so each gets a network of its own where that is allowed.
+OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "-"]
 
 
-def run_tests(overlay: str, package: str, *args: str) -> str:
-    out = subprocess.run(["go", "test", "-vet=off", "-timeout", "3m", "-overlay", overlay, package, *args], capture_output=True, text=True, errors="replace")
-    assert "build failed" not in out.stdout, out.stderr
-    return out.stdout
+def all_faults() -> Iterator[Fault]:
+    for path in sorted(HERE.glob("*.py")):
+        if path.stem not in ("fault", "plant"):
+            module = importlib.import_module(path.stem)
+            for fault in module.FAULTS:
+                yield fault._replace(name=f"{path.stem}: {fault.name}", tests=fault.tests or module.TESTS)
 
 
-@contextlib.contextmanager
-def planted(name: str, file: str, old: str, new: str) -> Iterator[str]:
-    """Yields an overlay in which one text of a file is replaced."""
-    path = os.path.abspath(file)
-    source = open(path).read()
-    assert source.count(old) == 1, f"{name}: the code has moved on"
-    with tempfile.TemporaryDirectory() as tmp:
-        open(tmp + "/planted.go", "w").write(source.replace(old, new))
-        json.dump({"Replace": {path: tmp + "/planted.go"}}, open(tmp + "/overlay.json", "w"))
-        yield tmp + "/overlay.json"
+def rot(fault: Fault) -> Iterator[str]:
+    """Says in what the code has moved on from a fault."""
+    path = INTERNAL / fault.file
+    if (count := path.read_text().count(fault.old) if path.exists() else 0) != 1:
+        yield f"internal/{fault.file} has {fault.old!r} {count} times"
+    for tests in fault.tests:
+        names = (name for file in (INTERNAL / tests.package).glob("*_test.go") for name in re.findall(r"^func (Test\w+)", file.read_text(), re.M))
+        if not any(re.search(tests.pattern.partition("/")[0], name) for name in names):
+            yield f"internal/{tests.package} has no test {tests.pattern!r}"
 
 
-def plant(package: str, faults: list[tuple[str, str, str, str]]) -> None:
-    """A fault is its name, a file of the package, a text in that, and what replaces it. The exit code counts those that only seeds find, or nothing."""
-    missed = 0
-    print("| fault | tests that fail | stories | seeds |\n| --- | --- | --- | --- |")
-    for name, file, old, new in faults:
-        with planted(name, os.path.join(package, file), old, new) as overlay:
-            tests = len(re.findall(r"^--- FAIL", run_tests(overlay, "./" + package), re.M))
-            sim = run_tests(overlay, "./internal/testing/sim", "-run", "TestSeeds|TestStories", *sys.argv[1:])
-        stories, seeds = len(re.findall(r"--- FAIL: Test(?:Stories|SeedsThatOnceFailed)/", sim)), len(re.findall(r": seed \d+: ", sim))
-        missed += tests + stories == 0
-        print(f"| {name} | {tests} | {stories} | {seeds} |", flush=True)
-    sys.exit(missed)
+class NotRun(Exception):
+    """The tests gave no verdict, as when they do not compile."""
+
+
+class Runner:
+    """Runs tests with a build cache of its own, since each fault leaves some 50 MB in one."""
+
+    def __init__(self, cache: Path) -> None:
+        self.cache = cache
+        apart = subprocess.run("unshare --net ip link set lo up", shell=True, capture_output=True).returncode == 0
+        self.prefix = OWN_NETWORK if apart else []
+
+    def first_failure(self, tests: Tests, cache: Path, flags: str = "") -> str:
+        """Returns the name of the first test that fails, or "" if all pass."""
+        command = ["go", "test", "-vet=off", "-count=1", "-failfast", "-timeout=10m", f"-run={tests.pattern}", "./" + tests.package]
+        # Flags go in the environment, so that they also reach the tests that build the program.
+        env = os.environ | {"GOCACHE": str(cache), "GOFLAGS": os.environ.get("GOFLAGS", "") + " " + flags}
+        done = subprocess.run(self.prefix + command, cwd=INTERNAL, env=env, capture_output=True, text=True, errors="replace")
+        if done.returncode == 0:
+            return ""
+        if failed := re.search(r"^--- FAIL: (\S+).*(?:\n +--- FAIL: (\S+))?", done.stdout, re.M):
+            return failed[2] or failed[1]
+        if crash := re.search(r"^(panic|fatal error): .{,60}", done.stdout, re.M):
+            return f"{tests.package}: {crash[0]}"
+        raise NotRun(done.stdout + done.stderr)
+
+    @contextlib.contextmanager
+    def planted(self, fault: Fault) -> Iterator[Path]:
+        """Yields a folder with the fault's overlay, and a copy of the cache that goes with it."""
+        with tempfile.TemporaryDirectory(dir=self.cache.parent) as name:
+            work, path = Path(name), INTERNAL / fault.file
+            (work / "planted.go").write_text(path.read_text().replace(fault.old, fault.new))
+            (work / "overlay.json").write_text(json.dumps({"Replace": {str(path): str(work / "planted.go")}}))
+            shutil.copytree(self.cache, work / "cache", copy_function=os.link)
+            yield work
+
+    def catcher(self, fault: Fault) -> str:
+        """Returns the first test that fails with the fault, or ""."""
+        with self.planted(fault) as work:
+            failures = (self.first_failure(tests, work / "cache", f"-overlay={work}/overlay.json") for tests in fault.tests)
+            try:
+                return next(filter(None, failures), "")
+            except NotRun as output:
+                print(f"{fault.name}: {output}", file=sys.stderr)
+                return ""
+
+
+def plant(faults: list[Fault]) -> int:
+    """Prints a table, and returns how many faults were missed."""
+    with tempfile.TemporaryDirectory() as work, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        runner = Runner(Path(work) / "cache")
+        used = sorted({tests for fault in faults for tests in fault.tests})
+        runner.first_failure(used[0]._replace(pattern="^$"), runner.cache)  # so that the workers do not all build the same
+        if unsound := list(filter(None, pool.map(lambda tests: runner.first_failure(tests, runner.cache), used))):
+            sys.exit(f"these fail with no fault planted: {unsound}")
+        print("| fault | caught by |\n| --- | --- |")
+        missed = 0
+        for fault, catcher in zip(faults, pool.map(runner.catcher, faults)):
+            missed += not catcher
+            print(f"| {fault.name} | {catcher or 'MISSED'} |", flush=True)
+        return missed
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--check", action="store_true", help="only verify that each fault still applies, and that its tests exist")
+    parser.add_argument("pattern", nargs="?", default="", help="a regular expression that picks faults by name, such as ^witness:")
+    args = parser.parse_args()
+    faults = [fault for fault in all_faults() if re.search(args.pattern, fault.name)]
+    if not faults:
+        sys.exit("no fault has such a name")
+    if rotten := [f"{fault.name}: {why}" for fault in faults for why in rot(fault)]:
+        sys.exit("\n".join([*rotten, "Plant the same fault in the new code, or delete it if its rule is gone: see experiments/planted"]))
+    if args.check:
+        print(f"all {len(faults)} planted faults still apply")
+    elif missed := plant(faults):
+        sys.exit(f"{missed} of {len(faults)} planted faults were missed")
+
+
+if __name__ == "__main__":
+    main()
