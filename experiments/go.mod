@@ -7,6 +7,7 @@ require tidewater v0.0.0
 replace tidewater => ../
 
 require (
+	filippo.io/bigmod v0.1.0
 	github.com/clipperhouse/uax29/v2 v2.7.0
 	github.com/oasisprotocol/curve25519-voi v0.0.0-20230904125328-1f23a7beb09a
 	github.com/peterstace/simplefeatures v0.50.0

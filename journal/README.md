@@ -21,6 +21,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [freshness](freshness.md) | When a manifest may rule a node out |
 | [gossip](gossip.md) | Six neighbours, a tree for each origin, and rounds |
 | [seals](seals.md) | Taking a version without checking its signature, and why that was given up |
+| [manifest-format](manifest-format.md) | The next format: one tree for all tiers, words by square, and heads inside their signatures |
 
 ## Searching
 

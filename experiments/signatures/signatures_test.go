@@ -13,9 +13,17 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/bigmod"
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/sys/unix"
+
+	"tidewater/experiments/format/sign"
 )
+
+// frame is how many versions a neighbour's frame has, at 62 a second.
+const frame = 7
 
 var junk = make([]byte, 48<<20)
 
@@ -49,7 +57,7 @@ func run(b *testing.B, name string, n int, turn func() bool) {
 
 func BenchmarkEd25519(b *testing.B) {
 	message := make([]byte, 200)
-	for _, n := range []int{1, 4, 12, 24, 48, 90} {
+	for _, n := range []int{1, 7, 24, 43, 90} {
 		keys, sigs := make([]ed25519.PublicKey, n), make([][]byte, n)
 		expanded := make([]*ed25519.ExpandedPublicKey, n)
 		for i := range n {
@@ -61,6 +69,14 @@ func BenchmarkEd25519(b *testing.B) {
 			run(b, "singly", n, func() (ok bool) {
 				for i := range n {
 					ok = ed25519.Verify(keys[i], message, sigs[i])
+				}
+				return ok
+			})
+		}
+		if n == frame {
+			run(b, "singly-expanded-keys", n, func() (ok bool) {
+				for i := range n {
+					ok = ed25519.VerifyExpanded(expanded[i], message, sigs[i])
 				}
 				return ok
 			})
@@ -115,5 +131,51 @@ func BenchmarkWinternitz(b *testing.B) {
 			link = sha256.Sum256(link[:])
 		}
 		return link != [32]byte{}
+	})
+}
+
+// BenchmarkTables does the arithmetic of an Ed25519 check with a table of multiples for each key, of 30 KB or more.
+func BenchmarkTables(b *testing.B) {
+	var tables [frame]*curve.EdwardsBasepointTable
+	s, _ := scalar.New().SetRandom(nil)
+	for i := range tables {
+		tables[i] = curve.NewEdwardsBasepointTable(curve.ED25519_BASEPOINT_POINT)
+	}
+	run(b, "tables", frame, func() bool {
+		var p, q curve.EdwardsPoint
+		var r curve.CompressedEdwardsY
+		for _, table := range tables {
+			r.SetEdwardsPoint(p.Add(p.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, s), q.MulBasepoint(table, s)))
+		}
+		return r != curve.CompressedEdwardsY{}
+	})
+}
+
+// BenchmarkRecovery checks real signatures of package sign, each under a key of its own. It also times the arithmetic alone of exponent 65,537.
+func BenchmarkRecovery(b *testing.B) {
+	var keys [frame]*sign.PrivateKey
+	var moduli [frame]*bigmod.Modulus
+	var sigs [frame][]byte
+	context := make([]byte, 60)
+	for i := range keys {
+		keys[i], _ = sign.NewKey()
+		sigs[i], _ = keys[i].Sign(context, sign.Head{})
+		moduli[i], _ = bigmod.NewModulus(keys[i].Bytes())
+	}
+	for _, n := range []int{1, frame} {
+		run(b, "exponent-3", n, func() bool {
+			var err error
+			for i := range n {
+				_, err = keys[i].Open(context, sigs[i])
+			}
+			return err == nil
+		})
+	}
+	run(b, "exponent-65537", frame, func() (ok bool) {
+		for i, m := range moduli {
+			s, _ := bigmod.NewNat().SetBytes(sigs[i], m)
+			ok = bigmod.NewNat().ExpShortVarTime(s, 65537, m).IsZero() == 0
+		}
+		return ok
 	})
 }

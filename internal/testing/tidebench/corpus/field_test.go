@@ -57,3 +57,24 @@ func (w Word) isOf(subject int) bool {
 	n := w - firstSubjectRank
 	return n < subjects*wordsPerSubject && int(n%subjects) == subject
 }
+
+func TestOccasionTellsWhichRecordsAreAwayFromTheirBay(t *testing.T) {
+	c := mustNew(t, Spec{Name: Field, Seed: 4, Archives: 100, Records: 1e6})
+	var quick, whole Record
+	misplaced := 0
+	for i := range 200_000 {
+		v := Version{Key: Key{Archive: i % 100, Index: uint64(i / 100)}}
+		wrong := c.Occasion(&quick, v)
+		if c.Locate(&whole, v); quick.Bay != whole.Bay || quick.Start != whole.Start || quick.End != whole.End {
+			t.Fatalf("%v: %+v, but %+v in full", v, quick, whole)
+		}
+		if wrong {
+			misplaced++
+		} else if points := whole.Footprint.Points; len(points) > 0 && points[0].Degrees(c.Bays[whole.Bay].Centre) > 5 {
+			t.Errorf("%v is at %v, far from its bay", v, points[0])
+		}
+	}
+	if misplaced < 100 || misplaced > 1000 {
+		t.Errorf("%d of 200,000 records are misplaced", misplaced)
+	}
+}

@@ -68,6 +68,18 @@ func (c *Corpus) Locate(r *Record, v Version) Dice {
 	return d
 }
 
+// Occasion is the quick first part of Locate, for the Field corpus: only the time and the bay.
+// It reports whether a mistake puts the record somewhere else.
+func (c *Corpus) Occasion(r *Record, v Version) (misplaced bool) {
+	d, a := NewDice(c.Seed, uint64(v.Archive), v.Index, uint64(v.Stamp)), &c.Members[v.Archive]
+	r.Version = v
+	c.fillFieldOccasion(r, a, &d)
+	for range spotDraws {
+		d.Uint64()
+	}
+	return d.Chance(a.misplaceRate)
+}
+
 // fillOccasion chooses the bay and the time of a Standard record.
 func (c *Corpus) fillOccasion(r *Record, a *Archive, d *Dice) {
 	h := a.holdings[a.lottery.Draw(d)]
@@ -164,6 +176,9 @@ func (c *Corpus) fillFootprint(r *Record, a *Archive, d *Dice) {
 		f.addPatch(d, p.Moved(0, size), size, false)
 	}
 }
+
+// spotDraws is how many numbers spot takes from its dice.
+const spotDraws = 3
 
 // spot draws a position within a few kilometres of the shore, most often near its middle.
 func (b *Place) spot(d *Dice) Point {
