@@ -112,5 +112,6 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
+| [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
 | [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |
