@@ -1,11 +1,13 @@
 """Times deletes at a healthy node while the planners that search it are killed or paused in turn, for journal/bugs/slow-deletes-beside-stopped-planners.md.
-Usage: python3 holds.py TIDEWATER BASE_PORT CLIENT_ADDRESS. 127.0.0.1 is the nodes' own; 127.0.0.2 stands for another machine."""
+Usage: python3 holds.py TIDEWATER BASE_PORT CLIENT_ADDRESS [RATE]. 127.0.0.1 is the nodes' own; 127.0.0.2 stands for another machine.
+With RATE, about so many searches a second come at random moments, over connections that stay open as a browser's do."""
 
 import contextlib
 import http.client
 import itertools
 import json
 import os
+import random
 import signal
 import subprocess
 import sys
@@ -39,6 +41,18 @@ def search() -> None:
             call(planner, "GET", "/search?q=sought&limit=100")
 
 
+def browse(rate: float) -> None:
+    """Is search for a client that keeps its connections, and whose kernel therefore puts off its acknowledgements."""
+    conns = [http.client.HTTPConnection(node["url"].removeprefix("http://"), timeout=30, source_address=(CLIENT, 0)) for node in nodes]
+    while not done.wait(random.expovariate(rate)):
+        conn = conns[planner]
+        try:
+            conn.request("GET", "/search?q=sought&limit=100")
+            conn.getresponse().read()
+        except (OSError, http.client.HTTPException):
+            conn.close()
+
+
 def write_and_delete(title: str) -> float:
     id = f"r{next(ids)}"
     call(0, "POST", "/collections/a0000/bulk", json.dumps({"type": "Feature", "id": id, "geometry": None, "properties": {"datetime": "2020-01-01T00:00:00Z", "title": title}}))
@@ -67,7 +81,7 @@ with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(200) as pool:
     try:
         nodes = json.loads(Path(cluster, "cluster.json").read_text())["nodes"]
         for _ in range(8):
-            pool.submit(search)
+            pool.submit(browse, float(sys.argv[4]) / 8) if sys.argv[4:] else pool.submit(search)
         for _ in range(10):  # until the word is in the manifest, and the start is waited out
             write_and_delete("sought")
         for kind in "no fault", "paused 2 s", "paused 12 s", "killed":

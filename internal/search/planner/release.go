@@ -12,9 +12,12 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-// promptCancels limits the releases that are sent unasked to owners that would recall. Within it an owner is spared the
-// round trip, and the whole of ask.Linger if this node then stops. Past it searches cost no such message.
-var promptCancels = ratelimit.Limit{PerSecond: 1, Burst: 32}
+// promptCancels limits the releases that one of so many members sends unasked to owners that would recall. Within it an
+// owner is spared the round trip, and the whole of ask.Linger if this node then stops. Past it searches cost no such message.
+// The alliance has 1,000 a second: the fewer its members, the more of an archive's records one that stops has lately had.
+func promptCancels(members int) ratelimit.Limit {
+	return ratelimit.Limit{PerSecond: int64(max(1000/members, 1)), Burst: 32}
+}
 
 // longestLinger is over twice as long after a search began as any owner can hold the records that it used. A search whose
 // caller has failed to release it is then forgotten, so that it does not keep ask.Released from rising.
@@ -78,10 +81,10 @@ func (u *unreleased) keepReleased(asks []uint64) []uint64 {
 	})
 }
 
-func (u *unreleased) mayCancelPromptly(now time.Duration) bool {
+func (u *unreleased) mayCancelPromptly(now time.Duration, members int) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return promptCancels.Take(&u.prompt, now, 1)
+	return promptCancels(members).Take(&u.prompt, now, 1)
 }
 
 // Recall takes an ask.OpRecall, and tells its sender which of the asks that it names are released.
@@ -118,7 +121,7 @@ func (p *Planner) releaser(now time.Duration, cs *calls) func() {
 	serial, held := cs.serial, false
 	for i := range cs.list {
 		if c := &cs.list[i]; c.request.Linger && !c.lost && !c.noHits {
-			if held = true; c.to == p.cfg.Self || !p.peers.get(c.to).recalls || p.unreleased.mayCancelPromptly(now) {
+			if held = true; c.to == p.cfg.Self || !p.peers.get(c.to).recalls || p.unreleased.mayCancelPromptly(now, len(cs.job.roster.Members)) {
 				cancels = append(cancels, sent{c.to, c.request.ID})
 			}
 		}

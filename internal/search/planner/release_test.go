@@ -56,7 +56,7 @@ func TestAnOwnerThatDoesNotRecallIsToldUnlessItIsSeenToHoldNothing(t *testing.T)
 	}
 }
 
-func TestABusyPlannerSendsHardlyAnyReleaseToOwnersThatRecall(t *testing.T) {
+func TestABusyPlannerSendsFewReleasesToOwnersThatRecall(t *testing.T) {
 	w, req := lingeringWorld(t)
 	for _, o := range w.owners {
 		o.alter = func(_ ask.Op, reply *ask.Reply) { reply.Recalls = true }
@@ -69,7 +69,8 @@ func TestABusyPlannerSendsHardlyAnyReleaseToOwnersThatRecall(t *testing.T) {
 			t.Errorf("a quiet planner told %v", to)
 		}
 	}
-	if most := promptCancels.Burst + promptCancels.PerSecond*int64((w.now.Mono-began).Seconds()+1); int64(told) > most {
+	limit := promptCancels(len(w.owners))
+	if most := limit.Burst + int64(float64(limit.PerSecond)*(w.now.Mono-began).Seconds()); int64(told) > most || told > 1000 {
 		t.Errorf("%d releases were sent, want at most %d", told, most)
 	}
 }

@@ -31,13 +31,13 @@ func TestADeleteWaitsForARemoteClientAndHardlyLonger(t *testing.T) {
 					req.Linger = true
 					return planner.Search(req, nil)
 				}
-				for range 100 {
-					search("wrack")
-				}
 				if machine == "mirror" {
 					w.Cut([]*Node{planner}, []*Node{owner})
 				}
 				w.Advance(ask.DefaultDeadline)
+				for range 100 {
+					search("wrack")
+				}
 				s := search("kelp")
 				s.Transit = c.transit
 				w.Advance(ask.DefaultDeadline)

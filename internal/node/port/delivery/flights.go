@@ -75,13 +75,15 @@ func (w *Writer) Follow() bool {
 // closing the socket sooner would reset it. Just before that, another goroutine calls delivered, unless it is nil.
 func (w *Writer) Unfollow(delivered func()) {
 	w.out.mu.Lock()
-	end, due, flying := w.out.recordEnd, w.out.lastDue, len(w.out.flights) > 0
+	end, due, wait := w.out.recordEnd, w.out.lastDue, ackDelay
 	w.out.mu.Unlock()
-	if !flying && delivered == nil {
-		w.dropFollower()
-		return
+	if w.hasDelivered(end) {
+		if wait = 0; delivered == nil {
+			w.dropFollower()
+			return
+		}
 	}
-	time.AfterFunc(ackDelay, func() {
+	time.AfterFunc(wait, func() {
 		if w.await(end, due, nil); delivered != nil {
 			delivered()
 		}
