@@ -38,6 +38,6 @@ func newAbridgeCommand() *cobra.Command {
 	flags.Int64Var(&spec.Corpus.Records, "records", 10_000_000, "in all archives together")
 	flags.Uint64Var(&spec.Corpus.Seed, "seed", 1, "of the corpus and the searches")
 	flags.StringVar(&spec.Mix, "mix", "", "the searches, as for run (default: the corpus's own)")
-	flags.IntVar(&spec.Searches, "searches", 6000, "how many different ones a simulation draws from")
+	flags.IntVar(&spec.Searches, "searches", 6000, "how many different ones a simulation has")
 	return cmd
 }

@@ -55,7 +55,7 @@ func (o *emulateOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if exit := new(exec.ExitError); errors.As(failure, &exit) && exit.ExitCode() == 2 {
 		failure = fmt.Errorf("%s says that %w", args[0], errBroken)
 	}
-	result := emulated{Load: links.NewLoad(time.Since(began), slices.Collect(maps.Keys(running.Processes)), running.Traffic), Lateness: running.Lateness()}
+	result := emulated{Loads: world.Loads(time.Since(began), slices.Collect(maps.Keys(running.Processes)), running.Traffic), Lateness: running.Lateness()}
 	return errors.Join(failure, o.print(cmd, result))
 }
 
@@ -98,11 +98,11 @@ func runAsClient(cmd *cobra.Command, running *emulator.Cluster, args ...string) 
 }
 
 type emulated struct {
-	links.Load
+	links.Loads
 	Lateness emulator.Lateness `json:"lateness"`
 }
 
 func (e emulated) String() string {
 	late := e.Lateness.Sum / time.Duration(max(e.Lateness.Packets, 1))
-	return fmt.Sprintf("A machine sent %v\nThe emulator was late by %v a packet, and by %v at worst.", e.Load, late.Round(time.Microsecond), e.Lateness.Worst.Round(time.Microsecond))
+	return fmt.Sprintf("%v\nThe emulator was late by %v a packet, and by %v at worst.", e.Loads, late.Round(time.Microsecond), e.Lateness.Worst.Round(time.Microsecond))
 }

@@ -60,6 +60,7 @@ or a blend such as field:99,everything:1.`,
 	flags.DurationVar(&o.plan.Duration, "duration", 20*time.Second, "timed load at each rate")
 	flags.IntVar(&o.plan.Sample, "sample", 2000, "about how many answers to check at each rate")
 	flags.Uint64Var(&o.plan.Seed, "seed", 0, "of the searches and writes (default: from the clock)")
+	flags.BoolVar(&o.plan.InOrder, "in-order", false, "send the mix's searches in order; with the corpus's --seed they are those of simulate")
 	flags.IntVar(&o.deadline, "deadline-ms", 0, "deadline_ms of every search (default: the node's)")
 	flags.IntVar(&o.maxFanout, "max-fanout", 0, "max_fanout of every search (default: the node's)")
 	flags.BoolVar(&o.sameAddress, "same-address", false, sameAddressUsage)

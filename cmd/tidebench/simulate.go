@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"runtime/pprof"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"tidewater/internal/base/memory"
 	"tidewater/internal/testing/links"
 	"tidewater/internal/testing/tidebench/abridged"
 	"tidewater/internal/testing/tidebench/simulation"
@@ -66,6 +68,9 @@ func (o *simulateOptions) run(cmd *cobra.Command, args []string) (err error) {
 	if slices.ContainsFunc(o.rates, func(rate float64) bool { return !(rate > 0 && rate <= 1e5) }) || !(p.Writes >= 0 && p.Writes <= 1e3) ||
 		!(o.down >= 0 && o.down <= 50) || p.Duration <= 0 || p.Lead <= 0 || min(p.Warmup, o.idle, o.setUp) < 0 {
 		return errors.New("--rate must be above 0 and at most 100,000, --writes from 0 to 1,000, --down from 0 to 50, --duration and --lead above 0, and no time below 0")
+	}
+	if os.Getenv("GOMEMLIMIT") == "" { // the heap would otherwise grow to twice what 1,000 members hold
+		debug.SetMemoryLimit(memory.Physical() / 8 * 7)
 	}
 	if o.began = time.Now(); o.profile != "" {
 		file, err := os.Create(o.profile + ".cpu")

@@ -18,8 +18,30 @@ type Load struct {
 	Lost    float64 `json:"lost"`
 }
 
-// NewLoad returns the load of at least one machine, given the traffic of each in a period.
-func NewLoad(period time.Duration, machines []int, traffic func(machine int) (up, down Traffic)) Load {
+// Loads is the load of an alliance's nodes, and that of its mirrors.
+type Loads struct {
+	Nodes   Load `json:"nodes"`
+	Mirrors Load `json:"mirrors,omitzero"`
+}
+
+// Loads returns those of some machines, given the traffic of each in a period.
+func (w *World) Loads(period time.Duration, machines []int, traffic func(machine int) (up, down Traffic)) Loads {
+	machines = slices.Sorted(slices.Values(machines))
+	nodes, _ := slices.BinarySearch(machines, w.Mirror(0))
+	return Loads{newLoad(period, machines[:nodes], traffic), newLoad(period, machines[nodes:], traffic)}
+}
+
+func (l Loads) String() string {
+	if l.Mirrors.Packets == 0 {
+		return "A node sent " + l.Nodes.String()
+	}
+	return "A node sent " + l.Nodes.String() + "\nA mirror sent " + l.Mirrors.String()
+}
+
+func newLoad(period time.Duration, machines []int, traffic func(machine int) (up, down Traffic)) Load {
+	if len(machines) == 0 {
+		return Load{}
+	}
 	var sent, received Traffic
 	var rates []float64
 	for _, machine := range machines {

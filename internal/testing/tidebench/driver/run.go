@@ -23,8 +23,9 @@ type Plan struct {
 	Rate             float64 // searches a second, of all drivers together
 	Writes           float64 // records for each search
 	Warmup, Duration time.Duration
-	Sample           int // about how many answers are kept for the oracle, by all drivers together
-	Share, Shares    int // this driver's number, from 0, and how many there are
+	Sample           int  // about how many answers are kept for the oracle, by all drivers together
+	InOrder          bool // the timed searches are the mix's from its first on, as in a simulation, and not drawn at random
+	Share, Shares    int  // this driver's number, from 0, and how many there are
 }
 
 // A run is a Plan in progress.
@@ -90,10 +91,14 @@ func (r *run) arrivals(ctx context.Context, rate float64, dice *corpus.Dice, arr
 func (r *run) sendSearches(ctx context.Context) error {
 	dice, timed := corpus.NewDice(r.Seed, uint64(r.Share), 2), corpus.NewDice(r.Seed, uint64(r.Share), 4)
 	sampleShare := float64(r.Sample) / (r.Rate * r.Duration.Seconds())
+	next := uint64(r.Share)
 	return r.arrivals(ctx, r.Rate, &dice, func(due time.Time) {
 		number, sampled := dice.Uint64(), false
 		if !due.Before(r.from) {
 			number, sampled = timed.Uint64(), timed.Chance(sampleShare)
+			if r.InOrder {
+				number, next = next, next+uint64(r.Shares)
+			}
 		}
 		r.group.Go(func() error {
 			r.timeSearch(number, due, sampled)

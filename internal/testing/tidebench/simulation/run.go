@@ -31,7 +31,7 @@ type run struct {
 	*Alliance
 	planners           []*machine
 	searching, writing arrivals
-	searches           []*search
+	searches           []*search // since the warm-up began, or ended. They are the corpus's in order, over and over
 }
 
 // arrivals is a Poisson process.
@@ -51,7 +51,7 @@ func (r *run) each(p *arrivals, until time.Duration, arrive func(at time.Duratio
 func (r *run) send(until time.Duration) {
 	r.each(&r.searching, until, func(at time.Duration) {
 		m := r.planners[r.rand.IntN(len(r.planners))]
-		s := &search{request: request{sent: at}, query: r.corpus.Mix.Query(r.rand.Uint64N(uint64(r.corpus.Searches)))}
+		s := &search{request: request{sent: at}, query: r.corpus.Mix.Query(uint64(len(r.searches) % r.corpus.Searches))}
 		r.searches = append(r.searches, s)
 		m.At(at, lockstep.Func(func() { m.search(s) }))
 	})

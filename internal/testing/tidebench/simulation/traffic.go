@@ -13,9 +13,8 @@ import (
 
 // Traffic is what the running machines sent in a period.
 type Traffic struct {
-	Seconds float64    `json:"seconds"`
-	Nodes   links.Load `json:"nodes"`
-	Mirrors links.Load `json:"mirrors,omitzero"`
+	Seconds float64 `json:"seconds"`
+	links.Loads
 	// Packets is the bytes a second of all machines together, with IP headers: in datagrams, in new data on streams,
 	// in data that was sent again, and in TCP's other packets.
 	Packets [netsim.Uses]float64 `json:"packets"`
@@ -33,25 +32,18 @@ func (t Traffic) bytes() (sum float64) {
 }
 
 func (t Traffic) String() string {
-	text := "A node sent " + t.Nodes.String()
-	if t.Mirrors.Packets > 0 {
-		text += "\nA mirror sent " + t.Mirrors.String()
-	}
 	percent := func(use netsim.Use) float64 { return 100 * t.Packets[use] / max(t.bytes(), 1) }
-	return text + fmt.Sprintf("\nOf all bytes, %.0f%% were datagrams, %.0f%% new data on streams, %.0f%% data sent again, and %.0f%% TCP's own. The busiest machine used %.0f%% of its CPU.",
+	return t.Loads.String() + fmt.Sprintf("\nOf all bytes, %.0f%% were datagrams, %.0f%% new data on streams, %.0f%% data sent again, and %.0f%% TCP's own. The busiest machine used %.0f%% of its CPU.",
 		percent(netsim.Datagrams), percent(netsim.StreamData), percent(netsim.Retransmits), percent(netsim.Control), 100*t.BusiestCPU)
 }
 
 // measure is advance, and returns what was sent meanwhile.
 func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(time.Duration)) (Traffic, error) {
-	var nodes, mirrors []int
+	var machines []int
 	for _, m := range a.running() {
 		host := &a.network.Hosts[m.number]
-		if host.Line.Up, host.Line.Down, host.Sent, m.used = (links.Traffic{}), (links.Traffic{}), [netsim.Uses]int64{}, 0; m.member != nil {
-			nodes = append(nodes, m.number)
-		} else {
-			mirrors = append(mirrors, m.number)
-		}
+		host.Line.Up, host.Line.Down, host.Sent, m.used = links.Traffic{}, links.Traffic{}, [netsim.Uses]int64{}, 0
+		machines = append(machines, m.number)
 	}
 	before := a.sent()
 	if err := a.advance(ctx, d, prepare); err != nil || d == 0 {
@@ -60,11 +52,8 @@ func (a *Alliance) measure(ctx context.Context, d time.Duration, prepare func(ti
 	carried := func(machine int) (up, down links.Traffic) {
 		return a.network.Hosts[machine].Line.Up, a.network.Hosts[machine].Line.Down
 	}
-	t := Traffic{Seconds: d.Seconds(), Nodes: links.NewLoad(d, nodes, carried), Sent: a.sent()}
+	t := Traffic{Seconds: d.Seconds(), Loads: a.world.Loads(d, machines, carried), Sent: a.sent()}
 	t.Sent.Add(-1, before)
-	if len(mirrors) > 0 {
-		t.Mirrors = links.NewLoad(d, mirrors, carried)
-	}
 	for _, m := range a.running() {
 		t.BusiestCPU = max(t.BusiestCPU, m.used.Seconds()/float64(m.cores)/t.Seconds)
 		for use, bytes := range a.network.Hosts[m.number].Sent {
