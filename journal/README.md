@@ -101,6 +101,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | --- | --- |
 | [simulation](simulation.md) | The real code under a seed |
 | [stepped-core](stepped-core.md) | The write and the start as steps that the simulation runs |
+| [test-network](test-network.md) | Internet links for a simulated alliance of 1,000, and for real processes |
 | [history-checker](history-checker.md) | Judging what clients saw |
 | [chance](chance.md) | Tests that failed by chance |
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |
