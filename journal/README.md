@@ -38,6 +38,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [admission](admission.md) | One price in its place, set by queue delay |
 | [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
 | [small-overloads](small-overloads.md) | Overload in small alliances, and on a few slow machines |
+| [releases](releases.md) | Releasing a remote client's records without a message for each ask |
 | [datagrams](datagrams.md) | Datagrams for asks, replies and addenda |
 | [filters](filters.md) | Property filters |
 | [aggregation](aggregation.md) | Counts by group |

@@ -24,4 +24,4 @@ Our first two set-ups searched every planner lightly, and found slow deletes in 
 | End it when the planner starts again | Its sockets were reset at its death, but a packet in a queue cannot be taken back, and the kernel of a planner of 0.3.0 goes on sending |
 | Hold for 4 s in place of 9 | Every client whose link is down for 3 s would be reset, and a queue of 4 s would break the promise |
 
-**What need not wait** is the difference between the last two rows: asks whose records had arrived, but whose release had not been sent. That is a trade against messages, and belongs to `planner/release.go`.
+**What need not wait** is the difference between the last two rows: asks whose records had arrived, but whose release had not been sent. That is a trade against messages, which [releases](../releases.md) settles: only a planner over its budget leaves such asks.
