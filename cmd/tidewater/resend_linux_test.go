@@ -97,6 +97,41 @@ func TestNoByteOfAReplyIsSentAgainAfterTheDeleteOfItsRecord(t *testing.T) {
 	all.Wait()
 }
 
+// An owner that restarts forgets its holds, and waits only as long as the longest search. That must cover the reply's way too.
+func TestTheLongestSearchEndsWithinTheWaitOfAnOwnerThatRestarts(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, 4)
+	owner, planner := newLedger(t, c.Nodes[0]), c.Nodes[1]
+	owner.write("r", 1)
+	newLedger(t, c.Nodes[2]).write("s", 1)
+	clustertest.Eventually(t, "both records are found", func() bool {
+		text := textAt(planner.URL + "/search")
+		return strings.Contains(text, `"id":"r0"`) && strings.Contains(text, `"id":"s0"`)
+	})
+	c.Pause(2)
+	t.Cleanup(func() { c.Resume(2) })
+	client := dialNarrow(t, planner)
+	hear := client.deafen()
+	client.send("GET /search?deadline_ms=10000&min_coverage=0", planner.Token, "")
+	time.Sleep(100 * time.Millisecond) // for the owner's answer
+	c.Kill(0)
+	c.Launch(0)
+	clustertest.Eventually(t, "the owner is back", func() bool {
+		return strings.Contains(textAt(c.Nodes[0].URL+"/collections/a0000/items/r0"), `"id":"r0"`)
+	})
+	if status := owner.item(http.MethodDelete, "r0"); status != http.StatusNoContent {
+		t.Fatalf("the delete got %d", status)
+	}
+	if !client.hasDropped() {
+		t.Fatal("the search has not been answered")
+	}
+	hear()
+	check(t, client.SetReadDeadline(time.Now().Add(ask.Linger)))
+	if text, _ := io.ReadAll(client); strings.Contains(string(text), `"id":"r0"`) {
+		t.Error("the record came after its delete was acknowledged")
+	}
+}
+
 func TestAClientOnAnotherMachineMayStopReadingForLong(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, 1)

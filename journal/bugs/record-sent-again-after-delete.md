@@ -15,6 +15,7 @@
 | is killed | `SO_LINGER` of zero, which turns the close at its death into a reset. A node that is stopped first waits for its replies to arrive. |
 
 All of it is beneath TLS. A mirror's port serves no records. An owner that restarts forgets its holds and waits 10.1 s, so a write is also due 10.1 s after its ask, and a long page asks again in time.
+A search for a remote client [ends after 8 s](../check-of-the-seams.md#the-two-cases-that-were-left), which leaves its first packets 2 s.
 
 Two things spare honest clients. Both options are lifted as soon as all is acknowledged: left on, as in the first trial, the timeout also ends a large reply without records to a client that
 stops reading, and an idle connection that loses one keep-alive. And no more is written while a byte has been unacknowledged for a second, or TCP would fill a slow link's queue until a record took 9 s to cross it.
@@ -26,7 +27,6 @@ stops reading, and an idle connection that loses one keep-alive. And no more is 
 - A packet that a queue really holds for 9 s.
 - A node that is paused while its client acknowledges a trickle. We expected the kernel to count from the first retransmission of a recovery, but it gives up only at two timeouts in a row. No socket option sets an absolute deadline.
   A timer that kills the paused process would, at too high a price. A filter that drops late acknowledgements by their timestamps fails for clients that send none.
-- A search that ran for over 8 s has under 2 s of those 10.1 left, and gets 2 s all the same. To close that, every start would have to hold deletes for 19 s.
 
 **Not built.** Asking the owners again while bytes are unacknowledged would carry a reply over a longer outage. It needs a map from bytes in flight back to records, for a client that can simply ask again.
 

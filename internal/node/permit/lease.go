@@ -29,8 +29,8 @@ const (
 	LeaveWithin = ask.Hold - 10*time.Millisecond
 	// heldOverRestart is how long after an ask its records are held, at least, by an owner that restarts and forgets the ask.
 	heldOverRestart = ask.MaxDeadline + ask.Hold
-	// leastPatience is the time that the first bytes of a reply have to arrive, if its search left less of heldOverRestart.
-	leastPatience = 2 * time.Second
+	// longestFarSearch is the most time for a search whose records go to another machine. It leaves them 2 s of heldOverRestart to arrive.
+	longestFarSearch = ask.MaxDeadline - 2*time.Second
 	// RenewPause is when an owner that does not answer for its records is asked again, for up to renewWithin.
 	RenewPause, renewWithin = 250 * time.Millisecond, 30 * time.Second
 )
@@ -83,6 +83,9 @@ func NewLease(r *http.Request, node Searcher, budget *memory.Budget, log *slog.L
 
 // Start starts the clock of the first search, and shortens its deadline by the time since it arrived.
 func (l *Lease) Start(received arrival.Receipt, req *planner.Request) {
+	if l.far != nil && !req.Aggregate {
+		req.Deadline = min(req.Deadline, longestFarSearch)
+	}
 	l.searched, l.deadline = time.Now(), max(req.Deadline, ask.DefaultDeadline)
 	l.asked, l.expires = l.searched, countFrom(received, req)
 }
@@ -182,7 +185,7 @@ func (l *Lease) sendIfHeld(send func(due time.Time) int) bool {
 		return false
 	}
 	l.begun = true
-	l.count(send(time.Now().Add(max(patience, leastPatience))))
+	l.count(send(time.Now().Add(patience)))
 	return true
 }
 
