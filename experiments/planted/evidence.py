@@ -2,7 +2,8 @@
 from fault import Fault, Tests, sim
 
 TESTS = (sim("TestStories/^(snapshot|stewards|restart|disk)"), Tests("membership/witness"))
-CARDS = (Tests("../cmd/tidewater", "TestOnlyANewcomerThatIsBound|TestABoundNode"),)
+CARDS = (Tests("../cmd/tidewater", "TestOnlyANewcomerThatIsBound"),)
+BINDING = (Tests("membership/witness", "TestABindingRefuses"),)
 
 FAULTS = [
     Fault("A folder that missed a reset passes", "membership/witness/evidence.go", "case w.missedReset():", "case false:"),
@@ -16,6 +17,6 @@ FAULTS = [
     Fault("A header settles a missed change of stewards", "membership/witness/recovery.go", " && !w.missedStewards() {", " {"),
     Fault("accept-loss covers processes that started after it", "membership/witness/accept.go", " && startTick(s.Major, s.Tag) <= w.tick", ""),
     Fault("A card that says unused counts as empty", "membership/steward/card.go", 'Used: c.Alliance == ""', "Used: !c.Unused", CARDS),
-    Fault("A bound node starts in another alliance", "membership/witness/newcomer.go", "case roster.AllianceID(alliance) != w.roster.AllianceID():", "case alliance == nil:", CARDS),
-    Fault("A bound node takes in data", "membership/witness/newcomer.go", "case w.cfg.Store.Seq() > 0 &&", "case false &&", CARDS),
+    Fault("A bound node starts in another alliance", "membership/witness/newcomer.go", "case roster.AllianceID(alliance) != w.roster.AllianceID():", "case alliance == nil:", BINDING),
+    Fault("A bound node takes in data", "membership/witness/newcomer.go", "case w.cfg.Store.Seq() > 0 &&", "case false &&", BINDING),
 ]

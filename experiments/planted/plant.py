@@ -58,7 +58,7 @@ class Runner:
 
     def first_failure(self, tests: Tests, cache: Path, flags: str = "") -> str:
         """Returns the name of the first test that fails, or "" if all pass."""
-        command = ["go", "test", "-vet=off", "-count=1", "-failfast", "-timeout=10m", f"-run={tests.pattern}", "./" + tests.package]
+        command = ["go", "test", "-vet=off", "-count=1", "-failfast", "-timeout=5m", f"-run={tests.pattern}", "./" + tests.package]
         # Flags go in the environment, so that they also reach the tests that build the program.
         env = os.environ | {"GOCACHE": str(cache), "GOFLAGS": os.environ.get("GOFLAGS", "") + " " + flags}
         done = subprocess.run(self.prefix + command, cwd=INTERNAL, env=env, capture_output=True, text=True, errors="replace")
