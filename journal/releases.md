@@ -51,5 +51,5 @@ Among 1,000 members every busy planner is over its budget, but one that stops ha
 
 **Wrong guesses.** I took one release a second to be enough for any alliance, and 50 ms to be too short to matter. The table shows that each was wrong.
 
-**Checks.** Three in four of the simulation's clients are remote, and their pages take up to 8.5 s to arrive. With a budget of 1, `experiments/planted/release.py` had its three early releases caught by 21, 38 and 40 of 100 seeds,
+**Checks.** Three in four of the simulation's clients are remote, and their pages take up to 8.5 s to arrive. With a budget of 1, three early releases of `experiments/planted/deletes.py` were caught by 21, 38 and 40 of 100 seeds,
 and a missing release by a unit test alone. The history checker held every promise with remote clients, without mirrors and with them. A first run with mirrors, which shared its four cores with the other, had one reply 154 ms late, in a stall of that length.

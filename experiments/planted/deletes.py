@@ -24,6 +24,8 @@ FAULTS = [
     Fault("Another process of the planner may release", "search/answer/lingering.go", "l.byPlanner[planner{from, req.Released.Planner}]",
           "func() *lingerers { for p, of := range l.byPlanner { if p.machine == from && p.process != req.Released.Planner { return of } }; return l.byPlanner[planner{from, req.Released.Planner}] }()", OWNER),
     Fault("The mark passes a search that is not released", "search/planner/release.go", "first = u.searches[0].serial", "", PLANNER),
+    Fault("The mark passes all but the last search", "search/planner/release.go", "first = u.searches[0].serial", "first = u.searches[len(u.searches)-1].serial", PLANNER),
+    Fault("Every reply passes for one with no hits", "search/planner/calls.go", "!ask.HasHits(reply.Payload)", "true", PLANNER),
     Fault("A recall releases whatever it names", "search/planner/release.go", "return lingers || id>>callBits > u.last", "return lingers && false", PLANNER),
     Fault("A planner answers another process's recall", "search/planner/release.go", "req.Released.Planner != p.unreleased.planner", "false", PLANNER),
     Fault("A search is released when it ends", "search/planner/release.go", "\tif !held {\n", "\tif p.unreleased.remove(serial); !held {\n", PLANNER),

@@ -12,6 +12,6 @@ FAULTS = [
     Fault("Whoever failed is outranked by a full page", "search/planner/ask.go", "!e.answered && e.bound < floor", "!e.answered && floor != noFloor"),
     Fault("Whoever max_fanout left out is outranked by a full page", "search/planner/queue.go", "p.outranked = p.bound < floor", "p.outranked = floor != noFloor"),
     Fault("No next link for those never asked", "search/planner/ask.go", "func(p prospect) bool { return p.outranked }", "func(p prospect) bool { return false }"),
-    Fault("A silent member keeps its bound", "search/planner/eliminate.go", "\t\tt.confirms = ", "if t.silent && eligible && e.Manifest != nil {\nif j := el.probe.Judge(e.Manifest, el.cfg.Layers); !j.RuledOut() {\nt.judgement = j\n}\n}\nt.confirms = "),
+    Fault("A silent member keeps its bound", "search/planner/eliminate.go", "\t\tt.confirms = ", "if t.silent && eligible && e.Manifest != nil {\nif j := el.pruner.Judge(e.Manifest, el.cfg.Layers); !j.RuledOut() {\nt.judgement = j\n}\n}\nt.confirms = "),
     Fault("A write in `after` does not lift a bound", "search/planner/watch.go", "write.Seq > e.Seq", "false"),
 ]
