@@ -14,7 +14,7 @@ const (
 	maxSmallEvents = 150_000
 	// smallNodes is the most nodes for which that limit holds. Faults can admit many more, and it then grows in proportion,
 	// so that the run is judged to its end.
-	smallNodes = 16
+	smallNodes = 32
 	// maxIdleEvents is the most a second for each machine of an alliance that has healed, and has no clients. The busiest need 20.
 	maxIdleEvents = 50
 )
