@@ -11,6 +11,7 @@
 # CPUS (default 0-3) lists the node's cores and DRIVER_CPUS (4-7) the driver's. TRIAL is the seconds at each rate (20),
 # WARM those before the first (20), and SAMPLE the answers to check (100). With BACKUP set, the last rate is
 # offered again while the node is backed up, if the disk has room. BIN is a folder with the two programs.
+# MIX names the searches (field). With full-era, the newest era that they meet is a full one, which costs far more.
 # SETTLE is the most seconds to wait for merges and cuts to end, or for a node to rule out absent words (3600).
 set -euo pipefail
 export LC_ALL=C
@@ -94,7 +95,7 @@ offer() {
 	local before began
 	before=$(read_mib) began=$(now)
 	rm -f "$scratch/report"
-	taskset -c "${DRIVER_CPUS:-4-7}" "$bin/tidebench" run --dir "$dir" --rate "$1" --writes "$(jq -n "1000 / $1")" --settle 0s \
+	taskset -c "${DRIVER_CPUS:-4-7}" "$bin/tidebench" run --dir "$dir" --mix "${MIX:-field}" --rate "$1" --writes "$(jq -n "1000 / $1")" --settle 0s \
 		--warmup 2s --duration "$2s" --sample "$3" --json "$scratch/report" >>"$dir/reports.txt" || (($? == 2))
 	jq -r --argjson mib $(($(read_mib) - before)) 'def r(n): . * n | round / n;
 		"\(.rate)/s \(if .passed then "pass" else "FAIL" end): \(.goodput * .all.mean_asked | r(1)) asks/s, good \(.all.good * 100 | r(10))%," +

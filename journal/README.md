@@ -34,6 +34,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [sections](sections.md) | A segment of tagged sections |
 | [largest-node](largest-node.md) | Costs that grew with the number of segments |
 | [cuts](cuts.md) | Rewriting full segments by era and place |
+| [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
 | [overload](overload.md) | Shedding by how long messages wait |
 | [admission](admission.md) | One price in its place, set by queue delay |
 | [swing](swing.md) | Why that price swung among 1,000, and the median lag in its place |
@@ -114,6 +115,5 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |
 | [opensearch](opensearch.md) | Side by side with OpenSearch |
 | [one-machine](one-machine.md) | A thousand processes on one kernel |
-| [segment-format](segment-format.md) | Segment 5, the catalogue and the log's bodies: slices of time, smaller records, hidden ones and shelves (a design) |
 | [separate-machines](separate-machines.md) | 1,000 nodes on separate machines |
 | [ten-billion](ten-billion.md) | The same with `field`, at one and ten billion records |

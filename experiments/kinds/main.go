@@ -28,7 +28,7 @@ import (
 var (
 	dir     = flag.String("dir", "", "a store made by bench/one-node.sh, whose node is stopped")
 	records = flag.Int64("records", 150_000_000, "as given to that script")
-	recipe  = flag.String("mix", "field", "the searches")
+	recipe  = flag.String("mix", "field", "the searches; full-era shows what a page costs at the end of an era")
 	seed    = flag.Uint64("seed", 1, "of the searches")
 	warm    = flag.Int("warm", 5000, "searches before those that are timed")
 	queries = flag.Int("queries", 5000, "searches that are timed")

@@ -59,6 +59,17 @@ func (d *drawing) subject() {
 	}
 }
 
+// fullEraEnd is the last second of the newest full era. A segment sorts its docs by eras of 2^45 µs, and the era of
+// corpus.Present is only 50 days old.
+const fullEraEnd = corpus.Present * 1_000_000 >> 45 << 45 / 1_000_000
+
+// fullEra is a subject search that ends with the newest full era. A page costs as much as the first era that it meets
+// holds, so subject shows the cost early in an era, and this the cost at its end.
+func (d *drawing) fullEra() {
+	d.subject()
+	d.q.To = fullEraEnd
+}
+
 // place is a bay's name and a subject word, with no area.
 func (d *drawing) place() {
 	name := corpus.PlaceName(d.someBay(anyRecord))

@@ -1,6 +1,7 @@
 package mix
 
 import (
+	"reflect"
 	"testing"
 
 	"tidewater/internal/testing/tidebench/corpus"
@@ -18,6 +19,19 @@ func TestFieldSearchesHaveTheirLimitsAndCounts(t *testing.T) {
 	wantShare(t, "counts", counts, n, 0.1)
 	wantShare(t, "pages of 10", limits[10], n, 0.8)
 	wantShare(t, "pages of 100", limits[100], n, 0.05)
+}
+
+func TestFullEraSearchesAreSubjectSearchesThatEndEarlier(t *testing.T) {
+	subject, fullEra := mustMix(t, corpus.Field, 10, 1e6, "subject"), mustMix(t, corpus.Field, 10, 1e6, "full-era")
+	for i := range uint64(100) {
+		want, got := subject.Query(i), fullEra.Query(i)
+		if era := got.To * 1e6 >> 45; got.To <= got.From || (got.To+1)*1e6>>45 != era+1 || corpus.Present*1_000_000>>45 != era+1 {
+			t.Fatalf("search %d runs from %d to %d, and not to the start of the newest era", i, got.From, got.To)
+		}
+		if want.Kind, want.To = got.Kind, got.To; !reflect.DeepEqual(got, want) {
+			t.Fatalf("search %d is %+v, want %+v", i, got, want)
+		}
+	}
 }
 
 func TestFieldWritesAreMostlySingleAndDatedNow(t *testing.T) {

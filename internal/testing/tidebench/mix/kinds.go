@@ -24,6 +24,7 @@ var kinds = map[string]func(*drawing){
 	"everywhere":    (*drawing).commonWord,
 	"everything":    func(*drawing) {},
 	"subject":       (*drawing).subject,
+	"full-era":      (*drawing).fullEra,
 	"place":         (*drawing).place,
 	"pan":           (*drawing).pan,
 	"known":         (*drawing).known,
