@@ -106,3 +106,19 @@ func TestAPageThatLacksARecordIsWrong(t *testing.T) {
 		t.Error(report)
 	}
 }
+
+func TestKeepersBorrowLayersOnlyDuringTheSetUp(t *testing.T) {
+	a := setUp(t, "sites", false)
+	kept := func() (held int64, fetched uint64) {
+		for _, m := range a.running() {
+			stats := m.member.Gossip.Stats().Kept
+			held, fetched = held+stats.Bytes, fetched+stats.BytesReceived
+		}
+		return held, fetched
+	}
+	held, atFirst := kept()
+	play(t, a, Plan{Rate: 10, Writes: 100, Lead: 5 * time.Second, Duration: time.Second})
+	if _, later := kept(); atFirst > uint64(held)/2 || later <= atFirst {
+		t.Errorf("keepers held %d bytes after the set-up, and had received %d. After writes they had received %d", held, atFirst, later)
+	}
+}
