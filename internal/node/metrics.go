@@ -180,9 +180,12 @@ func (s exposition) store(records *store.Store) {
 	s.counter("write_stalls_total", st.Stalls)
 }
 
+// sent takes two passes, since the lines of one metric must stand together.
 func (s exposition) sent(purposes []link.Traffic) {
 	for _, sent := range purposes {
 		s.counter(fmt.Sprintf("link_sent_messages_total{purpose=%q}", sent.Purpose), sent.Messages)
+	}
+	for _, sent := range purposes {
 		s.counter(fmt.Sprintf("link_sent_bytes_total{purpose=%q}", sent.Purpose), sent.Bytes)
 	}
 }
