@@ -86,7 +86,8 @@ Each cell is about 10,000 searches, all checked and none wrong. They were still 
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `profile`, mirrored | | 0 | 502 | 598, 749 | 652 | 77 | 51 |
 | | 2% | 0 | 507 | 614, 726 | 681 | 78 | |
-| `profile` | | 0 | 503 | 525, 648 | 638 | 77 | |
+| `profile` | | 0 | 503 | 525, 648 | 638 | 77 | 35 |
+| | 2% | 0 | 504 | 531, 615 | 672 | 78 | |
 | `thin,fast=30` | | 8.7 | 238 | 546, 731 | 909 | 86 | 41, with an idle minute |
 | | 2% | 6.3 | 253 | 598, 745 | 951 | 82 | |
 
