@@ -49,12 +49,13 @@ W and R are today's write and read quorums, and H is the fewest witnesses of whi
    Each receipt lists the witness's leases. With two machines, one that starts lists a lease for anyone.
 6. A process that **drops** an entry gives up all its grants, and those on their way.
 7. **Show** an entry once the leader has synced it, a quorum have given receipts, and each lease in those has run out, or its very *process* has given a receipt. For an adopted log, a lease asked for as the leader of that log's epoch needs no wait.
+   As today, an acknowledgement waits up to 250 ms more for the other witnesses that are answering, so that a write which is made while all are up bears a liar in any alliance.
    A first machine shows nothing until every holder's lease of another process has run out. It waits one lease from its win, unless the last claim of its key that the promises show is of a process which it saw end, and which had served its own wait.
 8. **Read** only under a lease, at the read's arrival and at its snapshot. Park the read until all that was pending at its arrival is shown or dropped, unless no pending entry could change its answer.
    A leader that has shown its adopted log parks nothing if no other machine can take over. A process takes a notice of what is shown only once its tail has that notice's epoch, or a later one.
 9. A leader that has shown its adopted log may instead answer a parked read from what is shown, once a **poll** that began after the read came shows no higher epoch.
 10. **A delete** or a 404 also waits, for each process that the receipts list, until that very process says that it has applied the entry and its older searches are over, or 10.1 s have passed since its lease ran out.
-    So it does for the holder of rule 7. Today's waits stay: for the leader's own searches, and for 10.1 s after its start.
+    So it does for the holder of rule 7. A process's word covers one delete, and no later one. Today's waits stay: for the leader's own searches, and for 10.1 s after its start.
 11. **The floor** rises only over entries that are shown, and that both machines have synced in this epoch. Witnesses then erase them. `purge` waits for the floor.
 12. **Manifests** are signed by the leader, with its own key. They widen before an append, and narrow only once it is shown. A beat is a read: it needs the lease, and a version that covers pending entries too.
 13. **A witness that starts abstains.** It promises, stores and answers, but gives no receipt, and lists nothing for planners. It catches up in either of two ways. With two machines, neither begins until 3.1 s after its start.
@@ -65,9 +66,9 @@ W and R are today's write and read quorums, and H is the fewest witnesses of whi
 15. **A change** of the setup is an entry, and one at a time. From when a process holds it until it knows it to be ended, every quorum is needed in both setups. A claim or a merge goes by the setups of the highest tail that it has heard of.
     Only a machine of both setups may lead meanwhile. A witness that is dropped keeps its record, so that an old folder finds its successors.
 16. Once a change is shown, the leader appends its **end**. The manifest names the new witnesses from that entry on, and the old ones until then. So planners need no joint quorums, and released ones stay right.
-17. A change that **adds a machine** is shown only with that machine's receipt.
+17. A change that **adds a machine** is shown only with that machine's receipt, and 3.1 s after it was sent. Until then witnesses caught up at once, and their earlier replies must lapse first.
 18. Whoever learns that a change is shown, leader or witness, counts **a search by anyone** as on its way for the next 13.1 s, if either setup has two machines.
-19. **The change-over** from 0.3.0 is a change between two like setups, of which the old one needs the mirror's receipt too. A folder gets the [marker](#the-marker) before it stores that entry, and from then on refuses every message of 0.3.0 about the archive.
+19. **The change-over** from 0.3.0 is a change between two like setups, of which the old one needs the mirror's receipt too. It waits as in rule 17. A folder gets the [marker](#the-marker) before it stores that entry, and from then on refuses every message of 0.3.0 about the archive.
 20. **With no witnesses,** only the first machine leads or reads, and a claim or an append needs the other machine, if there is one. That serves a lone node and the pledge `anything`. A mirror that no steward has admitted is likewise waited for, and does nothing else.
 
 These are for progress and order, and are **not modelled**:
@@ -75,7 +76,7 @@ These are for progress and order, and are **not modelled**:
 21. A process first asks whether a claim would succeed. Witnesses say no within 2 s of hearing the leader, or 0.3 s if the asker has a parked read or a grant that it cannot count. While anything is pending, the leader sends every 0.1 s.
     A second machine steps down after 2 s without a quorum. While the leader lives, a process that is catching up, or has no link to it, asks for no lease.
 22. **The lead goes back** to the first machine as soon as that is level: the second stops admitting writes, shows what it has, and tells the witnesses to say yes. Only then is the member a witness again, and bears as many witnesses off as today.
-23. A witness holds at most 64 MiB for an archive, the last MiB for deletes. Then writes get a 503 until the other machine is back, or an operator drops it. A write over 1 MiB is first [staged](#staged-writes) on both machines.
+23. A witness holds at most 64 MiB for an archive, the last MiB for deletes. Then writes get a 503 until the other machine is back, or an operator drops it. A write over 1 MiB is first [staged](#staged-writes) on both machines, and so is one over 64 KiB while both are there.
 24. A follower forwards a write with the epoch, and a time on the leader's clock after which it is void. It gives a 503 only when that has passed, so the write cannot undo a later one. A write may wait 15 s, in place of 3.
 25. **The roster's steps stay as they are.** A quorum that removals have made impossible is all who remain. Where `unproven` waits today, the machine is Stranded. After a reset the leader begins a new setup with no quorum of the old, and waits 40 s if either has two machines.
     A witness that knows its folder to be old or empty counts toward no quorum, even of replies, unless all that remain have answered.
@@ -172,14 +173,14 @@ A machine keeps a staged file until it is applied, or the leader of its epoch gi
 
 ### Messages
 
-They have the new `wire.Kind` 6, and go only to members that announce the register. Each has 1 `#!` type, 2 `[]!` archive, 3 `#` the sender's process, 4 `#` a request's number, which its reply repeats, and 5 `#` the sender's roster.
+They have the new `wire.Kind` 6, and go only to machines that offer the register in their [greeting](link-format.md#announcing-support), by the bit 8. Each has 1 `#!` type, 2 `[]!` archive, unless it is the asker's own, 3 `#` the sender's process, 4 `#` a request's number, which its reply repeats, and 5 `#` the sender's roster.
 Every request gets a Report, even a refusal. A reply from across a fork counts toward no quorum, as today.
 
 | Type | From | Further fields |
 | --- | --- | --- |
 | 1 Ask | A machine, or a witness that merges | 6 `#` the length of lease wanted, or 0 for a poll or a merge. 7 `#` the epoch that it leads. 8 `#` it parks reads. 9 `#` would a claim succeed: 1 yes or no, 2 it is urgent. 10 `#` send the Tail and the claims whole |
 | 2 Claim | A machine | 6 `[]!` Claim |
-| 3 Append | The leader | 6 `[]!` Claim, unless this witness has reported it. 7 `[]!` Tail. 8 `[]*` Entry. 9 `#` the witness's nonce, to catch it up. 10 `[]` the first machine's highest Claim. 11 `#` the leader yields |
+| 3 Append | The leader | 6 `[]!` Claim, unless this witness has reported it. 7 `[]!` Tail. 8 `[]*` Entry. 9 `#` the witness's nonce, to catch it up. 10 `[]` the first machine's highest Claim. 11 `#` the leader yields. 12 `#` its clock. 13 `#` the length of lease wanted |
 | 4 Fetch | A machine, or a witness that merges | 6 `#` from which sequence. 7 `[]` the chain wanted at the end. 8 `[]` what it has of the manifest |
 | 5 Report | A witness, or a machine that stands in | See below |
 
@@ -203,7 +204,7 @@ An unsigned report that keeps a grant from counting only costs that one grant. A
 | --- | --- |
 | 6 Stage | 6 `#!` epoch. 7 `[]!` digest. 8 `#` size. 9 `#` offset. 10 `[]` bytes. 11 `#` it is given up. The reply is a Report, once the whole is synced |
 | 7 Applied | 6 `#` the sequence applied. 7 `#` the sequence before which none of this process's searches is on its way. 8 `[]*` shelved segments that its snapshots and backups name |
-| 8 Forward | 6 `#!` epoch. 7 `#!` when it is void, on the leader's clock, which each Append gives as 12 `#`. 8 `[]!` the request, in parts |
+| 8 Forward | 6 `#!` epoch. 7 `#!` when it is void, on the leader's clock, which each Append gives. 8 `[]!` the request, in parts |
 | 9 Outcome | 6 `#` status. 7 `[]` token. 8 `[]` reply |
 
 ### A witness's record
@@ -250,6 +251,34 @@ A machine or witness syncs both before its first claim, entry or update in the r
 - A released planner drops a manifest that the second machine has signed, so it is sent only the node's. Within 29 s it takes the archive for silent, finds no listing as low as its manifest, and asks in every search.
   It asks the mirror while the witnesses hold that pledge's number. So while released members remain, the second machine makes no change. This is from reading the code.
 - A member whose own archive has not changed over witnesses by today's claim, lease and `voice`, in place of rule 14.
+
+## Costs, and what surrounds the register
+
+These are calculated, and none is modelled.
+
+**One sync.** A write waits for the leader's log, the other machine's and each witness's, all at once. Nothing else is synced in series. What is shown goes into the next frame. `mark` is written and not synced, as for a witnessed write today,
+and is synced within 10 s: no rule rests on it, and it only lets a machine notice sooner that its data is old. An archive with no witnesses still syncs it, and moves its anchor, before each acknowledgement.
+
+**Leases.** Asking all six from both machines would be 12 exchanges a second for each archive. Today there are 7.5. So a process asks only the nearest that make its quorum, three for the holder and four for the other, and asks the rest when one is late or ahead.
+An Append asks for the lease too, so a busy leader sends no Ask. That leaves 7 exchanges a second. At the 100 µs of [an exchange](transport.md), 1,000 mirrored archives spend 0.7 cores on them, as they do today. An archive with one machine needs 0.75 a second, for today's 1.5.
+An Ask and its Report carry no signature and no key, and are about 100 bytes each on the wire. So an idle node sends about 1 KB/s, as asker and as witness, and a mirror 0.4, of the 10 that an idle member may.
+Messages of different archives seldom share a pair of machines, so there is nothing to batch.
+
+**Sealing** takes one X25519 for each epoch, and none for a write. A write costs one pass of AES-GCM and of SHA-256, a few microseconds a kilobyte, and one signature a round where today there are two.
+The real cost is the leader's uplink, which sends each body seven times and not once: 70 KB/s at ten records of 1 KB a second. That is why rule 23 stages larger writes, at the price of a round trip.
+
+**Behind NAT.** Witnesses are reached through `wire.Net`, and so through its relays. Either machine may dial the other, and the lower key's connection wins a tie. If neither can, the mirror link runs over a [circuit](link-format.md), as one more TLS stream with its own protocol name.
+It then has no further lanes, so a refill goes at the relay's pace. Only a machine that is in the roster can open a circuit. With no link at all the second machine counts as away.
+
+**The second machine as a planner** needs the view, and nothing of a keeper's or a witness's. Those duties stay with the node, and other members cover for it, as when it is down today.
+
+| While | The second machine |
+| --- | --- |
+| Its node is up | Takes heads, beats and rosters from the node alone, over their link, with the ages that gossip would give. The node has checked the signatures, and the two trust each other, so gossip is not doubled. It buys proofs as any planner does |
+| Its node is silent for 2 s | Takes the member's place among its gossip neighbours, to which it keeps idle links, and checks for itself. Its view is good for 29 s, which covers the switch |
+| It leads | Signs from the manifest of the adopted tail: the same tiers by digest, which keepers hold already, and what it has written since. It lists no ward. It folds from its own store only if it leads for long |
+
+Each machine keeps its own `versions`, so versions go forward at each, and may differ between them as between any two planners.
 
 ## Availability
 
@@ -298,7 +327,7 @@ So either its start needs more than today, or the take-over does. Take-over is n
 **Considered on paper.** A claim of R voters counting machines keeps the starts, but not the reads of three and five members, nor a mirror's old folder beside a witness's. Counting the first machine's receipt as a vote for the second fails once it has a clone.
 For six witnesses, a take-over by four votes would bear two off and not one. But the node's start with its mirror away would then need five witnesses after a joint restart. With 2% down, 0.6% of take-overs find two off. They still answer, and wait to write.
 
-The rules were wrong, or too vague, in five places that only the model showed:
+The rules were wrong, or too vague, in seven places that only the model showed:
 
 | It found | So |
 | --- | --- |
@@ -306,6 +335,8 @@ The rules were wrong, or too vague, in five places that only the model showed:
 | A delete that shared a round with a change was judged by the new witnesses' receipts, from before they knew of it | The leader counts rule 18's search itself |
 | A witness's twin gave the lease, so the original listed no search | The 10.1 s after a start stay, though receipts seemed to make them needless |
 | Among three members, a joint restart amid a swap of the machines never ended: each is second in one setup, and no witness had two fellows | The first machine stands in at a merge. That is today's `extent`, which we had meant to drop |
+| The mirror began a claim before it was added, or before the change-over, and finished it after, by a promise that its witness had forgotten | The 3.1 s of rule 17 |
+| The former holder said that it had no older search, and that was taken to cover the next delete too | Its word is for one delete |
 | A node that went back to before its change-over waited for ever | The message *changed* |
 
 One wrong guess: we expected six witnesses to lose a *write* without abstaining. The log holds. It is the mirror's lease, and the planners' listings, that need it.

@@ -85,7 +85,7 @@ func (m *stepper) store(t *state, v int, sent tail) {
 			f.floor = sent.log.len()
 		}
 	}
-	if machine && f.old && t.isNewest(sent) && f.earlier == 0 {
+	if machine && f.old && !m.noTurns && t.isNewest(sent) && f.earlier == 0 {
 		f.old = false
 	}
 	if f.abstains && m.fault != abstainerGivesReceipts || sent.before(f.tail) && m.fault != takesLowerEpoch {
@@ -148,13 +148,21 @@ func (m *stepper) show(p int) {
 	}
 	// Rule 17, and the mirror's receipt in 0.3.0.
 	older, newer := m.inForce(s, s.held(p).log)
+	admits := false
 	for _, machine := range m.setups[newer].machines {
-		isNew := m.setups[older].rank(machine) < 0 && m.fault != addsEmptyMachine
-		if (isNew || m.setups[older].released) && !m.received(p, machine) {
+		if m.setups[older].rank(machine) >= 0 && !m.setups[older].released {
+			continue
+		}
+		if admits = older != newer; !m.received(p, machine) && m.fault != addsEmptyMachine {
 			return
 		}
 	}
 	t := m.fork()
+	for w := range m.witnessesOf(t) {
+		if admits && m.fault != admitsAtOnce {
+			m.lapse(&t.folders[firstWitness+w])
+		}
+	}
 	broke := m.reveal(t, p)
 	if older != newer {
 		m.listAnyoneAfterChange(t)

@@ -8,7 +8,7 @@ func (f *folder) mayCatchUp() bool { return f.abstains && f.conduct != off && f.
 
 // missesAStart reports whether a witness abstains that a leader's poll cannot catch up.
 func (m *stepper) missesAStart(p int) bool {
-	return slices.ContainsFunc(m.witnessesOf(m.s), func(f folder) bool { return f.mayCatchUp() && !f.polled.has(p) })
+	return !m.onlyMerges && slices.ContainsFunc(m.witnessesOf(m.s), func(f folder) bool { return f.mayCatchUp() && !f.polled.has(p) })
 }
 
 // noteStarts is for the beginning of a poll. With two machines, that comes after the replies of earlier processes have lapsed.
@@ -48,7 +48,7 @@ func (m *stepper) confirm(p int, onlyPolled bool) {
 func (m *stepper) caughtUp(t *state, v int) {
 	f := &t.folders[v]
 	f.abstains, f.polled = false, 0
-	f.old = f.old && f.hasOldReplies()
+	f.old = f.old && (m.noTurns || f.hasOldReplies())
 	for p, q := range t.procs {
 		useful := q.pollReads || slices.ContainsFunc(m.witnessesOf(t), func(f folder) bool { return f.polled.has(p) })
 		if !useful && m.fault != confirmsByOldPoll {

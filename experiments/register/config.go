@@ -18,6 +18,8 @@ type config struct {
 	clones     set // the machines that may have a clone
 	twin, liar bool
 	restarts   bool        // of sound witnesses
+	noTurns    bool        // an old folder never heals, so no other may follow it
+	onlyMerges bool        // no leader catches a witness up
 	soundDisks bool        // no folder goes back, so the budget is only for the others
 	onlyReader [clone]bool // by machine
 
@@ -50,7 +52,7 @@ func parse(text string) (config, error) {
 	switches := map[string]*bool{
 		"twin": &c.twin, "liar": &c.liar, "restarts": &c.restarts, "contested": &c.contested, "leases": &c.leases, "searches": &c.searches,
 		"polls": &c.polls, "planner": &c.planner, "bodies": &c.bodies, "late-sync": &c.lateSync, "recovery": &c.recovery,
-		"sound-disks": &c.soundDisks, "A-reads": &c.onlyReader[machineA], "B-reads": &c.onlyReader[machineB],
+		"sound-disks": &c.soundDisks, "no-turns": &c.noTurns, "only-merges": &c.onlyMerges, "A-reads": &c.onlyReader[machineA], "B-reads": &c.onlyReader[machineB],
 	}
 	clones := map[string]set{"clone-A": 1 << machineA, "clone-B": 1 << machineB, "clones": 1<<machineA | 1<<machineB}
 	for _, word := range words[1:] {

@@ -54,8 +54,11 @@ func (m *stepper) acknowledgeDelete(p int) {
 	if p != reader && s.held(reader) == s.held(p) && (!stale || s.search.orphaned || m.fault == receiptEndsSearches) {
 		t := m.fork()
 		for v := range m.foldersOf(t) {
-			if f := &t.folders[v]; !stale || f.searched == noLease || m.fault == searchesByKey || !s.search.orphaned {
+			f := &t.folders[v]
+			if !stale || f.searched == noLease || m.fault == searchesByKey || !s.search.orphaned {
 				f.drains.remove(p)
+			}
+			if f.searched == noLease || m.fault == holderSpeaksOnce { // otherwise its word does not cover the next delete
 				f.fenceDrains.remove(p)
 			}
 		}

@@ -66,7 +66,7 @@ func (f *folder) hasOldReplies() bool {
 // heal ends a witness's being old: it has caught up, and no longer does any reply count that it gave before.
 func (m *stepper) heal() {
 	for v := firstWitness; v < len(m.foldersOf(m.s)); v++ {
-		if f := &m.s.folders[v]; !f.old || f.abstains || m.fault == neverAbstains {
+		if f := &m.s.folders[v]; !f.old || f.abstains || m.noTurns || m.fault == neverAbstains {
 			continue
 		}
 		f := &m.fork().folders[v]

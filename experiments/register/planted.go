@@ -43,6 +43,7 @@ const (
 	receiptEndsSearches
 	searchesByKey
 	deleteIgnoresHolder
+	holderSpeaksOnce
 	startForgetsSearches
 	floorWithOneCopy
 	floorBeforeShown
@@ -65,6 +66,7 @@ const (
 	changeHasNoEnd
 	endsBeforeShown
 	addsEmptyMachine
+	admitsAtOnce
 	changeForgetsSearches
 	leaderForgetsSearches
 	answersOldMessages
@@ -126,6 +128,7 @@ var planted = []plant{
 	{"10 holding the delete is enough", receiptEndsSearches, deleted, "AB/12 e2 n1 searches"},
 	{"10 a process speaks for its predecessor", searchesByKey, deleted, "AB/12 e2 n1 searches"},
 	{"10 ignores the holder's searches", deleteIgnoresHolder, deleted, "A/12 e2 n1 f1 clone-A sound-disks searches"},
+	{"10 the holder's word covers later deletes", holderSpeaksOnce, deleted, "A/12 e2 n2 f1 clone-A sound-disks A-reads searches"},
 	{"10 a start relies on the witnesses", startForgetsSearches, deleted, "A/12 e2 n1 f1 twin sound-disks searches"},
 	{"11 the floor needs one machine", floorWithOneCopy, saved, "AB/12 e2 n1 bodies"},
 	{"11 the floor passes what is not shown", floorBeforeShown, takesOver, "AB/123 e3 n1 f1 bodies"},
@@ -150,6 +153,8 @@ var planted = []plant{
 	{"16 a change has no end", changeHasNoEnd, notHidden, "A/12>A/13 e1 n2 planner"},
 	{"16 the end is sent before the change is shown", endsBeforeShown, notHidden, "AB/12>AB/34 e2 n3 planner"},
 	{"17 an empty machine is added", addsEmptyMachine, saved, "A/12>AB/12 e1 n2 bodies"},
+	{"17 a machine is added while earlier replies count", admitsAtOnce, notHidden, "A/12>AB/12 e2 n2 f1 clone-B"},
+	{"19 the change-over is shown while earlier replies count", admitsAtOnce, notHidden, "old:AB/12>AB/12 e2 n2 f1 clone-B"},
 	{"18 a change forgets searches", changeForgetsSearches, deleted, "AB/12>AB/13 e1 n2 searches"},
 	{"18 only the witnesses remember them", leaderForgetsSearches, deleted, "AB/12>AB/13 e1 n2 searches"},
 	{"19 old messages are answered", answersOldMessages, neverBack, "old:AB/12>AB/12 e1 n2 f1 B-reads leases"},
