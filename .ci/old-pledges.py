@@ -10,13 +10,21 @@ import time
 import uuid
 from datetime import datetime
 
-sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "bugs", "members"))
+sys.path.insert(0, os.path.join(os.path.dirname(__file__), "..", "bugs", "disk"))
 import lib
-from lib import Machine, brief, need, record, until, up
+from lib import Machine, need, record, until, up
 
 OLD, NEW = os.environ["OLD"], os.environ["NEW"]
 HOME, NEARBY, FAR, SEA = (-76.3, 37.1), (-76.301, 37.101), (10.5, 55.5), (-120.0, -40.0)
 SILENT_AFTER = 35  # seconds, by when a member's last beat has run out
+
+
+def brief(reply):
+    status, body, _ = reply
+    if "coverage" in body:
+        c = body["coverage"]
+        return "%d %s, missing %s, ids %s" % (status, c["status"], [(m["archive"], m["reason"]) for m in c.get("missing") or []], [f["id"] for f in body.get("features", [])][:12])
+    return "%d %s" % (status, body.get("description", body.get("id", "")))
 
 
 def start(machine, program, prefix=()):

@@ -13,7 +13,10 @@ import (
 )
 
 // ShownFile, beside a node's key, has the manifest versions that it has shown to clients.
-const ShownFile, ShownFormat = "versions", 1
+const (
+	ShownFile   = "versions"
+	ShownFormat = 1
+)
 
 // CheckFormats returns vfs.ErrNewerFormat if a later version wrote any file of a node's or mirror's
 // folder, or of the data folder in it. It changes nothing, and returns no other error.
