@@ -36,26 +36,34 @@ func checkPaths(cmd *cobra.Command) error {
 }
 
 var (
-	// remotePath matches a URL, scp's host:/folder, a Windows share and GDAL's /vsis3/bucket.
-	remotePath = regexp.MustCompile(`^([^/]*:/|\\\\|/vsi\w+/)`)
-	timeOfDay  = regexp.MustCompile(`\d\d(:\d\d)+(\D|$)`)
+	// remotePath matches a URL, scp's host:/folder, a host whose port could pass for minutes, a Windows share and GDAL's /vsis3/bucket.
+	remotePath = regexp.MustCompile(`^([^/]*:/|(\d{1,3}(\.\d{1,3}){3}|[^/]*@\pL[^/]*):|\\\\|/vsi\w+/)`)
+	// share matches the server of //server/share, unless that is a folder and the slash is only doubled.
+	share = regexp.MustCompile(`^//[^/]+/`)
+	// home matches a home folder as a shell would replace it.
+	home      = regexp.MustCompile(`^~($|[^/]*/)`)
+	timeOfDay = regexp.MustCompile(`\d\d(:\d\d)+(\D|$)`)
 )
 
 // checkPath refuses what the system would take for a local path, though its writer meant another place. An unset variable
 // gives an empty path, which would mean the current folder. A path that starts with ./ is always taken as it is.
 func checkPath(path string) error {
 	first, _, _ := strings.Cut(path, "/")
-	_, absent := os.Lstat(path)
 	// As in host:folder. The colons of a time of day, which names many a backup, are no sign of that.
 	hasHost := strings.Contains(timeOfDay.ReplaceAllString(first, ""), ":")
 	switch {
 	case path == "":
 		return errors.New("is empty")
-	case remotePath.MatchString(path), hasHost && absent != nil:
+	case remotePath.MatchString(path), hasHost && isAbsent(path), share.MatchString(path) && isAbsent(share.FindString(path)):
 		return fmt.Errorf("%s is an address, and this command takes only a path on this machine. Mount that place, or copy to or from it "+
 			"with another program. For a local path of that name, write ./%[1]s", path)
-	case first == "~" && absent != nil:
+	case home.MatchString(path) && isAbsent(path):
 		return fmt.Errorf("%s begins with a ~ that the shell has not replaced: write the home folder out", path)
 	}
 	return nil
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Lstat(path)
+	return err != nil
 }

@@ -18,12 +18,16 @@ func TestOnlyAPathOfThisMachineIsTaken(t *testing.T) {
 	for _, path := range []string{
 		"s3://bucket/harbor", "gs://b", "https://example.org/a.csv", "file:///backups", "s3:bucket/harbor", "nas:backups", "me@nas:/backups",
 		"10.0.0.12:9000/bucket", "nas:2027-01-05T10:00", `\\nas\backups`, `C:\backups`, "/vsis3/bucket/a.csv", "~/backups", "",
+		"10.0.0.12:22/backups", "me@nas01:22/backups", "//no-such-nas/backups", "~ann/backups",
 	} {
 		if checkPath(path) == nil {
 			t.Errorf("%q was taken", path)
 		}
 	}
-	for _, path := range []string{"harbor", "/backups/a:b", "./s3://bucket", "harbor-2027-01-05T10:00:00+01:00", "10:30/a.csv", "survey:north", "-", "~a.csv"} {
+	for _, path := range []string{
+		"harbor", "/backups/a:b", "./s3://bucket", "harbor-2027-01-05T10:00:00+01:00", "10:30/a.csv", "survey:north", "-", "~a.csv",
+		"2027.01.05.10:30", "harbor@10:30", "/" + t.TempDir() + "/new", "//a.csv",
+	} {
 		if err := checkPath(path); err != nil {
 			t.Error(err)
 		}

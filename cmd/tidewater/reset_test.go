@@ -36,7 +36,7 @@ func TestAResetThatWouldDrawTheDeadIsRefused(t *testing.T) {
 func TestAResetThatWouldDrawTheSilentIsRefusedIfItsNodeWorks(t *testing.T) {
 	r := rostertest.New(7, 1).Roster
 	for _, works := range []bool{true, false} {
-		var network schema.Network
+		network := schema.Network{Archive: "a0001"}
 		for i, m := range r.Members {
 			network.Members = append(network.Members, schema.Member{Archive: m.Archive, Link: "up", Fresh: i < 4 && (i > 0 || works), AgeMS: new(int64)})
 		}

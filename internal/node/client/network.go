@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"tidewater/internal/node/schema"
@@ -13,6 +14,8 @@ func (c Client) Network(ctx context.Context) (network schema.Network, err error)
 	if err != nil {
 		return network, err
 	}
-	err = c.decode(reply, &network)
+	if err = c.decode(reply, &network); err == nil && network.Archive == "" {
+		err = fmt.Errorf("%s did not answer like a Tidewater node: it names no archive", c.URL)
+	}
 	return network, err
 }

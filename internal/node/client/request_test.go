@@ -45,6 +45,15 @@ func TestARedirectIsFollowedOnlyToTheSameRequest(t *testing.T) {
 	}
 }
 
+// An import into such a server would otherwise succeed, with no record stored.
+func TestAServerThatAnswersAnythingWithJSONIsNoNode(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, `{"status":"ok"}`) }))
+	defer other.Close()
+	if _, err := (Client{URL: other.URL}).Network(t.Context()); err == nil || !strings.Contains(err.Error(), "like a Tidewater node") {
+		t.Error(err)
+	}
+}
+
 // trickle stands in for a node that sends its reply a byte at a time, after each of these pauses, and then falls silent.
 func trickle(t *testing.T, pauses ...time.Duration) Client {
 	const reply = `{"coverage":{"status":"complete"}}`
