@@ -21,7 +21,7 @@ The first two had been filed as incurable, since each has a twin run with the sa
 A run that kept records does not save its order, or a second run of the same cut file would find it unchanged.
 `--whole` is apart from `--delete-many` so that a nightly job which checks its producer keeps the limit on a large share.
 
-Without `--sync`, half a last row used to replace the whole one. That is now refused at a multiple of 4,096 bytes, where a writer that buffers dies; elsewhere a missing line break is an editor's habit.
+Without `--sync`, half a last row used to replace the whole one. That is now refused in a pipe, and at a multiple of 4,096 bytes, where a writer that buffers dies; elsewhere a missing line break is an editor's habit.
 
 **What remains.** A saved file may lose two rows that nothing proves gone, or removing the last entry by hand would need a flag. A pipe gets no such allowance.
 And a row that has moved behind all the others, as PostgreSQL moves an updated one, is deleted if the cut falls exactly between the old last row and the first moved one. Any other cut shows.

@@ -21,7 +21,12 @@ func TestKnownLimitsOfImports(t *testing.T) {
 	// The later import reaches the node at another address, so like one on another machine it does not know of the sync.
 	load(o.meddled("/list", func(*owner) { load(o, "overtaken", "newer", table(rows)) }), "overtaken", "log", table(rows-1), "--sync")
 
-	for _, source := range []string{"cut", "overtaken"} {
+	// The cut takes just the rows that stand last and have the lowest ids, and no note of their order is kept.
+	const long = 4 * rows
+	load(o, "moved", "log", table(long))
+	load(o, "moved", "log", "id,date\n"+numbered("r#,2024-03-01", rows/2, long), "--sync")
+
+	for source, rows := range map[string]int{"cut": rows, "overtaken": rows, "moved": long} {
 		held := len(o.versions(source))
 		t.Run(source, func(t *testing.T) {
 			if held == rows || held == 0 {
@@ -30,4 +35,16 @@ func TestKnownLimitsOfImports(t *testing.T) {
 			t.Logf("fails as expected: %d rows have %d records", rows, held)
 		})
 	}
+}
+
+// Only an export marks a datetime that was stored outside its span. This is expected to fail.
+func TestKnownPageThatDoesNotImportAgain(t *testing.T) {
+	t.Parallel()
+	o := ownerOf(t, clustertest.Start(t, 1), 0)
+	_, err := o.node.Bulk(t.Context(), o.archive, []byte(`{"type":"Feature","id":"a","geometry":null,"properties":`+
+		`{"datetime":"2021-01-01T00:00:00Z","start_datetime":"2024-03-14T00:00:00Z","end_datetime":"2024-03-14T23:59:59.999999Z"}}`))
+	check(t, err)
+	served, err := o.node.Get(t.Context(), o.archive, "a")
+	check(t, err)
+	o.expect(exitFailure, "conflicts with", "import", "--print", o.file("page", string(served)))
 }

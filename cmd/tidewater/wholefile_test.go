@@ -88,9 +88,10 @@ func TestARowThatAKilledWriterHasCutReplacesNoRecord(t *testing.T) {
 	o := ownerOf(t, clustertest.Start(t, 1), 0)
 	whole := "id,date,title\na,2024," + strings.Repeat("x", 5000) + "\n"
 	o.feed("s", whole, true, 0, "1 added", 1)
-	o.feed("s", whole[:4096], true, exitFailure, "cut short", 1)
-	o.feed("s", whole, true, 0, "1 unchanged", 1)
-	o.feed("s", whole[:100], true, 0, "1 replaced", 1)
+	o.feed("s", whole[:4096], false, exitFailure, "cut short", 1)
+	o.feed("s", whole[:100], true, exitFailure, "cut short", 1)
+	o.feed("s", strings.TrimSpace(whole), true, 0, "1 unchanged", 1)
+	o.feed("s", whole[:100], false, 0, "1 replaced", 1)
 }
 
 func TestSyncWithNoEarlierOrder(t *testing.T) {
@@ -150,6 +151,8 @@ func TestOnePageDoesNotPassForAWholeFile(t *testing.T) {
 		`"links":[{"rel":"self"},{"rel":"next","href":"x"}]`, `"links":[{"rel":"prev","href":"x"}]`, `"_links":{"next":{"href":"x"}}`, `"totalFeatures":"2"`,
 		`"exceededTransferLimit":true`, `"properties":{"exceededTransferLimit":true}`, `"context":{"matched":2}`, `"meta":{"pagination":{"total_pages":2}}`,
 		`"@odata.nextLink":"x"`, `"@iot.nextLink":"x"`, `"endOfRecords":false`, `"next_cursor":"x"`, `"offset":20`, `"coverage":{"status":"partial"}`,
+		`"links":[{"rel":"http://www.iana.org/assignments/relation/next","href":"x"}]`, `"hydra:view":{"hydra:next":"x"}`, `"hydra:totalItems":2`,
+		`"metadata":{"resultset":{"count":2}}`, `"page":2`, `"startIndex":21`,
 	} {
 		parts = append(parts, page(members))
 	}
@@ -160,7 +163,10 @@ func TestOnePageDoesNotPassForAWholeFile(t *testing.T) {
 	o.feed("s", parts[2], false, exitPartial, "another page", 1, "--print")
 	o.feed("s", `{"timestamp":"2024-01-01T00:00:00Z","data":[{"id":"b"}],"hasMore":true}`, false, exitPartial, "another page", 1, "--print")
 	o.feed("s", parts[2], false, 0, "1 unchanged", 1, "--append")
-	for _, members := range []string{`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"properties":{"total":500,"next":"spring"}`} {
+	for _, members := range []string{
+		`"numberMatched":1,"next":null,"offset":0,"hasMore":false`, `"numberMatched":"unknown"`, `"properties":{"total":500,"next":"spring"}`,
+		`"metadata":{"limit":20000,"offset":1,"count":1}`, `"page":1,"startIndex":1`, `"links":[{"rel":"prev","href":null},{"rel":"next","href":null}]`,
+	} {
 		o.feed("s", page(members), false, 0, "1 unchanged", 1)
 	}
 }

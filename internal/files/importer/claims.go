@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -18,15 +19,17 @@ type envelope struct {
 // The keys of the members by which servers say that a collection is not all that matched.
 const (
 	// pagingNames are objects that hold the others.
-	pagingNames = "links context meta metadata searchmetadata properties pagination paging page pageinfo cursor cursors info"
-	totalNames  = "numbermatched numberofrecordsmatched totalfeatures matched totalresults totalcount totalrecords totalitems totalelements totalhits totalrows numfound odatacount"
+	pagingNames = "links context meta metadata searchmetadata properties pagination paging page pageinfo cursor cursors info resultset hydraview"
+	totalNames  = "numbermatched numberofrecordsmatched totalfeatures matched totalresults totalcount totalrecords totalitems totalelements totalhits totalrows numfound odatacount hydratotalitems"
 	// vagueTotalNames may count something else among a collection's own properties.
 	vagueTotalNames = "total count found hits"
 	pageCountNames  = "totalpages pagecount pages numpages lastpage"
 	// Each of these holds the way to another page, or true.
-	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink continuationtoken resumptiontoken " +
+	nextNames = "next nextlink nexturl nextpage nextpageurl nextpagetoken nexttoken nextcursor nextoffset odatanextlink iotnextlink hydranext continuationtoken resumptiontoken " +
 		"exceededtransferlimit hasmore hasnext hasnextpage more moreresults truncated istruncated partial incomplete incompleteresults"
-	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage offset"
+	previousNames = "prev previous prevpage previouspage hasprevious haspreviouspage"
+	// Each of these says where the page begins. Some servers count from 0, and others from 1.
+	startNames = "offset startindex page"
 	// Each of these is false on any page but the last.
 	lastNames = "endofrecords islast islastpage last complete"
 )
@@ -45,9 +48,8 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 			value.Str != "" && !isOneOf(strings.ToLower(value.Str), "false no none null 0")
 		switch {
 		case k == "links" && value.IsArray():
-			for _, rel := range value.Get("#.rel|@flatten").Array() {
-				p.next = p.next || strings.EqualFold(rel.Str, "next")
-				p.previous = p.previous || isOneOf(strings.ToLower(rel.Str), "prev previous")
+			for _, link := range value.ForEach {
+				p.readLink(link)
 			}
 		case isOneOf(k, pagingNames) && value.IsObject() && depth < 3:
 			p.read(value, k, depth+1)
@@ -60,9 +62,22 @@ func (p *paging) read(object gjson.Result, name string, depth int) {
 			p.next = p.next || isSet
 		case isOneOf(k, previousNames):
 			p.previous = p.previous || isSet
+		case isOneOf(k, startNames):
+			p.previous = p.previous || value.Int() > 1
 		case isOneOf(k, lastNames):
 			p.next = p.next || value.Type == gjson.False
 		}
+	}
+}
+
+// readLink takes one of a collection's links. Its relation may be a list, or a URI that ends in the name.
+func (p *paging) readLink(link gjson.Result) {
+	if link.Get("href").Raw == "null" {
+		return
+	}
+	for _, rel := range link.Get("rel").Array() {
+		name := path.Base(strings.ToLower(rel.Str))
+		p.next, p.previous = p.next || name == "next", p.previous || isOneOf(name, "prev previous")
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 )
 
 var nanForms = sync.OnceValue(func() (forms struct{ cell, token *regexp.Regexp }) {
-	// "Nan" is left out, since it is a name.
-	forms.cell = regexp.MustCompile(`^(?:(?:[qsQS]?(?:NaN|nan|NAN)[fqQ]?(?:\(\w*\))?|1\.#(?:QNAN|SNAN|IND)0*)|NaT|NA_real_|<NA>|na|#?N/A|n/a|NULL|null|\\N|#NUM!|#DIV/0!)$`)
+	forms.cell = regexp.MustCompile(`^(?:[qsQS]?(?:NaN|nan|NAN)[fqQ]?(?:\(\w*\))?|Nan|np\.(?:nan|float\d+\(nan\))|1\.#(?:QNAN|SNAN|IND)0*|` +
+		`NaT|NA_(?:real|integer)_|<NA>|na|(?i:#?n/a|n\.a\.|null)|\\N|#(?:NUM|DIV/0|VALUE|REF)!)$`)
 	forms.token = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|-?\b(?:NaN|nan)\b`)
 	return forms
 })
@@ -29,7 +29,7 @@ func wordColumns(s *sample) map[string]bool {
 	for _, it := range s.items {
 		for _, f := range it.columns {
 			switch {
-			case f.text == "" || isNotANumber(f.text):
+			case f.text == "" || isNotANumber(f.text) && f.text != "Nan": // which is also a name
 			case startsAsNumber(strings.TrimLeft(f.text, "+-−.<>")):
 				lead[f.name]--
 			default:

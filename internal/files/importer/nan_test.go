@@ -8,13 +8,16 @@ import (
 
 func TestNaNAmongNumbersIsMissing(t *testing.T) {
 	const shown = "properties.[temp,tidewater:text]"
-	for _, nan := range strings.Fields("NaN nan NAN -nan +NaN -nan(ind) NaNf 1.#QNAN -1.#IND00 #N/A #NUM! N/A NULL <NA>") {
+	for _, nan := range strings.Fields("NaN nan NAN -nan +NaN -nan(ind) NaNf 1.#QNAN -1.#IND00 #N/A #NUM! N/A NULL <NA> Nan Null N.A. np.nan np.float64(nan) NA_integer_ #VALUE! #REF!") {
 		for text, want := range map[string]string{
 			"date,temp\n2020,1.5\n2020,%s\n":                                    "[1.5]|[]",
 			"date;temp\n2020;1,5\n2020;%s\n":                                    "[1.5]|[]",
 			"date,temp\n2020,\"%s\"\n":                                          "[]",
 			`{"date":"2020","temp":1.5}` + "\n" + `{"date":"2020","temp":"%s"}`: "[1.5]|[null]",
 		} {
+			if nan == "Nan" && want == "[]" { // alone, it is a name
+				continue
+			}
 			if r := load(t, fmt.Sprintf(text, nan), Options{}); r.pick(shown) != want {
 				t.Errorf("%s in %q: got %s: %s", nan, text, r.pick(shown), r.problems())
 			}

@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tidewater/internal/files/dates"
 	"tidewater/internal/model/record"
@@ -31,34 +32,38 @@ func (t *timeLayout) standInPolicyOf(s *sample, name string, named bool) standIn
 		return askOfStandIns
 	case own:
 		return askOfNone
-	case isOneOf(key(name), clockNames) && name == t.start && isOneDayUnlikeOthers(s, name):
+	case isOneOf(key(name), clockNames+" datetime timestamp") && name == t.start && t.isOneDayUnlikeOthers(s):
 		return askOfAll
 	}
 	return askPastMidnight
 }
 
-// isOneDayUnlikeOthers holds if a column's values all have one date, and another column that is named for a record's date has other years.
-func isOneDayUnlikeOthers(s *sample, name string) bool {
+// isOneDayUnlikeOthers holds if the starts all have one date, and another column that is named for a record's date has other years.
+// Programs count from a 1 January, or from a day no later than the epoch of GPS. For such a date, any column of dates or years counts.
+func (t *timeLayout) isOneDayUnlikeOthers(s *sample) bool {
 	var days []string
-	for _, v := range s.values(name) {
+	for _, v := range s.values(t.start) {
 		stamp, _ := dates.CutStamp(v)
 		days = append(days, stamp.Date)
 	}
-	yearOf := func(text string) string {
+	startOf := func(text string) (year, rest string) {
 		span, err := dates.Reader{Order: func() dates.Order { return dates.DayFirst }}.Read(text, "")
 		if err != nil {
 			span, err = dates.Reader{Order: func() dates.Order { return dates.MonthFirst }}.Read(text, "")
 		}
-		if err != nil {
-			return ""
+		if err == nil {
+			year, rest, _ = strings.Cut(span.Start.String(), "-")
 		}
-		return span.Start.String()[:len("2006")]
+		return year, rest
 	}
-	if days = slices.Compact(days); len(days) != 1 || yearOf(days[0]) == "" {
+	if days = slices.Compact(days); len(days) != 1 {
 		return false
 	}
-	return s.find(timeNames+" "+yearNames, func(other string) bool {
-		return s.share(other, func(v string) bool { year := yearOf(v); return year != "" && year != yearOf(days[0]) }) > 0.5
+	year, rest := startOf(days[0])
+	mayBeEpoch := strings.HasPrefix(rest, "01-01") || year <= "1980"
+	return year != "" && s.first(func(other string) bool {
+		mayDate := isOneOf(key(other), timeNames+" "+yearNames) || mayBeEpoch && (holdsDates(s, other) || slices.Contains(wordsOf(other), "year"))
+		return mayDate && other != t.startClock && s.share(other, func(v string) bool { its, _ := startOf(v); return its != "" && its != year }) > 0.5
 	}) != ""
 }
 

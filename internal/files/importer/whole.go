@@ -26,9 +26,9 @@ var (
 
 // checkLastRow sets cut if a table ends without a line break, in a row that may be the start of a longer one. Only
 // an equal stored record shows that such a row is whole. It is taken without that if it displaces nothing. An import that is no sync
-// suspects only a file of whole disk blocks, which is what a writer that was killed leaves in a file or a pipe.
+// suspects only a pipe, which a lost connection cuts anywhere, and a file of whole disk blocks, which a writer that was killed leaves.
 func (p *plan) checkLastRow(ctx context.Context) error {
-	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() || !p.load.Sync && p.size%blockSize != 0 {
+	if p.last.cells == nil || p.lastFeature.err != nil || p.held == 0 || p.endsInLineBreak() || !p.load.Sync && p.original != nil && p.size%blockSize != 0 {
 		return nil
 	}
 	line := p.rows.appendLine(nil, cmp.Or(p.renamed[p.lastFeature.id], p.lastFeature.id), p.lastFeature.rest)
