@@ -153,7 +153,7 @@ An entry has the same bytes in both machines' logs, and is never rewritten. A wi
 | 3 change, 4 end | None |
 | 5 reset | None. It is a change that needs no quorum of the old setup, and has no end |
 | 6 loss | Whether there are gaps. `accept-loss` adopts the machine's own log, and appends this. Tokens of what was given up fail for good |
-| 7 hand-over | For each new shelved segment: digest, size, outline, its two shelves. Which records leave the head, by a range of sequences and a region, since the two machines' own segments differ |
+| 7 hand-over | For each new shelved segment: digest, size, outline, its two shelves. Which records leave the head, by a sequence and a range of sort times, since the two machines' own segments differ. [segment-format.md](segment-format.md#the-log) has each of the store's bodies |
 | 8 merge, 9 move, 10 forget | Shelved segments by digest: these became those, this has other shelves, these are gone |
 | 11 purge, 12 lapse | The store's |
 

@@ -13,19 +13,22 @@ One format must serve an archive of 3 billion records on shelves, a mirror that 
 4. **A hidden record is a deleted one, to a reader who may not see it.** An embargo lapses by an entry of the log.
 5. **The log says what each change kills,** so no replay seeks an id that is new, and none needs a shelf.
 
-| Target | 0.3.0's format | Prototype | |
+| Target | 0.3.0 | Prototype | |
 | --- | --: | --: | --- |
-| A word in the busiest bay, in a full era of 48 million, at a tenth of the CPU | 11.1 ms | 0.41 ms | Met |
-| 150 bytes a record on `field` | 200 | 143 to 145, and up to 3.5 for sequences | Met |
-| No real file grows | | 5 to 58% smaller | Met |
-| Counts at half the cost | | 0.8 | **Missed**, but for a word in a busy bay |
-| A load at a quarter of the CPU | 80 to 105 µs, on a slower machine | 15 to 17 µs | Not yet measured on one machine |
+| A word in the busiest bay, at full density, at a tenth of the CPU | 11.1 ms | 0.41 ms | Met |
+| A word in a quiet bay, at 50 million | 201 µs | 153 µs | |
+| Small archives get no slower | 1 | 0.84 to 1.03 | Met, within the noise |
+| Counts at half the cost | 1 | 0.95 at 50 million, 0.8 at full density | **Missed.** Only a word in a busy bay is about half |
+| 150 bytes a record on `field` | 200 | 143, and up to 3.5 for sequences | Met from a million records. Ids that look random add 4 (est.) |
+| No real file grows | | 6 to 56% smaller | Met |
+| A load at a quarter of the CPU, which is 16.6 µs here | 66 µs | 14 to 16 in order, 17 from a file | Met in order, and just missed from a file |
 
 ## Method
 
 CPU time, in process, with everything in memory, on four cores of a virtual AMD EPYC whose other 28 were busy. Layouts take the same asks in turn, for three rounds of new asks after one that is not timed.
 Brackets have the least and the greatest ratio of a round. Differences under a tenth mean little. Every answer, with its bodies and count, was compared between the layouts, and samples of them with a scan of the records.
-The corpus is `field`. Seed 412 was used for tuning, and 517 only for results. *Dense* is the busiest bay of an archive of 3 billion, and *a month* is its 3.6 million records of the last 30 days of a full era.
+The corpus is `field`. Seed 412 was used for tuning, and 514 and 517 only for results. Format 4 was mostly read by the prototype, which does so about 4% more slowly than 0.3.0.
+*Dense* is the busiest bay of an archive of 3 billion, and *a month* is its 3.6 million records of the last 30 days of a full era.
 
 ## The order
 
@@ -48,12 +51,22 @@ So a segment with no such patch has exactly today's order, and needs no setting.
 
 Two lessons. Dividing segments by time is not enough. And cursors only go forwards, so the newest slice of *every* patch must come before the second of any.
 
+| The same month, with all of format 5; µs | A word in the bay | The same until some day | A count in a box | A count, any kind |
+| --- | --: | --: | --: | --: |
+| Format 4 | 2,956 | 7,390 | 1,207 | 2,174 |
+| Slices of 16,384 | 360 | 529 | 2,288 | 976 |
+| **And at least 32 times the root of the patch** | **459** | **683** | **1,715** | **882** |
+| 64 times | 659 | 960 | 1,382 | 855 |
+| 128 times | 859 | 1,709 | 1,168 | 905 |
+
+An archive with dates and no times (seed 514, 6 million in 20 days) went from 2,938 µs to 507 for a word in the bay. Docs that tie stay in order of place, so a day is sliced by that.
+
 | 16 million records in 4 segments; ratio to today's | Pages | A word in a quiet bay | Pages until some day | Counts |
 | --- | --: | --: | --: | --: |
 | No slices | 0.99 | 1.03 | 0.98 | 0.86 |
 | **Slices of 16,384** | **0.94** | **1.05** | **0.63** | **0.95** |
 | Of 4,096 | 1.02 | 1.31 | 0.50 | 1.30 |
-| No eras: zones of 1 million docs, slices of 65,536 (this row and the next two have no pins, and positions in place) | 1.08 | 1.43 | 0.68 | 1.14 |
+| No eras: zones of 1 million docs, slices of 65,536 (this row and the next two are divided by time, with no pins and positions in place) | 1.08 | 1.43 | 0.68 | 1.14 |
 | Zones of 262,144, slices of 32,768 | 1.11 | 1.27 | 0.71 | 1.21 |
 | Zones of 65,536, slices of 32,768 | 1.09 | 1.03 | 0.90 | 1.06 |
 
@@ -62,7 +75,7 @@ Two lessons. Dividing segments by time is not enough. And cursors only go forwar
 The plan was a table of regions, each with its own length of era, kept in the catalogue and named in each footer, so that merges could go on streaming. We did not build it.
 It would be chosen before the data is known, and would differ between a node and its mirror. Each change of it would outdate every segment of a region, and a merge of segments under two tables would have to sort anyway.
 
-So we measured sorting. A merge that takes its inputs in **any** order costs 2.5 to 3 µs a record.
+So we measured sorting. A merge that takes its inputs in **any** order costs 2.5 to 3 µs a record, all told. A cut of 0.3.0 took 12, most of it for the summary.
 It reads the places of the kept docs, arranges them, copies rows in batches of 16 MiB, and sorts each term's postings by two passes of a radix sort.
 It needs about 60 bytes a doc while it arranges, where today's needs 17, and holds the positions of one term. The order can now change in any release, with no migration.
 
@@ -78,6 +91,39 @@ If one does move, no file becomes wrong. Cuts go by depth as today, with each ma
 | By time alone | 223 | 158 | 684 | 274 |
 | **By regions of two segments or more, and time** | **187** | **98** | **600** | **185** |
 | Of four or more | 196 | 113 | 668 | 222 |
+
+### All of it together
+
+| µs; 0.3.0's format, and format 5 | 50 million, seed 517 | Dense, a full era of 48 million, with slices of 16,384 |
+| --- | --: | --: |
+| Any page | 350, 260 (0.69 to 0.77) | 8,579, 470 (0.05 to 0.06) |
+| A word in the busiest bay | 417, 381 (0.80 to 0.99) | 11,077, 410 (0.03 to 0.04) |
+| The same until some day | 2,453, 768 (0.30 to 0.32) | 49,020, 1,341 (0.02 to 0.03) |
+| A word in another bay | 201, 153 (0.69 to 0.81) | |
+| A map's window | 197, 236 (**1.10 to 1.28**) | 523, 837 (**1.41 to 2.16**) |
+| A rare word, in 12 segments and in 14 | 55, 67 (**1.12 to 1.26**) | |
+| Any count | 1,322, 1,262 (0.94 to 0.98) | 19,323, 15,389 (0.78 to 0.82) |
+| Of a word in the busiest bay | 3,304, 1,948 (0.55 to 0.63) | 22,424, 10,930 (0.47 to 0.51) |
+| Of a map's window | 2,284, 3,046 (**1.33 to 1.34**) | 15,613, 45,991 (**2.74 to 3.23**) |
+| Of an area with a time or a tag | 3,633, 3,980 (0.96 to 1.22) | 10,560, 20,514 (**1.88 to 1.98**) |
+
+From an empty page cache, 4,000 asks of 16 million records read 480 MB, against 620. That is one run, and nothing was measured in less memory than its data.
+
+| One small archive, the whole mix, against the released code | 2,000 | 20,000 | 200,000 | 1 million |
+| --- | --: | --: | --: | --: |
+| Bytes a record, format 4 and 5 | 669, 296 | 409, 182 | 268, 152 | 224, 146 |
+| CPU: the median ratio of 7 or 9 turns | 0.99 | 1.03 | 0.99 | 0.84 |
+| Its range | 0.68 to 1.51 | 0.71 to 1.41 | 0.91 to 1.05 | 0.78 to 1.02 |
+
+### Counts
+
+A count's profile is flat, and each change gains little. At 16 million with no slices, narrow entries and the codings gave 0.94, pins 0.94 with them (0.68 for a box, from 0.93), and positions apart 0.86. Slices took that back to 0.95.
+
+The larger gain needs no format. On a region's third count in a segment, the search tests all its docs once, and keeps **the set of those inside**. Later counts read only postings and that set.
+For a word in the busiest bay that gave 0.49 at 16 million and 0.42 on the dense month, by itself. It does nothing for a box, or for an outline that is seen once.
+
+At 50 million what is left is boxes (25%), two words with no area (19%) and areas with no word (18%). We would next try deciding a box's leaves from the sieves, and intersecting two lists a block at a time.
+Neither needs a format. Blocks that are bitmaps would, and were not tried: we guess a quarter off two words. If they are wanted, add them before step 6, as a block whose width is 255.
 
 ## A segment of format 5
 
@@ -167,6 +213,7 @@ Codes are assigned by length, then by class, with the escape last. A class that 
 | 255 | The end. It also stands before the first symbol | |
 
 A number n is 5 bits for the width of n + 1 less one, and then n + 1 without its top bit.
+Reading an id needs only the first slot and the spelling, and must not load the whole book, as the prototype does.
 A book packs bodies only if it is trained for 8,192 docs or more, and that saves a quarter. Otherwise they stay bytes, as in format 4.
 
 ### Postings
@@ -192,6 +239,18 @@ Ends of blocks count from the first block, and starts of positions from the list
 | The rest | 19.4 | 19.1 |
 | **All** | **200.3** | **143.5** |
 
+At 50 million it is 199.8 and 143.2, with entries of 12.2 and ids of 5.0. At 200,000 the stored summary was 74 bytes a record, so most archives gain most from losing that.
+
+| Real files, as `import` reads them; bytes a record | Format 4 | Format 5 | What gained most | Bodies packed too: bytes saved, and the time to read one |
+| --- | --: | --: | --- | --- |
+| NAIP STAC Items | 419 | 378 | Ids | 45, 1.24 |
+| Spill reports: diesel, oil | 2,081, 2,168 | 910, 972 | No keys | 104, 1.16 |
+| Storm events | 2,234 | 1,512 | No keys | 85, within the noise |
+| Sargassum: events, occurrences | 261, 284 | 239, 216 | No keys, ids | 11 and 72, 1.2 |
+| Bays, coastline, ports | 1,597, 730, 266 | 1,503, 661, 194 | No keys | 322, 129 and 30, 1.2 |
+
+None has 8,192 records, so their bodies stay bytes, and reading one took as long as before, within the noise, but for the occurrences (1.2). No large real file was at hand.
+
 ### The outline, and keys from postings
 
 ```
@@ -203,7 +262,7 @@ Only the census of properties needs records. A merge joins those of its inputs, 
 
 `Source.Load` derives the keys. It reads the rows, and the postings twice. The first pass puts a byte for each word back in its place, so the second has each term's exact neighbours.
 On the same records, all four kinds of key came out **identical** to today's stored ones, once a visit's weight was counted in words in both. It leaves out any set of docs, so deleted and hidden records are in no key.
-It takes 2.3 µs a record in a full segment, against about 7 to make them from records at each cut.
+It takes 2.3 µs a record in a full segment, against about 7 to make them from records at each cut. That holds about 60 bytes a doc, and the keys. It took 5.8 µs in segments of 80,000, which have more keys for each record.
 
 A merge or a cut now parses nothing. A summary is read only after a staged write, a lost checkpoint or a purge, since the publisher's checkpoint says up to which sequence it covers, and no longer names segments.
 Until that publisher is built, a merge's outputs take on "covered" if all its inputs had it. A summary that `summary.Write` has stored can still be a `Source`, which the abridged corpus needs.
@@ -219,10 +278,10 @@ The archive has a **clock**, which only an entry of the kind *lapse* moves. A do
 The leader appends one within seconds of the earliest embargo, and before any write whose embargo has passed but is after the clock. An archive that cannot write keeps such records hidden.
 
 A part has three bitmaps, one for each kind of reader: its deleted docs, and those with the docs hidden from that reader. They are one and the same if the section is empty, so that costs nothing.
-The search is given one as `Part.Deleted`. Counts, groups, listings and the weights of words already leave out deleted docs exactly (`livestats.go`), and need no change. These do:
+The search is given one as `Part.Deleted`. Counts, groups, listings and the weights of words already leave out deleted docs exactly (`livestats.go`), and need no change. With a tenth of the docs hidden, pages cost 1.06 times as much and counts 1.16. These need a change:
 
 - Tallies are keyed by the kind of reader too. Memos and sets of a region's docs say nothing of who is live, and are shared.
-- Extents and names of properties come from the reader's outlines. An outline only widens, so a record that has become hidden stays in it, as a deleted one does, until a merge.
+- Extents and names of properties come from the reader's outlines. A stored one still covers a record that has since been hidden. So a write that hides one has that segment's outline derived again in memory, from its rows and columns without the reader's bitmap, before it is acknowledged.
 - `ErrTooBroad` must count only the docs that the reader may see.
 
 0.3.0 stored these two properties like any other. So the first start after the upgrade looks for their names in each segment's columns, or in the bodies of formats 2 and 3, before it serves. An unknown value there counts as own.
@@ -244,6 +303,7 @@ A segment takes 0.2 bytes a record if 1% were replaced lately, 1.4 after 1,000 b
 
 A doc has changed at its sequence or, if that is later, at the first lapse that passed its embargo. `/changes` takes sequences in order, and passes over segments and groups by their greatest.
 Within one sequence, which may have millions of records, it pages newest first as a search does. So a place in its cursor is a sequence and, for the one archive that a page ends in, a rank and an id. No merge changes those.
+The publisher can rebuild its tiers below the horizon only all together.
 The section cannot be derived. If it is lost beyond the parity, the horizon rises to the segment's greatest sequence, and older cursors get their 410.
 
 Sorting and sums by a property need no room: a block of `columns` has each property's values in order, with their docs. Distance has the tree and the pins.
@@ -272,7 +332,7 @@ Frames, entries and marks are [the register's](register.md#a-machines-log), and 
 A change that found nothing needs no search at a replay or at the other machine, and that is 93% of `field`'s. Any other is sought only in the segments whose envelopes hold its sort time.
 The leader decides each change against the log before it, pending entries included. So it appends a hand-over or a merge only when it can name every doc after it, and refuses a digest whose first 8 bytes it already has.
 
-**A hand-over names no id.** Each machine deletes from its own segments the live records that were written at or before S, and whose sort times are in the range. S is never below either machine's horizon, so that is exact.
+**A hand-over names no id.** Each machine deletes from its own segments the live records that were written at or before S, and whose sort times are in the range. Both flush up to S first, and the leader gives the hand-over up if a purge begins meanwhile. So S is not below either's horizon, and that is exact.
 The count must agree, or the machine is refilled. It takes no region, since that would make the tiles part of the format: the pieces are by region, and all go at once.
 A machine finds those docs when the files are staged, so applying the entry takes no scan. The old segments then go by ordinary merges.
 
@@ -305,6 +365,8 @@ It is a state file of format 2, of tagged fields. An archive with no shelves and
 A request to a shelf names each segment's digest and version, and the clock, and carries the docs that the shelf has not confirmed. The shelf searches exactly that version, from the last few thousand that `Bitmap` remembers, or refuses.
 A sum that differs, as after `accept-loss`, has it fetch the list again. The head keeps no bitmap of a shelved segment: it has the count, the sum and the recent docs.
 
+A replay leaves shelved segments alone up to the catalogue's sequence, so nothing is counted twice.
+
 **The gone** give `/changes` its deletes: the ids after the cursor that the reader could see, less those that match now. A purge deletes those files, and if any had an id, raises the horizon to its own sequence.
 
 **Backups** are a folder or bucket with `segments/DIGEST.seg`, shared by all, and a folder for each backup with its other files and, last, its label, which lists its digests. A segment that is there is not copied again.
@@ -312,8 +374,31 @@ One of an earlier format is hashed as it is copied. A file is removed only when 
 
 ## The sorted build
 
-`index.Build` writes a final segment from records that come in order, in one pass: 13.1 to 15.1 µs a record, of which 1.8 make the record. `tidebench load` can call it directly.
-A file comes in any order. Its records are parsed once, into **runs**, which are ordinary segments. `index.Deal` then merges many runs into many final segments at once, and reads each posting once.
+`index.Build` writes a final segment from records that come in order, in one pass. `tidebench load` can locate and sort its records first, and call that.
+
+A file comes in any order. Its records are parsed once, into **runs** of 250,000, which are ordinary segments. `index.Deal` then merges many runs into many final segments at once, and reads each posting once.
+So there is no format for spilled records, and the load needs the archive's disk twice. Spilling the JSON by region would parse it twice, and take 390 bytes a record. That was not built.
+
+| µs a record, on this machine | |
+| --- | --: |
+| 0.3.0: a real node takes 13 million over HTTP | 38.0 |
+| And each cut, of which 150 million needs 2.3 | 12.4 |
+| **So, until the segment is final** | **66** |
+| One pass, over the builder of 0.3.0 | 17.2 to 22.0 |
+| `Build`, with no stored keys, and in batches that keep each table in the cache | 13.1 to 15.2 |
+| Of those two, making the record, which 0.3.0's figure leaves out | 1.8 |
+| Keys for the publisher, once | 2.3 |
+| **In order** | **14 to 16** |
+| From a file, 16 million: 64 runs, without making the records | 11.1 |
+| Dealing them to 4 segments | 3.5 |
+| **With keys** | **17.1** |
+
+Only 0.3.0's figure has the publisher's folds, HTTP and the search for ids, so the real margin is less than this. Each is one run, but for the ranges.
+Parsing, coding bodies and inverting are now about 3 µs each, and wait mostly for memory.
+
+The runs belong to the import, in a folder of its own with a state file that says how far the input is read. A restart goes on from the last whole run.
+Each run also leaves its ids' hashes, sorted. One merge of those finds the ids that repeat, and the earlier docs are given to `Deal` as deleted.
+A deal holds 8 bytes for each doc of its inputs, so more than about 130 million take two rounds, the first by region alone. The final segments enter by staged entries, a few at a time, and on shelves if there are any.
 
 ## What grows with the archive
 
@@ -326,7 +411,7 @@ These are the 17 places that a study of 0.3.0 found. **F** marks those for which
 | Relevance reads each word in each part | | One wave to the shelves. Bounds has the docs and words |
 | Each id is sought in each segment | F | Bounds rules out new serial ids. For others, see below |
 | A replay seeks those ids too | F | Change says what it kills |
-| Favouring, and the cache of checksums | | Bounded by one shelf. Entries are 40% smaller |
+| Favouring, and the cache of checksums | | Bounded by one shelf. Entries are 45% smaller |
 | Heap for each segment | F | The head has versions in place of bitmaps. The rest is on the shelves |
 | One cut at a time, of six | | Each shelf cuts for itself, and parses nothing |
 | A fold reads all keys twice, on the heap | F | No stored keys. The publisher keeps its own sorted runs |
@@ -345,22 +430,28 @@ It is derived from the segments, so it needs only field 20. Build it if the mess
 
 ## Earlier formats
 
-Segments 2, 3 and 4 open as they are, and are searched by the same code. They are `Outdated`, so idle cores rewrite them, smallest first, as for any section. That must code each body again: 13 µs a record.
+Segments 2, 3 and 4 open as they are, and are searched by the same code. They are `Outdated`, so idle cores rewrite them, smallest first, as for any section. That must code each body again: 9.5 to 13 µs a record, which is up to 2,000 core-seconds for 150 million.
 A cut does the same on its way, so due cuts go first. The catalogue of format 1 is read, and its horizon is its sequence. The first catalogue of format 2 is written only once the other machine has announced this format, since segments are shipped as they are.
-Until then the node writes format 4, so that writer stays for one release. No rewrite is needed for any answer, or for a hand-over, which writes new segments anyway.
+Until then the node writes format 4, so that writer stays for one release.
+The salvage of a file with no spare section derives its summary, so that code stays as long as such files open. With the prototype, the folders of every release opened whole. No rewrite is needed for any answer, or for a hand-over, which writes new segments anyway.
 
 ## What failed, and what it costs
 
-- **Slices make a count in a box dearer,** since its sides cross every slice: three times, in the busiest bay at full density.
-- **Zones with no eras** put quiet bays in the slices of busy ones.
-- **A packed body takes 15 to 20% longer to read** on the real files, so small books do not pack.
-- **A page of entries now leads to twice the records,** so damage beyond the parity costs more.
+- **Slices make a box dearer,** since its sides cross every slice. A window that is nearly empty must enter them all. That is the price of the gain on words, and of pages that end on some day.
+- **Wrong guess: eras are what makes counts dear.** Zones with no eras were no better, and put quiet bays in the slices of busy ones.
+- **Wrong guess: segments by time would do most of it.** They gave a quarter. The order within a segment gave the rest.
+- **Wrong guess: neighbours must be stored.** Deriving keys first took 6.2 µs a record, half of it cache misses in putting words back. Prefetching each block's docs made it 2.3.
+- **Choosing passages by the packed size failed.** The codes had not been trained on copies, so no book took passages, and the STAC Items grew and read three times as slowly. Passages are now chosen first, as before.
+- **A packed body takes 15 to 25% longer to read** than bytes, on real files that fit in the cache. Two tries at the decoder's loop did not end that. On `field` a whole page is no slower, with dates and degrees spelt faster. A large archive of real text may lose a few µs a page.
+- **A page of entries leads to twice the records,** so a page that is damaged beyond the parity costs more: 457 in one test, whose limit is 300. That test fails with the prototype.
+  So does one of `salvage`, which zeroes six pages at a fixed place, and in 13 runs of 20 kept a little under the half of the records that it wants. Settle both before step 6. A second stripe of parity over the entries would cost little (est.).
+- **Segments stay at 4 million docs.** Larger ones were not tried: a shelf has only about 24, and they are the unit that moves.
 
 ## Steps
 
 Each lands alone. No release may fall between steps 3 and 6, so that there is one migration.
 
-1. Merges take any order. Then slices, and cuts by region and time. This needs no new format, and gives the gain on pages.
+1. Merges take any order, and `Deal` replaces `Cut`, which relies on one. Then slices, and cuts by region and time. This needs no new format, and gives the gain on pages. `tidebench run --mix full-era` shows it.
 2. Sets of a region's docs for counts, and keys from postings. Neither needs a new format.
 3. The reader of format 5, and its writer for tests only: entries, heads and their salvage, ids, bodies, pins, positions, the outline and Bounds. Fuzz the tables of codes and the heads.
 4. The catalogue and the log of format 2, with digests, Change and the register's marks. `written` and the gone.
