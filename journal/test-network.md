@@ -91,6 +91,10 @@ Each cell is about 10,000 searches, all checked and none wrong. They were still 
 | `thin,fast=30` | | 8.7 | 238 | 546, 731 | 909 | 86 | 41, with an idle minute |
 | | 2% | 6.3 | 253 | 598, 745 | 951 | 82 | |
 
+A later commit, with the searches in order, gave 44.9% on `profile,open` without mirrors: 158 requests, 559 KB, and 424 asked for a rare word.
+That run took 272 s on four cores with its heap held to 21 GiB, so it should fit a machine of 24. A mirrored run was not tried under that limit.
+Among 260 members, the whole report was the same on three cores and on four.
+
 Under NAT, 407 of the 1,000 nodes were not ready after 70 s, for want of their witnesses. `--set-up` was a minute there; among 260, two minutes left 34% unready.
 On `thin` a search's 546 KB are proofs 225, answers 150, chases 63, parity 41, asks 41 and probes 21. Full queues drop 29% of the packets, and a quarter of all bytes are TCP's repeats.
 The trial model gave 15% good; it had no writes. What it could not show is that **writes fail too**: 14% were not acknowledged, since too few witnesses had stored them in time.
