@@ -69,6 +69,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [takeover](takeover.md) | One process for each key |
 | [register](register.md) | One replicated log for each archive, so that either machine may lead (a design) |
 | [faulty-member](faulty-member.md) | One member with a buggy build |
+| [next-formats](next-formats.md) | The four new formats, and what was agreed where they meet |
 | [tagged-formats](tagged-formats.md) | Formats that a later release can add to |
 | [late-damage](late-damage.md) | Damage after a page's check |
 | [pledges](pledges.md) | Ruling out a node that cannot speak |
