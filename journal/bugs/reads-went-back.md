@@ -23,7 +23,8 @@ A parked reply holds no worker and no snapshot. The task that takes the mirror's
 | A parked reply is sent anyway at its deadline | Reads go back again behind any large write or slow link |
 | Only the reads that a pending write could change wait | Right, and better, but it needs the records that the write replaced. It belongs with a store that keeps pending writes apart |
 
-**Cost.** A read at the node beside a write waits up to a round trip to the mirror and a sync there. After about 40 ms the planner asks the mirror too, so a large write costs no more than that.
+**Cost.** A read at the node beside a write waits up to a round trip to the mirror and a sync there. After about 40 ms the planner asks the mirror too, so a large write costs no more than that,
+unless that planner [cannot reach the mirror](../check-of-the-seams.md#what-was-found).
 If the mirror hangs during a write, neither machine answers until the node gives the link up, after at most 5 s. A mirror that is killed closes its link at once.
 Gets of one record at three nodes in turn, beside a write every 10 ms or so of another, on one machine, in two runs:
 
