@@ -1,5 +1,5 @@
 """Faults of mirrors that answer."""
-from fault import STORIES, Fault, sim
+from fault import Fault, sim
 
 TESTS = (sim("TestStories/mirror"),)
 
@@ -11,8 +11,8 @@ FAULTS = [
     Fault("The check ignores how far the node has written", "membership/witness/replica.go", " || !r.lineage.explains(m.stamps[progress].position(), reached)", ""),
     Fault("Witnesses may follow the mirror at any distance", "node/core/writewait.go", "now.Age(asked) >= witness.MirrorTime", "false"),
     Fault("A write does not wait for the mirror", "storage/mirror/ticket.go", "case !s.Awaited:", "case !s.Awaited || s.Problem == nil:"),
-    Fault("A manifest shows a pledge that the mirror lacks", "membership/witness/pledging.go", "if w.mirrorLacksPending() {", "if false {", (sim("TestStories/mirror|TestAMirrorAnswersForANode"),)),
-    Fault("Witnesses hear of a pledge that the mirror lacks", "membership/witness/naming.go", "return w.phase == checked && w.handsOver() &&", "return false &&", (STORIES, sim("TestAMirrorAnswersForANode"))),
+    Fault("A manifest shows a pledge that the mirror lacks", "membership/witness/pledging.go", "if w.mirrorLacksPending() {", "if false {"),
+    Fault("Witnesses hear of a pledge that the mirror lacks", "membership/witness/naming.go", "return w.phase == checked && w.handsOver() &&", "return false &&"),
     Fault("Receipts list no leases", "membership/witness/addenda.go", "w.wardship.leasesFor(d, now)", "leases{}"),
     Fault("A delete waits only for the lease", "membership/witness/lease.go", "return l.at + leaseReach, true", "return l.at + leaseTime, true"),
     Fault("A witness forgets its leases at a start", "membership/witness/lease.go", ", {anyProcess, k.openedAt}", ""),

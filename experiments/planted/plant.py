@@ -4,12 +4,14 @@
 The faults go in through `go test -overlay`, so no file changes. As many run at once as there are cores.
 """
 import argparse
+import collections
 import contextlib
 import importlib
 import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -49,41 +51,43 @@ class NotRun(Exception):
 
 
 class Runner:
-    """Runs tests with a build cache of its own, since each fault leaves some 50 MB in one."""
+    """Runs tests with a build cache of its own, since the shared one would keep what each fault compiles."""
 
-    def __init__(self, cache: Path) -> None:
-        self.cache = cache
+    def __init__(self, work: Path) -> None:
+        self.work = work
         apart = subprocess.run("unshare --net ip link set lo up", shell=True, capture_output=True).returncode == 0
         self.prefix = OWN_NETWORK if apart else []
 
-    def first_failure(self, tests: Tests, cache: Path, flags: str = "") -> str:
-        """Returns the name of the first test that fails, or "" if all pass."""
-        command = ["go", "test", "-vet=off", "-count=1", "-failfast", "-timeout=5m", f"-run={tests.pattern}", "./" + tests.package]
+    def first_failure(self, tests: Tests, work: Path, flags: str = "") -> str:
+        """Returns the name of the first test that fails, or "" if all pass. Work has the cache, and takes the temporary files."""
+        command = ["go", "test", "-json", "-vet=off", "-count=1", "-timeout=5m", f"-run={tests.pattern}", "./" + tests.package]
         # Flags go in the environment, so that they also reach the tests that build the program.
-        env = os.environ | {"GOCACHE": str(cache), "GOFLAGS": os.environ.get("GOFLAGS", "") + " " + flags}
-        done = subprocess.run(self.prefix + command, cwd=INTERNAL, env=env, capture_output=True, text=True, errors="replace")
-        if done.returncode == 0:
-            return ""
-        if failed := re.search(r"^--- FAIL: (\S+).*(?:\n +--- FAIL: (\S+))?", done.stdout, re.M):
-            return failed[2] or failed[1]
-        if crash := re.search(r"^(panic|fatal error): .{,60}", done.stdout, re.M):
-            return f"{tests.package}: {crash[0]}"
-        raise NotRun(done.stdout + done.stderr)
+        env = os.environ | {"GOCACHE": str(work / "cache"), "TMPDIR": str(work), "GOFLAGS": os.environ.get("GOFLAGS", "") + " " + flags}
+        output: collections.deque[str] = collections.deque(maxlen=40)
+        with subprocess.Popen(self.prefix + command, cwd=INTERNAL, env=env, stdout=subprocess.PIPE, start_new_session=True) as go:
+            for event in map(json.loads, go.stdout or ()):
+                output.append(event.get("Output", ""))
+                if event["Action"] == "fail" and "Test" in event or output[-1].startswith(("panic: ", "fatal error: ")):
+                    os.killpg(go.pid, signal.SIGKILL)  # -failfast would let the parallel tests run on
+                    return str(event.get("Test", output[-1].strip()))
+        if go.returncode != 0:
+            raise NotRun("".join(output))
+        return ""
 
     @contextlib.contextmanager
     def planted(self, fault: Fault) -> Iterator[Path]:
         """Yields a folder with the fault's overlay, and a copy of the cache that goes with it."""
-        with tempfile.TemporaryDirectory(dir=self.cache.parent) as name:
+        with tempfile.TemporaryDirectory(dir=self.work, ignore_cleanup_errors=True) as name:
             work, path = Path(name), INTERNAL / fault.file
             (work / "planted.go").write_text(path.read_text().replace(fault.old, fault.new))
             (work / "overlay.json").write_text(json.dumps({"Replace": {str(path): str(work / "planted.go")}}))
-            shutil.copytree(self.cache, work / "cache", copy_function=os.link)
+            shutil.copytree(self.work / "cache", work / "cache", copy_function=os.link)
             yield work
 
     def catcher(self, fault: Fault) -> str:
         """Returns the first test that fails with the fault, or ""."""
         with self.planted(fault) as work:
-            failures = (self.first_failure(tests, work / "cache", f"-overlay={work}/overlay.json") for tests in fault.tests)
+            failures = (self.first_failure(tests, work, f"-overlay={work}/overlay.json") for tests in fault.tests)
             try:
                 return next(filter(None, failures), "")
             except NotRun as output:
@@ -94,10 +98,10 @@ class Runner:
 def plant(faults: list[Fault]) -> int:
     """Prints a table, and returns how many faults were missed."""
     with tempfile.TemporaryDirectory() as work, ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
-        runner = Runner(Path(work) / "cache")
+        runner = Runner(Path(work))
         used = sorted({tests for fault in faults for tests in fault.tests})
-        runner.first_failure(used[0]._replace(pattern="^$"), runner.cache)  # so that the workers do not all build the same
-        if unsound := list(filter(None, pool.map(lambda tests: runner.first_failure(tests, runner.cache), used))):
+        runner.first_failure(used[0]._replace(pattern="^$"), runner.work)  # so that the workers do not all build the same
+        if unsound := list(filter(None, pool.map(lambda tests: runner.first_failure(tests, runner.work), used))):
             sys.exit(f"these fail with no fault planted: {unsound}")
         print("| fault | caught by |\n| --- | --- |")
         missed = 0

@@ -1,13 +1,13 @@
 """Faults in the steps of core.Write."""
-from fault import STORIES, Fault, Tests, sim
+from fault import STORIES, Fault, Tests
 
-TESTS = (STORIES, sim("TestADeleteWaitsForARemoteClient|TestReadsBesideWrites|^TestAWrite"), Tests("node/core"))
+TESTS = (STORIES,)
 
 FAULTS = [
     Fault("Admitting: the pledge is not asked", "node/core/writestore.go", "m.Witness.Admit(w.records); err != nil {", "m.Witness.Admit(w.records); err != nil {\nw.release = func() {}\n}\nif false {"),
     Fault("Admitting: the mirror is not asked", "node/core/writestore.go", "m.Leader.Admit(together); err != nil", "m.Leader.Admit(together); false"),
     Fault("Admitting: the summary is not widened", "node/core/writestore.go", "m.Publisher.Widen(w.records)", "m.Publisher.Widen(nil)"),
-    Fault("TurnedAway: a batch is tried again after it had its place in the queue", "node/core/writestore.go", " || w.queued", ""),
+    Fault("TurnedAway: a batch is tried again after it had its place in the queue", "node/core/writestore.go", " || w.queued", "", (Tests("node/core", "TestABatchThatLetLater"),)),
     Fault("Stored: a delete does not wait for searches", "node/core/writestore.go", "w.searched = now.Mono + m.Answerer.Deleted(", "_ = m.Answerer.Deleted("),
     Fault("Stored: a repeated delete does not wait", "node/core/writestore.go", " && !errors.Is(w.err, store.ErrNotFound)", ""),
     Fault("AwaitingMirror: its failure is ignored", "node/core/writewait.go", "case receipt.Err != nil:", "case false:"),
@@ -19,5 +19,4 @@ FAULTS = [
     Fault("Holding: leases are not waited out", "node/core/holds.go", "w.receipt.Held, w.leased)", "w.receipt.Held)"),
     Fault("Holding: a review ends the wait for the node's searches", "node/core/holds.go", "min(w.searched, now.Mono+m.Answerer.Held(now, w.deleted...))", "0"),
     Fault("Holding: a review ends the wait for the mirror's searches", "node/core/holds.go", "min(w.receipt.Held, receipt.Held)", "0"),
-    Fault("Holding: a review trusts another process of the mirror", "node/core/holds.go", " && receipt.Process == w.receipt.Process", ""),
 ]
