@@ -109,6 +109,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [chance](chance.md) | Tests that failed by chance |
 | [last-check](last-check.md) | Each promise on the last code: cases and violations |
 | [checks](checks.md) | Checks side by side, and tests of whole nodes |
+| [planted-faults](planted-faults.md) | Breaking the product to see that a test fails, and a second look at changed fault tests |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |

@@ -37,7 +37,7 @@ Statements that the stories and 48 seeds of each kind run:
 - Two stories expected a delete to wait where nothing held it. The threshold had left out the mirror's round trip, so the line was decided by chance.
 
 The real write polls where the copy did not, and histories shifted. Two pinned seeds that grow to 27 and 29 nodes had used 88% and 93% of the 150,000 events after which a run is given up, and now passed that.
-The limit now grows with the alliance from 16 nodes, not 32. In its place every run must end quiet, with under 50 events a second for each machine; the most seen is 20.
+For a while the limit grew with the alliance from 16 nodes, not 32; [it is back](planted-faults.md#the-limit-on-events). Every run must now also end quiet, with under 50 events a second for each machine; the most seen is 20.
 
 ## Seeds that mix everything
 
