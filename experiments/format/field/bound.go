@@ -2,6 +2,7 @@ package field
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewater/experiments/format/tier"
 	"tidewater/internal/testing/tidebench/mix"
@@ -22,10 +23,10 @@ func AreaOf(q *mix.Query) (tier.Area, error) {
 func Wants(q *mix.Query) (wants []tier.Want, err error) {
 	area, err := AreaOf(q)
 	for _, term := range Sought(q) {
-		wants = append(wants, tier.Want{Key: WordKey(term), Area: area, Uses: area == nil || len(q.Words) > 1 || q.To != mix.Dusk})
+		wants = append(wants, tier.Want{Key: WordKey(term), Area: area, Until: q.To, Uses: area == nil || len(q.Words) > 1 || q.To != mix.Dusk})
 	}
 	if area != nil && wants == nil {
-		wants = append(wants, tier.Want{Key: EmptyKey(0), Area: area})
+		wants = append(wants, tier.Want{Key: EmptyKey(0), Area: area, Until: q.To})
 	}
 	if q.Prefix != "" {
 		wants = append(wants, tier.Want{Key: PrefixKey(q.Prefix)})
@@ -92,8 +93,28 @@ func latestIn(spans []tier.Span, by int64) int64 {
 	return min(latest, by)
 }
 
-// meet returns the latest time, up to by, that is in all of some lists of spans.
+// mayBeOne reports whether one record may have both spans.
+func mayBeOne(a, b tier.Span) bool {
+	switch {
+	case a.Start > b.End || b.Start > a.End:
+		return false
+	case a.Tag == tier.AnyTag:
+		return b.Tag == tier.AnyTag || b.End <= a.End
+	case b.Tag == tier.AnyTag:
+		return a.End <= b.End
+	}
+	return a.Tag == b.Tag && a.End == b.End
+}
+
+// meet returns the latest time, up to by, of a record that may be in all of some lists of spans.
 func meet(lists [][]tier.Span, by int64) int64 {
+	for i := range lists {
+		for _, other := range lists {
+			lists[i] = slices.DeleteFunc(slices.Clone(lists[i]), func(a tier.Span) bool {
+				return !slices.ContainsFunc(other, func(b tier.Span) bool { return mayBeOne(a, b) })
+			})
+		}
+	}
 	for before := tier.Never; before != by && by != tier.Never; {
 		before = by
 		for _, spans := range lists {

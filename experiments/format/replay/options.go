@@ -7,7 +7,7 @@ import (
 
 // options is one variant of the format. Its name is its flags, with commas for spaces and no dashes.
 type options struct {
-	byTier                                 bool
+	since, byTier                          bool
 	name                                   string
 	page, upperPage, inline, block, blocks int
 	sliceBits, groups, capDepth            int
@@ -15,6 +15,7 @@ type options struct {
 	growth, placedRoot                     float64
 	spans, visits, upperSpans, upperVisits int
 	grain, neighboursFrom, placedShare     int
+	tags, upperTags                        int
 	omitted, upperOmitted                  int
 }
 
@@ -34,6 +35,8 @@ func parseOptions(name string) (*options, error) {
 	set.IntVar(&o.visits, "visits", 3, "and of visits")
 	set.IntVar(&o.upperSpans, "upperspans", 8, "the same in the others")
 	set.IntVar(&o.upperVisits, "uppervisits", 1, "the same in the others")
+	set.IntVar(&o.tags, "tags", 2, "bits of a span's tag in the bottom tier")
+	set.IntVar(&o.upperTags, "uppertags", 2, "and in the others")
 	set.IntVar(&o.grain, "grain", 0, "of the others")
 	set.IntVar(&o.neighboursFrom, "neighbours", 512, "the fewest records of a tier with neighbours")
 	set.IntVar(&o.placedShare, "placed", 4096, "a word lists visits if it is in one of this many records of its tier")
@@ -41,6 +44,7 @@ func parseOptions(name string) (*options, error) {
 	set.IntVar(&o.omitted, "omit", 2, "levels of the bottom tier's tree that are not stored")
 	set.IntVar(&o.upperOmitted, "upperomit", 1, "and of the others'")
 	set.BoolVar(&o.byTier, "bytier", true, "compare the words of a search within each tier")
+	set.BoolVar(&o.since, "since", false, "visits of the loaded records say since when")
 	var args []string
 	for arg := range strings.SplitSeq(name, ",") {
 		if arg != "chosen" {

@@ -103,7 +103,7 @@ func (b *builder) chooseOrders(sample []Entry) {
 			if j == 0 {
 				count(firstMarkCode, r.first+1)
 			} else {
-				count(gapCode, r.first-runs[j-1].last-2)
+				count(gapCode, r.first-b.after(runs[j-1]))
 			}
 			if r.last > r.first {
 				count(lengthCode, r.last-r.first-1)

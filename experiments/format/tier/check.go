@@ -77,7 +77,7 @@ func (c *Checker) readPart(place listPlace, list wanted, pivot, from, to Square,
 	case form >= blockPart:
 		block := bitReader{bytes: c.r.Take(form - blockPart)}
 		if spans := len(f.Spans); list.kind != usesList {
-			f.Latest = max(f.Latest, shape.latestIn(&block, c.want.Area))
+			f.Latest = max(f.Latest, shape.latestIn(&block, c.want))
 		} else if shape.getUses(&block, f); list.anywhere && len(f.Spans) > spans {
 			f.Latest = max(f.Latest, f.Spans[spans].End)
 		}

@@ -36,13 +36,20 @@ const (
 	Whenever int64 = math.MaxInt64
 )
 
-// Span is a range of times, ends included.
-type Span struct{ Start, End int64 }
+// Span is a range of times, ends included, that covers one record or more.
+type Span struct {
+	Start, End int64
+	// Tag is a few bits of a hash of the record's id, or AnyTag. In a Finding, spans with a tag are of one record only if they have the same tag and end.
+	Tag int16
+}
 
-// Visit is the time of the newest record with some word in a square.
+// AnyTag is the Tag of a span that may stand for any records within it.
+const AnyTag = -1
+
+// Visit is the time of the newest record with some word in a square, and the start of the oldest.
 type Visit struct {
-	Square Square
-	Time   int64
+	Square      Square
+	Time, Since int64
 }
 
 // MaxSpans is the most spans of an Entry.
@@ -53,7 +60,7 @@ type Entry struct {
 	Key        Key
 	Records    int64
 	Neighbours uint64
-	Spans      []Span  // of its last records, the latest first; the last of MaxSpans covers all earlier ones too
+	Spans      []Span  // of its last records, the latest first; the last of MaxSpans covers all earlier ones too, whatever its Tag
 	Visits     []Visit // in order of square
 }
 
@@ -78,7 +85,9 @@ func Merge(a, b []Entry) []Entry {
 
 // Normalize brings any spans and visits into order, in place.
 func (e *Entry) Normalize() {
-	slices.SortFunc(e.Spans, func(a, b Span) int { return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(b.Start, a.Start)) })
+	slices.SortFunc(e.Spans, func(a, b Span) int {
+		return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(b.Start, a.Start), cmp.Compare(b.Tag, a.Tag))
+	})
 	if e.Spans = slices.Compact(e.Spans); len(e.Spans) > MaxSpans {
 		for _, s := range e.Spans[MaxSpans:] {
 			e.Spans[MaxSpans-1].Start = min(e.Spans[MaxSpans-1].Start, s.Start)
@@ -86,5 +95,13 @@ func (e *Entry) Normalize() {
 		e.Spans = e.Spans[:MaxSpans]
 	}
 	slices.SortFunc(e.Visits, func(a, b Visit) int { return cmp.Or(cmp.Compare(a.Square, b.Square), cmp.Compare(b.Time, a.Time)) })
-	e.Visits = slices.CompactFunc(e.Visits, func(a, b Visit) bool { return a.Square == b.Square })
+	kept := e.Visits[:0]
+	for _, v := range e.Visits {
+		if last := len(kept) - 1; last >= 0 && kept[last].Square == v.Square {
+			kept[last].Since = min(kept[last].Since, v.Since)
+		} else {
+			kept = append(kept, v)
+		}
+	}
+	e.Visits = kept
 }

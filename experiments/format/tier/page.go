@@ -26,6 +26,8 @@ type Want struct {
 	Uses bool
 	// Area, if it is not nil, asks for the time of the newest record there with the key.
 	Area Area
+	// Until is the search's end date, or Whenever. It counts only with an Area.
+	Until int64
 }
 
 // Finding is what a proof shows of a key in one tier.
@@ -42,7 +44,7 @@ func (f *Finding) reset() { *f = Finding{Spans: f.Spans[:0], Latest: Never} }
 
 // anything makes f allow every use of the key.
 func (f *Finding) anything() {
-	*f = Finding{Found: true, Spans: append(f.Spans[:0], Span{Never, Whenever}), Neighbours: AllNeighbours, Latest: Whenever}
+	*f = Finding{Found: true, Spans: append(f.Spans[:0], Span{Never, Whenever, AnyTag}), Neighbours: AllNeighbours, Latest: Whenever}
 }
 
 // listKind says what a list outside a page holds.
@@ -143,9 +145,9 @@ func (s *Shape) readValue(r *bitReader, w *Want, f *Finding, list *int, open []w
 			}
 			*list++
 		case w.Area != nil:
-			f.Latest = max(f.Latest, s.latestIn(r, w.Area))
+			f.Latest = max(f.Latest, s.latestIn(r, w))
 		default:
-			s.getVisits(r, func(Square, int64) {})
+			s.getVisits(r, Never, func(Square, int64) {})
 		}
 	}
 	return open

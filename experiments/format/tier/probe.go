@@ -24,13 +24,14 @@ const (
 	wantsUses = 1 << iota
 	wantsArea
 	hasFloor
+	hasEnd
 
 	maxClaims = 4096
 )
 
 // Append encodes a probe.
 //
-//	key (8) | flags (1) | area, if wanted | floor, if any | for each claim: owner, less the one before | stack (1)
+//	key (8) | flags (1) | area, if wanted | floor, if any | end date, if any | for each claim: owner, less the one before | stack (1)
 func (p *Probe) Append(dst []byte) []byte {
 	dst = append(binary.LittleEndian.AppendUint64(dst, uint64(p.Key)), 0)
 	flags := len(dst) - 1
@@ -45,6 +46,10 @@ func (p *Probe) Append(dst []byte) []byte {
 		dst = binary.AppendVarint(dst, p.Floor)
 		dst[flags] |= hasFloor
 	}
+	if p.Until != Whenever {
+		dst = binary.AppendVarint(dst, p.Until)
+		dst[flags] |= hasEnd
+	}
 	var before wire.NodeID
 	for _, c := range p.Claims {
 		dst, before = append(binary.AppendUvarint(dst, uint64(c.Owner-before)), c.Stack), c.Owner
@@ -55,13 +60,16 @@ func (p *Probe) Append(dst []byte) []byte {
 // ReadProbe reads what Append wrote.
 func ReadProbe(b []byte) (*Probe, error) {
 	r := wire.NewReader(b)
-	p := &Probe{Want: Want{Key: Key(r.Uint64())}, Floor: Never}
-	flags := r.Int(wantsUses | wantsArea | hasFloor)
+	p := &Probe{Want: Want{Key: Key(r.Uint64()), Until: Whenever}, Floor: Never}
+	flags := r.Int(wantsUses | wantsArea | hasFloor | hasEnd)
 	if p.Uses = flags&wantsUses != 0; flags&wantsArea != 0 {
 		p.Area = readArea(&r)
 	}
 	if flags&hasFloor != 0 {
 		p.Floor = r.Varint()
+	}
+	if flags&hasEnd != 0 {
+		p.Until = r.Varint()
 	}
 	for owner := 0; r.Len() > 0 && r.Err() == nil && len(p.Claims) < maxClaims; {
 		owner += r.Int(math.MaxInt32 - owner)

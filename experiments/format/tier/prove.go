@@ -125,7 +125,7 @@ func (p *Prover) choose(s *Slice, w *Want) {
 			p.opened, p.queue = append(p.opened, fork), append(p.queue, sides[:]...)
 		default:
 			p.blocks, p.owners = append(p.blocks, next.at), append(p.owners, next.layer)
-			bound = max(bound, next.layer.shape.latestIn(&bitReader{bytes: next.layer.bytesAt(next.at)}, w.Area))
+			bound = max(bound, next.layer.shape.latestIn(&bitReader{bytes: next.layer.bytesAt(next.at)}, w))
 		}
 	}
 }

@@ -35,9 +35,9 @@ func anyEntries(rng *rand.Rand, records int) (entries []Entry) {
 			end = now + rng.Int64N(1<<rng.IntN(38))
 		}
 		word := rand.NewPCG(uint64(rng.IntN(1<<rng.IntN(11))), 0).Uint64()
-		e := Entry{Key: NewKey(word, Kind(word%8%5%3)), Records: 1, Neighbours: 1 << rng.IntN(64), Spans: []Span{{end - rng.Int64N(1<<rng.IntN(25)), end}}}
+		e := Entry{Key: NewKey(word, Kind(word%8%5%3)), Records: 1, Neighbours: 1 << rng.IntN(64), Spans: []Span{{end - rng.Int64N(1<<rng.IntN(25)), end, int16(rng.IntN(128))}}}
 		for _, square := range AppendSquares(nil, anyBox(rng)) {
-			e.Visits = append(e.Visits, Visit{square, end})
+			e.Visits = append(e.Visits, Visit{square, end, e.Spans[0].Start})
 		}
 		e.Normalize()
 		entries = Merge(entries, []Entry{e})
@@ -53,7 +53,8 @@ func anyArchive(t testing.TB, rng *rand.Rand) *archive {
 		entries := anyEntries(rng, rng.IntN(1<<rng.IntN(12)))
 		built, sent := Build(entries, Options{
 			Shape: Shape{
-				Salt: rng.Uint64(), Epoch: now, Grain: uint8(rng.IntN(4)), Neighbours: rng.IntN(2) == 0,
+				Salt: rng.Uint64(), Epoch: now, Grain: uint8(rng.IntN(4)), TagBits: uint8(rng.IntN(2) * rng.IntN(8)),
+				Neighbours: rng.IntN(2) == 0, Since: rng.IntN(2) == 0,
 				SpanPrecision: uint8(rng.IntN(9)), VisitPrecision: uint8(rng.IntN(9)),
 			},
 			SliceBits: sliceBits, MostDepth: most, PageBytes: 8 << rng.IntN(5), InlineBytes: rng.IntN(40), BlockBytes: 8 << rng.IntN(4), PlacedFrom: rng.Int64N(4),
@@ -125,13 +126,13 @@ func TestAProofAllowsAllThatItsTierHasWhateverTheKeeperOpens(t *testing.T) {
 		a := anyArchive(t, rng)
 		for level, entries := range a.entries {
 			for _, e := range entries {
-				w := &Want{Key: e.Key, Uses: rng.IntN(2) == 0, Area: areaOfBox(t, anyBox(rng))}
+				w := &Want{Key: e.Key, Uses: rng.IntN(2) == 0, Area: areaOfBox(t, anyBox(rng)), Until: e.Spans[rng.IntN(len(e.Spans))].Start}
 				p := &Prover{Floor: [...]int64{Never, now - 1000}[rng.IntN(2)], MostBlocks: rng.IntN(8)}
 				found, err := a.check(a.prove(p, w), w)
 				if err != nil || !found[level].Found {
 					t.Fatalf("seed %d: key %x: %v", seed, e.Key, err)
 				}
-				if f := found[level]; e.Key.Kind() == Word && !f.allows(&e, w) {
+				if f := found[level]; e.Key.Kind() == Word && !f.allows(&e, w, a.stack.Shapes[level]) {
 					t.Fatalf("seed %d: %+v hides %+v", seed, f, e)
 				}
 			}
@@ -139,10 +140,14 @@ func TestAProofAllowsAllThatItsTierHasWhateverTheKeeperOpens(t *testing.T) {
 	}
 }
 
-func (f *Finding) allows(e *Entry, w *Want) bool {
-	hidesVisit := func(v Visit) bool { return w.Area.Touches(v.Square) && v.Time > f.Latest }
+func (f *Finding) allows(e *Entry, w *Want, shape *Shape) bool {
+	hidesVisit := func(v Visit) bool { return w.Area.Touches(v.Square) && v.Since <= w.Until && v.Time > f.Latest }
 	hidesSpan := func(s Span) bool {
-		return !slices.ContainsFunc(f.Spans, func(o Span) bool { return o.Start <= s.Start && s.End <= o.End })
+		rest := len(e.Spans) == MaxSpans && s == e.Spans[MaxSpans-1]
+		end := shape.latestOf(shape.markOf(s.End, shape.SpanPrecision), shape.SpanPrecision)
+		return !slices.ContainsFunc(f.Spans, func(o Span) bool {
+			return o.Start <= s.Start && s.End <= o.End && (o.Tag == AnyTag || !rest && o.End == end && o.Tag == s.Tag%(1<<shape.TagBits))
+		})
 	}
 	return !slices.ContainsFunc(e.Visits, hidesVisit) && (!w.Uses || e.Neighbours&^f.Neighbours == 0 && !slices.ContainsFunc(e.Spans, hidesSpan))
 }
@@ -193,7 +198,7 @@ func TestNoChangedProofPasses(t *testing.T) {
 }
 
 func TestAProbeIsReadAsItWasWritten(t *testing.T) {
-	sent := &Probe{Want{NewKey(77, Word), true, Area{5, 9, 100, 1 << 22}}, now, []Claim{{3, 255}, {700, 0}}}
+	sent := &Probe{Want{NewKey(77, Word), true, Area{5, 9, 100, 1 << 22}, now + 1}, now, []Claim{{3, 255}, {700, 0}}}
 	if got, err := ReadProbe(sent.Append(nil)); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("got %+v, %v", got, err)
 	}

@@ -12,8 +12,10 @@ import (
 //	narrow:  0 | the bits of the visits at level 0,  or  1 (outside) | the mark of their latest
 //	wide:    0 (none),  or  1 | as narrow, for the other levels
 //
-//	bits of uses:    neighbours, if the tier has them | runs of marks, less 1 | for each, the latest first: start | length
+//	bits of uses:    neighbours, if the tier has them | runs of marks, less 1 | if there are tags and several runs: whether the last has none
+//	                 for each run, the latest first: start | tag | length
 //	bits of visits:  count | for each: 1 and a tile, or 0 for the tile before (the first has no flag) | square in its tile (6) | mark
+//	                 | if the tier says since when: 0, or 1 and how many marks earlier, less 1
 //	tile:            1 | its index in the shape,  or  0 | the tile (18) if it is the first, and else how many lie between it and the last
 
 // AllNeighbours passes every word.
@@ -55,19 +57,36 @@ func getNeighbours(r *bitReader) (n uint64) {
 }
 
 // run is a range of marks, ends included.
-type run struct{ first, last int64 }
+type run struct {
+	first, last int64
+	tag         int16
+}
 
-// appendRuns rounds spans out to runs of marks that do not touch.
+// appendRuns rounds spans out to runs of marks. It joins those that no reader could tell apart.
 func (s *Shape) appendRuns(runs []run, spans []Span) []run {
-	for _, span := range spans {
-		next := run{s.markOf(span.End, s.SpanPrecision), s.markOf(span.Start, s.SpanPrecision)}
-		if last := len(runs) - 1; last >= 0 && next.first <= runs[last].last+1 {
-			runs[last].last = max(runs[last].last, next.last)
+	for i, span := range spans {
+		next := run{s.markOf(span.End, s.SpanPrecision), s.markOf(span.Start, s.SpanPrecision), span.Tag & (1<<s.TagBits - 1)}
+		if s.TagBits == 0 || i == MaxSpans-1 {
+			next.tag = AnyTag
+		}
+		same := slices.IndexFunc(runs, func(r run) bool {
+			return r.tag == next.tag && (r.first == next.first || r.tag == AnyTag && next.first <= r.last+1)
+		})
+		if same >= 0 {
+			runs[same].last = max(runs[same].last, next.last)
 		} else {
 			runs = append(runs, next)
 		}
 	}
 	return runs
+}
+
+// after returns the least mark at which the run after r can start.
+func (s *Shape) after(r run) int64 {
+	if s.TagBits > 0 {
+		return r.first
+	}
+	return r.last + 2
 }
 
 func (s *Shape) putUses(w *bitWriter, e *Entry) {
@@ -76,12 +95,17 @@ func (s *Shape) putUses(w *bitWriter, e *Entry) {
 	}
 	var room [MaxSpans]run
 	runs := s.appendRuns(room[:0], e.Spans)
-	w.number(uint64(len(runs)-1), 0)
+	if w.number(uint64(len(runs)-1), 0); s.TagBits > 0 && len(runs) > 1 {
+		w.flag(runs[len(runs)-1].tag == AnyTag)
+	}
 	for i, r := range runs {
 		if i == 0 {
 			putMark(w, r.first, s.orders[firstMarkCode])
 		} else {
-			w.number(uint64(r.first-runs[i-1].last-2), s.orders[gapCode])
+			w.number(uint64(r.first-s.after(runs[i-1])), s.orders[gapCode])
+		}
+		if r.tag != AnyTag {
+			w.put(uint64(r.tag), int(s.TagBits))
 		}
 		if w.flag(r.last > r.first) {
 			w.number(uint64(r.last-r.first-1), s.orders[lengthCode])
@@ -91,22 +115,27 @@ func (s *Shape) putUses(w *bitWriter, e *Entry) {
 
 // getUses adds the uses to f, or skips them if f is nil.
 func (s *Shape) getUses(r *bitReader, f *Finding) {
-	neighbours, last := AllNeighbours, int64(0)
+	neighbours := AllNeighbours
 	if s.Neighbours {
 		neighbours = getNeighbours(r)
 	}
-	for i, more := uint64(0), r.number(0); i <= more && !r.failed(); i++ {
-		first := last + 2
+	more := r.number(0)
+	endsUntagged := s.TagBits > 0 && more > 0 && r.flag()
+	var next run
+	for i := uint64(0); i <= more && !r.failed(); i++ {
 		if i == 0 {
-			first = getMark(r, s.orders[firstMarkCode])
+			next.first = getMark(r, s.orders[firstMarkCode])
 		} else {
-			first += int64(r.number(s.orders[gapCode]))
+			next.first = s.after(next) + int64(r.number(s.orders[gapCode]))
 		}
-		if last = first; r.flag() {
-			last += 1 + int64(r.number(s.orders[lengthCode]))
+		if next.tag = AnyTag; s.TagBits > 0 && (i < more || !endsUntagged) {
+			next.tag = int16(r.get(int(s.TagBits)))
+		}
+		if next.last = next.first; r.flag() {
+			next.last += 1 + int64(r.number(s.orders[lengthCode]))
 		}
 		if f != nil {
-			f.Spans = append(f.Spans, Span{s.latestOf(last+1, s.SpanPrecision) + 1, s.latestOf(first, s.SpanPrecision)})
+			f.Spans = append(f.Spans, Span{s.latestOf(next.last+1, s.SpanPrecision) + 1, s.latestOf(next.first, s.SpanPrecision), next.tag})
 		}
 	}
 	if f != nil {
@@ -128,12 +157,16 @@ func (s *Shape) putVisits(w *bitWriter, visits []Visit) {
 			}
 		}
 		w.put(uint64(v.Square), levelBits)
-		putMark(w, s.markOf(v.Time, s.VisitPrecision), s.orders[visitCode])
+		mark := s.markOf(v.Time, s.VisitPrecision)
+		putMark(w, mark, s.orders[visitCode])
+		if more := s.markOf(v.Since, s.VisitPrecision) - mark; s.Since && w.flag(more > 0) {
+			w.number(uint64(more-1), s.VisitPrecision)
+		}
 	}
 }
 
-// getVisits reads visits, and passes each on with its mark.
-func (s *Shape) getVisits(r *bitReader, visit func(Square, int64)) {
+// getVisits reads visits, and passes on each that may have begun by some time, with its mark.
+func (s *Shape) getVisits(r *bitReader, by int64, visit func(Square, int64)) {
 	var tile uint32
 	for i, count := uint64(0), r.number(1); i < count && !r.failed(); i++ {
 		switch {
@@ -150,15 +183,22 @@ func (s *Shape) getVisits(r *bitReader, visit func(Square, int64)) {
 			tile += 1 + uint32(r.number(s.orders[tileCode]))
 		}
 		square := Square(tile<<levelBits) | Square(r.get(levelBits))
-		visit(square, getMark(r, s.orders[visitCode]))
+		mark := getMark(r, s.orders[visitCode])
+		oldest := mark
+		if s.Since && r.flag() {
+			oldest += 1 + int64(r.number(s.VisitPrecision))
+		}
+		if !s.Since || s.latestOf(oldest+1, s.VisitPrecision) < by {
+			visit(square, mark)
+		}
 	}
 }
 
-// latestIn reads visits, and returns the latest time of those that an area touches.
-func (s *Shape) latestIn(r *bitReader, area Area) int64 {
+// latestIn reads visits, and returns the latest time of those that a search can match.
+func (s *Shape) latestIn(r *bitReader, w *Want) int64 {
 	best := Whenever
-	s.getVisits(r, func(square Square, mark int64) {
-		if mark < best && area.Touches(square) {
+	s.getVisits(r, w.Until, func(square Square, mark int64) {
+		if mark < best && w.Area.Touches(square) {
 			best = mark
 		}
 	})
