@@ -17,7 +17,7 @@ and `replay`, `bounds` and `versions` measure. "Today" is fa3f9b2a, whose format
 1. **One Merkle tree for all of an owner's tiers.** A newer tier's page is hashed with the node of the older tier under it. So a proof has one path, and each further tier costs only its page.
 2. **Small pages, binary paths, and salted digests of 12 bytes.** Layers travel without digests, which keepers compute anyway.
 3. **A word's entry lists the squares where it was used, with the newest time in each.** That replaces keys by place, their depth, and the unkeyed cells. The empty word does the same for searches with no words.
-4. **A tier has whole records, and each span has a few bits of its record's hash.** So the words of a search must meet in one tier, at one time, with one tag.
+4. **A tier has whole records, and each span has a few bits of its record's hash.** So the words of a search must meet in one tier, at one time, with one badge.
 5. **A head travels inside its own RSA signature:** 256 bytes in all, and 10 µs to check.
 6. **The owner merges its own sorted runs,** and a tier covers a range of writes. Segments store no keys.
 
@@ -41,7 +41,7 @@ and `replay`, `bounds` and `versions` measure. "Today" is fa3f9b2a, whose format
 | key | 62 bits of a hash of a word, a tag, a prefix or an id, and 2 for which it is. Tags count as words |
 | square | Of the map: a quarter of a degree at level 0, and 2°, 16° and 128° at levels 1 to 3. A **tile** is 8 by 8 squares |
 | visit | A square, the time of the newest record there with some word, and the start of the oldest. A record's time is the later of its sort time and its end |
-| uses | A word's [spans and neighbours](spans.md). Each span but the last of 32 has a **tag**, from a hash of its record's id |
+| uses | A word's [spans and neighbours](spans.md). Each span but the last of 32 has a **badge**, from a hash of its record's id |
 | entry | A key with its uses and visits. A **run** is exact entries in order of key, which only their owner has |
 | tier | The entries of one range of writes, as 2^depth pages. Its **shape** says how to read them |
 | stack | An owner's tiers, the oldest at the bottom |
@@ -74,7 +74,7 @@ A tier is good only on the tiers that it was built on: **replacing one rebuilds 
 
 ```
 shape = salt (8) | through | epoch | length | bits:
-        depth 5 | grain 5 | precision of spans 4 | of visits 4 | bits of a tag 3 | has neighbours 1 | visits say since when 1
+        depth 5 | grain 5 | precision of spans 4 | of visits 4 | bits of a badge 3 | has neighbours 1 | visits say since when 1
         five Golomb orders, 4 each | tiles 5 | each tile 18
 ```
 
@@ -91,7 +91,7 @@ uses    = 0 and its bits,  or  1: they are outside
 visits  = 0: the word may be anywhere, at the times of its uses,  or  1 | list for level 0 | 0, or 1 and a list for the other levels
 list    = 0 and its bits,  or  1: it is outside | the mark of its latest visit
 
-bits of uses    = neighbours, if the tier has them | runs of marks | for each, the latest first: gap | tag | length
+bits of uses    = neighbours, if the tier has them | runs of marks | for each, the latest first: gap | badge | length
 bits of visits  = count | for each, in Z order: its tile, if that is new | its square in the tile 6 | mark | since
 ```
 
@@ -115,7 +115,7 @@ None of these is part of the format. Each was [measured by itself](#each-choice-
 | Which words list visits | Those in at least min(n/4096, √n/16) of the tier's n records |
 | Neighbours | In tiers of 512 records or more |
 | Precision | 8 for spans. For visits 3, or 1 in tiers that are kept on the heap |
-| Tags; since when | 2 bits, or 4 from a million records; only in tiers on disk |
+| Badges; since when | 2 bits, or 4 from a million records; only in tiers on disk |
 | Prefixes and ids | Left out if a tier below passes them. The run keeps them all |
 | Words | Never left out: see rule 2 under [Safety](#safety) |
 | The empty word | Every record has it. Its key is one for each slice, so that any keeper can prove it, and it lists visits in every tier |
@@ -153,7 +153,7 @@ a wanted list, or part of it = 0 | digest,  or  1 | pivot | two marks | two part
 - A claim is 2 bytes. `stack` is a counter in the head, and a keeper holds each stack for a lease after the next, as it does layers today.
 - A proof needs nothing from another datagram. One in 5,000 is longer than 1,200 bytes; a planner asks for that on the stream only if the archive is silent.
 - The keeper opens parts, the latest first, until no closed one could raise the bound or pass the floor, or six blocks are open. **A closed part counts as having its latest visit in the area,** so any choice is safe.
-- The planner finds a bound for each tier, from all the words of the search, and takes the highest. Two tagged spans are of one record only if their ends and tags agree. It may read a proof first, and hash it only if it spares an ask.
+- The planner finds a bound for each tier, from all the words of the search, and takes the highest. Two spans with badges are of one record only if their ends and badges agree. It may read a proof first, and hash it only if it spares an ask.
 - A failed proof counts against its keeper only in state 0.
 
 ## Versions
@@ -314,7 +314,7 @@ A check is about 18 hashes of 0.1 µs and the reading of bits. Today's 8.3 µs i
 
 ### Each choice by itself
 
-One archive in ten, seed 811, before tags and the empty word were added. Each row changes one thing from the first.
+One archive in ten, seed 811, before badges and the empty word were added. Each row changes one thing from the first.
 
 | | Proofs, KB a search | Upkeep, KB/s | Kept, MB | Contenders |
 | --- | --: | --: | --: | --: |
@@ -335,7 +335,7 @@ One archive in ten, seed 811, before tags and the empty word were added. Each ro
 | Marks of 8 s in upper tiers | 73.1 | 17.1 | | 18.67 |
 | Words compared within a tier: **taken** | | | | 17.82 |
 | And the empty word, and a path with each layer: **taken** | 74.1 | 19.5 | 32.5 | 17.52 |
-| And tags of **2 bits**; of 4 | 75.7; 76.5 | 21.6; 22.9 | 34.1; 35.1 | 15.49; 15.19 |
+| And badges of **2 bits**; of 4 | 75.7; 76.5 | 21.6; 22.9 | 34.1; 35.1 | 15.49; 15.19 |
 
 - Upper pages of 12 bytes took a keeper 625 µs a second to open, for 368.
 - Visits that say since when add 5% to what is kept and 1% to proofs. They are not in the table at the top.
@@ -405,9 +405,9 @@ So visits do what the first two cures and the fourth of [spans.md](spans.md) wer
 | 32 spans that overlap, as today | 352 | 721 | 690 | 452 | 43.4 |
 | 512 of those | 349 | 658 | 678 | 450 | 41.9 |
 | 32 that must end together | 326 | 721 | 639 | 446 | 41.6 |
-| **And have the same tag of 4 bits** | **304** | **721** | **580** | **434** | **39.8** |
+| **And have the same badge of 4 bits** | **304** | **721** | **580** | **434** | **39.8** |
 | 128 of those | 263 | 681 | 441 | 398 | 35.2 |
-| 512, with tags of 8 bits and 256 bits of neighbours a side | 201 | 658 | 264 | 226 | 28.1 |
+| 512, with badges of 8 bits and 256 bits of neighbours a side | 201 | 658 | 264 | 226 | 28.1 |
 
 The format allows any number of spans, so an owner of large tiers can keep 128 with no change to it. We did not measure their bytes. Wider neighbours would need a new version of the keys, and gain 1.5.
 

@@ -98,12 +98,12 @@ func mayBeOne(a, b tier.Span) bool {
 	switch {
 	case a.Start > b.End || b.Start > a.End:
 		return false
-	case a.Tag == tier.AnyTag:
-		return b.Tag == tier.AnyTag || b.End <= a.End
-	case b.Tag == tier.AnyTag:
+	case a.Badge == tier.AnyBadge:
+		return b.Badge == tier.AnyBadge || b.End <= a.End
+	case b.Badge == tier.AnyBadge:
 		return a.End <= b.End
 	}
-	return a.Tag == b.Tag && a.End == b.End
+	return a.Badge == b.Badge && a.End == b.End
 }
 
 // meet returns the latest time, up to by, of a record that may be in all of some lists of spans.

@@ -111,7 +111,7 @@ func Entries(c *corpus.Corpus, versions []corpus.Version) []tier.Entry {
 	index := map[corpus.Word]int32{}
 	for _, v := range versions {
 		c.Fill(&r, v)
-		o := occasion{span: tier.Span{Start: r.Start, End: r.End, Tag: int16(v.Index * 0x9e3779b97f4a7c15 >> 57)}, from: int32(len(terms))}
+		o := occasion{span: tier.Span{Start: r.Start, End: r.End, Badge: int16(v.Index * 0x9e3779b97f4a7c15 >> 57)}, from: int32(len(terms))}
 		words = append(Terms(words[:0], &r), empty)
 		for i, w := range words {
 			at, known := index[w]
@@ -143,7 +143,7 @@ func Entries(c *corpus.Corpus, versions []corpus.Version) []tier.Entry {
 		uses = append(uses, o)
 	}
 	slices.SortFunc(uses, func(a, b occasion) int {
-		return cmp.Or(cmp.Compare(b.span.End, a.span.End), cmp.Compare(b.span.Start, a.span.Start), cmp.Compare(b.span.Tag, a.span.Tag))
+		return cmp.Or(cmp.Compare(b.span.End, a.span.End), cmp.Compare(b.span.Start, a.span.Start), cmp.Compare(b.span.Badge, a.span.Badge))
 	})
 	for _, o := range uses {
 		for _, at := range terms[o.from:o.to] {

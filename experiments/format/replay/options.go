@@ -15,7 +15,7 @@ type options struct {
 	growth, placedRoot                     float64
 	spans, visits, upperSpans, upperVisits int
 	grain, neighboursFrom, placedShare     int
-	tags, upperTags                        int
+	badges, upperBadges                    int
 	omitted, upperOmitted                  int
 }
 
@@ -35,8 +35,8 @@ func parseOptions(name string) (*options, error) {
 	set.IntVar(&o.visits, "visits", 3, "and of visits")
 	set.IntVar(&o.upperSpans, "upperspans", 8, "the same in the others")
 	set.IntVar(&o.upperVisits, "uppervisits", 1, "the same in the others")
-	set.IntVar(&o.tags, "tags", 2, "bits of a span's tag in the bottom tier")
-	set.IntVar(&o.upperTags, "uppertags", 2, "and in the others")
+	set.IntVar(&o.badges, "badges", 2, "bits of a span's badge in the bottom tier")
+	set.IntVar(&o.upperBadges, "upperbadges", 2, "and in the others")
 	set.IntVar(&o.grain, "grain", 0, "of the others")
 	set.IntVar(&o.neighboursFrom, "neighbours", 512, "the fewest records of a tier with neighbours")
 	set.IntVar(&o.placedShare, "placed", 4096, "a word lists visits if it is in one of this many records of its tier")

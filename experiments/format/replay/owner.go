@@ -82,7 +82,7 @@ func (o *owner) push(t ownTier) {
 	opt := tier.Options{
 		Shape: tier.Shape{
 			Salt: o.dice.Uint64(), Through: uint64(t.at-abridged.Start) >> 10,
-			Since: o.since && !t.written, TagBits: uint8(o.tags), SpanPrecision: uint8(o.spans), VisitPrecision: uint8(o.visits), Neighbours: !t.written || t.records >= int64(o.neighboursFrom),
+			Since: o.since && !t.written, BadgeBits: uint8(o.badges), SpanPrecision: uint8(o.spans), VisitPrecision: uint8(o.visits), Neighbours: !t.written || t.records >= int64(o.neighboursFrom),
 		},
 		SliceBits: uint8(o.sliceBits), PageBytes: o.page, InlineBytes: o.inline, BlockBytes: o.block,
 		PlacedFrom: min(t.records/int64(o.placedShare), int64(math.Sqrt(float64(t.records))/o.placedRoot)),
@@ -93,7 +93,7 @@ func (o *owner) push(t ownTier) {
 		opt.MostDepth, opt.PageBytes, below, omitted = o.tiers[n-1].shape.Depth, o.upperPage, o.tiers[n-1].first, o.upperOmitted
 	}
 	if t.written {
-		opt.SpanPrecision, opt.VisitPrecision, opt.Grain, opt.TagBits = uint8(o.upperSpans), uint8(o.upperVisits), uint8(o.grain), uint8(o.upperTags)
+		opt.SpanPrecision, opt.VisitPrecision, opt.Grain, opt.BadgeBits = uint8(o.upperSpans), uint8(o.upperVisits), uint8(o.grain), uint8(o.upperBadges)
 	}
 	opt.Epoch = math.MinInt32
 	for i := range t.entries {

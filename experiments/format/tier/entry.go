@@ -39,12 +39,12 @@ const (
 // Span is a range of times, ends included, that covers one record or more.
 type Span struct {
 	Start, End int64
-	// Tag is a few bits of a hash of the record's id, or AnyTag. In a Finding, spans with a tag are of one record only if they have the same tag and end.
-	Tag int16
+	// Badge is a few bits of a hash of the record's id, or AnyBadge. In a Finding, spans with a badge are of one record only if they have the same badge and end.
+	Badge int16
 }
 
-// AnyTag is the Tag of a span that may stand for any records within it.
-const AnyTag = -1
+// AnyBadge is the Badge of a span that may stand for any records within it.
+const AnyBadge = -1
 
 // Visit is the time of the newest record with some word in a square, and the start of the oldest.
 type Visit struct {
@@ -60,7 +60,7 @@ type Entry struct {
 	Key        Key
 	Records    int64
 	Neighbours uint64
-	Spans      []Span  // of its last records, the latest first; the last of MaxSpans covers all earlier ones too, whatever its Tag
+	Spans      []Span  // of its last records, the latest first; the last of MaxSpans covers all earlier ones too, whatever its Badge
 	Visits     []Visit // in order of square
 }
 
@@ -86,7 +86,7 @@ func Merge(a, b []Entry) []Entry {
 // Normalize brings any spans and visits into order, in place.
 func (e *Entry) Normalize() {
 	slices.SortFunc(e.Spans, func(a, b Span) int {
-		return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(b.Start, a.Start), cmp.Compare(b.Tag, a.Tag))
+		return cmp.Or(cmp.Compare(b.End, a.End), cmp.Compare(b.Start, a.Start), cmp.Compare(b.Badge, a.Badge))
 	})
 	if e.Spans = slices.Compact(e.Spans); len(e.Spans) > MaxSpans {
 		for _, s := range e.Spans[MaxSpans:] {

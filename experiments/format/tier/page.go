@@ -44,7 +44,7 @@ func (f *Finding) reset() { *f = Finding{Spans: f.Spans[:0], Latest: Never} }
 
 // anything makes f allow every use of the key.
 func (f *Finding) anything() {
-	*f = Finding{Found: true, Spans: append(f.Spans[:0], Span{Never, Whenever, AnyTag}), Neighbours: AllNeighbours, Latest: Whenever}
+	*f = Finding{Found: true, Spans: append(f.Spans[:0], Span{Never, Whenever, AnyBadge}), Neighbours: AllNeighbours, Latest: Whenever}
 }
 
 // listKind says what a list outside a page holds.

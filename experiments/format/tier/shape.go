@@ -26,7 +26,7 @@ type Shape struct {
 	Grain uint8
 	// A doubling of age has 2^SpanPrecision marks for spans, and 2^VisitPrecision for visits.
 	SpanPrecision, VisitPrecision uint8
-	TagBits                       uint8 // of each span. With none, spans that touch are joined
+	BadgeBits                     uint8 // of each span. With none, spans that touch are joined
 	Since                         bool  // visits say since when
 	Neighbours                    bool
 	orders                        [codes]uint8 // of the Golomb codes
@@ -48,10 +48,10 @@ const (
 
 // Append encodes a shape.
 //
-//	salt (8) | through | epoch | length | as bits: depth (5) | grain (5) | precisions (4 each) | tag bits (3) | neighbours (1) | since (1) | orders (4 each) | count (5) | tiles (18 each)
+//	salt (8) | through | epoch | length | as bits: depth (5) | grain (5) | precisions (4 each) | badge bits (3) | neighbours (1) | since (1) | orders (4 each) | count (5) | tiles (18 each)
 func (s *Shape) Append(dst []byte) []byte {
 	var w bitWriter
-	w.put(uint64(s.Depth)|uint64(s.Grain)<<5|uint64(s.SpanPrecision)<<10|uint64(s.VisitPrecision)<<14|uint64(s.TagBits)<<18, 21)
+	w.put(uint64(s.Depth)|uint64(s.Grain)<<5|uint64(s.SpanPrecision)<<10|uint64(s.VisitPrecision)<<14|uint64(s.BadgeBits)<<18, 21)
 	w.flag(s.Neighbours)
 	w.flag(s.Since)
 	for _, order := range s.orders {
@@ -69,7 +69,7 @@ func (s *Shape) Append(dst []byte) []byte {
 func ReadShape(r *wire.Reader) *Shape {
 	s := &Shape{Salt: r.Uint64(), Through: r.Uvarint(), Epoch: r.Varint()}
 	b := bitReader{bytes: r.Bytes()}
-	s.Depth, s.Grain, s.SpanPrecision, s.VisitPrecision, s.TagBits, s.Neighbours = uint8(b.get(5)), uint8(b.get(5)), uint8(b.get(4)), uint8(b.get(4)), uint8(b.get(3)), b.flag()
+	s.Depth, s.Grain, s.SpanPrecision, s.VisitPrecision, s.BadgeBits, s.Neighbours = uint8(b.get(5)), uint8(b.get(5)), uint8(b.get(4)), uint8(b.get(4)), uint8(b.get(3)), b.flag()
 	s.Since = b.flag()
 	for i := range s.orders {
 		s.orders[i] = uint8(b.get(4))

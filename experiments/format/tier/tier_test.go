@@ -53,7 +53,7 @@ func anyArchive(t testing.TB, rng *rand.Rand) *archive {
 		entries := anyEntries(rng, rng.IntN(1<<rng.IntN(12)))
 		built, sent := Build(entries, Options{
 			Shape: Shape{
-				Salt: rng.Uint64(), Epoch: now, Grain: uint8(rng.IntN(4)), TagBits: uint8(rng.IntN(2) * rng.IntN(8)),
+				Salt: rng.Uint64(), Epoch: now, Grain: uint8(rng.IntN(4)), BadgeBits: uint8(rng.IntN(2) * rng.IntN(8)),
 				Neighbours: rng.IntN(2) == 0, Since: rng.IntN(2) == 0,
 				SpanPrecision: uint8(rng.IntN(9)), VisitPrecision: uint8(rng.IntN(9)),
 			},
@@ -146,7 +146,7 @@ func (f *Finding) allows(e *Entry, w *Want, shape *Shape) bool {
 		rest := len(e.Spans) == MaxSpans && s == e.Spans[MaxSpans-1]
 		end := shape.latestOf(shape.markOf(s.End, shape.SpanPrecision), shape.SpanPrecision)
 		return !slices.ContainsFunc(f.Spans, func(o Span) bool {
-			return o.Start <= s.Start && s.End <= o.End && (o.Tag == AnyTag || !rest && o.End == end && o.Tag == s.Tag%(1<<shape.TagBits))
+			return o.Start <= s.Start && s.End <= o.End && (o.Badge == AnyBadge || !rest && o.End == end && o.Badge == s.Badge%(1<<shape.BadgeBits))
 		})
 	}
 	return !slices.ContainsFunc(e.Visits, hidesVisit) && (!w.Uses || e.Neighbours&^f.Neighbours == 0 && !slices.ContainsFunc(e.Spans, hidesSpan))

@@ -12,8 +12,8 @@ import (
 //	narrow:  0 | the bits of the visits at level 0,  or  1 (outside) | the mark of their latest
 //	wide:    0 (none),  or  1 | as narrow, for the other levels
 //
-//	bits of uses:    neighbours, if the tier has them | runs of marks, less 1 | if there are tags and several runs: whether the last has none
-//	                 for each run, the latest first: start | tag | length
+//	bits of uses:    neighbours, if the tier has them | runs of marks, less 1 | if there are badges and several runs: whether the last has none
+//	                 for each run, the latest first: start | badge | length
 //	bits of visits:  count | for each: 1 and a tile, or 0 for the tile before (the first has no flag) | square in its tile (6) | mark
 //	                 | if the tier says since when: 0, or 1 and how many marks earlier, less 1
 //	tile:            1 | its index in the shape,  or  0 | the tile (18) if it is the first, and else how many lie between it and the last
@@ -59,18 +59,18 @@ func getNeighbours(r *bitReader) (n uint64) {
 // run is a range of marks, ends included.
 type run struct {
 	first, last int64
-	tag         int16
+	badge       int16
 }
 
 // appendRuns rounds spans out to runs of marks. It joins those that no reader could tell apart.
 func (s *Shape) appendRuns(runs []run, spans []Span) []run {
 	for i, span := range spans {
-		next := run{s.markOf(span.End, s.SpanPrecision), s.markOf(span.Start, s.SpanPrecision), span.Tag & (1<<s.TagBits - 1)}
-		if s.TagBits == 0 || i == MaxSpans-1 {
-			next.tag = AnyTag
+		next := run{s.markOf(span.End, s.SpanPrecision), s.markOf(span.Start, s.SpanPrecision), span.Badge & (1<<s.BadgeBits - 1)}
+		if s.BadgeBits == 0 || i == MaxSpans-1 {
+			next.badge = AnyBadge
 		}
 		same := slices.IndexFunc(runs, func(r run) bool {
-			return r.tag == next.tag && (r.first == next.first || r.tag == AnyTag && next.first <= r.last+1)
+			return r.badge == next.badge && (r.first == next.first || r.badge == AnyBadge && next.first <= r.last+1)
 		})
 		if same >= 0 {
 			runs[same].last = max(runs[same].last, next.last)
@@ -83,7 +83,7 @@ func (s *Shape) appendRuns(runs []run, spans []Span) []run {
 
 // after returns the least mark at which the run after r can start.
 func (s *Shape) after(r run) int64 {
-	if s.TagBits > 0 {
+	if s.BadgeBits > 0 {
 		return r.first
 	}
 	return r.last + 2
@@ -95,8 +95,8 @@ func (s *Shape) putUses(w *bitWriter, e *Entry) {
 	}
 	var room [MaxSpans]run
 	runs := s.appendRuns(room[:0], e.Spans)
-	if w.number(uint64(len(runs)-1), 0); s.TagBits > 0 && len(runs) > 1 {
-		w.flag(runs[len(runs)-1].tag == AnyTag)
+	if w.number(uint64(len(runs)-1), 0); s.BadgeBits > 0 && len(runs) > 1 {
+		w.flag(runs[len(runs)-1].badge == AnyBadge)
 	}
 	for i, r := range runs {
 		if i == 0 {
@@ -104,8 +104,8 @@ func (s *Shape) putUses(w *bitWriter, e *Entry) {
 		} else {
 			w.number(uint64(r.first-s.after(runs[i-1])), s.orders[gapCode])
 		}
-		if r.tag != AnyTag {
-			w.put(uint64(r.tag), int(s.TagBits))
+		if r.badge != AnyBadge {
+			w.put(uint64(r.badge), int(s.BadgeBits))
 		}
 		if w.flag(r.last > r.first) {
 			w.number(uint64(r.last-r.first-1), s.orders[lengthCode])
@@ -120,7 +120,7 @@ func (s *Shape) getUses(r *bitReader, f *Finding) {
 		neighbours = getNeighbours(r)
 	}
 	more := r.number(0)
-	endsUntagged := s.TagBits > 0 && more > 0 && r.flag()
+	endsBare := s.BadgeBits > 0 && more > 0 && r.flag()
 	var next run
 	for i := uint64(0); i <= more && !r.failed(); i++ {
 		if i == 0 {
@@ -128,14 +128,14 @@ func (s *Shape) getUses(r *bitReader, f *Finding) {
 		} else {
 			next.first = s.after(next) + int64(r.number(s.orders[gapCode]))
 		}
-		if next.tag = AnyTag; s.TagBits > 0 && (i < more || !endsUntagged) {
-			next.tag = int16(r.get(int(s.TagBits)))
+		if next.badge = AnyBadge; s.BadgeBits > 0 && (i < more || !endsBare) {
+			next.badge = int16(r.get(int(s.BadgeBits)))
 		}
 		if next.last = next.first; r.flag() {
 			next.last += 1 + int64(r.number(s.orders[lengthCode]))
 		}
 		if f != nil {
-			f.Spans = append(f.Spans, Span{s.latestOf(next.last+1, s.SpanPrecision) + 1, s.latestOf(next.first, s.SpanPrecision), next.tag})
+			f.Spans = append(f.Spans, Span{s.latestOf(next.last+1, s.SpanPrecision) + 1, s.latestOf(next.first, s.SpanPrecision), next.badge})
 		}
 	}
 	if f != nil {
