@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tidewater/internal/base/clock"
+	"tidewater/internal/node/port/socket"
 	"tidewater/internal/testing/tidebench/apart"
 )
 
@@ -72,6 +74,10 @@ func (c *timedConn) Read(p []byte) (n int, err error) {
 		if _, err := binary.Decode(messages[0].Data, binary.NativeEndian, &timestamp); err == nil {
 			came = came.Add(-came.Sub(time.Unix(timestamp.Unix()))) // keeps the monotonic reading
 		}
+	}
+	// A hang-up joins the unread bytes before it, and gives them its own timestamp. The kernel also knows when data last came.
+	if state := socket.Inspect(c.Conn.(*net.TCPConn)); state.HungUp && state.Quiet > 0 {
+		came = clock.Sooner(came, time.Now().Add(-state.Quiet))
 	}
 	c.call.Load().arrived.Store(&came)
 	return n, nil
