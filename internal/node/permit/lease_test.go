@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidewater/internal/node/port/arrival"
+	"tidewater/internal/node/port/delivery"
+	"tidewater/internal/search/ask"
 	"tidewater/internal/search/planner"
 )
 
@@ -19,5 +21,14 @@ func TestOnlyASearchThatAWriteHasLeftNoTimeGetsItsDeadlineAnew(t *testing.T) {
 		if req.Deadline.Round(time.Minute).Minutes() != c.left {
 			t.Errorf("%v minutes after it came, and %v after a write, a search has %v", c.whole, c.wrote, req.Deadline)
 		}
+	}
+}
+
+// An owner that restarts holds deletes back for heldOverRestart. A search that took all of that would have its reply reset.
+func TestTheLongestSearchOfARemoteClientLeavesItsReplyTimeToArrive(t *testing.T) {
+	req := planner.Request{Deadline: ask.MaxDeadline}
+	(&Lease{far: new(delivery.Writer)}).Start(arrival.Receipt{Whole: time.Now()}, &req)
+	if left := heldOverRestart - req.Deadline; left < 2*time.Second {
+		t.Errorf("the reply has %v", left)
 	}
 }
