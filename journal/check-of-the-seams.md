@@ -9,7 +9,7 @@ No acknowledged write was lost, no match was wrongly left out, and no coverage w
 
 | Checker | Runs |
 | --- | --- |
-| [The project's](history-checker.md), with partitions | 11: 14 mirrored members, seven times with seed 9101; and 10 and 30 mirrored, and twice 30 with changes of the roster, upgraded from 0.3.0. It takes no fewer than 10 |
+| [The project's](history-checker.md), with partitions | 12: 14 mirrored members, eight times with seed 9101; and 10 and 30 mirrored, and twice 30 with changes of the roster, upgraded from 0.3.0. It takes no fewer than 10 |
 | The same, behind [emulated links](test-network.md), with kills and pauses | 3 of 10 mirrored members: `profile,open,healthy,ashore`, `thin` and `thin,cut=2`. A fourth, at `cut=4`, never began: a first bulk took over 3 s to reach its mirror, and was refused |
 | The [outside one](last-check.md), with remote clients | 11 of 3 or 8 members, with and without mirrors, under `manifest`, `anything` and `area`; three of them over TLS |
 | The same, beside 0.3.0 | 4: two upgrades of 8 members one machine at a time, and two of 4 with every mix of old and new planner, owner and mirror |
@@ -20,18 +20,18 @@ The outside checker gained clients whose links go down for 0.2 to 12 s, beside o
 
 | Promise | The project's checker | The outside one | The same, beside 0.3.0 |
 | --- | --- | --- | --- |
-| Saved | 1,312,888, 0 | 2,274,893, 0 | 959,298, 0 |
+| Saved | 1,385,732, 0 | 2,274,893, 0 | 959,298, 0 |
 | A failed write undoes no later one | | 92,406, 0 | 48,751, 0 |
-| Reads go forward | 192,882,926, 0 | 2,318,618, 42 (a) | 987,526, 67 (a) |
-| Deleted | 103,205, 0 | 2,367,299, 1 (b) | 1,008,049, 66 (c) |
-| Of those, or besides: a delete overlaps the reply | 10,800, 4 (d) | 553 held up for over 1 s, 0 | 338, 59 (c) |
-| No false elimination, by `as_of` | 395,958, 0 | 557,993, 0 | 324,237, 0 |
-| The same, with `after` | 74,619, 0 | 87,568, 0 | 38,311, 0 |
-| True coverage | 262,678, 8 (e) | 253,827, 0 | 104,656, 0 |
-| Forward only | 618,500, 0 | 278,225, 0 | 126,780, 0 |
-| On time | 237,984, 600 (f) | 243,912, 87 (f) | 101,077, 58 (f) |
+| Reads go forward | 203,145,968, 0 | 2,318,618, 42 (a) | 987,526, 67 (a) |
+| Deleted | 108,136, 0 | 2,367,299, 1 (b) | 1,008,049, 66 (c) |
+| Of those, or besides: a delete overlaps the reply | 11,712, 4 (d) | 553 held up for over 1 s, 0 | 338, 59 (c) |
+| No false elimination, by `as_of` | 419,884, 0 | 557,993, 0 | 324,237, 0 |
+| The same, with `after` | 78,625, 0 | 87,568, 0 | 38,311, 0 |
+| True coverage | 278,471, 8 (e) | 253,827, 0 | 104,656, 0 |
+| Forward only | 633,487, 0 | 278,225, 0 | 126,780, 0 |
+| On time | 251,619, 626 (f) | 243,912, 87 (f) | 101,077, 58 (f) |
 | An old disk does not answer | 36,834, 0 | 644, 0 | |
-| Heals | 228, 0 | 53, 1 (g) | 24, 0 |
+| Heals | 242, 0 | 53, 1 (g) | 24, 0 |
 
 - (a) The outside checker also counts [the failed write](bugs/failed-write-seen-and-gone.md), which the promise exempts. We traced all but 7, and each had shown a write that was never acknowledged, during a cut.
 - (b) Undecided. The reply's head came before the acknowledgement, and the recorder stood still across that. Later runs asked the kernel when the last byte came, and found none in 1,289,531.
@@ -40,7 +40,7 @@ The outside checker gained clients whose links go down for 0.2 to 12 s, beside o
 - (e) Our own script. In two, it noted a node as down before it sent the signal. In six, the emulator, which slows a machine by signals, woke one that we had paused.
 - (f) Nearly all with 16 to 30 processes and the recorder on one core, or at a machine that the emulator slows. On three cores, seed 9101 had none in 16,885, 30 members none in 20,526,
   and 30 mirrored ones 7 in 18,873, of which the five listed came just after all 60 were upgraded. On one core and six rounds, this release had 196, 114, 105 and 24, and 0.3.0 had 22 in its one run.
-  In three rounds, taken in turn, it was 28 and 3 against 37 and 3. That does not settle whether a starved start has become worse.
+  In three rounds, taken in turn, it was 28, 3 and 26 against 3, 37 and 14. That does not settle whether a starved start has become worse.
 - (g) A copied folder under `anything` waited for `vouch`, as documented. That run also fails the checker's rules for an alliance with no fault.
 
 Three writes took 5.4 to 6.8 s to be refused, and one delete at a node of 0.3.0 took 18.6 s. Earlier checks saw both kinds.
