@@ -113,6 +113,7 @@ The code of the options that lost is in [experiments](../experiments), where eac
 | [planted-faults](planted-faults.md) | Breaking the product to see that a test fails, and a second look at changed fault tests |
 | [measuring](measuring.md) | The corpus, the oracle and the driver |
 | [field](field.md) | A yardstick with the traits of real collections |
+| [timer-and-releases-at-scale](timer-and-releases-at-scale.md) | What stopping the lookout's timer and lazy releases gain among 1,000 nodes |
 | [rate](rate.md) | 1,000 nodes on `field`: every run, old and new |
 | [baseline](baseline.md) | The baseline, and the gain on it |
 | [standard-corpus](standard-corpus.md) | The figures of 0.2.0, on the kinder corpus |

@@ -1,5 +1,16 @@
 # Checks side by side, and tests of whole nodes
 
+## A short run and a long one
+
+The run grew to 29 minutes, of which about 24 played the same 32,000 seeds each time. A fixed seed finds a bug once, so the short run now plays 500 of each kind, and `.ci/deep/run` plays new ones.
+It also took the three overloads of 1,000 members (12 minutes for the first), the seeds that once failed, and the known race that had to show within three tries.
+[All 208 planted faults](planted-faults.md) are still caught by the short run.
+
+The first whole run took 937 s. Its longest lane was the race detector's, at 680 s on 8 cores with the known issues after it, so that lane now has 10 cores to itself, and its slowest packages go first.
+The upgrade's load used to last 100 s whatever the restarts took. It now ends 50 s after the last, and one upgrade starts from a real build of 0.3.0.
+
+The first fuzzing of all 52 targets, for 45 s each, found no fault in the product. One target's own set-up lacked a callback, and twice Go reported the end of its own time as a failure.
+
 ## From 21 minutes to about 8
 
 `.ci/run` ran twelve steps in turn. Their CPU times show that the machine was mostly idle: about 6,400 CPU seconds with a cold build cache, which is 200 s of 32 cores.
