@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -59,8 +60,13 @@ func trickle(t *testing.T, pauses ...time.Duration) Client {
 	const reply = `{"coverage":{"status":"complete"}}`
 	httpClient.Transport = &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
 		near, far := net.Pipe()
-		go func() { _, _ = io.Copy(io.Discard, far) }()
 		go func() {
+			request, err := http.ReadRequest(bufio.NewReader(far))
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			_, _ = io.Copy(io.Discard, request.Body)
 			for i, pause := range pauses {
 				if time.Sleep(pause); i == 0 {
 					fmt.Fprintf(far, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n", len(reply))
