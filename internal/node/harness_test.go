@@ -204,7 +204,7 @@ func (l carrier) Path(to wire.MachineID) wire.Path {
 	if all := l.machine.alliance.machines; int(to) >= len(all) || all[to].running.Load() == nil {
 		return wire.Path{State: wire.Down}
 	}
-	return wire.Path{State: wire.Up, RTT: 2 * oneWay}
+	return wire.Path{State: wire.Up, Offers: wire.Offered, RTT: 2 * oneWay}
 }
 
 // Run hands over messages on several goroutines, and so out of order. It spoils each body afterwards, as a real mesh would.

@@ -314,4 +314,6 @@ func (l loopback) Carry(to wire.MachineID, kind wire.Kind, body []byte) bool {
 	return l.member.Receive(wire.ReturnAddress{Machine: to}, kind, body) == nil
 }
 
-func (loopback) Path(wire.MachineID) wire.Path { return wire.Path{State: wire.Up} }
+func (loopback) Path(wire.MachineID) wire.Path {
+	return wire.Path{State: wire.Up, Offers: wire.Offered}
+}

@@ -228,7 +228,7 @@ func (p *process) part(member *roster.Member, wait time.Duration) {
 // Path implements wire.Carrier.
 func (p *process) Path(to wire.MachineID) wire.Path {
 	w, peer := p.node.world, p.machineAt(to)
-	link := wire.Path{State: wire.Up, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
+	link := wire.Path{State: wire.Up, Offers: wire.Offered, RTT: 2*w.delay(p.node, peer) + w.Weather.Jitter}
 	if peer.process == nil && w.now-peer.stoppedAt > noticeAfter {
 		link.State = wire.Down
 	}

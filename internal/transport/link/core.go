@@ -167,7 +167,7 @@ func (m *Core) Path(to wire.MachineID) wire.Path {
 		return wire.Path{State: wire.Down}
 	}
 	state := l.state()
-	return wire.Path{State: state, RTT: l.roundTrip(), Unsupported: state != wire.Up && l.unsupported.Load()}
+	return wire.Path{State: state, RTT: l.roundTrip(), Offers: wire.Offers(l.offers.Load()), Unsupported: state != wire.Up && l.unsupported.Load()}
 }
 
 func (m *Core) linkTo(id wire.MachineID) *link {

@@ -29,12 +29,12 @@ const (
 )
 
 var lanes = [...]uint8{
-	wire.Gossip: controlLane, wire.Witness: controlLane,
+	wire.Gossip: controlLane, wire.Witness: controlLane, wire.Register: controlLane,
 	wire.Ask: searchLane, wire.Answer: searchLane,
 	wire.Bulk: bulkLane,
 }
 
-func knownKind(kind wire.Kind) bool { return kind >= wire.Gossip && kind <= wire.Bulk }
+func knownKind(kind wire.Kind) bool { return kind >= wire.Gossip && kind <= wire.LastKind }
 
 // laneOf also gives the lanes of kinds that later releases add, so that their frames can be read and dropped.
 func laneOf(kind wire.Kind) uint8 {

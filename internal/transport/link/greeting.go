@@ -23,6 +23,7 @@ type greeting struct {
 	process, ticket uint64
 	roster          uint64 // in an acceptor's refusal, the version of its roster
 	parting         string // in a removed node's greeting; see parting.go
+	offers          wire.Offers
 }
 
 const (
@@ -35,9 +36,12 @@ const (
 const (
 	tagRoster  = 5*wire.Field | wire.Number
 	tagParting = 6*wire.Field | wire.Blob
+	tagOffers  = 7*wire.Field | wire.Number
 )
 
-func (m *Core) nextGreeting() greeting { return greeting{process: m.process, ticket: m.tickets.Add(1)} }
+func (m *Core) nextGreeting() greeting {
+	return greeting{process: m.process, ticket: m.tickets.Add(1), offers: wire.Offered}
+}
 
 func (c *Conn) greet(g greeting) {
 	c.link.mu.Lock()
@@ -53,6 +57,7 @@ func (g greeting) encode(speaks versions) []byte {
 	b = wire.AppendUint(b, tagOldest, speaks.oldest)
 	b = wire.AppendUint(b, tagNewest, speaks.newest)
 	b = wire.AppendUint(b, tagRoster, g.roster)
+	b = wire.AppendUint(b, tagOffers, g.offers)
 	if g.parting != "" {
 		b = wire.AppendBlob(b, tagParting, []byte(g.parting))
 	}
@@ -79,6 +84,8 @@ func (c *Conn) readGreeting(b []byte) error {
 			c.peer.roster = f.Uint()
 		case tagParting:
 			c.peer.parting = string(f.Blob())
+		case tagOffers:
+			c.peer.offers = wire.Offers(f.Uint())
 		default:
 			f.Unknown()
 		}

@@ -26,6 +26,7 @@ type link struct {
 	// status and rtt are written under mu, and read without it.
 	status atomic.Uint32
 	rtt    atomic.Int64
+	offers atomic.Uint32
 	// unsupported says that the last handshake found no version that both ends speak.
 	unsupported atomic.Bool
 	// readFrom is the time until which the connection is left unread, or zero.
@@ -74,6 +75,7 @@ func (l *link) installLocked(c *Conn) {
 	c.endHandshake()
 	l.conn, c.handshake = c, nil
 	l.connections++
+	l.offers.Store(uint32(c.peer.offers))
 	l.status.Store(uint32(wire.Up))
 	l.rtt.Store(int64(c.stream.RoundTrip()))
 	l.core.connected.Add(1)

@@ -84,7 +84,12 @@ func (m *Core) Request(r wire.Request, body []byte) bool {
 
 // Reply is like Send, but uses datagrams if its request did.
 func (m *Core) Reply(to wire.ReturnAddress, purpose wire.Purpose, body []byte) bool {
-	return m.send(to.Machine, message{kind: purpose.ReplyKind(), use: replyUse(purpose), role: isReply, name: to.Exchange, body: body})
+	for letter := range to.Split(body) {
+		if !m.send(to.Machine, message{kind: purpose.ReplyKind(), use: replyUse(purpose), role: isReply, name: to.Exchange, body: letter}) {
+			return false
+		}
+	}
+	return true
 }
 
 // Abandon drops a request that is still waiting for its first frame. One that has left as a datagram is chased like

@@ -18,7 +18,7 @@ type Stats struct {
 	// Sent lists the purposes for which anything has been sent.
 	Sent []Traffic
 	// Received counts messages, by wire.Kind.
-	Received [wire.Bulk + 1]uint64
+	Received [wire.LastKind + 1]uint64
 	// Dropped counts the messages that Send refused.
 	Dropped uint64
 	// Connected counts connections made, and Crossed the ones given up for the peer's own dial.
@@ -36,7 +36,7 @@ type Stats struct {
 type counters struct {
 	sent                                                          traffic
 	queued, assembling                                            atomic.Int64
-	received                                                      [wire.Bulk + 1]atomic.Uint64
+	received                                                      [wire.LastKind + 1]atomic.Uint64
 	dropped, connected, crossed, failedDials, refused, violations atomic.Uint64
 	exchanged, chased, lost                                       atomic.Uint64
 }

@@ -17,7 +17,12 @@ func (o over) Request(r Request, body []byte) bool            { return o.Carry(r
 func (over) Abandon(Request)                                  {}
 
 func (o over) Reply(to ReturnAddress, p Purpose, body []byte) bool {
-	return o.Carry(to.Machine, p.ReplyKind(), body)
+	for letter := range to.Split(body) {
+		if !o.Carry(to.Machine, p.ReplyKind(), letter) {
+			return false
+		}
+	}
+	return true
 }
 
 // Nowhere returns a Net on which every machine is down.

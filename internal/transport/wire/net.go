@@ -2,7 +2,10 @@
 // machines are, the kinds of message, and the means to encode and send one.
 package wire
 
-import "time"
+import (
+	"iter"
+	"time"
+)
 
 // MaxBody is the largest message that a link carries.
 const MaxBody = 64 << 20
@@ -21,7 +24,7 @@ type Net interface {
 	Reply(to ReturnAddress, purpose Purpose, body []byte) bool
 	// Abandon says that a request is no longer wanted. It is dropped if it has not begun to leave. Within is ignored.
 	Abandon(r Request)
-	// Path reports what is known of the way to a machine.
+	// Path reports what is known of the way to a machine. For this machine it gives Rate, Used, Offers and OutboundOnly.
 	Path(to MachineID) Path
 }
 
@@ -40,22 +43,35 @@ type ReturnAddress struct {
 	Machine MachineID
 	// Exchange is the network's name for the request. With zero, a reply travels like any other message.
 	Exchange uint64
+	// Letters is set by InLetters.
+	Letters bool
 }
 
-// Path is a hint for choosing peers. Nothing may rest on it for safety.
-type Path struct {
-	State LinkState
-	RTT   time.Duration // smoothed; zero until measured
-	// Unsupported says that the link is Down because the two releases share no version of it.
-	Unsupported bool
-}
-
-// LinkState says whether messages are likely to get through.
-type LinkState uint8
-
-// The states of a link.
+// A reply in letters has at most MaxLetters. They go as datagrams if none is longer than MaxLetter, and otherwise on the stream.
 const (
-	Cold LinkState = iota // no connection yet; a message causes a dial
-	Up                    // connected
-	Down                  // the last dial failed, or the peer stopped responding
+	MaxLetter  = 1200
+	MaxLetters = 256
 )
+
+// InLetters returns the address for a reply that is several letters, each of which can be used without the others.
+// Its body is one letter or more, each written by AppendBytes. The asker gets each as a message of its own, at most once and in any
+// order, as soon as it arrives. Those that are lost are sent again until the request's deadline.
+func (a ReturnAddress) InLetters() ReturnAddress {
+	a.Letters = true
+	return a
+}
+
+// Split returns the messages that the asker gets of a reply to this address.
+func (a ReturnAddress) Split(body []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if !a.Letters {
+			yield(body)
+			return
+		}
+		for r := NewReader(body); r.Len() > 0; {
+			if letter := r.Bytes(); r.Err() != nil || !yield(letter) {
+				return
+			}
+		}
+	}
+}

@@ -6,11 +6,15 @@ type Kind uint8
 
 // The kinds of message.
 const (
-	Gossip  Kind = iota + 1 // heads, beats, rosters and their repair
-	Witness                 // pledges, write sequences and recovery
-	Ask                     // a planner's request to an owner or a keeper
-	Answer                  // the reply to an Ask
-	Bulk                    // manifest parts and filter layers, pulled by digest
+	Gossip   Kind = iota + 1 // heads, beats, rosters and their repair
+	Witness                  // pledges, write sequences and recovery
+	Ask                      // a planner's request to an owner or a keeper
+	Answer                   // the reply to an Ask
+	Bulk                     // manifest parts and filter layers, pulled by digest
+	Register                 // which of an archive's machines leads, and how far its log is acknowledged
+
+	// LastKind is the highest.
+	LastKind = Register
 )
 
 // Purpose says what a message is for, more finely than its kind. It is known only to the sender, whose network counts by it.
@@ -28,6 +32,7 @@ const (
 	ForProbe                   // a keeper's proofs
 	ForStats                   // the frequencies of words
 	ForRelease                 // the end of an ask, or of the hold on its records
+	ForRegister                // all of that protocol
 
 	// Purposes is how many there are.
 	Purposes
@@ -40,6 +45,7 @@ var purposes = [Purposes]struct {
 	ForGossip: {"gossip", Gossip}, ForManifest: {"manifest", Bulk}, ForLayer: {"layer", Bulk},
 	ForWitness: {"witness", Witness}, ForAddendum: {"addendum", Witness},
 	ForAsk: {"ask", Ask}, ForPiece: {"piece", Ask}, ForProbe: {"probe", Ask}, ForStats: {"stats", Ask}, ForRelease: {"release", Ask},
+	ForRegister: {"register", Register},
 }
 
 func (p Purpose) String() string { return purposes[p].name }

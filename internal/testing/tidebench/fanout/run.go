@@ -110,7 +110,7 @@ type letter struct {
 var roundTrips = [3][3]time.Duration{{1, 80, 200}, {80, 1, 140}, {200, 140, 1}}
 
 func (w *network) Path(to wire.MachineID) wire.Path {
-	link := wire.Path{State: wire.Up, RTT: time.Millisecond}
+	link := wire.Path{State: wire.Up, Offers: wire.Offered, RTT: time.Millisecond}
 	if w.Sites {
 		link.RTT *= roundTrips[w.self%3][to.Member()%3]
 	}

@@ -1,0 +1,77 @@
+package wire
+
+import "time"
+
+// Path is a hint for choosing peers. Nothing may rest on it for safety.
+type Path struct {
+	RTT time.Duration // smoothed; zero until measured
+	// Rate is the bytes a second that the machine's uplink carries, as it has found or its operator has capped.
+	// It is zero if the machine has not said, or has met no limit.
+	Rate uint32
+	// Offers is what the machine's last greeting said that it can do. It is zero before the first, and for a member of 0.3.0.
+	Offers Offers
+	// Used is the percentage of Rate that the machine has lately sent.
+	Used  uint8
+	State LinkState
+	// Unsupported says that the link is Down because the two releases share no version of it.
+	Unsupported bool
+	// Relayed says that the connection passes through a third member. RTT includes the detour.
+	Relayed bool
+	// OutboundOnly says that the machine cannot be dialled.
+	OutboundOnly bool
+}
+
+// LinkState says whether messages are likely to get through.
+type LinkState uint8
+
+// The states of a link.
+const (
+	Cold LinkState = iota // no connection yet; a message causes a dial
+	Up                    // connected
+	Down                  // the last dial failed, or the peer stopped responding
+)
+
+// Grade says how well a machine's line suits work for others, such as witnessing, keeping and passing on gossip. Lower is better.
+type Grade uint8
+
+// The grades. A machine of which nothing is known is Good.
+const (
+	Good Grade = iota
+	Fair       // it cannot be dialled, so some members reach it only through a relay
+	Poor       // its uplink is under PoorRate
+)
+
+// PoorRate is 16 Mbit/s, in bytes a second.
+const PoorRate = 2_000_000
+
+// Grade returns that of the machine at the far end.
+func (p Path) Grade() Grade {
+	switch {
+	case p.Rate != 0 && p.Rate < PoorRate:
+		return Poor
+	case p.OutboundOnly || p.Relayed:
+		return Fair
+	}
+	return Good
+}
+
+// Offers is a set of things that a machine can do. Its greeting carries them, so a released bit never changes its meaning.
+type Offers uint32
+
+// The offers.
+const (
+	OffersRetries           Offers = 1 << iota // takes retries by datagram
+	OffersCircuits                             // accepts connections through a relay
+	OffersRelay                                // relays for others
+	OffersRegister                             // speaks the register's protocol
+	OffersHeads                                // reads the short heads, their edits and the short beats
+	OffersTiers                                // keeps tiers, and proves from them
+	OffersPackedOutlines                       // reads an ask whose outline is packed
+	OffersCompressedRecords                    // reads a reply whose records are compressed
+)
+
+// Offered is what every machine of this build offers above the link, which adds its own.
+const Offered Offers = 0
+
+// Has reports whether o includes all of wanted.
+func (o Offers) Has(wanted Offers) bool { return o&wanted == wanted }
