@@ -42,6 +42,14 @@ func (m *Member) Addr() string { return m.machine(nodeOrdinal).Addr() }
 // Mirror returns the member's mirror, if it has one.
 func (m *Member) Mirror() Machine { return m.machine(mirrorOrdinal) }
 
+// MachineKey returns the key of the member's machine with an ordinal, or nil if it has none.
+func (m *Member) MachineKey(ordinal int) ed25519.PublicKey {
+	if ordinal == nodeOrdinal {
+		return m.Key
+	}
+	return m.machine(ordinal).Key
+}
+
 func (m *Member) machine(ordinal int) Machine {
 	for _, machine := range m.Machines {
 		if machine.ID.Ordinal() == ordinal {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/membership/roster"
 	"tidewater/internal/storage/commitlog"
 	"tidewater/internal/storage/vfs"
 	"tidewater/internal/summary/manifest"
@@ -262,7 +263,7 @@ func (w *Witness) openAddenda() (whole bool, err error) {
 			if c.position.outranks(d.Stamps[progress]) && w.wasSigned(c.position, progress, member.Key) {
 				d.Stamps[progress] = c.position
 			}
-			if id == d.Owner && (w.roster.Forks() == 0 || w.signedBy(member.Key, c.manifest)) {
+			if id == d.Owner && (w.roster.Forks() == 0 || w.signedBy(member, c.manifest)) {
 				d.manifest = c.manifest
 			}
 		}
@@ -271,7 +272,7 @@ func (w *Witness) openAddenda() (whole bool, err error) {
 	return !damaged && generation >= w.mark.logged, nil
 }
 
-func (w *Witness) signedBy(key []byte, m *manifest.Manifest) bool {
-	_, err := manifest.Verify(m.Bytes(), key, w.roster.Alliance())
+func (w *Witness) signedBy(owner *roster.Member, m *manifest.Manifest) bool {
+	_, err := manifest.Verify(m.Bytes(), owner, w.roster.Alliance())
 	return err == nil
 }

@@ -156,7 +156,7 @@ func (r *rounds) tend(now clock.Instant, own *pledge.Pledge, watching bool) (due
 			if !h.current && h.owes && h.retry > 0 && h.wholeTo != h.nonce {
 				h.base = nil
 			}
-			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest.Head) || r.manifest.DropsAName(h.base) ||
+			if urgent || h.base != r.manifest && (!h.base.SameFolds(r.manifest) || r.manifest.DropsAName(h.base) ||
 				r.w.bringsStewards(h.base, r.manifest) || now.Mono >= h.sentAt+refreshAfter) {
 				r.send(now, h)
 				h.retry = min(max(2*h.retry, retryFirst), watchEvery)

@@ -147,7 +147,7 @@ func (w *Witness) mayBeRunning(now clock.Instant, d *ward) bool {
 // list vouches for a silent ward's highest edition, and gossips it unless a later one is known.
 func (w *Witness) list(d *ward, member *roster.Member) {
 	d.listed, w.wardship.change = true, w.wardship.change || !d.listed
-	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member.Key, d.manifest) {
+	if (d.viewed == nil || d.viewed.Edition().Before(d.manifest.Edition())) && w.signedBy(member, d.manifest) {
 		w.wardship.relays = append(w.wardship.relays, d.manifest)
 	}
 }

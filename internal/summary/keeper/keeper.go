@@ -65,7 +65,7 @@ type copyOf struct {
 
 // owner is the keeper's account of one other member.
 type owner struct {
-	head *manifest.Head // of its manifest in the view, which lists these layers:
+	head *manifest.Manifest // in the view, which lists these layers:
 	// those that are this node's group's to keep, and the others that this node may keep.
 	duties, others      []manifest.ListedLayer
 	dutySize, otherSize int64

@@ -15,7 +15,7 @@ func (k *Keeper) relist(id wire.NodeID) {
 	before := *o
 	o.head, o.duties, o.others, o.dutySize, o.otherSize = nil, nil, nil, 0, 0
 	if m := k.manifest(id); m != nil && id != k.cfg.Self {
-		o.head = m.Head
+		o.head = m
 		for l := range m.Layers {
 			switch {
 			case manifest.SliceGroup(id, l.Slice, k.groups) == k.group:

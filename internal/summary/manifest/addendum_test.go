@@ -1,6 +1,8 @@
 package manifest_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"testing"
@@ -28,7 +30,7 @@ func TestAddendaCoverEachWriteAndUseUpNoVersion(t *testing.T) {
 		word := fmt.Sprint("word", i)
 		o.write(titled(word))
 		next := must(o.Addendum(o.now))
-		head, delta := must(manifest.Verify(next.Bytes(), publicKey, roster.Digest{})), next.AppendSince(nil, held)
+		head, delta := must(manifest.Verify(next.Bytes(), member, roster.Digest{})), next.AppendSince(nil, held)
 		if !held.Edition().Before(next.Edition()) || next.Version != version.Version || len(delta) > 100 {
 			t.Fatalf("%v follows %v, with a delta of %d bytes", next.Edition(), held.Edition(), len(delta))
 		}
@@ -42,8 +44,8 @@ func TestAddendaCoverEachWriteAndUseUpNoVersion(t *testing.T) {
 
 	// The next version's update starts from the last version. On an addendum it may not fit, but it is no forgery.
 	next := o.settle()
-	must(manifest.Assemble(next.Head, version, next.AppendUpdate(nil)))
-	if _, err := manifest.Assemble(next.Head, held, next.AppendUpdate(nil)); !next.Follows(version.Head) || err != nil && !errors.Is(err, manifest.ErrMissing) {
+	must(manifest.Assemble(next.Head, version, next.AppendSince(nil, version)))
+	if _, err := manifest.Assemble(next.Head, held, next.AppendSince(nil, version)); next.Version != version.Version+1 || err != nil && !errors.Is(err, manifest.ErrMissing) {
 		t.Errorf("version %d after %d: %v", next.Version, version.Version, err)
 	}
 }
@@ -56,5 +58,43 @@ func TestAVersionGetsNoBeatAfterItsAddendum(t *testing.T) {
 	addendum := must(o.Addendum(o.now))
 	if after := o.run(4 * time.Second).Manifest; addendum.Addendum != 1 || !addendum.Edition().Before(after.Edition()) {
 		t.Errorf("%v is released after %v, which witnesses may have gossiped", after.Edition(), addendum.Edition())
+	}
+}
+
+func TestEachTailIsAnAddendumWithItsPosition(t *testing.T) {
+	o := newOwner()
+	for i, position := range []string{"first", "second"} {
+		head := must(manifest.Verify(must(o.Tail(o.now, []byte(position))).Bytes(), member, roster.Digest{}))
+		if string(head.Position) != position || head.Addendum != uint32(i+1) {
+			t.Errorf("addendum %d has the position %q", head.Addendum, head.Position)
+		}
+	}
+	if _, err := o.Tail(o.now, make([]byte, manifest.MaxPosition+1)); err == nil {
+		t.Error("a position may be of any length")
+	}
+}
+
+func TestAHeadIsAcceptedUnderTheKeyOfTheMachineThatItNames(t *testing.T) {
+	second := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{2}, ed25519.SeedSize))
+	mirrored := *member
+	mirrored.Machines = []roster.Machine{{ID: member.ID.Machine(1), Key: second.Public().(ed25519.PublicKey)}}
+	for name, c := range map[string]struct {
+		key     ed25519.PrivateKey
+		ordinal int
+		owner   *roster.Member
+		want    error
+	}{
+		"the second machine":      {second, 1, &mirrored, nil},
+		"one that was dropped":    {second, 1, member, manifest.ErrForged},
+		"the second as the first": {second, 0, &mirrored, manifest.ErrForged},
+		"the first as the second": {testKey, 1, &mirrored, manifest.ErrForged},
+	} {
+		o := newOwner()
+		o.cfg.Key, o.cfg.Ordinal = c.key, c.ordinal
+		o.open(2)
+		head, err := manifest.Verify(o.settle().Bytes(), c.owner, roster.Digest{})
+		if !errors.Is(err, c.want) || err == nil && (head.Machine != 1 || head.ReleasedCanCheck()) {
+			t.Errorf("%s: %+v, %v", name, head, err)
+		}
 	}
 }

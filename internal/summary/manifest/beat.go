@@ -3,8 +3,6 @@ package manifest
 import (
 	"fmt"
 	"time"
-
-	"tidewater/internal/summary/manifest/filter"
 )
 
 const (
@@ -22,7 +20,7 @@ const (
 // before the time of Index. Index 0 stands for the head itself.
 type Beat struct {
 	Index uint32
-	Link  Digest // hashing it Index times gives the head's anchor
+	Link  partDigest // hashing it Index times gives the head's anchor
 }
 
 // FirstBeat returns the beat that signing the head amounts to.
@@ -51,9 +49,9 @@ func (b Beat) Check(later Beat) error {
 }
 
 // walk goes the given number of steps toward a chain's anchor.
-func walk(link Digest, steps uint32) Digest {
+func walk(link partDigest, steps uint32) partDigest {
 	for range steps {
-		link = filter.Sum(link[:])
+		link = sumOf(link[:])
 	}
 	return link
 }

@@ -38,9 +38,9 @@ func BenchmarkApplyUpdate(b *testing.B) {
 	o, before := harbour()
 	o.write(notes("fresh", 30))
 	m := o.run(0).Manifest
-	update := m.AppendUpdate(nil)
+	update := m.AppendSince(nil, before)
 	b.ReportAllocs()
 	for b.Loop() {
-		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), publicKey, roster.Digest{})), before, update))
+		must(manifest.Assemble(must(manifest.Verify(m.Bytes(), member, roster.Digest{})), before, update))
 	}
 }

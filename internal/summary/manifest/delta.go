@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 
-	"tidewater/internal/summary/manifest/filter"
 	"tidewater/internal/transport/wire"
 )
 
@@ -54,18 +53,18 @@ func assemble(h *Head, prev *Manifest, delta []byte) (*Manifest, error) {
 	m.Head, m.parts = h, make([]part, len(h.parts))
 	for i, ref := range h.parts {
 		had, kept := prev.held(ref.tag), int(ref.size)-len(ends[i])
-		if h.samePart(prev.Head, ref.tag) {
+		if was := prev.ref(ref.tag); was.digest == ref.digest && was.size == ref.size {
 			m.parts[i] = had
 			continue
 		}
 		if kept > len(had.bytes) {
 			return nil, ErrMissing
 		}
-		var digest Digest
+		var digest partDigest
 		if m.parts[i], digest = had.extend(kept, ends[i]); digest == ref.digest {
 			continue
 		}
-		if kept == 0 || h.Follows(prev.Head) && len(ends[i]) >= int(ref.added) {
+		if kept == 0 || h.follows(prev.Head) && len(ends[i]) >= int(ref.added) {
 			return nil, fmt.Errorf("part %d: %w", ref.tag/wire.Field, ErrForged)
 		}
 		return nil, ErrMissing
@@ -78,22 +77,6 @@ func appendEnd(delta []byte, tag wire.Tag, end []byte) []byte {
 		return delta
 	}
 	return wire.AppendBlob(delta, tag, end)
-}
-
-// AppendUpdate appends the delta from the last version gossiped before m.
-func (m *Manifest) AppendUpdate(dst []byte) []byte {
-	for i, ref := range m.Head.parts {
-		dst = appendEnd(dst, ref.tag, m.parts[i].bytes[ref.size-ref.added:])
-	}
-	return dst
-}
-
-// UpdateSize returns about the bytes that AppendUpdate appends.
-func (m *Manifest) UpdateSize() (size int) {
-	for _, ref := range m.Head.parts {
-		size += int(ref.added)
-	}
-	return size
 }
 
 // AppendHave describes the version held, which may be nil, for [Manifest.AppendDelta].
@@ -115,13 +98,13 @@ func (m *Manifest) AppendDelta(dst, have []byte) ([]byte, error) {
 	f := wire.NewFields(have)
 	for last := wire.Tag(0); f.Next(); last = f.Tag {
 		r := wire.NewReader(f.Blob())
-		size, theirs := r.Int(maxPartBytes), r.Take(len(Digest{}))
+		size, theirs := r.Int(maxPartBytes), r.Take(len(partDigest{}))
 		if r.Done() != nil || f.Tag <= last {
 			f.Fail()
 		} else if i := m.find(f.Tag); i >= 0 && size <= len(m.parts[i].bytes) {
 			ours := m.Head.parts[i].digest
 			if size < len(m.parts[i].bytes) {
-				ours = filter.Sum(m.parts[i].bytes[:size])
+				ours = sumOf(m.parts[i].bytes[:size])
 			}
 			if bytes.Equal(theirs, ours[:]) {
 				shared[i] = size
@@ -152,7 +135,7 @@ func (h *Head) describe(prev *Manifest, contents []content) (delta []byte) {
 		had, digest := prev.part(c.tag), prev.ref(c.tag).digest
 		added := c.bytes[sharedLen(c.bytes, had):]
 		if len(added) > 0 || len(had) != len(c.bytes) {
-			digest = filter.Sum(c.bytes)
+			digest = sumOf(c.bytes)
 		}
 		h.parts = append(h.parts, partRef{digest: digest, tag: c.tag, size: uint32(len(c.bytes)), added: uint32(len(added))})
 		delta = appendEnd(delta, c.tag, added)

@@ -18,7 +18,7 @@ import (
 	"tidewater/internal/transport/wire"
 )
 
-var publicKey = testKey.Public().(ed25519.PublicKey)
+var member = &roster.Member{ID: 7, Key: testKey.Public().(ed25519.PublicKey)}
 
 // spoiled yields b with each byte changed, cut at each length, and with a byte more.
 func spoiled(b []byte) iter.Seq[[]byte] {
@@ -40,12 +40,12 @@ func TestAlteredHeadsAreRefused(t *testing.T) {
 		t.Errorf("peeked member %d, version %d, %v", owner, version, err)
 	}
 	for signed := range spoiled(m.Bytes()) {
-		if _, err := manifest.Verify(signed, publicKey, roster.Digest{}); err == nil {
+		if _, err := manifest.Verify(signed, member, roster.Digest{}); err == nil {
 			t.Fatalf("accepted %x", signed)
 		}
 	}
 	other := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize)).Public().(ed25519.PublicKey)
-	if _, err := manifest.Verify(m.Bytes(), other, roster.Digest{}); !errors.Is(err, manifest.ErrForged) {
+	if _, err := manifest.Verify(m.Bytes(), &roster.Member{ID: 7, Key: other}, roster.Digest{}); !errors.Is(err, manifest.ErrForged) {
 		t.Errorf("under another key: %v", err)
 	}
 }
@@ -57,7 +57,7 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 	for _, c := range []struct {
 		prev  *manifest.Manifest
 		delta []byte
-	}{{before, m.AppendUpdate(nil)}, {nil, must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))}} {
+	}{{before, m.AppendSince(nil, before)}, {nil, must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))}} {
 		for delta := range spoiled(c.delta) {
 			if _, err := manifest.Assemble(m.Head, c.prev, delta); err == nil {
 				t.Fatalf("accepted %x", delta)
@@ -67,12 +67,12 @@ func TestAlteredDeltasAreRefused(t *testing.T) {
 			t.Error("the refused deltas spoiled the true one")
 		}
 	}
-	delta := m.AppendUpdate(nil)
+	delta := m.AppendSince(nil, before)
 	delta[len(delta)-1]++
 	if _, err := manifest.Assemble(m.Head, before, delta); !errors.Is(err, manifest.ErrForged) {
 		t.Errorf("an altered word: %v", err)
 	}
-	if _, err := manifest.Assemble(m.Head, nil, m.AppendUpdate(nil)); !errors.Is(err, manifest.ErrMissing) {
+	if _, err := manifest.Assemble(m.Head, nil, m.AppendSince(nil, before)); !errors.Is(err, manifest.ErrMissing) {
 		t.Errorf("an update with nothing under it: %v", err)
 	}
 	if !ruledOut(t, textQuery("kelp"), before, o) {
@@ -189,7 +189,7 @@ func FuzzVerify(f *testing.F) {
 	_, m := harbour()
 	mutate.Add(f, m.Bytes())
 	f.Fuzz(func(t *testing.T, signed []byte) {
-		if _, err := manifest.Verify(signed, publicKey, roster.Digest{}); err == nil && !bytes.Equal(signed, m.Bytes()) {
+		if _, err := manifest.Verify(signed, member, roster.Digest{}); err == nil && !bytes.Equal(signed, m.Bytes()) {
 			t.Errorf("accepted %x", signed)
 		}
 	})
@@ -199,7 +199,7 @@ func FuzzDeltas(f *testing.F) {
 	o, before := harbour()
 	o.write(notes("more", 10))
 	m := o.settle()
-	mutate.Add(f, m.AppendUpdate(nil))
+	mutate.Add(f, m.AppendSince(nil, before))
 	mutate.Add(f, manifest.AppendHave(nil, before))
 	whole := must(m.AppendDelta(nil, manifest.AppendHave(nil, nil)))
 	f.Fuzz(func(t *testing.T, b []byte) {

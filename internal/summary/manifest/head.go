@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater/internal/membership/roster"
 	"tidewater/internal/model/record"
 	"tidewater/internal/summary"
-	"tidewater/internal/summary/manifest/filter"
 	"tidewater/internal/transport/wire"
 )
 
@@ -22,6 +20,9 @@ var ErrForged = errors.New("not made by its owner")
 
 // MaxHead is the most bytes that a signed head may take.
 const MaxHead = 1024
+
+// MaxPosition is the most bytes of Head.Position.
+const MaxPosition = 128
 
 const (
 	// headDomain keeps a head's signature from passing for any other of the node's.
@@ -42,8 +43,8 @@ func FirstVersion(incarnation uint64) Version { return Version(incarnation << co
 // Incarnation returns the start of the owner in which v was signed.
 func (v Version) Incarnation() uint64 { return uint64(v >> counterBits) }
 
-// Digest names a part or a filter layer by its content.
-type Digest = filter.Digest
+// CapSize is the bytes of Head.Cap.
+const CapSize = 96
 
 // Head is the signed root of one version. It is immutable.
 type Head struct {
@@ -58,6 +59,13 @@ type Head struct {
 	// FirstEra is set if the pledge names a mirror, and is the start of the owner's history as a token would name it.
 	// Only a mirror that answers under a lease can say that it holds that; see witness.NamingPledge.
 	FirstEra Era
+	// Machine is the ordinal of the owner's machine that signed.
+	Machine int
+	// Position is the place in its archive's log that an addendum stands for, as the register encodes it, or nil.
+	Position []byte
+	// Cap is the top of the tree over the owner's tiers, or zero. Stack counts its changes.
+	Stack uint8
+	Cap   [CapSize]byte
 
 	// The versions of the code that read the owner's records: its geometry, times and grid, and its words and keys.
 	placeVersion, wordVersion uint64
@@ -65,8 +73,8 @@ type Head struct {
 	later      bool
 	signedGaps summary.Gaps
 	signedLull lull
-	anchor     Digest    // link 0 of the chain of beats
-	parts      []partRef // those that are not empty, in order of tag
+	anchor     partDigest // link 0 of the chain of beats
+	parts      []partRef  // those that are not empty, in order of tag
 	signed     []byte
 }
 
@@ -80,22 +88,8 @@ func (h *Head) KeepsLeases() bool { return h.wordVersion > 2<<8|5 }
 // Bytes returns the signed head, for relaying. The caller must not change it.
 func (h *Head) Bytes() []byte { return h.signed }
 
-// SameLayers reports whether two versions list the same layers, without reading the lists.
-func (h *Head) SameLayers(other *Head) bool {
-	return h.samePart(other, partFolded) && h.samePart(other, partNext) && h.samePart(other, partFresh)
-}
-
-// SameButPledges reports whether two versions differ in nothing that a search of a live owner depends on.
-func (h *Head) SameButPledges(other *Head) bool {
-	differs := func(a, b *Head) bool {
-		return slices.ContainsFunc(a.parts, func(p partRef) bool {
-			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
-		})
-	}
-	return h.Roster == other.Roster && h.signedGaps == other.signedGaps && h.signedLull == other.signedLull &&
-		h.Version.Incarnation() == other.Version.Incarnation() &&
-		!differs(h, other) && !differs(other, h)
-}
+// ReleasedCanCheck reports whether a member of release 0.3.0 would accept the head. If not, it must not be sent to one.
+func (h *Head) ReleasedCanCheck() bool { return h.Machine == 0 }
 
 // The fields of a head. An Ed25519 signature of headDomain, the alliance and the fields follows them.
 const (
@@ -115,6 +109,11 @@ const (
 	headParts  // for each: tag | size | added | digest (16)
 
 	headEraName, headEraStart = 20 * wire.Field, 21 * wire.Field
+
+	headMachine  = 22*wire.Field | wire.Required
+	headPosition = 23*wire.Field | wire.Blob
+	headStack    = 24 * wire.Field
+	headCap      = 25*wire.Field | wire.Blob
 )
 
 func (h *Head) appendFields(b []byte) []byte {
@@ -131,6 +130,13 @@ func (h *Head) appendFields(b []byte) []byte {
 	b = wire.AppendInt(b, headLullFrom, h.signedLull.from/second)
 	b = wire.AppendUint(b, headLullLength, h.signedLull.seconds)
 	b = wire.AppendUint(wire.AppendUint(b, headEraName, h.FirstEra.Name), headEraStart, h.FirstEra.Start)
+	b = wire.AppendUint(b, headMachine, h.Machine)
+	if h.Position != nil {
+		b = wire.AppendBlob(b, headPosition, h.Position)
+	}
+	if b = wire.AppendUint(b, headStack, h.Stack); h.Cap != [CapSize]byte{} {
+		b = wire.AppendBlob(b, headCap, h.Cap[:])
+	}
 	b = wire.AppendBlob(b, headAnchor, h.anchor[:])
 	return wire.AppendNested(b, headParts, h.appendParts)
 }
@@ -170,9 +176,9 @@ func Peek(signed []byte) (owner wire.NodeID, version Version, err error) {
 	return owner, version, nil
 }
 
-// Verify checks a head against the key of the owner that [Peek] names. A head that
+// Verify checks a head against the key of whichever of its owner's machines it names. A head that
 // the same key signed in another alliance does not pass. Verify copies signed.
-func Verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*Head, error) {
+func Verify(signed []byte, owner *roster.Member, alliance roster.Digest) (*Head, error) {
 	h, err := ReadAuthenticated(signed)
 	if err != nil {
 		return nil, err
@@ -180,7 +186,7 @@ func Verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*Head
 	var buf [len(headDomain) + len(alliance) + MaxHead]byte
 	end := len(signed) - ed25519.SignatureSize
 	// This takes half the standard library's time.
-	if !voi.Verify(voi.PublicKey(key), appendMessage(buf[:0], alliance, signed[:end]), signed[end:]) {
+	if key := owner.MachineKey(h.Machine); key == nil || !voi.Verify(voi.PublicKey(key), appendMessage(buf[:0], alliance, signed[:end]), signed[end:]) {
 		return nil, fmt.Errorf("head of member %d: %w", h.Owner, ErrForged)
 	}
 	return h, nil
@@ -219,6 +225,14 @@ func ReadAuthenticated(signed []byte) (*Head, error) {
 			h.FirstEra.Name = f.Uint()
 		case headEraStart:
 			h.FirstEra.Start = f.Uint()
+		case headMachine:
+			h.Machine = f.Bounded(wire.MaxMachines - 1)
+		case headPosition:
+			h.Position = bytes.Clone(f.Blob())
+		case headStack:
+			h.Stack = uint8(f.Bounded(math.MaxUint8))
+		case headCap:
+			f.Fixed(h.Cap[:])
 		case headAnchor:
 			f.Fixed(h.anchor[:])
 		case headParts:

@@ -23,7 +23,7 @@ type ListedLayer struct {
 }
 
 // HasLayers reports whether m lists any.
-func (m *Manifest) HasLayers() bool { return !m.later && !m.SameLayers(nothing.Head) }
+func (m *Manifest) HasLayers() bool { return !m.later && !m.SameLayers(nothing) }
 
 // Layers yields the layers that keepers should hold between them, but none that could not exist.
 // A new fold is listed a

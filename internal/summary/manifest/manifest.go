@@ -65,10 +65,10 @@ func (m *Manifest) decode(prev *Manifest) error {
 		*m = Manifest{Head: m.Head, parts: m.parts}
 	}
 	m.owner, m.gaps, m.lull, m.Span, m.Box = m.Owner, m.signedGaps, m.signedLull, record.AllTime, geo.World
-	if !m.samePart(prev.Head, partRelease) {
+	if !m.samePart(prev, partRelease) {
 		m.Release = string(m.part(partRelease))
 	}
-	if !m.samePart(prev.Head, partAbout) {
+	if !m.samePart(prev, partAbout) {
 		if m.About = nil; m.part(partAbout) != nil {
 			m.About = new(about.Parse(m.part(partAbout)))
 		}
@@ -83,7 +83,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 		m.gaps |= summary.Anything &^ summary.AnyPlace
 	}
 	for _, tag := range [...]wire.Tag{partPledge, partHeld} {
-		if !m.samePart(prev.Head, tag) && !m.decodePart(tag) {
+		if !m.samePart(prev, tag) && !m.decodePart(tag) {
 			return fmt.Errorf("part %d: %w", tag/wire.Field, wire.ErrMalformed)
 		}
 	}
@@ -91,7 +91,7 @@ func (m *Manifest) decode(prev *Manifest) error {
 	m.open, m.unkeyed, m.tags, m.steps = m.part(partOpen), m.part(partUnkeyed), m.part(partTags), m.part(partSteps)
 	m.properties = m.part(partProperties)
 
-	if !m.samePart(prev.Head, partCells) || !m.samePart(prev.Head, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
+	if !m.samePart(prev, partCells) || !m.samePart(prev, partLog) && !bytes.HasPrefix(m.part(partLog), prev.cells.Log()) {
 		m.cells = cells.NewTable(m.part(partCells))
 	}
 	m.cells.ExtendLog(m.part(partLog))

@@ -9,32 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"tidewater/internal/model/about"
-	"tidewater/internal/model/property"
-	"tidewater/internal/summary"
-	"tidewater/internal/summary/cells"
-	"tidewater/internal/summary/manifest/filter"
 	"tidewater/internal/transport/wire"
-)
-
-// The parts of a manifest. Each changes rarely or only near its end, so a delta is the last bytes of each.
-// A member holds and relays parts that it does not know, and a required one makes the archive match anything.
-const (
-	partPledge = (iota+1)*wire.Field | wire.Blob | wire.Required // the owner's own pledge
-	partHeld                                                     // the pledges that it stores as a witness
-	partCells                                                    // the base of the table of cells
-	partLog                                                      // its log
-	partSteps                                                    // this and the next six are described in cover
-	partTags
-	partFolded
-	partNewest
-	partFresh
-	partOpen
-	partUnkeyed
-	partNext       = (iota+1)*wire.Field | wire.Blob // a folded tier that the next versions will use
-	partRelease                                      // the version of the owner's program
-	partProperties                                   // a census of the archive's properties; see cover
-	partAbout                                        // what the operator says about the archive
 )
 
 const (
@@ -46,44 +21,17 @@ const (
 	maxRelease = 64
 )
 
-// shapeOf returns the size of the items that a part is a list of, and how many it may have.
-func shapeOf(tag wire.Tag) (unit, most int, known bool) {
-	switch tag {
-	case partPledge, partHeld:
-		return 1, 32 << 10, true
-	case partCells:
-		return cells.Size, cells.MaxBase, true
-	case partLog:
-		return cells.Size, cells.MaxLog, true
-	case partSteps:
-		return stepSize, summary.MaxSteps, true
-	case partTags:
-		return filter.ItemSize, 2 * summary.MaxTags, true
-	case partFolded:
-		return tierSize, maxFolded, true
-	case partNewest:
-		return filter.ItemSize, maxNewest, true
-	case partFresh:
-		return tierSize, maxFresh, true
-	case partOpen:
-		return cells.Size, maxOpen, true
-	case partUnkeyed:
-		return cells.Size, maxUnkeyed, true
-	case partNext:
-		return tierSize, 1, true
-	case partProperties:
-		return 1, property.MaxPacked, true
-	case partAbout:
-		return 1, about.MaxSize, true
-	case partRelease:
-		return 1, maxRelease, true
-	}
-	return 1, maxPartBytes, false
+// partDigest is SHA-256 cut to 128 bits.
+type partDigest = [16]byte
+
+func sumOf(b []byte) partDigest {
+	whole := sha256.Sum256(b)
+	return partDigest(whole[:])
 }
 
 // partRef describes one part of a version. The zero partRef stands for an empty part.
 type partRef struct {
-	digest Digest
+	digest partDigest
 	tag    wire.Tag
 	size   uint32
 	added  uint32 // how many of the last bytes the version before did not have
@@ -102,7 +50,7 @@ func (h *Head) appendParts(dst []byte) []byte {
 // readParts returns [wire.ErrUnsupported] if a part is required and unknown.
 func (h *Head) readParts(list []byte) (err error) {
 	r, total, last := wire.NewReader(list), 0, wire.Tag(0)
-	h.parts = make([]partRef, 0, len(list)/(3+len(Digest{})))
+	h.parts = make([]partRef, 0, len(list)/(3+len(partDigest{})))
 	for r.Len() > 0 {
 		p := partRef{tag: wire.Tag(r.Int(math.MaxInt32))}
 		unit, most, known := shapeOf(p.tag)
@@ -137,9 +85,21 @@ func (h *Head) ref(tag wire.Tag) partRef {
 	return partRef{}
 }
 
-func (h *Head) samePart(other *Head, tag wire.Tag) bool {
-	a, b := h.ref(tag), other.ref(tag)
+func (m *Manifest) samePart(other *Manifest, tag wire.Tag) bool {
+	a, b := m.ref(tag), other.ref(tag)
 	return a.digest == b.digest && a.size == b.size
+}
+
+// SameButPledges reports whether two versions differ in nothing that a search of a live owner depends on.
+func (m *Manifest) SameButPledges(other *Manifest) bool {
+	differs := func(a, b *Manifest) bool {
+		return slices.ContainsFunc(a.Head.parts, func(p partRef) bool {
+			return p.tag != partPledge && p.tag != partHeld && !a.samePart(b, p.tag)
+		})
+	}
+	return m.Roster == other.Roster && m.signedGaps == other.signedGaps && m.signedLull == other.signedLull &&
+		m.Version.Incarnation() == other.Version.Incarnation() &&
+		!differs(m, other) && !differs(other, m)
 }
 
 func (m *Manifest) held(tag wire.Tag) part {
@@ -166,7 +126,7 @@ type arrayEnd struct {
 }
 
 // extend returns the first kept bytes of p followed by more, and their digest.
-func (p part) extend(kept int, more []byte) (part, Digest) {
+func (p part) extend(kept int, more []byte) (part, partDigest) {
 	var sum [sha256.Size]byte
 	size := kept + len(more)
 	if e := p.end; e != nil && size <= cap(p.bytes) {
@@ -175,17 +135,17 @@ func (p part) extend(kept int, more []byte) (part, Digest) {
 		if e.used == kept {
 			e.used = size
 			e.hash.Write(more)
-			return part{append(p.bytes[:kept], more...), e}, Digest(e.hash.Sum(sum[:0]))
+			return part{append(p.bytes[:kept], more...), e}, partDigest(e.hash.Sum(sum[:0]))
 		}
 	}
 	if kept < len(p.bytes) || kept < growsFrom {
 		bytes := slices.Concat(p.bytes[:kept], more)
-		return part{bytes: bytes}, filter.Sum(bytes)
+		return part{bytes: bytes}, sumOf(bytes)
 	}
 	// A part that has grown at its end will grow again.
 	next := part{append(append(make([]byte, 0, size+kept/2), p.bytes...), more...), &arrayEnd{used: size, hash: sha256.New()}}
 	next.end.hash.Write(next.bytes)
-	return next, Digest(next.end.hash.Sum(sum[:0]))
+	return next, partDigest(next.end.hash.Sum(sum[:0]))
 }
 
 // growsFrom is the size from which a part is worth extending in place.

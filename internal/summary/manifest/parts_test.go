@@ -18,7 +18,7 @@ import (
 func signParts(h *Head, prev *Manifest, fields []byte, contents ...content) (*Manifest, error) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	delta := h.describe(orNothing(prev), contents)
-	verified, err := Verify(signFields(h.appendFields(fields), key, roster.Digest{}), key.Public().(ed25519.PublicKey), roster.Digest{})
+	verified, err := Verify(signFields(h.appendFields(fields), key, roster.Digest{}), &roster.Member{Key: key.Public().(ed25519.PublicKey)}, roster.Digest{})
 	if err != nil {
 		return nil, err
 	}

@@ -40,6 +40,8 @@ type Config struct {
 	Key      ed25519.PrivateKey
 	Self     wire.NodeID
 	Alliance roster.Digest
+	// Ordinal is that of the member's machine whose key Key is.
+	Ordinal int
 	// Release names the program, for operators to see.
 	Release string
 	// About must pass its CheckText.
@@ -136,6 +138,7 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	bulk := len(records) >= bulkRecords
 	p.mu.Lock()
 	unfinished := p.writing.PushBack(records)
+	p.beginWriteLocked()
 	if p.load.records += len(records); bulk {
 		p.load.writes++
 	}
@@ -165,10 +168,14 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	}
 	return func() {
 		p.mu.Lock()
-		defer p.mu.Unlock()
 		p.writing.Remove(unfinished)
 		if bulk {
 			p.load.writes, p.load.ended = p.load.writes-1, true
+		}
+		wake := p.endWriteLocked()
+		p.mu.Unlock()
+		if wake {
+			p.cfg.Wake()
 		}
 	}
 }

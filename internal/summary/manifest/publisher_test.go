@@ -129,7 +129,7 @@ func TestAWitnessPublishesItsFirstWriteAtOnceUnderCongestion(t *testing.T) {
 	o.SetStanding(pledge.Standing{Held: []pledge.Held{{Owner: 3, Number: 9}}})
 	witnessing := o.run(500 * time.Millisecond).Manifest
 	o.write(notes("w", 1))
-	if m := o.run(time.Second).Manifest; len(witnessing.Standing.Held) != 1 || m.SameButPledges(witnessing.Head) {
+	if m := o.run(time.Second).Manifest; len(witnessing.Standing.Held) != 1 || m.SameButPledges(witnessing) {
 		t.Errorf("version %d holds %v, and a second later the version is %d", witnessing.Version, witnessing.Standing.Held, m.Version)
 	}
 }
@@ -177,8 +177,8 @@ func TestAnUpdateIsSmallAndCheap(t *testing.T) {
 	held := pull(nil, m)
 	o.write(notes("fresh", 30))
 	m = o.run(0).Manifest
-	update := m.AppendUpdate(nil)
-	if size := len(m.Bytes()) + len(update); size > 800 || m.UpdateSize() > len(update) {
+	update := m.AppendSince(nil, held)
+	if size := len(m.Bytes()) + len(update); size > 800 {
 		t.Errorf("thirty new words take %d bytes", size)
 	}
 	if build, _ := debug.ReadBuildInfo(); slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {

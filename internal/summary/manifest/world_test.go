@@ -91,9 +91,9 @@ func (k kept) fetch(m *manifest.Manifest, from manifest.Layers) kept {
 
 // pull brings a copy up to m through the bytes that gossip would carry.
 func pull(held, m *manifest.Manifest) *manifest.Manifest {
-	head := must(manifest.Verify(m.Bytes(), publicKey, roster.Digest{}))
+	head := must(manifest.Verify(m.Bytes(), member, roster.Digest{}))
 	if held != nil && held.Version+1 == m.Version {
-		return must(manifest.Assemble(head, held, m.AppendUpdate(nil)))
+		return must(manifest.Assemble(head, held, m.AppendSince(nil, held)))
 	}
 	return must(manifest.Assemble(head, held, must(m.AppendDelta(nil, manifest.AppendHave(nil, held)))))
 }

@@ -6,7 +6,6 @@ package sim
 
 import (
 	"container/heap"
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -159,12 +158,12 @@ func (w *World) logf(format string, args ...any) {
 }
 
 // verify is manifest.Verify with a memory. Without one, signatures are two thirds of a large run.
-func (w *World) verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (*manifest.Head, error) {
-	name := string(key) + string(signed)
+func (w *World) verify(signed []byte, owner *roster.Member, alliance roster.Digest) (*manifest.Head, error) {
+	name := string(owner.Key) + string(owner.Mirror().Key) + string(signed)
 	if head := w.heads[name]; head != nil {
 		return head, nil
 	}
-	head, err := manifest.Verify(signed, key, alliance)
+	head, err := manifest.Verify(signed, owner, alliance)
 	w.heads[name] = head
 	return head, err
 }

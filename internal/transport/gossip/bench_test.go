@@ -26,7 +26,7 @@ func BenchmarkColdFrame(b *testing.B) {
 		a.started -= 10 * time.Second
 		release, _ := a.pub.Tick(a.clock())
 		m := release.Manifest
-		it := item{kind: itemVersion, origin: a.id, head: m.Bytes(), delta: m.AppendUpdate(nil), beat: m.FirstBeat()}
+		it := item{kind: itemVersion, origin: a.id, head: m.Bytes(), delta: m.AppendSince(nil, victim.entry(a.id).Manifest), beat: m.FirstBeat()}
 		return it
 	}
 	deliver := func(body []byte) {

@@ -21,7 +21,11 @@ type header struct {
 	echo          time.Duration // a time that the receiver's clock has surely reached (timestamp.go)
 	pull          uint64        // the number of this pull, or of the pull that this frame answers; otherwise zero
 	date          time.Duration // in a frame, the sender's wall clock since 1970, in whole milliseconds; earlier releases send none
+	format        uint64        // in a frame, the latest that the sender reads
 }
+
+// thisFormat is the format of this release. That of 0.3.0 is zero.
+const thisFormat = 1
 
 const (
 	flagChosen      = 1 << iota // the sender chooses the receiver as a neighbour
@@ -39,7 +43,8 @@ const (
 	tagEcho
 	tagPull
 
-	tagDate = 8 * wire.Field
+	tagDate   = 8 * wire.Field
+	tagFormat = 9 * wire.Field
 )
 
 func (h *header) append(dst []byte, kind byte) []byte {
@@ -52,6 +57,7 @@ func (h *header) append(dst []byte, kind byte) []byte {
 	b = wire.AppendUint(b, tagEcho, h.echo)
 	b = wire.AppendUint(b, tagPull, h.pull)
 	b = wire.AppendUint(b, tagDate, h.date.Milliseconds())
+	b = wire.AppendUint(b, tagFormat, h.format)
 	return wire.AppendBytes(append(dst, kind), b)
 }
 
@@ -74,6 +80,8 @@ func readHeader(r *wire.Reader) (h header, ok bool) {
 			h.echo = time.Duration(f.Bounded(int(maxTime)))
 		case tagPull:
 			h.pull = f.Uint()
+		case tagFormat:
+			h.format = f.Uint()
 		case tagDate:
 			h.date = time.Duration(min(f.Uint(), uint64(maxDate.Milliseconds()))) * time.Millisecond
 		default:

@@ -25,6 +25,7 @@ type link struct {
 	heardAt time.Duration // when their last frame that echoed our session arrived
 	lag     time.Duration // how old that frame's echo was: about a round trip
 	roster  uint64        // the version that they last named
+	format  uint64        // the latest that they read
 	// rivalAfter is when they may next be sent every roster entry, if theirs are across a fork.
 	rivalAfter time.Duration
 
@@ -66,6 +67,11 @@ func (l *link) grow(slots int) {
 func (l *link) late(now time.Duration) bool { return now-l.heardAt > slowRound+middleRound }
 
 func (l *link) silent(now time.Duration) bool { return now-l.heardAt > silence }
+
+// canTake reports whether a manifest of the origin is held that the neighbour could check. It is told of no other.
+func (l *link) canTake(o *origin) bool {
+	return o.manifest != nil && (l.format >= thisFormat || o.manifest.ReleasedCanCheck())
+}
 
 func (l *link) asked(id wire.NodeID) bool {
 	return slices.ContainsFunc(l.requests, func(q request) bool { return q.origin == id })

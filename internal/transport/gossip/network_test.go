@@ -3,7 +3,6 @@ package gossip
 import (
 	"bytes"
 	"container/heap"
-	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -222,9 +221,9 @@ func (n *network) converged() bool {
 	})
 }
 
-func (n *network) verify(signed []byte, key ed25519.PublicKey, alliance roster.Digest) (h *manifest.Head, err error) {
+func (n *network) verify(signed []byte, owner *roster.Member, alliance roster.Digest) (h *manifest.Head, err error) {
 	if h = n.heads[string(signed)]; h == nil {
-		if h, err = manifest.Verify(signed, key, alliance); err == nil {
+		if h, err = manifest.Verify(signed, owner, alliance); err == nil {
 			n.heads[string(signed)] = h
 		}
 	}

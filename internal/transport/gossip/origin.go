@@ -108,7 +108,7 @@ func (g *Gossip) advance(id wire.NodeID, m *manifest.Manifest, beat manifest.Bea
 	}
 	newVersion := m != o.manifest
 	if newVersion {
-		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest.Head) {
+		if o.pressing = false; o.manifest == nil || !m.SameButPledges(o.manifest) {
 			o.pressing, o.changed = g.now.Wall-o.changed > quietAfter.Microseconds(), m.Signed
 		}
 		o.pressing = o.pressing || from == nil && id != g.cfg.Self || m.Addendum > 0 // the lease is running out
@@ -175,7 +175,7 @@ func (g *Gossip) releaseBases() {
 
 // install puts a new version in the view.
 func (g *Gossip) install(o *origin, m *manifest.Manifest, vouched clock.Instant) {
-	sameLayers := o.manifest != nil && m.SameLayers(o.manifest.Head)
+	sameLayers := o.manifest != nil && m.SameLayers(o.manifest)
 	anchor := m.FirstBeat().Link
 	o.manifest, o.version, o.signed, o.tag = m, m.Version, m.Signed, tag(anchor[:])
 	if o.awaited != nil && !m.Edition().Before(o.awaited.Edition()) {

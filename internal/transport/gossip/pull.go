@@ -207,7 +207,7 @@ func (f *frame) addAnswer(id wire.NodeID, held position, have []byte) (err error
 	g := f.g
 	o := &g.origins[id]
 	switch {
-	case o.manifest == nil || !held.before(o.position()):
+	case !f.to.canTake(o) || !held.before(o.position()):
 		return nil
 	case held.version == o.version && !o.position().addendum():
 		f.add(itemBeat, id, nil)

@@ -3,7 +3,6 @@ package gossip
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -27,13 +26,13 @@ func (it *item) cost() int64 { return max(int64(len(it.delta)), versionCost) }
 // checker holds the costly functions that verify a head and assemble a manifest. They are fields so that a test of
 // 1,000 nodes in one process can share their results, which are immutable.
 type checker struct {
-	verify   func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)
+	verify   func([]byte, *roster.Member, roster.Digest) (*manifest.Head, error)
 	assemble func(*manifest.Head, *manifest.Manifest, []byte) (*manifest.Manifest, error)
 }
 
 // SetVerifier replaces the check of signatures. It must be called before any other method. A simulation uses it to
 // check each head once for all its nodes.
-func (g *Gossip) SetVerifier(verify func([]byte, ed25519.PublicKey, roster.Digest) (*manifest.Head, error)) {
+func (g *Gossip) SetVerifier(verify func([]byte, *roster.Member, roster.Digest) (*manifest.Head, error)) {
 	g.checker.verify = verify
 }
 
@@ -113,6 +112,7 @@ func (g *Gossip) greet(from wire.NodeID, h *header) *link {
 	if h.pull == 0 { // an answer to a pull may take the bulk lane, and arrive after later frames
 		l.invited, l.roster = invited, h.roster
 	}
+	l.format = h.format
 	if !l.invited && !l.chosen {
 		g.drop(l)
 		return nil
@@ -247,7 +247,7 @@ func (g *Gossip) verify(it *item) (*manifest.Head, error) {
 	}
 	member, _ := g.roster.ByID(it.origin)
 	g.stats.Signatures++
-	head, err := g.checker.verify(it.head, member.Key, g.roster.Alliance())
+	head, err := g.checker.verify(it.head, member, g.roster.Alliance())
 	if err == nil && o.manifest != nil && !o.manifest.Edition().Before(head.Edition()) {
 		return nil, fmt.Errorf("version %d: %w", head.Version, ErrConflict)
 	}

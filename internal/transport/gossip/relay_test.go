@@ -85,7 +85,7 @@ func TestBadItemsAreRejectedAndCounted(t *testing.T) {
 	twin.Start(owner.incarnation)
 	conflicting, _ := twin.Tick(owner.clock().Add(time.Second))
 	m := owner.signed()
-	next, update := whole(t, m), m.AppendUpdate(nil)
+	next, update := whole(t, m), m.AppendSince(nil, held.manifest)
 	with := func(change func(*item)) item {
 		it := next
 		change(&it)
@@ -193,7 +193,7 @@ func TestAnOriginIsLimitedInRate(t *testing.T) {
 		owner.pub.Start(owner.incarnation)
 		release, _ := owner.pub.Tick(owner.clock().Add(time.Duration(i) * time.Second))
 		m := release.Manifest
-		it := item{kind: itemVersion, head: m.Bytes(), delta: m.AppendUpdate(nil), beat: m.FirstBeat()}
+		it := item{kind: itemVersion, head: m.Bytes(), delta: m.AppendSince(nil, victim.entry(owner.id).Manifest), beat: m.FirstBeat()}
 		if err := victim.deliver(relay, relay.frameTo(victim, it)); err != nil {
 			t.Fatal(err)
 		}

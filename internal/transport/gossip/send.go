@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"tidewater/internal/summary/manifest"
 	"tidewater/internal/transport/wire"
 )
 
@@ -24,7 +23,7 @@ type frame struct {
 }
 
 func (g *Gossip) startFrame(l *link, flags byte, pull uint64) frame {
-	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, date: sinceEpoch(g.now.Wall)}
+	h := header{flags: flags, roster: g.roster.Version(), session: l.session, timestamp: g.now.Mono, pull: pull, format: thisFormat, date: sinceEpoch(g.now.Wall)}
 	if l.chosen {
 		h.flags |= flagChosen
 	}
@@ -96,7 +95,7 @@ func (f *frame) addOwed(id wire.NodeID) {
 	push := l.subscribed.has(id) && g.now.Mono-l.heardAt < silence+l.lag
 	version, beat := l.owedVersion.has(id), l.owedBeat.has(id)
 	switch {
-	case o.manifest == nil:
+	case !l.canTake(o):
 	case version && push && len(g.out) < pushBytes && g.makeDelta(o):
 		f.add(itemVersion, id, g.part)
 	case beat && push && !version:
@@ -118,14 +117,6 @@ func (g *Gossip) makeDelta(o *origin) bool {
 	if m.Owner == g.cfg.Self {
 		most = maxOwnPush
 	}
-	if m.UpdateSize() > most {
-		return false
-	}
-	if o.base == nil || m.Follows(o.base.Head) {
-		g.part = m.AppendUpdate(g.part[:0])
-		return true
-	}
-	var err error
-	g.part, err = m.AppendDelta(g.part[:0], manifest.AppendHave(nil, o.base))
-	return err == nil && len(g.part) <= most
+	g.part = m.AppendSince(g.part[:0], o.base)
+	return len(g.part) <= most
 }

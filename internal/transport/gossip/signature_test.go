@@ -1,7 +1,6 @@
 package gossip
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"testing"
@@ -67,7 +66,7 @@ func TestAVersionThatFailsItsCheckDoesNotHoldUpAStart(t *testing.T) {
 	n.expectErrors = true
 	liar, victim := n.nodes[0], n.nodes[1]
 	for _, a := range n.nodes {
-		a.checker.verify = func(signed []byte, _ ed25519.PublicKey, _ roster.Digest) (*manifest.Head, error) {
+		a.checker.verify = func(signed []byte, _ *roster.Member, _ roster.Digest) (*manifest.Head, error) {
 			return manifest.ReadAuthenticated(signed)
 		}
 	}
