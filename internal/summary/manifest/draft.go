@@ -53,8 +53,10 @@ func (p *Publisher) prepare(next job, now clock.Instant) error {
 	p.backlog = b
 	var unfinished [][]*record.Record
 	for e := p.writing.Front(); e != nil; e = e.Next() {
-		records, _ := e.Value.([]*record.Record)
-		unfinished = append(unfinished, records)
+		w, _ := e.Value.(write)
+		if unfinished = append(unfinished, w.records); w.outline != nil {
+			b.add(w.outline, 0)
+		}
 	}
 	below, expected := p.words.folded.stack, p.words.expected()
 	p.mu.Unlock()

@@ -74,7 +74,7 @@ type Publisher struct {
 	mu        sync.Mutex
 	outline   *outline
 	words     *vocabulary
-	writing   list.List // the records of each write that is unfinished
+	writing   list.List // each write that is unfinished
 	draft     *draft
 	backlog   *backlog    // set from just before a draft's snapshot until its adoption
 	wall      record.Time // when the last version was gossiped
@@ -137,11 +137,7 @@ const widenRun = 256
 func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	bulk := len(records) >= bulkRecords
 	p.mu.Lock()
-	unfinished := p.writing.PushBack(records)
-	p.beginWriteLocked()
-	if p.load.records += len(records); bulk {
-		p.load.writes++
-	}
+	done = p.trackLocked(write{records: records}, bulk)
 	wake := bulk
 	for run := range summary.Batches(records, widenRun) {
 		// A backlog that begins later finds this write among the unfinished ones.
@@ -165,6 +161,39 @@ func (p *Publisher) Widen(records []*record.Record) (done func()) {
 	}
 	if crowded { // the next Tick may be too late
 		p.cfg.WakeMaintain()
+	}
+	return done
+}
+
+// WidenBy is Widen for records that are not at hand, such as those of a whole segment. It needs only their outline.
+// The archive then matches any word, until a fold has read them from the store.
+func (p *Publisher) WidenBy(s *summary.Summary) (done func()) {
+	s = s.Keyless()
+	p.change(func() urgency {
+		done = p.trackLocked(write{outline: s}, true)
+		if p.backlog != nil {
+			p.backlog.add(s, 0)
+		}
+		p.outline.widen(&s.Outline)
+		p.words.giveUp()
+		p.showLocked()
+		return widened
+	})
+	return done
+}
+
+// write is what one call of Widen or WidenBy was given.
+type write struct {
+	records []*record.Record
+	outline *summary.Summary
+}
+
+// trackLocked counts a write as unfinished until done is called.
+func (p *Publisher) trackLocked(w write, bulk bool) (done func()) {
+	unfinished := p.writing.PushBack(w)
+	p.beginWriteLocked()
+	if p.load.records += len(w.records); bulk {
+		p.load.writes++
 	}
 	return func() {
 		p.mu.Lock()
